@@ -1,6 +1,6 @@
 //! The gateways that a command has credentials for.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
@@ -13,7 +13,7 @@ use crate::cluster::LocalCluster;
 /// The time after which a gateway is passed over as a reader.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Every gateway of a local cluster, or the one that a client configuration names.
+/// Every gateway of a local cluster, or those that client configurations name.
 pub struct Gateways {
     members: MemberDirectory,
     /// Indexed by member.
@@ -31,14 +31,18 @@ impl Gateways {
         Ok(Self { members, clients, cluster: Some(cluster) })
     }
 
-    /// Loads one member's credentials, and asks its gateway for the membership.
-    pub async fn from_config(config_file: &Path) -> anyhow::Result<Self> {
-        let client = load_client(config_file)?;
-        let members = MemberDirectory::new(client.list_members().await?)?;
+    /// Loads the credentials in `config_files`, and asks the first gateway for the membership.
+    pub async fn from_configs(config_files: &[PathBuf]) -> anyhow::Result<Self> {
+        let clients: Vec<_> =
+            config_files.iter().map(|file| load_client(file)).collect::<Result<_, _>>()?;
+        let first_client = clients.first().context("no client configuration")?;
+        let members = MemberDirectory::new(first_client.list_members().await?)?;
         let mut gateways =
             Self { clients: vec![None; members.member_count()], members, cluster: None };
-        let member = gateways.find_member(client.get_member())?;
-        gateways.clients[usize::from(member.0)] = Some(client);
+        for client in clients {
+            let member = gateways.find_member(client.get_member())?;
+            gateways.clients[usize::from(member.0)] = Some(client);
+        }
         Ok(gateways)
     }
 
@@ -59,10 +63,11 @@ impl Gateways {
             .with_context(|| format!("{name:?} is not a member of the network"))
     }
 
-    /// Returns the member of the client configuration, or `None` on a local cluster.
+    /// Returns the member of the only client configuration, or `None` on a local cluster.
     pub fn get_only_member(&self) -> Option<MemberId> {
         let index = self.clients.iter().position(Option::is_some)?;
-        self.cluster.is_none().then_some(MemberId(index as u8))
+        (self.cluster.is_none() && self.iter_clients().count() == 1)
+            .then_some(MemberId(index as u8))
     }
 
     /// Returns the client of `member`'s gateway.

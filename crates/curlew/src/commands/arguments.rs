@@ -25,32 +25,29 @@ pub struct TargetArguments {
     /// The directory of a local cluster
     #[arg(long, value_name = "DIRECTORY")]
     cluster: Option<PathBuf>,
-    /// A client configuration with one member's credentials
+    /// A client configuration with one member's credentials; repeat it for several members
     #[arg(long, value_name = "FILE")]
-    config: Option<PathBuf>,
+    config: Vec<PathBuf>,
 }
 
 impl TargetArguments {
     /// Returns the operator configuration that `--config` names, if it is one.
     pub fn load_operator_config(&self) -> Option<OperatorConfig> {
-        OperatorConfig::load(self.config.as_ref()?).ok()
+        OperatorConfig::load(self.config.first()?).ok()
     }
 
     /// Loads the credentials.
     pub async fn open_gateways(&self) -> anyhow::Result<Gateways> {
-        match (&self.cluster, &self.config) {
-            (Some(directory), _) => Gateways::from_cluster(LocalCluster::open(directory)?),
-            (_, Some(config_file)) => {
-                ensure!(
-                    self.load_operator_config().is_none(),
-                    "{} is a firm's operator configuration, expected a member's client \
-                     configuration: this command talks to a gateway",
-                    config_file.display()
-                );
-                Gateways::from_config(config_file).await
-            }
-            (None, None) => unreachable!("the argument group is required"),
+        if let Some(directory) = &self.cluster {
+            return Gateways::from_cluster(LocalCluster::open(directory)?);
         }
+        ensure!(
+            self.load_operator_config().is_none(),
+            "{} is a firm's operator configuration, expected a member's client configuration: \
+             this command talks to a gateway",
+            self.config[0].display()
+        );
+        Gateways::from_configs(&self.config).await
     }
 }
 

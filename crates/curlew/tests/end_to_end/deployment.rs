@@ -90,6 +90,11 @@ fn separately_initialized_parties_audit_payments_and_change_the_roster() {
 
     assert!(workspace.get_path("data/f01-a1/shares").exists());
 
+    let all_clients = MEMBERS.map(|member| format!("--config {member}/clients/{member}.toml"));
+    let arguments = format!("bench --rate 30 --duration 1 {}", all_clients.join(" "));
+    let report = workspace.run_offline(&arguments).expect_json();
+    assert_eq!(report["audited"], 30);
+
     let arguments = format!("certificate {} {client}", rows[2]["position"]);
     workspace.write_file("certificate.json", workspace.run_offline(&arguments).expect_success());
     workspace.run_offline("verify certificate.json --genesis m03/genesis.json").expect_success();
