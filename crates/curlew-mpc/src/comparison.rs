@@ -6,25 +6,68 @@
 //! over the integers.
 
 use std::array;
+use std::ops::{Add, Sub};
 
 use bytemuck::Zeroable;
 use curlew_crypto::{Element, MODULUS};
 
 use crate::{Exchange, Lanes, Session, Share};
 
-const MASK_BIT_COUNT: usize = MODULUS.count_ones() as usize;
+pub(crate) const MASK_BIT_COUNT: usize = MODULUS.count_ones() as usize;
 
 /// Truncation and comparison accept values in [-2^59, 2^59).
 pub const MAX_MAGNITUDE_BIT_COUNT: usize = MASK_BIT_COUNT - 2;
 
+/// Shifts a value into [0, 2^60).
+pub(crate) const OFFSET: Element = Element::new(1 << MAX_MAGNITUDE_BIT_COUNT);
+
 /// The number of independent exponentiations that are interleaved to fill the pipeline.
-const INTERLEAVED_COUNT: usize = 8;
+pub(crate) const INTERLEAVED_COUNT: usize = 8;
 
 /// How a range of a secret number's bits relates to the same range of a public number.
 #[derive(Clone, Copy)]
-struct Relation {
-    is_greater: Share,
-    is_equal: Share,
+pub(crate) struct Relation<S = Share> {
+    pub is_greater: S,
+    pub is_equal: S,
+}
+
+impl<S: Copy + Zeroable + Add<Output = S> + Sub<Output = S>> Relation<S> {
+    /// Compares a secret digit of 2 bits with `public_digit`. With the product of its bits, every
+    /// function of the digit is linear.
+    #[inline]
+    pub fn compare_digit(one: S, [low, high, product]: [S; 3], public_digit: u64) -> Self {
+        let is_at_least = [one, low + high - product, high, product, S::zeroed()];
+        let is_greater = is_at_least[public_digit as usize + 1];
+        Self { is_greater, is_equal: is_at_least[public_digit as usize] - is_greater }
+    }
+}
+
+/// The opened sum c of a value, [`OFFSET`] and a mask.
+#[derive(Clone, Copy)]
+pub(crate) struct Masked(pub Element);
+
+impl Masked {
+    /// Returns the share of whether the sum wrapped, given that of the mask's top bit.
+    #[inline]
+    pub fn get_wrap<S: Zeroable>(self, top_bit: S) -> S {
+        if self.0.value() >> (MASK_BIT_COUNT - 1) == 0 { top_bit } else { S::zeroed() }
+    }
+
+    /// Returns what a wrap adds to a quotient by 2^`bit_count`.
+    pub fn get_wrap_weight(bit_count: usize) -> Element {
+        Element::new(1 << (MASK_BIT_COUNT - bit_count))
+    }
+
+    #[inline]
+    pub fn get_low_part(self, bit_count: usize) -> u64 {
+        self.0.value() % (1 << bit_count)
+    }
+
+    /// Returns the quotient by 2^`bit_count`, without that of the offset.
+    #[inline]
+    pub fn get_high_part(self, bit_count: usize) -> Element {
+        Element::new(self.0.value() >> bit_count) - Element::new(OFFSET.value() >> bit_count)
+    }
 }
 
 impl<E: Exchange> Session<E> {
@@ -35,40 +78,34 @@ impl<E: Exchange> Session<E> {
     /// If `bit_count` is not in 1..=59.
     pub async fn truncate(&mut self, values: &Lanes<Share>, bit_count: usize) -> Lanes<Share> {
         assert!((1..=MAX_MAGNITUDE_BIT_COUNT).contains(&bit_count), "bit_count is {bit_count}");
-        let offset = Element::new(1 << MAX_MAGNITUDE_BIT_COUNT);
         let mask_bits = self.generate_bits(|lane| values[lane].len() * MASK_BIT_COUNT).await;
         let get_masks = |lane: usize| mask_bits[lane].as_chunks::<MASK_BIT_COUNT>().0;
         let masked = values.map_lanes(|lane, values, output| {
-            let offset = self.share_constant(lane, offset);
+            let offset = self.share_constant(lane, OFFSET);
             let masks = get_masks(lane).iter().map(|bits| compose_bits(bits));
             output.extend(values.iter().zip(masks).map(|(&value, mask)| value + offset + mask));
         });
-        let masked = self.open(&masked).await.values;
-        let get_wrap = |masked: Element, bits: &[Share; MASK_BIT_COUNT]| {
-            let is_low = masked.value() >> (MASK_BIT_COUNT - 1) == 0;
-            if is_low { bits[MASK_BIT_COUNT - 1] } else { Share::zeroed() }
-        };
+        let masked = self.open(&masked).await.values.map(|&word| Masked(word));
 
         // The low parts borrow if c_low < r_low + wrap, that is, if 2 * c_low < 2 * r_low + wrap.
         let digit_count = (bit_count + 1).div_ceil(2);
         let secret_bits = masked.map_lanes(|lane, masked, output| {
             for (&masked, bits) in masked.iter().zip(get_masks(lane)) {
-                output.push(get_wrap(masked, bits));
+                output.push(masked.get_wrap(bits[MASK_BIT_COUNT - 1]));
                 output.extend_from_slice(&bits[..bit_count]);
                 output.resize(output.len().next_multiple_of(2), Share::zeroed());
             }
         });
-        let public_numbers = masked.map(|masked| (masked.value() % (1 << bit_count)) << 1);
+        let public_numbers = masked.map(|masked| masked.get_low_part(bit_count) << 1);
         let borrows = self.compare_digits(secret_bits, &public_numbers, digit_count).await;
 
-        let wrap_weight = Element::new(1 << (MASK_BIT_COUNT - bit_count));
+        let wrap_weight = Masked::get_wrap_weight(bit_count);
         masked.map_lanes(|lane, masked, output| {
             for ((&masked, bits), &borrow) in masked.iter().zip(get_masks(lane)).zip(&borrows[lane])
             {
-                let public_part = Element::new(masked.value() >> bit_count)
-                    - Element::new(offset.value() >> bit_count);
-                let secret_part =
-                    get_wrap(masked, bits).scale(wrap_weight) - compose_bits(&bits[bit_count..]);
+                let public_part = masked.get_high_part(bit_count);
+                let secret_part = masked.get_wrap(bits[MASK_BIT_COUNT - 1]).scale(wrap_weight)
+                    - compose_bits(&bits[bit_count..]);
                 output.push(self.share_constant(lane, public_part) + secret_part - borrow);
             }
         })
@@ -106,7 +143,6 @@ impl<E: Exchange> Session<E> {
         public_numbers: &Lanes<u64>,
         digit_count: usize,
     ) -> Lanes<Share> {
-        // With the product of its 2 bits, every function of a digit is linear.
         let products = secret_bits.map_lanes(|_, bits, output| {
             output.extend(bits.as_chunks().0.iter().map(|&[low, high]| low * high));
         });
@@ -116,13 +152,8 @@ impl<E: Exchange> Session<E> {
             for number in &public_numbers[lane] {
                 for (index, (&[low, high], &both)) in digits.by_ref().take(digit_count).enumerate()
                 {
-                    let is_at_least = [one, low + high - both, high, both, Share::zeroed()];
-                    let public_digit = (number >> (2 * index)) as usize % 4;
-                    let is_greater = is_at_least[public_digit + 1];
-                    output.push(Relation {
-                        is_greater,
-                        is_equal: is_at_least[public_digit] - is_greater,
-                    });
+                    let public_digit = (number >> (2 * index)) % 4;
+                    output.push(Relation::compare_digit(one, [low, high, both], public_digit));
                 }
             }
         });
@@ -172,7 +203,7 @@ fn compose_bits(bits: &[Share]) -> Share {
 
 /// Raises up to [`INTERLEAVED_COUNT`] `squares` to the power (p - 3) / 4 = 2^59 - 1, which gives
 /// the inverse of a square root.
-fn compute_inverse_roots(squares: &[Element]) -> [Element; INTERLEAVED_COUNT] {
+pub(crate) fn compute_inverse_roots(squares: &[Element]) -> [Element; INTERLEAVED_COUNT] {
     type Block = [Element; INTERLEAVED_COUNT];
     let multiply = |left: Block, right: Block| array::from_fn(|index| left[index] * right[index]);
     let square_and_multiply = |base: Block, squaring_count: u32, factor: Block| {

@@ -3,6 +3,7 @@
 //! nothing.
 
 use std::array;
+use std::ops::Range;
 
 use bytemuck::Pod;
 use curlew_crypto::sharing::extrapolate;
@@ -15,10 +16,10 @@ use crate::mesh::{Exchange, Lane, Mesh, PeerWords, create_cursors, take_words};
 const SEEDED_SEAT_COUNT: usize = THRESHOLD - 1;
 
 /// A seed has at least 256 bits.
-const SEED_WORD_COUNT: usize = 5;
+pub(crate) const SEED_WORD_COUNT: usize = 5;
 
 /// The Lagrange weights of the seats for the constant term of a polynomial of degree 6.
-const REDUCTION_WEIGHTS: [u64; COMMITTEE_SIZE] =
+pub(crate) const REDUCTION_WEIGHTS: [u64; COMMITTEE_SIZE] =
     [7, MODULUS - 21, 35, MODULUS - 35, 21, MODULUS - 7, 1];
 
 /// A Vandermonde matrix. Any 4 columns are invertible, so 4 honest dealers make all 4 outputs
@@ -29,6 +30,13 @@ const EXTRACTION_WEIGHTS: [[u64; COMMITTEE_SIZE]; THRESHOLD] = [
     [1, 4, 9, 16, 25, 36, 49],
     [1, 8, 27, 64, 125, 216, 343],
 ];
+
+/// The distances, around the committee, at which two seats have a common pad. Any 4 seats are
+/// connected by such pairs, so 3 others learn only the sum of their padded terms.
+const PAD_DISTANCES: [usize; 2] = [1, 2];
+
+/// The number of pad words that are expanded at a time.
+const PAD_CHUNK_LENGTH: usize = 1 << 12;
 
 /// A party's seeds. Each yields an independent word sequence for every dealing round.
 pub(crate) struct Dealer {
@@ -124,13 +132,71 @@ impl Dealer {
             );
         });
         let random = Lanes::build(mesh.lanes.len(), |lane, output| {
-            for weights in &EXTRACTION_WEIGHTS {
-                let start = output.len();
-                output.resize(start + random_shares[lane][0].len(), Element::ZERO);
-                combine_shares(random_shares[lane], weights, &mut output[start..]);
-            }
+            extract_random(random_shares[lane], output);
         });
         (reduced, random)
+    }
+
+    /// Returns shares of `count` secret uniform values, on a mesh with one lane. A dealer needs no
+    /// particular secret, so 4 of its shares come from seeds, and a value costs 3.75 words, not 6.
+    pub async fn deal_random<E: Exchange>(
+        &mut self,
+        mesh: &mut Mesh<E>,
+        count: usize,
+    ) -> Vec<Element> {
+        self.round += 1;
+        let Lane { peer_indices, own_seat_index, .. } = mesh.lanes[0];
+        let dealt_count = count.div_ceil(THRESHOLD);
+        let expand = |seeds: &[Secret], seat_index: usize| {
+            expand_seed(&seeds[peer_indices[seat_index]], self.round, dealt_count)
+        };
+        let seeded_seats = get_seeded_seats(own_seat_index);
+        // The seats in the order of extrapolation, which starts with the seeded ones.
+        let mut seats: [usize; COMMITTEE_SIZE] = array::from_fn(|index| index);
+        if seeded_seats.start > 0 {
+            seats.reverse();
+        }
+        let mut outgoing: [Vec<Element>; COMMITTEE_SIZE] = Default::default();
+        seeded_seats.clone().for_each(|seat| outgoing[seat] = expand(&self.outgoing_seeds, seat));
+        for seats in seats.windows(THRESHOLD + 1) {
+            let mut shares = bytemuck::zeroed_vec(dealt_count);
+            extrapolate(array::from_fn(|index| &outgoing[seats[index]][..]), &mut shares);
+            outgoing[seats[THRESHOLD]] = shares;
+        }
+        seeded_seats.for_each(|seat| outgoing[seat] = Vec::new());
+
+        let is_seeded = |dealer| get_seeded_seats(dealer).contains(&own_seat_index);
+        let counts = array::from_fn(|dealer| if is_seeded(dealer) { 0 } else { dealt_count });
+        let mut shares = mesh.exchange_by_seat(outgoing, counts).await;
+        for dealer in (0..COMMITTEE_SIZE).filter(|&dealer| is_seeded(dealer)) {
+            shares[dealer] = expand(&self.incoming_seeds, dealer);
+        }
+        let mut random = Vec::with_capacity(THRESHOLD * dealt_count);
+        extract_random(shares.each_ref().map(Vec::as_slice), &mut random);
+        random.truncate(count);
+        random
+    }
+
+    /// Adds to each of `terms` this seat's term of a random sum of 7 that is zero, without a round.
+    pub fn add_zero_terms(&mut self, lane: &Lane, terms: &mut [Element]) {
+        let get_peer =
+            |distance| lane.peer_indices[(lane.own_seat_index + distance) % COMMITTEE_SIZE];
+        for terms in terms.chunks_mut(PAD_CHUNK_LENGTH) {
+            self.round += 1;
+            for distance in PAD_DISTANCES {
+                let seeds = [
+                    &self.outgoing_seeds[get_peer(distance)],
+                    &self.incoming_seeds[get_peer(COMMITTEE_SIZE - distance)],
+                ];
+                let [added, subtracted] =
+                    seeds.map(|seed| expand_seed(seed, self.round, terms.len()));
+                for (term, (added, subtracted)) in
+                    terms.iter_mut().zip(added.into_iter().zip(subtracted))
+                {
+                    *term += added - subtracted;
+                }
+            }
+        }
     }
 
     /// Shares each lane's `products`, followed by private random words up to its total count.
@@ -177,17 +243,32 @@ impl Dealer {
     }
 }
 
-fn derive_seed(words: &[Element]) -> Secret {
+pub(crate) fn derive_seed(words: &[Element]) -> Secret {
     let mut hasher = Hasher::new("curlew/mpc/1/seed");
     words.iter().for_each(|word| hasher.update(word.value().to_le_bytes()));
     Secret::from(hasher.finish().0)
 }
 
-fn expand_seed(seed: &Secret, round: u64, count: usize) -> Vec<Element> {
+pub(crate) fn expand_seed(seed: &Secret, round: u64, count: usize) -> Vec<Element> {
     let key = Hasher::new("curlew/mpc/1/round").chain(seed.expose()).chain(round.to_le_bytes());
     let mut words = bytemuck::zeroed_vec(count);
     expand_key(&Secret::from(key.finish().0), &mut words);
     words
+}
+
+/// The seats whose shares in [`Dealer::deal_random`] the seat `dealer_index` expands from seeds.
+fn get_seeded_seats(dealer_index: usize) -> Range<usize> {
+    let last_start = COMMITTEE_SIZE - THRESHOLD;
+    if dealer_index < last_start { last_start..COMMITTEE_SIZE } else { 0..THRESHOLD }
+}
+
+/// Appends the shares of 4 uniform values for each value that all dealers have dealt.
+fn extract_random(shares: [&[Element]; COMMITTEE_SIZE], output: &mut Vec<Element>) {
+    for weights in &EXTRACTION_WEIGHTS {
+        let start = output.len();
+        output.resize(start + shares[0].len(), Element::ZERO);
+        combine_shares(shares, weights, &mut output[start..]);
+    }
 }
 
 /// Sets `output[j]` to the sum of `weights[dealer] * shares[dealer][j]`.

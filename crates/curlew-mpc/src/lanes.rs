@@ -36,6 +36,10 @@ impl<T> Lanes<T> {
         &self.items
     }
 
+    pub(crate) fn into_items(self) -> Vec<T> {
+        self.items
+    }
+
     /// Returns the items of each lane.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &[T]> {
         (0..self.lane_count()).map(|lane| &self[lane])

@@ -2,7 +2,8 @@
 //!
 //! Multiplication is the degree reduction of Gennaro, Rabin and Rabin (PODC 1998), checked with a
 //! secret MAC key as in Chida et al. (CRYPTO 2018). Against 3 malicious seats, a lane either
-//! aborts or yields the correct result, except with probability about 2^-60 per check.
+//! aborts or yields the correct result, except with probability about 2^-60 per check. The many
+//! comparisons of [`evaluate_exposure`] have no MACs, and share one recursive check.
 //!
 //! A [`Session`] runs many *lanes* in lockstep, each with its own committee. All parties of a
 //! session must make the same calls in the same order, and the 7 parties of a lane must supply
@@ -19,6 +20,7 @@ mod session;
 mod share;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod wide;
 
 pub use circuits::daily::{
     INTEGER_LIMB_COUNT, LIMB_BIT_COUNT, evaluate_exposure, evaluate_integer_equalities,

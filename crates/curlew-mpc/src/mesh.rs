@@ -44,6 +44,9 @@ pub enum Abort {
     /// The shares of an opened value do not lie on one cubic.
     #[error("the shares of an opened value do not lie on one cubic")]
     InconsistentOpening,
+    /// The seats received different values from one king.
+    #[error("the seats received different values from one king")]
+    InconsistentAnnouncement,
     /// A product is wrong, or the shares of an input do not lie on one cubic.
     #[error("the multiplication check failed")]
     FailedCheck,
@@ -164,6 +167,22 @@ impl<E: Exchange> Mesh<E> {
             incoming.push(words);
         }
         incoming
+    }
+
+    /// [`Self::exchange_words`] for a mesh with one lane, with everything indexed by seat.
+    pub async fn exchange_by_seat(
+        &mut self,
+        outgoing: [Vec<Element>; COMMITTEE_SIZE],
+        incoming_counts: [usize; COMMITTEE_SIZE],
+    ) -> [Vec<Element>; COMMITTEE_SIZE] {
+        let peer_indices = self.lanes[0].peer_indices;
+        let (mut words, mut counts) = (vec![Vec::new(); COMMITTEE_SIZE], [0; COMMITTEE_SIZE]);
+        for ((peer, outgoing), count) in peer_indices.into_iter().zip(outgoing).zip(incoming_counts)
+        {
+            (words[peer], counts[peer]) = (outgoing, count);
+        }
+        let mut incoming = self.exchange_words(words, &counts).await;
+        peer_indices.map(|peer| std::mem::take(&mut incoming[peer]))
     }
 }
 

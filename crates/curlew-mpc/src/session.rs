@@ -17,8 +17,8 @@ use crate::{Abort, CommitteeError, Exchange, Field, Lanes, Opened, Product, Shar
 /// An aborted lane keeps taking part, so that the layout of messages is fixed, but opens nothing.
 /// Methods panic if an argument does not have one lane for each committee.
 pub struct Session<E: Exchange> {
-    mesh: Mesh<E>,
-    dealer: Dealer,
+    pub(crate) mesh: Mesh<E>,
+    pub(crate) dealer: Dealer,
     /// By lane, the share of the MAC key, which is never opened.
     mac_keys: Vec<Element>,
     /// By lane, `sum(a * z)` and `sum(a * m)` since the last check, as degree-6 shares. `None` if

@@ -3,7 +3,8 @@
 
 use curlew_crypto::{Element, Extension};
 
-use crate::{Abort, Exchange, Lanes, MAX_MAGNITUDE_BIT_COUNT, Session, Share};
+use crate::wide::WideLane;
+use crate::{Abort, Exchange, Lanes, MAX_MAGNITUDE_BIT_COUNT, Session};
 
 /// Limb `k` has the weight 2^(24 k).
 pub const LIMB_BIT_COUNT: usize = 24;
@@ -11,13 +12,15 @@ pub const LIMB_BIT_COUNT: usize = 24;
 /// The number of limbs of an integer in [`evaluate_integer_equalities`].
 pub const INTEGER_LIMB_COUNT: usize = 4;
 
-/// The most totals that are compared at once. It bounds a message to about 5 MB.
-const MAX_PASS_LENGTH: usize = 4096;
+/// Every limb is below this bound, and so is the sum of a group's high limbs.
+const LIMB_BOUND: u64 = 1 << (MAX_MAGNITUDE_BIT_COUNT - 1);
 
 /// Opens for each group of `group_length` consecutive `totals` whether every total is at most its
-/// entry in `limits`. A total is `real + 2^24 * imaginary`, with both limbs in [0, 2^58).
+/// entry in `limits`. A total is `real + 2^24 * imaginary`. Its limbs are in [0, 2^58), and so is the
+/// sum of a group's high limbs.
 ///
-/// It takes 30 rounds for every 4,096 totals, and 7 more.
+/// A total takes one comparison, and each group one more. A total whose limit raises the sum of its
+/// group's limits to 2^58 also takes a truncation.
 ///
 /// # Panics
 /// If `limits` and `totals` differ in length, or that is not a multiple of `group_length`.
@@ -29,25 +32,58 @@ pub async fn evaluate_exposure<E: Exchange>(
 ) -> Result<Vec<bool>, Abort> {
     assert_eq!(totals.len(), limits.len(), "lengths of totals and limits");
     assert!(totals.len().is_multiple_of(group_length), "group_length is {group_length}");
-    let mut breaches = Vec::with_capacity(totals.len());
-    for (totals, limits) in totals.chunks(MAX_PASS_LENGTH).zip(limits.chunks(MAX_PASS_LENGTH)) {
-        let totals = session.authenticate(&Lanes::from_single(totals.to_vec())).await;
-        let (low_margins, high_margins): (Vec<_>, Vec<_>) = (totals[0].iter().zip(limits))
-            .map(|(&total, &limit)| {
-                let [low, high] =
-                    [limit % (1 << LIMB_BIT_COUNT), limit >> LIMB_BIT_COUNT].map(Element::new);
-                (session.share_constant(0, Extension::new(low, high)) - total).split_words().into()
-            })
-            .unzip();
-        // floor((limit - total) / 2^24) has the sign of limit - total, and fits in the field.
-        let carries = session.truncate(&Lanes::from_single(low_margins), LIMB_BIT_COUNT).await;
-        let margins = Lanes::from_single(add_shares(&high_margins, &carries[0]));
-        breaches.extend(session.test_negative(&margins, MAX_MAGNITUDE_BIT_COUNT).await.items());
+    let mut margins = Margins::default();
+    for (totals, limits) in totals.chunks(group_length).zip(limits.chunks(group_length)) {
+        margins.add_group(totals, limits);
     }
-    let breach_counts = breaches.chunks(group_length).map(|group| group.iter().copied().sum());
-    let breach_counts = Lanes::from_single(breach_counts.collect());
-    let are_zero = session.test_zero(&breach_counts, &breach_counts.map(|_| 1)).await;
-    are_zero.get_lane(0).map(Vec::from)
+    let Margins { values: mut margins, low_margins, carry_indices } = margins;
+    let mut lane = WideLane::new(session);
+    // floor((limit - total) / 2^24) has the sign of limit - total, and fits in the field.
+    let carries = lane.truncate(&low_margins, LIMB_BIT_COUNT).await;
+    carry_indices.into_iter().zip(carries).for_each(|(index, carry)| margins[index] += carry);
+    let signs = lane.truncate(&margins, MAX_MAGNITUDE_BIT_COUNT).await;
+
+    // The other signs are meaningless if the guard is negative, so they are not added to its sign.
+    let breaches = signs.chunks(group_length + 1).flat_map(|signs| {
+        [signs[..group_length].iter().copied().sum::<Element>(), signs[group_length]]
+    });
+    let breaches = session.authenticate(&Lanes::from_single(breaches.collect())).await;
+    let group_lengths = Lanes::from_single(vec![2; totals.len() / group_length]);
+    session.test_zero(&breaches, &group_lengths).await.get_lane(0).map(Vec::from)
+}
+
+/// Shares of values of which one is negative exactly if a total of its group exceeds its limit.
+#[derive(Default)]
+struct Margins {
+    /// For each group, the margin of each total and then the guard.
+    values: Vec<Element>,
+    /// The margins of the low limbs of the totals with large limits.
+    low_margins: Vec<Element>,
+    /// For each of those, the index of the value that lacks its carry.
+    carry_indices: Vec<usize>,
+}
+
+impl Margins {
+    /// A total with a small limit is subtracted from it in the field, where it can wrap. The *guard*
+    /// is the sum of the margins of those totals' high limbs. If it is negative, one of them exceeds
+    /// its limit. Otherwise each is below 2^59, and none wraps.
+    fn add_group(&mut self, totals: &[Extension], limits: &[u64]) {
+        let (mut guard, mut limit_sum) = (Element::ZERO, 0);
+        for (&total, &limit) in totals.iter().zip(limits) {
+            let low_margin = Element::new(limit % (1 << LIMB_BIT_COUNT)) - total.real;
+            let high_margin = Element::new(limit >> LIMB_BIT_COUNT) - total.imaginary;
+            if limit < LIMB_BOUND - limit_sum {
+                limit_sum += limit;
+                guard += high_margin;
+                self.values.push(low_margin + high_margin * Element::new(1 << LIMB_BIT_COUNT));
+            } else {
+                self.low_margins.push(low_margin);
+                self.carry_indices.push(self.values.len());
+                self.values.push(high_margin);
+            }
+        }
+        self.values.push(guard);
+    }
 }
 
 /// Opens for each of `checks` whether all of its integers are zero, in 50 rounds. An integer is
@@ -73,8 +109,4 @@ pub async fn evaluate_integer_equalities<E: Exchange>(
     let are_zero =
         session.test_zero(&Lanes::from_single(limbs), &Lanes::from_single(group_lengths)).await;
     are_zero.get_lane(0).map(Vec::from)
-}
-
-fn add_shares(left: &[Share], right: &[Share]) -> Vec<Share> {
-    left.iter().zip(right).map(|(&left, &right)| left + right).collect()
 }

@@ -8,11 +8,11 @@ use curlew_mpc::testing::{COMMITTEE, Messages, run_committee, share_secrets};
 use curlew_mpc::{Abort, Lanes};
 use curlew_rules::ScreeningKey;
 
-use crate::daily::{run_equalities, run_exposure};
+use crate::daily::run_equalities;
 use crate::records::{create_keys, run_limit, run_sanctions, share_keys, share_payments};
 use crate::support::{add_to_word, deliver_all, unpack_message};
 
-type Intercept<'a> = &'a mut dyn FnMut(usize, &mut Messages);
+pub type Intercept<'a> = &'a mut dyn FnMut(usize, &mut Messages);
 
 /// The rounds of [`run_zero_test`].
 const PRODUCT_ROUND: usize = 4;
@@ -33,7 +33,7 @@ fn run_zero_test(value: u64, seed: u64, intercept: Intercept) -> Vec<Result<bool
 
 /// Makes the first of `committee` deal word `index` plus `error` on a valid cubic, which no opening
 /// can detect. The added cubic is zero at seats 1 to 3, whose shares come from seeds.
-fn add_to_dealing(
+pub fn add_to_dealing(
     messages: &mut Messages,
     committee: [usize; COMMITTEE_SIZE],
     index: usize,
@@ -46,7 +46,7 @@ fn add_to_dealing(
 }
 
 /// Returns the secrets of an opening round among peers in seat order, from the seats 2 to 5.
-fn reconstruct_opened(messages: &Messages) -> Vec<Element> {
+pub fn reconstruct_opened(messages: &Messages) -> Vec<Element> {
     let weights = compute_lagrange_weights([1, 2, 3, 4].map(|index| Seat::ALL[index]));
     let shares = [1, 2, 3, 4].map(|sender| unpack_message(&messages[&(sender, 0)]));
     let reconstruct = |index| {
@@ -60,7 +60,7 @@ fn reconstruct_opened(messages: &Messages) -> Vec<Element> {
 }
 
 /// Returns whether seats 2 to 7 send seat 1 no share: an aborted lane's status word, then zeros.
-fn is_opening_withheld(messages: &Messages) -> bool {
+pub fn is_opening_withheld(messages: &Messages) -> bool {
     (1..COMMITTEE_SIZE).all(|sender| {
         let words = unpack_message(&messages[&(sender, 0)]);
         words.iter().skip(1).all(|&word| word == Element::ZERO)
@@ -138,10 +138,7 @@ fn no_changed_word_changes_a_limit_result() {
 }
 
 #[test]
-fn no_changed_word_changes_a_daily_result() {
-    assert_lies_are_detected(COMMITTEE, 23, vec![false], |intercept| {
-        run_exposure(&[(6, 0, 5)], 1, intercept)
-    });
+fn no_changed_word_changes_a_conservation_result() {
     assert_lies_are_detected(COMMITTEE, 47, vec![true], |intercept| {
         run_equalities(&[vec![[1 << 24, -1, 0, 0]]], intercept)
     });
@@ -243,7 +240,7 @@ fn masked_value_is_not_opened_after_an_attack_on_its_mask() {
 }
 
 /// Checks that each pair of adjacent bits takes its 4 values about equally often.
-fn assert_uniform(words: &[Element]) {
+pub fn assert_uniform(words: &[Element]) {
     for (bit, digit) in (0..MODULUS.ilog2()).flat_map(|bit| [0, 1, 2, 3].map(|digit| (bit, digit)))
     {
         let count = words.iter().filter(|word| word.value() >> bit & 3 == digit).count();

@@ -78,7 +78,8 @@ fn exposure_is_exact_at_limits_and_beyond_64_bits() {
     let mut entries = Vec::new();
     for (low, high) in limbs.into_iter().flat_map(|low| limbs.map(|high| (low, high))) {
         let total = low.wrapping_add(high << 24);
-        let limits = [0, total.wrapping_sub(1), total, total.wrapping_add(1), u64::MAX];
+        let [below, above] = [total.wrapping_sub(1), total.wrapping_add(1)];
+        let limits = [0, below, total, above, (1 << 58) - 1, 1 << 58, u64::MAX];
         entries.extend(limits.map(|limit| (low, high, limit)));
     }
     let expected = entries.iter().map(is_within_limit).collect();
@@ -88,16 +89,40 @@ fn exposure_is_exact_at_limits_and_beyond_64_bits() {
 #[test]
 fn exposure_fails_a_group_with_any_breach_also_across_passes() {
     const GROUP_LENGTH: usize = 41;
+    const GROUP_COUNT: usize = 393;
     let mut rng = ChaCha8Rng::seed_from_u64(4);
-    let mut entries = Vec::from_iter((0..101 * GROUP_LENGTH).map(|_| {
-        let (low, high) = (rng.random_range(1..1 << 50), rng.random_range(0..1 << 39));
+    let mut entries = Vec::from_iter((0..GROUP_COUNT * GROUP_LENGTH).map(|_| {
+        let high_bit_count = if rng.random_ratio(1, 8) { 39 } else { 29 };
+        let (low, high) = (rng.random_range(1..1 << 50), rng.random_range(0..1 << high_bit_count));
         (low, high, low + (high << 24))
     }));
-    for group in (1..101).step_by(2) {
+    for group in (1..GROUP_COUNT).step_by(2) {
         entries[group * GROUP_LENGTH + (group + 23) % GROUP_LENGTH].2 -= 1;
     }
-    let expected = (0..101).map(|group| group % 2 == 0).collect();
+    let expected = (0..GROUP_COUNT).map(|group| group % 2 == 0).collect();
     assert_eq!(get_common_result(run_exposure(&entries, GROUP_LENGTH, deliver_all)), Ok(expected));
+}
+
+#[test]
+fn exposure_fails_a_total_that_wraps_to_less_than_its_limit() {
+    // 2^61 is 1 in the field. The last group has a small and a large limit, and passes.
+    let wrapping = (0, 1 << 37, 5);
+    let entries = [
+        [wrapping, (0, 0, 5)],
+        [(0, 0, (1 << 58) - 6), wrapping],
+        [(0, 0, u64::MAX), wrapping],
+        [(0, 0, (1 << 58) - 1), wrapping],
+        [(0, 1 << 37, 1 << 61), (5, 0, 5)],
+    ];
+    let results = run_exposure(entries.as_flattened(), 2, deliver_all);
+    assert_eq!(get_common_result(results), Ok(vec![false, false, false, false, true]));
+}
+
+#[test]
+fn exposure_fails_a_group_whatever_its_totals_wrap_to() {
+    // The meaningless signs of these totals are between -2 and 2, and must not cancel the guard's.
+    let entries = Vec::from_iter((1..64).map(|multiple| (0, multiple << 33, 0)));
+    assert_eq!(get_common_result(run_exposure(&entries, 1, deliver_all)), Ok(vec![false; 63]));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod attacks;
 mod daily;
+mod exposure_attacks;
 mod records;
 mod session;
 mod support;

@@ -1,0 +1,217 @@
+//! The check of many multiplications with logarithmic traffic, after Boneh et al. (CRYPTO 2019) and
+//! Goyal, Song and Zhu (CRYPTO 2020).
+//!
+//! Random coefficients turn the multiplications into one claim `<x, y> = z`. Each level cuts both
+//! vectors into k blocks, the coefficients of `f(t) = sum(x_i * t^i)` and `g(t) = sum(y_i * t^-i)`.
+//! The constant term of `h = <f, g>` is z, and the seats compute the other coefficients. For a coin
+//! r, the next claim is `<f(r), g(r)> = h(r)`. If a claim is false, so is the next one, unless r is
+//! one of 2k - 1 elements of the extension field.
+
+use curlew_crypto::vector::{add_scaled, dot};
+use curlew_crypto::{Element, Extension};
+
+use super::{LANE, WideLane};
+use crate::dealing::{SEED_WORD_COUNT, derive_seed, expand_seed};
+use crate::{Abort, Exchange, Field, Lanes};
+
+/// A level takes about k times its length in multiplications, and 3 rounds. Its k is this budget
+/// divided by its length, within the two bounds.
+const LEVEL_MULTIPLICATION_COUNT: usize = 1 << 20;
+const MIN_BLOCK_COUNT: usize = 4;
+const MAX_BLOCK_COUNT: usize = 64;
+
+/// The number of coefficients that are expanded at a time.
+const COEFFICIENT_CHUNK_LENGTH: usize = 1 << 12;
+
+/// Shares for which `left[j] * right[j]` should equal `products[j]`.
+#[derive(Default)]
+pub(super) struct Triples {
+    left: Vec<Element>,
+    right: Vec<Element>,
+    products: Vec<Element>,
+}
+
+impl Triples {
+    pub fn record(&mut self, left: &[Element], right: &[Element], products: &[Element]) {
+        self.left.extend_from_slice(left);
+        self.right.extend_from_slice(right);
+        self.products.extend_from_slice(products);
+    }
+
+    /// Scales `left` and `products` by the coefficients that `coins` expand to, and returns the
+    /// sum of the products.
+    fn apply_coefficients(&mut self, coins: &[Element]) -> Element {
+        let seed = derive_seed(coins);
+        let chunks = (self.left.chunks_mut(COEFFICIENT_CHUNK_LENGTH))
+            .zip(self.products.chunks(COEFFICIENT_CHUNK_LENGTH));
+        let mut sum = Element::ZERO;
+        for (index, (left, products)) in (0..).zip(chunks) {
+            let coefficients = expand_seed(&seed, index, left.len());
+            for ((left, &product), coefficient) in left.iter_mut().zip(products).zip(coefficients) {
+                *left *= coefficient;
+                sum += product * coefficient;
+            }
+        }
+        sum
+    }
+}
+
+impl<E: Exchange> WideLane<'_, E> {
+    /// Aborts the lane unless all multiplications since the last check are right. A wrong one passes
+    /// with probability 2^-60. It takes 10 rounds, and 3 for each level; 1 million have 5 levels.
+    pub(super) async fn verify(&mut self) {
+        self.compare_announcements().await;
+        // Random multiplications fill the last element of both vectors, so the operands of the last
+        // claim are uniform.
+        let mask_count = Extension::WORD_COUNT + self.triples.left.len() % Extension::WORD_COUNT;
+        let random = self.generate_random(2 * mask_count + SEED_WORD_COUNT).await;
+        let (coins, masks) = random.split_at(SEED_WORD_COUNT);
+        self.multiply(&masks[..mask_count], &masks[mask_count..]).await;
+        let coins = self.open_shares(coins.to_vec()).await;
+
+        let mut triples = std::mem::take(&mut self.triples);
+        let real = triples.apply_coefficients(&coins);
+        let mut left = Extension::from_words_mut(&mut triples.left);
+        let mut right = Extension::from_words_mut(&mut triples.right);
+        // With one operand conjugated, the real word of the inner product is that of the words.
+        right.iter_mut().for_each(|element| element.imaginary = -element.imaginary);
+        let (imaginary, _) = self.reduce_degree(vec![dot(left, right).imaginary], 0).await;
+        let mut product = Extension::new(real, imaginary[0]);
+        while left.len() > 1 {
+            let length;
+            (length, product) = self.compress_claim(left, right, product).await;
+            (left, right) = (&mut left[..length], &mut right[..length]);
+        }
+        let claim = Extension::as_words(&[left[0], right[0], product]).to_vec();
+        let claim = self.open_shares(claim).await;
+        if !matches!(*Extension::from_words(&claim), [left, right, product] if left * right == product)
+        {
+            self.session.mesh.lanes[LANE].record_abort(Abort::FailedCheck);
+        }
+    }
+
+    /// Aborts the lane unless all seats have the same announcements. With different factors for one
+    /// root, a king could otherwise make a valid bit that it knows.
+    async fn compare_announcements(&mut self) {
+        let digest = self.announcements.clone().finish();
+        let words = digest.0.as_chunks().0.iter().map(|&bytes| u64::from_le_bytes(bytes));
+        let words = Lanes::from_single(words.map(Element::new).collect());
+        let copies = self.session.broadcast(&words).await.values;
+        if copies.items().iter().any(|copies| copies.iter().any(|&copy| copy != copies[0])) {
+            self.session.mesh.lanes[LANE].record_abort(Abort::InconsistentAnnouncement);
+        }
+    }
+
+    /// Runs one level on the claim `<left, right> = product`. Returns the length of the next claim's
+    /// operands, which replace the start of `left` and `right`, and its product.
+    async fn compress_claim(
+        &mut self,
+        left: &mut [Extension],
+        right: &mut [Extension],
+        product: Extension,
+    ) -> (usize, Extension) {
+        let max_block_count =
+            (LEVEL_MULTIPLICATION_COUNT / left.len()).clamp(MIN_BLOCK_COUNT, MAX_BLOCK_COUNT);
+        let length = left.len().div_ceil(max_block_count);
+        let middle = left.len().div_ceil(length) - 1;
+        let mut coefficients = vec![Extension::ZERO; 2 * middle + 1];
+        for (left_index, left) in left.chunks(length).enumerate() {
+            for (right_index, right) in right.chunks(length).enumerate() {
+                if left_index != right_index {
+                    coefficients[middle + left_index - right_index] +=
+                        dot(&left[..left.len().min(right.len())], right);
+                }
+            }
+        }
+        coefficients.remove(middle);
+        let words = Extension::as_words(&coefficients).to_vec();
+        let (words, coin) = self.reduce_degree(words, Extension::WORD_COUNT).await;
+        let coin = Extension::from_words(&self.open_shares(coin).await)[0];
+        let mut coefficients = Extension::from_words(&words).to_vec();
+        coefficients.insert(middle, product);
+
+        let inverse = coin.invert();
+        fold_blocks(left, length, coin);
+        fold_blocks(right, length, inverse);
+        let first_weight = inverse.powers().nth(middle).expect("the powers do not end");
+        let weights = coin.powers().map(|power| power * first_weight);
+        (length, coefficients.iter().zip(weights).map(|(&term, weight)| term * weight).sum())
+    }
+}
+
+/// Replaces the first block of `length` `elements` by the sum of `block_i * factor^i`.
+fn fold_blocks(elements: &mut [Extension], length: usize, factor: Extension) {
+    let (sums, blocks) = elements.split_at_mut(length);
+    for (block, power) in blocks.chunks(length).zip(factor.powers().skip(1)) {
+        add_scaled(&mut sums[..block.len()], block, power);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_crypto::packing;
+    use curlew_crypto::sharing::extrapolate;
+
+    use super::*;
+    use crate::testing::{Messages, run_committee, share_secrets};
+
+    /// Checks the squares of `values`, of which some are wrong by `errors`.
+    fn run_check(
+        values: &[Element],
+        errors: &[(usize, Element)],
+        intercept: impl FnMut(usize, &mut Messages),
+    ) -> Vec<Option<Abort>> {
+        let mut squares = Vec::from_iter(values.iter().map(|&value| value * value));
+        errors.iter().for_each(|&(index, error)| squares[index] += error);
+        let (values, squares) = (share_secrets(values, 0), share_secrets(&squares, 1));
+        run_committee(
+            0,
+            async |seat, session| {
+                let mut lane = WideLane::new(session);
+                lane.triples.record(&values[seat], &values[seat], &squares[seat]);
+                lane.verify().await;
+                session.get_abort(LANE)
+            },
+            intercept,
+        )
+    }
+
+    #[test]
+    fn check_passes_exactly_if_every_product_is_right() {
+        // The lengths give 1 to 3 levels, with whole and partial last blocks.
+        for length in [1, 2, 3, 125, 126, 127, 128, 129, 8_193] {
+            let values = Vec::from_iter((0..length as u64).map(|index| Element::new(index + 2)));
+            assert_eq!(run_check(&values, &[], |_, _| ()), [None; 7], "length {length}");
+            for index in [0, length / 2, length - 1] {
+                let aborts = run_check(&values, &[(index, Element::ONE)], |_, _| ());
+                assert_eq!(aborts, [Some(Abort::FailedCheck); 7], "index {index} of {length}");
+            }
+        }
+    }
+
+    #[test]
+    fn errors_that_sum_to_zero_fail_the_check() {
+        for index in [1, 2, COEFFICIENT_CHUNK_LENGTH] {
+            let errors = [(0, Element::ONE), (index, -Element::ONE)];
+            let aborts = run_check(&[Element::ONE; 5_000], &errors, |_, _| ());
+            assert_eq!(aborts, [Some(Abort::FailedCheck); 7], "index {index}");
+        }
+    }
+
+    #[test]
+    fn last_claim_does_not_reveal_that_all_operands_are_zero() {
+        for length in [1, 2] {
+            let mut messages = Messages::new();
+            run_check(&vec![Element::ZERO; length], &[], |_, round| messages = round.clone());
+            let shares = [3, 2, 1, 0].map(|sender| {
+                let mut words = [Element::ZERO; 7];
+                packing::unpack(&messages[&(sender, 6)], &mut words).unwrap();
+                words
+            });
+            // The status word precedes the two operands.
+            let mut operands = [Element::ZERO; 4];
+            extrapolate(shares.each_ref().map(|words| &words[1..]), &mut operands);
+            assert!(!operands.contains(&Element::ZERO), "length {length}");
+        }
+    }
+}
