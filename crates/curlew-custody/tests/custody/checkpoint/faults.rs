@@ -68,9 +68,10 @@ fn row_whose_holders_are_all_away_delays_the_verdict_instead_of_changing_it() {
     assert!(!harness.wait_for_close(DATE)[&GROUP].exposure);
 }
 
-#[test]
-fn losing_a_whole_committee_strands_nothing() {
-    let mut harness = Harness::start(Config { auditor_counts: vec![4; 8], ..create_config(3, 8) });
+/// Runs two checkpoints and returns the second committee, unless it has 4 shares of one of its inputs.
+fn prepare_committee_loss(seed: u64) -> Option<(Harness, Vec<AuditorId>)> {
+    let config = Config { auditor_counts: vec![4; 8], ..create_config(seed, 8) };
+    let mut harness = Harness::start(config);
     harness.pay([(GROUP, 1, DAILY_LIMIT - 9)]);
     harness.state_balances(&[harness.create_statement(GROUP, 0)]);
     harness.run_checkpoint();
@@ -78,11 +79,17 @@ fn losing_a_whole_committee_strands_nothing() {
     harness.state_balances(&[harness.create_statement(GROUP, 0)]);
     harness.run_checkpoint();
     let lost = harness.list_attempts().pop().unwrap().list_members();
-    for (position, holders) in harness.simulation.list_rows() {
+    let is_recoverable = harness.simulation.list_rows().into_iter().all(|(position, holders)| {
         let survivor_count = holders.iter().filter(|(auditor, _)| !lost.contains(auditor)).count();
         let is_needed = position < TOTALS_START + 2 && !holders[0].1.flow.is_empty();
-        assert!(!is_needed || survivor_count >= 4, "the seed must spare row {position}");
-    }
+        !is_needed || survivor_count >= 4
+    });
+    is_recoverable.then_some((harness, lost))
+}
+
+#[test]
+fn losing_a_whole_committee_strands_nothing() {
+    let (mut harness, lost) = (3..20).find_map(prepare_committee_loss).unwrap();
     let nodes = lost.iter().copied().map(NodeId::Auditor).collect();
     harness.simulation.begin_fault(Fault::Crash(nodes, DiskState::Empty));
     // A row with exactly 4 holders left moves only once the others are known to be lost.
