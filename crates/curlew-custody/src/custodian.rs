@@ -39,6 +39,8 @@ pub enum CustodianOutput {
     Frame(NodeId, Bytes),
     /// An encoded entry, for `Auditor::submit_entry`.
     Entry(Bytes),
+    /// The job has staged rows, and waits for [`CustodyInput::DiskCounter`].
+    CounterRequest(JobId),
 }
 
 /// The state machine. Its methods block on the vault and compute for long, so it needs its own thread.
@@ -102,6 +104,7 @@ impl Custodian {
             closing_dates: BTreeSet::new(),
             mailbox,
             events,
+            disk_counters: BTreeMap::new(),
             posts,
             policies,
             evaluators: BTreeMap::new(),
@@ -138,6 +141,11 @@ impl Custodian {
             CustodyInput::Unreachable(auditors) => self.shared.borrow_mut().unreachable = auditors,
             CustodyInput::Disconnected(auditor) => {
                 self.shared.borrow_mut().interrupted.insert(auditor, self.last_job);
+            }
+            CustodyInput::DiskCounter(job, counter) => {
+                let counters = &mut self.shared.borrow_mut().disk_counters;
+                counters.insert(job, counter);
+                counters.retain(|job, _| self.tasks.contains_key(job));
             }
             CustodyInput::Fragment(sender, fragment) => {
                 let is_awaited =
@@ -195,7 +203,7 @@ impl Custodian {
         let (height, stored_height) = (block.result.header.height, self.vault.get_height());
         let changes: Vec<_> = block.result.list_custody_events().flat_map(get_changes).collect();
         let may_start =
-            followed.as_ref().is_some_and(|block| block.is_recent) && height > stored_height;
+            followed.as_ref().is_some_and(|block| block.may_start_jobs) && height > stored_height;
         let mut has_new_task = false;
         if let Some(CustodyBlock { network, policy, .. }) = followed {
             self.network = network;

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::future::poll_fn;
+use std::io;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::Poll;
@@ -11,7 +12,7 @@ use bytes::Bytes;
 use curlew_crypto::{Digest, Hasher, Keystore, Secret};
 use curlew_protocol::block::PolicyId;
 use curlew_protocol::custody::reaudit::Rule;
-use curlew_protocol::custody::{CustodyEvent, JobId, Post, PostBody};
+use curlew_protocol::custody::{CustodyEvent, DiskCounter, JobId, Post, PostBody};
 use curlew_protocol::entry::EntryBody;
 use curlew_protocol::message::{JobFragment, Message};
 use curlew_protocol::{AuditorId, Network, NodeId, codec};
@@ -20,7 +21,7 @@ use curlew_rules::{Policy, SettlementDate};
 use crate::CustodianOutput;
 use crate::mailbox::Mailbox;
 use crate::reaudit::Evaluator;
-use crate::vault::Vault;
+use crate::vault::{Row, Vault};
 
 /// A fragment delays the answers behind it on the same connection by at most its own length.
 const MAX_FRAGMENT_BYTES: usize = 256 << 10;
@@ -55,6 +56,7 @@ pub(crate) struct Shared {
     pub(crate) closing_dates: BTreeSet<SettlementDate>,
     pub(crate) mailbox: Mailbox,
     pub(crate) events: BTreeMap<JobId, VecDeque<JobEvent>>,
+    pub(crate) disk_counters: BTreeMap<JobId, DiskCounter>,
     pub(crate) posts: BTreeMap<JobId, PendingPost>,
     /// The policies that tasks use, by version; `None` until a ledger node has sent it.
     pub(crate) policies: BTreeMap<u64, (PolicyId, Option<Arc<Policy>>)>,
@@ -157,6 +159,18 @@ impl Job {
             let mut take =
                 |sender| Some((sender, shared.mailbox.take_message(self.id, round, sender)?));
             Poll::Ready(senders.iter().filter_map(|&sender| take(sender)).collect())
+        })
+        .await
+    }
+
+    /// Stages `rows`, and returns the store's durable counter that covers them. The post that
+    /// acknowledges them must carry it, so that the ledger recognizes any copy of the disk without them.
+    pub(crate) async fn stage_rows(&self, rows: Vec<Row>) -> io::Result<DiskCounter> {
+        self.vault.stage(self.id, rows)?;
+        self.shared.borrow_mut().outputs.push(CustodianOutput::CounterRequest(self.id));
+        poll_fn(|_| {
+            let counter = self.shared.borrow_mut().disk_counters.remove(&self.id);
+            counter.map(Ok).map_or(Poll::Pending, Poll::Ready)
         })
         .await
     }

@@ -3,24 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use curlew_custody::Custodian;
 use curlew_custody::vault::{Change, MemoryVault, Vault};
-use curlew_protocol::auditor::{Auditor, StoreCommand, StoredShares};
+use curlew_protocol::auditor::{Auditor, CustodyInput, StoreCommand, StoredShares};
 use curlew_protocol::byzantine::{AuditorBehaviour, FaultyAuditor};
 use curlew_protocol::codec::{self, Stored};
-use curlew_protocol::custody::{DiskCounter, DiskFinding};
+use curlew_protocol::custody::{DiskCounter, DiskFinding, JobId};
 use curlew_protocol::{AuditorId, NodeId};
 use rand::Rng;
 
 use crate::scheduler::Input;
 use crate::vault::ObservedVault;
 use crate::{DiskState, PlantedBug, Simulation};
-
-/// The time within which a report tells the ledger the counter that covers newly staged rows.
-const REPORT_DELAY_MS: u64 = 2000;
 
 /// The durable records, by batch.
 #[derive(Clone, Default)]
@@ -66,10 +62,8 @@ pub(crate) struct AuditorNode {
     pub was_disturbed: bool,
     /// The positions and generations of the rows that a liar has had the chance to corrupt.
     pub seen_rows: BTreeSet<(u64, u64)>,
-    /// Whether it returned with an old disk before it could report the counter that shows that.
-    pub may_hide_loss: bool,
-    has_staged: Arc<AtomicBool>,
-    staged_ms: Option<u64>,
+    /// The jobs that have staged rows, and wait for the next sync.
+    staged_jobs: Vec<JobId>,
     pub unsynced_commands: Vec<(u64, StoreCommand)>,
     /// Whether the ledger has checked the counter that the process started with.
     is_counter_confirmed: bool,
@@ -91,15 +85,17 @@ impl AuditorNode {
             distrusted_height: 0,
             was_disturbed: false,
             seen_rows: BTreeSet::new(),
-            may_hide_loss: false,
-            staged_ms: None,
-            has_staged: Arc::default(),
+            staged_jobs: Vec::new(),
             unsynced_commands: Vec::new(),
             is_counter_confirmed: false,
             backup: (Disk::default(), MemoryVault::new(id)),
             is_backup_fixed: false,
             filter: None,
         }
+    }
+
+    fn is_syncing(&self) -> bool {
+        !self.unsynced_commands.is_empty() || !self.staged_jobs.is_empty()
     }
 
     fn back_up_disk(&mut self) {
@@ -109,17 +105,14 @@ impl AuditorNode {
     /// Ends the process. A prefix of the unsynced commands reaches the disk.
     pub fn crash(&mut self, disk_state: DiskState, now_ms: u64, random: &mut impl Rng) {
         (self.machine, self.custodian) = (None, None);
+        self.staged_jobs.clear();
         let kept_count = random.random_range(0..=self.unsynced_commands.len());
         for (batch, command) in self.unsynced_commands.drain(..).take(kept_count) {
             self.disk.apply_command(batch, command);
         }
         let (disk, vault) = match disk_state {
             DiskState::Current => return,
-            DiskState::Old => {
-                self.may_hide_loss |=
-                    self.staged_ms.is_some_and(|it| now_ms < it + REPORT_DELAY_MS);
-                self.backup.clone()
-            }
+            DiskState::Old => self.backup.clone(),
             DiskState::Empty => (Disk::default(), MemoryVault::new(self.id)),
         };
         (self.disk, self.vault) = (disk, Arc::new(vault));
@@ -146,6 +139,14 @@ impl Simulation {
         }
     }
 
+    /// Makes the next sync of `id` advance its counter, and pass that to `job`.
+    pub(crate) fn request_disk_counter(&mut self, id: AuditorId, job: JobId) {
+        if !self.auditors[usize::from(id.0)].is_syncing() {
+            self.schedule_work(NodeId::Auditor(id), Input::DiskSynced);
+        }
+        self.auditors[usize::from(id.0)].staged_jobs.push(job);
+    }
+
     pub(crate) fn start_auditor(&mut self, id: AuditorId) {
         let (network, keystore) =
             (self.get_initial_network(id), self.fixture.get_keystore(NodeId::Auditor(id)));
@@ -164,7 +165,6 @@ impl Simulation {
         let vault = Arc::new(ObservedVault {
             vault: node.vault.clone(),
             planted_bug: self.config.planted_bug,
-            has_staged: node.has_staged.clone(),
         });
         node.custodian = Some(Custodian::new(network.clone(), id, keystore.clone(), vault, seed));
         let machine = Auditor::new(network.clone(), id, keystore, records);
@@ -191,6 +191,13 @@ impl Simulation {
                     }
                     node.disk.apply_command(batch, command);
                 }
+                let custodian = node.custodian.as_mut().expect("the process runs");
+                for job in node.staged_jobs.drain(..) {
+                    node.disk.counter.count += 1;
+                    machine.handle_disk_counter(node.disk.counter);
+                    let input = CustodyInput::DiskCounter(job, node.disk.counter);
+                    custodian.handle_input(now_ms, input).expect("it is in memory");
+                }
                 if self.scheduler.random.random_ratio(1, 6) && !node.is_backup_fixed {
                     node.back_up_disk();
                 }
@@ -204,20 +211,16 @@ impl Simulation {
 
     fn finish_auditor_round(&mut self, id: AuditorId, now_ms: u64) {
         let node = &mut self.auditors[usize::from(id.0)];
+        let is_syncing = node.is_syncing();
         let machine = node.machine.as_mut().expect("only a running process gets input");
-        let mut is_count_due = node.has_staged.swap(false, Ordering::Relaxed);
-        node.staged_ms = if is_count_due { Some(self.scheduler.now_ms) } else { node.staged_ms };
         match machine.poll_recorded_finding() {
             Some(DiskFinding::Start(counter)) => {
-                (node.disk.counter, node.is_counter_confirmed, is_count_due) =
-                    (counter, true, true);
+                node.disk.counter = DiskCounter { count: counter.count + 1, ..counter };
+                node.is_counter_confirmed = true;
+                machine.handle_disk_counter(node.disk.counter);
             }
             Some(DiskFinding::Damage(_)) => node.disk.damage = None,
             None => {}
-        }
-        if is_count_due && node.is_counter_confirmed {
-            node.disk.counter.count += 1;
-            machine.handle_disk_counter(node.disk.counter);
         }
         if let Some(positions) = node.disk.damage.clone() {
             machine.handle_damage(positions);
@@ -239,7 +242,7 @@ impl Simulation {
             _ => None,
         });
         let archived: Vec<_> = archived.collect();
-        let needs_sync = node.unsynced_commands.is_empty() && !commands.is_empty();
+        let needs_sync = !is_syncing && !commands.is_empty();
         node.unsynced_commands.extend(commands);
         let (sender, timeout_ms) = (NodeId::Auditor(id), machine.poll_timeout());
         for (batch, record) in archived {

@@ -106,6 +106,7 @@ impl Simulation {
                         .extend(self.filter_frame(id, recipient, frame).map(|it| (recipient, it)));
                 }
                 CustodianOutput::Entry(entry) => entries.extend(self.filter_entry(entry)),
+                CustodianOutput::CounterRequest(job) => self.request_disk_counter(id, job),
             }
         }
         let machine = self.auditors[usize::from(id.0)].machine.as_mut().expect("the process runs");

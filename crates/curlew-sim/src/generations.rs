@@ -87,8 +87,7 @@ impl Simulation {
             match event {
                 CustodyEvent::JobEnded(job) => drop(self.generations.running_jobs.remove(job)),
                 &CustodyEvent::Lost(auditor, height) => {
-                    let node = &mut self.auditors[usize::from(auditor.0)];
-                    (node.distrusted_height, node.may_hide_loss) = (height, false);
+                    self.auditors[usize::from(auditor.0)].distrusted_height = height;
                 }
                 &CustodyEvent::Day(DayEvent::Closing(date)) => {
                     self.record_event(HistoryEvent::DayClose(date));

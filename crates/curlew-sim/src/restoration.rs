@@ -73,7 +73,6 @@ impl Simulation {
     /// Whether `auditor` keeps the rows that it acknowledges, and tells the truth about them.
     pub(crate) fn is_honest_in_jobs(&self, auditor: AuditorId) -> bool {
         !self.config.job_liars.contains_key(&auditor)
-            && !self.auditors[usize::from(auditor.0)].may_hide_loss
             && self.config.faulty_auditors.get(&auditor) != Some(&AuditorBehaviour::DiscardedShares)
     }
 

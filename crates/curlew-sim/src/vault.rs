@@ -1,9 +1,8 @@
-//! The vault as a custodian sees it: it counts staged jobs, and can hold a planted bug.
+//! The vault as a custodian sees it: it can hold a planted bug.
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use curlew_crypto::Extension;
 use curlew_custody::vault::{Change, Columns, MemoryVault, Row, RowInfo, Vault};
@@ -14,8 +13,6 @@ use crate::PlantedBug;
 pub(crate) struct ObservedVault {
     pub vault: Arc<MemoryVault>,
     pub planted_bug: Option<PlantedBug>,
-    /// Set by each stage, which advances the disk's counter.
-    pub has_staged: Arc<AtomicBool>,
 }
 
 impl Vault for ObservedVault {
@@ -42,7 +39,6 @@ impl Vault for ObservedVault {
             }
             _ => {}
         }
-        self.has_staged.store(true, Ordering::Relaxed);
         self.vault.stage(job, rows)
     }
 

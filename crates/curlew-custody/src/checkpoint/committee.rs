@@ -82,11 +82,12 @@ impl Member<'_> {
             Ok(result) => result,
             Err(failure) => return Ok(CheckpointPost::Abort(failure)),
         };
-        self.job.vault.stage(self.job.id, self.create_rows(&totals))?;
+        let disk_counter = self.job.stage_rows(self.create_rows(&totals)).await?;
         let report =
             self.start.plan.create_report(&outcomes).expect("every subject has an outcome");
         let digest = report.compute_digest(&self.job.network, self.job.id);
-        Ok(CheckpointPost::Vote { outcomes, signature: self.job.keystore.sign(digest.as_ref()) })
+        let signature = self.job.keystore.sign(digest.as_ref());
+        Ok(CheckpointPost::Vote { outcomes, signature, disk_counter })
     }
 
     /// Decodes every participant's message of `round`, or names those that sent none or a bad one.

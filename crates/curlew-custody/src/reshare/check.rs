@@ -104,7 +104,8 @@ pub(super) async fn check_rows(
     }
     let [failed, tagged, unverified] =
         [failed, tagged, unverified].map(|positions| PositionSet::from_ascending(&positions));
-    (rows, Stored { failed, tagged, unverified, blame: checker.evidence.into_blame() })
+    let blame = checker.evidence.into_blame();
+    (rows, Stored { failed, tagged, unverified, blame, ..Stored::default() })
 }
 
 impl Checker<'_> {

@@ -89,13 +89,14 @@ pub(crate) async fn run_job(job: Job, start: Start) -> io::Result<()> {
         evidence.record_silent_holders(&job.network, silent.collect());
     }
     let received = values::send_values(&job, &assignment, &challenge, inputs, old_rows, new_seats);
-    let (rows, stored) = check::check_rows(&job, &assignment, &challenge, received, evidence).await;
+    let (rows, mut stored) =
+        check::check_rows(&job, &assignment, &challenge, received, evidence).await;
     let tagged_rows: Vec<_> = {
         let mut is_tagged = stored.tagged.to_cursor();
         rows.iter().filter(|row| is_tagged(row.info.position)).cloned().collect()
     };
     if !rows.is_empty() {
-        job.vault.stage(job.id, rows)?;
+        stored.disk_counter = job.stage_rows(rows).await?;
     }
     post(ResharePost::Stored(Box::new(stored)));
 

@@ -12,6 +12,7 @@ use curlew_custody::vault::Vault;
 use curlew_custody::{Custodian, CustodianOutput};
 use curlew_protocol::AuditorId;
 use curlew_protocol::auditor::{CustodyBlock, CustodyInput};
+use curlew_protocol::custody::{DiskCounter, JobId};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::process::{Clock, Identity};
@@ -49,6 +50,7 @@ fn get_cost(input: &CustodyInput) -> usize {
             }
             CustodyInput::Block(_)
             | CustodyInput::Disconnected(_)
+            | CustodyInput::DiskCounter(..)
             | CustodyInput::Unreachable(_) => return 0,
         }
 }
@@ -71,6 +73,10 @@ impl CustodyInputs {
 
     pub(super) fn send_block(&self, block: CustodyBlock) {
         let _ = self.sender.send(CustodyInput::Block(block));
+    }
+
+    pub(super) fn send_disk_counter(&self, job: JobId, counter: DiskCounter) {
+        let _ = self.sender.send(CustodyInput::DiskCounter(job, counter));
     }
 }
 

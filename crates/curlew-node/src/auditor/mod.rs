@@ -91,6 +91,7 @@ async fn drive_auditor(
                     match output {
                         CustodianOutput::Frame(peer, frame) => send_frames(&endpoint, hooks.filter_frames(vec![(peer, frame)])),
                         CustodianOutput::Entry(entry) => auditor.submit_entry(clock.now_ms(), &entry),
+                        CustodianOutput::CounterRequest(job) => store.send_request(Request { staged_job: Some(job), ..Request::default() }),
                     }
                 }
             }
@@ -102,7 +103,7 @@ async fn drive_auditor(
         let blocks = custody.inputs.send_all_but_blocks(auditor.poll_custody_inputs());
         let commands = hooks.filter_store_commands(auditor.poll_store_commands());
         let recorded_finding = auditor.poll_recorded_finding();
-        store.send_request(Request { commands, blocks, recorded_finding });
+        store.send_request(Request { commands, blocks, recorded_finding, staged_job: None });
         if !auditor.network().is_current(identity.node) {
             info!("the auditor is retired; destroy its key_file and data_directory");
             return Ok(store_roster(auditor.network(), &config.node.data_directory)?);

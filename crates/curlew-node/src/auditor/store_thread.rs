@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use curlew_custody::vault::Vault;
 use curlew_protocol::auditor::{CustodyBlock, StoreCommand};
-use curlew_protocol::custody::{DiskCounter, DiskFinding};
+use curlew_protocol::custody::{DiskCounter, DiskFinding, JobId};
 use curlew_store::{Damage, ShareStore};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
@@ -30,6 +30,8 @@ pub(super) struct Request {
     pub(super) blocks: Vec<CustodyBlock>,
     /// What the ledger has recorded about the disk.
     pub(super) recorded_finding: Option<DiskFinding>,
+    /// A job that waits for a durable counter that covers its staged rows.
+    pub(super) staged_job: Option<JobId>,
 }
 
 /// A result for the auditor.
@@ -73,8 +75,12 @@ impl StoreThread {
     /// Queues `request`. It blocks while the queue is full, so a slow disk stops the auditor from
     /// reading further shares. A failure arrives through `completions`.
     pub(super) fn send_request(&self, request: Request) {
-        let Request { commands, blocks, recorded_finding } = &request;
-        if !commands.is_empty() || !blocks.is_empty() || recorded_finding.is_some() {
+        let Request { commands, blocks, recorded_finding, staged_job } = &request;
+        if !commands.is_empty()
+            || !blocks.is_empty()
+            || recorded_finding.is_some()
+            || staged_job.is_some()
+        {
             let _ = self.requests.send(request);
         }
     }
@@ -101,10 +107,11 @@ fn run_requests(
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
             first => first.ok(),
         };
-        let mut stored_batches = Vec::new();
+        let (mut stored_batches, mut staged_jobs) = (Vec::new(), Vec::new());
         for request in first.into_iter().chain(requests.try_iter().take(QUEUE_CAPACITY)) {
             apply_commands(&mut store, request.commands, &mut stored_batches)?;
             request.blocks.into_iter().for_each(|block| custody.send_block(block));
+            staged_jobs.extend(request.staged_job);
             if let Some(finding) = request.recorded_finding {
                 has_pending_finding = false;
                 apply_recorded_finding(&mut store, finding)?;
@@ -116,6 +123,7 @@ fn run_requests(
             commit_seconds.observe(started_at.elapsed().as_secs_f64());
             let _ = completions.send(Ok(Completion::Committed(stored_batches, store.counter())));
         }
+        staged_jobs.into_iter().for_each(|job| custody.send_disk_counter(job, store.counter()));
         if Instant::now() >= maintenance_due {
             maintenance_due = Instant::now() + MAINTENANCE_INTERVAL;
             log_damage(&store.maintain()?);

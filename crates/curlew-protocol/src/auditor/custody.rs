@@ -9,7 +9,7 @@ use curlew_rules::Policy;
 
 use super::Auditor;
 use crate::block::{CertifiedBlock, PolicyId, SignedResult};
-use crate::custody::CustodyEvent;
+use crate::custody::{CustodyEvent, DiskCounter, JobId};
 use crate::follower::FollowedBlock;
 use crate::message::JobFragment;
 use crate::{AuditorId, Network};
@@ -24,8 +24,9 @@ pub struct CustodyBlock {
     pub policy: Option<(PolicyId, Arc<Policy>)>,
     /// Verifies the blocks that were skipped.
     pub verifier: Box<BeaconVerifier>,
-    /// Whether the auditor recently had no long backlog, so that a job which starts here can still be running.
-    pub is_recent: bool,
+    /// Whether the auditor takes part in the jobs that start here. The ledger must have checked its
+    /// disk, and after a long backlog such a job is probably over.
+    pub may_start_jobs: bool,
 }
 
 /// An input of the custodian.
@@ -47,6 +48,8 @@ pub enum CustodyInput {
     Unreachable(BTreeSet<AuditorId>),
     /// The connection to this auditor ended, so it may have restarted and left its jobs.
     Disconnected(AuditorId),
+    /// The store's durable counter, which covers the rows that the job has staged.
+    DiskCounter(JobId, DiskCounter),
 }
 
 #[derive(Default)]
@@ -103,7 +106,7 @@ impl Auditor {
                     .policy()
                     .map(|loaded| (loaded.id, loaded.compiled.policy().clone())),
                 verifier: Box::new(verifier.clone()),
-                is_recent: self.follower.is_last_block_recent(),
+                may_start_jobs: self.follower.is_last_block_recent() && self.disk.is_checked(),
             }));
         }
     }

@@ -22,6 +22,11 @@ pub(super) struct DiskReporter {
 }
 
 impl DiskReporter {
+    /// Whether the ledger has checked the counter that the store was opened with.
+    pub(super) fn is_checked(&self) -> bool {
+        !matches!(self.pending, Some(DiskFinding::Start(_)))
+    }
+
     pub(super) fn handle_event(&mut self, report: &DiskReport) {
         if report.nonce == self.nonce && self.pending.take().is_some() {
             (self.nonce, self.retry_due_ms) = (self.nonce.wrapping_add(1), None);

@@ -1,9 +1,9 @@
 //! Notices that an auditor has come back with an empty or an old disk, or has found corruption.
 //!
-//! A store counts the commits that it acknowledges, and every report carries the durable count. A
-//! restarted auditor stops counting until the ledger has compared its count with the greatest one
-//! reported. An honest restart therefore never shows a regression, and an old copy always does,
-//! however often it is restarted.
+//! A store counts the commits that it acknowledges, and every report, and every post that
+//! acknowledges staged rows, carries the durable count. A restarted auditor stops counting, and joins
+//! no job, until the ledger has compared its count with the greatest one reported. An honest restart
+//! therefore never shows a regression, and an old copy always does, however often it is restarted.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -62,7 +62,7 @@ struct DiskState {
     height: u64,
     /// The earliest time of the next finding.
     due_ms: u64,
-    /// The interval after the latest loss or damage, and its end.
+    /// The interval after the latest loss or damage, and its end. Only another one waits for that.
     repair_interval_ms: u64,
     repair_due_ms: u64,
 }
@@ -73,7 +73,6 @@ impl DiskState {
         let doubled_ms = if is_repeated { 2 * self.repair_interval_ms } else { 0 };
         self.repair_interval_ms = doubled_ms.clamp(MIN_INTERVAL_MS, MAX_INTERVAL_MS);
         self.repair_due_ms = now_ms + self.repair_interval_ms;
-        self.due_ms = self.repair_due_ms;
     }
 }
 
@@ -81,7 +80,7 @@ impl DiskState {
 pub(super) struct Disks(BTreeMap<AuditorId, DiskState>);
 
 impl Disks {
-    /// Records the counter in a report. A replayed one is lower, or of an earlier incarnation.
+    /// Records the counter in a report or a post. A replayed one is lower, or of an earlier incarnation.
     pub(super) fn record_counter(&mut self, auditor: AuditorId, counter: DiskCounter) {
         let known = &mut self.0.entry(auditor).or_default().counter;
         if counter.incarnation == known.incarnation {
@@ -97,9 +96,16 @@ impl Disks {
     ) {
         let (auditor, now) = (report.auditor, context.now);
         let state = self.0.entry(auditor).or_default();
+        let needs_repair = match report.finding {
+            DiskFinding::Start(counter) => {
+                counter.incarnation != state.counter.incarnation || counter < state.counter
+            }
+            DiskFinding::Damage(_) => true,
+        };
         // An auditor that was declared lost has no share that could be repaired.
         if !(state.height..now.height).contains(&report.height)
             || now.time_ms < state.due_ms
+            || needs_repair && now.time_ms < state.repair_due_ms
             || resharing.losses.contains(auditor, now.height)
         {
             return;
@@ -107,7 +113,8 @@ impl Disks {
         (state.height, state.due_ms) = (now.height, now.time_ms + MIN_INTERVAL_MS);
         match &mut report.finding {
             DiskFinding::Start(counter) => {
-                if counter.incarnation != state.counter.incarnation || *counter < state.counter {
+                context.jobs.record_restart(auditor);
+                if needs_repair {
                     *counter = DiskCounter { incarnation: now.height, count: 0 };
                     resharing.record_loss(context, vec![auditor], now.height);
                     state.delay_after_repair(now.time_ms);

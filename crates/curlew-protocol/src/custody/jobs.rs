@@ -1,10 +1,12 @@
 //! The running jobs, and the position ranges that they lock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+
+use crate::AuditorId;
 
 /// One attempt at a piece of work. A retry is a new job, so no message or staged row carries over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -28,6 +30,8 @@ pub(crate) enum Access {
 pub(crate) struct Jobs {
     last_id: u64,
     locks: BTreeMap<JobId, (Access, Vec<Range<u64>>)>,
+    /// The auditors whose start was recorded while a job ran.
+    restarts: BTreeSet<(JobId, AuditorId)>,
 }
 
 impl Jobs {
@@ -56,7 +60,17 @@ impl Jobs {
         written.flat_map(|(_, ranges)| ranges).map(|range| range.start).min()
     }
 
+    /// Records that `auditor` has left the running jobs, since a new process joins none of them.
+    pub(super) fn record_restart(&mut self, auditor: AuditorId) {
+        self.restarts.extend(self.locks.keys().map(|&job| (job, auditor)));
+    }
+
+    pub(super) fn has_left(&self, job: JobId, auditor: AuditorId) -> bool {
+        self.restarts.contains(&(job, auditor))
+    }
+
     pub(super) fn end(&mut self, job: JobId) {
         self.locks.remove(&job);
+        self.restarts.retain(|&(other, _)| other != job);
     }
 }

@@ -72,6 +72,17 @@ pub enum PostBody {
     Reaudit(ReauditPost),
 }
 
+impl PostBody {
+    /// The store's counter, if the post acknowledges staged rows.
+    fn get_disk_counter(&self) -> Option<DiskCounter> {
+        match self {
+            Self::Reshare(ResharePost::Stored(stored)) => Some(stored.disk_counter),
+            Self::Checkpoint(CheckpointPost::Vote { disk_counter, .. }) => Some(*disk_counter),
+            _ => None,
+        }
+    }
+}
+
 /// A change that every auditor must process, however long it was away.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "snake_case")]
@@ -272,6 +283,13 @@ impl Custody {
 
 impl Services {
     fn apply_post(&mut self, context: &Context<'_>, Post { auditor, job, body }: Post) {
+        // The disk was checked without this post, so it may lack the rows that the post acknowledges.
+        if context.jobs.has_left(job, auditor) {
+            return;
+        }
+        if let Some(counter) = body.get_disk_counter() {
+            self.disks.record_counter(auditor, counter);
+        }
         match body {
             PostBody::Checkpoint(post) => self.checkpoints.apply_post(context, job, auditor, post),
             PostBody::Reaudit(post) => self.reaudits.apply_post(context, job, auditor, post),

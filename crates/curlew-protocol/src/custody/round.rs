@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Context, PositionSet};
+use super::{Context, JobId, PositionSet};
 use crate::ledger::Instant;
 use crate::{AuditorId, Network};
 
@@ -19,6 +19,7 @@ const MIN_TIMEOUT_BLOCK_COUNT: u64 = 8;
 /// The posts of one step. The beacon of the block that closes a round is unpredictable to them.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Round<T> {
+    job: JobId,
     expected: BTreeSet<AuditorId>,
     pub(crate) posts: BTreeMap<AuditorId, T>,
     opened_at: Instant,
@@ -29,9 +30,14 @@ pub(crate) struct Round<T> {
 }
 
 impl<T> Round<T> {
-    pub(crate) fn open(now: Instant, expected: impl IntoIterator<Item = AuditorId>) -> Self {
+    pub(crate) fn open(
+        now: Instant,
+        job: JobId,
+        expected: impl IntoIterator<Item = AuditorId>,
+    ) -> Self {
         let expected = expected.into_iter().collect();
         Self {
+            job,
             expected,
             posts: BTreeMap::new(),
             opened_at: now,
@@ -71,20 +77,26 @@ impl<T> Round<T> {
         self.expected.iter().copied().filter(|auditor| !self.posts.contains_key(auditor))
     }
 
-    /// Whether everyone has posted, or those that have not are silent or have timed out.
-    pub(crate) fn is_closed(&self, context: &Context<'_>) -> bool {
-        self.list_absent().all(|auditor| context.is_silent(auditor)) || self.is_exhausted(context)
+    /// Those among them that can still post, because they have not restarted during the job.
+    pub(crate) fn list_stragglers(&self, context: &Context<'_>) -> impl Iterator<Item = AuditorId> {
+        self.list_absent().filter(|&auditor| !context.jobs.has_left(self.job, auditor))
     }
 
-    /// Whether everyone has posted or timed out, for a step that fails without a single post. The
-    /// stragglers' timeout grows with the time that the others took, so it suits any job size.
+    /// Whether every straggler is silent or has timed out.
+    pub(crate) fn is_closed(&self, context: &Context<'_>) -> bool {
+        self.list_stragglers(context).all(|auditor| context.is_silent(auditor))
+            || self.is_exhausted(context)
+    }
+
+    /// Whether every straggler has timed out, for a step that fails without a single post. Their
+    /// timeout grows with the time that the others took, so it suits any job size.
     pub(crate) fn is_exhausted(&self, context: &Context<'_>) -> bool {
         let now = context.now;
         let has_elapsed = |since: Instant, timeout_ms| {
             now.confirmed_ms - since.confirmed_ms >= timeout_ms
                 && now.height - since.height >= MIN_TIMEOUT_BLOCK_COUNT
         };
-        self.posts.len() == self.expected.len()
+        self.list_stragglers(context).next().is_none()
             || has_elapsed(self.opened_at, self.timeout_ms)
             || self.majority_at.is_some_and(|majority_at| {
                 let majority_ms = majority_at.confirmed_ms - self.opened_at.confirmed_ms;

@@ -1,17 +1,21 @@
 //! Auditors that come back with an old or an empty disk, or report corruption.
 
+use std::cell::RefCell;
 use std::ops::Range;
+use std::rc::Rc;
 
+use bytes::Bytes;
 use curlew_custody::vault::{Change, Vault};
-use curlew_protocol::custody::{CustodyEvent, DiskCounter, DiskFinding, DiskReport};
+use curlew_protocol::custody::reshare::ReshareEvent;
+use curlew_protocol::custody::{CustodyEvent, DiskCounter, DiskFinding, DiskReport, JobId};
 use curlew_protocol::entry::EntryBody;
 use curlew_protocol::{AuditorId, NodeId};
 use curlew_rules::MemberId;
-use curlew_sim::{DiskState, Fault, Simulation};
+use curlew_sim::{DiskState, Fault, FaultId, Simulation};
 
 use super::holders::assert_index_matches_vaults;
 use super::support::*;
-use crate::support::TIMEOUT_MS;
+use crate::support::{TIMEOUT_MS, crash_auditors};
 
 const AUDITOR: AuditorId = AuditorId(4);
 
@@ -90,6 +94,71 @@ fn copy_from_before_a_loss_is_a_loss_although_its_count_is_higher() {
     restart_auditor(&mut network.simulation, DiskState::Old, 0);
     assert_repaired(&mut network, 1..131);
     assert_eq!(count_losses(&network.simulation), 2);
+}
+
+/// Runs a refresh up to the acknowledgement of [`AUDITOR`], which has a backup from before it, and
+/// returns that entry. Neither the entry nor a later report has left the auditor, which is down.
+/// The acknowledgement of `straggler` is withheld too.
+fn crash_at_acknowledgement(
+    network: &mut Network,
+    straggler: Option<AuditorId>,
+) -> (Bytes, FaultId) {
+    let withheld = Rc::new(RefCell::new(None));
+    let captured = withheld.clone();
+    network.simulation.set_post_filter(move |post| {
+        let is_first = post.job == JobId(1) && is_acknowledgement(post);
+        if is_first && post.auditor == AUDITOR {
+            captured.replace(Some(post.clone()));
+        }
+        !is_first || post.auditor != AUDITOR && Some(post.auditor) != straggler
+    });
+    network.simulation.back_up_disk(AUDITOR);
+    network.start_refresh();
+    let simulation = &mut network.simulation;
+    assert!(simulation.run_until(TIMEOUT_MS, |_| withheld.borrow().is_some()));
+    let crash =
+        simulation.begin_fault(Fault::Crash(vec![NodeId::Auditor(AUDITOR)], DiskState::Old));
+    let post = withheld.borrow().clone().unwrap();
+    (simulation.fixture().sign_entry(EntryBody::Post(post)), crash)
+}
+
+#[test]
+fn old_disk_right_after_an_acknowledgement_is_a_loss() {
+    let mut network = Network::start(7, 30);
+    let (acknowledgement, crash) = crash_at_acknowledgement(&mut network, None);
+    network.simulation.add_entry(acknowledgement);
+    network.wait_for_event(|event| matches!(event, ReshareEvent::Committed(_)));
+    assert_eq!(network.list_commits()[0].missing, []);
+    network.simulation.end_fault(crash);
+    assert_repaired(&mut network, 1..31);
+    assert_eq!(count_losses(&network.simulation), 1);
+}
+
+#[test]
+fn acknowledgement_that_is_ordered_after_the_disk_check_does_not_count() {
+    let mut network = Network::start(7, 30);
+    // The straggler keeps the step open.
+    let (acknowledgement, crash) = crash_at_acknowledgement(&mut network, Some(AuditorId(0)));
+    network.simulation.end_fault(crash);
+    assert!(network.simulation.run_until(TIMEOUT_MS, |it| list_recorded(it).len() == 2));
+    assert!(network.list_commits().is_empty());
+    network.simulation.add_entry(acknowledgement);
+    network.wait_for_event(|event| matches!(event, ReshareEvent::Committed(_)));
+    assert_repaired(&mut network, 1..31);
+    assert_eq!(count_losses(&network.simulation), 0);
+}
+
+#[test]
+fn power_loss_ends_the_running_job_at_once() {
+    let mut network = Network::start(8, 30);
+    network.start_refresh();
+    network.wait_for_event(|event| matches!(event, ReshareEvent::Planned(_)));
+    let auditors = Vec::from_iter(network.simulation.network().auditors());
+    let crash = crash_auditors(&mut network.simulation, &auditors);
+    network.simulation.end_fault(crash);
+    assert!(network.wait_for_campaigns(3000));
+    network.assert_unchanged(7, &[]);
+    assert_eq!(network.simulation.get_status().suspects, []);
 }
 
 #[test]

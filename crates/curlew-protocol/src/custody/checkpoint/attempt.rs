@@ -80,7 +80,7 @@ impl Attempt {
         let expected =
             context.network.auditors().filter(|&auditor| !start.losses.is_permanent(auditor));
         let step =
-            Step::Calling(Round::open(context.now, expected).with_timeout(receive_timeout_ms));
+            Step::Calling(Round::open(context.now, job, expected).with_timeout(receive_timeout_ms));
         let step_timeout_ms = 2 * receive_timeout_ms + start.inputs.row_count / ROW_COUNT_PER_MS;
         context.emit(CustodyEvent::Checkpoint(job, CheckpointEvent::Started(Box::new(start))));
         Self {
@@ -117,7 +117,7 @@ impl Attempt {
             (Step::Freezing(round), CheckpointPost::Frozen) => {
                 return round.add_post(now, auditor, Some(()));
             }
-            (Step::Voting(round), CheckpointPost::Vote { outcomes, signature })
+            (Step::Voting(round), CheckpointPost::Vote { outcomes, signature, .. })
                 if round.is_awaited(auditor) =>
             {
                 let vote = DailyVote { auditor, signature };
@@ -171,7 +171,7 @@ impl Attempt {
                 let Some(selection) = self.close_roll_call(context, round, blame) else {
                     return Some(Ending::Failed);
                 };
-                let round = Round::open(now, selection.participants.iter().copied())
+                let round = Round::open(now, self.job, selection.participants.iter().copied())
                     .with_timeout(self.step_timeout_ms);
                 (self.selection, self.draw_height) = (Some(selection.clone()), now.height);
                 (CheckpointEvent::Selected(selection), Step::Dealing(round))
@@ -254,7 +254,8 @@ impl Attempt {
     /// A member from which a liar withholds a message must have the time to name that liar. Otherwise
     /// only the member would be blamed.
     fn open_committee_round<T>(&self, context: &Context<'_>, timeout_ms: u64) -> Round<T> {
-        let round = Round::open(context.now, self.list_members(context)).with_timeout(timeout_ms);
+        let round =
+            Round::open(context.now, self.job, self.list_members(context)).with_timeout(timeout_ms);
         round.extend_straggler_timeout(self.receive_timeout_ms)
     }
 

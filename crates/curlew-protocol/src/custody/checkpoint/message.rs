@@ -7,7 +7,7 @@ use curlew_crypto::{Digest, Signature};
 use serde::{Deserialize, Serialize};
 
 use super::{DailyOutcomes, Plan};
-use crate::custody::{Losses, TOTALS_START};
+use crate::custody::{DiskCounter, Losses, TOTALS_START};
 use crate::genesis::{MAX_AUDITOR_COUNT, MAX_FIRM_COUNT};
 use crate::{AuditorId, Committee, Draw, FirmId, Network};
 
@@ -110,6 +110,8 @@ pub enum CheckpointPost {
         outcomes: DailyOutcomes,
         /// The signature on the report that the outcomes give.
         signature: Signature,
+        /// The store's durable counter, which covers the totals.
+        disk_counter: DiskCounter,
     },
     /// The committee member gives up, in place of [`Self::Frozen`] or [`Self::Vote`].
     Abort(Failure),

@@ -88,7 +88,7 @@ impl Attempt {
     ) -> Self {
         let expected =
             context.network.auditors().filter(|&auditor| !start.losses.is_permanent(auditor));
-        let step = Step::Claiming(Round::open(context.now, expected));
+        let step = Step::Claiming(Round::open(context.now, job, expected));
         let attempt = Self {
             job,
             rule_version: start.rule_version,
@@ -205,7 +205,7 @@ impl Attempt {
         if assignment.planned.is_empty() {
             return Some(assignment.summarize(context, rates, self.job, &[]));
         }
-        let round = Round::open(context.now, participants.iter().copied());
+        let round = Round::open(context.now, self.job, participants.iter().copied());
         let plan = Plan { positions: assignment.planned.clone(), participants };
         context.emit(CustodyEvent::Reaudit(self.job, ReauditEvent::Planned(Box::new(plan))));
         self.step = Step::Voting(round, assignment);

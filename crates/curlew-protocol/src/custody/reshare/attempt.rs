@@ -76,7 +76,7 @@ impl Attempt {
             .filter(|&auditor| !start.selector.losses.is_permanent(auditor))
             .filter(|auditor| !evicted.contains(auditor));
         let avoided = start.selector.avoided.clone();
-        let step = Step::Claiming(Round::open(context.now, expected));
+        let step = Step::Claiming(Round::open(context.now, job, expected));
         let max_row_count = get_target_row_count(network, start.has_flows) as usize * 3 / 2;
         context.emit(CustodyEvent::Reshare(job, ReshareEvent::Started(Box::new(start))));
         let roster_version = network.roster_id().version;
@@ -137,21 +137,22 @@ impl Attempt {
         let (now, timeout_ms) = (context.now, self.piece.get_receive_timeout());
         let (event, step) = match &mut self.step {
             Step::Claiming(round) if round.is_closed(context) => {
-                suspects.record_absences(context, self.start_height, round.list_absent());
+                let stragglers = round.list_stragglers(context);
+                suspects.record_absences(context, self.start_height, stragglers);
                 let absent: Vec<_> =
                     round.list_absent().chain(self.evicted.iter().copied()).collect();
                 let claims = std::mem::take(&mut round.posts);
                 let Some(plan) = self.create_plan(context, &claims, &absent, suspects) else {
                     return Some(self.summarize(0));
                 };
-                let round =
-                    Round::open(now, claims.into_keys()).extend_straggler_timeout(timeout_ms);
+                let round = Round::open(now, self.job, claims.into_keys())
+                    .extend_straggler_timeout(timeout_ms);
                 (ReshareEvent::Planned(Box::new(plan)), Step::Freezing(round))
             }
             Step::Freezing(round) if round.is_closed(context) => {
                 suspects.record_absences(context, self.start_height, round.list_absent());
                 let participants: Vec<_> = round.posts.keys().copied().collect();
-                let round = Round::open(now, participants.iter().copied())
+                let round = Round::open(now, self.job, participants.iter().copied())
                     .extend_straggler_timeout(timeout_ms);
                 (ReshareEvent::Challenged { participants }, Step::Storing(round))
             }
@@ -167,7 +168,7 @@ impl Attempt {
                     return Some(self.commit(context, &stored, &tagged, &BTreeMap::new()));
                 }
                 let participants: Vec<_> = stored.keys().copied().collect();
-                let round = Round::open(now, participants.iter().copied())
+                let round = Round::open(now, self.job, participants.iter().copied())
                     .extend_straggler_timeout(2 * timeout_ms);
                 let event = ReshareEvent::KeysSpent { positions: tagged.clone(), participants };
                 (event, Step::CheckingTags { stored, tagged, round })

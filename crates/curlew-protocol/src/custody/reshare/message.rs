@@ -6,7 +6,7 @@ use curlew_crypto::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::AuditorId;
-use crate::custody::{Losses, PositionSet};
+use crate::custody::{DiskCounter, Losses, PositionSet};
 
 /// Which rows of a job's range are to move. Holders evaluate it on their own rows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,6 +131,8 @@ pub struct Stored {
     pub unverified: PositionSet,
     /// The cause of the failures.
     pub blame: Blame,
+    /// The store's durable counter, which covers the stored rows.
+    pub disk_counter: DiskCounter,
 }
 
 /// A new holder's result of checking repair tags. An inconclusive row is in neither set.
