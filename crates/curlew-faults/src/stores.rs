@@ -1,8 +1,7 @@
 //! Reads which positions the auditors' stores hold.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use curlew::cluster::{LocalCluster, Node, Role};
@@ -11,11 +10,10 @@ use curlew_history::{Event, Fault, Record};
 use curlew_protocol::auditor::StoredShares;
 use curlew_protocol::codec::Stored;
 use curlew_protocol::custody::TOTALS_START;
-use curlew_protocol::{ACCEPTANCE_QUORUM, AuditorId, NodeId};
+use curlew_protocol::{ACCEPTANCE_QUORUM, NodeId};
 use curlew_rules::Payment;
-use curlew_store::{ShareStore, inspect_vault};
+use curlew_store::{inspect_intake, inspect_vault};
 
-use crate::disk::list_files;
 use crate::records::RecordReader;
 
 pub fn open_keystore(auditor: &Node) -> anyhow::Result<SoftwareKeystore> {
@@ -47,23 +45,15 @@ pub fn list_readable_positions(auditor: &Node) -> anyhow::Result<BTreeSet<u64>> 
     Ok(positions)
 }
 
-/// Returns the positions in the intake log of `auditor`, with their generations. Each segment is
-/// read alone, so that an item counts until it is erased, even if a later one marks it as removed.
+/// Returns the positions in the intake log of `auditor`, with their generations. An item counts until
+/// it is erased, even if a later record marks it as removed.
 pub fn list_open_positions(auditor: &Node) -> anyhow::Result<BTreeMap<u64, u64>> {
-    let (keystore, store) = (open_keystore(auditor)?, get_store_path(auditor));
-    let mut positions = BTreeMap::new();
-    for segment in list_files(&store.join("intake"))? {
-        let copy = tempfile::tempdir_in(&auditor.directory)?;
-        fs::create_dir(copy.path().join("intake"))?;
-        for path in [Path::new("identity"), segment.strip_prefix(&store)?] {
-            fs::copy(store.join(path), copy.path().join(path))?;
-        }
-        let (_, recovery) = ShareStore::open(copy.path(), &keystore, AuditorId(0))?;
-        for (batch, record) in recovery.open_items {
-            let header = StoredShares::from_stored(&record)?.header;
-            positions
-                .extend(header.indices.iter().map(|index| (batch + index as u64, header.height)));
-        }
+    let (mut items, mut positions) = (Vec::new(), BTreeMap::new());
+    let add_item = |batch, record| items.push((batch, record));
+    inspect_intake(get_store_path(auditor), &open_keystore(auditor)?, add_item)?;
+    for (batch, record) in items {
+        let header = StoredShares::from_stored(&record)?.header;
+        positions.extend(header.indices.iter().map(|index| (batch + index as u64, header.height)));
     }
     Ok(positions)
 }

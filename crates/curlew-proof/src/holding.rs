@@ -2,11 +2,12 @@
 
 use std::fmt;
 
-use curlew_crypto::packing::PackingError;
-use curlew_crypto::{Extension, Seat};
+use curlew_crypto::packing::{self, PackingError};
+use curlew_crypto::{COMMITTEE_SIZE, Extension, Seat, THRESHOLD};
 
 use crate::answer::{Answer, AnswerCheck};
-use crate::codec::{DecodeError, read_array};
+use crate::codec::{DecodeError, read_array, read_slice};
+use crate::repair_tag::ShortHash;
 use crate::{ANSWER_LENGTH, RetainedShare};
 
 /// A verified share without its witness: enough to reach the verdict after a restart.
@@ -18,6 +19,12 @@ pub struct Holding {
 }
 
 impl Holding {
+    /// The number of bytes that [`Self::write`] appends after the retained part.
+    pub const PENDING_LENGTH: usize = ANSWER_LENGTH
+        + 16
+        + packing::get_packed_length(2 * THRESHOLD)
+        + (COMMITTEE_SIZE - 1) * size_of::<ShortHash>();
+
     /// The holder's seat.
     pub fn seat(&self) -> Seat {
         self.retained.seat()
@@ -44,6 +51,12 @@ impl Holding {
         output.extend_from_slice(&self.answer());
         output.extend_from_slice(&self.answer_check.answer_weight.to_bytes());
         self.answer_check.write_for_seat(self.seat(), output);
+    }
+
+    /// Like [`RetainedShare::skip`], for the output of [`Self::write`].
+    pub fn skip<'a>(input: &mut &'a [u8]) -> Result<Option<&'a [u8]>, DecodeError> {
+        let retained = RetainedShare::skip(input)?;
+        read_slice(input, Self::PENDING_LENGTH).map(|_| retained)
     }
 
     /// Reads [`Self::write`] from the start of `input` and advances `input` past it.

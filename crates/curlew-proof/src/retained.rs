@@ -5,7 +5,7 @@ use std::fmt;
 use curlew_crypto::{Element, Extension, Seat, Secret, expand_key, packing};
 use curlew_rules::SizeClass;
 
-use crate::codec::{DecodeError, read_array, read_words};
+use crate::codec::{DecodeError, read_array, read_slice, read_words};
 use crate::layout::{RetainedLayout, is_seeded};
 use crate::repair_tag::{ShortHash, TaggedVector};
 
@@ -97,15 +97,24 @@ impl RetainedShare {
         }
     }
 
+    /// Advances `input` past [`Self::write`] without decoding it. Returns the encoding if it has
+    /// words, and `None` if it has a key.
+    pub fn skip<'a>(input: &mut &'a [u8]) -> Result<Option<&'a [u8]>, DecodeError> {
+        let start = *input;
+        let (seat, size_class, member_count) = read_header(input)?;
+        let word_count = RetainedLayout::new(size_class.key_count(), member_count).word_count();
+        let content_length = if is_seeded(seat) {
+            size_of::<Secret>()
+        } else {
+            packing::get_packed_length(word_count)
+        };
+        read_slice(input, size_of::<[ShortHash; 2]>() + content_length)?;
+        Ok((!is_seeded(seat)).then(|| &start[..start.len() - input.len()]))
+    }
+
     /// Reads [`Self::write`] from the start of `input` and advances `input` past it.
     pub fn read(input: &mut &[u8]) -> Result<Self, DecodeError> {
-        let [header, last_member] = read_array(input)?;
-        let (Ok(seat), Some(&size_class)) =
-            (Seat::try_from(header & 0xf), SizeClass::ALL.get(usize::from(header >> 4)))
-        else {
-            return Err(DecodeError::InvalidHeader(header));
-        };
-        let member_count = usize::from(last_member) + 1;
+        let (seat, size_class, member_count) = read_header(input)?;
         let repair_key_hashes = [read_array(input)?, read_array(input)?];
         let content = if is_seeded(seat) {
             ShareContent::Key(Secret::from(read_array(input)?))
@@ -116,6 +125,15 @@ impl RetainedShare {
             ShareContent::Words(words)
         };
         Ok(Self { seat, size_class, member_count, repair_key_hashes, content })
+    }
+}
+
+/// Returns the seat, the size class and the number of members.
+fn read_header(input: &mut &[u8]) -> Result<(Seat, SizeClass, usize), DecodeError> {
+    let [header, last_member] = read_array(input)?;
+    match (Seat::try_from(header & 0xf), SizeClass::ALL.get(usize::from(header >> 4))) {
+        (Ok(seat), Some(&size_class)) => Ok((seat, size_class, usize::from(last_member) + 1)),
+        _ => Err(DecodeError::InvalidHeader(header)),
     }
 }
 

@@ -9,8 +9,8 @@ use curlew_crypto::sharing::compute_lagrange_weights;
 use curlew_crypto::{Element, Extension, Seat};
 use curlew_proof::repair_tag::{TaggedVector, compute_flow_tag, compute_record_tag, hash_key};
 use curlew_proof::{
-    DecodeError, Evaluation, Holding, RetainedShare, ShareWords, Statement, share_length,
-    verify_share,
+    DecodeError, Evaluation, Holding, RetainedShare, ShareContent, ShareWords, Statement,
+    share_length, verify_share,
 };
 use curlew_rules::SizeClass;
 use proptest::prelude::*;
@@ -34,7 +34,15 @@ fn holdings_reach_the_outcome_after_a_round_trip() {
             let mut log = Vec::new();
             network.commit_and_deal(&payment).iter().for_each(|holding| holding.write(&mut log));
             let input = &mut &log[..];
-            let holdings = Seat::ALL.map(|_| Holding::read(input).unwrap());
+            let holdings = Seat::ALL.map(|_| {
+                let (mut skipped, mut retained) = (*input, Vec::new());
+                let holding = Holding::read(input).unwrap();
+                holding.write_retained(&mut retained);
+                let has_words = matches!(holding.retained().content(), ShareContent::Words(_));
+                assert_eq!(Holding::skip(&mut skipped), Ok(has_words.then_some(&retained[..])));
+                assert_eq!(skipped, *input);
+                holding
+            });
             assert!(input.is_empty());
             assert_eq!(holdings.each_ref().map(Holding::seat), Seat::ALL);
             let expected = network.policy.policy().evaluate(&payment);

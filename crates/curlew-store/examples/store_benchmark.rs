@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use curlew_custody::vault::{Columns, Vault};
 use curlew_rules::SizeClass;
-use curlew_store::testing::generate_archive_record;
+use curlew_store::testing::{generate_archive_record, generate_open_record};
 
 use self::common::{get_cpu_seconds, measure_directory, open_store, parse_arguments};
 
@@ -19,8 +19,6 @@ const COMMITS_PER_SECOND: u64 = 40;
 const ITEMS_PER_COMMIT: u64 = 20;
 /// The positions of an item, for each of its rows.
 const POSITIONS_PER_ROW: usize = 8;
-/// What an open share takes beyond its retained part.
-const ANSWER_BYTES: usize = 250;
 const OPEN_ITEM_COUNT: u64 = 400;
 
 struct Workload {
@@ -65,7 +63,7 @@ fn main() {
     let indices = (0..row_count.min(64)).map(|row| row * POSITIONS_PER_ROW).collect();
     let retained = generate_archive_record(&mut rand::rng(), 1, indices, 40, &SizeClass::ALL[..1]);
     let workload = &Workload {
-        item: vec![1; retained.len() + row_count * ANSWER_BYTES],
+        item: generate_open_record(&retained),
         retained,
         batch_size: (row_count * POSITIONS_PER_ROW) as u64,
         commit_count: seconds as u64 * COMMITS_PER_SECOND,

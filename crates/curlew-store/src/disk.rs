@@ -8,12 +8,12 @@ use std::path::Path;
 /// The unit of writes. Data is never written to a block that holds durable records.
 pub(crate) const BLOCK_BYTES: usize = 4096;
 
+/// A longer read first asks for the file's length, to bound its buffer.
+const MAX_UNCHECKED_READ_BYTES: usize = 1 << 20;
+
 pub(crate) trait Disk: Send + Sync {
     /// Creates the file if it does not exist, and keeps its content if it does.
     fn open_for_writing(&self, path: &Path) -> io::Result<Box<dyn WritableFile>>;
-    /// Like [`Self::open_for_writing`], for data that is read again and so should stay in the page
-    /// cache.
-    fn open_for_cached_writing(&self, path: &Path) -> io::Result<Box<dyn WritableFile>>;
     fn open_for_reading(&self, path: &Path) -> io::Result<Box<dyn ReadableFile>>;
     fn list_file_names(&self, directory: &Path) -> io::Result<Vec<String>>;
     fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()>;
@@ -39,18 +39,10 @@ pub(crate) struct SystemDisk;
 
 impl Disk for SystemDisk {
     fn open_for_writing(&self, path: &Path) -> io::Result<Box<dyn WritableFile>> {
-        // Direct I/O keeps data that is rarely read out of the page cache, and leaves no dirty
-        // pages for a later writeback burst. `EINVAL` means that the file system lacks it.
-        #[cfg(target_os = "linux")]
-        match create_write_options().custom_flags(libc::O_DIRECT).open(path) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {}
-            file => return Ok(Box::new(AlignedFile { file: file?, buffer: Vec::new() })),
-        }
-        self.open_for_cached_writing(path)
-    }
-
-    fn open_for_cached_writing(&self, path: &Path) -> io::Result<Box<dyn WritableFile>> {
-        Ok(Box::new(create_write_options().open(path)?))
+        // Not direct I/O: checkpoints read the flows from the page cache within a minute.
+        Ok(Box::new(
+            OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path)?,
+        ))
     }
 
     fn open_for_reading(&self, path: &Path) -> io::Result<Box<dyn ReadableFile>> {
@@ -88,12 +80,6 @@ impl Disk for SystemDisk {
     }
 }
 
-fn create_write_options() -> OpenOptions {
-    let mut options = OpenOptions::new();
-    options.write(true).create(true).mode(0o600);
-    options
-}
-
 impl WritableFile for File {
     fn write_blocks(&mut self, offset: u64, blocks: &[u8]) -> io::Result<()> {
         self.write_all_at(blocks, offset)
@@ -104,33 +90,22 @@ impl WritableFile for File {
     }
 }
 
-/// Writes from memory that is aligned as direct I/O requires.
-struct AlignedFile {
-    file: File,
-    buffer: Vec<u8>,
-}
-
-impl WritableFile for AlignedFile {
-    fn write_blocks(&mut self, offset: u64, blocks: &[u8]) -> io::Result<()> {
-        if self.buffer.len() < blocks.len() + BLOCK_BYTES {
-            self.buffer = vec![0; blocks.len().next_power_of_two() + BLOCK_BYTES];
-        }
-        let start = self.buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
-        let aligned = &mut self.buffer[start..][..blocks.len()];
-        aligned.copy_from_slice(blocks);
-        self.file.write_all_at(aligned, offset)
-    }
-
-    fn sync_data(&mut self) -> io::Result<()> {
-        self.file.sync_data()
-    }
-}
-
 impl ReadableFile for File {
-    fn read_range(&self, offset: u64, max_length: usize) -> io::Result<Vec<u8>> {
-        let available_bytes = self.metadata()?.len().saturating_sub(offset);
-        let mut bytes = vec![0; available_bytes.min(max_length as u64) as usize];
-        self.read_exact_at(&mut bytes, offset)?;
+    fn read_range(&self, offset: u64, mut max_length: usize) -> io::Result<Vec<u8>> {
+        if max_length > MAX_UNCHECKED_READ_BYTES {
+            let available_bytes = self.metadata()?.len().saturating_sub(offset);
+            max_length = available_bytes.min(max_length as u64) as usize;
+        }
+        let (mut bytes, mut length) = (vec![0; max_length], 0);
+        while length < max_length {
+            match self.read_at(&mut bytes[length..], offset + length as u64) {
+                Ok(0) => break,
+                Ok(count) => length += count,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        bytes.truncate(length);
         Ok(bytes)
     }
 }

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
+use crate::attachment::{Attachments, BatchReferences, Reference};
 use crate::error::{Damage, Result};
 use crate::maintenance::{ActiveSegment, FileNumber, Outcome, Plan, Victim};
 use crate::segment::{Label, Location};
@@ -28,6 +29,8 @@ struct SegmentUsage {
     needs_erasure: bool,
     /// The keys of all items in the segment, open or not.
     keys: Vec<u64>,
+    /// Above the position of every attachment in the segment.
+    attachment_end: u64,
 }
 
 pub(crate) struct Intake {
@@ -60,12 +63,28 @@ impl Intake {
         self.open_items.insert(key, address);
     }
 
+    /// Puts an item without attachments.
     pub(crate) fn put(&mut self, key: u64, bytes: &[u8]) -> Result<()> {
-        let location = self.active.writer.append_item(key, bytes)?;
+        self.put_with_attachments(key, bytes, &Attachments::default()).map(drop)
+    }
+
+    /// Returns references that stay readable from the next commit until their positions are released.
+    pub(crate) fn put_with_attachments(
+        &mut self,
+        key: u64,
+        bytes: &[u8],
+        Attachments { positions, ranges }: &Attachments,
+    ) -> Result<BatchReferences> {
+        let (location, addresses) = self.active.writer.append_item(key, bytes, ranges)?;
         self.close_item(key);
         self.insert_item(key, ItemAddress { segment: self.active.label, location });
-        self.segments.entry(self.active.label).and_modify(|usage| usage.keys.push(key));
-        Ok(())
+        let usage = self.segments.get_mut(&self.active.label).expect("the segment is registered");
+        usage.keys.push(key);
+        usage.attachment_end =
+            positions.iter().map(|at| at + 1).fold(usage.attachment_end, u64::max);
+        let file_number = self.active.file_number;
+        let references = addresses.into_iter().map(|address| Reference { file_number, address });
+        Ok(positions.iter().copied().zip(references).collect())
     }
 
     pub(crate) fn commit(&mut self) -> Result<()> {
@@ -144,7 +163,7 @@ impl Intake {
         });
         let victims = victims.map(|(label, usage)| {
             self.erasing_keys.extend(usage.keys);
-            Victim::new(label, usage.file_number)
+            Victim::new(label, usage.file_number, usage.attachment_end)
         });
         let victims = victims.collect();
         self.assign_open_items(victims)
@@ -218,6 +237,12 @@ impl Intake {
 
 impl SegmentUsage {
     fn new(file_number: FileNumber) -> Self {
-        Self { file_number, open_bytes: 0, needs_erasure: false, keys: Vec::new() }
+        Self {
+            file_number,
+            open_bytes: 0,
+            needs_erasure: false,
+            keys: Vec::new(),
+            attachment_end: 0,
+        }
     }
 }

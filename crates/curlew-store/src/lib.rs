@@ -5,13 +5,16 @@
 //! seconds. The rows that outlive a verdict live in the [`DiskVault`]. `docs/storage.md` describes
 //! the formats and guarantees.
 
+mod attachment;
 mod counter;
 mod directory;
 mod disk;
+mod erased_files;
 mod error;
 mod intake;
 mod maintenance;
 mod recovery;
+mod secret_bytes;
 mod segment;
 mod store;
 #[cfg(any(test, feature = "testing"))]
@@ -21,7 +24,7 @@ mod tests;
 mod vault;
 
 pub use error::{Damage, DamageKind, StoreError};
-pub use recovery::Recovery;
+pub use recovery::{Recovery, inspect_intake};
 pub use store::ShareStore;
 pub use vault::{DiskVault, RowStatus, inspect_vault, list_vault_ranges};
 

@@ -5,13 +5,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use crate::directory::{Directory, INTAKE};
+use crate::erased_files::ErasedFiles;
 use crate::error::{Damage, IoContext, Result};
 use crate::intake::ItemAddress;
 use crate::segment::{Label, Location, SegmentReader, SegmentWriter, erase_segment};
 
 /// Closing one copied item makes a later round copy the rest of its segment, so these are small.
 const COPY_SEGMENT_BYTES: usize = 4 << 20;
-const MAX_FREE_FILES: usize = 3;
 
 /// The name of an intake file, which it keeps when it is recycled.
 pub(crate) type FileNumber = u64;
@@ -30,15 +30,18 @@ pub(crate) struct ActiveSegment {
 pub(crate) struct Victim {
     pub(crate) label: Label,
     pub(crate) file_number: FileNumber,
+    /// Above the position of every attachment in the file.
+    pub(crate) attachment_end: u64,
     pub(crate) open_items: Vec<(Location, u64)>,
 }
 
 impl Victim {
-    pub(crate) fn new(label: Label, file_number: FileNumber) -> Self {
-        Self { label, file_number, open_items: Vec::new() }
+    pub(crate) fn new(label: Label, file_number: FileNumber, attachment_end: u64) -> Self {
+        Self { label, file_number, attachment_end, open_items: Vec::new() }
     }
 }
 
+#[derive(Default)]
 pub(crate) struct Plan {
     /// The keys that were archived since the last round.
     pub(crate) archived_keys: Vec<u64>,
@@ -64,8 +67,7 @@ pub(crate) struct Outcome {
 
 pub(crate) struct Maintainer {
     directory: Arc<Directory>,
-    /// Erased files that keep their blocks, the most recently erased last.
-    free_files: Vec<FileNumber>,
+    pub(crate) erased_files: ErasedFiles,
     next_file_number: FileNumber,
     next_epoch: u64,
     next_copy_serial: u64,
@@ -78,7 +80,7 @@ impl Maintainer {
             |field: fn(&Victim) -> u64| existing_segments.iter().map(field).max().unwrap_or(0);
         Self {
             directory,
-            free_files: Vec::new(),
+            erased_files: ErasedFiles::default(),
             next_file_number: get_max(|segment| segment.file_number) + 1,
             // One epoch is left for the first round's copies.
             next_epoch: get_max(|segment| segment.label.0) + 2,
@@ -102,12 +104,11 @@ impl Maintainer {
         }
         self.copy_open_items(&mut plan.victims, plan.boundary, &mut outcome)?;
         for victim in plan.victims {
-            erase_segment(&self.directory, &self.get_path(victim.file_number))?;
-            self.free_files.push(victim.file_number);
+            let Victim { file_number, attachment_end, .. } = victim;
+            erase_segment(&self.directory, &self.get_path(file_number), attachment_end)?;
+            self.erased_files.insert(file_number, attachment_end);
         }
-        let free_file_limit = if plan.release_space { 0 } else { MAX_FREE_FILES };
-        while self.free_files.len() > free_file_limit {
-            let file_number = self.free_files.remove(0);
+        for file_number in self.erased_files.take_surplus(plan.release_space) {
             let path = self.get_path(file_number);
             self.directory.disk.remove_file(&path).context("remove", &path)?;
         }
@@ -144,7 +145,7 @@ impl Maintainer {
                     Some(segment) => segment,
                     None => self.create_copy_segment(boundary, outcome)?,
                 };
-                let location = segment.writer.append_item(key, &bytes)?;
+                let (location, _) = segment.writer.append_item(key, &bytes, &[])?;
                 let copy = ItemAddress { segment: segment.label, location };
                 outcome.moved_items.push((key, source, Some(copy)));
                 if segment.writer.get_length() < COPY_SEGMENT_BYTES {
@@ -169,7 +170,7 @@ impl Maintainer {
     }
 
     fn create_segment(&mut self, label: Label) -> Result<ActiveSegment> {
-        let free_file = self.free_files.pop();
+        let free_file = self.erased_files.take_free_file();
         let file_number = free_file.unwrap_or(self.next_file_number);
         let path = self.get_path(file_number);
         let writer = if free_file.is_some() {

@@ -1,13 +1,19 @@
 //! Rebuilds the open items from the intake log when the store is opened.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 
+use curlew_crypto::Keystore;
+use curlew_protocol::MAX_BATCH_SIZE;
+
+use crate::counter::COUNTER_KEY;
 use crate::directory::{Directory, INTAKE};
+use crate::disk::SystemDisk;
 use crate::error::{Damage, DamageKind, Result};
 use crate::intake::{Intake, ItemAddress};
 use crate::maintenance::{Maintainer, Plan, Victim};
-use crate::segment::{ScanEvent, SegmentReader};
+use crate::segment::{ERASED_EPOCH, ScanEvent, SegmentReader};
 
 /// What [`ShareStore::open`](crate::ShareStore::open) found.
 #[derive(Default)]
@@ -19,6 +25,28 @@ pub struct Recovery {
     pub damage: Vec<Damage>,
 }
 
+/// Calls `visit` on the key and bytes of every item that can be decrypted from the intake log of the
+/// store at `directory`, even if a later record replaces or removes it. It takes no lock and writes
+/// nothing.
+pub fn inspect_intake(
+    directory: impl AsRef<Path>,
+    keystore: &dyn Keystore,
+    mut visit: impl FnMut(u64, Vec<u8>),
+) -> Result<()> {
+    let directory = Directory::new(Arc::new(SystemDisk), directory.as_ref(), keystore);
+    directory.check_keystore()?;
+    for file_number in directory.list_file_numbers(INTAKE)? {
+        let path = directory.get_numbered_path(INTAKE, file_number);
+        for event in SegmentReader::open(&directory, path)?.scan()? {
+            match event {
+                ScanEvent::Item { key, body, .. } if key != COUNTER_KEY => visit(key, body),
+                _ => {}
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Reads the intake log, then moves its open items to new segments and erases the old ones. What
 /// is readable after a crash or a failed sync is not necessarily durable.
 pub(crate) fn recover_store(directory: &Arc<Directory>) -> Result<(Intake, Maintainer, Recovery)> {
@@ -27,16 +55,21 @@ pub(crate) fn recover_store(directory: &Arc<Directory>) -> Result<(Intake, Maint
     let mut segments = Vec::new();
     for file_number in directory.list_file_numbers(INTAKE)? {
         let label = open_segment(file_number)?.get_label().unwrap_or_default();
-        segments.push(Victim::new(label, file_number));
+        let attachment_end = if label.0 == ERASED_EPOCH { label.1 } else { 0 };
+        segments.push(Victim::new(label, file_number, attachment_end));
     }
     segments.sort_by_key(|segment| segment.label);
 
     let mut damage = Vec::new();
     let mut items = BTreeMap::new();
-    for segment in &segments {
+    for segment in &mut segments {
         for event in open_segment(segment.file_number)?.scan()? {
             match event {
-                ScanEvent::Item { key, location, body } => {
+                ScanEvent::Item { key, location, body, has_attachments } => {
+                    if has_attachments {
+                        let end = key.saturating_add(MAX_BATCH_SIZE as u64);
+                        segment.attachment_end = segment.attachment_end.max(end);
+                    }
                     items.insert(key, (ItemAddress { segment: segment.label, location }, body));
                 }
                 ScanEvent::Tombstone { key } => drop(items.remove(&key)),
@@ -60,12 +93,11 @@ pub(crate) fn recover_store(directory: &Arc<Directory>) -> Result<(Intake, Maint
     }
     let outcome = maintainer.run_round(
         Plan {
-            archived_keys: Vec::new(),
-            sealed: None,
             victims: intake.assign_open_items(segments),
             boundary,
             needs_spare: true,
             release_space: true,
+            ..Plan::default()
         },
         || Ok(()),
     )?;

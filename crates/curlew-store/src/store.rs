@@ -10,13 +10,15 @@ use curlew_crypto::Keystore;
 use curlew_custody::vault::Vault;
 use curlew_protocol::AuditorId;
 use curlew_protocol::custody::DiskCounter;
+use foldhash::HashMap;
 
+use crate::attachment::{Attachments, BatchReferences};
 use crate::counter::{COUNTER_KEY, Counter};
 use crate::directory::{Directory, INTAKE};
 use crate::disk::{Disk, SystemDisk};
 use crate::error::{Damage, IoContext, Result, StoreError};
 use crate::intake::Intake;
-use crate::maintenance::{Maintainer, Outcome};
+use crate::maintenance::{Maintainer, Outcome, Plan};
 use crate::recovery::{Recovery, recover_store};
 use crate::vault::Layout;
 use crate::{DiskVault, MAX_ITEM_BYTES};
@@ -35,6 +37,10 @@ pub struct ShareStore {
     counter: Counter,
     intake: Intake,
     vault: Arc<DiskVault>,
+    /// The attachments that were put since the last commit, by key.
+    uncommitted_references: HashMap<u64, BatchReferences>,
+    /// Whether the explicit shares of new items become attachments.
+    uses_attachments: bool,
     /// `None` while a round runs, and after it failed.
     maintainer: Option<Maintainer>,
     running_round: Option<JoinHandle<Result<(Maintainer, Outcome)>>>,
@@ -42,7 +48,7 @@ pub struct ShareStore {
     last_write_time: Instant,
     unreported_damage: Vec<Damage>,
     failure: Option<String>,
-    _lock: File,
+    _lock: Option<File>,
 }
 
 impl ShareStore {
@@ -61,18 +67,29 @@ impl ShareStore {
             result => result.map_err(Into::into).context("lock", root)?,
         }
         let directory = Directory::new(Arc::new(SystemDisk), root, keystore);
+        Self::open_directory(directory, Layout::DEFAULT, owner, Some(lock))
+    }
+
+    pub(crate) fn open_directory(
+        directory: Arc<Directory>,
+        layout: Layout,
+        owner: AuditorId,
+        lock: Option<File>,
+    ) -> Result<(Self, Recovery)> {
         directory.initialize()?;
         let (intake, maintainer, mut recovery) = recover_store(&directory)?;
         let counter_item =
             recovery.open_items.pop_if(|item| item.0 == COUNTER_KEY).map(|item| item.1);
         let open_batches = recovery.open_items.iter().map(|item| item.0).collect();
-        let vault = DiskVault::open(directory.clone(), Layout::DEFAULT, owner, open_batches)?;
+        let vault = DiskVault::open(directory.clone(), layout, owner, open_batches)?;
         vault.record_intake_damage(&recovery.damage)?;
         let store = Self {
             directory,
             counter: Counter::recover(counter_item.as_deref(), vault.get_height()),
             intake,
             vault: Arc::new(vault),
+            uncommitted_references: HashMap::default(),
+            uses_attachments: maintainer.erased_files.can_retain_file(),
             maintainer: Some(maintainer),
             running_round: None,
             last_round_time: Instant::now(),
@@ -107,13 +124,19 @@ impl ShareStore {
     }
 
     /// Opens the item `key`, which is below `u64::MAX`, or replaces its bytes; the replaced bytes are erased like removed
-    /// ones. Durable after the next [`Self::commit`].
+    /// ones. Durable after the next [`Self::commit`]. If the bytes are the open record of the batch at
+    /// position `key`, the vault later refers to its flows and does not write them again.
     pub fn put(&mut self, key: u64, bytes: &[u8]) -> Result<()> {
         check_item_length(key, bytes)?;
         assert!(key != COUNTER_KEY, "key {key} is reserved");
         self.counter.has_uncounted_item = true;
         self.vault.register_open_batch(key);
-        self.run_write(|intake| intake.put(key, bytes))
+        let attachments = self.uses_attachments.then(|| Attachments::find(key, bytes));
+        let attachments = attachments.flatten().unwrap_or_default();
+        let references =
+            self.run_write(|intake| intake.put_with_attachments(key, bytes, &attachments))?;
+        self.uncommitted_references.insert(key, references);
+        Ok(())
     }
 
     /// Makes all earlier puts and removals durable with one `fdatasync`, or with none if there
@@ -123,17 +146,21 @@ impl ShareStore {
             let item = self.counter.advance(self.vault.get_stage_count(), self.vault.get_height());
             self.run_write(|intake| intake.put(COUNTER_KEY, &item))?;
         }
-        self.run_operation(|store| store.intake.commit())
+        self.run_operation(|store| store.intake.commit())?;
+        self.vault.register_references(self.uncommitted_references.drain());
+        Ok(())
     }
 
     /// Discards the item `key` if it is open. [`Self::maintain`] erases it within about 3 seconds.
     pub fn remove(&mut self, key: u64) -> Result<()> {
+        self.discard_references(key);
         self.run_write(|intake| intake.remove(key))
     }
 
     /// Closes the item `key`, whose rows were inserted into the vault. The open copy is erased only
     /// after they are durable, so after a crash the item is in the vault, open, or both.
     pub fn archive(&mut self, key: u64) -> Result<()> {
+        self.discard_references(key);
         self.run_write(|intake| {
             intake.archive(key);
             Ok(())
@@ -168,7 +195,12 @@ impl ShareStore {
         [std::mem::take(&mut self.unreported_damage), self.vault.take_damage()].concat()
     }
 
-    fn run_write(&mut self, write: impl FnOnce(&mut Intake) -> Result<()>) -> Result<()> {
+    fn discard_references(&mut self, key: u64) {
+        self.uncommitted_references.remove(&key);
+        self.vault.take_references(key);
+    }
+
+    fn run_write<T>(&mut self, write: impl FnOnce(&mut Intake) -> Result<T>) -> Result<T> {
         self.run_operation(|store| {
             if store.intake.get_backlog_bytes().max(store.vault.get_unsynced_bytes())
                 >= MAX_BACKLOG_BYTES
@@ -191,7 +223,16 @@ impl ShareStore {
     fn begin_round(&mut self, release_space: bool) -> Result<bool> {
         self.finish_round()?;
         self.last_round_time = Instant::now();
-        let Some(plan) = self.intake.begin_round(release_space)? else { return Ok(false) };
+        let files = &mut self.maintainer.as_mut().expect("no round is running").erased_files;
+        files.release_positions(self.vault.get_flow_start());
+        self.uses_attachments = files.can_retain_file();
+        let plan = match self.intake.begin_round(release_space)? {
+            Some(plan) => plan,
+            None if release_space && files.has_free_file() => {
+                Plan { release_space, ..Plan::default() }
+            }
+            None => return Ok(false),
+        };
         let mut maintainer = self.maintainer.take().expect("no round is running");
         let vault = self.vault.clone();
         let round = thread::Builder::new().name("store-round".into()).spawn(move || {

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Element, Extension, Secret, expand_key, packing};
 use curlew_custody::vault::{Columns, Row, RowInfo, VECTOR_TRAILER_LENGTH, Vault};
+use curlew_proof::{Holding, RetainedShare};
 use curlew_protocol::auditor::{ShareSetHeader, StoredShares};
 use curlew_protocol::codec::Stored;
 use curlew_protocol::{AuditorId, Committee, IndexSet, Outcomes};
@@ -86,6 +87,17 @@ pub fn generate_archive_record(
     }
     StoredShares { header, transactions, missing: Vec::new(), failures, shares: &shares }
         .to_stored()
+}
+
+/// Returns an open record with the shares of `archive_record`. Its answers are not valid.
+pub fn generate_open_record(archive_record: &[u8]) -> Vec<u8> {
+    let stored = StoredShares::from_stored(archive_record).expect("the record is well-formed");
+    let (mut input, mut shares) = (stored.shares, Vec::new());
+    while let Ok(share) = RetainedShare::read(&mut input) {
+        share.write(&mut shares);
+        shares.extend([0; Holding::PENDING_LENGTH]);
+    }
+    StoredShares { shares: &shares, ..stored }.to_stored()
 }
 
 /// Returns a row of `generation` with the terms and lengths of `row`, and another committee.

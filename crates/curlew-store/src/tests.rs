@@ -1,5 +1,6 @@
 //! Seeded tests on a simulated disk, with rounds run step by step in place of a thread.
 
+mod attachments;
 mod corruption;
 mod crash;
 mod simulated_disk;

@@ -16,7 +16,6 @@ mod partition;
 mod root;
 mod row;
 mod scan;
-mod secret_bytes;
 mod writer;
 
 use std::collections::BTreeSet;
@@ -27,15 +26,18 @@ use std::sync::Arc;
 use curlew_custody::vault::{Change, Columns, Row, RowInfo, Vault, read_settled_rows};
 use curlew_protocol::custody::{JobId, TOTALS_START};
 use curlew_protocol::{AuditorId, MAX_BATCH_SIZE};
+use foldhash::HashMap;
 use parking_lot::Mutex;
 
 #[cfg(test)]
 pub(crate) use self::inspection::inspect_rows;
 pub use self::inspection::{RowStatus, inspect_vault, list_vault_ranges};
 pub(crate) use self::layout::Layout;
+use self::root::Root;
 use self::row::StoredRow;
 use self::scan::{Query, Snapshot};
 use self::writer::Writer;
+use crate::attachment::BatchReferences;
 use crate::counter::COUNTER_KEY;
 use crate::directory::Directory;
 use crate::error::{Damage, DamageKind, Result, StoreError};
@@ -48,7 +50,11 @@ struct Memory {
     row_bytes: usize,
     /// The batches that the intake log holds. Each may be inserted again.
     open_batches: BTreeSet<u64>,
+    /// By batch, the durable attachments that its rows will refer to.
+    references: HashMap<u64, BatchReferences>,
+    /// The values in the durable root.
     height: u64,
+    flow_start: u64,
     /// The number of jobs that this process has staged.
     stage_count: u64,
     damage: Vec<Damage>,
@@ -76,7 +82,8 @@ impl DiskVault {
         open_batches: BTreeSet<u64>,
     ) -> Result<Self> {
         let writer = Writer::open(directory, layout.clone(), owner)?;
-        let memory = Memory { open_batches, height: writer.root.height, ..Memory::default() };
+        let Root { height, flow_start, .. } = writer.root;
+        let memory = Memory { open_batches, height, flow_start, ..Memory::default() };
         let vault = Self { writer: Mutex::new(Ok(writer)), memory: Mutex::new(memory), layout };
         vault.run_operation(|_| Ok(()))?;
         Ok(vault)
@@ -92,6 +99,23 @@ impl DiskVault {
     pub(crate) fn release_batches(&self, batches: &[u64]) {
         let open_batches = &mut self.memory.lock().open_batches;
         batches.iter().for_each(|batch| _ = open_batches.remove(batch));
+    }
+
+    /// Lets the insertion of each batch refer to its durable attachments.
+    pub(crate) fn register_references(
+        &self,
+        batches: impl Iterator<Item = (u64, BatchReferences)>,
+    ) {
+        self.memory.lock().references.extend(batches);
+    }
+
+    pub(crate) fn take_references(&self, batch: u64) -> BatchReferences {
+        self.memory.lock().references.remove(&batch).unwrap_or_default()
+    }
+
+    /// No row below this position has or gets a flow, even after a crash.
+    pub(crate) fn get_flow_start(&self) -> u64 {
+        self.memory.lock().flow_start
     }
 
     pub(crate) fn get_unsynced_bytes(&self) -> usize {
@@ -231,7 +255,8 @@ impl DiskVault {
         }
         writer.root.height = writer.root.height.max(height);
         writer.write_root()?;
-        self.memory.lock().height = writer.root.height;
+        let memory = &mut *self.memory.lock();
+        (memory.height, memory.flow_start) = (writer.root.height, writer.root.flow_start);
         Ok(())
     }
 }
@@ -239,8 +264,12 @@ impl DiskVault {
 impl Vault for DiskVault {
     fn insert_batch(&self, batch: u64, record: &[u8]) -> io::Result<()> {
         let shares = read_settled_rows(batch, record)?;
-        let rows: Vec<_> =
-            shares.iter().map(|(info, share)| StoredRow::from_share(*info, share)).collect();
+        let references = self.take_references(batch);
+        let create_row = |(info, share): &(RowInfo, _)| {
+            let index = references.binary_search_by_key(&info.position, |entry| entry.0);
+            StoredRow::from_share(*info, share, index.ok().map(|index| &references[index].1))
+        };
+        let rows: Vec<_> = shares.iter().map(create_row).collect();
         let mut memory = self.memory.lock();
         memory.row_bytes += partition::count_bytes(&rows) + size_of_val(&*rows);
         memory.rows.extend(rows);

@@ -17,6 +17,9 @@ const CIPHERTEXT_OFFSET: usize = 24;
 const CIPHERTEXT_BYTES: usize = 32 + 16 + TAG_BYTES;
 pub(crate) const HEADER_BYTES: usize = CIPHERTEXT_OFFSET + CIPHERTEXT_BYTES;
 
+/// The first number of an erased segment's label.
+pub(crate) const ERASED_EPOCH: u64 = 0;
+
 /// Two authenticated numbers whose meaning belongs to the file's user.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Label(pub(crate) u64, pub(crate) u64);

@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
-use super::TAG_BYTES;
-use super::header::{FIRST_RECORD_OFFSET, Header, HeaderError, Label, decode_header};
-use super::record::{DESCRIPTOR_BYTES, Descriptor, Location, RecordKind, decode_body};
+use super::header::{ERASED_EPOCH, FIRST_RECORD_OFFSET, Header, HeaderError, Label, decode_header};
+use super::item::{Item, decode_item};
+use super::record::{DESCRIPTOR_BYTES, Descriptor, Location, RecordKind};
 use crate::directory::Directory;
 use crate::disk::{BLOCK_BYTES, ReadableFile};
 use crate::error::{Damage, DamageKind, IoContext, Result, StoreError};
@@ -21,7 +21,7 @@ pub(crate) struct SegmentReader {
 }
 
 pub(crate) enum ScanEvent {
-    Item { key: u64, location: Location, body: Vec<u8> },
+    Item { key: u64, location: Location, body: Vec<u8>, has_attachments: bool },
     Tombstone { key: u64 },
     Damage(Damage),
 }
@@ -54,20 +54,22 @@ impl SegmentReader {
         location: Location,
     ) -> Result<std::result::Result<Vec<u8>, Damage>> {
         let offset = u64::from(location.offset) + DESCRIPTOR_BYTES as u64;
-        let bytes = self.file.read_range(offset, location.length as usize + TAG_BYTES);
-        let bytes = bytes.context("read", &self.path)?;
         let body =
-            self.header.as_ref().and_then(|header| decode_body(&header.cipher, location, &bytes));
-        Ok(body.ok_or_else(|| self.create_damage(DamageKind::Item { key })))
+            self.file.read_range(offset, location.length as usize).context("read", &self.path)?;
+        let item = (self.header.as_ref())
+            .and_then(|header| decode_item(&header.cipher, location.offset, &body));
+        Ok(item.map(|item| item.bytes).ok_or_else(|| self.create_damage(DamageKind::Item { key })))
     }
 
     /// Returns the segment's content in file order, without any torn tail.
     pub(crate) fn scan(&self) -> Result<Vec<ScanEvent>> {
         let report = |kind| ScanEvent::Damage(self.create_damage(kind));
-        let Some(Header { cipher, .. }) = &self.header else {
+        let Some(Header { cipher, label }) = &self.header else {
             return Ok(vec![report(DamageKind::Header)]);
         };
-        let bytes = self.file.read_range(0, MAX_SEGMENT_BYTES).context("read", &self.path)?;
+        // The key of an erased segment has encrypted nothing.
+        let length = if label.0 == ERASED_EPOCH { 0 } else { MAX_SEGMENT_BYTES };
+        let bytes = self.file.read_range(0, length).context("read", &self.path)?;
         let (mut descriptors, mut durable_offset) = (Vec::new(), 0);
         let mut offset = FIRST_RECORD_OFFSET;
         while offset < bytes.len() {
@@ -94,8 +96,11 @@ impl SegmentReader {
             let location = Location { offset: offset as u32, length };
             events.extend(match kind {
                 RecordKind::Item => {
-                    match decode_body(cipher, location, &bytes[offset + DESCRIPTOR_BYTES..]) {
-                        Some(body) => Some(ScanEvent::Item { key, location, body }),
+                    let body = bytes[offset + DESCRIPTOR_BYTES..].get(..length as usize);
+                    match body.and_then(|body| decode_item(cipher, location.offset, body)) {
+                        Some(Item { bytes: body, has_attachments }) => {
+                            Some(ScanEvent::Item { key, location, body, has_attachments })
+                        }
                         None => (offset < durable_offset).then(|| report(DamageKind::Item { key })),
                     }
                 }

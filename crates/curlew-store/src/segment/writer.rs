@@ -1,10 +1,12 @@
 //! Creates, appends to and erases segments.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use aws_lc_rs::aead::LessSafeKey;
 
-use super::header::{FIRST_RECORD_OFFSET, Label, generate_header};
+use super::header::{ERASED_EPOCH, FIRST_RECORD_OFFSET, Label, generate_header};
+use super::item::{AttachmentAddress, encode_item};
 use super::record::{DESCRIPTOR_BYTES, Descriptor, Location, RecordKind};
 use crate::directory::Directory;
 use crate::disk::{BLOCK_BYTES, WritableFile};
@@ -56,12 +58,22 @@ impl SegmentWriter {
         self.get_length() == FIRST_RECORD_OFFSET
     }
 
-    pub(crate) fn append_item(&mut self, key: u64, body: &[u8]) -> Result<Location> {
-        self.append_record(RecordKind::Item, key, body.len(), body)
+    /// `attachments` are disjoint ascending ranges of `bytes`.
+    pub(crate) fn append_item(
+        &mut self,
+        key: u64,
+        bytes: &[u8],
+        attachments: &[Range<usize>],
+    ) -> Result<(Location, Vec<AttachmentAddress>)> {
+        let (start, offset) = self.begin_record();
+        let addresses = encode_item(&self.cipher, offset, bytes, attachments, &mut self.buffer);
+        let length = self.finish_record(start, RecordKind::Item, key)?;
+        Ok((Location { offset, length }, addresses))
     }
 
     pub(crate) fn append_tombstone(&mut self, key: u64) -> Result<()> {
-        self.append_record(RecordKind::Tombstone, key, 0, &[]).map(drop)
+        let (start, _) = self.begin_record();
+        self.finish_record(start, RecordKind::Tombstone, key).map(drop)
     }
 
     /// Makes all records durable.
@@ -86,25 +98,35 @@ impl SegmentWriter {
     }
 
     fn append_padding(&mut self) -> Result<()> {
-        let length = BLOCK_BYTES - self.buffer.len() % BLOCK_BYTES - DESCRIPTOR_BYTES;
-        self.append_record(RecordKind::Padding, 0, length, &[]).map(drop)
+        let (start, _) = self.begin_record();
+        self.buffer.resize(self.buffer.len().next_multiple_of(BLOCK_BYTES), 0);
+        self.finish_record(start, RecordKind::Padding, 0).map(drop)
     }
 
-    fn append_record(
-        &mut self,
-        kind: RecordKind,
-        key: u64,
-        length: usize,
-        body: &[u8],
-    ) -> Result<Location> {
-        let offset = self.get_length().try_into().expect("segments are rotated long before 4 GiB");
-        let (length, durable_offset) = (length as u32, self.durable_offset as u32);
-        let descriptor = Descriptor { kind, key, length, durable_offset };
-        descriptor.encode_record(&self.cipher, offset, body, &mut self.buffer);
+    /// Reserves a descriptor. Returns its index in the buffer and its file position.
+    fn begin_record(&mut self) -> (usize, u32) {
+        let start = self.buffer.len();
+        self.buffer.resize(start + DESCRIPTOR_BYTES, 0);
+        (start, self.get_offset(start))
+    }
+
+    /// Completes the record at `start`, whose body ends the buffer. Returns the body's length.
+    fn finish_record(&mut self, start: usize, kind: RecordKind, key: u64) -> Result<u32> {
+        let length = (self.buffer.len() - start - DESCRIPTOR_BYTES) as u32;
+        let descriptor =
+            Descriptor { kind, key, length, durable_offset: self.durable_offset as u32 };
+        let encoding = descriptor.encode(&self.cipher, self.get_offset(start));
+        self.buffer[start..][..DESCRIPTOR_BYTES].copy_from_slice(&encoding);
+        self.buffer.resize(start + descriptor.get_record_bytes(), 0);
         if self.buffer.len() >= WRITE_BYTES {
             self.write_full_blocks()?;
         }
-        Ok(Location { offset, length })
+        Ok(length)
+    }
+
+    fn get_offset(&self, buffer_index: usize) -> u32 {
+        let offset = self.written_offset + buffer_index;
+        offset.try_into().expect("segments are rotated long before 4 GiB")
     }
 
     fn write_full_blocks(&mut self) -> Result<()> {
@@ -119,7 +141,8 @@ impl SegmentWriter {
     }
 }
 
-/// Durably destroys a segment's key, which leaves an empty segment with the lowest label.
-pub(crate) fn erase_segment(directory: &Directory, path: &Path) -> Result<()> {
-    SegmentWriter::recycle(directory, path.into(), Label::default()).map(drop)
+/// Durably destroys a segment's key, which leaves an empty segment whose label precedes those in use
+/// and has `attachment_end`.
+pub(crate) fn erase_segment(directory: &Directory, path: &Path, attachment_end: u64) -> Result<()> {
+    SegmentWriter::recycle(directory, path.into(), Label(ERASED_EPOCH, attachment_end)).map(drop)
 }

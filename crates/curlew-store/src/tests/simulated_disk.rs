@@ -140,10 +140,6 @@ impl Disk for SimulatedDisk {
         Ok(Box::new(SimulatedFile { disk: self.clone(), inode: state.find_inode(path)? }))
     }
 
-    fn open_for_cached_writing(&self, path: &Path) -> io::Result<Box<dyn WritableFile>> {
-        self.open_for_writing(path)
-    }
-
     fn open_for_reading(&self, path: &Path) -> io::Result<Box<dyn ReadableFile>> {
         let inode = self.lock_state().find_inode(path)?;
         Ok(Box::new(SimulatedFile { disk: self.clone(), inode }))

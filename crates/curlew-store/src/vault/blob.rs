@@ -4,8 +4,8 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use aws_lc_rs::aead::{Aad, Nonce};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -13,7 +13,9 @@ use super::Layout;
 use crate::directory::Directory;
 use crate::disk::{BLOCK_BYTES, ReadableFile, WritableFile};
 use crate::error::{IoContext, ReadError, Result};
-use crate::segment::{create_cipher, generate_random_bytes};
+use crate::segment::{
+    create_cipher, create_constant_nonce, generate_random_bytes, open_bytes, seal_suffix,
+};
 
 /// Buffered blobs are written once they reach this size.
 const WRITE_BYTES: usize = 1 << 20;
@@ -58,19 +60,16 @@ pub(super) fn parse_data_file_name(name: &str) -> Option<u64> {
     name.strip_prefix("data.")?.parse().ok()
 }
 
-/// A key encrypts one blob, so the nonce is constant.
-fn create_nonce() -> Nonce {
-    Nonce::assume_unique_for_key([0; 12])
-}
-
 /// Open files, which stay readable if a later update deletes them.
 pub(super) struct BlobReader {
     partition_path: PathBuf,
     files: BTreeMap<u64, Box<dyn ReadableFile>>,
+    /// Has the intake files that flows refer to.
+    pub(super) directory: Arc<Directory>,
 }
 
 impl BlobReader {
-    pub(super) fn open(directory: &Directory, path: &Path, table: &FileTable) -> Result<Self> {
+    pub(super) fn open(directory: &Arc<Directory>, path: &Path, table: &FileTable) -> Result<Self> {
         let mut files = BTreeMap::new();
         for &number in table.files.keys() {
             let path = get_data_path(path, number);
@@ -79,19 +78,16 @@ impl BlobReader {
                 Err(error) => ReadError::from_io(error, &path).ignore_corruption()?,
             }
         }
-        Ok(Self { partition_path: path.into(), files })
+        Ok(Self { partition_path: path.into(), files, directory: directory.clone() })
     }
 
     pub(super) fn read_blob(&self, blob: &Blob) -> Result<Vec<u8>, ReadError> {
         let file = self.files.get(&blob.file_number).ok_or(ReadError::Corrupt)?;
-        let mut bytes = file.read_range(blob.offset, blob.length as usize).map_err(|error| {
+        let bytes = file.read_range(blob.offset, blob.length as usize).map_err(|error| {
             ReadError::from_io(error, &get_data_path(&self.partition_path, blob.file_number))
         })?;
-        let plaintext =
-            create_cipher(&blob.key).open_in_place(create_nonce(), Aad::empty(), &mut bytes);
-        let length = plaintext.map_err(|_| ReadError::Corrupt)?.len();
-        bytes.truncate(length);
-        Ok(bytes)
+        open_bytes(&create_cipher(&blob.key), create_constant_nonce(), bytes)
+            .ok_or(ReadError::Corrupt)
     }
 }
 
@@ -165,10 +161,7 @@ impl<'a> BlobWriter<'a> {
         let (offset, start) = (output.get_length(), output.buffer.len());
         let key = Zeroizing::new(generate_random_bytes());
         output.buffer.extend_from_slice(plaintext);
-        let tag = create_cipher(&key)
-            .seal_in_place_separate_tag(create_nonce(), Aad::empty(), &mut output.buffer[start..])
-            .expect("a blob is within AES-GCM's length limit");
-        output.buffer.extend_from_slice(tag.as_ref());
+        seal_suffix(&create_cipher(&key), create_constant_nonce(), &mut output.buffer, start);
         let (file_number, length) = (output.file_number, output.get_length() - offset);
         if output.get_length() >= self.layout.file_bytes[lifetime as usize] {
             self.sync_output(output)?;
@@ -202,7 +195,7 @@ impl<'a> BlobWriter<'a> {
         let written_offset =
             files.entry(file_number).or_insert(DataFile { lifetime, length: 0 }).length;
         let path = get_data_path(&self.partition_path, file_number);
-        let file = self.directory.disk.open_for_cached_writing(&path).context("open", &path)?;
+        let file = self.directory.disk.open_for_writing(&path).context("open", &path)?;
         Ok(Output { file_number, path, file, buffer: Vec::new(), written_offset })
     }
 

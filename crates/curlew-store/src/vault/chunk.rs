@@ -13,9 +13,10 @@ use serde::{Deserialize, Serialize};
 use super::blob::{Blob, BlobReader, BlobWriter, Lifetime};
 use super::entries::{EntryReader, encode_entries};
 use super::key_tree::KeyTree;
-use super::row::{Entry, StoredRow, decode_row};
-use super::secret_bytes::SecretBytes;
+use super::row::{Encoding, Entry, StoredRow, decode_attached_row, decode_row};
+use crate::attachment::AttachmentReader;
 use crate::error::{ReadError, Result};
+use crate::secret_bytes::SecretBytes;
 
 /// The records or the flows of a chunk.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -81,14 +82,27 @@ impl Chunk {
         columns.flat_map(|column| [&column.data, &column.keys]).chain([&self.entries])
     }
 
-    /// Authenticates every blob. `handle_read` receives the length of each.
+    /// Authenticates every blob and attachment. `handle_read` receives their lengths.
     pub(super) fn verify(
         &self,
         files: &BlobReader,
         handle_read: &mut dyn FnMut(u64),
     ) -> Result<(), ReadError> {
         self.list_blobs()
-            .try_for_each(|blob| files.read_blob(blob).map(|_| handle_read(blob.length)))
+            .try_for_each(|blob| files.read_blob(blob).map(|_| handle_read(blob.length)))?;
+        if self.flows.is_some() {
+            let (mut reader, mut byte_count) = (ChunkReader::open(self, files)?, 0);
+            while reader.advance()? {
+                if reader.entry().shape.encoding == Encoding::Attached
+                    && let reference = reader.read_flow()?
+                    && !reference.is_empty()
+                {
+                    byte_count += reader.attachments.read_attachment(&reference)?.len() as u64;
+                }
+            }
+            handle_read(byte_count);
+        }
+        Ok(())
     }
 
     /// Whether an erased row's flow still has its key.
@@ -182,6 +196,7 @@ pub(super) struct ChunkReader<'a> {
     record_keys: KeyTree,
     records: Option<Vec<u8>>,
     flows: Option<(KeyTree, Vec<u8>)>,
+    attachments: AttachmentReader<'a>,
 }
 
 impl<'a> ChunkReader<'a> {
@@ -197,6 +212,7 @@ impl<'a> ChunkReader<'a> {
             record_keys: read_keys(files, &chunk.records, chunk.row_count)?,
             records: None,
             flows: None,
+            attachments: AttachmentReader::new(&files.directory),
         })
     }
 
@@ -222,10 +238,15 @@ impl<'a> ChunkReader<'a> {
     }
 
     pub(super) fn read_row(&mut self, columns: Columns) -> Result<Row, ReadError> {
-        let needs_record = columns != Columns::Flow || self.entry().shape.is_seeded;
-        let record = if needs_record { self.read_record()? } else { SecretBytes::default() };
+        let encoding = self.entry().shape.encoding;
         let flow =
             if columns == Columns::Record { SecretBytes::default() } else { self.read_flow()? };
+        if encoding == Encoding::Attached && !flow.is_empty() {
+            let attachment = self.attachments.read_attachment(&flow)?;
+            return decode_attached_row(self.entry(), columns, &attachment);
+        }
+        let needs_record = columns != Columns::Flow || encoding == Encoding::Seeded;
+        let record = if needs_record { self.read_record()? } else { SecretBytes::default() };
         decode_row(self.entry(), columns, &record, &flow)
     }
 

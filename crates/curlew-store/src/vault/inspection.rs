@@ -60,7 +60,7 @@ pub fn list_vault_ranges(
 }
 
 pub(crate) fn inspect_rows(
-    directory: &Directory,
+    directory: &Arc<Directory>,
     layout: &Layout,
     positions: Range<u64>,
     visit: &mut dyn FnMut(RowStatus, Row),

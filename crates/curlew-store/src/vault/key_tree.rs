@@ -14,7 +14,7 @@ use aes::cipher::{
 };
 use zeroize::Zeroizing;
 
-use super::secret_bytes::SecretBytes;
+use crate::secret_bytes::SecretBytes;
 use crate::segment::generate_random_bytes;
 
 /// The most leaves of a tree.

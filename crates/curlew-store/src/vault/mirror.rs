@@ -12,10 +12,10 @@ use aws_lc_rs::aead::{Aad, Nonce};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::secret_bytes::SecretBytes;
 use crate::directory::Directory;
 use crate::disk::BLOCK_BYTES;
 use crate::error::{IoContext, ReadError, Result, StoreError};
+use crate::secret_bytes::SecretBytes;
 use crate::segment::{HEADER_BYTES, HeaderError, Label, TAG_BYTES, decode_header, generate_header};
 
 /// The two files, and the order of their next write.
@@ -78,12 +78,12 @@ impl Mirror {
                 .expect("the value is within AES-GCM's length limit");
             bytes.extend_from_slice(tag.as_ref());
             bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
-            let mut file = directory.disk.open_for_cached_writing(path).context("open", path)?;
+            let mut file = directory.disk.open_for_writing(path).context("open", path)?;
             file.write_blocks(0, &bytes).context("write", path)?;
             file.sync_data().context("sync", path)?;
             if std::mem::take(&mut self.has_invalid_copy) {
                 let other = &self.paths[1];
-                directory.disk.open_for_cached_writing(other).context("open", other)?;
+                directory.disk.open_for_writing(other).context("open", other)?;
                 directory.sync_directory(path.parent().expect("the file is in a directory"))?;
             }
         }

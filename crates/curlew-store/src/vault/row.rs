@@ -1,17 +1,19 @@
 //! The stored form of a row's secret part.
 //!
 //! A record or a flow is stored as the hash of its repair key and its packed words. The words of a
-//! *seeded* row are the expansion of a key, which is stored in place of the record's words.
+//! *seeded* row are the expansion of a key, which is stored in place of the record's words. The flow of an
+//! *attached* row is a [`Reference`] to the whole share in the intake log's files.
 
 use curlew_crypto::{Element, Extension, Secret, expand_key, packing};
 use curlew_custody::vault::{Columns, Row, RowInfo};
-use curlew_proof::repair_tag::ShortHash;
+use curlew_proof::repair_tag::{ShortHash, TaggedVector};
 use curlew_proof::{RetainedShare, ShareContent};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::secret_bytes::SecretBytes;
+use crate::attachment::Reference;
 use crate::error::ReadError;
+use crate::secret_bytes::SecretBytes;
 
 const HASH_BYTES: usize = size_of::<ShortHash>();
 const SEED_BYTES: usize = 32;
@@ -21,19 +23,32 @@ const SEED_BYTES: usize = 32;
 pub(super) struct Shape {
     record_length: u32,
     flow_length: u32,
-    pub(super) is_seeded: bool,
+    pub(super) encoding: Encoding,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) enum Encoding {
+    Words,
+    Seeded,
+    Attached,
 }
 
 impl Shape {
     pub(super) fn get_record_bytes(self) -> usize {
-        HASH_BYTES + if self.is_seeded { SEED_BYTES } else { get_packed_bytes(self.record_length) }
+        HASH_BYTES
+            + if self.encoding == Encoding::Seeded {
+                SEED_BYTES
+            } else {
+                get_packed_bytes(self.record_length)
+            }
     }
 
     pub(super) fn get_flow_bytes(self) -> usize {
-        match self.flow_length {
-            0 => 0,
-            _ if self.is_seeded => HASH_BYTES,
-            length => HASH_BYTES + get_packed_bytes(length),
+        match self.encoding {
+            _ if self.flow_length == 0 => 0,
+            Encoding::Words => HASH_BYTES + get_packed_bytes(self.flow_length),
+            Encoding::Seeded => HASH_BYTES,
+            Encoding::Attached => Reference::ENCODED_BYTES,
         }
     }
 }
@@ -58,14 +73,24 @@ pub(super) struct StoredRow {
 }
 
 impl StoredRow {
-    pub(super) fn from_share(info: RowInfo, share: &RetainedShare) -> Self {
+    pub(super) fn from_share(
+        info: RowInfo,
+        share: &RetainedShare,
+        reference: Option<&Reference>,
+    ) -> Self {
         let word_counts = share.get_word_counts();
-        match share.content() {
-            ShareContent::Words(words) => {
+        match (share.content(), reference) {
+            (ShareContent::Words(words), None) => {
                 Self::from_words(info, words.split_at(word_counts[0]).into())
             }
-            ShareContent::Key(seed) => {
-                let mut row = Self::from_hashes(info, word_counts, true);
+            (ShareContent::Words(words), Some(reference)) => {
+                let mut row = Self::from_hashes(info, word_counts, Encoding::Attached);
+                packing::pack(&words[..word_counts[0]], &mut row.record);
+                reference.write(&mut row.flow);
+                row
+            }
+            (ShareContent::Key(seed), _) => {
+                let mut row = Self::from_hashes(info, word_counts, Encoding::Seeded);
                 row.record.extend(seed.expose());
                 row
             }
@@ -80,21 +105,21 @@ impl StoredRow {
     }
 
     fn from_words(info: RowInfo, [record, flow]: [&[Element]; 2]) -> Self {
-        let mut row = Self::from_hashes(info, [record.len(), flow.len()], false);
+        let mut row = Self::from_hashes(info, [record.len(), flow.len()], Encoding::Words);
         packing::pack(record, &mut row.record);
         packing::pack(flow, &mut row.flow);
         row
     }
 
     /// Returns a row that lacks its words or its seed.
-    fn from_hashes(mut info: RowInfo, word_counts: [usize; 2], is_seeded: bool) -> Self {
+    fn from_hashes(mut info: RowInfo, word_counts: [usize; 2], encoding: Encoding) -> Self {
         let [record_length, flow_length] = word_counts.map(|count| count as u32 / 2);
-        let shape = Shape { record_length, flow_length, is_seeded };
+        let shape = Shape { record_length, flow_length, encoding };
         let [mut record, mut flow] = [shape.get_record_bytes(), shape.get_flow_bytes()]
             .map(|length| SecretBytes(Vec::with_capacity(length)));
         let [record_hash, flow_hash] = std::mem::take(&mut info.repair_key_hashes);
         record.extend(record_hash);
-        if flow_length > 0 {
+        if flow_length > 0 && encoding != Encoding::Attached {
             flow.extend(flow_hash);
         }
         Self { entry: Entry { info, is_superseded: false, shape }, record, flow }
@@ -109,6 +134,24 @@ impl StoredRow {
     }
 }
 
+/// Decodes `columns` of an attached row from its attachment.
+pub(super) fn decode_attached_row(
+    entry: &Entry,
+    columns: Columns,
+    mut attachment: &[u8],
+) -> Result<Row, ReadError> {
+    let share = RetainedShare::read(&mut attachment).map_err(|_| ReadError::Corrupt)?;
+    let ShareContent::Words(words) = share.content() else { return Err(ReadError::Corrupt) };
+    let (mut record, flow) = words.split_at(share.get_word_counts()[0]);
+    let mut repair_key_hashes =
+        [TaggedVector::Record, TaggedVector::Flow].map(|vector| share.get_repair_key_hash(vector));
+    if columns == Columns::Flow {
+        (record, repair_key_hashes[0]) = Default::default();
+    }
+    let [record, flow] = [record, flow].map(|words| Extension::from_words(words).to_vec());
+    Ok(Row { info: RowInfo { repair_key_hashes, ..entry.info }, record, flow })
+}
+
 /// Decodes `columns` of a row. `flow` is empty if it is dropped or not in `columns`, and `record`
 /// may be empty if the row is not seeded.
 pub(super) fn decode_row(
@@ -117,7 +160,7 @@ pub(super) fn decode_row(
     record: &[u8],
     flow: &[u8],
 ) -> Result<Row, ReadError> {
-    let Shape { record_length, flow_length, is_seeded } = entry.shape;
+    let Shape { record_length, flow_length, encoding } = entry.shape;
     let (record_length, has_record) = (record_length as usize, columns != Columns::Flow);
     let flow_length = if flow.is_empty() { 0 } else { flow_length as usize };
     let (record_hash, record) = record.split_first_chunk().unwrap_or((&[0; HASH_BYTES], &[]));
@@ -129,7 +172,7 @@ pub(super) fn decode_row(
         flow: vec![Extension::ZERO; flow_length],
     };
     let vectors = [&mut row.record, &mut row.flow].map(|vector| Extension::as_words_mut(vector));
-    if is_seeded {
+    if encoding == Encoding::Seeded {
         let seed = Secret::from(*record.first_chunk().ok_or(ReadError::Corrupt)?);
         let [record, flow] = vectors;
         if flow.is_empty() {

@@ -102,7 +102,7 @@ impl Writer {
         if !self.root.partitions.contains(&index) {
             return Ok(None);
         }
-        let directory = &*self.directory.clone();
+        let directory = &self.directory.clone();
         let mut partition = Partition::open(directory, index)?;
         let path = partition.path.clone();
         let mut damaged_positions = Vec::new();

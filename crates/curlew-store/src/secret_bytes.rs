@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut};
 
 /// Must not grow beyond its capacity, because a reallocation would leave a copy.
 #[derive(Clone, Default)]
-pub(super) struct SecretBytes(pub(super) Vec<u8>);
+pub(crate) struct SecretBytes(pub(crate) Vec<u8>);
 
 impl Deref for SecretBytes {
     type Target = Vec<u8>;
