@@ -1,8 +1,8 @@
 //! Checked computation on one lane with long vectors. It needs no MACs, and pays for that with a
 //! check of about 20 rounds, so it does not suit sessions with many short lanes.
 //!
-//! Every multiplication is recorded, and [`WideLane::verify`] checks all of them together. Until
-//! then a malicious seat can add a known error to a product, and learns nothing.
+//! A product is unchecked until it has been passed to [`WideLane::verify`]. Until then a malicious
+//! seat can add a known error to it, and learns nothing.
 
 mod check;
 mod king;
@@ -10,7 +10,6 @@ mod truncation;
 
 use curlew_crypto::{Element, Hasher};
 
-use self::check::Triples;
 use crate::{Exchange, Lanes, Session};
 
 /// The index of a session's only lane.
@@ -19,8 +18,6 @@ const LANE: usize = 0;
 /// One party's state in a computation on plain degree-3 shares.
 pub(crate) struct WideLane<'a, E: Exchange> {
     session: &'a mut Session<E>,
-    /// The multiplications since the last check.
-    triples: Triples,
     /// Everything that the kings have announced. It is equal at all seats unless a king lied.
     announcements: Hasher,
 }
@@ -31,14 +28,14 @@ impl<'a, E: Exchange> WideLane<'a, E> {
     pub fn new(session: &'a mut Session<E>) -> Self {
         assert_eq!(session.lane_count(), 1, "lane count of the session");
         let announcements = Hasher::new("curlew/mpc/1/announcements");
-        Self { session, triples: Triples::default(), announcements }
+        Self { session, announcements }
     }
 
-    /// Returns shares of each `left[j] * right[j]`, in 1 round.
+    /// Returns unchecked shares of each `left[j] * right[j]`, in 1 round.
     async fn multiply(&mut self, left: &[Element], right: &[Element]) -> Vec<Element> {
-        let (products, _) = self.reduce_degree(multiply_locally(left, right), 0).await;
-        self.triples.record(left, right, &products);
-        products
+        assert_eq!(left.len(), right.len(), "lengths of left and right");
+        let products = left.iter().zip(right).map(|(&left, &right)| left * right);
+        self.reduce_degree(products.collect(), 0).await.0
     }
 
     /// Returns degree-3 shares of the degree-6 `products`, and of `random_count` secret uniform
@@ -64,10 +61,4 @@ impl<'a, E: Exchange> WideLane<'a, E> {
     async fn open_shares(&mut self, shares: Vec<Element>) -> Vec<Element> {
         self.session.open_unauthenticated(&Lanes::from_single(shares)).await.values.into_items()
     }
-}
-
-/// Returns degree-6 shares of each `left[j] * right[j]`.
-fn multiply_locally(left: &[Element], right: &[Element]) -> Vec<Element> {
-    assert_eq!(left.len(), right.len(), "lengths of left and right");
-    left.iter().zip(right).map(|(&left, &right)| left * right).collect()
 }

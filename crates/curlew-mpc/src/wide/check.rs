@@ -23,56 +23,29 @@ const MAX_BLOCK_COUNT: usize = 64;
 /// The number of coefficients that are expanded at a time.
 const COEFFICIENT_CHUNK_LENGTH: usize = 1 << 12;
 
-/// Shares for which `left[j] * right[j]` should equal `products[j]`.
-#[derive(Default)]
-pub(super) struct Triples {
-    left: Vec<Element>,
-    right: Vec<Element>,
-    products: Vec<Element>,
-}
-
-impl Triples {
-    pub fn record(&mut self, left: &[Element], right: &[Element], products: &[Element]) {
-        self.left.extend_from_slice(left);
-        self.right.extend_from_slice(right);
-        self.products.extend_from_slice(products);
-    }
-
-    /// Scales `left` and `products` by the coefficients that `coins` expand to, and returns the
-    /// sum of the products.
-    fn apply_coefficients(&mut self, coins: &[Element]) -> Element {
-        let seed = derive_seed(coins);
-        let chunks = (self.left.chunks_mut(COEFFICIENT_CHUNK_LENGTH))
-            .zip(self.products.chunks(COEFFICIENT_CHUNK_LENGTH));
-        let mut sum = Element::ZERO;
-        for (index, (left, products)) in (0..).zip(chunks) {
-            let coefficients = expand_seed(&seed, index, left.len());
-            for ((left, &product), coefficient) in left.iter_mut().zip(products).zip(coefficients) {
-                *left *= coefficient;
-                sum += product * coefficient;
-            }
-        }
-        sum
-    }
-}
+/// Shares for which each `left[j] * right[j]` should equal `products[j]`, in this order.
+pub(super) type Triples<'a> = [&'a [Element]; 3];
 
 impl<E: Exchange> WideLane<'_, E> {
-    /// Aborts the lane unless all multiplications since the last check are right. A wrong one passes
-    /// with probability 2^-60. It takes 10 rounds, and 3 for each level; 1 million have 5 levels.
-    pub(super) async fn verify(&mut self) {
+    /// Aborts the lane unless all `triples` are right. A wrong one passes with probability 2^-60.
+    /// It takes 9 rounds, and 3 for each level; 1 million products have 5 levels.
+    pub(super) async fn verify(&mut self, triples: &[Triples<'_>]) {
         self.compare_announcements().await;
         // Random multiplications fill the last element of both vectors, so the operands of the last
         // claim are uniform.
-        let mask_count = Extension::WORD_COUNT + self.triples.left.len() % Extension::WORD_COUNT;
-        let random = self.generate_random(2 * mask_count + SEED_WORD_COUNT).await;
+        let count: usize = triples.iter().map(|[left, ..]| left.len()).sum();
+        let mask_count = Extension::WORD_COUNT + count % Extension::WORD_COUNT;
+        let random = self.generate_random(SEED_WORD_COUNT + 2 * mask_count).await;
         let (coins, masks) = random.split_at(SEED_WORD_COUNT);
-        self.multiply(&masks[..mask_count], &masks[mask_count..]).await;
+        let (left_masks, right_masks) = masks.split_at(mask_count);
+        let mask_products = self.multiply(left_masks, right_masks).await;
         let coins = self.open_shares(coins.to_vec()).await;
 
-        let mut triples = std::mem::take(&mut self.triples);
-        let real = triples.apply_coefficients(&coins);
-        let mut left = Extension::from_words_mut(&mut triples.left);
-        let mut right = Extension::from_words_mut(&mut triples.right);
+        let triples = [triples, &[[left_masks, right_masks, &mask_products]]].concat();
+        let (mut left, real) = apply_coefficients(&triples, &coins);
+        let mut right = Vec::from_iter(triples.iter().map(|&[_, right, _]| right)).concat();
+        let mut left = Extension::from_words_mut(&mut left);
+        let mut right = Extension::from_words_mut(&mut right);
         // With one operand conjugated, the real word of the inner product is that of the words.
         right.iter_mut().for_each(|element| element.imaginary = -element.imaginary);
         let (imaginary, _) = self.reduce_degree(vec![dot(left, right).imaginary], 0).await;
@@ -139,6 +112,24 @@ impl<E: Exchange> WideLane<'_, E> {
     }
 }
 
+/// Scales each of `triples` by a coefficient that `coins` expand to. Returns the left operands and
+/// the sum of the products.
+fn apply_coefficients(triples: &[Triples<'_>], coins: &[Element]) -> (Vec<Element>, Element) {
+    let seed = derive_seed(coins);
+    let mut scaled = Vec::with_capacity(triples.iter().map(|[left, ..]| left.len()).sum());
+    let mut sum = Element::ZERO;
+    let chunks = triples.iter().flat_map(|[left, _, products]| {
+        left.chunks(COEFFICIENT_CHUNK_LENGTH).zip(products.chunks(COEFFICIENT_CHUNK_LENGTH))
+    });
+    for (index, (left, products)) in (0..).zip(chunks) {
+        let coefficients = expand_seed(&seed, index, left.len());
+        let scale = |(&word, &coefficient): (&Element, &Element)| word * coefficient;
+        scaled.extend(left.iter().zip(&coefficients).map(scale));
+        sum += products.iter().zip(&coefficients).map(scale).sum();
+    }
+    (scaled, sum)
+}
+
 /// Replaces the first block of `length` `elements` by the sum of `block_i * factor^i`.
 fn fold_blocks(elements: &mut [Extension], length: usize, factor: Extension) {
     let (sums, blocks) = elements.split_at_mut(length);
@@ -167,9 +158,8 @@ mod tests {
         run_committee(
             0,
             async |seat, session| {
-                let mut lane = WideLane::new(session);
-                lane.triples.record(&values[seat], &values[seat], &squares[seat]);
-                lane.verify().await;
+                let triples = [&values[seat][..], &values[seat], &squares[seat]];
+                WideLane::new(session).verify(&[triples]).await;
                 session.get_abort(LANE)
             },
             intercept,

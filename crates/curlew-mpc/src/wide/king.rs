@@ -8,14 +8,15 @@ use std::array;
 
 use curlew_crypto::{COMMITTEE_SIZE, Element, MODULUS};
 
-use super::{LANE, WideLane, multiply_locally};
+use super::{LANE, WideLane};
 use crate::Exchange;
 use crate::comparison::{INTERLEAVED_COUNT, compute_inverse_roots};
 use crate::dealing::REDUCTION_WEIGHTS;
 
 impl<E: Exchange> WideLane<'_, E> {
-    /// Returns shares of `count` secret uniform bits, in 3 rounds. Each is the sign of a random
-    /// value whose square a king learns (Damgård et al., TCC 2006).
+    /// Returns unchecked shares of `count` secret uniform bits, in 3 rounds. Each is the sign of a
+    /// random value whose square a king learns (Damgård et al., TCC 2006). A bit is valid if it
+    /// equals its square.
     pub(super) async fn generate_bits(&mut self, count: usize) -> Vec<Element> {
         let half = Element::new(MODULUS.div_ceil(2));
         let mut bits = self.generate_random(count).await;
@@ -25,11 +26,11 @@ impl<E: Exchange> WideLane<'_, E> {
                 squares.iter_mut().zip(inverse_roots).for_each(|(word, root)| *word = root * half);
             }
         };
-        let factors = self.open_at_kings(multiply_locally(&bits, &bits), compute_factors).await;
+        let squares = bits.iter().map(|&root| root * root);
+        let factors = self.open_at_kings(squares, compute_factors).await;
         for (bit, &factor) in bits.iter_mut().zip(factors.iter().flatten()) {
             *bit = *bit * factor + half;
         }
-        self.triples.record(&bits, &bits, &bits);
         bits
     }
 
@@ -41,13 +42,11 @@ impl<E: Exchange> WideLane<'_, E> {
         right: &[Element],
     ) -> Vec<Element> {
         let mut shares = self.generate_random(left.len()).await;
-        let mut masked = multiply_locally(left, right);
-        masked.iter_mut().zip(&shares).for_each(|(product, &mask)| *product += mask);
+        let masked = (0..left.len()).map(|index| left[index] * right[index] + shares[index]);
         let masked = self.open_at_kings(masked, |_| ()).await;
         for (share, &masked) in shares.iter_mut().zip(masked.iter().flatten()) {
             *share = masked - *share;
         }
-        self.triples.record(left, right, &shares);
         shares
     }
 
@@ -55,21 +54,20 @@ impl<E: Exchange> WideLane<'_, E> {
     /// Returns the announcements by king.
     async fn open_at_kings(
         &mut self,
-        shares: Vec<Element>,
+        mut shares: impl ExactSizeIterator<Item = Element>,
         convert: impl FnOnce(&mut [Element]),
     ) -> [Vec<Element>; COMMITTEE_SIZE] {
         let (mesh, dealer) = (&mut self.session.mesh, &mut self.session.dealer);
         let lane = mesh.lanes[LANE];
         let weight = Element::new(REDUCTION_WEIGHTS[lane.own_seat_index]);
-        let mut slices = shares.chunks(shares.len().div_ceil(COMMITTEE_SIZE).max(1));
+        let slice_length = shares.len().div_ceil(COMMITTEE_SIZE);
         let terms: [Vec<Element>; COMMITTEE_SIZE] = array::from_fn(|_| {
-            let slice = slices.next().unwrap_or_default();
-            let mut terms = Vec::from_iter(slice.iter().map(|&share| share * weight));
+            let slice = shares.by_ref().take(slice_length);
+            let mut terms = Vec::from_iter(slice.map(|share| share * weight));
             // The terms of a square alone would tell the king its root.
             dealer.add_zero_terms(&lane, &mut terms);
             terms
         });
-        drop(shares);
         let counts = terms.each_ref().map(Vec::len);
         let own_counts = [counts[lane.own_seat_index]; COMMITTEE_SIZE];
         let [mut values, terms @ ..] = mesh.exchange_by_seat(terms, own_counts).await;

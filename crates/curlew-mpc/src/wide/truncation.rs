@@ -8,7 +8,7 @@ use crate::Exchange;
 use crate::comparison::{MASK_BIT_COUNT, MAX_MAGNITUDE_BIT_COUNT, Masked, OFFSET, Relation};
 
 /// The most values that are truncated at once. It bounds a message to about 2 MB, and the memory
-/// to about 80 MB.
+/// to about 60 MB.
 const MAX_PASS_LENGTH: usize = 1 << 14;
 
 impl<E: Exchange> WideLane<'_, E> {
@@ -29,15 +29,15 @@ impl<E: Exchange> WideLane<'_, E> {
     async fn truncate_pass(&mut self, values: &[Element], bit_count: usize) -> Vec<Element> {
         let count = values.len();
         let bits = self.generate_bits(MASK_BIT_COUNT * count).await;
-        // Column j has bit j of every mask.
-        let columns = Vec::from_iter(bits.chunks(count));
-        let (pairs, unpaired) = columns[..bit_count].as_chunks::<2>();
-        let [lows, highs] =
-            [0, 1].map(|index| Vec::from_iter(pairs.iter().map(|pair| pair[index])).concat());
-        let products = self.multiply_at_kings(&lows, &highs).await;
-        drop((lows, highs));
-        self.verify().await;
+        let (pair_bits, other_bits) = bits.split_at(bit_count / 2 * 2 * count);
+        let (lows, highs) = pair_bits.split_at(pair_bits.len() / 2);
+        let products = self.multiply_at_kings(lows, highs).await;
+        self.verify(&[[&bits, &bits, &bits], [lows, highs, &products]]).await;
 
+        // Column j has bit j of every mask.
+        let pairs = lows.chunks(count).zip(highs.chunks(count)).flat_map(<[_; 2]>::from);
+        let columns = Vec::from_iter(pairs.chain(other_bits.chunks(count)));
+        let (pairs, unpaired) = columns[..bit_count].as_chunks::<2>();
         let mut masked = compose_columns(&columns);
         masked.iter_mut().zip(values).for_each(|(mask, &value)| *mask += value + OFFSET);
         let masked = Vec::from_iter(self.open_shares(masked).await.into_iter().map(Masked));
@@ -51,7 +51,7 @@ impl<E: Exchange> WideLane<'_, E> {
         let digits = (pairs.iter().zip(products.chunks(count)))
             .map(|(&[lows, highs], products)| [lows, highs, products])
             .chain(unpaired.iter().map(|&lows| [lows, &zeros, &zeros]));
-        let mut borrows = wraps.clone();
+        let (mut borrows, mut steps) = (wraps.clone(), Vec::new());
         for (digit_index, [lows, highs, products]) in digits.enumerate() {
             let (are_greater, are_equal): (Vec<_>, Vec<_>) = (0..count)
                 .map(|index| {
@@ -61,10 +61,13 @@ impl<E: Exchange> WideLane<'_, E> {
                     (relation.is_greater, relation.is_equal)
                 })
                 .unzip();
-            borrows = self.multiply(&are_equal, &borrows).await;
-            borrows.iter_mut().zip(are_greater).for_each(|(borrow, term)| *borrow += term);
+            let passed = self.multiply(&are_equal, &borrows).await;
+            let next_borrows = passed.iter().zip(are_greater).map(|(&passed, own)| passed + own);
+            let next_borrows = next_borrows.collect();
+            steps.push([are_equal, std::mem::replace(&mut borrows, next_borrows), passed]);
         }
-        self.verify().await;
+        let triples = steps.iter().map(|step| step.each_ref().map(Vec::as_slice));
+        self.verify(&Vec::from_iter(triples)).await;
 
         let high_masks = compose_columns(&columns[bit_count..]);
         let wrap_weight = Masked::get_wrap_weight(bit_count);
