@@ -37,7 +37,7 @@ pub struct Share<F = Element>(pub(crate) [F; 2]);
 /// [`Session::multiply`](crate::Session::multiply) turns it into a [`Share`].
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(transparent)]
-pub struct Product<F = Element>([F; 2]);
+pub struct Product<F = Element>(pub(crate) [F; 2]);
 
 impl<F: Field> Share<F> {
     #[inline]

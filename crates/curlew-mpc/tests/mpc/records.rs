@@ -69,7 +69,7 @@ pub fn run_limit(
 
 #[test]
 fn sanctions_flags_each_listed_key_at_each_index_of_each_size_class() {
-    for list_length in [0, 1, 2, 3, 17, 100] {
+    for list_length in [0, 1, 2, 3, 8, 9, 17, 63, 100] {
         let list = create_keys("listed", list_length);
         let mut listed_keys = list.iter().cycle();
         let mut records = Vec::new();
@@ -103,6 +103,17 @@ fn sanctions_needs_bucket_and_fingerprint_of_one_key() {
     ];
     let results = run_sanctions(&share_keys(7, &records), &list, deliver_all);
     assert_eq!(results, [[Ok(true); COMMITTEE_SIZE], [Ok(false); COMMITTEE_SIZE]]);
+}
+
+#[test]
+fn sanctions_tells_apart_keys_with_one_fingerprint() {
+    let create_key = |bucket| ScreeningKey { bucket, fingerprint: 77 };
+    let list = [create_keys("listed", 20), [0, 5, 4095].map(create_key).into()].concat();
+    let buckets = [0, 1, 5, 6, 4095];
+    let records = buckets.map(|bucket| vec![create_key(bucket), ScreeningKey::PADDING]);
+    let results = run_sanctions(&share_keys(7, &records), &list, deliver_all);
+    let expected = [false, true, false, true, false].map(|passes| [Ok(passes); COMMITTEE_SIZE]);
+    assert_eq!(results, expected);
 }
 
 #[test]

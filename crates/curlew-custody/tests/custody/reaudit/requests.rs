@@ -165,7 +165,7 @@ fn long_list_splits_the_range_into_jobs_within_the_budget() {
     const LARGE_PAYMENT_COUNT: usize = 150;
     let mut simulation = start_with_payments(Config::new(9, 7), LARGE_PAYMENT_COUNT);
     let listed = simulation.get_payment(LARGE_PAYMENT_COUNT - 1).payment.screening_keys[0];
-    let keys = (0..10_000).map(|index| ScreeningKey::from_identifier(&format!("key{index}")));
+    let keys = (0..42_000).map(|index| ScreeningKey::from_identifier(&format!("key{index}")));
     let limit_rows = simulation.policies()[0].limit_rows().to_vec();
     put_policy_in_force(&mut simulation, limit_rows, keys.chain([listed]).collect());
     assert_reaudit_is_exact(&mut simulation, Rule::Sanctions, LARGE_PAYMENT_COUNT);
