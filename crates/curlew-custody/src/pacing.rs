@@ -12,19 +12,13 @@ use curlew_protocol::AuditorId;
 
 use crate::job::Job;
 
-/// A scan pauses after at most this many positions, and a job with fewer rows is not paced. A vault
-/// chunk at a slice boundary is read twice, so shorter slices cost more.
+/// A scan pauses after at most this many positions. A vault chunk at a slice boundary is read twice,
+/// so shorter slices cost more.
 const SLICE_LENGTH: u64 = 1 << 16;
-/// The rate of a scan, in rows of the whole network.
-const ROW_COUNT_PER_MS: u64 = 200;
-/// Below the straggler and receive timeouts, as a restarted auditor can miss that a date is closing.
-const MAX_SCAN_DURATION_MS: u64 = 2500;
 /// The rate at which a committee member sends, to all peers together.
-const SENT_BYTES_PER_MS: u64 = 64 << 10;
-/// Sending is paced for at most this many times the duration of a scan.
-const SEND_DURATION_FACTOR: u64 = 3;
+const SENT_BYTES_PER_MS: u64 = 16 << 10;
 /// Auditors start their slices at this many different offsets.
-const PHASE_COUNT: u64 = 16;
+const PHASE_COUNT: u64 = 64;
 
 /// Delays the steps of one job. No delay applies while a day close waits for its verdicts.
 #[derive(Clone, Copy)]
@@ -41,9 +35,9 @@ pub(crate) struct PacedSender<'a> {
 }
 
 impl<'a> Pacer<'a> {
-    /// `row_count` is the job's number of rows on all auditors, and stands for the main path's load.
-    pub(crate) fn new(job: &'a Job, row_count: u64) -> Self {
-        Self { job, scan_duration_ms: compute_scan_duration_ms(row_count) }
+    /// Each scan takes `scan_duration_ms`, and sending is paced for at most as long.
+    pub(crate) fn new(job: &'a Job, scan_duration_ms: u64) -> Self {
+        Self { job, scan_duration_ms }
     }
 
     /// Calls `scan` with consecutive slices of `range`, at even intervals.
@@ -53,7 +47,9 @@ impl<'a> Pacer<'a> {
         mut scan: impl FnMut(Range<u64>) -> Result<(), E>,
     ) -> Result<(), E> {
         let start_ms = self.job.shared.borrow().now_ms;
-        let phase = u64::from(self.job.auditor.0) % PHASE_COUNT;
+        // Reversed bits spread any number of consecutive auditors evenly.
+        let phase =
+            u64::from(self.job.auditor.0).reverse_bits() >> (u64::BITS - PHASE_COUNT.ilog2());
         for (offset_ms, slice) in plan_slices(range, self.scan_duration_ms, phase) {
             self.wait_until(start_ms + offset_ms).await;
             scan(slice)?;
@@ -63,7 +59,7 @@ impl<'a> Pacer<'a> {
 
     pub(crate) fn create_sender(self) -> PacedSender<'a> {
         let now_ms = self.job.shared.borrow().now_ms;
-        let end_ms = now_ms + SEND_DURATION_FACTOR * self.scan_duration_ms;
+        let end_ms = now_ms + self.scan_duration_ms;
         PacedSender { pacer: self, next_send_ms: now_ms, end_ms }
     }
 
@@ -99,13 +95,6 @@ impl PacedSender<'_> {
             job.send_fragment(peer, fragment);
             queues.push_back((peer, fragments));
         }
-    }
-}
-
-fn compute_scan_duration_ms(row_count: u64) -> u64 {
-    match row_count < SLICE_LENGTH {
-        true => 0,
-        false => MAX_SCAN_DURATION_MS.min(row_count / ROW_COUNT_PER_MS),
     }
 }
 

@@ -62,7 +62,7 @@ impl Folder<'_> {
     /// under that run's quorums. Each row takes one inner product for all runs.
     pub(super) async fn compute_runs(&self, challenges: &[Extension]) -> io::Result<RunSums<'_>> {
         let mut runs = RunSums::new(self.quorums);
-        self.scan_rows(Holders::includes_self, |holders, row| {
+        self.scan_rows(Holders::has_own_term, |holders, row| {
             let mut share = Extension::ZERO;
             self.layout
                 .project_row(row, |index, shares| share += dot(shares, &challenges[index..]));

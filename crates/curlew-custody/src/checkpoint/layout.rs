@@ -67,7 +67,12 @@ impl<'a> Layout<'a> {
     }
 
     pub(super) fn find_payment_slot(&self, group: Group) -> Option<usize> {
-        Some(1 + self.plan.payments.binary_search(&group).ok()?)
+        // Every row takes this search, and comparing one integer needs no branch.
+        let pack = |&Group { date, currency, member }: &Group| {
+            let ([first, second], [third, fourth, fifth]) = (date.0.to_be_bytes(), currency.0);
+            u64::from_be_bytes([first, second, third, fourth, fifth, member.0, 0, 0])
+        };
+        Some(1 + self.plan.payments.binary_search_by_key(&pack(&group), pack).ok()?)
     }
 
     pub(super) fn find_statement_slot(&self, statement: StatementId) -> Option<usize> {

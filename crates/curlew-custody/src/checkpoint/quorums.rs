@@ -13,7 +13,10 @@ use crate::vault::RowInfo;
 /// The run whose quorums also give the sums that are dealt in full.
 pub(super) const MAIN_RUN: usize = 0;
 
+const ALL_SEATS: usize = (1 << COMMITTEE_SIZE) - 1;
+
 /// The participating holders of one row.
+#[derive(Clone, Copy)]
 pub(super) struct Holders {
     /// Bit `i` stands for the seat with index `i`.
     seats: usize,
@@ -29,12 +32,9 @@ impl Holders {
         self.seats.count_ones() as usize >= ACCEPTANCE_QUORUM
     }
 
-    pub(super) fn includes_self(&self) -> bool {
-        self.own_index.is_some()
-    }
-
-    fn list_seat_indices(&self) -> impl Iterator<Item = usize> {
-        (0..COMMITTEE_SIZE).filter(|index| self.seats >> index & 1 == 1)
+    /// Whether this auditor is in the quorum of some run. The last of 7 holders is in none.
+    pub(super) fn has_own_term(&self) -> bool {
+        self.own_index.is_some_and(|index| index < ACCEPTANCE_QUORUM || self.seats != ALL_SEATS)
     }
 }
 
@@ -48,6 +48,12 @@ pub(super) struct Quorums {
     firm_indices: Vec<Option<usize>>,
     /// For each set of seats, the Lagrange weights of its first 4, and zero for other seats.
     weights: Vec<[Element; COMMITTEE_SIZE]>,
+}
+
+/// What avoiding the holders at two seat indices, or at one that is given twice, adds to a weight.
+struct Correction {
+    seat_indices: [usize; 2],
+    weight: Element,
 }
 
 impl Quorums {
@@ -77,27 +83,43 @@ impl Quorums {
 
     pub(super) fn find_holders(&self, info: &RowInfo, losses: &Losses) -> Holders {
         let mut holders = Holders { seats: 0, firm_indices: [0; COMMITTEE_SIZE], own_index: None };
+        let mut own_seats = 0;
         for (seat, auditor) in info.get_live_seats(losses) {
             let Some(firm_index) = self.get_firm_index(auditor) else { continue };
             holders.seats |= 1 << seat.index();
             holders.firm_indices[seat.index()] = firm_index;
-            holders.own_index =
-                holders.own_index.or((auditor == self.auditor).then_some(seat.index()));
+            own_seats |= usize::from(auditor == self.auditor) << seat.index();
         }
+        // A branch in the loop would be mispredicted for most rows.
+        holders.own_index = (own_seats != 0).then_some(own_seats.trailing_zeros() as usize);
         holders
     }
 
     /// Returns the weight of this auditor's share of a row in `run`.
     pub(super) fn get_weight(&self, holders: &Holders, run: usize) -> Element {
-        let is_avoided = |&index: &usize| self.runs[run].contains(&holders.firm_indices[index]);
-        let avoided: usize =
-            holders.list_seat_indices().filter(is_avoided).map(|index| 1 << index).sum();
-        self.get_weight_without(holders, avoided)
+        let [first, second] = self.runs[run];
+        let avoided = (holders.firm_indices.iter().enumerate())
+            .map(|(index, &firm)| usize::from((firm == first) | (firm == second)) << index);
+        let weights = &self.weights[holders.seats & !avoided.sum::<usize>()];
+        holders.own_index.map_or(Element::ZERO, |index| weights[index])
     }
 
-    fn get_weight_without(&self, holders: &Holders, avoided_seats: usize) -> Element {
-        let weights = &self.weights[holders.seats & !avoided_seats];
-        holders.own_index.map_or(Element::ZERO, |index| weights[index])
+    /// Returns the corrections that are not zero for the seat `own_index` among the holders `seats`.
+    fn list_corrections(&self, seats: usize, own_index: usize) -> Vec<Correction> {
+        let get_weight = |avoided_seats: usize| self.weights[seats & !avoided_seats][own_index];
+        let others =
+            || (0..COMMITTEE_SIZE).filter(|&index| index != own_index && seats >> index & 1 == 1);
+        let mut corrections = Vec::new();
+        for first in others() {
+            let single = get_weight(1 << first) - get_weight(0);
+            corrections.push(Correction { seat_indices: [first; 2], weight: single });
+            corrections.extend(others().take_while(|&second| second < first).map(|second| {
+                let joint = get_weight(1 << first | 1 << second) - get_weight(1 << second);
+                Correction { seat_indices: [first, second], weight: joint - single }
+            }));
+        }
+        corrections.retain(|correction| correction.weight != Element::ZERO);
+        corrections
     }
 
     fn get_firm_index(&self, auditor: AuditorId) -> Option<usize> {
@@ -119,9 +141,11 @@ fn compute_quorum_weights(seats: usize) -> [Element; COMMITTEE_SIZE] {
 
 /// One auditor's terms of all runs. A row's weight depends only on which of its holders a run
 /// avoids, so it is the weight without avoidance, plus a correction for each avoided holder, plus one
-/// for the two together. A row thus costs at most 22 products, whatever the number of firms.
+/// for the two together. A row thus costs at most 16 products, whatever the number of firms.
 pub(super) struct RunSums<'a> {
     quorums: &'a Quorums,
+    /// By set of holders' seats and own seat index.
+    corrections: Vec<[Vec<Correction>; COMMITTEE_SIZE]>,
     /// A matrix of corrections by pair of firms, with those of single firms on its diagonal. The
     /// uncorrected sum follows.
     words: Zeroizing<Vec<Element>>,
@@ -130,26 +154,24 @@ pub(super) struct RunSums<'a> {
 impl<'a> RunSums<'a> {
     pub(super) fn new(quorums: &'a Quorums) -> Self {
         let word_count = 2 * (quorums.firms.len().pow(2) + 1);
-        Self { quorums, words: vec![Element::ZERO; word_count].into() }
+        let corrections = (0..=ALL_SEATS)
+            .map(|seats| std::array::from_fn(|index| quorums.list_corrections(seats, index)));
+        Self {
+            quorums,
+            corrections: corrections.collect(),
+            words: vec![Element::ZERO; word_count].into(),
+        }
     }
 
     /// Adds this auditor's `share` of a row's value to every run.
     pub(super) fn add_share(&mut self, holders: &Holders, share: Extension) {
+        let Some(own_index) = holders.own_index else { return };
         let firm_count = self.quorums.firms.len();
         let sums = Extension::from_words_mut(&mut self.words);
-        let get_weight = |avoided_seats| self.quorums.get_weight_without(holders, avoided_seats);
-        let others =
-            || holders.list_seat_indices().filter(|&index| Some(index) != holders.own_index);
-        let base = get_weight(0);
-        sums[firm_count * firm_count] += share * base;
-        for first in others() {
-            let row = &mut sums[holders.firm_indices[first] * firm_count..];
-            let correction = get_weight(1 << first) - base;
-            row[holders.firm_indices[first]] += share * correction;
-            for second in others().take_while(|&second| second < first) {
-                let joint = get_weight(1 << first | 1 << second) - get_weight(1 << second);
-                row[holders.firm_indices[second]] += share * (joint - correction);
-            }
+        sums[firm_count * firm_count] += share * self.quorums.weights[holders.seats][own_index];
+        for correction in &self.corrections[holders.seats][own_index] {
+            let [row, column] = correction.seat_indices.map(|index| holders.firm_indices[index]);
+            sums[row * firm_count + column] += share * correction.weight;
         }
     }
 

@@ -11,9 +11,3 @@ fn slices_cover_each_position_once_within_the_duration() {
         }
     }
 }
-
-#[test]
-fn scan_duration_is_zero_for_small_jobs_and_bounded_for_large_ones() {
-    let durations_ms = [SLICE_LENGTH - 1, 100_000, 1 << 21].map(compute_scan_duration_ms);
-    assert_eq!(durations_ms, [0, 500, MAX_SCAN_DURATION_MS]);
-}

@@ -20,8 +20,8 @@ const LAST_POST_TIMEOUT_MS: u64 = 1000;
 const CONGESTED_TIMEOUT_MS: u64 = 60_000;
 /// The roll calls that more firms than can lie must miss before an attempt goes on without them.
 const ROLL_CALL_COUNT: u32 = 3;
-/// The rows that each add 1 ms to the timeout of a step that scans them.
-const ROW_COUNT_PER_MS: u64 = 100;
+/// The rows that each add 1 ms to the timeout of a step that scans them, and to a paced scan.
+pub(super) const ROW_COUNT_PER_MS: u64 = 100;
 
 #[derive(Serialize, Deserialize)]
 enum Step {

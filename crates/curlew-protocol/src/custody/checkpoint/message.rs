@@ -37,6 +37,8 @@ pub struct Start {
     pub first_total: u64,
     /// How long a committee member waits for one message. It grows from attempt to attempt.
     pub receive_timeout_ms: u64,
+    /// The time over which an auditor spreads each scan of its rows, to leave processors to payments.
+    pub scan_duration_ms: u64,
 }
 
 /// Who takes part in an attempt. The beacon of this event's block draws the committee.

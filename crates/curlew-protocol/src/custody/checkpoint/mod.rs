@@ -16,7 +16,7 @@ use curlew_crypto::Digest;
 use curlew_rules::SettlementDate;
 use serde::{Deserialize, Serialize};
 
-use self::attempt::{Attempt, Ending};
+use self::attempt::{Attempt, Ending, ROW_COUNT_PER_MS};
 use self::blame::Blame;
 pub use self::certificate::{DailyCertificate, DailyClaims, DailyProof};
 pub use self::message::{
@@ -43,6 +43,10 @@ const CONGESTED_RECEIVE_TIMEOUT_MS: u64 = 15_000;
 const MAX_RECEIVE_TIMEOUT_MS: u64 = 60_000;
 /// How long a checkpoint waits for a repair before it tries again with whoever is then available.
 const REPAIR_TIMEOUT_MS: u64 = 60_000;
+/// An attempt with fewer rows is not paced.
+const MIN_PACED_ROW_COUNT: u64 = 1 << 16;
+/// Two such scans, a timeout and a second attempt still show a breach within 60 s.
+const MAX_SCAN_DURATION_MS: u64 = 5000;
 
 /// The progress of checkpoints and days.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,7 +162,7 @@ impl Checkpoints {
         if self.task.is_none() {
             self.plan_checkpoint(context, days);
         }
-        self.start_attempt(context, resharing);
+        self.start_attempt(context, days, resharing);
     }
 
     pub(super) fn get_status(&self, days: &Days) -> CheckpointStatus {
@@ -207,7 +211,7 @@ impl Checkpoints {
         });
     }
 
-    fn start_attempt(&mut self, context: &mut Context<'_>, resharing: &mut Resharing) {
+    fn start_attempt(&mut self, context: &mut Context<'_>, days: &Days, resharing: &mut Resharing) {
         let now_ms = context.now.time_ms;
         let Some(mut task) = self.task.take_if(|task| task.attempt.is_none()) else { return };
         // The next attempt counts the rows, so it notices one that nobody has claimed.
@@ -231,12 +235,18 @@ impl Checkpoints {
             };
             let receive_timeout_ms =
                 MAX_RECEIVE_TIMEOUT_MS.min(first_timeout_ms + 1000 * u64::from(task.attempt_count));
+            let inputs = self.get_inputs(task.uses_fallback);
+            let scan_duration_ms = match days.has_closing_date() {
+                true => 0,
+                false => compute_scan_duration_ms(inputs.row_count, task.attempt_count),
+            };
             let start = Start {
                 plan: task.plan.clone(),
-                inputs: self.get_inputs(task.uses_fallback),
+                inputs,
                 losses: resharing.losses.clone(),
                 first_total: self.latest.totals.end,
                 receive_timeout_ms,
+                scan_duration_ms,
             };
             task.attempt = Some(Attempt::start(context, job, task.attempt_count, start));
             task.attempt_count += 1;
@@ -353,5 +363,25 @@ impl Checkpoints {
         if task.shortfall_count.is_multiple_of(IMMEDIATE_ATTEMPT_COUNT / 2) {
             self.blame.clear();
         }
+    }
+}
+
+/// Returns how long each scan of `row_count` rows takes after `attempt_count` failed attempts.
+fn compute_scan_duration_ms(row_count: u64, attempt_count: u32) -> u64 {
+    if row_count < MIN_PACED_ROW_COUNT {
+        return 0;
+    }
+    MAX_SCAN_DURATION_MS.min(row_count / ROW_COUNT_PER_MS) / (1 + u64::from(attempt_count))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scan_duration_is_zero_for_few_rows_and_falls_with_each_attempt() {
+        let attempts = [(MIN_PACED_ROW_COUNT - 1, 0), (100_000, 0), (1 << 21, 0), (1 << 21, 1)];
+        let durations_ms = attempts.map(|(rows, index)| compute_scan_duration_ms(rows, index));
+        assert_eq!(durations_ms, [0, 1000, MAX_SCAN_DURATION_MS, MAX_SCAN_DURATION_MS / 2]);
     }
 }
