@@ -15,7 +15,7 @@ static DEAL: LazyLock<Deal> = LazyLock::new(|| {
     let policy = Arc::new(CompiledPolicy::new(Arc::new(RECORDING.policy.clone())));
     let block = Arc::new(BlockChallenge::new(policy.clone(), &Digest([1; 32])));
     let committed =
-        commit(&policy, &RECORDING.payments[0].payment, &Secret::from([2; 32])).unwrap();
+        commit(&policy, &RECORDING.payments[0].payment, &[2; 32].into(), &[4; 32].into()).unwrap();
     Deal {
         statement: Statement { position: 1, member: MEMBER, terms: committed.terms() },
         commitment: committed.commitment(),

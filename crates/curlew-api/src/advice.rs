@@ -19,10 +19,10 @@ pub struct Advice {
     pub position: u64,
     /// The payment as it was submitted.
     pub payment: PaymentRecord,
-    /// The randomness of the commitment, as 64 hexadecimal digits.
+    /// The opening of the commitment, as 896 hexadecimal digits.
     #[serde(with = "hex")]
-    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
-    pub opening: [u8; 32],
+    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{896}$")]
+    pub opening: Vec<u8>,
 }
 
 /// The confirmation that an advice opens an accepted commitment and was not presented before.

@@ -10,7 +10,9 @@ use curlew_protocol::AuditorId;
 use curlew_protocol::custody::{JobId, PositionSet};
 
 pub use self::memory::MemoryVault;
-pub use self::row::{Row, RowInfo, TagState, VECTOR_TRAILER_LENGTH, read_settled_rows};
+pub use curlew_proof::VECTOR_TRAILER_LENGTH;
+
+pub use self::row::{Row, RowInfo, TagState, read_settled_rows};
 
 /// A durable change. Applying one again, even after later ones, has no further effect.
 #[derive(Clone, Debug)]

@@ -177,11 +177,11 @@ pub trait GatewayBackend: Send + Sync + 'static {
 
     /// Returns the position of an accepted payment and the opening of its commitment.
     ///
-    /// Fails with `NotFound`, `NotAccepted` or `Conflict`.
+    /// Fails with `NotFound`, `NotAccepted`, `Conflict` or `Unavailable`.
     fn create_advice(
         &self,
         payment: NewPayment,
-    ) -> impl Future<Output = Result<(u64, [u8; 32]), BackendError>> + Send;
+    ) -> impl Future<Output = Result<(u64, Vec<u8>), BackendError>> + Send;
 
     /// Checks that `payment`, whose counterparty is this member, and `opening` open the commitment
     /// at `position`. Returns whether this is the first valid presentation of `position`.
@@ -191,7 +191,7 @@ pub trait GatewayBackend: Send + Sync + 'static {
         &self,
         position: u64,
         payment: Payment,
-        opening: [u8; 32],
+        opening: Vec<u8>,
     ) -> impl Future<Output = Result<bool, BackendError>> + Send;
 
     /// Returns the gateway's view of the network.

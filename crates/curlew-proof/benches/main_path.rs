@@ -10,7 +10,7 @@ use std::hint::black_box;
 use std::sync::Arc;
 use std::time::Instant;
 
-use common::Network;
+use common::{Network, create_group_key};
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Seat, THRESHOLD};
 use curlew_proof::{
     ANSWER_LENGTH, BlockChallenge, CompiledPolicy, Evaluation, HolderChallenge, commit,
@@ -65,7 +65,9 @@ fn run_batch(network: &mut Network, key_count: usize, buffers: &mut Buffers) -> 
         })
         .collect();
     let (committed, commit_us) = measure(|| {
-        let commit = |(_, payment, seed): &(_, _, _)| commit(&network.policy, payment, seed);
+        let commit = |(_, payment, seed): &(_, _, _)| {
+            commit(&network.policy, payment, seed, &create_group_key())
+        };
         inputs.iter().map(commit).collect::<Result<Vec<_>, _>>().unwrap()
     });
     let ((), prove_us) = measure(|| {

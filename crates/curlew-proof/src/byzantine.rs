@@ -5,9 +5,10 @@ use curlew_rules::Payment;
 
 use crate::commitment::{SeatShare, commit_altered};
 use crate::layout::Layout;
+use crate::repair_tag::TaggedVector;
 use crate::{BlockChallenge, CommitError, CommittedPayment, CompiledPolicy, Dealing};
 
-/// A deviation from [`commit`](crate::commit). With all but the last, every share verifies and the
+/// A deviation from [`commit`](crate::commit). With the first 4, every share verifies and the
 /// outcome is `IllFormed`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -20,13 +21,13 @@ pub enum Fault {
     /// Claims that every key's bucket polynomial has the remainder 1, which no quotient satisfies,
     /// and derives the sanctions outcome from that. It has no effect if those buckets are empty.
     WrongQuotient,
-    /// Adds 1 to the record's repair tag.
-    WrongRecordTag,
-    /// Adds 1 to the flow's repair tag.
-    WrongFlowTag,
+    /// Adds 1 to the tag in this vector's authenticator, which does not change the outcome.
+    WrongAuthenticator(TaggedVector),
     /// Commits to shares off the cubic for these seats. They reject their shares with
     /// [`ShareError::Inconsistent`](crate::ShareError::Inconsistent); the others are unaffected.
     InconsistentShares(Vec<Seat>),
+    /// Likewise, but the explicit words differ only in the hidden section.
+    InconsistentHiddenShares(Vec<Seat>),
 }
 
 /// [`commit`](crate::commit) with `fault`.
@@ -34,12 +35,14 @@ pub fn commit_with_fault(
     policy: &CompiledPolicy,
     payment: &Payment,
     seed: &Secret,
+    group_key: &Secret,
     fault: &Fault,
 ) -> Result<CommittedPayment, CommitError> {
     commit_altered(
         policy,
         payment,
         seed,
+        group_key,
         |layout, words| alter_words(fault, layout, words),
         |shares| alter_shares(fault, shares),
     )
@@ -73,17 +76,24 @@ fn alter_words(fault: &Fault, layout: &Layout, words: &mut [Element]) {
             words[layout.product_inverse] = Element::ONE;
             words[layout.outcome.start + 1] = Element::ONE;
         }
-        Fault::WrongRecordTag => words[retained.record_tag.start] += Element::ONE,
-        Fault::WrongFlowTag => words[retained.flow_tag.start] += Element::ONE,
-        Fault::InconsistentShares(_) => {}
+        Fault::WrongAuthenticator(vector) => {
+            words[layout.get_trailer(*vector).start + 1] += Element::ONE;
+        }
+        Fault::InconsistentShares(_) | Fault::InconsistentHiddenShares(_) => {}
     }
 }
 
 fn alter_shares(fault: &Fault, shares: &mut [SeatShare; COMMITTEE_SIZE]) {
-    let Fault::InconsistentShares(seats) = fault else { return };
+    let (Fault::InconsistentShares(seats) | Fault::InconsistentHiddenShares(seats)) = fault else {
+        return;
+    };
     for seat in seats {
         let share = &mut shares[seat.index()];
-        match share.explicit_bytes.first_mut() {
+        let bytes = match fault {
+            Fault::InconsistentHiddenShares(_) => &mut share.hidden_bytes,
+            _ => &mut share.explicit_bytes,
+        };
+        match bytes.first_mut() {
             Some(byte) => *byte ^= 1,
             None => share.key = Secret::from(share.key.expose().map(|byte| !byte)),
         }

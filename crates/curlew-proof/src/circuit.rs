@@ -17,9 +17,9 @@ pub(crate) const MAX_ROW_COUNT: usize = get_row_count(MAX_SCREENING_KEY_COUNT);
 /// The weights of a plain sum.
 pub(crate) static ONES: [Element; MAX_MEMBER_COUNT] = [Element::ONE; MAX_MEMBER_COUNT];
 
-/// Per key: a lookup, the digits, the bucket, a product and a step of the record's tag.
+/// Per key: a lookup, the digits, the bucket and a product.
 pub(crate) const fn get_row_count(key_count: usize) -> usize {
-    BIT_ROW_COUNT + 9 + key_count * (DIGIT_COUNT + 4)
+    BIT_ROW_COUNT + 7 + key_count * (DIGIT_COUNT + 3)
 }
 
 /// The public inputs of the rows.
@@ -82,7 +82,6 @@ impl<'a> Circuit<'a> {
         let mut rows = Rows { left, right, output };
         self.write_screening_rows(words, &mut rows);
         self.write_amount_rows(words, &mut rows);
-        self.write_record_tag_rows(words, &mut rows);
         debug_assert_eq!(rows.left.len(), row_count);
         rows
     }
@@ -148,9 +147,6 @@ impl<'a> Circuit<'a> {
             dot(flow, &challenge.entry_weights),
             dot(flow, &challenge.indexed_entry_weights),
         );
-        let elements = Extension::from_words(words);
-        let pole = elements[retained.flow_key.start / 2] - counterparty.into();
-        rows.push(elements[retained.flow_tag.start / 2], pole, limbs);
 
         let limit = words[layout.limit];
         rows.push(limbs, limit, dot_words(limits, flow));
@@ -161,19 +157,6 @@ impl<'a> Circuit<'a> {
             limit - amount,
             distance_low + distance_high * limb_radix + Element::ONE - is_within_limit,
         );
-    }
-
-    fn write_record_tag_rows(&self, words: &[Element], rows: &mut Rows) {
-        let retained = &self.layout.retained;
-        let elements = Extension::from_words(words);
-        let key = elements[retained.record_key.start / 2];
-        let partials = Extension::from_words(&words[self.layout.tag_partials.clone()]);
-        let mut outer = elements[retained.record_tag.start / 2];
-        let record = Extension::from_words(&words[retained.record.clone()]);
-        for (&value, &inner) in record.iter().zip(partials.iter().chain([&Extension::ZERO])) {
-            rows.push(key, value + inner, outer);
-            outer = inner;
-        }
     }
 }
 

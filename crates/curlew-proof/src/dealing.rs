@@ -3,7 +3,7 @@
 use curlew_crypto::merkle::MerkleTree;
 use curlew_crypto::packing::get_packed_length;
 use curlew_crypto::sharing::evaluate_at_seat;
-use curlew_crypto::{COMMITTEE_SIZE, Digest, Element, Extension, Seat, THRESHOLD, expand_key};
+use curlew_crypto::{COMMITTEE_SIZE, Digest, Element, Extension, Seat, THRESHOLD};
 use curlew_rules::SizeClass;
 
 use crate::answer::{Answer, AnswerCheck};
@@ -11,6 +11,7 @@ use crate::answer::{Answer, AnswerCheck};
 use crate::circuit::Circuit;
 use crate::codec::write_extensions;
 use crate::commitment::SeatShare;
+use crate::hidden::{HIDDEN_SECTION, SeatRandomness};
 use crate::layout::{MASKED_MESSAGE_COUNT, RADIX, get_table_count};
 use crate::prover::{MessageWriter, run_sumcheck};
 use crate::query::{Messages, ProofChallenges, Query, compute_consistency_value};
@@ -43,8 +44,13 @@ pub(crate) fn get_path_length(seat: Seat) -> usize {
 pub fn share_length(policy: &CompiledPolicy, size_class: SizeClass, seat: Seat) -> usize {
     let layout = policy.get_layout(size_class);
     let message_count = MASKED_MESSAGE_COUNT + get_table_count(layout.key_count);
-    let packed_word_counts =
-        [layout.get_explicit_word_count(seat), 2 * message_count, 2 * RADIX, 2 * THRESHOLD];
+    let packed_word_counts = [
+        layout.get_witness_section().get_explicit_word_count(seat),
+        HIDDEN_SECTION.get_explicit_word_count(seat),
+        2 * message_count,
+        2 * RADIX,
+        2 * THRESHOLD,
+    ];
     packed_word_counts.into_iter().map(get_packed_length).sum::<usize>()
         + size_of::<Digest>() * (1 + get_path_length(seat))
         + size_of::<ShortHash>() * (2 + COMMITTEE_SIZE - 1)
@@ -94,7 +100,7 @@ impl CommittedPayment {
         let mut consistency_values = [compute_consistency_value(circuit, words); THRESHOLD];
         let mut share = vec![Element::ZERO; words.len()];
         for (key, point) in self.generator_keys.iter().zip(1..) {
-            expand_key(key, &mut share);
+            SeatRandomness::new(key).expand_share(&mut share);
             let rows = circuit.compute_rows(&share);
             let table_values = table_weights.evaluate(circuit, &share, &rows);
             answers[point] = query.evaluate(circuit, &share, &rows, &table_values);
@@ -102,12 +108,10 @@ impl CommittedPayment {
         }
         let answer_check = self.commit_to_answers(answers, consistency_values, &mut transcript);
 
-        let elements = Extension::from_words(words);
-        let retained = &layout.retained;
-        let repair_key_hashes = [
-            hash_key(position, TaggedVector::Record, elements[retained.record_key.start / 2]),
-            hash_key(position, TaggedVector::Flow, elements[retained.flow_key.start / 2]),
-        ];
+        let repair_key_hashes = TaggedVector::ALL.map(|vector| {
+            let trailer = Extension::from_words(&words[layout.get_trailer(vector)]);
+            hash_key(position, vector, trailer[1])
+        });
         let mut common_bytes =
             Vec::with_capacity(size_of::<Extension>() * (messages.len() + RADIX + 2));
         write_extensions(&messages, &mut common_bytes);
@@ -155,6 +159,7 @@ impl Dealing {
         let share = &self.shares[seat.index()];
         output.extend_from_slice(share.key.expose());
         output.extend_from_slice(&share.explicit_bytes);
+        output.extend_from_slice(&share.hidden_bytes);
         for sibling in self.share_tree.prove([seat.index()]) {
             output.extend_from_slice(&sibling.0);
         }

@@ -7,6 +7,9 @@ use std::ops::Range;
 use curlew_crypto::{Seat, THRESHOLD};
 use curlew_rules::{BUCKET_COUNT, MAX_AMOUNT};
 
+use crate::hidden::{HIDDEN_SECTION, get_trailer_range};
+use crate::repair_tag::TaggedVector;
+
 /// The bits of an amount, and of its distance from the limit.
 pub(crate) const AMOUNT_BITS: usize = MAX_AMOUNT.count_ones() as usize;
 /// The bits in each of the two limbs of a flow entry.
@@ -42,34 +45,43 @@ pub(crate) fn is_seeded(seat: Seat) -> bool {
     usize::from(u8::from(seat)) < THRESHOLD
 }
 
-/// The word ranges that outlive the verdict. Each vector is followed by its repair key and tag.
+/// Consecutive words that are shared together: chosen ones, then random ones.
+#[derive(Clone, Copy)]
+pub(crate) struct Section {
+    pub random_start: usize,
+    pub word_count: usize,
+}
+
+impl Section {
+    /// The number of leading words that `seat` receives; its key expands to the others.
+    ///
+    /// Three shares of any word can be pseudorandom, and four shares of a random word.
+    pub fn get_explicit_word_count(self, seat: Seat) -> usize {
+        match usize::from(u8::from(seat)) {
+            _ if is_seeded(seat) => 0,
+            THRESHOLD => self.random_start,
+            _ => self.word_count,
+        }
+    }
+}
+
+/// The word ranges that outlive the verdict, as their trailers among the hidden words do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct RetainedLayout {
     /// Amount, counterparty, then the bucket and fingerprint of each screening key.
     pub record: Range<usize>,
-    pub record_key: Range<usize>,
-    pub record_tag: Range<usize>,
     /// One extension element per member.
     pub flow: Range<usize>,
-    pub flow_key: Range<usize>,
-    pub flow_tag: Range<usize>,
 }
 
 impl RetainedLayout {
     pub fn new(key_count: usize, member_count: usize) -> Self {
         let mut cursor = Cursor(0);
-        Self {
-            record: cursor.take(2 + 2 * key_count),
-            record_key: cursor.take(2),
-            record_tag: cursor.take(2),
-            flow: cursor.take(2 * member_count),
-            flow_key: cursor.take(2),
-            flow_tag: cursor.take(2),
-        }
+        Self { record: cursor.take(2 + 2 * key_count), flow: cursor.take(2 * member_count) }
     }
 
-    pub fn word_count(&self) -> usize {
-        self.flow_tag.end
+    pub fn get_vector(&self, vector: TaggedVector) -> Range<usize> {
+        [&self.record, &self.flow][vector as usize].clone()
     }
 }
 
@@ -80,8 +92,6 @@ pub(crate) struct Layout {
     /// The number of coefficients of a quotient: the size of the largest bucket.
     pub quotient_length: usize,
     pub retained: RetainedLayout,
-    /// The intermediate values of Horner's rule for the record's tag, outermost first.
-    pub tag_partials: Range<usize>,
     /// Whether the amount is within the limit, and whether no key is listed.
     pub outcome: Range<usize>,
     /// The bits of the amount, then those of its distance from the limit, lowest first.
@@ -100,20 +110,19 @@ pub(crate) struct Layout {
     pub quotients: Range<usize>,
     /// One random extension element per masked message, then one per table.
     pub masks: Range<usize>,
-    /// The random extension element that hides the consistency value.
-    pub blinding: Range<usize>,
+    /// The words of [`HIDDEN_SECTION`]. No row reads them.
+    pub hidden: Range<usize>,
 }
 
 impl Layout {
     pub fn new(key_count: usize, member_count: usize, quotient_length: usize) -> Self {
         let retained = RetainedLayout::new(key_count, member_count);
-        let mut cursor = Cursor(retained.word_count());
+        let mut cursor = Cursor(retained.flow.end);
         // Every size class has an even number of keys, so the masks start at an even index.
         Self {
             key_count,
             quotient_length,
             retained,
-            tag_partials: cursor.take(2 * key_count),
             outcome: cursor.take(2),
             bits: cursor.take(2 * AMOUNT_BITS),
             limit: cursor.take(1).start,
@@ -124,23 +133,22 @@ impl Layout {
             one_hots: cursor.take(key_count * DIGIT_COUNT * ONE_HOT_LENGTH),
             quotients: cursor.take(key_count * quotient_length),
             masks: cursor.take(2 * (MASKED_MESSAGE_COUNT + get_table_count(key_count))),
-            blinding: cursor.take(2),
+            hidden: cursor.take(HIDDEN_SECTION.word_count),
         }
     }
 
     pub fn word_count(&self) -> usize {
-        self.blinding.end
+        self.hidden.end
     }
 
-    /// The number of leading words that `seat` receives; its key expands to the others.
-    ///
-    /// Three shares of any word can be pseudorandom, and four shares of a random word.
-    pub fn get_explicit_word_count(&self, seat: Seat) -> usize {
-        match usize::from(u8::from(seat)) {
-            _ if is_seeded(seat) => 0,
-            THRESHOLD => self.masks.start,
-            _ => self.word_count(),
-        }
+    /// The words before the hidden ones.
+    pub fn get_witness_section(&self) -> Section {
+        Section { random_start: self.masks.start, word_count: self.hidden.start }
+    }
+
+    pub fn get_trailer(&self, vector: TaggedVector) -> Range<usize> {
+        let Range { start, end } = get_trailer_range(vector);
+        self.hidden.start + start..self.hidden.start + end
     }
 
     pub fn get_one_hot(&self, key_index: usize, digit_index: usize) -> Range<usize> {

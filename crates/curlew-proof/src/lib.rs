@@ -10,11 +10,13 @@
 //! | prove, once a block has ordered the commitment | dealer | [`CommittedPayment::prove`] |
 //! | verify | each holder | [`verify_share`] |
 //! | decide | any 4 holders | [`Evaluation`] |
+//! | check a payment | receiving member | [`Opening::compute_commitment`] |
 
 #[cfg(test)]
 extern crate self as curlew_proof;
 
 mod answer;
+pub mod authenticator;
 #[cfg(feature = "byzantine")]
 pub mod byzantine;
 mod challenge;
@@ -23,8 +25,10 @@ mod codec;
 mod commitment;
 mod dealing;
 mod evaluation;
+mod hidden;
 mod holding;
 mod layout;
+mod opening;
 mod policy;
 mod prover;
 mod query;
@@ -42,7 +46,9 @@ pub use codec::DecodeError;
 pub use commitment::{CommitError, CommittedPayment, commit};
 pub use dealing::{Dealing, share_length};
 pub use evaluation::{AnswerError, Evaluation};
+pub use hidden::VECTOR_TRAILER_LENGTH;
 pub use holding::Holding;
+pub use opening::{OPENING_LENGTH, Opening};
 pub use policy::CompiledPolicy;
-pub use retained::{RetainedShare, ShareContent, ShareWords};
+pub use retained::{RetainedShare, ShareContent, ShareWords, expand_seeded_share};
 pub use verifier::{ShareError, Statement, VerifiedShare, verify_share};

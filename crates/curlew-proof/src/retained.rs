@@ -1,12 +1,14 @@
-//! The part of a share that outlives the verdict: the record, the flow and their repair tags.
+//! The part of a share that outlives the verdict: the record, the flow and their trailers.
 
 use std::fmt;
 
 use curlew_crypto::{Element, Extension, Seat, Secret, expand_key, packing};
 use curlew_rules::SizeClass;
+use zeroize::Zeroizing;
 
 use crate::codec::{DecodeError, read_array, read_slice, read_words};
-use crate::layout::{RetainedLayout, is_seeded};
+use crate::hidden::{SeatRandomness, TRAILER_WORD_COUNT, get_trailer_range};
+use crate::layout::{Layout, RetainedLayout, is_seeded};
 use crate::repair_tag::{ShortHash, TaggedVector};
 
 /// One seat's share of a record and a flow, as dealt.
@@ -22,17 +24,44 @@ pub struct RetainedShare {
 /// The secret part of a [`RetainedShare`].
 #[derive(Clone)]
 pub enum ShareContent {
-    /// Seats 1 to 3 keep the key that [`expand_key`] turns into their words.
+    /// Seats 1 to 3 keep the key that [`expand_seeded_share`] turns into their words.
     Key(Secret),
     /// The other seats keep their words.
     Words(Vec<Element>),
 }
 
+/// Expands the `key` of one of the seats 1 to 3 to its shares of a `record` of `record_word_count`
+/// words and of a `flow`. Each includes its trailer, and is skipped if it is empty.
+///
+/// # Panics
+/// If `record` or `flow` is neither empty nor longer than a trailer, or `record` has another length.
+pub fn expand_seeded_share(
+    key: &Secret,
+    record_word_count: usize,
+    record: &mut [Element],
+    flow: &mut [Element],
+) {
+    let randomness = SeatRandomness::new(key);
+    let flow_start = record_word_count - TRAILER_WORD_COUNT;
+    let word_count = flow_start + flow.len().saturating_sub(TRAILER_WORD_COUNT);
+    let mut words = Zeroizing::new(vec![Element::ZERO; word_count]);
+    expand_key(&randomness.get_witness_key(), &mut words);
+    let vectors = [(record, &words[..flow_start]), (flow, &words[flow_start..])];
+    for (vector, (output, words)) in TaggedVector::ALL.into_iter().zip(vectors) {
+        if !output.is_empty() {
+            let (output, trailer) = output.split_at_mut(words.len());
+            output.copy_from_slice(words);
+            trailer.copy_from_slice(&randomness.hidden_words()[get_trailer_range(vector)]);
+        }
+    }
+}
+
 impl RetainedShare {
+    /// Takes the retained part of a share's `words`.
     pub(crate) fn new(
         seat: Seat,
         size_class: SizeClass,
-        member_count: usize,
+        layout: &Layout,
         key: &Secret,
         words: &[Element],
         repair_key_hashes: [ShortHash; 2],
@@ -40,8 +69,12 @@ impl RetainedShare {
         let content = if is_seeded(seat) {
             ShareContent::Key(key.clone())
         } else {
-            ShareContent::Words(words.into())
+            let parts = TaggedVector::ALL.map(|vector| {
+                [&words[layout.retained.get_vector(vector)], &words[layout.get_trailer(vector)]]
+            });
+            ShareContent::Words(parts.as_flattened().concat())
         };
+        let member_count = layout.retained.flow.len() / 2;
         Self { seat, size_class, member_count, repair_key_hashes, content }
     }
 
@@ -60,30 +93,29 @@ impl RetainedShare {
         self.repair_key_hashes[vector as usize]
     }
 
-    /// The words, or their key. They are the record and then the flow, each followed by its repair
-    /// key and tag.
+    /// The words, or their key. They are the record and then the flow, each followed by its trailer.
     pub fn content(&self) -> &ShareContent {
         &self.content
     }
 
-    /// Returns the number of words of the record and of the flow, with their repair keys and tags.
+    /// Returns the number of words of the record and of the flow, with their trailers.
     pub fn get_word_counts(&self) -> [usize; 2] {
-        let layout = RetainedLayout::new(self.size_class.key_count(), self.member_count);
-        [layout.flow.start, layout.word_count() - layout.flow.start]
+        get_word_counts(self.size_class, self.member_count)
     }
 
     /// Returns the share's words.
     pub fn expand_words(&self) -> ShareWords {
-        let layout = RetainedLayout::new(self.size_class.key_count(), self.member_count);
+        let [flow_start, flow_word_count] = self.get_word_counts();
         let words = match &self.content {
             ShareContent::Words(words) => words.clone(),
             ShareContent::Key(key) => {
-                let mut words = vec![Element::ZERO; layout.word_count()];
-                expand_key(key, &mut words);
+                let mut words = vec![Element::ZERO; flow_start + flow_word_count];
+                let (record, flow) = words.split_at_mut(flow_start);
+                expand_seeded_share(key, flow_start, record, flow);
                 words
             }
         };
-        ShareWords { layout, words }
+        ShareWords { flow_start, words }
     }
 
     /// Appends the encoding, which is self-delimiting.
@@ -102,7 +134,7 @@ impl RetainedShare {
     pub fn skip<'a>(input: &mut &'a [u8]) -> Result<Option<&'a [u8]>, DecodeError> {
         let start = *input;
         let (seat, size_class, member_count) = read_header(input)?;
-        let word_count = RetainedLayout::new(size_class.key_count(), member_count).word_count();
+        let word_count = get_word_counts(size_class, member_count).iter().sum();
         let content_length = if is_seeded(seat) {
             size_of::<Secret>()
         } else {
@@ -119,8 +151,8 @@ impl RetainedShare {
         let content = if is_seeded(seat) {
             ShareContent::Key(Secret::from(read_array(input)?))
         } else {
-            let layout = RetainedLayout::new(size_class.key_count(), member_count);
-            let mut words = vec![Element::ZERO; layout.word_count()];
+            let word_count = get_word_counts(size_class, member_count).iter().sum();
+            let mut words = vec![Element::ZERO; word_count];
             read_words(input, &mut words)?;
             ShareContent::Words(words)
         };
@@ -137,6 +169,11 @@ fn read_header(input: &mut &[u8]) -> Result<(Seat, SizeClass, usize), DecodeErro
     }
 }
 
+fn get_word_counts(size_class: SizeClass, member_count: usize) -> [usize; 2] {
+    let layout = RetainedLayout::new(size_class.key_count(), member_count);
+    [layout.record, layout.flow].map(|range| range.len() + TRAILER_WORD_COUNT)
+}
+
 impl fmt::Debug for RetainedShare {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         (formatter.debug_struct("RetainedShare"))
@@ -148,31 +185,25 @@ impl fmt::Debug for RetainedShare {
 
 /// The words of a [`RetainedShare`]. Each is a degree-3 Shamir share.
 pub struct ShareWords {
-    layout: RetainedLayout,
+    flow_start: usize,
     words: Vec<Element>,
 }
 
 impl ShareWords {
     /// The amount, the counterparty, then the bucket and fingerprint of each screening key.
     pub fn record(&self) -> &[Element] {
-        &self.words[self.layout.record.clone()]
+        &self.words[..self.flow_start - TRAILER_WORD_COUNT]
     }
 
     /// One entry per member. The counterparty's has the low 24 bits of the amount as its real
     /// word and the high 24 bits as its imaginary word; the others are zero.
     pub fn flow(&self) -> &[Extension] {
-        Extension::from_words(&self.words[self.layout.flow.clone()])
+        Extension::from_words(&self.words[self.flow_start..self.words.len() - TRAILER_WORD_COUNT])
     }
 
-    /// The repair key of `vector`.
-    pub fn get_repair_key(&self, vector: TaggedVector) -> Extension {
-        let keys = [&self.layout.record_key, &self.layout.flow_key];
-        Extension::from_words(&self.words)[keys[vector as usize].start / 2]
-    }
-
-    /// The repair tag of `vector`.
-    pub fn get_repair_tag(&self, vector: TaggedVector) -> Extension {
-        let tags = [&self.layout.record_tag, &self.layout.flow_tag];
-        Extension::from_words(&self.words)[tags[vector as usize].start / 2]
+    /// The elements of `vector`, followed by its authenticator, its repair key and its repair tag.
+    pub fn get_vector(&self, vector: TaggedVector) -> &[Extension] {
+        let vectors: [_; 2] = self.words.split_at(self.flow_start).into();
+        Extension::from_words(vectors[vector as usize])
     }
 }

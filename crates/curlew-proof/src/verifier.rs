@@ -10,9 +10,11 @@ use crate::circuit::Circuit;
 use crate::codec::{DecodeError, read_array, read_extensions, read_words};
 use crate::commitment::{compute_commitment, hash_share};
 use crate::dealing::get_path_length;
+use crate::hidden::{HIDDEN_SECTION, SeatRandomness, hash_hidden_share};
 use crate::layout::{
-    DIGIT_BITS, DIGIT_COUNT, MASKED_MESSAGE_COUNT, RADIX, ROUND_COUNT, get_table_count,
+    DIGIT_BITS, DIGIT_COUNT, Layout, MASKED_MESSAGE_COUNT, RADIX, ROUND_COUNT, get_table_count,
 };
+use crate::opening::SeatOpening;
 use crate::query::{
     ProofChallenges, Query, TableWeights, compute_consistency_value, expand_digit, expand_run,
 };
@@ -100,11 +102,7 @@ pub fn verify_share(
 
     let key = Secret::from(read_array(input)?);
     let mut words = vec![Element::ZERO; layout.word_count()];
-    let (explicit, expanded) = words.split_at_mut(layout.get_explicit_word_count(seat));
-    let share_hash = hash_share(&key, read_words(input, explicit)?);
-    if !expanded.is_empty() {
-        expand_key(&key, expanded);
-    }
+    let share_hash = read_share(input, layout, seat, &key, &mut words)?;
     let share_root = read_share_root(input, seat, share_hash)?;
     let policy = block.policy.policy();
     let commitment = compute_commitment(&policy.digest(), member, &terms, &share_root);
@@ -141,14 +139,8 @@ pub fn verify_share(
     }
 
     let proof_leaf = transcript.finish(&answer_check.cubic, &repair_key_hashes);
-    let retained = RetainedShare::new(
-        seat,
-        terms.size_class,
-        policy.member_count(),
-        &key,
-        &words[..layout.retained.word_count()],
-        repair_key_hashes,
-    );
+    let retained =
+        RetainedShare::new(seat, terms.size_class, layout, &key, &words, repair_key_hashes);
     Ok(VerifiedShare {
         commitment,
         proof_leaf,
@@ -167,6 +159,30 @@ fn get_circuit<'a>(
     }
     Circuit::new(challenge, member, &terms)
         .ok_or(ShareError::MissingLimits { member, currency: terms.currency })
+}
+
+/// Reads the explicit `words` of `seat`, expands the others from `key`, and returns the share's hash.
+pub(crate) fn read_share(
+    input: &mut &[u8],
+    layout: &Layout,
+    seat: Seat,
+    key: &Secret,
+    words: &mut [Element],
+) -> Result<Digest, DecodeError> {
+    let randomness = SeatRandomness::new(key);
+    let witness_key = randomness.get_witness_key();
+    let (witness, hidden) = words.split_at_mut(layout.hidden.start);
+    let (explicit, expanded) =
+        witness.split_at_mut(layout.get_witness_section().get_explicit_word_count(seat));
+    let explicit_bytes = read_words(input, explicit)?;
+    if !expanded.is_empty() {
+        expand_key(&witness_key, expanded);
+    }
+    hidden.copy_from_slice(randomness.hidden_words());
+    let hidden_bytes =
+        read_words(input, &mut hidden[..HIDDEN_SECTION.get_explicit_word_count(seat)])?;
+    let hidden_digest = hash_hidden_share(key, hidden_bytes);
+    Ok(hash_share(&SeatOpening { witness_key, hidden_digest }, explicit_bytes))
 }
 
 fn read_share_root(input: &mut &[u8], seat: Seat, leaf: Digest) -> Result<Digest, DecodeError> {

@@ -5,15 +5,13 @@ use curlew_rules::{Payment, ScreeningKey};
 
 use crate::CompiledPolicy;
 use crate::layout::{AMOUNT_BITS, DIGIT_COUNT, LIMB_BITS, Layout, get_digit};
-use crate::repair_tag::get_record_tag_partials;
 
-/// Writes everything but the masks and the blinding to `words`, which must be zero.
+/// Writes everything but the masks and the hidden words to `words`, which must be zero.
 pub(crate) fn write_witness(
     policy: &CompiledPolicy,
     layout: &Layout,
     payment: &Payment,
     limit: u64,
-    [record_key, flow_key]: [Extension; 2],
     words: &mut [Element],
 ) {
     let keys = payment.screening_keys.iter().chain(std::iter::repeat(&ScreeningKey::PADDING));
@@ -24,34 +22,15 @@ pub(crate) fn write_witness(
     for (word, value) in words[layout.retained.record.clone()].iter_mut().zip(record) {
         *word = Element::new(value);
     }
-    write_record_tag(layout, record_key, words);
-    write_flow(layout, payment, flow_key, words);
+    write_flow(layout, payment, words);
     write_comparison(layout, payment.amount, limit, words);
     write_screening(policy, layout, keys, words);
 }
 
-fn write_record_tag(layout: &Layout, key: Extension, words: &mut [Element]) {
-    let retained = &layout.retained;
-    let (record, rest) = words.split_at_mut(retained.record.end);
-    let rest = Extension::from_words_mut(rest);
-    let to_rest_index = |word_index: usize| (word_index - record.len()) / 2;
-    rest[to_rest_index(retained.record_key.start)] = key;
-    let targets = layout.tag_partials.clone().step_by(2).rev().chain([retained.record_tag.start]);
-    for (target, partial) in targets.zip(get_record_tag_partials(record, key)) {
-        rest[to_rest_index(target)] = partial;
-    }
-}
-
-fn write_flow(layout: &Layout, payment: &Payment, key: Extension, words: &mut [Element]) {
-    let retained = &layout.retained;
+fn write_flow(layout: &Layout, payment: &Payment, words: &mut [Element]) {
     let limbs = [payment.amount % (1 << LIMB_BITS), payment.amount >> LIMB_BITS].map(Element::new);
-    let entry = Extension::new(limbs[0], limbs[1]);
-    let counterparty = payment.counterparty.0;
-    let elements = Extension::from_words_mut(words);
-    elements[retained.flow.start / 2 + usize::from(counterparty)] = entry;
-    elements[retained.flow_key.start / 2] = key;
-    elements[retained.flow_tag.start / 2] =
-        entry * (key - Element::new(counterparty.into()).into()).invert();
+    let flow = Extension::from_words_mut(&mut words[layout.retained.flow.clone()]);
+    flow[usize::from(payment.counterparty.0)] = Extension::new(limbs[0], limbs[1]);
 }
 
 fn write_comparison(layout: &Layout, amount: u64, limit: u64, words: &mut [Element]) {

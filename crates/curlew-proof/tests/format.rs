@@ -4,7 +4,7 @@ mod common;
 
 use std::sync::Arc;
 
-use common::{CURRENCY, encode_share};
+use common::{CURRENCY, create_group_key, encode_share};
 use curlew_crypto::{Digest, Seat, Secret};
 use curlew_proof::{BlockChallenge, CompiledPolicy, commit};
 use curlew_rules::{
@@ -32,7 +32,7 @@ fn commitment_leaf_and_shares_are_stable() {
         settlement_date: SettlementDate(20_000),
         screening_keys: [keys[2]].into_iter().collect(),
     };
-    let committed = commit(&policy, &payment, &Secret::from([1; 32])).unwrap();
+    let committed = commit(&policy, &payment, &Secret::from([1; 32]), &create_group_key()).unwrap();
     let commitment = committed.commitment();
     let dealing = committed.prove(&BlockChallenge::new(policy, &Digest([2; 32])), 3);
     let shares =
@@ -40,9 +40,9 @@ fn commitment_leaf_and_shares_are_stable() {
     assert_eq!(
         [commitment, dealing.proof_leaf(), shares].map(|digest| digest.to_string()),
         [
-            "c54ece7cb1781e6adfd8e11132dc1ddd11f58fd171df2cbc33b10511a481ffc9",
-            "1f1f8c7d1f7d032cc7b303b450f023fdb977de888a8b394cb637a1e36dbdb255",
-            "4678f6edf81c7286b011aa3daa94cae4ff76973a42f55993a2b305137f5321b2"
+            "4366ee1cade4376ccf1583a4644262bb1a8519e1cf53da8d5c5d58198e5953fb",
+            "31fe923a2465d25632d57fc3cd563f763828a9f29c71802fe7f4f8b87fb1692f",
+            "14b76c1380636d14366a128b7d1f3ebcd6f993eb0899fd3f33331bb0e75140f6"
         ]
     );
 }

@@ -5,7 +5,7 @@ mod common;
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use common::{CURRENCY, Network, POSITION, decide_in_every_quorum, encode_share};
+use common::{CURRENCY, Network, POSITION, create_group_key, decide_in_every_quorum, encode_share};
 use curlew_crypto::{Digest, MODULUS, Seat};
 use curlew_proof::byzantine::{Fault, commit_with_fault, prove_twice};
 use curlew_proof::{
@@ -21,8 +21,6 @@ fn false_witness_is_ill_formed_in_every_quorum() {
         Fault::FlippedSanctionsOutcome,
         Fault::WrongFlow,
         Fault::WrongQuotient,
-        Fault::WrongRecordTag,
-        Fault::WrongFlowTag,
     ];
     for member_count in [1, 2, 40, 256] {
         let mut network = Network::new(member_count, 50_000);
@@ -33,7 +31,9 @@ fn false_witness_is_ill_formed_in_every_quorum() {
                     *payment.screening_keys.last_mut().unwrap() = network.draw_listed_key();
                 }
                 let seed = network.draw_seed();
-                let committed = commit_with_fault(&network.policy, &payment, &seed, fault).unwrap();
+                let committed =
+                    commit_with_fault(&network.policy, &payment, &seed, &create_group_key(), fault)
+                        .unwrap();
                 let outcome = decide_in_every_quorum(&network.deal(&payment, committed));
                 assert_eq!(outcome, Outcome::IllFormed, "{fault:?}, {member_count} members");
             }
@@ -45,10 +45,14 @@ fn false_witness_is_ill_formed_in_every_quorum() {
 fn exactly_the_seats_with_inconsistent_shares_reject() {
     let mut network = Network::new(40, 1_000);
     let single_seats = Seat::ALL.map(|seat| vec![seat]);
-    for seats in single_seats.into_iter().chain(common::list_subsets::<3>().map(Vec::from)) {
+    let subsets = single_seats.into_iter().chain(common::list_subsets::<3>().map(Vec::from));
+    let faults = [Fault::InconsistentShares, Fault::InconsistentHiddenShares];
+    for (seats, create_fault) in subsets.flat_map(|seats| faults.map(|it| (seats.clone(), it))) {
         let (payment, seed) = (network.draw_payment(2), network.draw_seed());
-        let fault = Fault::InconsistentShares(seats.clone());
-        let committed = commit_with_fault(&network.policy, &payment, &seed, &fault).unwrap();
+        let fault = create_fault(seats.clone());
+        let committed =
+            commit_with_fault(&network.policy, &payment, &seed, &create_group_key(), &fault)
+                .unwrap();
         let dealing = committed.prove(&network.block, POSITION);
         for seat in Seat::ALL {
             let expected = seats.contains(&seat).then_some(ShareError::Inconsistent);
@@ -178,8 +182,11 @@ fn proof_is_valid_only_with_the_beacon_of_its_block() {
         let mut network = Network::new(40, listed_key_count);
         let (payment, seed) = (network.draw_payment(2), network.draw_seed());
         let other_block = Arc::new(BlockChallenge::new(network.policy.clone(), &Digest([1; 32])));
-        let [dealing, other_dealing] = [&network.block, &other_block]
-            .map(|block| commit(&network.policy, &payment, &seed).unwrap().prove(block, POSITION));
+        let [dealing, other_dealing] = [&network.block, &other_block].map(|block| {
+            commit(&network.policy, &payment, &seed, &create_group_key())
+                .unwrap()
+                .prove(block, POSITION)
+        });
         assert_ne!(dealing.proof_leaf(), other_dealing.proof_leaf());
         network.holder = HolderChallenge::new(other_block, &network.draw_seed());
         for seat in Seat::ALL {
@@ -196,7 +203,8 @@ fn seed_opens_the_commitment_to_exactly_one_payment() {
     let open = |alter: fn(&mut Payment)| {
         let mut payment = payment.clone();
         alter(&mut payment);
-        commit(&network.policy, &payment, &seed).map(|committed| committed.commitment())
+        commit(&network.policy, &payment, &seed, &create_group_key())
+            .map(|committed| committed.commitment())
     };
     assert_eq!(open(|_| ()), open(|_| ()));
     let commitments = [

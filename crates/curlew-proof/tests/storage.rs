@@ -1,4 +1,4 @@
-//! Holdings and retained shares: their encodings, their words and their repair tags.
+//! Holdings and retained shares: their encodings, their words and their trailers.
 
 mod common;
 
@@ -7,7 +7,8 @@ use std::sync::LazyLock;
 use common::{Network, POSITION, decide_in_every_quorum, encode_share, list_subsets};
 use curlew_crypto::sharing::compute_lagrange_weights;
 use curlew_crypto::{Element, Extension, Seat};
-use curlew_proof::repair_tag::{TaggedVector, compute_flow_tag, compute_record_tag, hash_key};
+use curlew_proof::authenticator::create_authenticator;
+use curlew_proof::repair_tag::{TaggedVector, compute_repair_tag, hash_key};
 use curlew_proof::{
     DecodeError, Evaluation, Holding, RetainedShare, ShareContent, ShareWords, Statement,
     share_length, verify_share,
@@ -79,18 +80,16 @@ fn any_four_retained_shares_determine_the_record_the_flow_and_their_tags() {
         for (index, &expected) in flow.iter().enumerate() {
             assert_eq!(interpolate(&shares, seats, |share| share.flow()[index]), expected);
         }
-        for vector in [TaggedVector::Record, TaggedVector::Flow] {
-            let key = interpolate(&shares, seats, |share| share.get_repair_key(vector));
+        for vector in TaggedVector::ALL {
+            let secrets: Vec<_> = (0..shares[0].get_vector(vector).len())
+                .map(|index| interpolate(&shares, seats, |share| share.get_vector(vector)[index]))
+                .collect();
+            let (elements, &[authenticator, key, tag]) = secrets.split_last_chunk().unwrap();
+            let words = Extension::as_words(elements);
+            assert_eq!(create_authenticator(words, authenticator.real), authenticator);
             let hash = retained[seats[0].index()].get_repair_key_hash(vector);
             assert_eq!(hash_key(POSITION, vector, key), hash);
-            let difference = interpolate(&shares, seats, |share| {
-                share.get_repair_tag(vector)
-                    - match vector {
-                        TaggedVector::Record => compute_record_tag(share.record(), key),
-                        TaggedVector::Flow => compute_flow_tag(share.flow(), key),
-                    }
-            });
-            assert_eq!(difference, Extension::ZERO);
+            assert_eq!(compute_repair_tag(elements, authenticator, key), tag);
         }
     }
 }
@@ -98,12 +97,12 @@ fn any_four_retained_shares_determine_the_record_the_flow_and_their_tags() {
 #[test]
 fn error_in_any_word_changes_the_tag_by_an_amount_that_depends_on_the_key() {
     let keys = [3, 4].map(|word| Extension::new(Element::new(1 << 40), Element::new(word)));
-    for index in 0..26 {
-        let mut error = [Element::ZERO; 26];
+    for index in 0..28 {
+        let mut error = [Element::ZERO; 28];
         error[index] = Element::ONE;
-        assert_ne!(compute_record_tag(&error, keys[0]), compute_record_tag(&error, keys[1]));
-        let error = Extension::from_words(&error);
-        assert_ne!(compute_flow_tag(error, keys[0]), compute_flow_tag(error, keys[1]));
+        let (&authenticator, elements) = Extension::from_words(&error).split_last().unwrap();
+        let [first, second] = keys.map(|key| compute_repair_tag(elements, authenticator, key));
+        assert_ne!(first, second);
     }
 }
 

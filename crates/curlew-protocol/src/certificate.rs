@@ -4,8 +4,8 @@ mod checks;
 mod error;
 
 use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
-use curlew_crypto::{COMMITTEE_SIZE, Digest, Seat, Secret, THRESHOLD, merkle};
-use curlew_proof::CompiledPolicy;
+use curlew_crypto::{COMMITTEE_SIZE, Digest, Seat, THRESHOLD, merkle};
+use curlew_proof::{CompiledPolicy, Opening};
 use curlew_rules::{Outcome, Payment, PublicTerms, TransactionKind};
 use serde::{Deserialize, Serialize};
 
@@ -116,12 +116,10 @@ impl Inclusion {
         &self,
         policy: &CompiledPolicy,
         payment: &Payment,
-        opening: &Secret,
+        opening: &Opening,
     ) -> bool {
         matches!(&self.ordering.event, Event::Ordered(batch) if batch.member == payment.member)
-            && curlew_proof::commit(policy, payment, opening).is_ok_and(|committed| {
-                (committed.terms(), committed.commitment()) == (self.terms, self.commitment)
-            })
+            && opening.compute_commitment(policy, payment) == Ok((self.terms, self.commitment))
     }
 
     /// Checks that the commitment is at `position`, and repeats the committee draw. `network` is at

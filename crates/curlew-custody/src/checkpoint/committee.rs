@@ -165,6 +165,7 @@ impl Member<'_> {
                 holders: Seat::ALL.into_iter().collect(),
                 repair_key_hashes: Default::default(),
                 tag_state: TagState::Spent,
+                is_reshared: false,
                 is_unverified: totals.is_unverified[slot],
             };
             let shares = self.layout.get_totals(totals.shares, slot);

@@ -97,7 +97,7 @@ pub(super) async fn check_rows(
         let (generation, holders) = (assignment.generation, Seat::ALL.into_iter().collect());
         let flow = elements.split_off(description.record_length.into());
         rows.push(Row {
-            info: RowInfo { generation, committee, holders, ..description.info },
+            info: RowInfo { generation, committee, holders, is_reshared: true, ..description.info },
             record: elements,
             flow,
         });
@@ -164,7 +164,7 @@ impl Checker<'_> {
         match info.tag_state {
             TagState::Unspent => Some(Assurance::NeedsTags),
             TagState::Spent => Some(Assurance::Unverified),
-            // No proof covers the tags of an ill-formed transaction, so its member can be the liar.
+            // The member of an ill-formed transaction has cheated, so it can be the liar.
             TagState::Failed if info.outcome == Outcome::IllFormed => Some(Assurance::Unverified),
             // One of these holders is known to lie, so the row waits for another.
             TagState::Failed => None,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use arrayvec::ArrayVec;
 use curlew_crypto::Extension;
-use curlew_proof::repair_tag::{TaggedVector, compute_flow_tag, compute_record_tag, hash_key};
+use curlew_proof::repair_tag::{TaggedVector, compute_repair_tag, hash_key};
 use curlew_protocol::custody::PositionSet;
 use curlew_protocol::custody::reshare::TagResults;
 use curlew_protocol::{ACCEPTANCE_QUORUM, AuditorId};
@@ -18,16 +18,14 @@ use crate::vault::{Row, VECTOR_TRAILER_LENGTH};
 /// One value for the record, and one for the flow if the row has it.
 type Values = ArrayVec<Extension, 2>;
 
-/// A tagged vector of a row: its kind, its elements, its key and its tag.
+/// A tagged vector of a row: its kind, its elements and its trailer.
 fn list_vectors(
     row: &Row,
-) -> impl Iterator<Item = (TaggedVector, &[Extension], Extension, Extension)> {
-    [(TaggedVector::Record, &row.record), (TaggedVector::Flow, &row.flow)].into_iter().filter_map(
-        |(kind, vector)| {
-            let (elements, &[key, tag]) = vector.split_last_chunk::<VECTOR_TRAILER_LENGTH>()?;
-            Some((kind, elements, key, tag))
-        },
-    )
+) -> impl Iterator<Item = (TaggedVector, &[Extension], [Extension; VECTOR_TRAILER_LENGTH])> {
+    TaggedVector::ALL.into_iter().zip([&row.record, &row.flow]).filter_map(|(kind, vector)| {
+        let (elements, &trailer) = vector.split_last_chunk()?;
+        Some((kind, elements, trailer))
+    })
 }
 
 /// Checks those of this auditor's `rows` whose keys the ledger has marked as `spent`.
@@ -40,7 +38,8 @@ pub(super) async fn check_tags(
 ) -> TagResults {
     let mut is_spent = spent.to_cursor();
     rows.retain(|row| is_spent(row.info.position));
-    let key_shares = rows.iter().map(|row| list_vectors(row).map(|(_, _, key, _)| key).collect());
+    let key_shares =
+        rows.iter().map(|row| list_vectors(row).map(|(_, _, [_, key, _])| key).collect());
     let keys =
         open_values(job, KEY_ROUND, &rows, key_shares.collect(), participants, timeout_ms).await;
 
@@ -48,15 +47,10 @@ pub(super) async fn check_tags(
     let mut failed = Vec::new();
     let compute_differences = |(row, keys): (&Row, Values)| {
         let position = row.info.position;
-        let differences = list_vectors(row).zip(&keys).map(|((kind, elements, _, tag), &key)| {
-            (hash_key(position, kind, key) == row.info.repair_key_hashes[kind as usize]).then(
-                || match kind {
-                    TaggedVector::Record => {
-                        tag - compute_record_tag(Extension::as_words(elements), key)
-                    }
-                    TaggedVector::Flow => tag - compute_flow_tag(elements, key),
-                },
-            )
+        let differences = list_vectors(row).zip(&keys).map(|((kind, elements, trailer), &key)| {
+            let [authenticator, _, tag] = trailer;
+            (hash_key(position, kind, key) == row.info.repair_key_hashes[kind as usize])
+                .then(|| tag - compute_repair_tag(elements, authenticator, key))
         });
         differences.collect::<Option<Values>>().unwrap_or_else(|| {
             failed.push(position);

@@ -14,9 +14,6 @@ use curlew_rules::{MemberId, Outcome, PublicTerms};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
-/// The number of elements that follow a record or a flow: its repair key, then its repair tag.
-pub const VECTOR_TRAILER_LENGTH: usize = 2;
-
 /// Whether a row's one-time repair keys can still check a resharing from 4 holders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum TagState {
@@ -52,6 +49,8 @@ pub struct RowInfo {
     pub repair_key_hashes: [ShortHash; 2],
     /// The state of both repair keys.
     pub tag_state: TagState,
+    /// Whether the row has ever been reshared, which could have changed it if 3 firms lied.
+    pub is_reshared: bool,
     /// Whether the row was reshared from 4 holders without a check.
     pub is_unverified: bool,
 }
@@ -91,11 +90,8 @@ impl Row {
     /// Expands a share of the first generation.
     pub fn expand(info: RowInfo, share: &RetainedShare) -> Self {
         let words = share.expand_words();
-        let append_trailer = |vector: &[Extension], kind| {
-            [vector, &[words.get_repair_key(kind), words.get_repair_tag(kind)]].concat()
-        };
-        let record = append_trailer(Extension::from_words(words.record()), TaggedVector::Record);
-        Self { info, record, flow: append_trailer(words.flow(), TaggedVector::Flow) }
+        let [record, flow] = TaggedVector::ALL.map(|vector| words.get_vector(vector).to_vec());
+        Self { info, record, flow }
     }
 }
 
@@ -117,9 +113,9 @@ pub fn read_settled_rows(batch: u64, record: &[u8]) -> io::Result<Vec<(RowInfo, 
             generation: header.height,
             committee,
             holders: holders.map(|(seat, _)| seat).collect(),
-            repair_key_hashes: [TaggedVector::Record, TaggedVector::Flow]
-                .map(|vector| share.get_repair_key_hash(vector)),
+            repair_key_hashes: TaggedVector::ALL.map(|vector| share.get_repair_key_hash(vector)),
             tag_state: TagState::Unspent,
+            is_reshared: false,
             is_unverified: false,
         };
         Ok((info, share))

@@ -12,6 +12,8 @@ use curlew_beacon::BeaconKeyCertificate;
 use curlew_http::{
     BackendError, GatewayBackend, NewPayment, Page, PaymentState, Status, Submission,
 };
+use curlew_proof::{CompiledPolicy, Opening};
+use curlew_protocol::certificate::Inclusion;
 use curlew_protocol::custody::checkpoint::DailyCertificate;
 use curlew_protocol::custody::day::Group;
 use curlew_protocol::evidence::Evidence;
@@ -67,6 +69,29 @@ async fn run_blocking<T: Send + 'static>(
 }
 
 impl Backend {
+    /// Returns the policy and the verified commitment of the accepted transaction at `position`.
+    async fn fetch_inclusion(
+        &self,
+        position: u64,
+    ) -> Result<(Arc<CompiledPolicy>, Inclusion), BackendError> {
+        let (_, beacon_key) = self.collect_local_evidence(position).await?;
+        let (batch, index) =
+            self.find_accepted(position).await?.ok_or(BackendError::NotAccepted)?;
+        let verify = |evidence: Evidence| {
+            let network = &self.driver.get_network();
+            let (inclusion, verifier) =
+                (evidence.inclusion?, network.verify_beacon_key(&beacon_key).ok()?);
+            Some((inclusion.verify(network, &verifier, position).ok()?.policy, inclusion))
+        };
+        let create_error =
+            || create_unavailable_error("no ledger node supplied the commitment and its policy");
+        let ordering =
+            self.ledger.fetch_evidence(batch.first_position, index, &batch.heights[..1], verify);
+        let (policy, inclusion) = ordering.await.ok_or_else(create_error)?;
+        let policy = self.ledger.fetch_policy(policy).await.ok_or_else(create_error)?;
+        Ok((policy.compiled.clone(), inclusion))
+    }
+
     pub(super) async fn call_driver<T: Send + 'static>(
         &self,
         function: impl FnOnce(&mut Driver) -> Result<T, GatewayError> + Send + 'static,
@@ -289,7 +314,7 @@ impl GatewayBackend for Backend {
         reaudits::get_certificate(self, query).await
     }
 
-    async fn create_advice(&self, payment: NewPayment) -> Result<(u64, [u8; 32]), BackendError> {
+    async fn create_advice(&self, payment: NewPayment) -> Result<(u64, Vec<u8>), BackendError> {
         let state = self.get_payment(payment.payment_id.clone()).await?;
         let PaymentState::Accepted { position, .. } = state.ok_or(BackendError::NotFound)? else {
             return Err(BackendError::NotAccepted);
@@ -298,32 +323,23 @@ impl GatewayBackend for Backend {
         let row = self.read_index(move |index| index.get_payment(tagged.id_tag)).await?;
         let row = (row.filter(|row| row.content_tag == tagged.content_tag))
             .ok_or(BackendError::Conflict { index: 0 })?;
-        let seed = tagged.derive_seed(&*self.identity.keystore, row.session, row.sequence);
-        Ok((position, *seed.expose()))
+        let (policy, _) = self.fetch_inclusion(position).await?;
+        let Identity { network, keystore, .. } = &self.identity;
+        let opening =
+            (tagged.create_opening(network, &**keystore, &policy, row.session, row.sequence))
+                .map_err(|_| BackendError::Conflict { index: 0 })?;
+        Ok((position, opening.to_bytes().into()))
     }
 
     async fn verify_advice(
         &self,
         position: u64,
         payment: Payment,
-        opening: [u8; 32],
+        opening: Vec<u8>,
     ) -> Result<bool, BackendError> {
-        let (_, beacon_key) = self.collect_local_evidence(position).await?;
-        let (batch, index) =
-            self.find_accepted(position).await?.ok_or(BackendError::NotAccepted)?;
-        let verify = |evidence: Evidence| {
-            let network = &self.driver.get_network();
-            let (inclusion, verifier) =
-                (evidence.inclusion?, network.verify_beacon_key(&beacon_key).ok()?);
-            Some((inclusion.verify(network, &verifier, position).ok()?.policy, inclusion))
-        };
-        let create_error =
-            || create_unavailable_error("no ledger node supplied the commitment and its policy");
-        let ordering =
-            self.ledger.fetch_evidence(batch.first_position, index, &batch.heights[..1], verify);
-        let (policy, inclusion) = ordering.await.ok_or_else(create_error)?;
-        let policy = self.ledger.fetch_policy(policy).await.ok_or_else(create_error)?;
-        if !inclusion.is_opened_by(&policy.compiled, &payment, &opening.into()) {
+        let (policy, inclusion) = self.fetch_inclusion(position).await?;
+        let is_opened = |opening| inclusion.is_opened_by(&policy, &payment, &opening);
+        if !Opening::from_bytes(&opening).is_some_and(is_opened) {
             let reason = format!("the payment does not open the commitment at position {position}");
             return Err(BackendError::Mismatch(reason));
         }

@@ -3,11 +3,10 @@
 use curlew_crypto::{Element, Extension};
 use curlew_rules::{MAX_AMOUNT, MemberId, Outcome, Payment, ScreeningKey};
 
-use super::common::{Network, decide_in_every_quorum};
+use super::common::{Network, create_group_key, decide_in_every_quorum};
 use crate::circuit::Circuit;
 use crate::commitment::commit_altered;
 use crate::layout::{AMOUNT_BITS, Layout};
-use crate::repair_tag::compute_flow_tag;
 
 fn decide_forgery(
     network: &mut Network,
@@ -15,7 +14,9 @@ fn decide_forgery(
     forge: impl FnOnce(&Layout, &mut [Element]),
 ) -> Outcome {
     let seed = network.draw_seed();
-    let committed = commit_altered(&network.policy, payment, &seed, forge, |_| ()).unwrap();
+    let committed =
+        commit_altered(&network.policy, payment, &seed, &create_group_key(), forge, |_| ())
+            .unwrap();
     decide_in_every_quorum(&network.deal(payment, committed))
 }
 
@@ -32,7 +33,8 @@ fn write_distance(layout: &Layout, words: &mut [Element], distance: u64) {
 
 #[test]
 fn change_to_any_word_of_the_witness_is_ill_formed() {
-    let mut network = Network::new(4, 5_000);
+    // No bucket is empty. In an empty one, another fingerprint would be another valid record.
+    let mut network = Network::new(4, 50_000);
     for key_count in [2, 6] {
         let payment = network.draw_payment(key_count);
         let size_class = network.get_statement(&payment).terms.size_class;
@@ -82,16 +84,11 @@ fn flow_to_another_member_with_that_members_limit_is_ill_formed() {
 }
 
 #[test]
-fn flow_of_another_amount_with_its_own_tag_is_ill_formed() {
+fn flow_of_another_amount_is_ill_formed() {
     let mut network = Network::new(40, 100);
     let payment = draw_payment_above_limit(&mut network);
     let outcome = decide_forgery(&mut network, &payment, |layout, words| {
-        let retained = &layout.retained;
-        let elements = Extension::from_words_mut(words);
-        elements[retained.flow.start / 2 + 1] = Extension::ONE;
-        let flow = &elements[retained.flow.start / 2..retained.flow.end / 2];
-        elements[retained.flow_tag.start / 2] =
-            compute_flow_tag(flow, elements[retained.flow_key.start / 2]);
+        Extension::from_words_mut(&mut words[layout.retained.flow.clone()])[1] = Extension::ONE;
     });
     assert_eq!(outcome, Outcome::IllFormed);
 }

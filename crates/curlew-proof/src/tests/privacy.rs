@@ -3,22 +3,26 @@
 use std::collections::HashSet;
 
 use curlew_crypto::sharing::{compute_lagrange_weights, extrapolate};
-use curlew_crypto::{Digest, Element, Extension, Seat, Secret, expand_key, packing};
+use curlew_crypto::{Digest, Element, Extension, Seat, Secret, packing};
 use curlew_rules::{MemberId, Payment};
 
-use super::common::{CURRENCY, Network, list_subsets};
-use crate::CommittedPayment;
+use super::common::{CURRENCY, Network, create_group_key, list_subsets};
 use crate::answer::Answer;
-use crate::commitment::hash_share;
+use crate::circuit::Circuit;
+use crate::commitment::{encode_payment, hash_share, share_witness};
 use crate::layout::Layout;
+use crate::opening::SeatOpening;
+use crate::query::compute_consistency_value;
+use crate::repair_tag::TaggedVector;
+use crate::verifier::read_share;
 use crate::witness::write_witness;
+use crate::{CommittedPayment, Opening};
 
 fn expand_share(layout: &Layout, committed: &CommittedPayment, seat: Seat) -> Vec<Element> {
     let share = &committed.shares[seat.index()];
     let mut words = vec![Element::ZERO; layout.word_count()];
-    let (explicit, expanded) = words.split_at_mut(layout.get_explicit_word_count(seat));
-    packing::unpack(&share.explicit_bytes, explicit).unwrap();
-    expand_key(&share.key, expanded);
+    let bytes = [&share.explicit_bytes[..], &share.hidden_bytes].concat();
+    read_share(&mut &bytes[..], layout, seat, &share.key, &mut words).unwrap();
     words
 }
 
@@ -67,30 +71,28 @@ fn three_holders_confirm_a_guess_only_without_the_share_salt() {
         network.policy.policy().get_transaction_limits(payment.member, CURRENCY).unwrap()[7];
     let [first, second, third] =
         [0, 1, 2].map(|index| expand_share(layout, &committed, Seat::ALL[index]));
-    // A repair opens these keys, so privacy must not depend on them.
-    let repair_keys = [&layout.retained.record_key, &layout.retained.flow_key]
-        .map(|key| Extension::from_words(&committed.words)[key.start / 2]);
     let predict_fourth_share = |amount: u64| {
         let mut guess = vec![Element::ZERO; layout.word_count()];
         let guessed_payment = Payment { amount, ..payment.clone() };
-        write_witness(&network.policy, layout, &guessed_payment, limit, repair_keys, &mut guess);
-        let mut words = vec![Element::ZERO; layout.get_explicit_word_count(Seat::ALL[3])];
+        write_witness(&network.policy, layout, &guessed_payment, limit, &mut guess);
+        let mut words = vec![Element::ZERO; layout.masks.start];
         extrapolate([&guess, &first, &second, &third], &mut words);
         let mut bytes = Vec::new();
         packing::pack(&words, &mut bytes);
         bytes
     };
-    let find_amount = |published: Digest, salt: &Secret| {
+    let find_amount = |published: Digest, salt: &SeatOpening| {
         (490..510).find(|&amount| hash_share(salt, &predict_fourth_share(amount)) == published)
     };
 
     let fourth = &committed.shares[3];
-    let no_salt = Secret::from([0; 32]);
+    let Opening(salts) = committed.create_opening();
+    let no_salt = SeatOpening { witness_key: [0; 32].into(), hidden_digest: Digest([0; 32]) };
     assert_eq!(find_amount(hash_share(&no_salt, &fourth.explicit_bytes), &no_salt), Some(500));
     // Seat 3 receives the hash of seat 4 as its first sibling.
     let published = committed.share_tree.prove([2])[0];
-    assert_eq!(published, hash_share(&fourth.key, &fourth.explicit_bytes));
-    for known_salt in committed.shares[..3].iter().map(|share| &share.key).chain([&no_salt]) {
+    assert_eq!(published, hash_share(&salts[3], &fourth.explicit_bytes));
+    for known_salt in salts[..3].iter().chain([&no_salt]) {
         assert_eq!(find_amount(published, known_salt), None);
     }
 }
@@ -123,10 +125,49 @@ fn two_payments_with_one_seed_share_no_key() {
     let (payment, seed) = (network.draw_payment(2), network.draw_seed());
     let other = Payment { amount: payment.amount ^ 1, ..payment.clone() };
     let keys = [payment, other].map(|payment| {
-        crate::commit(&network.policy, &payment, &seed)
+        crate::commit(&network.policy, &payment, &seed, &create_group_key())
             .unwrap()
             .shares
             .map(|share| *share.key.expose())
     });
     assert_eq!(keys.as_flattened().iter().collect::<HashSet<_>>().len(), 14);
+}
+
+/// The receiving member knows every share of the words before the hidden ones, and its 3 holders
+/// know U. Each hidden word must still have a fourth share that they cannot compute.
+#[test]
+fn opening_and_three_shares_reveal_no_hidden_word() {
+    let mut network = Network::new(40, 100);
+    let payment = network.draw_payment(2);
+    let committed = network.commit(&payment);
+    let layout = network.policy.get_layout(committed.terms.size_class);
+    let opening = committed.create_opening();
+    let expected = Ok((committed.terms, committed.commitment));
+    assert_eq!(opening.compute_commitment(&network.policy, &payment), expected);
+
+    let mut known = encode_payment(&network.policy, &payment).unwrap().1;
+    share_witness(layout, &opening.0.each_ref().map(|seat| seat.witness_key.clone()), &mut known);
+    assert_eq!(known[..layout.hidden.start], committed.words[..layout.hidden.start]);
+    let mut derivable: HashSet<_> = known.iter().map(|word| word.value()).collect();
+    for field in opening.to_bytes().as_chunks().0 {
+        let mut words = vec![Element::ZERO; 2 * layout.word_count()];
+        curlew_crypto::expand_key(&Secret::from(*field), &mut words);
+        derivable.extend(words.iter().map(|word| word.value()));
+    }
+    for seat in Seat::ALL {
+        let share = expand_share(layout, &committed, seat);
+        let is_derivable = |word: &Element| derivable.contains(&word.value());
+        assert!(!share[layout.hidden.clone()].iter().any(is_derivable), "seat {seat:?}");
+    }
+
+    // U at 0 is linear in the group's key, and another blinding explains any other key.
+    let circuit = Circuit::new(&network.block, payment.member, &committed.terms).unwrap();
+    let mut other = committed.words.clone();
+    other[layout.get_trailer(TaggedVector::Flow).start] += Element::ONE;
+    let [actual, changed] =
+        [&committed.words, &other].map(|words| compute_consistency_value(&circuit, words));
+    assert_ne!(actual, changed);
+    *Extension::from_words_mut(&mut other[layout.hidden.clone()]).last_mut().unwrap() +=
+        actual - changed;
+    assert_eq!(compute_consistency_value(&circuit, &other), actual);
 }

@@ -92,7 +92,7 @@ impl Network {
 
     pub fn commit(&mut self, payment: &Payment) -> CommittedPayment {
         let seed = self.draw_seed();
-        commit(&self.policy, payment, &seed).unwrap()
+        commit(&self.policy, payment, &seed, &create_group_key()).unwrap()
     }
 
     pub fn verify(
@@ -119,6 +119,10 @@ impl Network {
         let committed = self.commit(payment);
         self.deal(payment, committed)
     }
+}
+
+pub fn create_group_key() -> Secret {
+    Secret::from([9; 32])
 }
 
 pub fn encode_share(dealing: &Dealing, seat: Seat) -> Vec<u8> {

@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use curlew_crypto::{Digest, Keystore, Seat, Secret};
 use curlew_proof::byzantine::{Fault, commit_with_fault, prove_twice};
+use curlew_proof::repair_tag::TaggedVector;
 use curlew_proof::{BlockChallenge, CompiledPolicy};
 
 use crate::gateway::jobs::{Committed, Dealt, Output};
@@ -29,6 +30,10 @@ pub enum MemberBehaviour {
     WithheldShares,
     /// Deals 1 batch in 8, chosen by the beacon that drew its committees.
     AbandonedDraws,
+    /// Deals a wrong tag in the authenticator of each record or of each flow.
+    WrongAuthenticators(TaggedVector),
+    /// Authenticates each flow correctly, but under a key of its own.
+    MixedGroupKeys,
 }
 
 /// Runs the jobs of a [`Gateway`](crate::gateway::Gateway). It can be shared between threads.
@@ -70,9 +75,13 @@ impl FaultyMember {
             }
             job.policy = policy.clone();
         }
-        job.run(network, keystore, |policy, payment, seed| match self.choose_fault(seed) {
-            Some(fault) => commit_with_fault(policy, payment, seed, &fault),
-            None => curlew_proof::commit(policy, payment, seed),
+        job.run(network, keystore, |policy, payment, seed, group_key| {
+            let has_mixed_keys = self.behaviour == MemberBehaviour::MixedGroupKeys;
+            let group_key = if has_mixed_keys { seed } else { group_key };
+            match self.choose_fault(seed) {
+                Some(fault) => commit_with_fault(policy, payment, seed, group_key, &fault),
+                None => curlew_proof::commit(policy, payment, seed, group_key),
+            }
         })
     }
 
@@ -88,6 +97,7 @@ impl FaultyMember {
                 1 => Fault::FlippedSanctionsOutcome,
                 _ => Fault::WrongFlow,
             }),
+            MemberBehaviour::WrongAuthenticators(vector) => Some(Fault::WrongAuthenticator(vector)),
             _ => None,
         }
     }

@@ -13,7 +13,7 @@ use curlew_proof::{
 };
 use curlew_rules::Payment;
 
-use super::tags::{SessionId, TaggedPayment};
+use super::tags::{SessionId, TaggedPayment, derive_group_key};
 use crate::entry::{EntryBody, Submission, Tag, TransactionRecord};
 use crate::message::{Deal, DealtShare, Message};
 use crate::{AuditorId, Committee, Draw, Network, codec};
@@ -72,14 +72,22 @@ impl CommitJob {
         mut self,
         network: &Network,
         keystore: &dyn Keystore,
-        commit: impl Fn(&CompiledPolicy, &Payment, &Secret) -> Result<CommittedPayment, CommitError>,
+        commit: impl Fn(
+            &CompiledPolicy,
+            &Payment,
+            &Secret,
+            &Secret,
+        ) -> Result<CommittedPayment, CommitError>,
     ) -> Committed {
         let (session, sequence) = (self.session, self.submission.sequence);
         let (mut payments, mut invalid_tags) =
             (Vec::with_capacity(self.payments.len()), Vec::new());
+        let mut group_keys = BTreeMap::new();
         for tagged @ &TaggedPayment { id_tag, content_tag, .. } in &self.payments {
             let seed = tagged.derive_seed(keystore, session, sequence);
-            let Ok(committed) = commit(&self.policy, &tagged.payment, &seed) else {
+            let group_key = (group_keys.entry(tagged.get_group()))
+                .or_insert_with_key(|&group| derive_group_key(network, keystore, group));
+            let Ok(committed) = commit(&self.policy, &tagged.payment, &seed, group_key) else {
                 invalid_tags.push(id_tag);
                 continue;
             };

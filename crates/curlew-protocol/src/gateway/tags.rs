@@ -1,9 +1,11 @@
 //! The values that a gateway derives from a payment with its keystore, so that it stores none.
 
 use curlew_crypto::{Keystore, Secret};
+use curlew_proof::{CommitError, CompiledPolicy, Opening, commit};
 use curlew_rules::Payment;
 use serde::{Deserialize, Serialize};
 
+use crate::custody::day::Group;
 use crate::entry::Tag;
 use crate::{Network, codec};
 
@@ -30,6 +32,12 @@ pub struct TaggedPayment {
 /// Returns the tag of `payment_id`.
 pub fn derive_id_tag(network: &Network, keystore: &dyn Keystore, payment_id: &str) -> Tag {
     derive_tag(keystore, "gateway/id-tag", &[network.id().as_ref(), payment_id.as_bytes()])
+}
+
+/// Returns the key that authenticates the flows of `group`. It outlasts sessions and rotations of
+/// the gateway's identity, so that the authenticators of all the group's transactions add up.
+pub(super) fn derive_group_key(network: &Network, keystore: &dyn Keystore, group: Group) -> Secret {
+    keystore.derive_secret("gateway/group-key", &codec::encode(&(network.id(), group)))
 }
 
 fn derive_tag(keystore: &dyn Keystore, purpose: &'static str, parts: &[&[u8]]) -> Tag {
@@ -63,9 +71,9 @@ impl TaggedPayment {
         Self { id_tag, content_tag, payment }
     }
 
-    /// Returns the randomness of the attempt in submission `sequence` of `session`, which is also
-    /// the opening of its commitment. Every attempt has another, so no share or mask is used twice.
-    pub fn derive_seed(
+    /// Returns the randomness of the attempt in submission `sequence` of `session`. Every attempt
+    /// has another, so no share or mask is used twice.
+    pub(super) fn derive_seed(
         &self,
         keystore: &dyn Keystore,
         session: SessionId,
@@ -73,5 +81,25 @@ impl TaggedPayment {
     ) -> Secret {
         let input = codec::encode(&(self.id_tag, self.content_tag, session, sequence));
         keystore.derive_secret("gateway/seed", &input)
+    }
+
+    /// Returns the opening of the attempt in submission `sequence` of `session`, which was ordered
+    /// under `policy`.
+    pub fn create_opening(
+        &self,
+        network: &Network,
+        keystore: &dyn Keystore,
+        policy: &CompiledPolicy,
+        session: SessionId,
+        sequence: u64,
+    ) -> Result<Opening, CommitError> {
+        let seed = self.derive_seed(keystore, session, sequence);
+        let group_key = derive_group_key(network, keystore, self.get_group());
+        Ok(commit(policy, &self.payment, &seed, &group_key)?.create_opening())
+    }
+
+    pub(super) fn get_group(&self) -> Group {
+        let Payment { member, currency, settlement_date: date, .. } = self.payment;
+        Group { date, currency, member }
     }
 }

@@ -5,8 +5,7 @@ use std::thread;
 
 use curlew_api::Wait;
 use curlew_beacon::KeyAttestation;
-use curlew_crypto::Secret;
-use curlew_proof::CompiledPolicy;
+use curlew_proof::{CompiledPolicy, OPENING_LENGTH, Opening};
 use curlew_protocol::block::Event;
 use curlew_protocol::byzantine::MemberBehaviour;
 use curlew_protocol::gateway::SessionId;
@@ -125,7 +124,7 @@ fn every_altered_leaf_invalidates_the_certificate() {
 fn prepare_advice(
     simulation: &mut Simulation,
     payment: usize,
-) -> (impl Fn(&Payment, &Secret) -> bool + use<>, Payment, Secret) {
+) -> (impl Fn(&Payment, &Opening) -> bool + use<>, Payment, Opening) {
     let position = wait_for_state(simulation, payment, Wait::Verdict).get_position().unwrap();
     let inclusion = simulation.request_certificate(MEMBER, position).unwrap().proof.inclusion;
     let policy = CompiledPolicy::new(Arc::new(simulation.policies()[0].clone()));
@@ -139,7 +138,9 @@ fn prepare_advice(
         }
         _ => None,
     });
-    let opening = tagged.derive_seed(&*keystore, session.unwrap(), batch.parts[0].sequence);
+    let (network, sequence) = (&simulation.fixture().network, batch.parts[0].sequence);
+    let opening =
+        tagged.create_opening(network, &*keystore, &policy, session.unwrap(), sequence).unwrap();
     let is_opened =
         move |payment: &_, opening: &_| inclusion.is_opened_by(&policy, payment, opening);
     (is_opened, tagged.payment.clone(), opening)
@@ -151,7 +152,11 @@ fn advice_opens_only_the_committed_payment() {
     let index = submit_payment(&mut simulation, MEMBER);
     let (is_opened, payment, opening) = prepare_advice(&mut simulation, index);
     assert!(is_opened(&payment, &opening));
-    assert!(!is_opened(&payment, &[7; 32].into()));
+    for index in (0..OPENING_LENGTH).step_by(32) {
+        let mut bytes = opening.to_bytes();
+        bytes[index] ^= 1;
+        assert!(!is_opened(&payment, &Opening::from_bytes(&bytes).unwrap()), "byte {index}");
+    }
     let alterations: [fn(&mut Payment); 6] = [
         |payment| payment.amount -= 1,
         |payment| payment.member = OTHER_MEMBER,

@@ -4,12 +4,11 @@
 //! *seeded* row are the expansion of a key, which is stored in place of the record's words. The flow of an
 //! *attached* row is a [`Reference`] to the whole share in the intake log's files.
 
-use curlew_crypto::{Element, Extension, Secret, expand_key, packing};
+use curlew_crypto::{Element, Extension, Secret, packing};
 use curlew_custody::vault::{Columns, Row, RowInfo};
 use curlew_proof::repair_tag::{ShortHash, TaggedVector};
-use curlew_proof::{RetainedShare, ShareContent};
+use curlew_proof::{RetainedShare, ShareContent, expand_seeded_share};
 use serde::{Deserialize, Serialize};
-use zeroize::Zeroizing;
 
 use crate::attachment::Reference;
 use crate::error::ReadError;
@@ -143,8 +142,7 @@ pub(super) fn decode_attached_row(
     let share = RetainedShare::read(&mut attachment).map_err(|_| ReadError::Corrupt)?;
     let ShareContent::Words(words) = share.content() else { return Err(ReadError::Corrupt) };
     let (mut record, flow) = words.split_at(share.get_word_counts()[0]);
-    let mut repair_key_hashes =
-        [TaggedVector::Record, TaggedVector::Flow].map(|vector| share.get_repair_key_hash(vector));
+    let mut repair_key_hashes = TaggedVector::ALL.map(|vector| share.get_repair_key_hash(vector));
     if columns == Columns::Flow {
         (record, repair_key_hashes[0]) = Default::default();
     }
@@ -175,15 +173,7 @@ pub(super) fn decode_row(
     if encoding == Encoding::Seeded {
         let seed = Secret::from(*record.first_chunk().ok_or(ReadError::Corrupt)?);
         let [record, flow] = vectors;
-        if flow.is_empty() {
-            expand_key(&seed, record);
-        } else {
-            let mut words =
-                Zeroizing::new(vec![Default::default(); 2 * record_length + flow.len()]);
-            expand_key(&seed, &mut words);
-            record.copy_from_slice(&words[..record.len()]);
-            flow.copy_from_slice(&words[2 * record_length..]);
-        }
+        expand_seeded_share(&seed, 2 * record_length, record, flow);
     } else {
         for (words, bytes) in vectors.into_iter().zip([record, flow]) {
             if !words.is_empty() {

@@ -28,6 +28,7 @@ fn advice_opens_only_its_own_payment_and_only_once() {
     for (pointer, alteration) in [
         ("/position", results[1]["position"].clone()),
         ("/opening", json!("11".repeat(32))),
+        ("/opening", json!("11".repeat(448))),
         ("/payment/member", json!("m03")),
         ("/payment/counterparty", json!("m03")),
         ("/payment/debtor", json!("D2")),

@@ -174,9 +174,9 @@ fn is_final(state: PaymentState) -> bool {
     state.satisfies(curlew_api::Wait::Verdict)
 }
 
-fn compute_opening(position: u64, payment: &Payment) -> [u8; 32] {
+fn compute_opening(position: u64, payment: &Payment) -> Vec<u8> {
     let hasher = Hasher::new("test opening").chain(position.to_le_bytes());
-    hasher.chain(payment.amount.to_le_bytes()).finish().0
+    hasher.chain(payment.amount.to_le_bytes()).finish().0.repeat(14)
 }
 
 impl GatewayBackend for TestBackend {
@@ -337,7 +337,7 @@ impl GatewayBackend for TestBackend {
         Ok((query.rule == ReauditRule::Sanctions).then(|| json!({"position": query.position})))
     }
 
-    async fn create_advice(&self, new: NewPayment) -> Result<(u64, [u8; 32]), BackendError> {
+    async fn create_advice(&self, new: NewPayment) -> Result<(u64, Vec<u8>), BackendError> {
         let state = self.lock_state();
         let index = state.indices_by_id.get(&new.payment_id).ok_or(BackendError::NotFound)?;
         let entry = &state.entries[*index];
@@ -352,7 +352,7 @@ impl GatewayBackend for TestBackend {
         &self,
         position: u64,
         payment: Payment,
-        opening: [u8; 32],
+        opening: Vec<u8>,
     ) -> Result<bool, BackendError> {
         let mut state = self.lock_state();
         state.get_transaction(position).ok_or(BackendError::NotAccepted)?;
