@@ -1,15 +1,14 @@
 //! An arbitrary frame inserted among the recorded frames of an auditor or a gateway.
 
-use std::collections::BTreeMap;
-use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_api::PaymentState;
 use curlew_protocol::auditor::{Auditor, StoreCommand};
 use curlew_protocol::block::Event;
 use curlew_protocol::gateway::Gateway;
-use curlew_protocol::gateway::index::{Index, KeyValueStore, Row, Table};
+use curlew_protocol::gateway::index::Index;
+use curlew_protocol::gateway::memory_store::MemoryStore;
 use curlew_protocol::{AuditorId, NodeId, codec};
 
 use crate::ledger::HISTORY;
@@ -77,34 +76,6 @@ pub fn check_auditor(input: &[u8]) -> Option<()> {
 /// Each recorded frame.
 pub fn create_auditor_seeds() -> Vec<Vec<u8>> {
     create_seeds(NodeId::Auditor(AUDITOR))
-}
-
-#[derive(Default)]
-pub(crate) struct MemoryStore(pub Mutex<Rows>);
-
-type Rows = BTreeMap<(Table, Vec<u8>), Vec<u8>>;
-
-impl KeyValueStore for MemoryStore {
-    fn get(&self, table: Table, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.0.lock().unwrap().get(&(table, key.to_vec())).cloned())
-    }
-
-    fn scan(
-        &self,
-        table: Table,
-        first_key: &[u8],
-    ) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>>> {
-        let rows = self.0.lock().unwrap().clone().split_off(&(table, first_key.to_vec()));
-        Box::new(rows.into_iter().take_while(move |(key, _)| key.0 == table).map(|row| Ok(row.1)))
-    }
-
-    fn write(&self, rows: Vec<Row>) -> io::Result<()> {
-        self.0
-            .lock()
-            .unwrap()
-            .extend(rows.into_iter().map(|(table, key, row)| ((table, key), row)));
-        Ok(())
-    }
 }
 
 /// Delivers `frames` to a new gateway, which submits the recorded payments once it is ready.

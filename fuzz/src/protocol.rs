@@ -8,6 +8,7 @@ use curlew_protocol::block::BlockResult;
 use curlew_protocol::codec::{self, Stored};
 use curlew_protocol::entry::Entry;
 use curlew_protocol::gateway::index::{BatchRecord, PaymentRow, Table};
+use curlew_protocol::gateway::memory_store::MemoryStore;
 use curlew_protocol::message::Message;
 use curlew_protocol::{Certificate, Draw, Network, NodeId};
 use serde::Serialize;
@@ -15,7 +16,7 @@ use serde::de::DeserializeOwned;
 
 use crate::check_round_trips;
 use crate::ledger::{HISTORY, restore_ledger};
-use crate::nodes::{MemoryStore, run_auditor, run_gateway, start_auditor};
+use crate::nodes::{run_auditor, run_gateway, start_auditor};
 use crate::recording::{MEMBER, RECORDING};
 
 /// Reads `input` as each type of message and stored record.
@@ -40,7 +41,7 @@ pub fn create_protocol_codec_seeds() -> Vec<Vec<u8>> {
     let store = Arc::<MemoryStore>::default();
     run_gateway(store.clone(), RECORDING.list_frames(NodeId::Gateway(MEMBER)));
     let mut seeds = run_auditor(start_auditor(None).unwrap(), None);
-    let rows = store.0.lock().unwrap().clone().into_iter();
+    let rows = store.lock_rows().clone().into_iter();
     seeds.extend(rows.filter(|(key, _)| key.0 != Table::Progress).map(|(_, row)| row));
     seeds.extend(RECORDING.frames.iter().map(|(.., frame)| frame.to_vec()));
     seeds.extend(RECORDING.blocks.iter().flatten().map(|entry| entry.to_vec()));

@@ -2,6 +2,8 @@
 
 use curlew_rules::{MemberId, Outcome};
 
+use crate::Transaction;
+
 /// An accepted transaction of any member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ListedTransaction {
@@ -13,6 +15,14 @@ pub struct ListedTransaction {
     pub policy_version: u64,
     /// The verdicts, or `None` while they are pending.
     pub outcome: Option<Outcome>,
+}
+
+impl ListedTransaction {
+    /// Returns the transaction as the API shows it, with the name of its `member`.
+    pub fn to_transaction(self, member: String) -> Transaction {
+        let Self { position, policy_version, outcome, .. } = self;
+        Transaction { position, member, policy_version, verdicts: outcome.into() }
+    }
 }
 
 /// Consecutive accepted transactions.

@@ -6,6 +6,7 @@ mod behaviour;
 pub mod config;
 mod gateway;
 mod ledger;
+pub mod ledger_reader;
 mod links;
 pub mod membership;
 mod monitoring;

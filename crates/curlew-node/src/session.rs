@@ -4,15 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use curlew_beacon::BeaconKeyCertificate;
 use curlew_crypto::Keystore;
 use curlew_protocol::block::{CertifiedBlock, CertifiedEvent, Header, SignedResult};
 use curlew_protocol::custody::Status;
 use curlew_protocol::custody::reaudit::{
     ReauditCertificate, Recorded, SignedVerdicts, VoteRequest,
 };
+use curlew_protocol::evidence::Evidence;
 use curlew_protocol::follower::{FIRST_HEIGHT, FollowedBlock, Follower, LoadedPolicy};
-use curlew_protocol::message::{Message, Outbox};
-use curlew_protocol::{Network, NodeId, codec};
+use curlew_protocol::gateway::index::BatchRecord;
+use curlew_protocol::message::{EvidenceRequest, Message, Outbox};
+use curlew_protocol::{Certificate, Network, NodeId, codec};
 use curlew_transport::{Config, Endpoint, Event, Events};
 use prometheus_client::registry::Registry;
 
@@ -22,12 +25,22 @@ use crate::process::Clock;
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a ledger node has to reply before the next one is asked.
 const REQUEST_TIMEOUT_MS: u64 = 1000;
+/// How long all ledger nodes together have.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Awaits a `request` to the ledger nodes, with a timeout.
+pub async fn wait_for_response<T>(request: impl Future<Output = T>) -> anyhow::Result<T> {
+    let response = tokio::time::timeout(RESPONSE_TIMEOUT, request).await;
+    response.ok().with_context(|| format!("no ledger node answered in {RESPONSE_TIMEOUT:?}"))
+}
 
 /// What [`LedgerSession::poll`] received.
 pub(crate) enum Received {
     Nothing,
     Status(Box<Status>),
+    Blocks(Vec<SignedResult>),
     CustodyBlocks(Vec<SignedResult>),
+    Evidence(Box<Evidence>),
     ReauditVotes(Vec<SignedVerdicts>),
 }
 
@@ -91,6 +104,14 @@ impl LedgerSession {
         &self.latest_block.as_ref().expect("the session is synchronized").result.header
     }
 
+    /// The verified beacon key.
+    ///
+    /// # Panics
+    /// Before [`Self::synchronize`] has returned.
+    pub(crate) fn beacon_key(&self) -> &BeaconKeyCertificate {
+        self.follower.beacon_key().expect("the session is synchronized").0
+    }
+
     /// The policy in force.
     pub fn policy(&self) -> Option<&LoadedPolicy> {
         self.follower.policy()
@@ -132,6 +153,62 @@ impl LedgerSession {
             (!blocks.is_empty()).then_some(blocks)
         })
         .await
+    }
+
+    /// Calls `visit` with each block with custody events after `after_height`, up to the latest.
+    pub(crate) async fn visit_custody_blocks(
+        &mut self,
+        mut after_height: u64,
+        mut visit: impl FnMut(CertifiedBlock) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let end_height = self.header().height;
+        while after_height < end_height {
+            let blocks = wait_for_response(self.get_custody_blocks(after_height)).await?;
+            after_height = blocks.last().map_or(end_height, |block| block.result.header.height);
+            blocks.into_iter().try_for_each(&mut visit)?;
+        }
+        Ok(())
+    }
+
+    /// Returns 1 to `count` consecutive verified blocks, starting at `first_height`.
+    pub(crate) async fn get_blocks(
+        &mut self,
+        first_height: u64,
+        count: usize,
+    ) -> Vec<CertifiedBlock> {
+        self.request(&Message::GetBlocks { first_height, count }, |follower, reply| {
+            let Received::Blocks(results) = reply else { return None };
+            let (_, verifier) = follower.beacon_key()?;
+            let verify = |(signed, height): (&SignedResult, u64)| {
+                signed.verify(verifier).filter(|block| block.result.header.height == height)
+            };
+            let blocks: Vec<_> = results.iter().zip(first_height..).map_while(verify).collect();
+            (!blocks.is_empty()).then_some(blocks)
+        })
+        .await
+    }
+
+    /// Returns the verified certificate of `position` in `batch`, whose verdict is on the ledger.
+    pub(crate) async fn get_certificate(
+        &mut self,
+        batch: &BatchRecord,
+        position: u64,
+    ) -> Certificate {
+        let index = (position - batch.first_position) as usize;
+        loop {
+            let mut evidence = Evidence::default();
+            for request in EvidenceRequest::split(batch.first_position, index, &batch.heights) {
+                let accept = |_: &Follower, reply| match reply {
+                    Received::Evidence(evidence) => Some(*evidence),
+                    _ => None,
+                };
+                evidence.merge(self.request(&Message::GetEvidence(request), accept).await);
+            }
+            match evidence.assemble(self.network(), self.beacon_key(), position) {
+                Some(certificate) => return certificate,
+                None => self.request_index += 1,
+            }
+        }
     }
 
     /// Returns the verified certificate of `position`, if `recording` has its re-audit verdict.
@@ -195,6 +272,8 @@ impl LedgerSession {
             }
             Some(Event::Message(NodeId::Ledger(firm), frame)) => match codec::decode(&frame) {
                 Ok(Message::Status(status)) => return Received::Status(status),
+                Ok(Message::Blocks(results)) => return Received::Blocks(results),
+                Ok(Message::Evidence { evidence, .. }) => return Received::Evidence(evidence),
                 Ok(Message::CustodyBlocks(results)) => return Received::CustodyBlocks(results),
                 Ok(Message::ReauditVotes { votes, .. }) => return Received::ReauditVotes(votes),
                 Ok(message) => follower.handle_message(now_ms, firm, message, outbox),

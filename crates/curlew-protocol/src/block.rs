@@ -46,6 +46,8 @@ pub struct Header {
     pub suspended: Vec<AuditorId>,
     /// The latest earlier block with a custody event, or 0.
     pub previous_custody_height: u64,
+    /// The first position that neither this block nor an earlier one has ordered.
+    pub next_position: u64,
 }
 
 /// Consecutive ledger positions of one member, made of its submissions in one block.
@@ -284,6 +286,13 @@ pub struct SignedResult {
 }
 
 impl SignedResult {
+    /// Returns the block if it decodes and is certified.
+    pub fn verify(&self, verifier: &BeaconVerifier) -> Option<CertifiedBlock> {
+        let result = BlockResult::from_stored(&self.result).ok()?;
+        let block = CertifiedBlock::new(result, self.signature);
+        block.verify(verifier).is_ok().then_some(block)
+    }
+
     /// Returns the longest prefix of `results` that is certified and leaves out no block with a
     /// custody event after `after_height`.
     pub fn verify_chain(
@@ -292,14 +301,11 @@ impl SignedResult {
         mut after_height: u64,
     ) -> Vec<CertifiedBlock> {
         let verify_next = |signed: &Self| {
-            let block = CertifiedBlock::new(
-                BlockResult::from_stored(&signed.result).ok()?,
-                signed.signature,
-            );
+            let block = signed.verify(verifier)?;
             let Header { height, previous_custody_height, .. } = block.result.header;
             let is_next = (previous_custody_height..height).contains(&after_height);
             after_height = height;
-            (is_next && block.verify(verifier).is_ok()).then_some(block)
+            is_next.then_some(block)
         };
         results.iter().map_while(verify_next).collect()
     }
@@ -356,6 +362,7 @@ mod tests {
             roster,
             suspended: Vec::new(),
             previous_custody_height: 0,
+            next_position: 1,
         };
         BlockResult::from_stored(&BlockResult { header, events }.to_stored()).is_ok()
     }

@@ -86,7 +86,7 @@ pub enum Message<'a> {
     },
     /// From a ledger node: the reply to [`Self::GetCustodyBlocks`], by ascending height.
     CustodyBlocks(
-        #[serde(deserialize_with = "deserialize_bounded::<MAX_CUSTODY_BLOCK_COUNT, _, _>")]
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_BLOCK_COUNT, _, _>")]
         Vec<SignedResult>,
     ),
     /// To a ledger node: asks for its status.
@@ -105,10 +105,22 @@ pub enum Message<'a> {
         #[serde(deserialize_with = "deserialize_bounded::<{ VoteRequest::MAX_VOTE_COUNT }, _, _>")]
         votes: Vec<SignedVerdicts>,
     },
+    /// To a ledger node: asks for consecutive blocks.
+    GetBlocks {
+        /// The first block.
+        first_height: u64,
+        /// The most blocks to send.
+        count: usize,
+    },
+    /// From a ledger node: the reply to [`Self::GetBlocks`].
+    Blocks(
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_BLOCK_COUNT, _, _>")]
+        Vec<SignedResult>,
+    ),
 }
 
-/// The most blocks in [`Message::CustodyBlocks`].
-pub const MAX_CUSTODY_BLOCK_COUNT: usize = 64;
+/// The most blocks in [`Message::Blocks`] and [`Message::CustodyBlocks`].
+pub const MAX_BLOCK_COUNT: usize = 64;
 
 /// A part of the one message that an auditor sends another in one round of a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -141,6 +153,12 @@ pub struct EvidenceRequest {
 impl EvidenceRequest {
     /// The most blocks that a ledger node searches for one request.
     pub const MAX_HEIGHT_COUNT: usize = 16;
+
+    /// Returns the requests that together search `heights`, each with the `request_id` 0.
+    pub fn split(batch: u64, index: usize, heights: &[u64]) -> impl Iterator<Item = Self> {
+        let parts = heights.chunks(Self::MAX_HEIGHT_COUNT);
+        parts.map(move |part| Self { request_id: 0, batch, index, heights: part.to_vec() })
+    }
 }
 
 /// A request for consecutive blocks.

@@ -7,7 +7,7 @@ use curlew_protocol::block::{Event, SignedResult};
 use curlew_protocol::codec::{self, Stored};
 use curlew_protocol::confirmation::{hash_block, is_confirmer};
 use curlew_protocol::evidence::extract_member_records;
-use curlew_protocol::message::{FeedItem, MAX_CUSTODY_BLOCK_COUNT, Message, Subscription};
+use curlew_protocol::message::{FeedItem, MAX_BLOCK_COUNT, Message, Subscription};
 use curlew_protocol::roster::RosterChange;
 use curlew_protocol::{AuditorId, FirmId, NodeId};
 use rand::Rng;
@@ -97,12 +97,12 @@ impl Simulation {
                 let blocks = blocks
                     .filter(|block| block.certified.result.list_custody_events().next().is_some());
                 // A Byzantine node leaves the first one out.
-                let results = blocks
-                    .skip(behaviour.is_some().into())
-                    .take(MAX_CUSTODY_BLOCK_COUNT)
-                    .map(|block| SignedResult {
-                        result: block.stored_result.clone().into(),
-                        signature: block.signature,
+                let results =
+                    blocks.skip(behaviour.is_some().into()).take(MAX_BLOCK_COUNT).map(|block| {
+                        SignedResult {
+                            result: block.stored_result.clone().into(),
+                            signature: block.signature,
+                        }
                     });
                 self.send_frame(
                     NodeId::Ledger(firm),

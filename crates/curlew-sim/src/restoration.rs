@@ -62,8 +62,9 @@ impl Simulation {
         {
             let index = self.get_index(self.list_honest_members()[0]);
             let reader = HolderReader::new(&index, self.network(), &BTreeSet::new());
-            let histogram =
-                reader.and_then(|mut it| it.count_holders(0, 1)).expect("the index is valid");
+            let histogram = reader
+                .and_then(|mut it| it.count_holders(0..u64::MAX, 0, 1))
+                .expect("the index is valid");
             let counts =
                 HolderCounts { transactions_by_live_holder_count: (0..).zip(histogram).collect() };
             self.record_event(HistoryEvent::HoldersAfterRepair(counts));

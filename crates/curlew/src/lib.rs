@@ -17,6 +17,7 @@ mod commands;
 mod deployment;
 mod firms;
 pub mod gateways;
+mod ledger_listing;
 mod membership;
 pub mod operators;
 pub mod output;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use curlew_node::config::OperatorConfig;
 use curlew_node::operator::Session;
+use curlew_node::session::wait_for_response;
 use curlew_protocol::custody::{Motion, Status};
 use curlew_protocol::roster::{RosterChange, RosterChanges};
 use curlew_protocol::{AuditorId, FirmId, Network};
@@ -12,9 +13,6 @@ use curlew_rules::Policy;
 
 use crate::cluster::LocalCluster;
 use crate::progress;
-
-/// The longest wait for a status, whatever the time allowed for approvals.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The reason that the ledger refused a motion which a quorum had approved.
 #[derive(Debug, thiserror::Error)]
@@ -135,10 +133,4 @@ impl Operators {
     pub async fn get_status(&mut self) -> anyhow::Result<Status> {
         wait_for_response(self.session.ledger.get_status()).await
     }
-}
-
-/// Awaits a `request` to the ledger nodes, with a timeout.
-pub async fn wait_for_response<T>(request: impl Future<Output = T>) -> anyhow::Result<T> {
-    let response = tokio::time::timeout(RESPONSE_TIMEOUT, request).await;
-    response.ok().with_context(|| format!("no ledger node answered in {RESPONSE_TIMEOUT:?}"))
 }

@@ -140,10 +140,5 @@ pub(super) fn resolve_member(
 }
 
 fn describe_transaction(directory: &MemberDirectory, entry: &ListedTransaction) -> Transaction {
-    Transaction {
-        position: entry.position,
-        member: directory.get_name(entry.member).expect("only members can submit").to_owned(),
-        policy_version: entry.policy_version,
-        verdicts: entry.outcome.into(),
-    }
+    entry.to_transaction(directory.get_name(entry.member).expect("only members submit").to_owned())
 }

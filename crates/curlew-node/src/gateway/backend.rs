@@ -379,7 +379,11 @@ impl GatewayBackend for Backend {
             auditor.ok_or_else(|| BackendError::Mismatch(format!("no auditor is named {name}")))
         });
         let lost = lost.collect::<Result<BTreeSet<_>, _>>()?;
-        self.read_index(move |index| count_holders(index, &network, &lost)).await
+        let mut counts = BTreeMap::new();
+        self.read_index(move |index| {
+            count_holders(index, &network, &lost, 0..u64::MAX, &mut counts).map(|()| counts)
+        })
+        .await
     }
 
     async fn get_holders(&self, position: u64) -> Result<TransactionHolders, BackendError> {

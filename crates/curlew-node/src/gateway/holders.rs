@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 
 use curlew_api::TransactionHolders;
 use curlew_protocol::gateway::holders::{HolderReader, Holders};
@@ -10,17 +11,23 @@ use curlew_protocol::{AuditorId, Network, NodeId};
 
 const MAX_COUNTING_THREAD_COUNT: usize = 8;
 
-/// Counts payments by their live holders outside `lost`. Repeating the draws dominates the time, so
-/// several threads share the positions.
-pub(super) fn count_holders(
+/// Adds the payments at `positions` to `counts`, by their live holders outside `lost`. Repeating the
+/// draws dominates the time, so several threads share the positions.
+pub(crate) fn count_holders(
     index: &Index,
     network: &Network,
     lost: &BTreeSet<AuditorId>,
-) -> io::Result<BTreeMap<u8, u64>> {
+    positions: Range<u64>,
+    counts: &mut BTreeMap<u8, u64>,
+) -> io::Result<()> {
     let thread_count = std::thread::available_parallelism()?.get().min(MAX_COUNTING_THREAD_COUNT);
-    let count_part =
-        |offset| HolderReader::new(index, network, lost)?.count_holders(offset, thread_count);
-    let mut counts = BTreeMap::new();
+    let count_part = |offset| {
+        HolderReader::new(index, network, lost)?.count_holders(
+            positions.clone(),
+            offset,
+            thread_count,
+        )
+    };
     std::thread::scope(|scope| {
         let threads: Vec<_> =
             (0..thread_count).map(|offset| scope.spawn(move || count_part(offset))).collect();
@@ -30,11 +37,11 @@ pub(super) fn count_holders(
                 *counts.entry(holder_count).or_default() += count;
             }
         }
-        Ok(counts)
+        Ok(())
     })
 }
 
-pub(super) fn get_holders(
+pub(crate) fn get_holders(
     index: &Index,
     network: &Network,
     position: u64,

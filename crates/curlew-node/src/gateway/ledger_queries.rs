@@ -45,10 +45,9 @@ impl LedgerQueries {
     ) -> Option<T> {
         for node in self.list_nodes() {
             let mut collected = Evidence::default();
-            for heights in heights.chunks(EvidenceRequest::MAX_HEIGHT_COUNT) {
+            for request in EvidenceRequest::split(batch, index, heights) {
                 let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
-                let request =
-                    EvidenceRequest { request_id, batch, index, heights: heights.to_vec() };
+                let request = EvidenceRequest { request_id, ..request };
                 let (key, frame) =
                     (ReplyKey::Evidence { request_id }, Message::GetEvidence(request).to_frame());
                 let reply = self.request_reply((node, key), frame, EVIDENCE_TIMEOUT).await;

@@ -4,7 +4,7 @@ mod advice_log;
 mod backend;
 mod background_cache;
 mod driver;
-mod holders;
+pub(crate) mod holders;
 mod index_store;
 mod ledger_queries;
 mod overview;

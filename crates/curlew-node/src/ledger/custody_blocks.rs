@@ -6,7 +6,7 @@ use std::sync::Arc;
 use curlew_consensus::Handle;
 use curlew_protocol::block::{BlockResult, SignedResult};
 use curlew_protocol::codec::Stored;
-use curlew_protocol::message::MAX_CUSTODY_BLOCK_COUNT;
+use curlew_protocol::message::MAX_BLOCK_COUNT;
 use tokio::sync::Mutex;
 
 /// A reply takes no further block once it has this many bytes.
@@ -25,33 +25,42 @@ async fn read_result(consensus: &Handle, height: u64) -> Option<BlockResult> {
     BlockResult::from_stored(&consensus.get_result(height).await?.result).ok()
 }
 
+/// Returns the blocks at `heights`, up to the first that this node lacks or that a reply cannot take.
+pub(super) async fn read_signed_results(
+    consensus: &Handle,
+    heights: impl IntoIterator<Item = u64>,
+) -> Vec<SignedResult> {
+    let (mut results, mut byte_count) = (Vec::new(), 0);
+    for height in heights.into_iter().take(MAX_BLOCK_COUNT) {
+        let Some(certified) = consensus.get_result(height).await else { break };
+        byte_count += certified.result.len();
+        results.push(SignedResult {
+            result: certified.result.clone(),
+            signature: certified.signature,
+        });
+        if byte_count >= MAX_REPLY_BYTES {
+            break;
+        }
+    }
+    results
+}
+
 impl CustodyBlocks {
-    /// Returns the next blocks after `after_height`, or `None` while this node lacks one.
+    /// Returns the next blocks after `after_height`, or `None` while this node cannot locate them.
     pub(super) async fn read_blocks(
         &self,
         consensus: &Handle,
         after_height: u64,
     ) -> Option<Vec<SignedResult>> {
-        let (mut results, mut byte_count) = (Vec::new(), 0);
-        for height in self.list_heights(consensus, after_height).await? {
-            let certified = consensus.get_result(height).await?;
-            byte_count += certified.result.len();
-            results.push(SignedResult {
-                result: certified.result.clone(),
-                signature: certified.signature,
-            });
-            if byte_count >= MAX_REPLY_BYTES {
-                break;
-            }
-        }
-        Some(results)
+        let heights = self.list_heights(consensus, after_height).await?;
+        Some(read_signed_results(consensus, heights).await)
     }
 
     async fn list_heights(&self, consensus: &Handle, after_height: u64) -> Option<Vec<u64>> {
         let mut links = self.links.lock().await;
         let list_known = |links: &BTreeMap<u64, u64>| -> Vec<u64> {
             let mut last = after_height;
-            let later = links.range(after_height.saturating_add(1)..).take(MAX_CUSTODY_BLOCK_COUNT);
+            let later = links.range(after_height.saturating_add(1)..).take(MAX_BLOCK_COUNT);
             later
                 .map_while(|(&height, &previous)| {
                     (previous <= std::mem::replace(&mut last, height)).then_some(height)

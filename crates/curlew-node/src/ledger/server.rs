@@ -19,7 +19,7 @@ use curlew_transport::{Endpoint, Event, Events};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::AbortHandle;
 
-use super::custody_blocks::CustodyBlocks;
+use super::custody_blocks::{CustodyBlocks, read_signed_results};
 use super::policies::PolicyFiles;
 use crate::process::Clock;
 
@@ -145,6 +145,13 @@ impl Server {
                         Message::CustodyBlocks(blocks.read_blocks(&consensus, after_height).await?)
                             .to_frame(),
                     )
+                });
+            }
+            Ok(Message::GetBlocks { first_height, count }) => {
+                let consensus = self.consensus.clone();
+                self.spawn_reply(peer, state, async move {
+                    let heights = (first_height..u64::MAX).take(count);
+                    Some(Message::Blocks(read_signed_results(&consensus, heights).await).to_frame())
                 });
             }
             Ok(Message::GetReauditVotes(request)) => {

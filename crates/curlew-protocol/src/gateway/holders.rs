@@ -68,6 +68,14 @@ impl Stored<'_> for RetainedStart {
     const FORMAT_VERSION: u8 = 1;
 }
 
+impl Index {
+    /// Returns the first position whose shares have not expired.
+    pub fn get_retained_start(&self) -> io::Result<u64> {
+        let start = self.get_row(Table::Progress, RETAINED_START_KEY)?;
+        Ok(start.map_or(0, |RetainedStart(position)| position))
+    }
+}
+
 /// Returns the index rows for `event`, which has `event_index` in the block of `header`.
 pub(super) fn build_rows(header: &Header, event_index: usize, event: &CustodyEvent) -> Vec<Row> {
     let order = [header.height, event_index as u64].map(u64::to_be_bytes).concat();
@@ -190,18 +198,23 @@ impl<'a> HolderReader<'a> {
             });
         let losses =
             index.scan_rows(Table::Losses, &[]).chain(absent).collect::<io::Result<_>>()?;
-        let start = index.get_row(Table::Progress, RETAINED_START_KEY)?;
-        let retained_start = start.map_or(0, |RetainedStart(position)| position);
+        let retained_start = index.get_retained_start()?;
         Ok(Self { index, network, losses, retained_start, rosters: BTreeMap::new() })
     }
 
-    /// Counts the retained payments of closed batches in every `stride`-th segment, starting with
-    /// the `offset`-th.
-    pub fn count_holders(&mut self, offset: usize, stride: usize) -> io::Result<HolderHistogram> {
+    /// Counts the retained payments of closed batches in every `stride`-th segment of `range`,
+    /// starting with the `offset`-th.
+    pub fn count_holders(
+        &mut self,
+        range: Range<u64>,
+        offset: usize,
+        stride: usize,
+    ) -> io::Result<HolderHistogram> {
         let mut histogram = HolderHistogram::default();
-        let segments = (0..).step_by(stride).map(|segment| segment + offset as u64);
-        for start in segments.map(|segment| segment * SEGMENT_LENGTH) {
-            let positions = start.max(self.retained_start)..start + SEGMENT_LENGTH;
+        let range = range.start.max(self.retained_start)..range.end.min(TOTALS_START);
+        let segments = range.start / SEGMENT_LENGTH..range.end.div_ceil(SEGMENT_LENGTH);
+        for start in segments.skip(offset).step_by(stride).map(|index| index * SEGMENT_LENGTH) {
+            let positions = start.max(range.start)..range.end.min(start + SEGMENT_LENGTH);
             let mut count = |draw: &PreparedDraw, position, missing| {
                 histogram[draw.count_live(position, missing)] += 1;
             };

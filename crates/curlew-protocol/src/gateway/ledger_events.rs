@@ -2,7 +2,7 @@
 
 use super::jobs::{DealJob, Job};
 use super::own_batch::{EventReference, OwnBatch};
-use super::{Gateway, GatewayError, Session, SessionId, days, holders, reaudits};
+use super::{Gateway, GatewayError, Session, SessionId};
 use crate::block::{Batch, CertifiedBlock, Event};
 use crate::entry::SessionOpening;
 use crate::follower::FollowedBlock;
@@ -36,11 +36,8 @@ impl Gateway {
                     }
                 },
                 Event::Custody(event) => {
-                    let (index, calendar) = (self.register.index(), &mut self.payments.calendar);
-                    let mut rows = days::apply_event(index, calendar, &block, event_index, event)?;
-                    rows.extend(reaudits::build_row(&block, event_index, event));
-                    rows.extend(holders::build_rows(&block.result.header, event_index, event));
-                    self.register.add_rows(rows);
+                    let calendar = &mut self.payments.calendar;
+                    self.register.apply_custody_event(calendar, &block, event_index, event)?;
                 }
                 Event::Settled { batch } => drop(self.own_batches.remove(batch)),
                 _ => {}

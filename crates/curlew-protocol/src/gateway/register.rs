@@ -6,8 +6,11 @@ use std::io;
 
 use curlew_api::PaymentState;
 
+use super::days::{self, Calendar};
 use super::index::{BatchRecord, Checkpoint, Index, PaymentRow, RevisionRow, Row};
+use super::{holders, reaudits};
 use crate::block::{Batch, CertifiedBlock, Event};
+use crate::custody::CustodyEvent;
 use crate::entry::TransactionRecord;
 use crate::{IndexSet, Outcomes};
 
@@ -132,9 +135,29 @@ impl Register {
         change
     }
 
-    /// Adds `rows` to the next write.
-    pub(super) fn add_rows(&mut self, rows: Vec<Row>) {
-        self.unwritten_rows.extend(rows);
+    /// Applies `event`, which has `event_index` in `block`, to `calendar` and the next write.
+    pub(super) fn apply_custody_event(
+        &mut self,
+        calendar: &mut Calendar,
+        block: &CertifiedBlock,
+        event_index: usize,
+        event: &CustodyEvent,
+    ) -> io::Result<()> {
+        let rows = &mut self.unwritten_rows;
+        rows.extend(days::apply_event(&self.index, calendar, block, event_index, event)?);
+        rows.extend(reaudits::build_row(block, event_index, event));
+        rows.extend(holders::build_rows(&block.result.header, event_index, event));
+        Ok(())
+    }
+
+    /// Whether an event since the opening has changed `batch`, and none has settled it.
+    pub(super) fn is_unsettled(&self, batch: u64) -> bool {
+        self.cache.contains_key(&batch)
+    }
+
+    /// Returns the first batch for which [`Self::is_unsettled`] holds.
+    pub(super) fn get_first_unsettled_batch(&self) -> Option<u64> {
+        self.cache.keys().next().copied()
     }
 
     /// Writes every change together with the checkpoint.

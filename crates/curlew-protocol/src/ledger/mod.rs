@@ -188,6 +188,7 @@ impl Ledger {
             roster: self.network.roster_id(),
             suspended: self.state.suspensions.list_suspended(),
             previous_custody_height,
+            next_position: self.state.next_position,
         };
         BlockResult { header, events }
     }

@@ -9,6 +9,7 @@ use clap::{ArgGroup, Args};
 use curlew_crypto::COMMITTEE_SIZE;
 use curlew_formats::{PaymentOptions, read_limits, read_member_codes};
 use curlew_node::config::{ConfigFile, OperatorConfig, load_genesis};
+use curlew_node::ledger_reader::LedgerReader;
 use curlew_protocol::genesis::{MAX_AUDITOR_COUNT, MAX_FIRM_COUNT};
 use curlew_rules::{MAX_MEMBER_COUNT, MemberDirectory, SizeClass};
 
@@ -18,22 +19,47 @@ use crate::operators::Operators;
 use crate::payment_file::PaymentFile;
 use crate::policy::{PolicyUpdate, read_sanctions_lists};
 
-/// The gateways that a command talks to.
+/// The longest wait for the ledger of a command that approves nothing.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Where a command reads from.
+pub enum Source {
+    /// With a local cluster or a member's client configuration.
+    Gateways(Box<Gateways>),
+    /// With a firm's operator configuration.
+    Ledger(Box<LedgerReader>),
+}
+
+/// The gateways that a command talks to. Some commands read from the ledger nodes instead.
 #[derive(Args)]
 #[group(required = true, multiple = false)]
 pub struct TargetArguments {
     /// The directory of a local cluster
     #[arg(long, value_name = "DIRECTORY")]
     cluster: Option<PathBuf>,
-    /// A client configuration with one member's credentials; repeat it for several members
+    /// A member's client configuration, repeated for several; for reading, also an operator's
     #[arg(long, value_name = "FILE")]
     config: Vec<PathBuf>,
 }
 
 impl TargetArguments {
     /// Returns the operator configuration that `--config` names, if it is one.
-    pub fn load_operator_config(&self) -> Option<OperatorConfig> {
+    fn load_operator_config(&self) -> Option<OperatorConfig> {
         OperatorConfig::load(self.config.first()?).ok()
+    }
+
+    /// Connects to the ledger if `--config` names an operator configuration.
+    pub async fn connect_operator(&self) -> anyhow::Result<Option<Operators>> {
+        let Some(config) = self.load_operator_config() else { return Ok(None) };
+        Operators::connect(&[config], CONNECTION_TIMEOUT).await.map(Some)
+    }
+
+    /// Loads a member's credentials, or connects to the ledger with an operator's.
+    pub async fn open_source(&self) -> anyhow::Result<Source> {
+        Ok(match self.connect_operator().await? {
+            Some(operator) => Source::Ledger(LedgerReader::new(operator.session.ledger).into()),
+            None => Source::Gateways(self.open_gateways().await?.into()),
+        })
     }
 
     /// Loads the credentials.

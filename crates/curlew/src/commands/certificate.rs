@@ -3,16 +3,17 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use clap::Args;
 use curlew_client::api::{ProblemKind, ReauditCertificateQuery, ReauditRule, VerdictQuery};
 use curlew_node::config::load_genesis;
+use curlew_node::ledger_reader::LedgerReader;
 use curlew_protocol::custody::checkpoint::DailyCertificate;
 use curlew_protocol::custody::reaudit::ReauditCertificate;
 use curlew_protocol::{Certificate, CertificateError};
 use serde::Serialize;
 
-use super::arguments::TargetArguments;
+use super::arguments::{Source, TargetArguments};
 use super::reaudit::parse_rule;
 use super::{parse_document, read_text};
 use crate::gateways::Gateways;
@@ -55,7 +56,16 @@ struct Verification<'a, T> {
 
 pub async fn run_export(arguments: ExportArguments, format: Format) -> anyhow::Result<()> {
     let ExportArguments { position, rule, policy_version, target } = arguments;
-    let gateways = target.open_gateways().await?;
+    let gateways = match target.open_source().await? {
+        Source::Gateways(gateways) => gateways,
+        Source::Ledger(reader) => {
+            ensure!(
+                rule.is_none(),
+                "a firm exports a re-audit verdict with `curlew reaudit --certificate {position}`"
+            );
+            return Ok(print_object(format, &assemble_certificate(*reader, position).await?)?);
+        }
+    };
     let Some((rule, policy_version)) = rule.zip(policy_version) else {
         return Ok(print_object(format, &fetch_certificate(&gateways, position).await?)?);
     };
@@ -92,6 +102,21 @@ pub async fn fetch_certificate(gateways: &Gateways, position: u64) -> anyhow::Re
             return result.with_context(|| format!("no certificate for position {position}"));
         }
         tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns the verified certificate of the transaction at `position`, from the ledger's blocks.
+async fn assemble_certificate(
+    mut reader: LedgerReader,
+    position: u64,
+) -> anyhow::Result<Certificate> {
+    let deadline = Instant::now() + PENDING_TIMEOUT;
+    loop {
+        if let Some(certificate) = reader.get_certificate(position).await? {
+            return Ok(certificate);
+        }
+        ensure!(Instant::now() < deadline, "the verdict of position {position} is pending");
+        reader.follow_ledger(POLL_INTERVAL).await;
     }
 }
 

@@ -6,16 +6,19 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use curlew_client::api::{
-    DailyCertificateQuery, DailyVerdicts, DayQuery, DayReport, DayStatus, ExposureQuery, Verdict,
+    DailyCertificateQuery, DailyVerdicts, DayQuery, DayReport, DayStatus, ExposurePage,
+    ExposureQuery, Verdict,
 };
+use curlew_node::session::wait_for_response;
 use curlew_protocol::custody::Motion;
 use curlew_protocol::custody::checkpoint::DailyCertificate;
+use curlew_protocol::custody::day::Group;
 use curlew_rules::{Currency, SettlementDate};
 use serde_json::json;
 
-use super::arguments::{OperatorArguments, TargetArguments};
+use super::arguments::{OperatorArguments, Source, TargetArguments};
 use crate::gateways::Gateways;
-use crate::operators::{Operators, wait_for_response};
+use crate::operators::Operators;
 use crate::output::{Cell, Format, RowWriter, print_object};
 use crate::progress;
 
@@ -97,7 +100,14 @@ pub async fn run_day_command(command: DayCommand, output: Option<Format>) -> any
             )?)
         }
         DayCommand::Report(ReportArguments { date, target, member }) => {
-            let report = fetch_report(&target.open_gateways().await?, date, member).await?;
+            let report = match target.open_source().await? {
+                Source::Gateways(gateways) => fetch_report(&gateways, date, member).await?,
+                Source::Ledger(reader) => {
+                    let member = member.map(|name| reader.find_member(&name)).transpose()?;
+                    let _spinner = progress::create_spinner("reading the ledger");
+                    reader.get_day_report(date, member).await?
+                }
+            };
             match (report.status, report.verdicts.is_empty()) {
                 (DayStatus::Closed, _) => {}
                 (_, true) => {
@@ -108,17 +118,23 @@ pub async fn run_day_command(command: DayCommand, output: Option<Format>) -> any
             Ok(write_report(io::stdout(), format, &report)?)
         }
         DayCommand::Exposure(arguments) => run_exposure(arguments, format).await,
-        DayCommand::Certificate(CertificateArguments {
-            date,
-            target,
-            member,
-            currency,
-            checkpoint,
-        }) => {
-            let reader = target.open_gateways().await?.select_reader().await?;
+        DayCommand::Certificate(arguments) => {
+            Ok(print_object(output.unwrap_or(Format::Json), &fetch_certificate(arguments).await?)?)
+        }
+    }
+}
+
+async fn fetch_certificate(arguments: CertificateArguments) -> anyhow::Result<DailyCertificate> {
+    let CertificateArguments { date, target, member, currency, checkpoint } = arguments;
+    match target.open_source().await? {
+        Source::Gateways(gateways) => {
             let query = DailyCertificateQuery { member, currency, checkpoint };
-            let certificate: DailyCertificate = reader.get_daily_certificate(date, &query).await?;
-            Ok(print_object(output.unwrap_or(Format::Json), &certificate)?)
+            Ok(gateways.select_reader().await?.get_daily_certificate(date, &query).await?)
+        }
+        Source::Ledger(reader) => {
+            let group = Group { date, currency, member: reader.find_member(&member)? };
+            let _spinner = progress::create_spinner("reading the ledger");
+            reader.get_daily_certificate(group, checkpoint).await
         }
     }
 }
@@ -183,17 +199,37 @@ pub fn write_report(sink: impl io::Write, format: Format, report: &DayReport) ->
 
 async fn run_exposure(arguments: ReportArguments, format: Format) -> anyhow::Result<()> {
     let ReportArguments { date, target, member } = arguments;
-    let reader = target.open_gateways().await?.select_reader().await?;
-    let mut query = ExposureQuery { from: 0, member };
-    let mut page = reader.list_exposure_verdicts(date, &query).await?;
+    match target.open_source().await? {
+        Source::Gateways(gateways) => {
+            let reader = gateways.select_reader().await?;
+            let read_page = async |from| {
+                let query = ExposureQuery { from, member: member.clone() };
+                Ok(reader.list_exposure_verdicts(date, &query).await?)
+            };
+            print_exposure_pages(read_page, date, format).await
+        }
+        Source::Ledger(mut reader) => {
+            let member = member.map(|name| reader.find_member(&name)).transpose()?;
+            let read_page = async |from| reader.list_exposure_verdicts(date, member, from).await;
+            print_exposure_pages(read_page, date, format).await
+        }
+    }
+}
+
+async fn print_exposure_pages(
+    mut read_page: impl AsyncFnMut(u64) -> anyhow::Result<ExposurePage>,
+    date: SettlementDate,
+    format: Format,
+) -> anyhow::Result<()> {
+    let (mut from, mut page) = (0, read_page(0).await?);
     let mut writer = RowWriter::open_stdout(format, &omit_conservation(REPORT_COLUMNS))?;
-    while page.next > query.from {
+    while page.next > from {
         for verdicts in &page.verdicts {
             let [date, currency] = [date.to_string(), verdicts.currency.to_string()];
             writer.write_row(&omit_conservation(build_row(&date, &currency, verdicts)))?;
         }
-        query.from = page.next;
-        page = reader.list_exposure_verdicts(date, &query).await?;
+        from = page.next;
+        page = read_page(from).await?;
     }
     Ok(writer.finish()?)
 }

@@ -1,10 +1,14 @@
 //! `curlew holders`.
 
+use anyhow::Context;
 use clap::Args;
+use curlew_client::api::{HolderCounts, TransactionHolders};
+use curlew_node::ledger_reader::LedgerReader;
 
-use super::arguments::TargetArguments;
+use super::arguments::{Source, TargetArguments};
 use crate::cluster::Role;
 use crate::output::{Format, print_object};
+use crate::progress;
 
 #[derive(Args)]
 pub struct HolderArguments {
@@ -20,17 +24,50 @@ pub struct HolderArguments {
 
 pub async fn run_holders(arguments: HolderArguments, format: Format) -> anyhow::Result<()> {
     let HolderArguments { target, mut unavailable, position } = arguments;
-    let gateways = target.open_gateways().await?;
-    if let Some(cluster) = gateways.cluster() {
+    let source = target.open_source().await?;
+    if let Source::Gateways(gateways) = &source
+        && let Some(cluster) = gateways.cluster()
+    {
         let stopped_auditors = cluster.list_stopped_nodes(Role::Auditor)?;
         unavailable.extend(stopped_auditors.into_iter().map(|node| node.name));
     }
-    let reader = gateways.select_reader().await?;
     if let Some(position) = position {
-        let mut holders = reader.get_holders(position).await?;
+        let mut holders = fetch_holders(source, position).await?;
         holders.live_holders.retain(|name| !unavailable.contains(name));
         return Ok(print_object(format, &holders)?);
     }
-    let counts = reader.count_holders(&unavailable).await?;
+    let counts = match source {
+        Source::Gateways(gateways) => {
+            gateways.select_reader().await?.count_holders(&unavailable).await?
+        }
+        Source::Ledger(reader) => count_holders(*reader, &unavailable).await?,
+    };
     Ok(print_object(format, &counts)?)
+}
+
+async fn fetch_holders(source: Source, position: u64) -> anyhow::Result<TransactionHolders> {
+    match source {
+        Source::Gateways(gateways) => {
+            Ok(gateways.select_reader().await?.get_holders(position).await?)
+        }
+        Source::Ledger(reader) => reader.get_holders(position).await?.with_context(|| {
+            format!("no retained transaction with final holders has position {position}")
+        }),
+    }
+}
+
+async fn count_holders(
+    reader: LedgerReader,
+    unavailable: &[String],
+) -> anyhow::Result<HolderCounts> {
+    let find_auditor = |name: &String| {
+        reader.network().find_auditor(name).with_context(|| format!("no auditor is named {name}"))
+    };
+    let lost = unavailable.iter().map(find_auditor).collect::<anyhow::Result<_>>()?;
+    let bar = progress::create_estimating_bar("reading the ledger");
+    let counts = reader.count_holders(&lost, |read_count, position_count| {
+        bar.set_length(position_count);
+        bar.set_position(read_count);
+    });
+    Ok(HolderCounts { transactions_by_live_holder_count: counts.await? })
 }

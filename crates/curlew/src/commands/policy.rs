@@ -1,25 +1,19 @@
 //! `curlew policy`.
 
-use std::time::Duration;
-
 use anyhow::Context;
 use clap::{ArgGroup, Args, Subcommand};
 use curlew_client::api::PolicySummary;
 use curlew_rules::MemberDirectory;
 
 use super::arguments::{OperatorArguments, PolicyArguments, TargetArguments};
-use crate::operators::Operators;
 use crate::output::{Format, print_object};
 use crate::policy::{change_policy, write_limit_rows};
-
-/// The longest wait of `policy show` for the ledger.
-const CONNECTION_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Subcommand)]
 pub enum PolicyCommand {
     /// Propose a policy version and wait until it is in force; an omitted part stays as it is
     Set(SetArguments),
-    /// Show the policy in force; --config also takes an operator configuration
+    /// Show the policy in force
     Show(ShowArguments),
 }
 
@@ -58,9 +52,8 @@ async fn run_show(
     ShowArguments { target, limits }: ShowArguments,
     format: Format,
 ) -> anyhow::Result<()> {
-    let (version, policy, members) = match target.load_operator_config() {
-        Some(config) => {
-            let operators = Operators::connect(&[config], CONNECTION_TIMEOUT).await?;
+    let (version, policy, members) = match target.connect_operator().await? {
+        Some(operators) => {
             let loaded = operators
                 .session
                 .ledger

@@ -7,6 +7,7 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use curlew_client::api;
+use curlew_node::session::wait_for_response;
 use curlew_protocol::Network;
 use curlew_protocol::custody::reaudit::{
     ReauditCertificate, ReauditStatus, Recorded, Request, Rule, RuleVersion, list_gaps,
@@ -14,7 +15,7 @@ use curlew_protocol::custody::reaudit::{
 use curlew_protocol::custody::{Motion, Status};
 
 use super::arguments::OperatorArguments;
-use crate::operators::{Operators, wait_for_response};
+use crate::operators::Operators;
 use crate::output::{Format, RowWriter, print_object};
 use crate::progress;
 use crate::reaudit::VerdictReader;

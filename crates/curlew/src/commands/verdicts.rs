@@ -1,15 +1,18 @@
 //! `curlew verdicts`.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use clap::Args;
-use curlew_client::Client;
-use curlew_client::api::{MAX_PAGE_LENGTH, Transaction, VerdictQuery, VerdictStreamQuery};
-use futures::TryStreamExt;
+use curlew_client::api::{
+    MAX_PAGE_LENGTH, Transaction, VerdictPage, VerdictQuery, VerdictStreamQuery,
+};
+use futures::{Stream, TryStreamExt};
 
-use super::arguments::TargetArguments;
+use super::arguments::{Source, TargetArguments};
 use super::wait_for_signal;
+use crate::ledger_listing::LedgerListing;
 use crate::output::{Format, RowWriter};
 
 /// Only JSON has the last column.
@@ -43,6 +46,11 @@ struct TransactionWriter {
 }
 
 impl TransactionWriter {
+    fn open_stdout(format: Format) -> std::io::Result<Self> {
+        let column_count = COLUMNS.len() - usize::from(format != Format::Json);
+        Ok(Self { rows: RowWriter::open_stdout(format, &COLUMNS[..column_count])?, column_count })
+    }
+
     fn write_transaction(&mut self, transaction: &Transaction) -> std::io::Result<()> {
         let cells = [
             transaction.position.into(),
@@ -58,67 +66,90 @@ impl TransactionWriter {
 
 pub async fn run_verdicts(arguments: VerdictArguments, format: Format) -> anyhow::Result<()> {
     let VerdictArguments { target, from, member, follow } = arguments;
-    let gateways = target.open_gateways().await?;
-    member.as_deref().map(|name| gateways.find_member(name)).transpose()?;
-    let client = gateways.select_reader().await?;
-    let column_count = COLUMNS.len() - usize::from(format != Format::Json);
-    let rows = RowWriter::open_stdout(format, &COLUMNS[..column_count])?;
-    let mut writer = TransactionWriter { rows, column_count };
-    if follow {
-        tokio::select! {
-            result = wait_for_signal() => result?,
-            result = print_stream(&client, VerdictStreamQuery { from, member }, &mut writer) => result?,
+    match target.open_source().await? {
+        Source::Gateways(gateways) => {
+            member.as_deref().map(|name| gateways.find_member(name)).transpose()?;
+            let client = gateways.select_reader().await?;
+            if follow {
+                let batches = client.stream_verdicts(VerdictStreamQuery { from, member });
+                let batches = batches.err_into().map_ok(|events| {
+                    events.into_iter().filter_map(|event| event.transaction).collect()
+                });
+                return print_stream(batches, format).await;
+            }
+            let read_page = async |from| {
+                let query =
+                    VerdictQuery { from, limit: Some(MAX_PAGE_LENGTH), member: member.clone() };
+                Ok(client.list_verdicts(&query).await?)
+            };
+            print_pages(read_page, from, format).await
         }
-    } else {
-        let query = VerdictQuery { from, limit: Some(MAX_PAGE_LENGTH), member };
-        print_pages(&client, query, &mut writer).await?;
+        Source::Ledger(reader) => {
+            let member = member.map(|name| reader.find_member(&name)).transpose()?;
+            let mut listing = LedgerListing::new(*reader, member);
+            if follow {
+                let batches =
+                    futures::stream::try_unfold((listing, from), async |(mut listing, from)| {
+                        let page = listing.read_changes(from).await?;
+                        Ok(Some((page.transactions, (listing, page.next))))
+                    });
+                return print_stream(batches, format).await;
+            }
+            print_pages(async |from| listing.read_page(from).await, from, format).await
+        }
     }
-    Ok(writer.rows.finish()?)
 }
 
 async fn print_pages(
-    client: &Client,
-    mut query: VerdictQuery,
-    writer: &mut TransactionWriter,
+    mut read_page: impl AsyncFnMut(u64) -> anyhow::Result<VerdictPage>,
+    mut from: u64,
+    format: Format,
 ) -> anyhow::Result<()> {
+    let mut writer = TransactionWriter::open_stdout(format)?;
     let mut pending_deadline = None;
     'pages: loop {
-        let page = client.list_verdicts(&query).await?;
+        let page = read_page(from).await?;
         for transaction in &page.transactions {
             if transaction.is_pending()
                 && Instant::now() < *pending_deadline.get_or_insert(Instant::now() + PENDING_DELAY)
             {
-                query.from = transaction.position;
+                from = transaction.position;
                 tokio::time::sleep(POLL_INTERVAL).await;
                 continue 'pages;
             }
             writer.write_transaction(transaction)?;
         }
-        if std::mem::replace(&mut query.from, page.next) == page.next {
-            return Ok(());
+        if std::mem::replace(&mut from, page.next) == page.next {
+            return Ok(writer.rows.finish()?);
         }
     }
 }
 
+/// Prints `batches` until they end or a signal arrives.
 async fn print_stream(
-    client: &Client,
-    query: VerdictStreamQuery,
-    writer: &mut TransactionWriter,
+    batches: impl Stream<Item = anyhow::Result<Vec<Transaction>>>,
+    format: Format,
 ) -> anyhow::Result<()> {
-    let mut batches = client.stream_verdicts(query);
+    let mut writer = TransactionWriter::open_stdout(format)?;
+    let (mut batches, mut signal) = (pin!(batches), pin!(wait_for_signal()));
     let mut buffer = OrderBuffer::default();
     loop {
-        if let Ok(batch) = tokio::time::timeout(POLL_INTERVAL, batches.try_next()).await {
-            let Some(events) = batch? else { return Ok(()) };
-            for transaction in events.into_iter().filter_map(|event| event.transaction) {
-                buffer.insert_transaction(transaction, Instant::now());
+        tokio::select! {
+            result = &mut signal => break result?,
+            batch = batches.try_next() => {
+                let Some(transactions) = batch? else { break };
+                for transaction in transactions {
+                    buffer.insert_transaction(transaction, Instant::now());
+                }
             }
+            () = tokio::time::sleep(POLL_INTERVAL) => {}
         }
         while let Some(transaction) = buffer.pop_transaction(Instant::now()) {
             writer.write_transaction(&transaction)?;
         }
         writer.rows.flush()?;
     }
+    Ok(writer.rows.finish()?)
 }
 
 /// Releases streamed transactions in ledger order, each once its verdicts are in. One that stays

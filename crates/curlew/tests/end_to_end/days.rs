@@ -175,7 +175,7 @@ fn closed_day_refuses_late_transactions_and_keeps_its_results() {
     };
     check_results();
     cluster
-        .run_offline("day report 2027-01-08 --config cluster/operators/f07.toml")
+        .run_offline("statement submit late.csv --config cluster/operators/f07.toml")
         .expect_error(&["operator configuration, expected a member's client configuration"]);
 
     cluster.run_command("cluster stop m01").expect_success();

@@ -13,6 +13,7 @@ mod harness;
 mod idempotency;
 mod membership;
 mod offline;
+mod operator_reads;
 mod privacy;
 mod reaudit;
 mod statements;

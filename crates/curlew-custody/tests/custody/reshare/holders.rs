@@ -35,7 +35,7 @@ pub fn assert_index_matches_vaults(
             Holders { generation: info.generation, live, is_unverified: info.is_unverified };
         assert_eq!(reader.get_holders(position).unwrap(), Some(expected), "position {position}");
     }
-    assert_eq!(reader.count_holders(0, 1).unwrap(), expected_histogram);
+    assert_eq!(reader.count_holders(0..u64::MAX, 0, 1).unwrap(), expected_histogram);
     expected_histogram
 }
 
@@ -100,6 +100,6 @@ fn expired_payments_are_not_counted() {
     let mut reader = HolderReader::new(&index, roster, &BTreeSet::new()).unwrap();
     let retained_count = network.simulation.list_rows().range(..100).count() as u64;
     assert!((1..6).contains(&retained_count), "{retained_count} payments are retained");
-    assert_eq!(reader.count_holders(0, 1).unwrap()[7], retained_count);
+    assert_eq!(reader.count_holders(0..u64::MAX, 0, 1).unwrap()[7], retained_count);
     assert_eq!(reader.get_holders(1).unwrap(), None);
 }
