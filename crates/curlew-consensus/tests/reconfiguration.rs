@@ -4,16 +4,15 @@
 mod support;
 
 use std::collections::BTreeSet;
-use std::fs;
 
 use curlew_consensus::Misbehavior;
 use rustix::process::Signal;
-use support::cluster::Cluster;
+use support::cluster::{Cluster, Fault};
 use support::disk::LoopDisk;
 
 fn main() {
     support::node::run_if_node_process();
-    let mut trials = list_trials![
+    let trials = list_trials![
         nodes_join_under_load_while_a_node_is_killed,
         absent_leaver_is_replaced_although_a_dealer_is_down,
         byzantine_dealers_stop_neither_this_change_nor_the_next,
@@ -24,12 +23,10 @@ fn main() {
         change_survives_kills_of_every_node,
         later_request_supersedes_one_that_cannot_finish,
         lost_disk_abstains_in_a_later_epoch,
-    ];
-    let slow_trials = list_trials![
+        ; ignored:
         random_changes_and_faults_lose_no_entry,
         change_survives_power_loss_of_every_node
     ];
-    trials.extend(slow_trials.into_iter().map(|trial| trial.with_ignored_flag(true)));
     support::run_trials(trials);
 }
 
@@ -42,9 +39,7 @@ fn start_genesis_nodes(mut cluster: Cluster, genesis_count: usize) -> Cluster {
     for node in &mut cluster.specifications {
         (node.genesis_count, node.snapshot_interval_blocks) = (genesis_count, 16);
     }
-    cluster.start(0..genesis_count);
-    cluster.wait_until_ready(0..genesis_count);
-    cluster.commit_entries(0, 1);
+    cluster.start_genesis_nodes();
     cluster
 }
 
@@ -186,7 +181,7 @@ fn paused_stopped_and_wiped_nodes_cross_several_epochs() {
     cluster.start([6]);
     cluster.wait_until_ready([5, 6]);
     cluster.kill([3, 4]);
-    fs::remove_dir_all(cluster.get_data_directory(4)).unwrap();
+    cluster.wipe_disk(4);
     cluster.commit_entries(5, 3);
     cluster.start([4]);
     cluster.wait_until_ready([4]);
@@ -218,11 +213,8 @@ fn change_survives_kills_of_every_node() {
 
 /// Runs with `--ignored`, as root.
 fn change_survives_power_loss_of_every_node() {
-    let disks: Vec<_> = (0..5).map(|_| LoopDisk::create()).collect();
     let mut cluster = Cluster::new(5);
-    for (node, disk) in cluster.specifications.iter_mut().zip(&disks) {
-        node.data_directory = disk.get_mount_point().join("ledger");
-    }
+    let disks = cluster.attach_loop_disks(5);
     let mut cluster = start_genesis_nodes(cluster, 4);
     cluster.start([4]);
     for epoch in 1..=12 {
@@ -260,12 +252,7 @@ fn lost_disk_abstains_in_a_later_epoch() {
     let mut cluster = start_cluster(4, 4);
     change_nodes(&mut cluster, 0, &[3, 2, 1, 0]);
     cluster.wait_until_ready(0..4);
-    cluster.kill([2]);
-    cluster.commit_entries(0, 3);
-    cluster.kill([3]);
-    fs::remove_dir_all(cluster.get_data_directory(3)).unwrap();
-    cluster.start([3]);
-    cluster.assert_node_abstains_until_quorum_returns();
+    cluster.assert_wiped_node_abstains();
 }
 
 /// Runs with `--ignored`. Each round replaces one of 7 nodes while another one fails.
@@ -281,18 +268,10 @@ fn random_changes_and_faults_lose_no_entry() {
         let id = cluster.request_nodes(0, &indexes);
         cluster.wait_for_entry(0, id);
         cluster.commit_entries(0, random[2] % 6);
-        match random[3] % 3 {
-            0 => cluster.send_signal(victim, Signal::STOP),
-            _ => cluster.kill([victim]),
-        }
-        if random[3] % 3 == 2 {
-            fs::remove_dir_all(cluster.get_data_directory(victim)).unwrap();
-        }
+        let fault = Fault::from_random(random[3]);
+        cluster.begin_fault(victim, fault);
         wait_for_epoch(&mut cluster, 0, round.into());
-        match random[3] % 3 {
-            0 => cluster.send_signal(victim, Signal::CONT),
-            _ => cluster.start([victim]),
-        }
+        cluster.end_fault(victim, fault);
         cluster.wait_until_ready(indexes);
     }
     cluster.assert_complete_history((0..8).filter(|&index| index != outsider));

@@ -13,6 +13,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 
+use super::disk::LoopDisk;
 use super::node::{
     BlockSummary, Command, NETWORK_ID, NodeStatus, SPECIFICATION_VARIABLE, Specification,
     create_keystore,
@@ -29,6 +30,19 @@ pub fn allocate_address() -> SocketAddr {
     static NEXT_PORT: AtomicU16 = AtomicU16::new(12_000);
     let ip = Ipv4Addr::from(0x7f40_0000 | std::process::id());
     (ip, NEXT_PORT.fetch_add(1, Ordering::Relaxed)).into()
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Fault {
+    Pause,
+    Kill,
+    DiskLoss,
+}
+
+impl Fault {
+    pub fn from_random(random: usize) -> Self {
+        [Self::Pause, Self::Kill, Self::DiskLoss][random % 3]
+    }
 }
 
 pub struct Cluster {
@@ -73,6 +87,21 @@ impl Cluster {
         self.specifications[index].data_directory.clone()
     }
 
+    /// Removes the data directory of a node that is not running.
+    pub fn wipe_disk(&self, index: usize) {
+        std::fs::remove_dir_all(self.get_data_directory(index)).unwrap();
+    }
+
+    /// Puts the data directories of the first `node_count` nodes on disks that can lose power.
+    pub fn attach_loop_disks(&mut self, node_count: usize) -> Vec<LoopDisk> {
+        let attach_disk = |node: &mut Specification| {
+            let disk = LoopDisk::create();
+            node.data_directory = disk.get_mount_point().join("ledger");
+            disk
+        };
+        self.specifications[..node_count].iter_mut().map(attach_disk).collect()
+    }
+
     fn get_log_path(&self, index: usize) -> PathBuf {
         self.directory.path().join(format!("node-{index}.log"))
     }
@@ -97,12 +126,37 @@ impl Cluster {
         }
     }
 
+    /// Starts the nodes of the genesis and certifies a first entry.
+    pub fn start_genesis_nodes(&mut self) {
+        let indexes = 0..self.specifications[0].genesis_count;
+        self.start(indexes.clone());
+        self.wait_until_ready(indexes);
+        self.commit_entries(0, 1);
+    }
+
     /// Sends SIGKILL to all of `indexes` before it waits for any.
     pub fn kill(&mut self, indexes: impl IntoIterator<Item = usize>) {
         let mut processes: Vec<_> =
             indexes.into_iter().filter_map(|i| self.processes[i].take()).collect();
         processes.iter_mut().for_each(|(child, _)| child.kill().unwrap());
         processes.iter_mut().for_each(|(child, _)| drop(child.wait()));
+    }
+
+    pub fn begin_fault(&mut self, index: usize, fault: Fault) {
+        match fault {
+            Fault::Pause => self.send_signal(index, Signal::STOP),
+            Fault::Kill | Fault::DiskLoss => self.kill([index]),
+        }
+        if fault == Fault::DiskLoss {
+            self.wipe_disk(index);
+        }
+    }
+
+    pub fn end_fault(&mut self, index: usize, fault: Fault) {
+        match fault {
+            Fault::Pause => self.send_signal(index, Signal::CONT),
+            Fault::Kill | Fault::DiskLoss => self.start([index]),
+        }
     }
 
     pub fn get_process_id(&self, index: usize) -> Pid {
@@ -229,6 +283,15 @@ impl Cluster {
                     && cluster.get_status(index).is_archive_complete
             });
         }
+    }
+
+    /// Destroys the disk of node 3 while node 2 is down, and checks that node 3 then abstains.
+    pub fn assert_wiped_node_abstains(&mut self) {
+        self.kill([2]);
+        self.commit_entries(0, 3);
+        self.begin_fault(3, Fault::DiskLoss);
+        self.start([3]);
+        self.assert_node_abstains_until_quorum_returns();
     }
 
     /// Checks that node 3 abstains although nodes 0 and 1 need it, and votes once node 2 is back.

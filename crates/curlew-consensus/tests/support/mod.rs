@@ -10,15 +10,23 @@ pub mod node;
 pub mod proxy;
 pub mod wall_clock;
 
-/// Returns a trial for each named function.
+/// Returns a trial for each named function. Those after `; ignored:` run only with `--ignored`.
 #[macro_export]
 macro_rules! list_trials {
-    ($($test:ident),* $(,)?) => {
-        vec![$(libtest_mimic::Trial::test(stringify!($test), || {
-            $test();
-            Ok(())
-        })),*]
+    ($($test:ident),* $(,)? $(; ignored: $($slow_test:ident),* $(,)?)?) => {
+        vec![
+            $($crate::support::create_trial(stringify!($test), $test),)*
+            $($($crate::support::create_trial(stringify!($slow_test), $slow_test)
+                .with_ignored_flag(true),)*)?
+        ]
     };
+}
+
+pub fn create_trial(name: &str, test: fn()) -> libtest_mimic::Trial {
+    libtest_mimic::Trial::test(name, move || {
+        test();
+        Ok(())
+    })
 }
 
 /// Runs the trials that the command line selects, and exits.
