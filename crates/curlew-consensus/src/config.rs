@@ -8,6 +8,10 @@ use std::time::Duration;
 use curlew_crypto::{Digest, Keystore, PublicKey};
 use serde::{Deserialize, Serialize};
 
+use crate::MAX_ELAPSED_MS;
+use crate::committee::{find_own_index, validate_peers};
+use crate::connections::parse_address;
+
 /// A ledger node as every ledger node knows it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Peer {
@@ -43,17 +47,11 @@ pub struct Config {
     pub listen_address: SocketAddr,
     /// A directory for this node's ledger data alone. It is created if absent.
     pub data_directory: PathBuf,
-    /// The time between blocks while entries are waiting.
+    /// The time between blocks while entries are waiting; at most a second.
     pub min_block_interval: Duration,
-    /// The time between blocks while the state machine has a pending deadline.
-    pub deadline_block_interval: Duration,
-    /// How long a proposal may be overdue before the next leader takes over.
-    pub leader_timeout: Duration,
     /// The most blocks between two snapshots; the same on every node. A restart executes up to this
     /// many blocks again.
     pub snapshot_interval_blocks: u64,
-    /// The runtime's worker threads, which also run the caller's tasks.
-    pub worker_thread_count: usize,
     /// How this node deviates from the protocol.
     #[cfg(feature = "byzantine")]
     pub misbehavior: Option<crate::Misbehavior>,
@@ -77,13 +75,37 @@ impl Config {
             listen_address,
             data_directory,
             min_block_interval: Duration::from_millis(50),
-            deadline_block_interval: Duration::from_millis(200),
-            leader_timeout: Duration::from_millis(150),
             snapshot_interval_blocks: 256,
-            worker_thread_count: 2,
             #[cfg(feature = "byzantine")]
             misbehavior: None,
         }
+    }
+
+    /// Describes the first invalid field, if any.
+    pub(crate) fn validate(&self) -> Result<(), String> {
+        let interval_ms = self.min_block_interval.as_millis();
+        if interval_ms > MAX_ELAPSED_MS.into() {
+            return Err(format!(
+                "the block interval is {interval_ms} ms, expected at most {MAX_ELAPSED_MS}"
+            ));
+        }
+        if self.snapshot_interval_blocks == 0 {
+            return Err("snapshot_interval_blocks must be positive".into());
+        }
+        validate_peers(&self.peers)?;
+        if !self.bootstrap_peers.is_empty() {
+            validate_peers(&self.bootstrap_peers)
+                .map_err(|error| format!("bootstrap_peers: {error}"))?;
+        }
+        for peer in self.peers.iter().chain(&self.bootstrap_peers) {
+            parse_address(&peer.address)?;
+        }
+        let identity = self.keystore.public_key();
+        let identity_index = self.peers.iter().position(|peer| peer.identity == identity);
+        if identity_index != find_own_index(&self.peers, &*self.keystore) {
+            return Err("a peer has only one of this keystore's two public keys".into());
+        }
+        Ok(())
     }
 }
 

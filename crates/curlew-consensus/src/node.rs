@@ -1,28 +1,26 @@
-//! The state that a node's tasks share, and their start-up.
+//! The state that a node's tasks share.
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use bytes::Bytes;
+use commonware_runtime::Supervisor;
 use commonware_runtime::telemetry::metrics::{Counter, Gauge, MetricsExt};
-use commonware_runtime::tokio::{Config as RuntimeConfig, Context, Runner};
-use commonware_runtime::{Runner as _, Spawner, Supervisor};
+use commonware_runtime::tokio::Context;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 
-use crate::block::Block;
-use crate::block::HashedBlock;
+use crate::block::{Block, HashedBlock};
 use crate::chain::{Candidate, Chain};
-use crate::committee::{Committee, find_own_index, validate_peers};
-use crate::connections::{Connections, parse_address};
-use crate::execution::{Approval, BeaconSetup, receive_approvals, run_executor};
+use crate::committee::Committee;
+use crate::connections::Connections;
+use crate::execution::{Approval, BeaconSetup};
 use crate::handover::HandoverStore;
-use crate::network::{PeerKey, Senders, start_network};
-use crate::ordering::{self, JournalStorage, Progress, Scheduler, VoteJournal};
-use crate::storage::{Archive, Commit, SnapshotStore, lock_data_directory};
-use crate::{Config, ConsensusError, Handle, MAX_ELAPSED_MS, StateMachine, sync};
+use crate::network::{PeerKey, Senders};
+use crate::ordering::{Progress, Scheduler};
+use crate::storage::{Archive, Commit, SnapshotStore, StoredSnapshot};
+use crate::{Config, ConsensusError, sync};
 
 const CACHED_COMMIT_COUNT: usize = 64;
 
@@ -89,6 +87,58 @@ pub struct Node {
 }
 
 impl Node {
+    /// Recovers what is on disk, and returns the latest snapshot for the executor.
+    pub fn open(
+        context: &Context,
+        config: Config,
+        senders: Senders,
+        connections: Connections,
+        failures: mpsc::Sender<ConsensusError>,
+    ) -> io::Result<(Self, Option<StoredSnapshot>)> {
+        let (handovers, handover) = HandoverStore::open(&config)?;
+        let committee = Arc::new(Committee::new(&config, handover));
+        connections.update(|sets| sets.ordering = committee.peers.clone());
+        let (snapshots, snapshot) = SnapshotStore::open(config.data_directory.join("snapshots"))?;
+        let chain = Chain::new(config.network_id);
+        chain.enter_epoch(&committee);
+        chain.set_executed_height(snapshot.as_ref().map_or(0, |snapshot| snapshot.height));
+        let scan_start = snapshot.as_ref().map(|snapshot| snapshot.scan_start).unwrap_or_default();
+        let archive = Archive::open(
+            &config.data_directory.join("archive"),
+            scan_start,
+            |location, block| {
+                chain.insert(Candidate::from_stored(location, block));
+            },
+        )?;
+        let node = Self {
+            client: sync::Client::new(),
+            committee: watch::Sender::new(committee.clone()),
+            handovers,
+            connections,
+            context: context.child("handle"),
+            metrics: Metrics::register(context),
+            senders,
+            archive,
+            snapshots,
+            chain,
+            scheduler: Scheduler::new(&config, committee),
+            progress: Progress::open(&config)?,
+            reports: Mutex::default(),
+            approvals: Mutex::default(),
+            key_message: Mutex::default(),
+            beacon: OnceLock::new(),
+            height: watch::Sender::new(0),
+            backfill_requests: Notify::new(),
+            proposal: watch::Sender::new(None),
+            recent_commits: Mutex::default(),
+            failures,
+            #[cfg(feature = "byzantine")]
+            vote_sender: Mutex::default(),
+            config,
+        };
+        Ok((node, snapshot))
+    }
+
     pub fn get_committee(&self) -> Arc<Committee> {
         self.committee.borrow().clone()
     }
@@ -105,7 +155,8 @@ impl Node {
         outcome.map_err(|error| self.fail(error.into())).ok()
     }
 
-    fn fail(&self, error: ConsensusError) {
+    /// Stops the node.
+    pub fn fail(&self, error: ConsensusError) {
         // Only the first failure is reported.
         let _ = self.failures.try_send(error);
     }
@@ -166,157 +217,4 @@ impl Node {
         }
         Ok(record)
     }
-}
-
-/// Runs a ledger node, and `application` beside it on the node's tokio runtime.
-///
-/// Returns the output of `application`, or the failure that stopped the node first. It blocks the
-/// calling thread and must not be called from within a tokio runtime.
-pub fn run<F: Future>(
-    config: Config,
-    state_machine: impl StateMachine,
-    application: impl FnOnce(Handle) -> F,
-) -> Result<F::Output, ConsensusError> {
-    validate_parameters(&config)?;
-    validate_peer_lists(&config).map_err(ConsensusError::InvalidConfig)?;
-    let _lock = lock_data_directory(&config).map_err(|source| ConsensusError::DataDirectory {
-        path: config.data_directory.clone(),
-        source,
-    })?;
-    let runtime_config = RuntimeConfig::new()
-        .with_worker_threads(config.worker_thread_count)
-        .with_read_write_timeout(Duration::from_secs(10))
-        .with_storage_directory(config.data_directory.join("runtime"));
-    Runner::new(runtime_config).start(|context| async move {
-        let (failure_sender, mut failures) = mpsc::channel(1);
-        let context = context.child("curlew_consensus");
-        let node = start_node(&context, config, state_machine, failure_sender).await?;
-        tokio::select! {
-            output = application(Handle::new(node)) => Ok(output),
-            Some(error) = failures.recv() => Err(error),
-        }
-    })
-}
-
-fn validate_parameters(config: &Config) -> Result<(), ConsensusError> {
-    let heartbeat = Duration::from_millis(MAX_ELAPSED_MS.into());
-    let problem = if config.min_block_interval > config.deadline_block_interval
-        || config.deadline_block_interval > heartbeat
-    {
-        format!("expected min_block_interval <= deadline_block_interval <= {heartbeat:?}")
-    } else if config.leader_timeout.is_zero()
-        || config.snapshot_interval_blocks == 0
-        || config.worker_thread_count == 0
-    {
-        "leader_timeout, snapshot_interval_blocks and worker_thread_count must be positive".into()
-    } else {
-        return Ok(());
-    };
-    Err(ConsensusError::InvalidConfig(problem))
-}
-
-fn validate_peer_lists(config: &Config) -> Result<(), String> {
-    validate_peers(&config.peers)?;
-    if !config.bootstrap_peers.is_empty() {
-        validate_peers(&config.bootstrap_peers)
-            .map_err(|error| format!("bootstrap_peers: {error}"))?;
-    }
-    for peer in config.peers.iter().chain(&config.bootstrap_peers) {
-        parse_address(&peer.address)?;
-    }
-    let identity = config.keystore.public_key();
-    let identity_index = config.peers.iter().position(|peer| peer.identity == identity);
-    if identity_index != find_own_index(&config.peers, &*config.keystore) {
-        return Err("a peer has only one of this keystore's two public keys".into());
-    }
-    Ok(())
-}
-
-async fn start_node(
-    context: &Context,
-    config: Config,
-    state_machine: impl StateMachine,
-    failures: mpsc::Sender<ConsensusError>,
-) -> Result<Arc<Node>, ConsensusError> {
-    let (senders, receivers, connections) = start_network(context.child("network"), &config)?;
-    let (handovers, handover) = HandoverStore::open(&config)?;
-    let committee = Arc::new(Committee::new(&config, handover));
-    connections.update(|sets| sets.ordering = committee.peers.clone());
-    let (snapshots, snapshot) = SnapshotStore::open(config.data_directory.join("snapshots"))?;
-    let chain = Chain::new(config.network_id);
-    chain.enter_epoch(&committee);
-    chain.set_executed_height(snapshot.as_ref().map_or(0, |snapshot| snapshot.height));
-    let scan_start = snapshot.as_ref().map(|snapshot| snapshot.scan_start).unwrap_or_default();
-    let archive =
-        Archive::open(&config.data_directory.join("archive"), scan_start, |location, block| {
-            chain.insert(Candidate::from_stored(location, block));
-        })?;
-    let node = Arc::new(Node {
-        client: sync::Client::new(),
-        committee: watch::Sender::new(committee.clone()),
-        handovers,
-        connections,
-        context: context.child("handle"),
-        metrics: Metrics::register(context),
-        senders,
-        archive,
-        snapshots,
-        chain,
-        scheduler: Scheduler::new(&config, committee),
-        progress: Progress::open(&config)?,
-        reports: Mutex::default(),
-        approvals: Mutex::default(),
-        key_message: Mutex::default(),
-        beacon: OnceLock::new(),
-        height: watch::Sender::new(0),
-        backfill_requests: Notify::new(),
-        proposal: watch::Sender::new(None),
-        recent_commits: Mutex::default(),
-        failures,
-        #[cfg(feature = "byzantine")]
-        vote_sender: Mutex::default(),
-        config,
-    });
-    // Peers rely on the view that this node reports, so the journal is read before any request.
-    let storage = JournalStorage::open(&node.config.data_directory.join("journal"))?;
-    let journal = VoteJournal::recover(context.child("recovery"), &node, storage).await?;
-
-    spawn_task(context.child("executor").dedicated(), &node, |_, node| {
-        run_executor(node, state_machine, receivers.shares, snapshot)
-    });
-    spawn_task(context.child("engine"), &node, |context, node| {
-        ordering::run_engine(context, node, journal, receivers.simplex)
-    });
-    spawn_task(context.child("blocks"), &node, |_, n| {
-        ordering::receive_blocks(n, receivers.blocks)
-    });
-    spawn_task(context.child("forwards"), &node, |_, n| {
-        ordering::receive_forwards(n, receivers.forwards)
-    });
-    spawn_task(context.child("scheduler"), &node, |_, n| ordering::run_scheduler(n));
-    spawn_task(context.child("votes"), &node, |_, n| ordering::save_peer_votes(n));
-    spawn_task(context.child("server"), &node, |_, n| sync::serve_requests(n, receivers.requests));
-    spawn_task(context.child("client"), &node, |_, n| {
-        sync::receive_responses(n, receivers.responses)
-    });
-    spawn_task(context.child("approvals"), &node, |_, n| receive_approvals(n, receivers.approvals));
-    spawn_task(context.child("probe"), &node, |_, n| sync::run_probe(n));
-    spawn_task(context.child("backfill"), &node, |_, n| sync::run_backfill(n));
-    Ok(node)
-}
-
-/// Spawns a task whose failure stops the node.
-fn spawn_task<F>(
-    context: Context,
-    node: &Arc<Node>,
-    task: impl FnOnce(Context, Arc<Node>) -> F + Send + 'static,
-) where
-    F: Future<Output = Result<(), ConsensusError>> + Send + 'static,
-{
-    let node = node.clone();
-    context.spawn(|context| async move {
-        if let Err(error) = task(context, node.clone()).await {
-            node.fail(error);
-        }
-    });
 }

@@ -29,6 +29,8 @@ use crate::context::SimplexContext;
 use crate::network::{EpochChannels, SimplexChannels};
 use crate::node::Node;
 
+/// How long a proposal may be overdue before the next leader takes over. The pacer lengthens it.
+const LEADER_TIMEOUT: Duration = Duration::from_millis(150);
 const JOURNAL_BUFFER_BYTES: std::num::NonZeroUsize = NZUsize!(16 << 10);
 
 /// The names sort in the order of their epochs.
@@ -163,8 +165,8 @@ async fn run_epoch(
     node.scheduler.update_in_epoch(epoch, |state| state.is_voting = true);
     node.update_startup_demand();
 
-    let leader_timeout = node.config.min_block_interval + node.config.leader_timeout;
-    let certification_timeout = leader_timeout + node.config.leader_timeout;
+    let leader_timeout = node.config.min_block_interval + LEADER_TIMEOUT;
+    let certification_timeout = leader_timeout + LEADER_TIMEOUT;
     let adapter = Adapter { node: node.clone(), committee: committee.clone() };
     let config = simplex::Config {
         scheme: committee.scheme.clone(),

@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 use crate::MAX_ELAPSED_MS;
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(MAX_ELAPSED_MS as u64);
+/// The time between blocks while only the state machine has a pending deadline.
+const DEADLINE_INTERVAL: Duration = Duration::from_millis(200);
 /// After a skipped view, origins need this long to forward their entries to the new leader.
 const REFORWARD_DELAY: Duration = Duration::from_millis(4);
 /// Blocks are at least this many execution times apart. Every block has a fixed cost on every node,
@@ -19,7 +21,6 @@ const SLOWDOWN_HALF_LIFE: Duration = Duration::from_secs(3);
 
 pub struct Pacer {
     min_interval: Duration,
-    deadline_interval: Duration,
     node_count: u64,
     view: u64,
     view_entered_at: Instant,
@@ -41,15 +42,9 @@ pub struct Pacer {
 }
 
 impl Pacer {
-    pub fn new(
-        min_interval: Duration,
-        deadline_interval: Duration,
-        node_count: usize,
-        now: Instant,
-    ) -> Self {
+    pub fn new(min_interval: Duration, node_count: usize, now: Instant) -> Self {
         Self {
             min_interval,
-            deadline_interval,
             node_count: node_count as u64,
             view: 1,
             view_entered_at: now,
@@ -72,7 +67,7 @@ impl Pacer {
             execution_time: self.execution_time,
             requested_interval: self.requested_interval,
             has_pending_deadline: self.has_pending_deadline,
-            ..Self::new(self.min_interval, self.deadline_interval, node_count, now)
+            ..Self::new(self.min_interval, node_count, now)
         };
     }
 
@@ -144,7 +139,7 @@ impl Pacer {
         let interval = if has_waiting_entries || is_demanded || is_starting {
             busy_interval
         } else if self.has_pending_deadline {
-            self.deadline_interval.max(busy_interval)
+            DEADLINE_INTERVAL.max(busy_interval)
         } else {
             HEARTBEAT_INTERVAL
         };
@@ -175,11 +170,10 @@ mod tests {
     use super::*;
 
     const MIN_INTERVAL: Duration = Duration::from_millis(50);
-    const DEADLINE_INTERVAL: Duration = Duration::from_millis(200);
 
     /// Returns a pacer of 12 nodes that has just finalized view 1.
     fn create_pacer(now: Instant) -> Pacer {
-        let mut pacer = Pacer::new(MIN_INTERVAL, DEADLINE_INTERVAL, 12, now);
+        let mut pacer = Pacer::new(MIN_INTERVAL, 12, now);
         pacer.is_starting = false;
         pacer.handle_proposal(1, now);
         pacer.handle_finalization(1, now);

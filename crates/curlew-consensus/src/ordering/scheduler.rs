@@ -76,12 +76,7 @@ pub struct Scheduler {
 
 impl Scheduler {
     pub fn new(config: &Config, committee: Arc<Committee>) -> Self {
-        let pacer = Pacer::new(
-            config.min_block_interval,
-            config.deadline_block_interval,
-            committee.node_count(),
-            Instant::now(),
-        );
+        let pacer = Pacer::new(config.min_block_interval, committee.node_count(), Instant::now());
         Self {
             state: Mutex::new(State {
                 committee,
