@@ -5,7 +5,7 @@ use std::path::Path;
 
 use curlew_formats::{
     BALANCE_COLUMNS, BalanceOptions, PaymentOptions, PaymentWriter, read_balances, read_limits,
-    read_member_codes, read_payments_from, read_sanctions,
+    read_member_codes, read_payments, read_sanctions,
 };
 use curlew_rules::{MemberDirectory, PaymentRecord, Policy, SizeClass, StatementRecord};
 use tempfile::TempDir;
@@ -32,7 +32,7 @@ fn write_files(names: &[&str], input: &[u8]) -> TempDir {
 }
 
 pub(crate) fn read_records(input: &[u8]) -> Option<Vec<PaymentRecord>> {
-    let reader = read_payments_from(input, PaymentOptions::default()).ok()?;
+    let reader = read_payments(input, PaymentOptions::default()).ok()?;
     reader.map(|payment| payment.ok().map(|(_, record)| record)).collect()
 }
 

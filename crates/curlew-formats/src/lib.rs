@@ -19,10 +19,7 @@ pub use balances::{BALANCE_COLUMNS, BalanceFile, BalanceOptions, is_balance_file
 pub use error::InputError;
 pub use limits::read_limits;
 pub use member_codes::{MemberCodes, read_member_codes};
-pub use payments::{
-    PAYMENT_COLUMNS, PaymentOptions, PaymentReader, PaymentWriter, read_payments,
-    read_payments_from, read_payments_with,
-};
+pub use payments::{PAYMENT_COLUMNS, PaymentOptions, PaymentReader, PaymentWriter, read_payments};
 pub use sanctions::{
     Coverage, ListDifference, ListEntry, ListFormat, SanctionsList, read_sanctions,
 };

@@ -3,13 +3,11 @@
 use std::collections::HashMap;
 use std::path::Path;
 
-use curlew_rules::{
-    Currency, LimitRow, MAX_LIMIT_ROW_COUNT, MemberDirectory, MemberId, parse_amount,
-};
+use curlew_rules::{LimitRow, MAX_LIMIT_ROW_COUNT, MemberDirectory, MemberId, parse_amount};
 
 use crate::InputError;
 use crate::source::Source;
-use crate::table::{AmountReader, Header, Table};
+use crate::table::{AmountReader, Header, Table, parse_currency_cell};
 
 const COLUMNS: [&str; 5] =
     ["member", "counterparty", "currency", "transaction_limit", "daily_limit"];
@@ -61,8 +59,7 @@ fn parse_row(
     directory: &MemberDirectory,
     amounts: &mut AmountReader,
 ) -> Result<LimitRow, InputError> {
-    let currency: Currency =
-        currency.parse().map_err(|error| InputError::new(error).with_field("currency"))?;
+    let currency = parse_currency_cell(currency)?;
     let mut parse_limit = |cell, field| {
         (amounts.read_cell(cell, currency))
             .and_then(|text| parse_amount(&text, currency).map_err(InputError::new))

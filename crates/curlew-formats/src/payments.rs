@@ -5,7 +5,6 @@ mod csv_writer;
 mod iso20022;
 
 use std::io::Read;
-use std::path::{Path, PathBuf};
 
 pub use csv_reader::PAYMENT_COLUMNS;
 pub use csv_writer::PaymentWriter;
@@ -24,24 +23,8 @@ pub struct PaymentOptions {
     pub member_codes: Option<MemberCodes>,
 }
 
-/// Opens the payments file at `path` with the default options.
-pub fn read_payments(path: impl AsRef<Path>) -> Result<PaymentReader<'static>, InputError> {
-    read_payments_with(path, PaymentOptions::default())
-}
-
-/// Opens the payments file at `path`.
-pub fn read_payments_with(
-    path: impl AsRef<Path>,
-    options: PaymentOptions,
-) -> Result<PaymentReader<'static>, InputError> {
-    let path = path.as_ref();
-    let reader = Source::open(path).and_then(|source| PaymentReader::new(source, options));
-    let reader = reader.map_err(|error| error.with_path(path))?;
-    Ok(PaymentReader { path: Some(path.to_owned()), ..reader })
-}
-
 /// Starts to read payments from `reader`, which needs no buffering.
-pub fn read_payments_from<'a>(
+pub fn read_payments<'a>(
     reader: impl Read + Send + 'a,
     options: PaymentOptions,
 ) -> Result<PaymentReader<'a>, InputError> {
@@ -55,7 +38,6 @@ pub fn read_payments_from<'a>(
 /// validates each record, and locates a failure with [`InputError::from_payment_error`].
 pub struct PaymentReader<'a> {
     format: Format<'a>,
-    path: Option<PathBuf>,
     has_payment: bool,
     is_finished: bool,
 }
@@ -72,7 +54,7 @@ impl<'a> PaymentReader<'a> {
         } else {
             Format::Csv(Box::new(CsvPayments::new(source)?))
         };
-        Ok(Self { format, path: None, has_payment: false, is_finished: false })
+        Ok(Self { format, has_payment: false, is_finished: false })
     }
 
     /// Returns what a user should know about the payments read so far: CSV columns that are
@@ -113,10 +95,7 @@ impl Iterator for PaymentReader<'_> {
         if self.is_finished {
             return None;
         }
-        let result = self.read_payment().map_err(|error| match &self.path {
-            Some(path) => error.with_path(path),
-            None => error,
-        });
+        let result = self.read_payment();
         self.is_finished = !matches!(result, Ok(Some(_)));
         result.transpose()
     }

@@ -11,6 +11,8 @@ pub(crate) use amounts::AmountReader;
 pub(crate) use dates::DateReader;
 pub(crate) use rows::{Row, RowReader};
 
+use curlew_rules::Currency;
+
 use crate::InputError;
 use crate::source::{Source, Stream};
 
@@ -161,6 +163,11 @@ impl<'a> Table<'a> {
         }
         Ok(None)
     }
+}
+
+/// Parses a cell of the column `currency`.
+pub(crate) fn parse_currency_cell(cell: &str) -> Result<Currency, InputError> {
+    cell.parse().map_err(|error| InputError::new(error).with_field("currency"))
 }
 
 /// Returns the letters and digits of a column title, in lower case.

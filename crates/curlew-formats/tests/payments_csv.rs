@@ -3,7 +3,7 @@
 mod common;
 
 use common::{assert_error, read_records};
-use curlew_formats::{InputError, PaymentOptions, PaymentWriter, read_payments_from};
+use curlew_formats::{InputError, PaymentOptions, PaymentWriter, read_payments};
 use curlew_rules::{Currency, PaymentRecord, format_amount};
 use proptest::prelude::*;
 use proptest::{collection, option};
@@ -67,7 +67,7 @@ fn lines_count_blank_rows_and_quoted_line_breaks() {
     for line_end in ["\n", "\r\n", "\r"] {
         let text = format!("Title\n\n{HEADER},note\n{ROW},\"a\nb\"\n\n{ROW},\n{ROW},")
             .replace('\n', line_end);
-        let mut payments = read_payments_from(text.as_bytes(), PaymentOptions::default()).unwrap();
+        let mut payments = read_payments(text.as_bytes(), PaymentOptions::default()).unwrap();
         let lines: Vec<u64> = payments.by_ref().map(|payment| payment.unwrap().0).collect();
         assert_eq!(lines, [4, 7, 8], "{line_end:?}");
         assert_eq!(payments.get_warnings(), ["column \"note\" is ignored"]);
@@ -79,7 +79,7 @@ fn rows_cross_buffer_boundaries() {
     let rows =
         (0..20_000).map(|index| format!("{ROW},{0}Zoë {index}{0}\r\n", ["", "", "\""][index % 3]));
     let text = format!("{HEADER},debtor_name\r\n{}", String::from_iter(rows));
-    let payments = read_payments_from(text.as_bytes(), PaymentOptions::default()).unwrap();
+    let payments = read_payments(text.as_bytes(), PaymentOptions::default()).unwrap();
     let names = payments.map(Result::unwrap).map(|(line, record)| (line, record.debtor_name));
     assert!(names.eq((0..20_000).map(|index| (index + 2, Some(format!("Zoë {index}"))))));
 }

@@ -3,7 +3,7 @@
 mod common;
 
 use common::{assert_error, read_records, write_file};
-use curlew_formats::{InputError, PaymentOptions, read_member_codes, read_payments_from};
+use curlew_formats::{InputError, PaymentOptions, read_member_codes, read_payments};
 use curlew_rules::PaymentRecord;
 use proptest::prelude::*;
 
@@ -12,7 +12,7 @@ const COVER: &str = include_str!("fixtures/pacs009-cover.xml");
 
 fn read_members(directory: &str) -> Result<Vec<[String; 2]>, InputError> {
     let options = PaymentOptions { member_codes: Some(read_member_codes(write_file(directory))?) };
-    let payments = read_payments_from(TRANSFERS.as_bytes(), options)?;
+    let payments = read_payments(TRANSFERS.as_bytes(), options)?;
     payments
         .map(|payment| payment.map(|(_, record)| [record.member, record.counterparty]))
         .collect()
@@ -67,7 +67,7 @@ fn every_message_of_a_batch_is_read_or_reported() {
 #[test]
 fn missing_settlement_date_uses_the_creation_date_with_a_warning() {
     let text = TRANSFERS.replace("<IntrBkSttlmDt>2027-01-08</IntrBkSttlmDt>", "");
-    let mut payments = read_payments_from(text.as_bytes(), PaymentOptions::default()).unwrap();
+    let mut payments = read_payments(text.as_bytes(), PaymentOptions::default()).unwrap();
     let (line, record) = payments.next().unwrap().unwrap();
     assert_eq!((line, record.settlement_date.as_str()), (14, "2027-01-07"));
     assert!(payments.get_warnings()[0].contains("IntrBkSttlmDt is missing in 2"));
@@ -94,7 +94,7 @@ fn invalid_message_yields_no_payment() {
         ("Godwit Inc", &"x".repeat(9 << 20), "longer than 8 MiB"),
     ] {
         let text = TRANSFERS.replace(original, replacement);
-        let mut payments = read_payments_from(text.as_bytes(), PaymentOptions::default()).unwrap();
+        let mut payments = read_payments(text.as_bytes(), PaymentOptions::default()).unwrap();
         assert_error(payments.next().unwrap(), expected);
         assert!(payments.next().is_none());
     }

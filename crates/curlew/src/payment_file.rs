@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
-use curlew_formats::{PaymentOptions, PaymentReader, read_payments_from};
+use curlew_formats::{PaymentOptions, PaymentReader, read_payments};
 use curlew_rules::{PaymentRecord, ValidatedFields};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -175,7 +175,7 @@ impl PaymentFile {
     }
 
     fn open_reader(&self) -> anyhow::Result<PaymentReader<'static>> {
-        let reader = read_payments_from(self.open_source()?, self.options.clone());
+        let reader = read_payments(self.open_source()?, self.options.clone());
         Ok(reader.map_err(|error| error.with_path(&self.path))?)
     }
 

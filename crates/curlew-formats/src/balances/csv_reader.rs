@@ -1,12 +1,13 @@
 //! Reads balances from a table.
 
-use curlew_rules::{AmountError, Currency, PaymentFault, parse_balance};
+use curlew_rules::{AmountError, PaymentFault, parse_balance};
 
 use super::BalanceRow;
 use crate::InputError;
 use crate::source::Source;
 use crate::table::{
-    AmountReader, DateReader, Header, Table, normalize_title, unescape_spreadsheet_text,
+    AmountReader, DateReader, Header, Table, normalize_title, parse_currency_cell,
+    unescape_spreadsheet_text,
 };
 
 /// The columns of a balance file.
@@ -67,8 +68,7 @@ fn parse_row(
         return Err(InputError::new(PaymentFault::Empty).with_field(field));
     }
     let [member, code, date, opening, closing] = cells;
-    let currency: Currency =
-        code.parse().map_err(|error| InputError::new(error).with_field("currency"))?;
+    let currency = parse_currency_cell(code)?;
     let date = (dates.read_cell(date))
         .and_then(|text| text.parse().map_err(InputError::new))
         .map_err(|error| error.with_field("settlement_date"))?;

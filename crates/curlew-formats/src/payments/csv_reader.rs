@@ -1,13 +1,13 @@
 //! Reads payments from a table.
 
-use curlew_rules::{Currency, PaymentFault, PaymentRecord};
+use curlew_rules::{PaymentFault, PaymentRecord};
 
 use crate::InputError;
 use crate::identifier::{Scheme, classify_identifier};
 use crate::source::Source;
 use crate::table::{
     AmountReader, DateReader, Header, ROUNDED_NUMBER, Row, Table, is_rounded_number,
-    normalize_title, unescape_spreadsheet_text,
+    normalize_title, parse_currency_cell, unescape_spreadsheet_text,
 };
 
 /// The columns of a payments file, in the order that they are written.
@@ -118,8 +118,7 @@ impl RowConverter {
             cells;
         let [debtor_name, creditor_name, debtor_agent, creditor_agent] =
             optional.map(|cell| (!cell.is_empty()).then(|| cell.to_owned()));
-        let currency: Currency =
-            code.parse().map_err(|error| InputError::new(error).with_field("currency"))?;
+        let currency = parse_currency_cell(code)?;
         Ok(PaymentRecord {
             payment_id: payment_id.to_owned(),
             member: member.to_owned(),

@@ -6,7 +6,7 @@ use std::fmt::Debug;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use curlew_formats::{InputError, PaymentOptions, read_payments_from};
+use curlew_formats::{InputError, PaymentOptions, read_payments};
 use curlew_rules::PaymentRecord;
 use proptest::test_runner::{Config, RngSeed};
 use tempfile::NamedTempFile;
@@ -26,7 +26,7 @@ pub fn write_file(content: impl AsRef<[u8]>) -> NamedTempFile {
 }
 
 pub fn read_records(content: impl AsRef<[u8]>) -> Result<Vec<PaymentRecord>, InputError> {
-    let payments = read_payments_from(content.as_ref(), PaymentOptions::default())?;
+    let payments = read_payments(content.as_ref(), PaymentOptions::default())?;
     payments.map(|payment| Ok(payment?.1)).collect()
 }
 

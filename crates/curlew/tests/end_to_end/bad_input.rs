@@ -65,8 +65,7 @@ fn invalid_file_is_rejected_before_anything_is_sent() {
 async fn gateway_rejects_oversized_requests_and_foreign_credentials() {
     let cluster = TestCluster::start(1);
     cluster.write_payments("valid.csv", &[VALID_ROW]);
-    let mut records = curlew_formats::read_payments(cluster.get_path("valid.csv")).unwrap();
-    let (_, valid) = records.next().unwrap().unwrap();
+    let valid = cluster.read_payments("valid.csv").remove(0);
     let oversized = PaymentRecord { debtor: "D".repeat(MAX_BODY_BYTES), ..valid.clone() };
     let unknown_member = PaymentRecord { counterparty: "m09".into(), ..valid.clone() };
     let client = cluster.create_client("m01");

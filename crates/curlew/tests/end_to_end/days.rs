@@ -2,8 +2,7 @@
 
 use std::time::Instant;
 
-use curlew_client::api::PaymentRecord;
-use curlew_formats::{BalanceOptions, read_balances, read_payments};
+use curlew_formats::{BalanceOptions, read_balances};
 use curlew_rules::{
     Currency, DailyEvaluator, MAX_AMOUNT, MAX_BALANCE, MemberDirectory, Policy, SettlementDate,
     format_amount,
@@ -36,7 +35,7 @@ impl Audit {
     fn submit_payment_file(&mut self, name: &str) {
         let rows = self.cluster.run_command(&format!("submit {name}")).expect_rows();
         assert!(rows.iter().all(|row| row["status"] == "accepted"));
-        for (_, record) in read_payments(self.cluster.get_path(name)).unwrap().map(Result::unwrap) {
+        for record in self.cluster.read_payments(name) {
             self.evaluator.add_transaction(&record.to_payment(&self.members).unwrap());
         }
     }
@@ -263,10 +262,7 @@ fn full_size_day_equals_the_plaintext_evaluation() {
     audit.submit_payment_file("generated.csv");
 
     // The totals to m40 become 2^64 - 1, which is the limit, and 2^64.
-    let generated: Vec<PaymentRecord> = read_payments(audit.cluster.get_path("generated.csv"))
-        .unwrap()
-        .map(|row| row.unwrap().1)
-        .collect();
+    let generated = audit.cluster.read_payments("generated.csv");
     let mut rows = Vec::new();
     for (sender, total) in [("m38", (1 << 64) - 1), ("m39", 1u128 << 64)] {
         let earlier = generated.iter().filter(|record| {

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use curlew::cluster::LocalCluster;
 use curlew_client::{Client, ClientConfig};
-use curlew_formats::{BALANCE_COLUMNS, read_limits, read_payments, read_sanctions};
-use curlew_rules::{Policy, SizeClass};
+use curlew_formats::{BALANCE_COLUMNS, PaymentOptions, read_limits, read_payments, read_sanctions};
+use curlew_rules::{PaymentRecord, Policy, SizeClass};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -92,6 +92,12 @@ impl Workspace {
     /// Writes `rows` under [`PAYMENT_HEADER`].
     pub fn write_payments(&self, name: &str, rows: &[impl AsRef<str>]) {
         self.write_table(name, PAYMENT_HEADER, rows);
+    }
+
+    /// Returns the payments of the valid file `name`.
+    pub fn read_payments(&self, name: &str) -> Vec<PaymentRecord> {
+        let file = std::fs::File::open(self.get_path(name)).unwrap();
+        read_payments(file, PaymentOptions::default()).unwrap().map(|row| row.unwrap().1).collect()
     }
 
     /// Writes `rows` under the header of a balance file.
@@ -188,9 +194,9 @@ impl TestCluster {
     #[track_caller]
     pub fn check_verdicts(&self, name: &str, rows: &[Value], policies: &[Policy]) {
         let cluster = self.open_cluster();
-        let records: Vec<_> = read_payments(self.get_path(name)).unwrap().flatten().collect();
+        let records = self.read_payments(name);
         assert_eq!(rows.len(), records.len());
-        for ((_, record), row) in records.iter().zip(rows) {
+        for (record, row) in records.iter().zip(rows) {
             let actual = ["member", "payment_id", "status"].map(|key| &row[key]);
             assert_eq!(actual, [&*record.member, &*record.payment_id, "accepted"]);
             let policy = &policies[row["policy_version"].as_u64().unwrap() as usize - 1];
