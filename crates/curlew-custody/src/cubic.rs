@@ -34,13 +34,13 @@ pub(crate) enum Fit {
 impl Fit {
     /// Fits `points`, which ascend by seat.
     pub(crate) fn new(points: &Points) -> Self {
-        if let Some(secret) = interpolate(points, None) {
+        if let Some(secret) = interpolate(points, &[]) {
             return Self::Exact(secret);
         }
         // Any 4 values fit a cubic, so 5 cannot single one out.
         let mut candidates = points.iter().filter(|_| points.len() > THRESHOLD + 1);
         let outlier = candidates
-            .find_map(|&(seat, _)| Some(Self::Outlier(interpolate(points, Some(seat))?, seat)));
+            .find_map(|&(seat, _)| Some(Self::Outlier(interpolate(points, &[seat])?, seat)));
         outlier.unwrap_or(Self::Inconsistent)
     }
 
@@ -59,9 +59,24 @@ impl Fit {
     }
 }
 
+/// Returns the seats whose values are wrong or missing, if at most 2 are and the values single them
+/// out. Among 7, the right pair always leaves 5 on a cubic, so it is known if no other pair does.
+pub(crate) fn list_outliers(points: &Points) -> Vec<Seat> {
+    let fit = Fit::new(points);
+    if fit != Fit::Inconsistent || points.len() < COMMITTEE_SIZE {
+        return Vec::from_iter(fit.get_outlier());
+    }
+    let pairs = (0..COMMITTEE_SIZE)
+        .flat_map(|second| (0..second).map(move |first| [Seat::ALL[first], Seat::ALL[second]]));
+    match Vec::from_iter(pairs.filter(|pair| interpolate(points, pair).is_some()))[..] {
+        [pair] => pair.to_vec(),
+        _ => Vec::new(),
+    }
+}
+
 /// Returns the secret if the values of all seats but `skipped` are present and on one cubic.
-fn interpolate(points: &Points, skipped: Option<Seat>) -> Option<Extension> {
-    let mut points = points.iter().filter(|&&(seat, _)| Some(seat) != skipped);
+fn interpolate(points: &Points, skipped: &[Seat]) -> Option<Extension> {
+    let mut points = points.iter().filter(|(seat, _)| !skipped.contains(seat));
     let (mut mask, mut basis) = (0, [Extension::ZERO; THRESHOLD]);
     for value in &mut basis {
         let &(seat, point) = points.next()?;

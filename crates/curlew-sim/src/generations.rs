@@ -38,6 +38,8 @@ pub(crate) struct Generations {
     pub is_within_bounds: bool,
     /// The auditors that the ledger has evicted at some time.
     evicted: BTreeSet<AuditorId>,
+    /// The auditors that some plan has left out on ambiguous evidence.
+    omitted: BTreeSet<AuditorId>,
 }
 
 fn join_words(row: &Row) -> Vec<Extension> {
@@ -91,6 +93,9 @@ impl Simulation {
                 }
                 &CustodyEvent::Day(DayEvent::Closing(date)) => {
                     self.record_event(HistoryEvent::DayClose(date));
+                }
+                CustodyEvent::Reshare(_, ReshareEvent::Planned(plan)) => {
+                    self.generations.omitted.extend(&plan.ambiguous);
                 }
                 CustodyEvent::Reshare(_, ReshareEvent::KeysSpent { positions, .. }) => {
                     self.generations.spent_keys.extend(positions.iter());
@@ -228,9 +233,11 @@ impl Simulation {
     }
 
     /// A row moves without a check only from 4 holders, or from the 5 that are present after an
-    /// eviction, and only if it has no unspent keys.
+    /// eviction or an omission, and only if it has no unspent keys.
     fn check_unverified_row(&mut self, position: u64, previous: &Generation) {
-        let has_eviction = previous.holders.iter().any(|id| self.generations.evicted.contains(id));
+        let Generations { evicted, omitted, .. } = &self.generations;
+        let is_left_out = |id: &AuditorId| evicted.contains(id) || omitted.contains(id);
+        let has_eviction = previous.holders.iter().any(is_left_out);
         let holder_count = previous.holders.iter().filter(|&&id| {
             let mut rows = self.get_vault(id).list_all_rows().into_iter();
             let is_acknowledged = |row: &Row| {
@@ -241,7 +248,7 @@ impl Simulation {
                     && row.info.generation == previous.height
                     && is_acknowledged(&row)
             }) && self.auditors[usize::from(id.0)].loss_height.is_none()
-                && !self.generations.evicted.contains(&id)
+                && !is_left_out(&id)
                 && !(has_eviction && self.auditors[usize::from(id.0)].was_disturbed)
                 && self.is_honest_in_jobs(id)
         });

@@ -149,9 +149,10 @@ impl Simulation {
                 *shortfall = Shortfall { in_totals: random.random(), in_flows: random.random() };
             }
             PostBody::Checkpoint(post) => {
-                *post = CheckpointPost::Abort(match random.random_range(0..3) {
+                *post = CheckpointPost::Abort(match random.random_range(0..4) {
                     0 => Failure::Suspects(vec![first, second]),
-                    1 => Failure::Runs(vec![FirmId(random.random_range(0..=firm_count))]),
+                    1 => Failure::Aborted(vec![first]),
+                    2 => Failure::Runs(vec![FirmId(random.random_range(0..=firm_count))]),
                     _ => Failure::MissingRows,
                 });
             }

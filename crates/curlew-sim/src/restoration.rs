@@ -14,7 +14,7 @@ use crate::generations::Generation;
 use crate::{Invariant, Simulation};
 
 /// How long jobs may take after the last fault. A liar can cost each of many attempts a timeout.
-const JOB_TIMEOUT_MS: u64 = 900_000;
+const JOB_TIMEOUT_MS: u64 = 300_000;
 /// How long a run lasts beyond the point at which it requires nothing more of the jobs.
 const GRACE_PERIOD_MS: u64 = 20_000;
 const POLL_INTERVAL_MS: u64 = 1000;
@@ -113,17 +113,14 @@ impl Simulation {
         rows.into_iter().flatten().filter(is_true).collect()
     }
 
-    /// Whether a row must be able to move: from 4 holders, or from 5 besides a liar. A liar that
-    /// targets single rows can avoid its eviction, and is outvoted only by 6.
+    /// Whether a row must be able to move: from 4 holders, or from 5 besides a liar.
     fn is_repairable(&self, generation: &Generation, rows: Option<&Vec<(AuditorId, Row)>>) -> bool {
         let has_liar = generation.holders.iter().any(|&id| !self.is_honest_in_jobs(id));
-        let mut liars = generation.holders.iter().filter_map(|id| self.config.job_liars.get(id));
-        let is_targeted = liars.any(|liar| liar.probability < 1.0);
         // The ledger counts every row of an old disk as lost.
         let kept = self.list_true_rows(generation, rows).into_iter().filter(|(id, _)| {
             self.auditors[usize::from(id.0)].distrusted_height <= generation.height
         });
-        kept.count() >= PROMISED_THRESHOLD + usize::from(has_liar) + usize::from(is_targeted)
+        kept.count() >= PROMISED_THRESHOLD + usize::from(has_liar)
     }
 
     fn is_within_bounds(&self, rows: &BTreeMap<u64, Vec<(AuditorId, Row)>>) -> bool {

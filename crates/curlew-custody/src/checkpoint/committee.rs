@@ -136,7 +136,7 @@ impl Member<'_> {
             Ok((totals, outcomes))
         };
         result.await.map_err(|fault| match fault {
-            Fault::Aborted => Failure::Suspects(session.get_silent_peers()),
+            Fault::Aborted => Failure::Aborted(session.get_silent_peers()),
             Fault::Failed(failure) => failure,
         })
     }

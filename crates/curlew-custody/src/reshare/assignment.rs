@@ -1,6 +1,6 @@
 //! Who deals and who receives each row of a job. Every participant derives the same from the plan.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use arrayvec::ArrayVec;
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Hasher, Seat, THRESHOLD};
@@ -52,6 +52,8 @@ pub(super) struct Assignment<'a> {
     beacon: Digest,
     draw: Draw,
     holders: AuditorSet,
+    /// [`Plan::partial_claims`].
+    partial_claims: BTreeMap<AuditorId, Vec<u64>>,
     suspects: AuditorSet,
     avoided: AuditorSet,
     /// Random multipliers, one for each seat, that order a row's holders.
@@ -81,6 +83,9 @@ impl<'a> Assignment<'a> {
             beacon,
             draw: Draw::new(&job.network, beacon, &plan.excluded),
             holders: plan.holders.iter().copied().collect(),
+            partial_claims: (plan.partial_claims.iter())
+                .map(|(auditor, claim)| (*auditor, claim.iter().collect()))
+                .collect(),
             suspects: plan.suspects.iter().copied().collect(),
             avoided: start.selector.avoided.iter().copied().collect(),
             seat_keys,
@@ -110,7 +115,7 @@ impl<'a> Assignment<'a> {
     pub(super) fn find_dealers(&self, info: &RowInfo) -> Option<(Seats, Dealers)> {
         let (mut holders, mut ranks) = (Seats::new(), [u64::MAX; COMMITTEE_SIZE]);
         for (seat, auditor) in info.get_live_seats(&self.selector.losses) {
-            if self.holders.contains(auditor) {
+            if self.holders.contains(auditor) && !self.is_damaged(auditor, info.position) {
                 let random = self.seat_keys[seat.index()].wrapping_mul(info.position);
                 let penalty = 2 * u64::from(self.suspects.contains(auditor))
                     + u64::from(self.avoided.contains(auditor));
@@ -125,18 +130,25 @@ impl<'a> Assignment<'a> {
         Some((holders, dealers))
     }
 
+    /// Whether `auditor` has reported corrupt rows, and has not claimed the one at `position`.
+    fn is_damaged(&self, auditor: AuditorId, position: u64) -> bool {
+        let claim = self.partial_claims.get(&auditor);
+        claim.is_some_and(|claim| claim.binary_search(&position).is_err())
+    }
+
     /// Whether a row's holders are down to 4 for good. Its one-time repair keys are not spent on a
-    /// holder that is only away.
+    /// holder that is only away, unless the plan is overdue.
     pub(super) fn has_only_four_holders(&self, info: &RowInfo) -> bool {
         let holders = info.get_live_seats(&self.selector.losses);
         let is_gone = |auditor| {
             self.plan.evicted.contains(&auditor)
+                || self.is_damaged(auditor, info.position)
                 || self.plan.non_holders.binary_search(&auditor).is_ok()
         };
         holders.filter(|&(_, auditor)| !is_gone(auditor)).count() == THRESHOLD
     }
 
-    /// Whether a holder of a row is evicted on evidence that 2 of the others could have fabricated.
+    /// Whether a holder of a row is left out on evidence that 2 of the others could have fabricated.
     pub(super) fn has_ambiguous_eviction(&self, info: &RowInfo) -> bool {
         let mut holders = info.get_live_seats(&self.selector.losses);
         holders.any(|(_, auditor)| self.plan.ambiguous.contains(&auditor))

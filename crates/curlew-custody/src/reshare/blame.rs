@@ -10,7 +10,7 @@ use curlew_protocol::{AuditorId, Network};
 
 use super::assignment::Dealers;
 use super::check::{OldEntries, OldEntry, list_old_points};
-use crate::cubic::Fit;
+use crate::cubic::{Fit, list_outliers};
 
 #[derive(Default)]
 pub(super) struct Evidence {
@@ -30,7 +30,6 @@ impl Evidence {
     pub(super) fn examine_old_entries(
         &mut self,
         entries: &OldEntries,
-        fit: Fit,
         dealers: &Dealers,
         is_diagnostic: bool,
     ) {
@@ -41,20 +40,25 @@ impl Evidence {
                 OldEntry::Values(_) => {}
             }
         }
-        let outlier = entries.iter().find(|&&(seat, ..)| fit.get_outlier() == Some(seat));
-        let Some(&(seat, holder, OldEntry::Values(_))) = outlier else { return };
-        self.suspected.insert(holder);
-        if entries.len() < COMMITTEE_SIZE {
-            self.ambiguous.extend(dealers.map(|(_, dealer)| dealer).into_iter().chain([holder]));
+        let points = list_old_points(entries, 0);
+        let outliers = list_outliers(&points);
+        for &(seat, holder, _) in entries.iter().filter(|(seat, _, entry)| {
+            outliers.contains(seat) && matches!(entry, OldEntry::Values(_))
+        }) {
+            self.suspected.insert(holder);
+            if points.iter().filter(|(_, value)| value.is_some()).count() < COMMITTEE_SIZE {
+                self.ambiguous
+                    .extend(dealers.map(|(_, dealer)| dealer).into_iter().chain([holder]));
+            }
+            let mut are_masks_consistent = is_diagnostic;
+            for (index, &(_, dealer)) in (1..).zip(dealers).filter(|_| is_diagnostic) {
+                let masks = list_old_points(entries, index);
+                are_masks_consistent &= matches!(Fit::new(&masks), Fit::Exact(_));
+                self.disputes
+                    .extend(list_outliers(&masks).contains(&seat).then_some((holder, dealer)));
+            }
+            self.accused.extend(are_masks_consistent.then_some(holder));
         }
-        let mut are_masks_consistent = is_diagnostic;
-        for (index, &(_, dealer)) in (1..).zip(dealers).filter(|_| is_diagnostic) {
-            let mask_fit = Fit::new(&list_old_points(entries, index));
-            are_masks_consistent &= matches!(mask_fit, Fit::Exact(_));
-            self.disputes
-                .extend((mask_fit.get_outlier() == Some(seat)).then_some((holder, dealer)));
-        }
-        self.accused.extend(are_masks_consistent.then_some(holder));
     }
 
     /// Records the participants that sent no message in the dealing round, although every holder

@@ -128,7 +128,6 @@ impl Checker<'_> {
         if !matches!(old_fit, Fit::Exact(_)) {
             self.evidence.examine_old_entries(
                 &entries,
-                old_fit,
                 &row.dealers,
                 self.assignment.plan.is_diagnostic,
             );
@@ -155,7 +154,9 @@ impl Checker<'_> {
     fn get_assurance(&self, row: &NewRow, old_holder_count: usize) -> Option<Assurance> {
         let info = &row.description.info;
         if old_holder_count == THRESHOLD {
-            self.assignment.has_only_four_holders(info).then_some(())?;
+            let may_spend_keys =
+                self.assignment.plan.is_overdue && info.tag_state == TagState::Unspent;
+            (may_spend_keys || self.assignment.has_only_four_holders(info)).then_some(())?;
         } else if old_holder_count >= ACCEPTANCE_QUORUM
             || !self.assignment.has_ambiguous_eviction(info)
         {

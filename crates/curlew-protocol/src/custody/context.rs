@@ -11,10 +11,19 @@ use crate::block::PolicyId;
 use crate::ledger::Instant;
 use crate::{AuditorId, Network};
 
+/// A batch that is unsettled for this long no longer holds up the positions after it.
+const STUCK_BATCH_AGE_MS: u64 = 30_000;
+
 /// A batch that is not settled, so that its holders have no rows for it yet.
 pub(crate) struct UnsettledBatch {
     pub(crate) positions: Range<u64>,
     pub(crate) ordered_at: Instant,
+}
+
+impl UnsettledBatch {
+    pub(crate) fn is_stuck(&self, now: Instant) -> bool {
+        now.time_ms - self.ordered_at.time_ms > STUCK_BATCH_AGE_MS
+    }
 }
 
 /// The state of the main path after a block's reports.
@@ -70,8 +79,8 @@ impl Context<'_> {
         self.events.push(event);
     }
 
-    /// Locks `ranges` for a new job, unless a running job conflicts. The caller emits the event that
-    /// starts the job, and later calls [`Self::end_job`].
+    /// Locks `ranges` for a new job, unless a running or waiting job conflicts. The caller emits the
+    /// event that starts the job, and later calls [`Self::end_job`].
     pub(crate) fn start_job(&mut self, access: Access, ranges: Vec<Range<u64>>) -> Option<JobId> {
         self.jobs.start(access, ranges)
     }

@@ -30,6 +30,10 @@ pub(crate) enum Access {
 pub(crate) struct Jobs {
     last_id: u64,
     locks: BTreeMap<JobId, (Access, Vec<Range<u64>>)>,
+    /// The locks that were refused in the current block. They go before later requests, or staggered
+    /// small jobs could starve a large one.
+    #[serde(skip)]
+    waiting: Vec<(Access, Vec<Range<u64>>)>,
     /// The auditors whose start was recorded while a job ran.
     restarts: BTreeSet<(JobId, AuditorId)>,
 }
@@ -39,19 +43,26 @@ impl Jobs {
         self.locks.is_empty()
     }
 
-    /// Returns a new job, unless a running one conflicts with it.
+    /// Returns a new job, unless a running or waiting one conflicts with it.
     pub(super) fn start(&mut self, access: Access, ranges: Vec<Range<u64>>) -> Option<JobId> {
         let overlaps = |locked: &Range<u64>| {
             ranges.iter().any(|range| range.start.max(locked.start) < range.end.min(locked.end))
         };
-        let has_conflict = self.locks.values().any(|(other, locked)| {
+        let has_conflict = self.locks.values().chain(&self.waiting).any(|(other, locked)| {
             (access == Access::Write || *other == Access::Write) && locked.iter().any(overlaps)
         });
-        (!has_conflict).then(|| {
-            self.last_id += 1;
-            self.locks.insert(JobId(self.last_id), (access, ranges));
-            JobId(self.last_id)
-        })
+        if has_conflict {
+            self.waiting.push((access, ranges));
+            return None;
+        }
+        self.last_id += 1;
+        self.locks.insert(JobId(self.last_id), (access, ranges));
+        Some(JobId(self.last_id))
+    }
+
+    /// Ends a block. A job that still waits repeats its request in the next one.
+    pub(super) fn clear_waiting(&mut self) {
+        self.waiting.clear();
     }
 
     /// Returns the first position that a running job can move.

@@ -342,9 +342,11 @@ impl Services {
     fn advance(&mut self, context: &mut Context<'_>) {
         self.resharing.advance_jobs(context);
         self.checkpoints.advance(context, &mut self.days, &mut self.resharing);
+        self.resharing.start_priority_jobs(context);
         self.reaudits.advance(context, &mut self.resharing);
         self.retention.advance(context, &mut self.resharing);
-        // Resharing starts its jobs last, so that it cannot keep readers from a range.
+        // Other resharing starts last, so that it cannot keep readers from a range.
         self.resharing.start_jobs(context);
+        context.jobs.clear_waiting();
     }
 }

@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{Context, JobId, PositionSet};
 use crate::ledger::Instant;
-use crate::{AuditorId, Network};
+use crate::{ACCEPTANCE_QUORUM, AuditorId, Network};
+
+/// The lying firms that jobs tolerate.
+pub(crate) const MAX_LYING_FIRM_COUNT: usize = 2;
 
 /// How long a round waits, at least, for the last third of its auditors.
 const MIN_STRAGGLER_TIMEOUT_MS: u64 = 3000;
@@ -15,6 +18,8 @@ const MIN_STRAGGLER_TIMEOUT_MS: u64 = 3000;
 const ROUND_TIMEOUT_MS: u64 = 30_000;
 /// A timeout spans this many blocks, so that it includes honest proposers.
 const MIN_TIMEOUT_BLOCK_COUNT: u64 = 8;
+const MIN_RETRY_DELAY_MS: u64 = 250;
+const MAX_RETRY_DELAY_MS: u64 = 60_000;
 
 /// The posts of one step. The beacon of the block that closes a round is unpredictable to them.
 #[derive(Serialize, Deserialize)]
@@ -103,6 +108,18 @@ impl<T> Round<T> {
                 has_elapsed(majority_at, self.min_straggler_timeout_ms.max(2 * majority_ms))
             })
     }
+}
+
+/// Returns the delay before the next job, which has doubled `doubling_count` times.
+pub(crate) fn compute_retry_delay_ms(doubling_count: u32) -> u64 {
+    (MIN_RETRY_DELAY_MS << doubling_count.min(16)).min(MAX_RETRY_DELAY_MS)
+}
+
+/// Whether the claims of `claim_count` firms, too few to use a row, show that it exists. They do if
+/// they cannot all be false, or if the firms that are absent or have losses could be its other holders.
+pub(crate) fn is_credible_remnant(claim_count: usize, missing_firm_count: usize) -> bool {
+    claim_count > MAX_LYING_FIRM_COUNT
+        || claim_count > 0 && claim_count + missing_firm_count >= ACCEPTANCE_QUORUM
 }
 
 /// Returns the number of distinct firms among `auditors`.

@@ -2,7 +2,7 @@
 
 use curlew_protocol::custody::checkpoint::CheckpointEvent;
 use curlew_protocol::custody::day::Group;
-use curlew_protocol::custody::{AuditorChange, CustodyEvent, Departure, Motion, TOTALS_START};
+use curlew_protocol::custody::{CustodyEvent, Motion, TOTALS_START};
 use curlew_protocol::{AuditorId, NodeId};
 use curlew_rules::SettlementDate;
 use curlew_sim::{Config, DiskState, Fault};
@@ -92,12 +92,18 @@ fn losing_a_whole_committee_strands_nothing() {
     let (mut harness, lost) = (3..20).find_map(prepare_committee_loss).unwrap();
     let nodes = lost.iter().copied().map(NodeId::Auditor).collect();
     harness.simulation.begin_fault(Fault::Crash(nodes, DiskState::Empty));
-    // A row with exactly 4 holders left moves only once the others are known to be lost.
-    let (leavers, departure) = (lost.to_vec(), Departure::Loss { is_forced: true });
-    let change = AuditorChange { joiners: Vec::new(), leavers, departure };
-    harness.simulation.approve_motion(&Motion::ChangeAuditors(change));
     let verdict = harness.close_day(DATE)[&GROUP];
     assert_eq!((verdict.exposure, verdict.conservation), (false, Some(true)));
+}
+
+#[test]
+fn day_closes_with_four_running_holders_and_no_declared_loss() {
+    let mut harness = Harness::start(create_config(7, 10));
+    let position = harness.pay([(GROUP, 1, DAILY_LIMIT + 1)])[0];
+    let holders = Vec::from_iter(harness.simulation.list_rows()[&position].iter().map(|it| it.0));
+    crash_auditors(&mut harness.simulation, &holders[..3]);
+    let verdict = harness.close_day(DATE)[&GROUP];
+    assert_eq!((verdict.exposure, verdict.is_unverified), (false, false));
 }
 
 #[test]

@@ -4,4 +4,5 @@ mod days;
 mod faults;
 mod harness;
 mod liars;
+mod progress;
 mod verdicts;

@@ -226,19 +226,3 @@ fn shares_are_erased_after_the_retention_period_and_kept_without_one() {
         assert_eq!(count_stored(&network), expected_count);
     }
 }
-
-#[test]
-fn nobody_is_evicted_from_a_network_of_seven_firms() {
-    let config = Config { schedule: create_config(11).schedule, ..Config::new(11, 7) };
-    let mut network = Network::from_config(config, 2);
-    network.edit_messages(|message| {
-        if message.round == CHECK_ROUND && message.sender.0 < 2 {
-            message.streams[OLD_VALUES].retain(|&(position, _)| position != 1);
-        }
-        true
-    });
-    network.start_refresh();
-    assert!(!network.wait_for_campaigns(20_000));
-    let suspects = network.simulation.get_status().suspects;
-    assert_eq!(suspects, [(AuditorId(0), false), (AuditorId(1), false)]);
-}

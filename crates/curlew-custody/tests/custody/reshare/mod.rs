@@ -8,5 +8,6 @@ mod holders;
 mod ledger_nodes;
 mod lifecycle;
 mod masks;
+mod progress;
 mod repair_tags;
 mod support;

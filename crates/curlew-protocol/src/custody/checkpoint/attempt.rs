@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use curlew_crypto::{COMMITTEE_SIZE, Digest, THRESHOLD};
 use serde::{Deserialize, Serialize};
 
-use super::blame::{Blame, MAX_SUSPECT_FIRM_COUNT, count_drawable_firms};
+use super::blame::{Blame, count_drawable_firms};
 use super::{
     CheckpointEvent, CheckpointPost, DailyOutcomes, DailyReport, DailyVote, Failure, Plan,
     Selection, Shortfall, Start,
 };
-use crate::custody::round::{Round, count_firms};
+use crate::custody::round::{MAX_LYING_FIRM_COUNT, Round, count_firms};
 use crate::custody::{Context, CustodyEvent, JobId};
 use crate::{ACCEPTANCE_QUORUM, AuditorId};
 
@@ -269,7 +269,7 @@ impl Attempt {
     fn fail(&self, context: &Context<'_>, blame: &mut Blame) -> Ending {
         // After an abort, the others can be waiting for the member that aborted.
         if self.failures.is_empty() {
-            blame.record_timeouts(context.network, self.step.list_absent());
+            blame.record_member_timeouts(context.network, self.step.list_absent());
         }
         match blame.record_failures(context.network, &self.list_members(context), &self.failures) {
             Some(Failure::MissingRows) => Ending::MissingRows,
@@ -299,7 +299,7 @@ fn select_auditors(
 fn confirm_shortfall(context: &Context<'_>, posts: &BTreeMap<AuditorId, Shortfall>) -> Shortfall {
     let is_confirmed = |is_reported: fn(&Shortfall) -> bool| {
         let reporters = posts.iter().filter(|(_, post)| is_reported(post)).map(|(&id, _)| id);
-        count_firms(context.network, reporters) > MAX_SUSPECT_FIRM_COUNT
+        count_firms(context.network, reporters) > MAX_LYING_FIRM_COUNT
     };
     Shortfall {
         in_totals: is_confirmed(|post| post.in_totals),

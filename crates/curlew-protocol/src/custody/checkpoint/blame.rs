@@ -9,17 +9,23 @@ use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
 use serde::{Deserialize, Serialize};
 
 use super::Failure;
-use crate::custody::round::count_firms;
+use crate::custody::round::{MAX_LYING_FIRM_COUNT, count_firms};
 use crate::roster::Status;
 use crate::{AuditorId, FirmId, Network, NodeId, codec};
 
-/// The most firms whose auditors one failure can name, and that one attempt leaves out.
-pub(super) const MAX_SUSPECT_FIRM_COUNT: usize = 2;
+/// The weight of a new strike. Each later one takes a quarter off, so that a liar that is left out
+/// does not outweigh a second one.
+const STRIKE_WEIGHT: u32 = 1 << 10;
+/// How long committees avoid a firm after a checkpoint that it has delayed.
+const AVOIDANCE_PERIOD_MS: u64 = 600_000;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Blame {
-    /// How often each auditor was named in a failure, or named another without support.
+    /// The weight of the failures that named each auditor as a dealer.
     strikes: BTreeMap<AuditorId, u32>,
+    /// The weight of those that named it at all, or in which it named another without support. That
+    /// costs it a seat, and spares the repair of its rows.
+    member_strikes: BTreeMap<AuditorId, u32>,
     /// How often each auditor was on a committee that failed.
     committee_strikes: BTreeMap<AuditorId, u32>,
     /// The number of hints so far. The choice among equal suspects changes only with a new hint, so
@@ -30,8 +36,11 @@ pub(super) struct Blame {
     /// The firms whose exclusion did not help, oldest first. This outlasts a checkpoint, so that
     /// the search for a persistent liar is not repeated.
     wrong_guesses: Vec<FirmId>,
-    /// The auditors that resharing had evicted when an attempt last failed. That is better evidence
-    /// than any hint, and no repair gives them a seat.
+    /// The firms that were suspects when earlier checkpoints were stored, each with the time until
+    /// which the first attempt does not draw it.
+    avoided_firms: BTreeMap<FirmId, u64>,
+    /// The auditors that resharing had evicted when an attempt last failed. That counts like a new
+    /// strike, but no more, since a fault can get an honest auditor evicted.
     pub(super) evicted: Vec<AuditorId>,
 }
 
@@ -40,15 +49,29 @@ impl Blame {
     pub(super) fn clear(&mut self) {
         *self = Self {
             wrong_guesses: std::mem::take(&mut self.wrong_guesses),
+            avoided_firms: std::mem::take(&mut self.avoided_firms),
             hint_count: self.hint_count,
             ..Self::default()
         };
+    }
+
+    /// Ends a checkpoint that was stored at `now_ms`.
+    pub(super) fn record_success(&mut self, network: &Network, now_ms: u64) {
+        let firms: Vec<_> = self.list_suspects().filter_map(|id| network.get_firm(id)).collect();
+        self.avoided_firms.retain(|_, end_ms| now_ms < *end_ms);
+        self.avoided_firms.extend(firms.into_iter().map(|it| (it, now_ms + AVOIDANCE_PERIOD_MS)));
+        self.clear();
     }
 
     /// Records that the `absent` auditors did not post in time.
     pub(super) fn record_timeouts(&mut self, network: &Network, absent: Vec<AuditorId>) {
         self.hint_count += 1;
         self.add_strikes(keep_plausible(network, &absent).iter().copied());
+    }
+
+    /// Records that the `absent` committee members did not post in time.
+    pub(super) fn record_member_timeouts(&mut self, network: &Network, absent: Vec<AuditorId>) {
+        self.add_member_strikes(keep_plausible(network, &absent).iter().copied());
     }
 
     /// Records the `failures` that the committee's `members` posted, and returns the one that 4 of
@@ -64,29 +87,39 @@ impl Blame {
             failures.values().filter(|&other| other == failure).count() >= THRESHOLD
         });
         let list_named = |accuser: &AuditorId| match failures.get(accuser) {
-            Some(Failure::Suspects(suspects)) => &suspects[..],
+            Some(Failure::Suspects(suspects) | Failure::Aborted(suspects)) => &suspects[..],
             _ => &[],
         };
         // A suspect can be late only because it waited for a liar, and one side of an unconfirmed
-        // claim is at fault. Either way both get a strike, so a liar collects the most.
+        // claim is at fault. Either way both lose their seats, and a named dealer is left out.
         let accusers = match confirmed {
             Some(Failure::MissingRows) => return confirmed,
             Some(Failure::Runs(firms)) => {
                 self.record_run_mismatch(network, firms);
                 return confirmed;
             }
-            Some(Failure::Suspects(suspects)) if !suspects.is_empty() => {
+            Some(Failure::Suspects(suspects) | Failure::Aborted(suspects))
+                if !suspects.is_empty() =>
+            {
                 keep_plausible(network, suspects).to_vec()
             }
             _ => failures.keys().copied().filter(|id| !list_named(id).is_empty()).collect(),
         };
-        let named: BTreeSet<_> = accusers
+        let is_dealing_confirmed = matches!(confirmed, Some(Failure::Suspects(_)));
+        let (mut dealers, mut involved) = (BTreeSet::new(), BTreeSet::new());
+        for &accuser in &accusers {
+            let named = keep_plausible(network, list_named(&accuser)).iter().copied();
+            if matches!(failures.get(&accuser), Some(Failure::Suspects(_))) {
+                dealers.extend(named.clone());
+            }
+            dealers.extend(is_dealing_confirmed.then_some(accuser));
+            involved.extend(named.chain([accuser]));
+        }
+        self.add_strikes(network.auditors().filter(|auditor| dealers.contains(auditor)));
+        self.add_member_strikes(network.auditors().filter(|auditor| involved.contains(auditor)));
+        members
             .iter()
-            .flat_map(|id| keep_plausible(network, list_named(id)))
-            .chain(&accusers)
-            .collect();
-        self.add_strikes(network.auditors().filter(|auditor| named.contains(auditor)));
-        members.iter().for_each(|&id| *self.committee_strikes.entry(id).or_default() += 1);
+            .for_each(|&id| *self.committee_strikes.entry(id).or_default() += STRIKE_WEIGHT);
         confirmed
     }
 
@@ -99,12 +132,12 @@ impl Blame {
         let get_strikes = |auditor| self.strikes.get(&auditor).copied().unwrap_or(0);
         let most_strikes = ready.iter().map(|&auditor| get_strikes(auditor)).max().unwrap_or(0);
         let get_score = |auditor| match get_strikes(auditor) {
-            _ if self.evicted.contains(&auditor) => u32::MAX,
-            _ if self.guess.is_some() && network.get_firm(auditor) == self.guess => u32::MAX - 1,
+            _ if self.guess.is_some() && network.get_firm(auditor) == self.guess => u32::MAX,
+            strikes if self.evicted.contains(&auditor) => strikes + STRIKE_WEIGHT + 1,
             strikes if 2 * strikes > most_strikes => strikes,
             _ => 0,
         };
-        remove_worst(network, self.hint_count, ready, MAX_SUSPECT_FIRM_COUNT, get_score)
+        remove_worst(network, self.hint_count, ready, MAX_LYING_FIRM_COUNT, get_score)
     }
 
     /// Returns the `participants` from which the next committee is drawn.
@@ -116,7 +149,7 @@ impl Blame {
     ) -> BTreeSet<AuditorId> {
         // A strike counts against the whole firm, or each of its auditors could fail one attempt.
         let mut firm_strikes = BTreeMap::<_, u32>::new();
-        for (&auditor, &count) in &self.strikes {
+        for (&auditor, &count) in self.strikes.iter().chain(&self.member_strikes) {
             *firm_strikes.entry(network.get_firm(auditor)).or_default() += count;
         }
         let get_score = |auditor| {
@@ -124,14 +157,38 @@ impl Blame {
                 firm_strikes.get(&network.get_firm(auditor)),
                 self.committee_strikes.get(&auditor),
             ];
-            strikes.into_iter().flatten().sum::<u32>() + u32::from(suspended.contains(&auditor))
+            let was_suspect = network
+                .get_firm(auditor)
+                .is_some_and(|firm| self.avoided_firms.contains_key(&firm));
+            strikes.into_iter().flatten().sum::<u32>()
+                + STRIKE_WEIGHT * u32::from(suspended.contains(&auditor))
+                + u32::from(was_suspect)
         };
         remove_worst(network, self.hint_count, participants, usize::MAX, get_score)
     }
 
+    /// The auditors with the most strikes of each kind. Mere membership of a failed committee counts
+    /// only if nobody was named.
+    fn list_suspects(&self) -> impl Iterator<Item = AuditorId> {
+        let is_anyone_named = !self.strikes.is_empty() || !self.member_strikes.is_empty();
+        let unnamed = (!is_anyone_named).then_some(&self.committee_strikes);
+        [&self.strikes, &self.member_strikes].into_iter().chain(unnamed).flat_map(|strikes| {
+            let most_strikes = strikes.values().max();
+            strikes.iter().filter(move |&(_, it)| Some(it) == most_strikes).map(|(&id, _)| id)
+        })
+    }
+
+    fn add_member_strikes(&mut self, auditors: impl Iterator<Item = AuditorId>) {
+        auditors.for_each(|id| *self.member_strikes.entry(id).or_default() += STRIKE_WEIGHT);
+    }
+
     fn add_strikes(&mut self, auditors: impl IntoIterator<Item = AuditorId>) {
+        let mut auditors = auditors.into_iter().peekable();
+        if auditors.peek().is_some() {
+            self.strikes.values_mut().for_each(|weight| *weight -= *weight / 4);
+        }
         for auditor in auditors {
-            *self.strikes.entry(auditor).or_default() += 1;
+            *self.strikes.entry(auditor).or_default() += STRIKE_WEIGHT;
             self.guess = None;
         }
     }
@@ -155,7 +212,7 @@ impl Blame {
 /// the likelier cause.
 fn keep_plausible<'a>(network: &Network, suspects: &'a [AuditorId]) -> &'a [AuditorId] {
     let firm_count = count_firms(network, suspects.iter().copied());
-    if firm_count <= MAX_SUSPECT_FIRM_COUNT { suspects } else { &[] }
+    if firm_count <= MAX_LYING_FIRM_COUNT { suspects } else { &[] }
 }
 
 /// Returns the number of firms in which a draw can choose one of `auditors`.

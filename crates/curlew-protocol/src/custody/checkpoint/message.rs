@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use curlew_crypto::bounded::deserialize_bounded;
-use curlew_crypto::{Digest, Signature};
+use curlew_crypto::{COMMITTEE_SIZE, Digest, Signature};
 use serde::{Deserialize, Serialize};
 
 use super::{DailyOutcomes, Plan};
@@ -86,10 +86,14 @@ pub struct Shortfall {
 /// Why a committee member has no result. It is a hint for the next attempt, and proves nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Failure {
-    /// A message was missing or wrong. The list has the auditors that could be at fault, if known.
+    /// A dealing was missing or wrong. The list has the auditors that could be at fault, if known.
     Suspects(
         #[serde(deserialize_with = "deserialize_bounded::<MAX_AUDITOR_COUNT, _, _>")]
         Vec<AuditorId>,
+    ),
+    /// The committee's computation aborted. The list has the members that were silent, if any.
+    Aborted(
+        #[serde(deserialize_with = "deserialize_bounded::<COMMITTEE_SIZE, _, _>")] Vec<AuditorId>,
     ),
     /// The runs disagree. The list has the firms to try leaving out.
     Runs(#[serde(deserialize_with = "deserialize_bounded::<MAX_FIRM_COUNT, _, _>")] Vec<FirmId>),

@@ -327,7 +327,7 @@ impl Checkpoints {
         self.checkpoint_count = task.plan.checkpoint;
         self.policy_version = task.plan.policy.version;
         self.stored_ms = Some(context.now.time_ms);
-        self.blame.clear();
+        self.blame.record_success(context.network, context.now.time_ms);
         totals
     }
 
@@ -355,6 +355,7 @@ impl Checkpoints {
                 max_holder_count: ACCEPTANCE_QUORUM as u8 - 1,
                 avoided: context.network.auditors().filter(is_absent).collect(),
                 positions: None,
+                overdue_ms: Some(context.now.time_ms + REPAIR_TIMEOUT_MS / 2),
             };
             let end_ms = context.now.time_ms + REPAIR_TIMEOUT_MS;
             task.repair = Some((resharing.request_repair(context, scope), end_ms));

@@ -11,7 +11,9 @@ use super::vote::tally_votes;
 use super::{
     Claim, Plan, ReauditEvent, ReauditPost, Recorded, RuleVersion, Start, Verdict, Verdicts, Vote,
 };
-use crate::custody::round::{Round, collect_confirmed, count_firms, count_firms_by_position};
+use crate::custody::round::{
+    Round, collect_confirmed, count_firms, count_firms_by_position, is_credible_remnant,
+};
 use crate::custody::{Context, CustodyEvent, JobId, PositionSet};
 use crate::{AuditorId, Network};
 
@@ -76,6 +78,8 @@ pub(super) struct Attempt {
     positions: Option<PositionSet>,
     /// Auditors that are left out if the others span 7 firms.
     suspects: Vec<AuditorId>,
+    /// The auditors with unrepaired losses.
+    lost: Vec<AuditorId>,
     step: Step,
 }
 
@@ -95,6 +99,7 @@ impl Attempt {
             range: start.range.clone(),
             positions: start.positions.clone(),
             suspects,
+            lost: start.losses.iter().map(|(auditor, _)| auditor).collect(),
             step,
         };
         context.emit(CustodyEvent::Reaudit(job, ReauditEvent::Started(Box::new(start))));
@@ -187,8 +192,13 @@ impl Attempt {
         };
         let counts = count_claims(&[]);
         let held = select(&counts, THRESHOLD - absent_firm_count);
+        let missing_firm_count =
+            absent_firm_count + count_firms(network, self.lost.iter().copied());
+        let is_stranded = |&count: &usize| {
+            count + absent_firm_count < THRESHOLD && is_credible_remnant(count, missing_firm_count)
+        };
         let stranded_count =
-            (counts.iter().filter(|&&count| count > 0).count() - held.len()) as u64;
+            counts.iter().copied().map(usize::from).filter(is_stranded).count() as u64;
         let planned = select(
             &if excluded.is_empty() { counts } else { count_claims(&excluded) },
             COMMITTEE_SIZE,
@@ -266,7 +276,7 @@ impl Assignment {
         let mut decided = verdicts.iter().map(|verdict| verdict.position).peekable();
         let undecided: PositionSet =
             self.held.iter().filter(|position| decided.next_if_eq(position).is_none()).collect();
-        rates.record_job(&self.claims, &undecided);
+        rates.record_job(&self.claims, &undecided, !verdicts.is_empty());
         let suspects = rates.rank_outliers(job, self.claims.keys().copied());
         Progress {
             verdict_count: verdicts.len() as u64,

@@ -20,15 +20,19 @@ const FULL_RATE: u64 = 1_000_000;
 pub(super) struct FailureRates(BTreeMap<AuditorId, (u64, u64)>);
 
 impl FailureRates {
+    /// A job that fails entirely counts in favour of the auditors that had no part in it. Otherwise
+    /// an avoided auditor would keep the highest rate, and the liar its seats.
     pub(super) fn record_job(
         &mut self,
         claims: &BTreeMap<AuditorId, PositionSet>,
         undecided: &PositionSet,
+        has_verdicts: bool,
     ) {
         let undecided: Vec<_> = undecided.iter().collect();
         for (&auditor, claim) in claims {
             let (claim_count, failure_count) = self.0.entry(auditor).or_default();
-            *claim_count += claim.len() as u64;
+            let is_cleared = claim.is_empty() && !has_verdicts;
+            *claim_count += if is_cleared { undecided.len() } else { claim.len() } as u64;
             if !undecided.is_empty() {
                 *failure_count += claim
                     .iter()

@@ -12,6 +12,7 @@ use super::{PolicyHistory, ReauditPost, ReauditStatus, RuleVersion, Start};
 use crate::AuditorId;
 use crate::custody::jobs::Access;
 use crate::custody::reshare::{CampaignId, Resharing, Scope};
+use crate::custody::round::compute_retry_delay_ms;
 use crate::custody::{Context, CustodyEvent, JobId, PositionSet};
 
 /// The most positions in one job. A vote on all of them fits in a ledger entry.
@@ -26,12 +27,8 @@ const TARGET_DURATION_MS: Range<u64> = 6000..12_000;
 const MAX_RETRY_COUNT: usize = 64;
 /// The most disjoint ranges that requests can leave.
 const MAX_REQUESTED_RANGE_COUNT: usize = 256;
-/// A batch that is unsettled for this long no longer holds up the positions after it.
-const STUCK_BATCH_AGE_MS: u64 = 30_000;
 /// A resharing that takes longer is cancelled, so that the rows that it moved get their verdicts.
 const REPAIR_TIMEOUT_MS: u64 = 120_000;
-const MIN_RETRY_DELAY_MS: u64 = 250;
-const MAX_RETRY_DELAY_MS: u64 = 60_000;
 /// How long an auditor that was silent is left out.
 const SUSPICION_LIFETIME_MS: u64 = 60_000;
 
@@ -227,7 +224,7 @@ impl Task {
                     end = end.min(batch.positions.start)
                 }
                 Some(batch) => {
-                    if now_ms - batch.ordered_at.time_ms > STUCK_BATCH_AGE_MS {
+                    if batch.is_stuck(context.now) {
                         self.split_piece(start, end.min(batch.positions.end));
                     }
                     continue;
@@ -308,8 +305,13 @@ impl Task {
             let is_overloaded = context.is_congested() || pace == Pace::Overloaded && may_shrink;
             if !is_overloaded {
                 let (ranges, positions) = (vec![piece.range.clone()], piece.positions.clone());
-                let scope =
-                    Scope { ranges, max_holder_count: COMMITTEE_SIZE as u8, avoided, positions };
+                let scope = Scope {
+                    ranges,
+                    max_holder_count: COMMITTEE_SIZE as u8,
+                    avoided,
+                    positions,
+                    overdue_ms: None,
+                };
                 piece.repair = Some(resharing.request_repair(context, scope));
                 piece.due_ms = now_ms + REPAIR_TIMEOUT_MS;
             }
@@ -339,7 +341,7 @@ fn adapt_budget(budget: u64, pace: Pace) -> u64 {
 fn get_retry_delay_ms(failure_count: u32) -> u64 {
     match failure_count / 4 {
         0 => 0,
-        exponent => (MIN_RETRY_DELAY_MS << exponent.min(16)).min(MAX_RETRY_DELAY_MS),
+        exponent => compute_retry_delay_ms(exponent),
     }
 }
 

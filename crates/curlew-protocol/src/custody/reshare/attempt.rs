@@ -2,18 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use std::ops::Range;
-
 use curlew_crypto::{COMMITTEE_SIZE, Digest, THRESHOLD};
 use serde::{Deserialize, Serialize};
 
-use super::campaign::{CampaignId, Piece, Progress, get_target_row_count};
+use super::campaign::{Campaign, CampaignId, Piece, Progress};
+use super::evidence::Evidence;
+use super::planning::{Assignment, Planner};
 use super::suspects::Suspects;
-use super::{Commit, Plan, ReshareEvent, ResharePost, Start, Stored, TagResults};
-use crate::custody::round::{Round, count_firms, count_firms_by_position};
+use super::{Commit, ReshareEvent, ResharePost, Start, Stored, TagResults};
+use crate::custody::round::{Round, count_firms_by_position};
 use crate::custody::{Context, CustodyEvent, JobId, PositionSet};
-use crate::roster::Status;
-use crate::{ACCEPTANCE_QUORUM, AuditorId, Draw, NodeId};
+use crate::ledger::Instant;
+use crate::{ACCEPTANCE_QUORUM, AuditorId, Draw};
 
 const PLAN_HAS_BEACON: &str = "the beacon of the plan precedes the next block";
 
@@ -29,34 +29,16 @@ enum Step {
     },
 }
 
-/// What the claims showed.
-#[derive(Default, Serialize, Deserialize)]
-struct Assignment {
-    positions: PositionSet,
-    excluded: Vec<AuditorId>,
-    generation: u64,
-    beacon: Option<Digest>,
-    /// Positions with too few claims that absent auditors could complete.
-    uncertain_count: u64,
-    stranded_count: u64,
-    /// Whether so many firms are absent that a row could have no claim at all.
-    may_miss_rows: bool,
-    /// The end of the range, if the job leaves that to another.
-    remainder: Option<Range<u64>>,
-}
-
 #[derive(Serialize, Deserialize)]
 pub(super) struct Attempt {
     job: JobId,
     pub(super) campaign: CampaignId,
     pub(super) piece: Piece,
-    avoided: Vec<AuditorId>,
-    /// The auditors that can hold a share and are not asked, because they are evicted.
-    evicted: Vec<AuditorId>,
-    ambiguous: Vec<AuditorId>,
+    planner: Planner,
     roster_version: u32,
-    start_height: u64,
-    max_row_count: usize,
+    started_at: Instant,
+    /// What the steps so far hold against whom.
+    evidence: Evidence,
     step: Step,
     assignment: Assignment,
 }
@@ -65,31 +47,23 @@ impl Attempt {
     pub(super) fn start(
         context: &mut Context<'_>,
         job: JobId,
-        campaign: CampaignId,
+        campaign: &Campaign,
         piece: Piece,
         start: Start,
         suspects: &Suspects,
     ) -> Self {
-        let network = context.network;
-        let evicted = suspects.list_evicted(network);
-        let expected = (network.auditors())
-            .filter(|&auditor| !start.selector.losses.is_permanent(auditor))
-            .filter(|auditor| !evicted.contains(auditor));
-        let avoided = start.selector.avoided.clone();
-        let step = Step::Claiming(Round::open(context.now, job, expected));
-        let max_row_count = get_target_row_count(network, start.has_flows) as usize * 3 / 2;
+        let planner =
+            Planner::new(context, &campaign.scope, &start, piece.retries.strategy, suspects);
+        let step = Step::Claiming(Round::open(context.now, job, planner.expected.iter().copied()));
         context.emit(CustodyEvent::Reshare(job, ReshareEvent::Started(Box::new(start))));
-        let roster_version = network.roster_id().version;
         Self {
             job,
-            campaign,
+            campaign: campaign.status.id,
             piece,
-            avoided,
-            ambiguous: evicted.iter().copied().filter(|&id| suspects.is_ambiguous(id)).collect(),
-            evicted,
-            roster_version,
-            start_height: context.now.height,
-            max_row_count,
+            planner,
+            roster_version: context.network.roster_id().version,
+            started_at: context.now,
+            evidence: Evidence::default(),
             step,
             assignment: Assignment::default(),
         }
@@ -124,43 +98,72 @@ impl Attempt {
     }
 
     /// Takes the next step if the current round is closed, and returns the result once there is one.
+    /// The `damaged` auditors have reported corrupt rows that are not repaired yet.
     pub(super) fn advance(
         &mut self,
         context: &mut Context<'_>,
         suspects: &mut Suspects,
+        damaged: &[AuditorId],
+    ) -> Option<Progress> {
+        let mut progress = self.advance_step(context, suspects, damaged)?;
+        progress.duration_ms = context.now.time_ms - self.started_at.time_ms;
+        if progress.moved_count < progress.planned_count {
+            progress.named_firms = self.evidence.count_reporters(context.network);
+        }
+        // Scattered delays must not add up to an eviction, so only a failed retry counts.
+        if self.piece.retries.attempt_count > 0 && 2 * progress.moved_count < progress.planned_count
+        {
+            suspects.record_complaints(context, self.started_at.height, &self.evidence);
+        }
+        Some(progress)
+    }
+
+    fn advance_step(
+        &mut self,
+        context: &mut Context<'_>,
+        suspects: &mut Suspects,
+        damaged: &[AuditorId],
     ) -> Option<Progress> {
         // The commit repeats the draw, so the roster must be that of the plan.
         if context.network.roster_id().version != self.roster_version {
             return Some(Progress::default());
         }
         // An auditor from which a liar withholds a message must still be in time.
-        let (now, timeout_ms) = (context.now, self.piece.get_receive_timeout());
+        let (now, timeout_ms) = (context.now, self.piece.retries.get_receive_timeout());
+        let start_height = self.started_at.height;
         let (event, step) = match &mut self.step {
             Step::Claiming(round) if round.is_closed(context) => {
                 let stragglers = round.list_stragglers(context);
-                suspects.record_absences(context, self.start_height, stragglers);
-                let absent: Vec<_> =
-                    round.list_absent().chain(self.evicted.iter().copied()).collect();
+                suspects.record_absences(context, start_height, stragglers);
                 let claims = std::mem::take(&mut round.posts);
-                let Some(plan) = self.create_plan(context, &claims, &absent, suspects) else {
-                    return Some(self.summarize(0));
-                };
-                let round = Round::open(now, self.job, claims.into_keys())
+                let (assignment, plan) =
+                    self.planner.create_plan(context, &mut self.piece, claims, suspects, damaged);
+                self.assignment = assignment;
+                let Some(plan) = plan else { return Some(self.summarize(0)) };
+                let round = Round::open(now, self.job, self.assignment.participants.clone())
                     .extend_straggler_timeout(timeout_ms);
                 (ReshareEvent::Planned(Box::new(plan)), Step::Freezing(round))
             }
             Step::Freezing(round) if round.is_closed(context) => {
-                suspects.record_absences(context, self.start_height, round.list_absent());
+                self.evidence.absent.extend(suspects.record_absences(
+                    context,
+                    start_height,
+                    round.list_absent(),
+                ));
                 let participants: Vec<_> = round.posts.keys().copied().collect();
                 let round = Round::open(now, self.job, participants.iter().copied())
                     .extend_straggler_timeout(timeout_ms);
                 (ReshareEvent::Challenged { participants }, Step::Storing(round))
             }
             Step::Storing(round) if round.is_closed(context) => {
-                suspects.record_absences(context, self.start_height, round.list_absent());
+                self.evidence.absent.extend(suspects.record_absences(
+                    context,
+                    start_height,
+                    round.list_absent(),
+                ));
                 let stored = std::mem::take(&mut round.posts);
                 let reports: Vec<_> = stored.iter().map(|(&id, post)| (id, &post.blame)).collect();
-                suspects.record_blame(context, self.start_height, &reports);
+                self.evidence.reports = suspects.record_blame(context, start_height, &reports);
                 let tagged = self.list_reported(context, &stored, |post| &post.tagged);
                 // A key is spent only on a row that can still be committed.
                 let (tagged, _) = self.count_holders(context, &stored, &tagged, &BTreeSet::new());
@@ -183,82 +186,6 @@ impl Attempt {
         self.step = step;
         context.emit(CustodyEvent::Reshare(self.job, event));
         None
-    }
-
-    /// Returns `None` if nothing can move.
-    fn create_plan(
-        &mut self,
-        context: &Context<'_>,
-        claims: &BTreeMap<AuditorId, PositionSet>,
-        absent: &[AuditorId],
-        suspects: &Suspects,
-    ) -> Option<Plan> {
-        let (network, range) = (context.network, self.piece.range.clone());
-        let absent_firm_count = count_firms(network, absent.iter().copied());
-        let counts = count_firms_by_position(
-            network,
-            range.clone(),
-            claims.iter().map(|(&id, set)| (id, set)),
-        );
-        let (mut positions, assignment) = (Vec::new(), &mut self.assignment);
-        for (position, count) in range.zip(counts.into_iter().map(usize::from)) {
-            match count {
-                0 => {}
-                // The claims are cheap, so the range can be far longer than a job is able to move.
-                THRESHOLD.. if positions.len() == self.max_row_count => {
-                    assignment.remainder =
-                        Some(position..std::mem::replace(&mut self.piece.range.end, position));
-                    break;
-                }
-                THRESHOLD.. => positions.push(position),
-                _ if count + absent_firm_count >= THRESHOLD => assignment.uncertain_count += 1,
-                _ => assignment.stranded_count += 1,
-            }
-        }
-        // Only a leaver's own word keeps it from retiring, or any liar could.
-        if !self.avoided.is_empty() {
-            let held = self.avoided.iter().filter_map(|auditor| claims.get(auditor));
-            let held = held.flat_map(|set| set.iter_range(self.piece.range.clone()));
-            assignment.stranded_count =
-                held.filter(|position| positions.binary_search(position).is_err()).count() as u64;
-        }
-        assignment.may_miss_rows = absent_firm_count >= THRESHOLD;
-        assignment.positions = PositionSet::from_ascending(&positions);
-        assignment.generation = context.now.height;
-
-        // Suspended and suspected auditors get seats only if the others span too few firms.
-        let suspects = suspects.list();
-        let active = (claims.keys().copied())
-            .filter(|&id| network.get_status(NodeId::Auditor(id)) == Some(Status::Active));
-        let candidates = active.clone().filter(|id| !self.avoided.contains(id));
-        let preferred = candidates
-            .clone()
-            .filter(|id| !suspects.contains(id) && !context.suspended.contains(id));
-        // A request avoids auditors on a hint, which must not keep rows with an evicted holder.
-        let last_resort = active.filter(|_| !self.evicted.is_empty());
-        let receivers =
-            [preferred.collect::<BTreeSet<_>>(), candidates.collect(), last_resort.collect()]
-                .into_iter()
-                .find(|receivers| {
-                    count_firms(network, receivers.iter().copied()) >= COMMITTEE_SIZE
-                })?;
-        assignment.excluded = network.auditors().filter(|id| !receivers.contains(id)).collect();
-        let is_retry = self.piece.attempt_count > 0;
-        (!positions.is_empty()).then(|| Plan {
-            positions: assignment.positions.clone(),
-            holders: claims.iter().filter(|(_, set)| !set.is_empty()).map(|(&id, _)| id).collect(),
-            non_holders: claims
-                .iter()
-                .filter(|(_, set)| set.is_empty())
-                .map(|(&id, _)| id)
-                .collect(),
-            excluded: assignment.excluded.clone(),
-            is_diagnostic: is_retry || !suspects.is_empty(),
-            suspects: if self.piece.ignores_suspicion() { Vec::new() } else { suspects },
-            evicted: self.evicted.clone(),
-            ambiguous: self.ambiguous.clone(),
-            receive_timeout_ms: self.piece.get_receive_timeout(),
-        })
     }
 
     /// Returns the positions of the plan that the auditors of at least 4 firms list. The 6 holders
@@ -354,6 +281,7 @@ impl Attempt {
         let progress = Progress {
             unverified_count: unverified.len() as u64,
             failed_tag_count: failed_tags.len() as u64,
+            has_missing_seats: !missing.is_empty(),
             ..self.summarize(positions.len())
         };
         let (generation, excluded) = (*generation, excluded.clone());

@@ -1,14 +1,15 @@
 //! A request to move rows, which is worked off in pieces of bounded size.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
 use serde::{Deserialize, Serialize};
 
+use super::retry::Retries;
 use super::{Selector, Start};
 use crate::custody::{Context, Losses, PositionSet, TOTALS_START};
-use crate::{AuditorId, Network};
+use crate::{AuditorId, FirmId, Network};
 
 /// The number of records that one auditor should receive in one job. It bounds the job's memory
 /// and amortizes its messages, of which every pair of auditors exchanges two.
@@ -17,12 +18,7 @@ const TARGET_ROW_COUNT: u64 = 10_240;
 const MAX_PIECE_LENGTH: u64 = 3 << 19;
 /// A campaign takes on no new range while this many pieces wait for a retry.
 const MAX_RETRY_COUNT: usize = 1024;
-/// A batch that is unsettled for this long no longer holds up the positions after it.
-const STUCK_BATCH_AGE_MS: u64 = 30_000;
 const MAX_SPACING: u64 = 1000 * MAX_PIECE_LENGTH;
-const MIN_RECEIVE_TIMEOUT_MS: u64 = 4000;
-const MIN_RETRY_DELAY_MS: u64 = 250;
-const MAX_RETRY_DELAY_MS: u64 = 60_000;
 
 /// Identifies a campaign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -83,6 +79,8 @@ pub(crate) struct Scope {
     pub(crate) avoided: Vec<AuditorId>,
     /// If present, only these rows move.
     pub(crate) positions: Option<PositionSet>,
+    /// The ledger time from which jobs are [overdue](super::Plan::is_overdue).
+    pub(crate) overdue_ms: Option<u64>,
 }
 
 /// A range that one job attempts.
@@ -90,10 +88,7 @@ pub(crate) struct Scope {
 pub(super) struct Piece {
     pub(super) range: Range<u64>,
     pub(super) max_holder_count: u8,
-    pub(super) attempt_count: u32,
-    /// The number of consecutive attempts that moved nothing.
-    failure_count: u32,
-    due_ms: u64,
+    pub(super) retries: Retries,
     exception_count: u64,
 }
 
@@ -109,6 +104,11 @@ pub(super) struct Progress {
     pub(super) stranded_count: u64,
     pub(super) unverified_count: u64,
     pub(super) failed_tag_count: u64,
+    /// Whether some of the moved rows have only 6 holders.
+    pub(super) has_missing_seats: bool,
+    pub(super) duration_ms: u64,
+    /// The firms that may have made planned rows fail, each with the number of firms that name it.
+    pub(super) named_firms: BTreeMap<FirmId, u32>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -123,6 +123,7 @@ pub(super) struct Campaign {
     /// The ranges not yet attempted, fewest holders first.
     untried: VecDeque<Piece>,
     retries: Vec<Piece>,
+    was_last_piece_stalled: bool,
     pub(super) running_job_count: usize,
     pub(super) last_start_height: u64,
 }
@@ -136,17 +137,6 @@ pub(super) fn get_target_row_count(network: &Network, has_flows: bool) -> u64 {
 }
 
 impl Piece {
-    /// It grows after attempts that moved nothing, in case the network is just slow.
-    pub(super) fn get_receive_timeout(&self) -> u64 {
-        MIN_RECEIVE_TIMEOUT_MS << self.failure_count.min(2)
-    }
-
-    /// Whether suspects deal like other holders. A liar can make all other holders of a row
-    /// suspects, and would then deal it in every attempt.
-    pub(super) fn ignores_suspicion(&self) -> bool {
-        self.failure_count > 0 && self.failure_count.is_multiple_of(2)
-    }
-
     fn len(&self) -> u64 {
         self.range.end - self.range.start
     }
@@ -168,9 +158,7 @@ impl Campaign {
             scope.ranges.iter().filter(|range| !range.is_empty()).map(move |range| Piece {
                 range: range.clone(),
                 max_holder_count,
-                attempt_count: 0,
-                failure_count: 0,
-                due_ms: 0,
+                retries: Retries::default(),
                 exception_count: 0,
             })
         });
@@ -206,6 +194,7 @@ impl Campaign {
             spacing,
             untried,
             retries,
+            was_last_piece_stalled: false,
             running_job_count: 0,
             last_start_height: 0,
         }
@@ -218,8 +207,14 @@ impl Campaign {
     /// Whether every claimed row has moved. While 4 firms have an absent auditor the campaign still
     /// does not finish, because those auditors could hold further rows.
     pub(super) fn has_moved_claimed_rows(&self) -> bool {
-        let has_moved = |piece: &Piece| piece.attempt_count > 0 && piece.exception_count == 0;
+        let has_moved =
+            |piece: &Piece| piece.retries.attempt_count > 0 && piece.exception_count == 0;
         self.untried.is_empty() && self.running_job_count == 0 && self.retries.iter().all(has_moved)
+    }
+
+    /// Whether a checkpoint waits for the campaign.
+    pub(super) fn has_deadline(&self) -> bool {
+        self.scope.overdue_ms.is_some()
     }
 
     /// Whether the campaign runs even while the network is congested.
@@ -227,7 +222,7 @@ impl Campaign {
         !matches!(self.status.purpose, Purpose::MissingSeats | Purpose::Refresh)
     }
 
-    /// Lower runs first: what a checkpoint or re-audit waits for, then the fewest holders.
+    /// Lower runs first: a request, then the fewest holders.
     pub(super) fn get_priority(&self) -> (bool, u8) {
         let pieces = self.untried.front().into_iter().chain(&self.retries);
         let holder_count = pieces.map(|piece| piece.max_holder_count).min();
@@ -248,18 +243,24 @@ impl Campaign {
             !context.unsettled.iter().any(|batch| overlaps(&batch.positions))
         };
         let mut try_piece = |piece: &Piece| {
-            (piece.due_ms <= context.now.time_ms && is_settled(context, piece))
+            (piece.retries.due_ms <= context.now.time_ms && is_settled(context, piece))
                 .then(|| lock(context, piece))?
         };
-        let mut retries = self.retries.iter().enumerate();
-        if let Some((index, job)) =
-            retries.find_map(|(index, piece)| Some((index, try_piece(piece)?)))
-        {
-            return Some((self.retries.remove(index), job));
-        }
-        let job =
-            try_piece(self.untried.front().filter(|_| self.retries.len() < MAX_RETRY_COUNT)?)?;
-        Some((self.untried.pop_front()?, job))
+        // Stalled pieces take turns with new ones, so that neither kind can starve the other.
+        let find_retry = |try_piece: &mut dyn FnMut(&Piece) -> Option<T>, is_stalled| {
+            let retries = self.retries.iter().enumerate();
+            let mut retries = retries.filter(|(_, it)| it.retries.is_stalled() == is_stalled);
+            retries.find_map(|(index, piece)| Some((Some(index), try_piece(piece)?)))
+        };
+        let untried = self.untried.front().filter(|_| self.retries.len() < MAX_RETRY_COUNT);
+        let is_stalled_first = !self.was_last_piece_stalled;
+        let (index, job) = find_retry(&mut try_piece, false)
+            .or_else(|| is_stalled_first.then(|| find_retry(&mut try_piece, true))?)
+            .or_else(|| Some((None, try_piece(untried?)?)))
+            .or_else(|| (!is_stalled_first).then(|| find_retry(&mut try_piece, true))?)?;
+        let piece = index.map(|it| self.retries.remove(it)).or_else(|| self.untried.pop_front())?;
+        self.was_last_piece_stalled = piece.retries.is_stalled();
+        Some((piece, job))
     }
 
     /// Cuts the first untried range to the size of a job, and returns whether that piece was set
@@ -278,10 +279,8 @@ impl Campaign {
         if !has_flows {
             split = split.min(flow_start);
         }
-        let stuck = context.unsettled.iter().find(|batch| {
-            batch.positions.end > start
-                && context.now.time_ms - batch.ordered_at.time_ms > STUCK_BATCH_AGE_MS
-        });
+        let stuck = (context.unsettled.iter())
+            .find(|batch| batch.positions.end > start && batch.is_stuck(context.now));
         let starts_stuck = stuck.is_some_and(|batch| batch.positions.start <= start);
         if let Some(Range { start, end }) = stuck.map(|batch| &batch.positions) {
             split = split.min(if starts_stuck { *end } else { *start });
@@ -311,11 +310,16 @@ impl Campaign {
     }
 
     /// Records the end of a job on `piece`, and schedules a retry unless it is complete.
-    pub(super) fn record_progress(&mut self, now_ms: u64, mut piece: Piece, progress: &Progress) {
+    pub(super) fn record_progress(
+        &mut self,
+        context: &Context<'_>,
+        mut piece: Piece,
+        progress: &Progress,
+    ) {
         if let Some(range) = progress.remainder.clone() {
             self.untried.push_front(Piece { range, exception_count: 0, ..piece.clone() });
         }
-        if piece.attempt_count == 0 && progress.remainder.is_some() | progress.is_complete {
+        if piece.retries.attempt_count == 0 && progress.remainder.is_some() | progress.is_complete {
             let spacing = 1000 * piece.len() / progress.planned_count.max(1);
             self.spacing = spacing.clamp(1000, MAX_SPACING);
         }
@@ -327,15 +331,19 @@ impl Campaign {
         let is_last_pass = piece.max_holder_count == self.scope.max_holder_count;
         let exception_count = if is_last_pass { progress.exception_count } else { 0 };
         status.exception_count = status.exception_count - piece.exception_count + exception_count;
-        if progress.is_complete || !is_last_pass && piece.failure_count > 0 {
+        if progress.is_complete || !is_last_pass && piece.retries.failure_count > 0 {
             status.finished_position_count += piece.len();
             status.stranded_count += if is_last_pass { progress.stranded_count } else { 0 };
             return;
         }
-        (piece.attempt_count, piece.exception_count) = (piece.attempt_count + 1, exception_count);
-        piece.failure_count = if progress.moved_count == 0 { piece.failure_count + 1 } else { 0 };
-        let delay_ms = MIN_RETRY_DELAY_MS << (piece.failure_count / 2).min(16);
-        piece.due_ms = now_ms + delay_ms.min(MAX_RETRY_DELAY_MS);
+        piece.exception_count = exception_count;
+        // A checkpoint or a re-audit waits for a request, and has its own reason to avoid an auditor.
+        let is_request = status.purpose == Purpose::Request;
+        let count_prior_strikes = |firm| {
+            let mut avoided = self.scope.avoided.iter().map(|&id| context.network.get_firm(id));
+            u32::from(is_request) + u32::from(is_request && avoided.any(|it| it == Some(firm)))
+        };
+        piece.retries.record_attempt(context.now.time_ms, progress, count_prior_strikes);
         self.retries.push(piece);
     }
 }

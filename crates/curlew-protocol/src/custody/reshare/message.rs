@@ -42,7 +42,7 @@ pub struct Start {
 pub struct Plan {
     /// The positions that the auditors of at least 4 firms claimed.
     pub positions: PositionSet,
-    /// The auditors whose claim lists any position, in ascending order.
+    /// The auditors that take part as old holders, in ascending order.
     pub holders: Vec<AuditorId>,
     /// The auditors left out of the draw, in ascending order.
     pub excluded: Vec<AuditorId>,
@@ -55,8 +55,15 @@ pub struct Plan {
     /// The auditors whose claim is empty, in ascending order. By their own word they hold none of
     /// the positions, also where a row still names them.
     pub non_holders: Vec<AuditorId>,
-    /// The evicted auditors that 2 liars could have framed; see [`Blame::ambiguous`].
+    /// The holders that have reported corrupt rows, each with the positions that it claimed. They
+    /// hold none of the others.
+    pub partial_claims: Vec<(AuditorId, PositionSet)>,
+    /// The auditors that count as absent on evidence that 2 liars could have fabricated: some
+    /// evicted ones (see [`Blame::ambiguous`]), and those that only this attempt omits.
     pub ambiguous: Vec<AuditorId>,
+    /// Whether a checkpoint has waited so long that unspent repair keys are used also on a row
+    /// whose fifth holder is only away.
+    pub is_overdue: bool,
     /// How long an auditor waits for the messages of one round.
     pub receive_timeout_ms: u64,
 }
@@ -118,6 +125,19 @@ pub struct Blame {
     /// Auditors that are accused or in dispute because of an outlier among only 6 values. Two
     /// liars among the other 5 can make an honest value that outlier.
     pub ambiguous: Vec<AuditorId>,
+}
+
+impl Blame {
+    /// Returns a copy with at most `max_count` items in each list.
+    pub(super) fn truncate(&self, max_count: usize) -> Self {
+        let copy = |ids: &[AuditorId]| ids.iter().copied().take(max_count).collect();
+        Self {
+            accused: copy(&self.accused),
+            disputes: self.disputes.iter().copied().take(max_count).collect(),
+            suspected: copy(&self.suspected),
+            ambiguous: copy(&self.ambiguous),
+        }
+    }
 }
 
 /// A new holder's acknowledgement.

@@ -6,7 +6,10 @@
 
 mod attempt;
 mod campaign;
+mod evidence;
 mod message;
+mod planning;
+mod retry;
 mod summary;
 mod suspects;
 
@@ -33,7 +36,8 @@ use crate::{AuditorId, Network};
 const MAX_RUNNING_JOB_COUNT: usize = 4;
 /// Missing seats are collected for this long, so that an outage starts few campaigns.
 const MISSING_SEAT_DELAY_MS: u64 = 5000;
-/// A campaign that has had no job for this many blocks goes first, whatever its priority.
+/// A campaign that has had no job for this many blocks goes first, whatever its priority, and
+/// among several the one that has waited longest.
 const MAX_STARVED_BLOCK_COUNT: u64 = 600;
 /// The number of finished campaigns that the status shows.
 const MAX_FINISHED_COUNT: usize = 32;
@@ -202,22 +206,19 @@ impl Resharing {
     pub(super) fn advance_jobs(&mut self, context: &mut Context<'_>) {
         let now_ms = context.now.time_ms;
         self.suspects.expire(now_ms);
+        let damaged = self.list_damaged();
         for (job, mut attempt) in std::mem::take(&mut self.attempts) {
-            let Some(progress) = attempt.advance(context, &mut self.suspects) else {
+            let Some(progress) = attempt.advance(context, &mut self.suspects, &damaged) else {
                 self.attempts.insert(job, attempt);
                 continue;
             };
-            if let Some(CustodyEvent::Reshare(committer, ReshareEvent::Committed(commit))) =
-                context.events.last()
-                && *committer == job
-                && !commit.missing.is_empty()
-            {
+            if progress.has_missing_seats {
                 self.record_missing_seats(attempt.piece.range.clone());
             }
             context.end_job(job);
             if let Some(campaign) = self.campaigns.get_mut(&attempt.campaign) {
                 campaign.running_job_count -= 1;
-                campaign.record_progress(now_ms, attempt.piece, &progress);
+                campaign.record_progress(context, attempt.piece, &progress);
             }
         }
         for (_, campaign) in self.campaigns.extract_if(.., |_, campaign| campaign.is_finished()) {
@@ -233,15 +234,28 @@ impl Resharing {
         }
     }
 
-    /// Starts the campaigns that are due, and jobs while there is room.
+    /// Starts the jobs that go before re-audits: those of the repair that a checkpoint waits for,
+    /// and of starved campaigns.
+    pub(super) fn start_priority_jobs(&mut self, context: &mut Context<'_>) {
+        self.start_campaign_jobs(context, true);
+    }
+
+    /// Starts the campaigns that are due, and other jobs while there is room.
     pub(super) fn start_jobs(&mut self, context: &mut Context<'_>) {
         self.start_due_campaigns(context);
+        self.start_campaign_jobs(context, false);
+    }
+
+    fn start_campaign_jobs(&mut self, context: &mut Context<'_>, has_priority: bool) {
         let height = context.now.height;
+        let get_rank = |campaign: &Campaign| match campaign.last_start_height {
+            _ if campaign.has_deadline() => 0,
+            last_height if height - last_height > MAX_STARVED_BLOCK_COUNT => last_height,
+            _ => u64::MAX,
+        };
         let mut campaigns: Vec<_> = self.campaigns.values_mut().collect();
-        campaigns.sort_by_key(|campaign| {
-            let is_starved = height - campaign.last_start_height > MAX_STARVED_BLOCK_COUNT;
-            (!is_starved, campaign.get_priority())
-        });
+        campaigns.retain(|campaign| (get_rank(campaign) < u64::MAX) == has_priority);
+        campaigns.sort_by_key(|campaign| (get_rank(campaign), campaign.get_priority()));
         for campaign in campaigns {
             // Jobs start a block apart, so that their steps interleave. Congestion causes missing
             // seats, so repairing them at once would make it worse.
@@ -255,8 +269,7 @@ impl Resharing {
                 (campaign.running_job_count, campaign.last_start_height) =
                     (campaign.running_job_count + 1, height);
                 let start = campaign.create_start(&piece, &self.losses, self.flow_start);
-                let attempt =
-                    Attempt::start(context, job, campaign.status.id, piece, start, &self.suspects);
+                let attempt = Attempt::start(context, job, campaign, piece, start, &self.suspects);
                 self.attempts.insert(job, attempt);
             }
         }
@@ -267,6 +280,15 @@ impl Resharing {
         let mut purposes = self.campaigns.values().map(|campaign| &campaign.status.purpose);
         self.missing_seats.iter().any(Option::is_some)
             || purposes.any(|purpose| matches!(purpose, Purpose::MissingSeats | Purpose::Damage(_)))
+    }
+
+    /// The auditors whose corrupt rows are being repaired.
+    fn list_damaged(&self) -> Vec<AuditorId> {
+        let get_auditor = |campaign: &Campaign| match campaign.status.purpose {
+            Purpose::Damage(auditor) => Some(auditor),
+            _ => None,
+        };
+        self.campaigns.values().filter_map(get_auditor).collect()
     }
 
     pub(super) fn list_campaigns(&self) -> Vec<CampaignStatus> {
@@ -315,7 +337,7 @@ impl Resharing {
 
     fn create_full_scope(&self, context: &Context<'_>, avoided: Vec<AuditorId>) -> Scope {
         let ranges = vec![self.totals.clone(), self.retained_start..context.next_position];
-        Scope { ranges, max_holder_count: INCOMPLETE_HOLDER_COUNT, avoided, positions: None }
+        Scope { ranges, max_holder_count: INCOMPLETE_HOLDER_COUNT, avoided, ..Scope::default() }
     }
 
     fn start_campaign(

@@ -3,25 +3,26 @@
 //! A *suspect* deals only where too few others remain and gets no new seat, which weakens no check.
 //! An *evicted* auditor counts as absent, which does. Two liars can fabricate evidence against an
 //! honest auditor only as an outlier among 6 values, so such an eviction is marked as *ambiguous*.
+//! An accusation by fewer firms is a *complaint*. Complaints of 4 firms add up to one accusation.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
+use curlew_crypto::THRESHOLD;
 use serde::{Deserialize, Serialize};
 
 use super::Blame;
+use super::evidence::Evidence;
 use crate::custody::Context;
-use crate::custody::round::{collect_confirmed, count_firms};
-use crate::{AuditorId, Network};
+use crate::custody::round::{MAX_LYING_FIRM_COUNT, collect_confirmed, count_firms};
+use crate::{AuditorId, FirmId, Network};
 
 /// How long the ledger remembers an auditor after the last job that pointed to it.
 const SUSPICION_LIFETIME_MS: u64 = 600_000;
 /// An honest auditor that crashes within a job is accused once.
 const EVICTION_ACCUSATION_COUNT: u32 = 2;
 
-const MAX_EVICTED_FIRM_COUNT: usize = 2;
 /// The honest firms among 4 that report an item, if 2 lie.
-const MIN_HONEST_REPORTER_COUNT: usize = THRESHOLD - MAX_EVICTED_FIRM_COUNT;
+const MIN_HONEST_REPORTER_COUNT: usize = THRESHOLD - MAX_LYING_FIRM_COUNT;
 /// The most items of one list that count. It bounds the work that one post causes.
 const MAX_BLAME_COUNT: usize = 1024;
 
@@ -38,27 +39,34 @@ struct Suspect {
     expiry_ms: u64,
 }
 
+/// The complaints about one auditor since its last accusation.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Suspects(BTreeMap<AuditorId, Suspect>);
+struct Complaints {
+    firms: BTreeSet<FirmId>,
+    is_ambiguous: bool,
+    expiry_ms: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Suspects {
+    suspects: BTreeMap<AuditorId, Suspect>,
+    complaints: BTreeMap<AuditorId, Complaints>,
+}
 
 impl Suspects {
     pub(super) fn list(&self) -> Vec<AuditorId> {
-        self.0.keys().copied().collect()
+        self.suspects.keys().copied().collect()
     }
 
     /// Returns the evicted auditors, in ascending order. More than the lying firms that resharing
-    /// tolerates point to a fault of the network, so then there are none. Nor are there any if too
-    /// few firms would remain for a committee, which would stop every job.
+    /// tolerates point to a fault of the network, so then there are none.
     pub(super) fn list_evicted(&self, network: &Network) -> Vec<AuditorId> {
-        let evicted = self.0.iter().filter(|(_, suspect)| {
+        let evicted = self.suspects.iter().filter(|(_, suspect)| {
             suspect.accusation_count >= EVICTION_ACCUSATION_COUNT
                 || count_firms(network, suspect.opponents.iter().copied()) >= THRESHOLD
         });
         let evicted: Vec<_> = evicted.map(|(&auditor, _)| auditor).collect();
-        let remaining = network.auditors().filter(|auditor| !evicted.contains(auditor));
-        if count_firms(network, evicted.iter().copied()) > MAX_EVICTED_FIRM_COUNT
-            || !evicted.is_empty() && count_firms(network, remaining) < COMMITTEE_SIZE
-        {
+        if count_firms(network, evicted.iter().copied()) > MAX_LYING_FIRM_COUNT {
             Vec::new()
         } else {
             evicted
@@ -66,26 +74,33 @@ impl Suspects {
     }
 
     pub(super) fn is_ambiguous(&self, auditor: AuditorId) -> bool {
-        self.0.get(&auditor).is_some_and(|suspect| suspect.is_ambiguous)
+        self.suspects.get(&auditor).is_some_and(|suspect| suspect.is_ambiguous)
+    }
+
+    /// The firms that have complained about `auditor`, which are fewer than 4.
+    pub(super) fn list_complainants(&self, auditor: AuditorId) -> impl Iterator<Item = FirmId> {
+        self.complaints.get(&auditor).into_iter().flat_map(|it| it.firms.iter().copied())
     }
 
     pub(super) fn expire(&mut self, now_ms: u64) {
-        self.0.retain(|_, suspect| now_ms < suspect.expiry_ms);
+        self.complaints.retain(|_, complaints| now_ms < complaints.expiry_ms);
+        self.suspects.retain(|_, suspect| now_ms < suspect.expiry_ms);
     }
 
-    /// Records what the auditors of at least 4 firms reported in the job of `start_height`.
+    /// Records what the auditors of at least 4 firms reported in the job of `start_height`, and
+    /// returns the reports that name anyone, or none if the network is the likelier cause.
     pub(super) fn record_blame(
         &mut self,
         context: &Context<'_>,
         start_height: u64,
         reports: &[(AuditorId, &Blame)],
-    ) {
+    ) -> Vec<(AuditorId, Blame)> {
         let accused = list_reported(context, reports, THRESHOLD, |blame| &blame.accused);
         // When values are late everywhere, nobody is to blame.
         if context.is_congested()
             || count_firms(context.network, accused.iter().copied()) >= THRESHOLD
         {
-            return;
+            return Vec::new();
         }
         for auditor in list_reported(context, reports, THRESHOLD, |blame| &blame.suspected) {
             self.add_suspect(context, auditor);
@@ -102,39 +117,73 @@ impl Suspects {
         for auditor in
             list_reported(context, reports, MIN_HONEST_REPORTER_COUNT, |blame| &blame.ambiguous)
         {
-            self.0.entry(auditor).and_modify(|suspect| suspect.is_ambiguous = true);
+            self.suspects.entry(auditor).and_modify(|suspect| suspect.is_ambiguous = true);
+        }
+        let naming = reports.iter().filter(|&&(_, blame)| *blame != Blame::default());
+        naming.map(|&(reporter, blame)| (reporter, blame.truncate(MAX_BLAME_COUNT))).collect()
+    }
+
+    /// Adds the accusations of the job of `start_height` to the earlier complaints.
+    pub(super) fn record_complaints(
+        &mut self,
+        context: &Context<'_>,
+        start_height: u64,
+        evidence: &Evidence,
+    ) {
+        for (firm, accused, is_ambiguous) in evidence.list_accusations(context.network) {
+            let complaints = self.complaints.entry(accused).or_default();
+            complaints.is_ambiguous |= is_ambiguous;
+            // Repeating a complaint does not keep the others alive.
+            if complaints.firms.insert(firm) {
+                complaints.expiry_ms = context.now.time_ms + SUSPICION_LIFETIME_MS;
+            }
+        }
+        let complete = self.complaints.extract_if(.., |_, it| it.firms.len() >= THRESHOLD);
+        for (auditor, Complaints { is_ambiguous, .. }) in Vec::from_iter(complete) {
+            if self.add_accusation(context, start_height, auditor) {
+                self.add_suspect(context, auditor).is_ambiguous |= is_ambiguous;
+            }
         }
     }
 
-    /// Accuses the auditors that report to the ledger and yet let a round time out.
+    /// Accuses the auditors that report to the ledger and yet let a round time out, and returns them.
     pub(super) fn record_absences(
         &mut self,
         context: &Context<'_>,
         start_height: u64,
         absent: impl Iterator<Item = AuditorId>,
-    ) {
+    ) -> Vec<AuditorId> {
         let absent: Vec<_> = absent.filter(|&auditor| !context.is_silent(auditor)).collect();
-        if !context.is_congested()
-            && count_firms(context.network, absent.iter().copied()) <= MAX_EVICTED_FIRM_COUNT
+        if context.is_congested()
+            || count_firms(context.network, absent.iter().copied()) > MAX_LYING_FIRM_COUNT
         {
-            absent
-                .into_iter()
-                .for_each(|auditor| self.add_accusation(context, start_height, auditor));
+            return Vec::new();
         }
+        for &auditor in &absent {
+            self.add_accusation(context, start_height, auditor);
+        }
+        absent
     }
 
     /// One restart fails the later rounds of every running job, so an accusation counts only in a
-    /// job that started after the previous one.
-    fn add_accusation(&mut self, context: &Context<'_>, start_height: u64, auditor: AuditorId) {
+    /// job that started after the previous one. Returns whether it counts.
+    fn add_accusation(
+        &mut self,
+        context: &Context<'_>,
+        start_height: u64,
+        auditor: AuditorId,
+    ) -> bool {
         let suspect = self.add_suspect(context, auditor);
-        if start_height >= suspect.accusation_height {
+        let is_new = start_height >= suspect.accusation_height;
+        if is_new {
             suspect.accusation_count += 1;
             suspect.accusation_height = context.now.height;
         }
+        is_new
     }
 
     fn add_suspect(&mut self, context: &Context<'_>, auditor: AuditorId) -> &mut Suspect {
-        let suspect = self.0.entry(auditor).or_default();
+        let suspect = self.suspects.entry(auditor).or_default();
         suspect.expiry_ms = context.now.time_ms + SUSPICION_LIFETIME_MS;
         suspect
     }

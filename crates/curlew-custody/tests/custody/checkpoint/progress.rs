@@ -1,0 +1,115 @@
+//! How long liars can delay a checkpoint, also through the repairs that it needs.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use curlew_protocol::AuditorId;
+use curlew_protocol::custody::reshare::ResharePost;
+use curlew_protocol::custody::{Motion, PostBody};
+use curlew_sim::{Config, JobBehaviour, JobLiar};
+
+use super::harness::*;
+use crate::support::crash_auditors;
+
+const ABSENT: AuditorId = AuditorId(8);
+const LIAR: AuditorId = AuditorId(4);
+/// With 30 s between checkpoints, this shows a breach within 60 s.
+const MAX_DURATION_MS: u64 = 30_000;
+
+fn list_seeds() -> std::ops::Range<u64> {
+    0..std::env::var("CURLEW_SEED_COUNT").map_or(1, |text| text.parse().unwrap())
+}
+
+/// Returns the virtual time that a day close takes with [`ABSENT`] down.
+fn time_close(harness: &mut Harness) -> u64 {
+    harness.pay_total(DAILY_LIMIT + 1);
+    crash_auditors(&mut harness.simulation, &[ABSENT]);
+    let start_ms = harness.simulation.now_ms();
+    assert!(!harness.close_day(DATE)[&GROUP].exposure);
+    harness.simulation.now_ms() - start_ms
+}
+
+#[test]
+fn liar_in_every_job_delays_no_breach_with_a_firm_down() {
+    for behaviour in JobBehaviour::ALL {
+        for probability in [0.05, 0.3, 1.0] {
+            for seed in list_seeds() {
+                let job_liars = [(LIAR, JobLiar { behaviour, probability })].into();
+                let config = Config { job_liars, ..create_config(seed, 12) };
+                let mut harness = Harness::start(config);
+                let duration_ms = time_close(&mut harness);
+                assert!(
+                    duration_ms < MAX_DURATION_MS,
+                    "{behaviour:?} at {probability}, seed {seed}: {duration_ms} ms"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn liar_that_withholds_from_two_auditors_in_each_round_delays_no_breach() {
+    for seed in list_seeds() {
+        let mut harness = Harness::start(create_config(seed, 12));
+        let mut victims = BTreeMap::<_, BTreeSet<_>>::new();
+        harness.simulation.set_fragment_filter(move |sender, recipient, fragment| {
+            let victims = victims.entry((fragment.job, fragment.round)).or_default();
+            sender != LIAR
+                || recipient == ABSENT
+                || victims.len() == 2
+                || !victims.insert(recipient)
+        });
+        let duration_ms = time_close(&mut harness);
+        assert!(duration_ms < MAX_DURATION_MS, "seed {seed}: {duration_ms} ms");
+    }
+}
+
+/// Makes `liars` send empty dealings, in checkpoints only.
+fn spoil_dealings(harness: &mut Harness, liars: &'static [AuditorId]) {
+    let attempts = harness.attempts.clone();
+    harness.simulation.set_fragment_filter(move |sender, _, fragment| {
+        if liars.contains(&sender) && attempts.borrow().contains_key(&fragment.job) {
+            fragment.bytes.clear();
+        }
+        true
+    });
+}
+
+#[test]
+fn liar_is_left_out_although_two_honest_auditors_are_evicted() {
+    let mut harness = Harness::start(create_config(0, 12));
+    harness.pay_total(DAILY_LIMIT + 1);
+    let frozen = PostBody::Reshare(ResharePost::Frozen);
+    harness.simulation.set_post_filter(move |post| post.auditor.0 >= 2 || post.body != frozen);
+    harness.simulation.approve_motion(&Motion::Refresh);
+    let evicted = [0, 1].map(|index| (AuditorId(index), true));
+    harness.wait_until(|harness| harness.simulation.get_status().suspects == evicted);
+    harness.simulation.set_post_filter(|_| true);
+    spoil_dealings(&mut harness, &[LIAR]);
+    let start_ms = harness.simulation.now_ms();
+    assert!(!harness.close_day(DATE)[&GROUP].exposure);
+    assert!(harness.simulation.now_ms() - start_ms < MAX_DURATION_MS);
+}
+
+#[test]
+fn second_liar_is_left_out_however_many_strikes_the_first_has() {
+    let mut harness = Harness::start(create_config(0, 9));
+    // With two firms down, no attempt can leave out the first liar.
+    let outage = crash_auditors(&mut harness.simulation, &[AuditorId(7), ABSENT]);
+    spoil_dealings(&mut harness, &[LIAR]);
+    harness.simulation.approve_motion(&Motion::CloseDay(DATE));
+    harness.wait_until(|harness| harness.list_attempts().len() == 24);
+    harness.simulation.end_fault(outage);
+    spoil_dealings(&mut harness, &[LIAR, AuditorId(1)]);
+    harness.wait_until(|harness| !harness.reports.is_empty());
+    assert!(harness.list_attempts().len() <= 28);
+}
+
+#[test]
+fn firm_that_delayed_a_checkpoint_is_not_on_the_next_committees() {
+    let mut harness = Harness::start(create_config(1, 8));
+    harness.pay_total(DAILY_LIMIT);
+    harness.simulation.set_fragment_filter(|sender, _, it| sender != LIAR || it.round != 6);
+    (0..5).for_each(|_| drop(harness.run_checkpoint()));
+    let committees = harness.list_attempts().into_iter().map(|it| it.list_members());
+    assert_eq!(committees.filter(|members| members.contains(&LIAR)).count(), 1);
+}
