@@ -52,13 +52,13 @@ pub fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     let identity = attach_tag_key(identity, member, config.tag_key_file.as_deref())?;
     identity.claim_data_directory(&config.node.data_directory)?;
     let index_directory = config.node.data_directory.join("index");
-    let index = Index::new(Arc::new(IndexStore::open(&index_directory)?));
+    let store = Arc::new(IndexStore::open(&index_directory)?);
     let result = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(WORKER_THREAD_COUNT)
         .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
         .enable_all()
         .build()?
-        .block_on(serve_gateway(config, identity, member, index));
+        .block_on(serve_gateway(config, identity, member, store));
     if let Some(GatewayError::Index(error)) =
         result.as_ref().err().and_then(|error| error.downcast_ref())
         && error.kind() == io::ErrorKind::InvalidData
@@ -73,8 +73,9 @@ async fn serve_gateway(
     config: GatewayConfig,
     identity: Identity,
     member: MemberId,
-    index: Index,
+    store: Arc<IndexStore>,
 ) -> anyhow::Result<()> {
+    let index = Index::new(store.clone());
     let Identity { network, keystore, .. } = identity.clone();
     let nonce = Tag::from_secret(&Secret::generate());
     let gateway = Gateway::new(network.clone(), member, keystore, index.clone(), nonce)?;
@@ -116,6 +117,9 @@ async fn serve_gateway(
             .await?;
     tokio::select! {
         result = tokio::spawn(driver.run(events, monitor)) => Ok(result??),
-        result = wait_for_shutdown() => result,
+        error = tokio::spawn(store.clone().flush_periodically()) => {
+            Err(GatewayError::Index(error?).into())
+        }
+        result = wait_for_shutdown() => result.and_then(|()| Ok(store.flush()?)),
     }
 }

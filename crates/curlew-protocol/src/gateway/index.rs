@@ -49,7 +49,8 @@ pub trait KeyValueStore: Send + Sync {
     /// Returns the value of `key`.
     fn get(&self, table: Table, key: &[u8]) -> io::Result<Option<Vec<u8>>>;
 
-    /// Returns the values of the keys from `first_key` on, in ascending order of key.
+    /// Returns the values of the keys from `first_key` on, in ascending order of key. It need not
+    /// support [`Table::Payments`].
     fn scan(
         &self,
         table: Table,
