@@ -5,6 +5,8 @@
 //! handshakes, whose signed content is longer than 64 bytes (RFC 8446, section 4.4.3), so neither
 //! kind of signature can stand in for the other.
 
+use std::collections::BTreeSet;
+
 use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::SeedableRng;
@@ -43,7 +45,7 @@ impl PublicKey {
 }
 
 /// A claim that `public_key` signed `digest`.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SignedDigest {
     /// The signer.
     pub public_key: PublicKey,
@@ -60,18 +62,21 @@ impl SignedDigest {
     }
 
     /// Returns whether each claim is valid. If all are, some hundred take a third of the time of
-    /// [`Self::verify`] each; otherwise each is checked again alone.
+    /// [`Self::verify`] each; otherwise each is checked again alone. Equal claims are checked once.
     pub fn verify_all(claims: &[Self]) -> Vec<bool> {
+        let distinct: BTreeSet<_> = claims.iter().collect();
         let (mut verifier, mut hasher) = (batch::Verifier::new(), Hasher::new("signature/batch"));
-        for Self { public_key, digest, signature } in claims {
+        for Self { public_key, digest, signature } in &distinct {
             verifier.queue((VerificationKeyBytes::from(public_key.0), signature.0.into(), digest));
             hasher = hasher.chain(public_key).chain(digest).chain(signature);
         }
         // The coefficients depend on every claim, so no signer can make two errors cancel.
-        if claims.len() > 1 && verifier.verify(ChaCha20Rng::from_seed(hasher.finish().0)).is_ok() {
+        let coefficients = ChaCha20Rng::from_seed(hasher.finish().0);
+        if distinct.len() > 1 && verifier.verify(coefficients).is_ok() {
             return vec![true; claims.len()];
         }
-        claims.iter().map(|claim| claim.verify().is_ok()).collect()
+        let valid: BTreeSet<_> = distinct.into_iter().filter(|it| it.verify().is_ok()).collect();
+        claims.iter().map(|claim| valid.contains(claim)).collect()
     }
 }
 
@@ -96,6 +101,8 @@ mod tests {
         claims[1].signature = claims[4].signature;
         claims[3].public_key = claims[2].public_key;
         assert_eq!(SignedDigest::verify_all(&claims), [true, false, true, false, true]);
+        let repeated = [1, 0, 1, 0].map(|index| claims[index]);
+        assert_eq!(SignedDigest::verify_all(&repeated), [false, true, false, true]);
         assert!(SignedDigest::verify_all(&[]).is_empty());
     }
 }

@@ -3,6 +3,8 @@
 //! A result holds a bounded number of bytes for each batch that changed, whatever the number of
 //! transactions, acknowledgements and votes behind the change.
 
+use std::sync::OnceLock;
+
 use bytes::Bytes;
 use curlew_beacon::{BeaconSignature, BeaconVerifier};
 use curlew_crypto::Digest;
@@ -244,18 +246,28 @@ pub struct CertifiedBlock {
     /// The result.
     pub result: BlockResult,
     signature: BeaconSignature,
-    event_tree: MerkleTree,
+    /// A follower needs it only for a proof, or for a block that too few ledger nodes confirm.
+    event_tree: OnceLock<MerkleTree>,
 }
 
 impl CertifiedBlock {
     /// Pairs `result` with `signature` without verifying it.
     pub fn new(result: BlockResult, signature: BeaconSignature) -> Self {
-        Self { event_tree: result.build_event_tree(), result, signature }
+        Self { event_tree: OnceLock::new(), result, signature }
+    }
+
+    fn get_event_tree(&self) -> &MerkleTree {
+        self.event_tree.get_or_init(|| self.result.build_event_tree())
     }
 
     /// Checks the signature.
     pub fn verify(&self, verifier: &BeaconVerifier) -> Result<(), UncertifiedError> {
-        verify_result(verifier, &self.result.header, Some(self.event_tree.root()), &self.signature)
+        verify_result(
+            verifier,
+            &self.result.header,
+            Some(self.get_event_tree().root()),
+            &self.signature,
+        )
     }
 
     /// The block's random beacon.
@@ -270,7 +282,7 @@ impl CertifiedBlock {
             event: self.result.events[event_index].clone(),
             event_index,
             event_count: self.result.events.len(),
-            siblings: self.event_tree.prove([event_index]),
+            siblings: self.get_event_tree().prove([event_index]),
             signature: self.signature,
         }
     }

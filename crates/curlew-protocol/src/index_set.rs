@@ -46,7 +46,7 @@ impl IndexSet {
 
     /// Whether the set has no index.
     pub fn is_empty(&self) -> bool {
-        *self == Self::default()
+        self.0.iter().fold(0, u64::bitor) == 0
     }
 
     /// The indices in ascending order.
@@ -116,10 +116,9 @@ impl Serialize for IndexSet {
         if serializer.is_human_readable() {
             return serializer.collect_seq(self.iter());
         }
-        let words = self.0.map(u64::to_le_bytes);
-        let bitmap = words.as_flattened();
-        let length = bitmap.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
-        serializer.serialize_bytes(&bitmap[..length])
+        let last_word = self.0.iter().rposition(|&word| word != 0);
+        let length = last_word.map_or(0, |last| 8 * last + self.0[last].ilog2() as usize / 8 + 1);
+        serializer.serialize_bytes(&self.0.map(u64::to_le_bytes).as_flattened()[..length])
     }
 }
 
@@ -206,6 +205,18 @@ impl Outcomes {
             fails_counterparty_limit: self.fails_counterparty_limit & indices,
             fails_sanctions: self.fails_sanctions & indices,
         }
+    }
+
+    /// Returns the outcomes that `other` lacks or contradicts.
+    #[must_use]
+    pub(crate) fn exclude_matches(&self, other: &Self) -> Self {
+        let differ = |own: IndexSet, other: IndexSet| (own - other) | (other - own);
+        self.select(
+            (self.indices - other.indices)
+                | differ(self.fails_well_formed, other.fails_well_formed)
+                | differ(self.fails_counterparty_limit, other.fails_counterparty_limit)
+                | differ(self.fails_sanctions, other.fails_sanctions),
+        )
     }
 
     /// Adds the outcomes of `other` for transactions that have none, and returns those transactions.

@@ -178,20 +178,35 @@ impl Tally {
         Outcome::IllFormed,
     ];
 
+    /// The index of `outcome` in [`Self::OUTCOMES`].
+    fn get_index(outcome: Outcome) -> usize {
+        match outcome {
+            Outcome::WellFormed { counterparty_limit, sanctions } => {
+                usize::from(!counterparty_limit) + 2 * usize::from(!sanctions)
+            }
+            Outcome::IllFormed => 4,
+        }
+    }
+
     /// Counts a vote and returns whether it is new.
     pub(crate) fn insert(&mut self, seat: Seat, outcome: Outcome) -> bool {
-        let index = Self::OUTCOMES.iter().position(|&candidate| candidate == outcome);
-        self.0[index.expect("OUTCOMES lists every outcome")].insert(seat)
+        self.0[Self::get_index(outcome)].insert(seat)
+    }
+
+    /// Whether 4 seats voted for `outcome`.
+    pub(crate) fn is_verdict(&self, outcome: Outcome) -> bool {
+        self.0[Self::get_index(outcome)].len() >= THRESHOLD
     }
 
     /// Returns the outcome that 4 seats voted for.
     pub(crate) fn get_verdict(&self) -> Option<Outcome> {
-        self.0.iter().position(|seats| seats.len() >= THRESHOLD).map(|index| Self::OUTCOMES[index])
+        Self::OUTCOMES.into_iter().find(|&outcome| self.is_verdict(outcome))
     }
 
     /// Returns the seats that voted for another outcome than `verdict`.
     pub(crate) fn get_dissenters(&self, verdict: Outcome) -> SeatSet {
-        let others = Self::OUTCOMES.iter().zip(self.0).filter(|&(&outcome, _)| outcome != verdict);
-        SeatSet(others.fold(0, |mask, (_, seats)| mask | seats.0))
+        let mut others = self.0;
+        others[Self::get_index(verdict)] = SeatSet::default();
+        SeatSet(others.iter().fold(0, |mask, seats| mask | seats.0))
     }
 }

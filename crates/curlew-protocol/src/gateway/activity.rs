@@ -1,8 +1,9 @@
 //! Bounded time series of the whole network's throughput and latency, in memory.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 
 use curlew_api::{ActivityInterval, ActivitySeries, TimeRange};
+use foldhash::HashMap;
 use hdrhistogram::Histogram;
 
 use super::register::Change;
@@ -24,7 +25,7 @@ pub struct Activity {
 impl Default for Activity {
     fn default() -> Self {
         let series = RESOLUTIONS.map(|(interval_ms, capacity)| Series::new(interval_ms, capacity));
-        Self { now_ms: 0, ordering_times_ms: HashMap::new(), series }
+        Self { now_ms: 0, ordering_times_ms: HashMap::default(), series }
     }
 }
 
@@ -60,10 +61,13 @@ impl Activity {
         let Some(ordered_ms) = self.ordering_times_ms.get(&record.first_position) else { return };
         let indices = *indices - record.statements;
         let verdicts = record.verdicts.select(indices);
+        let [verdict_count, violation_count, refused_count] =
+            [verdicts.indices(), verdicts.get_violations(), indices - record.accepted]
+                .map(|indices| indices.len() as u64);
         for series in &mut self.series {
-            series.record_verdicts(verdicts.indices().len() as u64, self.now_ms - ordered_ms);
-            series.current.violation_count += verdicts.get_violations().len() as u64;
-            series.current.refused_count += (indices - record.accepted).len() as u64;
+            series.record_verdicts(verdict_count, self.now_ms - ordered_ms);
+            series.current.violation_count += violation_count;
+            series.current.refused_count += refused_count;
         }
     }
 }

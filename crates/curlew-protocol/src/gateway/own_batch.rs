@@ -13,7 +13,7 @@ use crate::entry::TransactionRecord;
 use crate::evidence::Evidence;
 use crate::message::{Message, Outbox};
 use crate::pacing::Now;
-use crate::report::{SignedVote, Tally};
+use crate::report::{SignedVote, Tally, Vote};
 use crate::{AuditorId, Committee, IndexSet, NodeId, Outcomes};
 
 /// How long an accepted transaction may lack its verdict before the gateway tells the holders of
@@ -29,6 +29,30 @@ impl EventReference {
     }
 }
 
+/// The votes on each transaction of a batch.
+#[derive(Clone, Default)]
+pub(super) struct VoteCount {
+    tallies: Vec<Tally>,
+    pub(super) verdicts: Outcomes,
+}
+
+impl VoteCount {
+    fn add_vote(&mut self, committees: &[Committee], signed: &SignedVote) -> bool {
+        let outcomes = &signed.vote.outcomes;
+        let mut is_useful = false;
+        for (index, outcome) in outcomes.select(outcomes.indices() - self.verdicts.indices()).iter()
+        {
+            let seat = committees.get(index).and_then(|drawn| drawn.find_seat(signed.auditor));
+            let Some(seat) = seat else { continue };
+            is_useful |= self.tallies[index].insert(seat, outcome);
+            if self.tallies[index].is_verdict(outcome) {
+                self.verdicts.insert(index, outcome);
+            }
+        }
+        is_useful
+    }
+}
+
 pub(super) struct OwnBatch {
     pub(super) records: Vec<TransactionRecord>,
     pub(super) ordered_at: Now,
@@ -40,10 +64,9 @@ pub(super) struct OwnBatch {
     committees: Vec<Committee>,
     /// Kept while a transaction is undecided, for holders that reconnect.
     deals: Vec<(AuditorId, Bytes)>,
-    pub(super) tallies: Vec<Tally>,
     votes: Vec<SignedVote>,
-    /// The verdicts of `votes` and of the ledger. Votes can arrive before the acceptance does.
-    pub(super) verdicts: Outcomes,
+    /// The count of `votes`, with the ledger's verdicts. Votes can arrive before the acceptance does.
+    pub(super) count: VoteCount,
     relay_due_ms: Option<u64>,
 }
 
@@ -54,8 +77,8 @@ impl OwnBatch {
         ordering: EventReference,
         ordered_at: Now,
     ) -> Self {
+        let tallies = vec![Tally::default(); records.len()];
         Self {
-            tallies: vec![Tally::default(); records.len()],
             records,
             ordered_at,
             policy_version,
@@ -65,7 +88,7 @@ impl OwnBatch {
             committees: Vec::new(),
             deals: Vec::new(),
             votes: Vec::new(),
-            verdicts: Outcomes::default(),
+            count: VoteCount { tallies, verdicts: Outcomes::default() },
             relay_due_ms: None,
         }
     }
@@ -95,33 +118,31 @@ impl OwnBatch {
         self.deals = Vec::new();
     }
 
-    /// Adds `signed` to those of `tallies` that have no verdict, and returns whether any changed.
-    pub(super) fn tally_vote(&self, signed: &SignedVote, tallies: &mut [Tally]) -> bool {
-        let vote = &signed.vote;
-        if (Some(vote.proof_root), vote.policy_version) != (self.proof_root, self.policy_version) {
-            return false;
-        }
-        let undecided = vote.outcomes.select(vote.outcomes.indices() - self.verdicts.indices());
-        let mut is_useful = false;
-        for (index, outcome) in undecided.iter() {
-            let seat = self.committees.get(index).and_then(|drawn| drawn.find_seat(signed.auditor));
-            if let Some(seat) = seat.filter(|_| tallies[index].get_verdict().is_none()) {
-                is_useful |= tallies[index].insert(seat, outcome);
-            }
-        }
-        is_useful
+    /// Whether `vote` is on this batch's proofs and policy, and on a transaction without a verdict.
+    pub(super) fn is_relevant(&self, vote: &Vote) -> bool {
+        (Some(vote.proof_root), vote.policy_version) == (self.proof_root, self.policy_version)
+            && !(vote.outcomes.indices() - self.count.verdicts.indices()).is_empty()
     }
 
-    /// Counts `signed`, whose signature the caller has checked.
-    pub(super) fn add_verified_vote(&mut self, signed: SignedVote) {
-        let mut tallies = std::mem::take(&mut self.tallies);
-        self.tally_vote(&signed, &mut tallies);
-        for index in signed.vote.outcomes.indices().iter() {
-            if let Some(verdict) = tallies.get(index).and_then(Tally::get_verdict) {
-                self.verdicts.insert(index, verdict);
-            }
+    /// Whether `count` has a verdict for every transaction that is known to be accepted, or for all
+    /// of them while none is.
+    pub(super) fn is_decided_by(&self, count: &VoteCount) -> bool {
+        let decided = count.verdicts.indices();
+        match self.acceptance {
+            Some((_, accepted)) => (accepted - decided).is_empty(),
+            None => decided.len() == self.records.len(),
         }
-        self.tallies = tallies;
+    }
+
+    /// Adds `signed` to `count` for the transactions without a verdict, and returns whether that
+    /// changed any.
+    pub(super) fn tally_vote(&self, signed: &SignedVote, count: &mut VoteCount) -> bool {
+        self.is_relevant(&signed.vote) && count.add_vote(&self.committees, signed)
+    }
+
+    /// Counts `signed`, which is relevant and whose signature the caller has checked.
+    pub(super) fn add_verified_vote(&mut self, signed: SignedVote) {
+        self.count.add_vote(&self.committees, &signed);
         self.votes.push(signed);
     }
 
@@ -133,7 +154,7 @@ impl OwnBatch {
             return;
         }
         self.relay_due_ms = None;
-        let overdue = *accepted - self.verdicts.indices();
+        let overdue = *accepted - self.count.verdicts.indices();
         let committees = overdue.iter().filter_map(|index| self.committees.get(index));
         let holders: BTreeSet<_> =
             committees.flat_map(Committee::seats).map(|(_, holder)| holder).collect();

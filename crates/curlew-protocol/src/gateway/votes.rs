@@ -1,19 +1,26 @@
-//! Collects the holders' votes for a few milliseconds, so that their signatures are checked together.
+//! Collects the holders' votes until they decide their batches, so that few signatures are checked,
+//! and all of them together. No vote counts before its signature is checked.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use curlew_crypto::{SignedDigest, THRESHOLD};
+use curlew_crypto::SignedDigest;
 
-use super::{Gateway, PUBLICATION_INTERVAL_MS};
+use super::Gateway;
+use super::own_batch::VoteCount;
 use crate::AuditorId;
 use crate::report::SignedVote;
 
+/// The longest that a vote waits for those that decide the rest of its batch.
+const VOTE_LINGER_MS: u64 = 30;
 /// A full queue is counted at once, which bounds the signature checks that one forger can waste.
-const MAX_QUEUED_VOTE_COUNT: usize = 128;
+const MAX_QUEUED_VOTE_COUNT: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct VoteQueue {
     votes: Vec<SignedVote>,
+    /// The counts that the batches of `votes` reach if every signature is valid.
+    unverified_counts: BTreeMap<u64, VoteCount>,
     /// When the oldest of `votes` arrived.
     first_arrival_ms: u64,
     /// Auditors named by a vote with an invalid signature. Each of their votes is checked alone.
@@ -38,6 +45,12 @@ impl Gateway {
                 }
                 return;
             }
+            let batch = self.own_batches.get(&signed.vote.batch);
+            let Some(batch) = batch.filter(|batch| batch.is_relevant(&signed.vote)) else {
+                continue;
+            };
+            let count = queue.unverified_counts.entry(signed.vote.batch);
+            batch.tally_vote(&signed, count.or_insert_with(|| batch.count.clone()));
             if queue.votes.is_empty() {
                 queue.first_arrival_ms = now_ms;
             }
@@ -48,18 +61,23 @@ impl Gateway {
         }
     }
 
-    /// Returns when to call [`Self::count_queued_votes`]. Enough votes for a verdict wait only until
-    /// it could be published.
+    /// Returns when to call [`Self::count_queued_votes`]. Votes that decide all their batches wait
+    /// only until the verdicts could be published.
     pub(super) fn get_vote_due_time(&self) -> Option<u64> {
-        match self.vote_queue.votes.len() {
-            0 => None,
-            THRESHOLD.. => Some(self.publication_due_ms),
-            _ => Some(self.vote_queue.first_arrival_ms + PUBLICATION_INTERVAL_MS),
-        }
+        let VoteQueue { votes, unverified_counts, first_arrival_ms, .. } = &self.vote_queue;
+        let is_complete = unverified_counts.iter().all(|(batch, count)| {
+            self.own_batches.get(batch).is_none_or(|batch| batch.is_decided_by(count))
+        });
+        let due_ms =
+            if is_complete { self.publication_due_ms } else { first_arrival_ms + VOTE_LINGER_MS };
+        (!votes.is_empty()).then_some(due_ms)
     }
 
     pub(super) fn count_queued_votes(&mut self) {
-        let votes = std::mem::take(&mut self.vote_queue.votes);
+        self.vote_queue.unverified_counts.clear();
+        let mut votes = std::mem::take(&mut self.vote_queue.votes);
+        // Large votes leave more of the others redundant.
+        votes.sort_by_cached_key(|signed| Reverse(signed.vote.outcomes.indices().len()));
         self.count_votes(votes);
     }
 
@@ -84,11 +102,11 @@ impl Gateway {
 
     /// Removes and returns the `votes` that contribute to a verdict if all of them are valid.
     fn extract_useful_votes(&self, votes: &mut Vec<SignedVote>) -> Vec<SignedVote> {
-        let mut tallies_by_batch = BTreeMap::new();
+        let mut counts = BTreeMap::new();
         let is_useful = |signed: &mut SignedVote| {
             self.own_batches.get(&signed.vote.batch).is_some_and(|batch| {
-                let tallies = tallies_by_batch.entry(signed.vote.batch);
-                batch.tally_vote(signed, tallies.or_insert_with(|| batch.tallies.clone()))
+                let count = counts.entry(signed.vote.batch);
+                batch.tally_vote(signed, count.or_insert_with(|| batch.count.clone()))
             })
         };
         votes.extract_if(.., is_useful).collect()

@@ -137,16 +137,22 @@ impl OpenBatch {
         }) else {
             return;
         };
-        for (index, outcome) in vote.outcomes.select(acceptance.indices).iter() {
+        // A vote that agrees with a verdict changes nothing.
+        let outcomes = vote.outcomes.select(acceptance.indices).exclude_matches(&self.verdicts);
+        for (index, outcome) in outcomes.iter() {
             let (committee, tally) = (&self.committees[index], &mut self.tallies[index]);
             if !committee.find_seat(auditor).is_some_and(|seat| tally.insert(seat, outcome)) {
                 continue;
             }
             let known_verdict = self.verdicts.get(index);
             self.has_new_vote |= known_verdict.is_none();
-            let Some(verdict) = known_verdict.or_else(|| tally.get_verdict()) else { continue };
+            let new_verdict = tally.is_verdict(outcome).then_some(outcome);
+            let Some(verdict) = known_verdict.or(new_verdict) else { continue };
             self.verdicts.insert(index, verdict);
             let dissenters = tally.get_dissenters(verdict);
+            if dissenters.is_empty() {
+                continue;
+            }
             for (_, voter) in committee.seats().filter(|&(seat, _)| dissenters.contains(seat)) {
                 if self.false_voters.insert(voter) {
                     self.new_false_voters.push(voter);
@@ -195,7 +201,9 @@ impl OpenBatch {
         for (index, committee) in self.committees.iter().enumerate() {
             let seats = best.map(|candidate| candidate.seats[index]).unwrap_or_default();
             let absent = committee.seats().filter(|&(seat, _)| !seats.contains(seat));
-            if seats.len() >= ACCEPTANCE_QUORUM {
+            if seats.len() == COMMITTEE_SIZE {
+                continue;
+            } else if seats.len() >= ACCEPTANCE_QUORUM {
                 absent.for_each(|(_, auditor)| missing.entry(auditor).or_default().insert(index));
             } else {
                 let excused_count = absent.filter(|&(_, auditor)| is_suspended(auditor)).count();
