@@ -1,10 +1,11 @@
 //! The task that owns the gateway's state machine. Other tasks reach it through [`DriverHandle`].
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use curlew_protocol::gateway::{Gateway, GatewayError, JobOutput};
+use curlew_protocol::gateway::{Gateway, GatewayError, Job, JobOutput};
 use curlew_protocol::message::Message;
 use curlew_protocol::{Network, NodeId, codec};
 use curlew_rules::Policy;
@@ -23,6 +24,9 @@ use crate::process::Clock;
 const CALL_QUEUE_CAPACITY: usize = 256;
 /// The most transport events handled before the gateway sends what is due.
 const MAX_EVENTS_PER_ROUND: usize = 64;
+/// A job for at most this many payments takes about a millisecond and runs on the driver's task,
+/// which saves two wake-ups.
+const MAX_INLINE_PAYMENT_COUNT: usize = 32;
 /// How often the state of departed clients is freed.
 const CLEANUP_INTERVAL_MS: u64 = 1000;
 
@@ -119,8 +123,16 @@ impl Driver {
         mut monitor: Monitor,
     ) -> Result<(), GatewayError> {
         let mut cleanup_due_ms = 0;
+        // Registering a timer wakes the thread that polls the sockets, so one that is due earlier
+        // than necessary is kept.
+        let (mut timer, mut timer_due_ms) = (pin!(self.clock.sleep_until(0)), 0);
         loop {
             let previous_height = self.gateway.height();
+            let due_ms = self.gateway.poll_timeout();
+            if due_ms < timer_due_ms {
+                timer.set(self.clock.sleep_until(due_ms));
+                timer_due_ms = due_ms;
+            }
             tokio::select! {
                 Some(first) = events.recv() => {
                     let waiting = std::iter::from_fn(|| events.try_recv()).take(MAX_EVENTS_PER_ROUND);
@@ -131,7 +143,7 @@ impl Driver {
                     let output = output.expect("a job neither panics nor is cancelled");
                     self.gateway.handle_job_output(self.clock.now_ms(), output);
                 }
-                () = self.clock.sleep_until(self.gateway.poll_timeout()) => {}
+                () = &mut timer => timer_due_ms = u64::MAX,
             }
             let now_ms = self.clock.now_ms();
             self.gateway.handle_timeout(now_ms)?;
@@ -171,12 +183,24 @@ impl Driver {
         Ok(())
     }
 
+    fn start_jobs(&mut self) {
+        let jobs = self.gateway.poll_jobs();
+        let is_inline =
+            jobs.iter().map(Job::count_payments).sum::<usize>() <= MAX_INLINE_PAYMENT_COUNT;
+        for job in jobs {
+            if is_inline {
+                let output = self.hooks.run_job(job);
+                self.gateway.handle_job_output(self.clock.now_ms(), output);
+            } else {
+                let hooks = self.hooks.clone();
+                self.jobs.spawn_blocking(move || hooks.run_job(job));
+            }
+        }
+    }
+
     fn publish_output(&mut self, now_ms: u64, previous_height: u64) {
         self.roster.update_roster(self.gateway.network());
-        for job in self.gateway.poll_jobs() {
-            let hooks = self.hooks.clone();
-            self.jobs.spawn_blocking(move || hooks.run_job(job));
-        }
+        self.start_jobs();
         send_frames(&self.endpoint, self.gateway.poll_frames());
         if !*self.has_complete_index.borrow() && self.gateway.has_complete_index() {
             self.has_complete_index.send_replace(true);

@@ -1,9 +1,9 @@
 //! Routes the state changes of payments to the requests that wait for them.
 
-use std::collections::HashMap;
-
 use curlew_api::{PaymentState, Wait};
 use curlew_protocol::entry::Tag;
+use foldhash::HashMap;
+use smallvec::SmallVec;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 type Updates = Vec<(usize, PaymentState)>;
@@ -22,7 +22,7 @@ struct Request {
 pub(super) struct Waiters {
     requests: HashMap<u64, Request>,
     /// The requests that contain each payment, with its index there.
-    requests_by_payment: HashMap<Tag, Vec<(u64, usize)>>,
+    requests_by_payment: HashMap<Tag, SmallVec<[(u64, usize); 1]>>,
     next_request_id: u64,
 }
 
@@ -52,7 +52,7 @@ impl Waiters {
     }
 
     pub(super) fn publish_updates(&mut self, updates: Vec<(Tag, PaymentState)>) {
-        let mut updates_by_request = HashMap::<u64, Updates>::new();
+        let mut updates_by_request = HashMap::<u64, Updates>::default();
         for (id_tag, state) in updates {
             for &(request_id, index) in self.requests_by_payment.get(&id_tag).into_iter().flatten()
             {

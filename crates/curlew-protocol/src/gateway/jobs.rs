@@ -38,6 +38,14 @@ pub(crate) enum Output {
 }
 
 impl Job {
+    /// Returns the number of payments that the work is proportional to.
+    pub fn count_payments(&self) -> usize {
+        match self {
+            Self::Commit(job) => job.payments.len(),
+            Self::Deal(job) => job.payments.len(),
+        }
+    }
+
     /// Does the work.
     pub fn run(self, network: &Network, keystore: &dyn Keystore) -> JobOutput {
         JobOutput(match self {

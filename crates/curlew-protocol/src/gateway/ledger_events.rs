@@ -51,7 +51,7 @@ impl Gateway {
             let first_position = change.record.first_position;
             let mut own_batch = self.own_batches.get_mut(&first_position);
             if let Some(own_batch) = &mut own_batch {
-                own_batch.verdicts.merge(&change.record.verdicts);
+                own_batch.count.verdicts.merge(&change.record.verdicts);
                 if let Some((_, acceptance)) = event.get_acceptance() {
                     own_batch.record_acceptance(reference(), acceptance.indices);
                     let accepted_count = (change.indices & acceptance.indices).len();
@@ -64,6 +64,9 @@ impl Gateway {
             self.payments.apply_change(change, own_batch.as_deref());
             self.apply_counted_verdicts(first_position);
         }
+        let is_own =
+            |event: &Event| matches!(event, Event::Ordered(it) if it.member == self.member);
+        self.payments.pipeline.record_block(now_ms, block.result.events.iter().any(is_own));
         let header = &block.result.header;
         if let Some(policy) = header.policy {
             self.payments.pipeline.void_outdated_submissions(policy.version);
@@ -118,7 +121,7 @@ impl Gateway {
 
     pub(super) fn apply_counted_verdicts(&mut self, batch: u64) {
         if let Some(own_batch) = self.own_batches.get(&batch)
-            && let Some(change) = self.register.add_verdicts(batch, &own_batch.verdicts)
+            && let Some(change) = self.register.add_verdicts(batch, &own_batch.count.verdicts)
         {
             self.activity.record_change(&change);
             self.payments.apply_change(change, Some(own_batch));

@@ -1,8 +1,7 @@
 //! The admission of a member's payments, the lookup of their states, and the changes to publish.
 
-use std::collections::HashMap;
-
 use curlew_api::PaymentState;
+use foldhash::{HashMap, HashMapExt};
 
 use super::days::Calendar;
 use super::own_batch::OwnBatch;
@@ -107,10 +106,10 @@ impl Gateway {
             if content_tag != payment.content_tag {
                 return Ok(Err(Rejection::Conflict(index)));
             }
+            if self.pending_count() + new_contents.len() > MAX_PENDING_COUNT {
+                return Ok(Err(Rejection::Overloaded));
+            }
             states.push(state);
-        }
-        if self.pending_count() + new_contents.len() > MAX_PENDING_COUNT {
-            return Ok(Err(Rejection::Overloaded));
         }
         for (payment, &state) in payments.into_iter().zip(&states) {
             if let PaymentState::Accepted { position, outcome: None, .. } = state {

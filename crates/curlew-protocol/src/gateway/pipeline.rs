@@ -3,10 +3,11 @@
 //! A payment has one attempt at a time. The next begins only when the ledger has refused the last
 //! or can no longer order it, so no payment is accepted twice.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use curlew_proof::CommittedPayment;
 use curlew_rules::MemberId;
+use foldhash::HashMap;
 
 use super::jobs::{CommitJob, Committed};
 use super::tags::{SessionId, TaggedPayment};
@@ -17,11 +18,15 @@ use crate::follower::LoadedPolicy;
 use crate::pacing::{Now, Timeout, get_next_entry_time};
 
 /// The most undecided payments; further ones are declined.
-pub const MAX_PENDING_COUNT: usize = 16_384;
+pub const MAX_PENDING_COUNT: usize = 49_152;
 /// How often a payment is ordered before a refusal is final.
 const MAX_ATTEMPT_COUNT: u8 = 3;
 /// How often a submission is sent until the ledger orders it.
 const RESUBMISSION_INTERVAL_MS: u64 = 500;
+/// After a block with an own batch, the next submission waits for this fraction of the block
+/// interval. It still makes the next block, and every ledger node checks fewer signatures.
+const DEFERRAL_DIVISOR: u64 = 4;
+const MAX_DEFERRAL_MS: u64 = 75;
 
 struct PendingPayment {
     tagged: TaggedPayment,
@@ -43,6 +48,10 @@ pub(super) struct Pipeline {
     submissions: BTreeMap<u64, OutstandingSubmission>,
     next_sequence: u64,
     last_submission_ms: u64,
+    /// When the last 2 blocks arrived, in that order.
+    block_times_ms: [u64; 2],
+    /// Until when a submission that is not full waits for more payments.
+    deferral_end_ms: u64,
     window: Window,
 }
 
@@ -87,12 +96,22 @@ impl Pipeline {
         self.window.record_delay(accepted_count, self.count_in_flight(), ordered_at, now);
     }
 
+    /// Records the arrival of a block, and whether it ordered any of these payments.
+    pub(super) fn record_block(&mut self, now_ms: u64, has_own_batch: bool) {
+        let [earlier_ms, previous_ms] = self.block_times_ms;
+        self.block_times_ms = [previous_ms, now_ms];
+        let interval_ms = (previous_ms - earlier_ms).min(now_ms - previous_ms);
+        let deferral_ms = (interval_ms / DEFERRAL_DIVISOR).min(MAX_DEFERRAL_MS);
+        self.deferral_end_ms = if has_own_batch { now_ms + deferral_ms } else { 0 };
+    }
+
     /// Returns when [`Self::poll_commit_job`] yields a job without further input. Neither a full
     /// submission nor a lone payment waits.
     pub(super) fn get_due_time(&self, block_time_ms: u64) -> Option<u64> {
         let is_full = self.queue.len() >= MAX_SUBMISSION_SIZE;
         (!self.queue.is_empty() && self.count_in_flight() < self.window.size()).then(|| {
-            if is_full { 0 } else { get_next_entry_time(block_time_ms, self.last_submission_ms) }
+            let paced_ms = get_next_entry_time(block_time_ms, self.last_submission_ms);
+            if is_full { 0 } else { paced_ms.max(self.deferral_end_ms) }
         })
     }
 

@@ -11,8 +11,9 @@ const TARGET_DELAY_MS: f64 = 700.0;
 const TARGET_DELAY_BLOCKS: f64 = 4.0;
 const MIN_SIZE: f64 = 64.0;
 const INITIAL_SIZE: f64 = 4096.0;
-/// Bounds the memory for shares.
-const MAX_SIZE: f64 = 12_288.0;
+/// Bounds the memory for shares. A member that sends 25,000 payments a second needs this much when
+/// acceptance takes 4 of the longest blocks.
+const MAX_SIZE: f64 = 32_768.0;
 
 pub(super) struct Window(f64);
 
@@ -28,7 +29,7 @@ impl Window {
     }
 
     /// Records that `accepted_count` of `in_flight_count` transactions, ordered at `ordered_at`,
-    /// are accepted `now`. Over one window of acceptances, the size changes by at most a half.
+    /// are accepted `now`. Over one window of acceptances, the size at most doubles or halves.
     pub(super) fn record_delay(
         &mut self,
         accepted_count: usize,
@@ -41,7 +42,8 @@ impl Window {
         }
         let relative_delay = ((now.time_ms - ordered_at.time_ms) as f64 / TARGET_DELAY_MS)
             .min((now.height - ordered_at.height) as f64 / TARGET_DELAY_BLOCKS);
-        let change = (1.0 - relative_delay).max(-1.0) / 2.0;
+        let slack = (1.0 - relative_delay).max(-1.0);
+        let change = if slack < 0.0 { slack / 2.0 } else { slack };
         let in_flight_count = in_flight_count as f64;
         // Only a window that is in use says anything about the network's capacity.
         let (size, limit) = match change < 0.0 {
