@@ -4,8 +4,10 @@ pub use curlew_crypto::bounded::deserialize_bounded;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+/// Allocates once. A buffer that grows to a block's length would be copied at every doubling.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("every sequence has a known length")
+    let length = postcard::experimental::serialized_size(value).unwrap_or_default();
+    postcard::to_io(value, Vec::with_capacity(length)).expect("every sequence has a known length")
 }
 
 /// Returns `None` for malformed input and for trailing bytes.

@@ -27,7 +27,7 @@ use crate::sync::{Envelope, Request, Response};
 use crate::{Config, ConsensusError, codec};
 
 /// Holds the largest block together with the largest result.
-const MAX_MESSAGE_BYTES: u32 = 16 << 20;
+const MAX_MESSAGE_BYTES: u32 = 17 << 20;
 
 /// Admits any two clocks, such as one that was reset to 1970.
 const MAX_CLOCK_SKEW: Duration = Duration::from_hours(1000 * 365 * 24);

@@ -4,11 +4,12 @@
 //! been executed, and forwards it to one leader after another. A leader keeps what it receives for
 //! one view only, and takes entries from each origin in turn.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use curlew_crypto::Digest;
+use foldhash::{HashMap, HashSet};
 
 use crate::block::hash_entry;
 use crate::{MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, SubmitError};
@@ -117,7 +118,7 @@ impl Mempool {
             self.forwarded = (view, Size::default());
         }
         // Under a backlog, a leader would otherwise receive a full block from every origin.
-        let byte_count = (2 * self.last_proposed_bytes).clamp(MAX_ENTRY_BYTES, MAX_BLOCK_BYTES);
+        let byte_count = (2 * self.last_proposed_bytes).clamp(MAX_BLOCK_BYTES / 4, MAX_BLOCK_BYTES);
         let limit = Size { byte_count, ..BLOCK_LIMIT };
         let mut entries = Vec::new();
         for local in &mut self.local {
@@ -151,7 +152,8 @@ impl Mempool {
         let mut inboxes: Vec<_> = self.inboxes.drain().filter(|(_, i)| i.view == view).collect();
         inboxes.sort_by_key(|(origin, _)| *origin);
         let mut queues: Vec<_> = inboxes.into_iter().map(|(_, inbox)| (0, inbox.entries)).collect();
-        let (mut entries, mut digests, mut size) = (Vec::new(), HashSet::new(), Size::default());
+        let (mut entries, mut digests, mut size) =
+            (Vec::new(), HashSet::default(), Size::default());
         while let Some((cost, queue)) =
             queues.iter_mut().filter(|(_, queue)| !queue.is_empty()).min_by_key(|(cost, _)| *cost)
         {
@@ -240,7 +242,7 @@ mod tests {
     #[test]
     fn backlog_is_forwarded_at_twice_the_rate_that_blocks_take_it() {
         let mut mempool = Mempool::default();
-        for id in 0..200 {
+        for id in 0..100 {
             mempool.submit(create_entry(id, MAX_BLOCK_BYTES / 16), Instant::now()).unwrap();
         }
         for (view, (expected_count, included_count)) in

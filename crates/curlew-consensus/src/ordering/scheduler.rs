@@ -18,10 +18,10 @@ use crate::network::Receiver;
 use crate::node::Node;
 use crate::{Config, ConsensusError, MAX_BLOCK_ENTRIES, SubmitError};
 
-/// The time between forwards halves as the block's due time nears, within these bounds. Forwarding
-/// must not wait for that time, because a distant leader would receive every entry too late.
+/// The time between forwards is a third of the time until the block is due, within these bounds.
+/// Forwarding must not wait for that time, because a distant leader would receive every entry too late.
 const MIN_FORWARD_INTERVAL: Duration = Duration::from_millis(3);
-const MAX_FORWARD_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_FORWARD_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a proposal may be overdue before this node repeats that it wants one.
 const DEMAND_DELAY: Duration = Duration::from_millis(25);
 
@@ -175,7 +175,7 @@ impl Driver {
         if !is_leader && now >= forward_at {
             entries.extend(state.mempool.poll_forward(view).into_iter().map(|entry| entry.bytes));
             if !entries.is_empty() {
-                let interval = due_time.saturating_duration_since(now) / 2;
+                let interval = due_time.saturating_duration_since(now) / 3;
                 self.next_forward_at =
                     now + interval.clamp(MIN_FORWARD_INTERVAL, MAX_FORWARD_INTERVAL);
                 forward_at = self.next_forward_at;

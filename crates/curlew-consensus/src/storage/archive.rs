@@ -4,14 +4,16 @@
 //! after execution, and an index file holds both locations at a fixed offset for each height.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Cursor, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytes::Bytes;
 use curlew_beacon::BeaconSignature;
 use curlew_crypto::{Digest, Hasher};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use zstd::bulk::Compressor;
 
 use super::log::{Location, Log};
 use super::{ignore_missing, open_or_create, sync_parent};
@@ -23,8 +25,8 @@ const SCAN_ENTRY_COUNT: u64 = 4096;
 const BLOCK_TAG: u8 = 1;
 const COMMIT_TAG: u8 = 2;
 /// Blocks are compressed because the entries of different authors repeat the same digests. The rest
-/// is random, so a higher level gains nothing. See journal/stored-bytes.md.
-const COMPRESSION_LEVEL: i32 = 1;
+/// is random, so entropy coding gains little. See journal/stored-bytes.md.
+const COMPRESSION_LEVEL: i32 = -2;
 /// Far above the encoding of any block that is within its limits.
 const MAX_ENCODED_BLOCK_BYTES: u64 = 16 << 20;
 
@@ -63,6 +65,8 @@ pub struct Record {
 pub struct Archive {
     log: Log,
     index: File,
+    /// The compressor's tables and its output buffer, which every block reuses.
+    compression: Mutex<(Compressor<'static>, Vec<u8>)>,
 }
 
 impl Archive {
@@ -79,7 +83,8 @@ impl Archive {
         })?;
         let index = open_or_create(&directory.join("index"))?;
         sync_parent(&directory.join("index"))?;
-        Ok(Self { log, index })
+        let compression = Mutex::new((Compressor::new(COMPRESSION_LEVEL)?, Vec::new()));
+        Ok(Self { log, index, compression })
     }
 
     pub fn get_end(&self) -> Location {
@@ -87,9 +92,15 @@ impl Archive {
     }
 
     pub fn append_block(&self, block: &Block) -> io::Result<Location> {
-        let mut payload = vec![BLOCK_TAG];
-        payload.extend(zstd::bulk::compress(&codec::encode(block), COMPRESSION_LEVEL)?);
-        self.log.append(&payload)
+        let encoding = codec::encode(block);
+        let (compressor, payload) = &mut *self.compression.lock();
+        payload.clear();
+        payload.push(BLOCK_TAG);
+        payload.reserve(zstd::zstd_safe::compress_bound(encoding.len()));
+        let mut output = Cursor::new(&mut *payload);
+        output.set_position(1);
+        compressor.compress_to_buffer(&encoding, &mut output)?;
+        self.log.append(payload)
     }
 
     /// Indexes a block and its commit. A lost commit can be recomputed, so nothing is synced.
