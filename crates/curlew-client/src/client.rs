@@ -1,6 +1,7 @@
 //! The client, and its calls that consist of one request.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -45,6 +46,11 @@ impl Client {
     /// Returns the gateway's URL without a trailing slash.
     pub fn get_url(&self) -> &str {
         &self.url
+    }
+
+    /// Returns how many requests of this client and its clones the gateway has answered with 429.
+    pub fn get_overload_count(&self) -> u64 {
+        self.transport.overload_count.load(Ordering::Relaxed)
     }
 
     /// Returns the state of this member's payment `payment_id`, or `None` if the gateway does not

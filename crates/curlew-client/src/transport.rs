@@ -1,13 +1,14 @@
 //! Authenticated requests over HTTP/2 and TLS.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_api::{JSON, KEEP_ALIVE_INTERVAL, Problem, ProblemKind};
 use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER};
 use http::uri::Scheme;
-use http::{HeaderValue, Method, Request, Response, Uri};
+use http::{HeaderValue, Method, Request, Response, StatusCode, Uri};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
@@ -30,6 +31,8 @@ pub(crate) struct Transport {
     pool: legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
     base_url: String,
     authorization: HeaderValue,
+    /// The responses with status 429 so far.
+    pub overload_count: AtomicU64,
 }
 
 impl Transport {
@@ -62,7 +65,8 @@ impl Transport {
             .http2_keep_alive_interval(KEEP_ALIVE_INTERVAL)
             .http2_keep_alive_timeout(PING_TIMEOUT)
             .build(connector);
-        Ok(Self { pool, base_url: config.url.trim_end_matches('/').into(), authorization })
+        let base_url = config.url.trim_end_matches('/').into();
+        Ok(Self { pool, base_url, authorization, overload_count: AtomicU64::new(0) })
     }
 
     /// Sends a POST request with the JSON `body`, or a GET request if there is none, and converts
@@ -86,7 +90,11 @@ impl Transport {
             .map_err(|error| ClientError::Config(format!("request URL: {error}")))?;
         match self.pool.request(request).await {
             Ok(response) if response.status().is_success() => Ok(response),
-            Ok(response) => Err(read_rejection(response).await),
+            Ok(response) => {
+                let is_overloaded = response.status() == StatusCode::TOO_MANY_REQUESTS;
+                self.overload_count.fetch_add(is_overloaded.into(), Ordering::Relaxed);
+                Err(read_rejection(response).await)
+            }
             Err(error) => Err(ClientError::from_transport(&error)),
         }
     }

@@ -1,10 +1,10 @@
 //! The verdict stream, with automatic resumption.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_api::{KEEP_ALIVE_INTERVAL, NDJSON, VerdictEvent, VerdictStreamQuery};
+use foldhash::HashSet;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use tokio::time::{sleep, timeout};
@@ -32,7 +32,7 @@ impl Client {
             transport: self.transport.clone(),
             next_position: query.from,
             query,
-            pending_positions: HashSet::new(),
+            pending_positions: HashSet::default(),
             reader: None,
         };
         stream::try_unfold(follower, |mut follower| async move {

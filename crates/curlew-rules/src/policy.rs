@@ -97,6 +97,8 @@ pub struct Policy {
     /// Indexed like `transaction_limits`.
     daily_limits: Vec<u64>,
     sanctions_keys: Vec<ScreeningKey>,
+    /// The index of each bucket's first key, and then the number of keys.
+    bucket_starts: Vec<u32>,
     largest_bucket_size: usize,
     digest: Digest,
 }
@@ -143,7 +145,9 @@ impl Policy {
             transaction_limits.extend(build_limit_table(member_count, rows, get_transaction_limit));
             daily_limits.extend(build_limit_table(member_count, rows, |row| row.daily_limit));
         }
+        let find_start = |bucket| sanctions_keys.partition_point(|key| key.bucket < bucket) as u32;
         Ok(Self {
+            bucket_starts: (0..=BUCKET_COUNT as u16).map(find_start).collect(),
             member_count,
             minimum_size_class,
             limit_rows,
@@ -198,7 +202,10 @@ impl Policy {
 
     /// Whether `key` is on the sanctions list.
     pub fn is_listed(&self, key: ScreeningKey) -> bool {
-        self.sanctions_keys.binary_search(&key).is_ok()
+        let Some(&[start, end, ..]) = self.bucket_starts.get(key.bucket.into()..) else {
+            return false;
+        };
+        self.sanctions_keys[start as usize..end as usize].binary_search(&key).is_ok()
     }
 
     /// Returns the transaction limits of `member`, indexed by counterparty and clamped to

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 const MIN_TICK_INTERVAL: Duration = Duration::from_millis(4);
-const MAX_TICK_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_TICK_INTERVAL: Duration = Duration::from_millis(40);
 
 /// The rate from which the tick interval is at its maximum.
-const MAX_TICK_RATE: f64 = 20_000.0;
+const MAX_TICK_RATE: f64 = 40_000.0;
 
 /// A constant rate that changes at most once. Times are offsets from the start.
 #[derive(Clone, Copy, Debug)]

@@ -197,6 +197,7 @@ async fn client_waits_for_retry_after() {
     fixture.client.submit_payments(build_payments(2), Wait::None, TIMEOUT).await.unwrap();
     assert!(start.elapsed() >= Duration::from_secs(1));
     assert_eq!(fixture.backend.lock_state().request_lengths, [2, 2]);
+    assert_eq!(fixture.client.get_overload_count(), 1);
 }
 
 #[tokio::test]

@@ -22,7 +22,7 @@ use crate::workload::Workload;
 const MAX_REQUEST_PAYMENT_COUNT: usize = 1024;
 
 /// Twice what a gateway admits, so that overload reaches the gateway as requests that it rejects.
-const MAX_MEMBER_PAYMENT_COUNT: usize = 32_768;
+const MAX_MEMBER_PAYMENT_COUNT: usize = 98_304;
 
 /// Bounds the generated payments in memory; the backlog holds only their indices.
 const MAX_TOTAL_PAYMENT_COUNT: usize = 400_000;

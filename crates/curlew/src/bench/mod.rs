@@ -53,6 +53,8 @@ pub struct BenchReport {
     /// What happened to the payments.
     #[serde(flatten)]
     pub counts: Counts,
+    /// Requests that a gateway answered with 429. Each was sent again.
+    overloaded_requests: u64,
     /// Verdicts per second, from the start to the end of the schedule or the last verdict.
     audited_per_second: f64,
     accept_p50_ms: Option<f64>,
@@ -124,13 +126,20 @@ pub async fn run_bench(gateways: Gateways, options: BenchOptions) -> anyhow::Res
         Some(monitor) => monitor.finish(tally.counts.audited, driver.start.elapsed()).await?,
         None => ResourceReport::default(),
     };
-    Ok(build_report(&tally, resources, &options))
+    let overload_count = driver.gateways.iter_clients().map(Client::get_overload_count).sum();
+    Ok(build_report(&tally, overload_count, resources, &options))
 }
 
-fn build_report(tally: &Tally, resources: ResourceReport, options: &BenchOptions) -> BenchReport {
+fn build_report(
+    tally: &Tally,
+    overloaded_requests: u64,
+    resources: ResourceReport,
+    options: &BenchOptions,
+) -> BenchReport {
     let elapsed = options.duration.max(tally.timeline.last_arrival());
     BenchReport {
         counts: tally.counts,
+        overloaded_requests,
         audited_per_second: round(tally.counts.audited as f64 / elapsed.as_secs_f64()),
         accept_p50_ms: tally.accept_latencies.get_quantile_ms(0.5),
         accept_p99_ms: tally.accept_latencies.get_quantile_ms(0.99),

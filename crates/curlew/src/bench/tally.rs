@@ -1,10 +1,10 @@
 //! The counts and latencies of a run. Times are offsets from its start.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use curlew_rules::Outcome;
+use foldhash::HashMap;
 use serde::Serialize;
 
 use super::latency::{LatencyHistogram, Timeline};
@@ -76,8 +76,8 @@ impl Default for Tally {
             verdict_latencies: LatencyHistogram::new(3),
             listed_latencies: LatencyHistogram::new(3),
             timeline: Timeline::default(),
-            awaiting_listing: HashMap::new(),
-            awaiting_submission: HashMap::new(),
+            awaiting_listing: HashMap::default(),
+            awaiting_submission: HashMap::default(),
         }
     }
 }
