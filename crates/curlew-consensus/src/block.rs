@@ -8,7 +8,7 @@ use crate::OrderedBlock;
 use crate::codec::{self, deserialize_bounded};
 
 /// The largest entry.
-pub const MAX_ENTRY_BYTES: usize = 512 << 10;
+pub const MAX_ENTRY_BYTES: usize = 1 << 20;
 /// The most bytes in the entries of one block.
 pub const MAX_BLOCK_BYTES: usize = 4 << 20;
 /// The most entries in one block.
@@ -117,8 +117,8 @@ mod tests {
 
     #[test]
     fn oversized_entries_and_blocks_exceed_the_limits() {
-        assert!(create_block(vec![vec![0; MAX_ENTRY_BYTES]; 8]).is_within_limits());
-        assert!(!create_block(vec![vec![0; MAX_ENTRY_BYTES]; 9]).is_within_limits());
+        assert!(create_block(vec![vec![0; MAX_ENTRY_BYTES]; 4]).is_within_limits());
+        assert!(!create_block(vec![vec![0; MAX_ENTRY_BYTES]; 5]).is_within_limits());
         assert!(!create_block(vec![vec![0; MAX_ENTRY_BYTES + 1]]).is_within_limits());
     }
 

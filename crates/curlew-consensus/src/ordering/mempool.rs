@@ -14,7 +14,7 @@ use foldhash::{HashMap, HashSet};
 use crate::block::hash_entry;
 use crate::{MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, SubmitError};
 
-const LOCAL_LIMIT: Size = Size { byte_count: 32 << 20, entry_count: 16_384 };
+const LOCAL_LIMIT: Size = Size { byte_count: 64 << 20, entry_count: 16_384 };
 const BLOCK_LIMIT: Size = Size { byte_count: MAX_BLOCK_BYTES, entry_count: MAX_BLOCK_ENTRIES };
 /// Long enough for a copy sent to a second node, and shorter than a sender's retransmission timeout.
 const DEDUPLICATION_WINDOW: Duration = Duration::from_millis(200);
@@ -118,7 +118,7 @@ impl Mempool {
             self.forwarded = (view, Size::default());
         }
         // Under a backlog, a leader would otherwise receive a full block from every origin.
-        let byte_count = (2 * self.last_proposed_bytes).clamp(MAX_BLOCK_BYTES / 4, MAX_BLOCK_BYTES);
+        let byte_count = (2 * self.last_proposed_bytes).clamp(MAX_ENTRY_BYTES, MAX_BLOCK_BYTES);
         let limit = Size { byte_count, ..BLOCK_LIMIT };
         let mut entries = Vec::new();
         for local in &mut self.local {
@@ -242,7 +242,7 @@ mod tests {
     #[test]
     fn backlog_is_forwarded_at_twice_the_rate_that_blocks_take_it() {
         let mut mempool = Mempool::default();
-        for id in 0..100 {
+        for id in 0..200 {
             mempool.submit(create_entry(id, MAX_BLOCK_BYTES / 16), Instant::now()).unwrap();
         }
         for (view, (expected_count, included_count)) in

@@ -65,8 +65,8 @@ pub struct Record {
 pub struct Archive {
     log: Log,
     index: File,
-    /// The compressor's tables and its output buffer, which every block reuses.
-    compression: Mutex<(Compressor<'static>, Vec<u8>)>,
+    /// The compressor's tables, its input and its output, which every block reuses.
+    compression: Mutex<(Compressor<'static>, Vec<u8>, Vec<u8>)>,
 }
 
 impl Archive {
@@ -83,7 +83,7 @@ impl Archive {
         })?;
         let index = open_or_create(&directory.join("index"))?;
         sync_parent(&directory.join("index"))?;
-        let compression = Mutex::new((Compressor::new(COMPRESSION_LEVEL)?, Vec::new()));
+        let compression = Mutex::new((Compressor::new(COMPRESSION_LEVEL)?, Vec::new(), Vec::new()));
         Ok(Self { log, index, compression })
     }
 
@@ -92,14 +92,15 @@ impl Archive {
     }
 
     pub fn append_block(&self, block: &Block) -> io::Result<Location> {
-        let encoding = codec::encode(block);
-        let (compressor, payload) = &mut *self.compression.lock();
+        let (compressor, encoding, payload) = &mut *self.compression.lock();
+        encoding.clear();
+        postcard::to_io(block, &mut *encoding).map_err(io::Error::other)?;
         payload.clear();
         payload.push(BLOCK_TAG);
         payload.reserve(zstd::zstd_safe::compress_bound(encoding.len()));
         let mut output = Cursor::new(&mut *payload);
         output.set_position(1);
-        compressor.compress_to_buffer(&encoding, &mut output)?;
+        compressor.compress_to_buffer(encoding, &mut output)?;
         self.log.append(payload)
     }
 
