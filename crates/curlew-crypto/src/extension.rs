@@ -147,3 +147,43 @@ impl Mul<Element> for Extension {
 }
 
 derive_field_operators!(Extension);
+
+/// A sum of products that is reduced once, at the end.
+#[derive(Clone, Copy, Default)]
+pub struct ProductSum {
+    words: [u128; 2],
+    carry_counts: [u64; 2],
+}
+
+impl ProductSum {
+    /// Adds `value * weight`.
+    #[inline(always)]
+    pub fn add_product(&mut self, value: Extension, weight: Extension) {
+        self.add_wide(value.multiply_wide(weight));
+    }
+
+    /// [`Self::add_product`] for a `value` in the prime field.
+    #[inline(always)]
+    pub fn add_word_product(&mut self, value: Element, weight: Extension) {
+        self.add_wide([value.multiply_wide(weight.real), value.multiply_wide(weight.imaginary)]);
+    }
+
+    #[inline(always)]
+    fn add_wide(&mut self, terms: [u128; 2]) {
+        for (index, term) in terms.into_iter().enumerate() {
+            let (sum, has_carry) = self.words[index].overflowing_add(term);
+            self.words[index] = sum;
+            self.carry_counts[index] += u64::from(has_carry);
+        }
+    }
+
+    /// Returns the sum.
+    #[inline]
+    pub fn reduce(self) -> Extension {
+        // 2^128 is 64 modulo 2^61 - 1.
+        let reduce = |index: usize| {
+            Element::from_wide(self.words[index]) + Element::new(self.carry_counts[index] << 6)
+        };
+        Extension::new(reduce(0), reduce(1))
+    }
+}

@@ -46,7 +46,7 @@ impl Element {
         values.iter().all(|&value| value < MODULUS).then(|| bytemuck::cast_slice(values))
     }
 
-    /// Reduces a `value` below 2^124.
+    /// Reduces a `value` that is at most the sum of 7 products of words.
     #[inline]
     pub(crate) const fn reduce_product(value: u128) -> Self {
         Self::new((value as u64 & MODULUS) + (value >> MODULUS_BITS) as u64)
@@ -87,6 +87,25 @@ impl Element {
         let ones_28 = ones_14.square_and_multiply(14, ones_14);
         let ones_56 = ones_28.square_and_multiply(28, ones_28);
         ones_56.square_and_multiply(3, ones_3).square_and_multiply(2, self)
+    }
+
+    /// Replaces each of `values` with its [`Self::invert`], at the cost of one inversion.
+    pub fn invert_all(values: &mut [Self]) {
+        let get_factor = |value: Self| value + Self::from(value == Self::ZERO);
+        let mut product = Self::ONE;
+        let prefixes: Vec<_> = (values.iter())
+            .map(|&value| {
+                let prefix = product;
+                product *= get_factor(value);
+                prefix
+            })
+            .collect();
+        let mut inverse = product.invert();
+        for (value, prefix) in values.iter_mut().zip(prefixes).rev() {
+            let factor = get_factor(*value);
+            *value = inverse * prefix * Self::from(*value != Self::ZERO);
+            inverse *= factor;
+        }
     }
 
     /// Returns `self^(2^squaring_count) * factor`.

@@ -1,5 +1,6 @@
 //! Cryptographic building blocks shared by every Curlew role.
 
+mod block_hash;
 pub mod bounded;
 mod byte_array;
 mod extension;
@@ -15,9 +16,10 @@ pub mod sharing;
 mod signature;
 pub mod vector;
 
+pub use block_hash::{BlockHasher, HashDomain};
 #[doc(hidden)]
 pub use byte_array::macro_support;
-pub use extension::Extension;
+pub use extension::{Extension, ProductSum};
 pub use field::{Element, MODULUS};
 pub use hash::{Digest, Hasher};
 pub use keystore::{Keystore, KeystoreError, Secret, SoftwareKeystore};

@@ -4,7 +4,7 @@
 //! from the leaf indices and the leaf count, so one root cannot hold two leaves for one index.
 //! A node without a sibling moves up unchanged. Leaves are digests in the caller's own domain.
 
-use crate::{Digest, Hasher};
+use crate::{Digest, HashDomain, Hasher};
 
 /// A tree over a list of leaf digests.
 #[derive(Clone, Debug)]
@@ -95,8 +95,11 @@ fn fold_paths<T: Copy>(
     Some(nodes[0].1)
 }
 
-fn hash_children(left: &Digest, right: &Digest) -> Digest {
-    Hasher::new("merkle/node").chain(left).chain(right).finish()
+/// Returns the parent of two nodes, which takes one compression.
+#[inline]
+pub fn hash_children(left: &Digest, right: &Digest) -> Digest {
+    static DOMAIN: HashDomain = HashDomain::new("merkle/node");
+    DOMAIN.create_hasher().absorb_parts([&left.0, &right.0]).digest()
 }
 
 fn hash_root(leaf_count: usize, top: Option<&Digest>) -> Digest {

@@ -34,6 +34,18 @@ pub fn dot_words(values: &[Element], weights: &[Extension]) -> Extension {
     dispatch!(dot_words(values, &weights[..values.len()]))
 }
 
+/// [`dot_words`] for at most 7 values. It is inlined, which is faster than any call.
+#[inline(always)]
+pub fn dot_short<const N: usize>(values: &[Element; N], weights: &[Extension; N]) -> Extension {
+    const { assert!(N <= 7) };
+    let (mut real, mut imaginary) = (0, 0);
+    for (&value, weight) in values.iter().zip(weights) {
+        real += value.multiply_wide(weight.real);
+        imaginary += value.multiply_wide(weight.imaginary);
+    }
+    Extension::new(Element::reduce_product(real), Element::reduce_product(imaginary))
+}
+
 /// Multiplies each `values[j]` by `factors[j]`.
 ///
 /// # Panics

@@ -1,0 +1,169 @@
+//! Hashes for inputs of a fixed layout, where SHA-256's padding and buffering cost most of the time.
+
+use std::sync::OnceLock;
+
+use blake3::IncrementCounter;
+use blake3::platform::Platform;
+use sha2::block_api::compress256;
+
+use crate::Digest;
+
+const BLOCK_LENGTH: usize = 64;
+/// The initial state of SHA-256 (FIPS 180-4, section 5.3.3), which BLAKE3 shares.
+const INITIAL_STATE: [u32; 8] = [
+    0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
+];
+
+/// The name of one use of [`BlockHasher`]. It is the first block, and is compressed only once.
+pub struct HashDomain {
+    name: &'static str,
+    hasher: OnceLock<BlockHasher>,
+}
+
+impl HashDomain {
+    /// Creates the domain `name`, which has at most 63 bytes and no other use.
+    pub const fn new(name: &'static str) -> Self {
+        assert!(name.len() < BLOCK_LENGTH, "name exceeds 63 bytes");
+        Self { name, hasher: OnceLock::new() }
+    }
+
+    /// Starts a hash in this domain.
+    #[inline]
+    pub fn create_hasher(&self) -> BlockHasher {
+        // The input of a `Hasher` starts with the length of its domain, which is not 0.
+        let create = || BlockHasher(INITIAL_STATE).absorb_parts([&[0], self.name.as_bytes()]);
+        *self.hasher.get_or_init(create)
+    }
+}
+
+/// The state of SHA-256 after whole blocks, without the final padding.
+///
+/// Two inputs of one length with the same digest are a collision of SHA-256. The domain and the
+/// earlier inputs must therefore determine the length of each input. Whoever knows a digest can
+/// continue the hash, so it is not a message authentication code.
+#[derive(Clone, Copy)]
+pub struct BlockHasher([u32; 8]);
+
+impl BlockHasher {
+    /// Compresses `bytes`, padded with zeros to whole blocks.
+    #[inline]
+    #[must_use]
+    pub fn absorb(mut self, bytes: &[u8]) -> Self {
+        let (blocks, rest) = bytes.as_chunks();
+        if !blocks.is_empty() {
+            compress256(&mut self.0, blocks);
+        }
+        if rest.is_empty() { self } else { self.absorb_parts([rest]) }
+    }
+
+    /// Compresses one block: the concatenation of `parts`, padded with zeros.
+    ///
+    /// # Panics
+    /// If `parts` have more than 64 bytes together.
+    #[inline(always)]
+    #[must_use]
+    pub fn absorb_parts<const N: usize>(mut self, parts: [&[u8]; N]) -> Self {
+        let (mut block, mut start) = ([0; BLOCK_LENGTH], 0);
+        for part in parts {
+            block[start..][..part.len()].copy_from_slice(part);
+            start += part.len();
+        }
+        compress256(&mut self.0, &[block]);
+        self
+    }
+
+    /// Absorbs the BLAKE3 hash of each 384 bytes of `bytes`, the last of them padded with zeros.
+    ///
+    /// The stripes are hashed in parallel vector lanes. BLAKE3 by itself fills 8 lanes only from
+    /// 8 KiB onwards, and a share has about 2.5 KiB.
+    #[must_use]
+    pub fn absorb_stripes(mut self, bytes: &[u8]) -> Self {
+        for group in bytes.chunks(MAX_LANE_COUNT * STRIPE_LENGTH) {
+            let digests = hash_stripes(group);
+            self = self.absorb(digests[..group.len().div_ceil(STRIPE_LENGTH)].as_flattened());
+        }
+        self
+    }
+
+    /// Returns the state.
+    #[inline]
+    pub fn digest(self) -> Digest {
+        Digest(bytemuck::cast(self.0.map(u32::to_be_bytes)))
+    }
+}
+
+const STRIPE_LENGTH: usize = 6 * BLOCK_LENGTH;
+const MIN_LANE_COUNT: usize = 8;
+const MAX_LANE_COUNT: usize = 16;
+
+/// Returns the BLAKE3 hash of each stripe of `bytes`, followed by unspecified values.
+///
+/// `hash_many` is outside the stable interface of `blake3`, so the manifest pins its version and a
+/// test compares the result with `blake3::hash`.
+fn hash_stripes(bytes: &[u8]) -> [[u8; 32]; MAX_LANE_COUNT] {
+    // The flags of the BLAKE3 specification, table 3.
+    const CHUNK_START: u8 = 1;
+    const CHUNK_END: u8 = 2;
+    const ROOT: u8 = 8;
+    let (stripes, rest) = bytes.as_chunks();
+    let mut last_stripe = [0; STRIPE_LENGTH];
+    last_stripe[..rest.len()].copy_from_slice(rest);
+    let inputs: [_; MAX_LANE_COUNT] =
+        std::array::from_fn(|index| stripes.get(index).unwrap_or(&last_stripe));
+    // Unused lanes are free, while a partial group would be hashed in several passes.
+    let lane_count = bytes.len().div_ceil(STRIPE_LENGTH).next_multiple_of(MIN_LANE_COUNT);
+    let mut digests = [[0; 32]; MAX_LANE_COUNT];
+    Platform::detect().hash_many(
+        &inputs[..lane_count],
+        &INITIAL_STATE,
+        0,
+        IncrementCounter::No,
+        0,
+        CHUNK_START,
+        CHUNK_END | ROOT,
+        digests.as_flattened_mut(),
+    );
+    digests
+}
+
+#[cfg(test)]
+mod tests {
+    use sha2::{Digest as _, Sha256};
+
+    use super::*;
+
+    static DOMAIN: HashDomain = HashDomain::new("test");
+
+    fn create_bytes(length: usize) -> Vec<u8> {
+        (0..length).map(|index| (index % 251) as u8).collect()
+    }
+
+    #[test]
+    fn digest_after_the_standard_padding_is_that_of_sha_256() {
+        for length in [0, 1, 63, 64, 65, 200] {
+            let bytes = create_bytes(length);
+            let mut message = b"\0test".to_vec();
+            message.resize(BLOCK_LENGTH, 0);
+            message.extend(&bytes);
+            message.resize(message.len().next_multiple_of(BLOCK_LENGTH), 0);
+            let bit_count = (8 * message.len() as u64).to_be_bytes();
+            let hasher = DOMAIN.create_hasher().absorb(&bytes);
+            let digest = hasher.absorb_parts([&[0x80], &[0; 55], &bit_count]).digest();
+            assert_eq!(digest.0, *Sha256::digest(&message), "{length} bytes");
+        }
+    }
+
+    #[test]
+    fn stripes_have_the_hashes_of_the_public_blake3_interface() {
+        for length in [0, 1, 384, 385, 2_570, 3_072, 3_073, 6_144, 6_145, 13_000] {
+            let bytes = create_bytes(length);
+            let digests = bytes.chunks(STRIPE_LENGTH).flat_map(|stripe| {
+                let padded = [stripe, &vec![0; STRIPE_LENGTH - stripe.len()]].concat();
+                *blake3::hash(&padded).as_bytes()
+            });
+            let expected = DOMAIN.create_hasher().absorb(&digests.collect::<Vec<_>>()).digest();
+            let actual = DOMAIN.create_hasher().absorb_stripes(&bytes).digest();
+            assert_eq!(actual, expected, "{length} bytes");
+        }
+    }
+}
