@@ -4,8 +4,8 @@ use std::sync::{Arc, LazyLock};
 
 use curlew_crypto::{Digest, Seat, Secret};
 use curlew_proof::{
-    ANSWER_LENGTH, BlockChallenge, CompiledPolicy, Dealing, Evaluation, HolderChallenge, Holding,
-    RetainedShare, Statement, VerifiedShare, commit, verify_share,
+    ANSWER_LENGTH, BlockChallenge, CompiledPolicy, Dealing, Evaluation, HolderChallenge,
+    HolderPolicy, Holding, RetainedShare, Statement, VerifiedShare, commit, verify_share,
 };
 
 use crate::check_round_trip;
@@ -13,14 +13,17 @@ use crate::recording::{MEMBER, RECORDING};
 
 static DEAL: LazyLock<Deal> = LazyLock::new(|| {
     let policy = Arc::new(CompiledPolicy::new(Arc::new(RECORDING.policy.clone())));
-    let block = Arc::new(BlockChallenge::new(policy.clone(), &Digest([1; 32])));
+    let block = BlockChallenge::new(policy.clone(), &Digest([1; 32]));
     let committed =
         commit(&policy, &RECORDING.payments[0].payment, &[2; 32].into(), &[4; 32].into()).unwrap();
     Deal {
         statement: Statement { position: 1, member: MEMBER, terms: committed.terms() },
         commitment: committed.commitment(),
         dealing: committed.prove(&block, 1),
-        challenge: HolderChallenge::new(block, &Secret::from([3; 32])),
+        challenge: HolderChallenge::new(
+            &HolderPolicy::new(policy, &Secret::from([3; 32])),
+            &Digest([1; 32]),
+        ),
     }
 });
 

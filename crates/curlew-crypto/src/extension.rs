@@ -81,8 +81,19 @@ impl Extension {
 
     /// Returns the multiplicative inverse, or zero for zero.
     pub fn invert(self) -> Self {
-        let norm = self.real * self.real + self.imaginary * self.imaginary;
-        Self::new(self.real, -self.imaginary) * norm.invert()
+        self.conjugate() * self.norm().invert()
+    }
+
+    /// Returns `real - i * imaginary`.
+    #[inline]
+    pub fn conjugate(self) -> Self {
+        Self::new(self.real, -self.imaginary)
+    }
+
+    /// Returns the product with the conjugate.
+    #[inline]
+    pub fn norm(self) -> Element {
+        self.real * self.real + self.imaginary * self.imaginary
     }
 
     /// Returns 1, `self`, `self^2` and so on.

@@ -1,6 +1,6 @@
 //! Shamir sharing of degree 3. Point 0 is the secret and point n is seat n's share.
 
-use crate::vector::{dot_words, vectorize};
+use crate::vector::{dot_short, vectorize};
 use crate::{COMMITTEE_SIZE, Element, Extension, MODULUS, Seat, THRESHOLD};
 
 /// The inverses of the distances 1 to 6 between two seats, after an unused entry.
@@ -46,8 +46,14 @@ pub fn extrapolate(points: [&[Element]; THRESHOLD], output: &mut [Element]) {
 pub fn evaluate_at_seat(points: &[Extension; THRESHOLD], seat: Seat) -> Extension {
     match points.get(seat.index() + 1) {
         Some(&value) => value,
-        None => dot_words(&SEAT_WEIGHTS[seat.index() + 1 - THRESHOLD], points),
+        None => dot_short(&SEAT_WEIGHTS[seat.index() + 1 - THRESHOLD], points),
     }
+}
+
+/// Returns the value at `seat` of the cubic that is 1 at the secret and 0 at the seats 1 to 3.
+#[inline]
+pub fn get_secret_weight(seat: Seat) -> Element {
+    (seat.index() + 1).checked_sub(THRESHOLD).map_or(Element::ZERO, |index| SEAT_WEIGHTS[index][0])
 }
 
 /// Returns the Lagrange weights with which the shares of `seats` sum to the secret.

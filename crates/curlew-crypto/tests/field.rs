@@ -1,10 +1,13 @@
 //! Field arithmetic, packing and sharing against their definitions.
 
+use std::array::from_fn;
+
 use curlew_crypto::packing::{PackingError, get_packed_length, pack, unpack};
 use curlew_crypto::sharing::{
     compute_lagrange_weights, compute_lagrange_weights_at, evaluate_at_seat, extrapolate,
 };
-use curlew_crypto::{Element, Extension, MODULUS, Seat};
+use curlew_crypto::vector::dot_short;
+use curlew_crypto::{Element, Extension, MODULUS, ProductSum, Seat};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
@@ -43,6 +46,29 @@ proptest! {
         prop_assert_eq!(a * b, Extension::new(real, a.real * b.imaginary + a.imaginary * b.real));
         prop_assert_eq!(a * a.invert(), Element::from(a != Extension::ZERO).into());
         prop_assert_eq!(Extension::from_bytes(a.to_bytes()), Some(a));
+    }
+
+    #[test]
+    fn batch_inversion_matches_single_inversions(values in prop::collection::vec(generate_element(), 0..9)) {
+        let mut inverses = values.clone();
+        Element::invert_all(&mut inverses);
+        prop_assert!(values.into_iter().map(Element::invert).eq(inverses));
+    }
+
+    #[test]
+    fn unreduced_sums_match_reduced_ones(
+        pairs in prop::collection::vec((generate_extension(), generate_extension()), 7..200),
+    ) {
+        let mut sum = ProductSum::default();
+        for &(value, weight) in &pairs {
+            sum.add_product(value, weight);
+            sum.add_word_product(value.real, weight);
+        }
+        prop_assert_eq!(sum.reduce(), pairs.iter().map(|&(a, b)| a * b + b * a.real).sum());
+        let actual = dot_short::<7>(&from_fn(|index| pairs[index].0.real), &from_fn(|index| pairs[index].1));
+        prop_assert_eq!(actual, pairs[..7].iter().map(|&(a, b)| b * a.real).sum());
+        let largest = -Extension::new(Element::ONE, Element::ONE);
+        prop_assert_eq!(dot_short(&[largest.real; 7], &[largest; 7]), -largest * Element::new(7));
     }
 
     #[test]

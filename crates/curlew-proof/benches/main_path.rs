@@ -7,7 +7,6 @@
 mod common;
 
 use std::hint::black_box;
-use std::sync::Arc;
 use std::time::Instant;
 
 use common::{Network, create_group_key};
@@ -121,9 +120,9 @@ fn run_case(member_count: usize, listed_key_count: usize, key_counts: &[usize]) 
     let mut network = Network::new(member_count, listed_key_count);
     let (_, compile_us) = measure(|| CompiledPolicy::new(network.policy.policy().clone()));
     let ([block_us, holder_us], _) = summarize(|| {
-        let (beacon, seed) = (Digest(network.random.random()), network.draw_seed());
-        let (block, block_us) = measure(|| BlockChallenge::new(network.policy.clone(), &beacon));
-        [block_us, measure(|| HolderChallenge::new(Arc::new(block), &seed)).1]
+        let beacon = Digest(network.random.random());
+        let block_us = measure(|| BlockChallenge::new(network.policy.clone(), &beacon)).1;
+        [block_us, measure(|| HolderChallenge::new(&network.holder_policy, &beacon)).1]
     });
     println!(
         "{member_count} members, {listed_key_count} listed keys (largest bucket {}): compile \
@@ -189,7 +188,7 @@ fn main() {
         return run_case(member_count, listed_key_count, &[key_count]);
     }
     for (member_count, listed_key_count) in
-        [(40, 0), (40, 20_000), (40, 90_000), (40, 1_000_000), (256, 90_000)]
+        [(40, 0), (40, 20_000), (40, 100_000), (40, 1_000_000), (256, 100_000)]
     {
         run_case(member_count, listed_key_count, &[2, 6, 12]);
     }

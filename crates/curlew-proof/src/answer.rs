@@ -1,7 +1,7 @@
 //! A seat's answer, and the public values that identify a wrong one.
 
 use curlew_crypto::sharing::evaluate_at_seat;
-use curlew_crypto::{COMMITTEE_SIZE, Extension, Hasher, Seat, Secret, THRESHOLD};
+use curlew_crypto::{COMMITTEE_SIZE, Extension, HashDomain, Seat, THRESHOLD};
 
 use crate::codec::{DecodeError, read_array, read_extensions, write_extensions};
 use crate::repair_tag::{ShortHash, truncate_digest};
@@ -14,19 +14,15 @@ pub const ANSWER_LENGTH: usize = 32;
 pub(crate) struct Answer {
     pub value: Extension,
     /// Without it, 3 holders would find the outcome by trying 4 values against a fourth's hash.
-    salt: ShortHash,
+    pub salt: ShortHash,
 }
 
 impl Answer {
-    pub fn new(value: Extension, seat_key: &Secret) -> Self {
-        let salt = Hasher::new("proof/answer-salt").chain(seat_key.expose()).finish();
-        Self { value, salt: truncate_digest(salt) }
-    }
-
-    /// Hashes the answer with its seat's consistency value. The input fills one SHA-256 block.
+    /// Hashes the answer with its seat's consistency value.
     pub fn hash(&self, consistency_value: Extension) -> ShortHash {
-        let hasher = Hasher::new("answer").chain(self.to_bytes());
-        truncate_digest(hasher.chain(consistency_value.to_bytes()).finish())
+        static DOMAIN: HashDomain = HashDomain::new("proof/answer");
+        let parts = [&self.to_bytes()[..], &consistency_value.to_bytes()];
+        truncate_digest(DOMAIN.create_hasher().absorb_parts(parts).digest())
     }
 
     pub fn to_bytes(self) -> [u8; ANSWER_LENGTH] {

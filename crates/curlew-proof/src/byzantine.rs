@@ -4,8 +4,10 @@ use curlew_crypto::{COMMITTEE_SIZE, Element, Extension, Seat, Secret};
 use curlew_rules::Payment;
 
 use crate::commitment::{SeatShare, commit_altered};
+use crate::dealing::Alterations;
 use crate::layout::Layout;
 use crate::repair_tag::TaggedVector;
+use crate::witness::write_derived_words;
 use crate::{BlockChallenge, CommitError, CommittedPayment, CompiledPolicy, Dealing};
 
 /// A deviation from [`commit`](crate::commit). With the first 4, every share verifies and the
@@ -55,9 +57,28 @@ pub fn prove_twice(
     challenge: &BlockChallenge,
     position: u64,
 ) -> [Dealing; 2] {
-    let proof = payment.create_proof(challenge, position, |claims| claims[0] += Extension::ONE);
-    let second = Dealing::new(payment.shares.clone(), payment.share_tree.clone(), proof);
+    struct WrongClaim;
+
+    impl Alterations for WrongClaim {
+        fn alter_claims(&self, claims: &mut [Extension]) {
+            claims[0] += Extension::ONE;
+        }
+    }
+
+    let second = duplicate_payment(&payment).prove_altered(challenge, position, &WrongClaim);
     [payment.prove(challenge, position), second]
+}
+
+/// A [`CommittedPayment`] is not `Clone`, because a second proof reveals the payment.
+pub(crate) fn duplicate_payment(payment: &CommittedPayment) -> CommittedPayment {
+    CommittedPayment {
+        words: payment.words.clone(),
+        generator_keys: payment.generator_keys.clone(),
+        shares: payment.shares.clone(),
+        answer_salts: payment.answer_salts.clone(),
+        share_tree: payment.share_tree.clone(),
+        ..*payment
+    }
 }
 
 fn alter_words(fault: &Fault, layout: &Layout, words: &mut [Element]) {
@@ -72,9 +93,7 @@ fn alter_words(fault: &Fault, layout: &Layout, words: &mut [Element]) {
         },
         Fault::WrongQuotient => {
             words[layout.remainders.clone()].fill(Element::ONE);
-            words[layout.remainder_products.clone()].fill(Element::ONE);
-            words[layout.product_inverse] = Element::ONE;
-            words[layout.outcome.start + 1] = Element::ONE;
+            write_derived_words(layout, words);
         }
         Fault::WrongAuthenticator(vector) => {
             words[layout.get_trailer(*vector).start + 1] += Element::ONE;
@@ -89,11 +108,11 @@ fn alter_shares(fault: &Fault, shares: &mut [SeatShare; COMMITTEE_SIZE]) {
     };
     for seat in seats {
         let share = &mut shares[seat.index()];
-        let bytes = match fault {
-            Fault::InconsistentHiddenShares(_) => &mut share.hidden_bytes,
-            _ => &mut share.explicit_bytes,
+        let start = match fault {
+            Fault::InconsistentHiddenShares(_) => share.split_bytes(*seat).0.len(),
+            _ => 0,
         };
-        match bytes.first_mut() {
+        match share.bytes.get_mut(start) {
             Some(byte) => *byte ^= 1,
             None => share.key = Secret::from(share.key.expose().map(|byte| !byte)),
         }

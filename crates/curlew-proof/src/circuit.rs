@@ -3,118 +3,160 @@
 //! Each of the three values is an affine function of the vector, so the rows of a share are shares
 //! of the rows.
 
-use curlew_crypto::vector::{dot, dot_words};
-use curlew_crypto::{Element, Extension};
+use arrayvec::ArrayVec;
+use curlew_crypto::vector::{dot, dot_short, dot_words};
+use curlew_crypto::{Element, Extension, ProductSum};
 use curlew_rules::{MAX_MEMBER_COUNT, MAX_SCREENING_KEY_COUNT, MemberId, PublicTerms};
 
-use crate::BlockChallenge;
-use crate::layout::{AMOUNT_BITS, DIGIT_COUNT, LIMB_BITS, Layout, ONE_HOT_LENGTH, RADIX};
+use crate::challenge::RowChallenges;
+use crate::layout::{
+    BIT_COUNT, DIGIT_COUNT, LIMB_BITS, Layout, ONE_HOT_LENGTH, RADIX, ROUND_COUNT, get_pair_count,
+    list_pairs, split_limbs,
+};
 
-/// The first rows are `bit * (bit - 1) = 0`, one for each word of [`Layout::bits`].
-pub(crate) const BIT_ROW_COUNT: usize = 2 * AMOUNT_BITS;
 pub(crate) const MAX_ROW_COUNT: usize = get_row_count(MAX_SCREENING_KEY_COUNT);
+const _: () = assert!(MAX_ROW_COUNT <= 1 << ROUND_COUNT);
 
 /// The weights of a plain sum.
 pub(crate) static ONES: [Element; MAX_MEMBER_COUNT] = [Element::ONE; MAX_MEMBER_COUNT];
 
-/// Per key: a lookup, the digits, the bucket and a product.
+/// The first rows are `bit * (bit - 1) = 0`, one for each word of [`Layout::bits`]. Each key has a
+/// lookup, its digits, its bucket and a product.
 pub(crate) const fn get_row_count(key_count: usize) -> usize {
-    BIT_ROW_COUNT + 7 + key_count * (DIGIT_COUNT + 3)
+    BIT_COUNT + 9 + key_count * (DIGIT_COUNT + 3) + get_pair_count(key_count)
+}
+
+/// One value for each screening key.
+pub(crate) type KeyValues = ArrayVec<Extension, MAX_SCREENING_KEY_COUNT>;
+
+/// A word or an extension element. A product with a word takes half the multiplications.
+pub(crate) trait Operand: Copy + Into<Extension> {
+    fn add_to(self, sum: &mut ProductSum, weight: Extension);
+}
+
+impl Operand for Element {
+    #[inline(always)]
+    fn add_to(self, sum: &mut ProductSum, weight: Extension) {
+        sum.add_word_product(self, weight);
+    }
+}
+
+impl Operand for Extension {
+    #[inline(always)]
+    fn add_to(self, sum: &mut ProductSum, weight: Extension) {
+        sum.add_product(self, weight);
+    }
+}
+
+/// Receives, in order, the rows that follow the bit rows.
+pub(crate) trait RowSink {
+    fn push(&mut self, left: impl Operand, right: impl Operand, output: impl Operand);
+
+    #[inline(always)]
+    fn push_zero(&mut self, value: impl Operand) {
+        self.push(Element::ZERO, Element::ZERO, value);
+    }
 }
 
 /// The public inputs of the rows.
-#[derive(Clone, Copy)]
 pub(crate) struct Circuit<'a> {
-    pub challenge: &'a BlockChallenge,
+    pub challenges: &'a RowChallenges,
     pub layout: &'a Layout,
-    /// The sender's limits, indexed by counterparty.
-    pub limits: &'a [Element],
-}
-
-/// The rows of one vector that follow the bit rows. Row q below the key count is the lookup of
-/// key q, and holds once the value of that key's bucket is added to its product.
-pub(crate) struct Rows {
-    pub left: Vec<Extension>,
-    pub right: Vec<Extension>,
-    pub output: Vec<Extension>,
-}
-
-impl Rows {
-    #[inline]
-    fn push(
-        &mut self,
-        left: impl Into<Extension>,
-        right: impl Into<Extension>,
-        output: impl Into<Extension>,
-    ) {
-        self.left.push(left.into());
-        self.right.push(right.into());
-        self.output.push(output.into());
-    }
-
-    #[inline]
-    fn push_equality(&mut self, value: impl Into<Extension>, expected: impl Into<Extension>) {
-        self.push(value, Element::ONE, expected);
-    }
+    /// The limbs of the sender's limits, indexed by counterparty.
+    limits: Vec<Extension>,
 }
 
 impl<'a> Circuit<'a> {
     /// Returns `None` if the policy has no limits for `member` in the currency of `terms`.
     pub fn new(
-        challenge: &'a BlockChallenge,
+        challenges: &'a RowChallenges,
         member: MemberId,
         terms: &PublicTerms,
     ) -> Option<Self> {
-        let limits =
-            challenge.policy.policy().get_applicable_limits(terms.kind, member, terms.currency)?;
-        let limits = Element::from_canonical_slice(limits).expect("limits have 48 bits");
-        Some(Self { challenge, layout: challenge.policy.get_layout(terms.size_class), limits })
+        let policy = &challenges.policy;
+        let limits = policy.policy().get_applicable_limits(terms.kind, member, terms.currency)?;
+        let limits = limits.iter().copied().map(split_limbs).collect();
+        Some(Self { challenges, layout: policy.get_layout(terms.size_class), limits })
     }
 
-    /// The weights of [`Rows`], which start with those of the lookups.
+    /// The weights of the rows that a [`RowSink`] receives.
     pub fn get_row_weights(&self) -> &'a [Extension] {
-        &self.challenge.row_weights[BIT_ROW_COUNT..]
+        &self.challenges.row_weights[BIT_COUNT..]
     }
 
-    pub fn compute_rows(&self, words: &[Element]) -> Rows {
-        let row_count = get_row_count(self.layout.key_count) - BIT_ROW_COUNT;
-        let [left, right, output] = [(); 3].map(|()| Vec::with_capacity(row_count));
-        let mut rows = Rows { left, right, output };
-        self.write_screening_rows(words, &mut rows);
-        self.write_amount_rows(words, &mut rows);
-        debug_assert_eq!(rows.left.len(), row_count);
-        rows
+    /// Returns the powers of lambda that scale the lookups. The dealer sends the quotients' values
+    /// after it knows the row weights, so those cannot separate the lookups.
+    pub fn get_lookup_scales(&self, lookup_scale: Extension) -> KeyValues {
+        lookup_scale.powers().skip(1).take(self.layout.key_count).collect()
     }
 
-    fn write_screening_rows(&self, words: &[Element], rows: &mut Rows) {
-        let Self { challenge, layout, .. } = self;
-        let keys = &words[layout.retained.record.clone()].as_chunks().0[1..];
-        let remainders = &words[layout.remainders.clone()];
-        // P(rho) = (rho - fingerprint) * Q(rho) + remainder makes the remainder P(fingerprint).
-        for (key_index, &[_, fingerprint]) in keys.iter().enumerate() {
-            let quotient =
-                dot_words(&words[layout.get_quotient(key_index)], &challenge.point_powers);
-            rows.push(
-                Extension::from(fingerprint) - challenge.point,
-                quotient,
-                remainders[key_index],
-            );
+    /// Passes the rows of `words`, in which the messages have replaced their masks, to `rows`.
+    ///
+    /// Row q below the key count is the lookup of key q. It holds once `lookup_scales[q]` times the
+    /// value of that key's bucket is added to its product.
+    #[inline(always)]
+    pub fn write_rows(
+        &self,
+        words: &[Element],
+        lookup_scales: &[Extension],
+        rows: &mut impl RowSink,
+    ) {
+        self.write_lookup_rows(words, lookup_scales, rows);
+        self.write_bucket_rows(words, rows);
+        self.write_remainder_rows(words, rows);
+        self.write_amount_rows(words, rows);
+    }
+
+    /// P(rho) = (rho - fingerprint) * Q(rho) + remainder for each key, with values Q(rho) that sum
+    /// to the value of one polynomial.
+    #[inline(always)]
+    fn write_lookup_rows(&self, words: &[Element], scales: &[Extension], rows: &mut impl RowSink) {
+        let Self { challenges, layout, .. } = self;
+        let sent_values = &Extension::from_words(&words[layout.masks.clone()])[..scales.len() - 1];
+        let last_value = dot_words(&words[layout.quotient.clone()], &challenges.point_powers)
+            - sent_values.iter().copied().sum();
+        let keys = layout.get_keys(words).iter().zip(&words[layout.remainders.clone()]);
+        let factors = sent_values.iter().chain([&last_value]).zip(scales);
+        for ((&[_, fingerprint], &remainder), (&value, &scale)) in keys.zip(factors) {
+            let pole = Extension::from(fingerprint) - challenges.point;
+            rows.push(scale * pole, value, scale * remainder);
         }
+    }
+
+    #[inline(always)]
+    fn write_bucket_rows(&self, words: &[Element], rows: &mut impl RowSink) {
+        let Self { challenges, layout, .. } = self;
+        let [weights, indexed_weights] =
+            [&challenges.entry_weights, &challenges.indexed_entry_weights]
+                .map(|weights| weights[1..].first_chunk().expect("a weight for each digit"));
         let one_hots = words[layout.one_hots.clone()].as_chunks().0.chunks_exact(DIGIT_COUNT);
-        for (one_hots, &[bucket, _]) in one_hots.zip(keys) {
-            let mut composed_bucket = Element::ZERO;
+        for (one_hots, &[bucket, _]) in one_hots.zip(layout.get_keys(words)) {
+            let mut composed_bucket = 0;
             for one_hot in one_hots.iter().rev() {
                 // entry[k] * (k - digit) is zero for all k, so only entry[digit] can be non-zero,
                 // and then it is 1 by the definition of the digit.
                 let digit = get_digit_value(one_hot);
-                rows.push(
-                    digit,
-                    dot_words(one_hot, &challenge.entry_weights[1..]),
-                    dot_words(one_hot, &challenge.indexed_entry_weights[1..]),
-                );
-                composed_bucket = composed_bucket * Element::new(RADIX as u64) + digit;
+                rows.push(digit, dot_short(one_hot, weights), dot_short(one_hot, indexed_weights));
+                composed_bucket = composed_bucket * RADIX as u128 + u128::from(digit.value());
             }
-            rows.push_equality(composed_bucket, bucket);
+            rows.push_zero(Element::from_wide(composed_bucket) - bucket);
+        }
+    }
+
+    #[inline(always)]
+    fn write_remainder_rows(&self, words: &[Element], rows: &mut impl RowSink) {
+        let layout = self.layout;
+        let (keys, remainders) = (layout.get_keys(words), &words[layout.remainders.clone()]);
+        // The lookups fix only the sum of the remainders of keys with one fingerprint. These rows
+        // give such keys one bucket and one remainder.
+        let slopes = Extension::from_words(&words[layout.pair_slopes.clone()]);
+        for ([first, second], &slope) in list_pairs(keys.len()).zip(slopes) {
+            let get_value = |index: usize| Extension::new(remainders[index], keys[index][0]);
+            rows.push(
+                keys[first][1] - keys[second][1],
+                slope,
+                get_value(first) - get_value(second),
+            );
         }
         let mut product = remainders[0];
         let next_products = &words[layout.remainder_products.clone()];
@@ -127,45 +169,58 @@ impl<'a> Circuit<'a> {
         rows.push(product, Element::ONE - is_unlisted, Element::ZERO);
     }
 
-    fn write_amount_rows(&self, words: &[Element], rows: &mut Rows) {
-        let Self { challenge, layout, limits } = self;
+    #[inline(always)]
+    fn write_amount_rows(&self, words: &[Element], rows: &mut impl RowSink) {
+        let Self { challenges, layout, limits } = self;
         let retained = &layout.retained;
         let [amount, counterparty] = [0, 1].map(|index| words[retained.record.start + index]);
-        let bits = &words[layout.bits.clone()];
-        let [low, high, distance_low, distance_high] =
-            std::array::from_fn(|limb| compose_bits(&bits[limb * LIMB_BITS..][..LIMB_BITS]));
-        let limb_radix = Element::new(1 << LIMB_BITS);
-        rows.push_equality(low + high * limb_radix, amount);
+        let bits = words[layout.bits.clone()].as_chunks();
+        let [low, high, distance] = std::array::from_fn(|limb| compose_bits(&bits.0[limb]));
+        rows.push_zero(low + high * Element::new(1 << LIMB_BITS) - amount);
         rows.push(amount, words[layout.amount_inverse], Element::ONE);
 
         // The flow sums to the non-zero limbs, and flow[j] * (j - counterparty) is zero for all j.
         let flow = Extension::from_words(&words[retained.flow.clone()]);
         let limbs = Extension::new(low, high);
-        rows.push_equality(dot_words(&ONES[..flow.len()], flow), limbs);
+        rows.push_zero(dot_words(&ONES[..flow.len()], flow) - limbs);
         rows.push(
             counterparty,
-            dot(flow, &challenge.entry_weights),
-            dot(flow, &challenge.indexed_entry_weights),
+            dot(flow, &challenges.entry_weights),
+            dot(flow, &challenges.indexed_entry_weights),
         );
 
-        let limit = words[layout.limit];
-        rows.push(limbs, limit, dot_words(limits, flow));
-        // The distance is limit - amount within the limit, and amount - limit - 1 above it.
-        let is_within_limit = words[layout.outcome.start];
+        let limit = Extension::from_words(&words[layout.limit.clone()])[0];
+        rows.push(limbs, limit, dot(flow, limits));
+        // The signed distance is the difference of the high limbs or, if that is zero, the
+        // difference of the low limbs plus the outcome. It is positive exactly within the limit.
+        let difference = limit - limbs;
+        let (has_equal_high_limbs, is_within_limit) = (bits.1[0], words[layout.outcome.start]);
+        let signed_distance = words[layout.signed_distance];
+        rows.push(has_equal_high_limbs, difference.imaginary, Element::ZERO);
         rows.push(
-            is_within_limit + is_within_limit - Element::ONE,
-            limit - amount,
-            distance_low + distance_high * limb_radix + Element::ONE - is_within_limit,
+            has_equal_high_limbs,
+            difference.real + is_within_limit,
+            signed_distance - difference.imaginary,
         );
+        let sign = is_within_limit + is_within_limit - Element::ONE;
+        rows.push(sign, signed_distance, distance + Element::ONE);
     }
 }
 
 /// Returns the sum of each entry times its index, which starts at 1.
+#[inline(always)]
 fn get_digit_value(one_hot: &[Element; ONE_HOT_LENGTH]) -> Element {
-    let terms = one_hot.iter().zip(1..).map(|(entry, index)| u128::from(entry.value()) * index);
-    Element::from_wide(terms.sum())
+    let (mut suffix_sum, mut sum) = (0, 0);
+    for entry in one_hot.iter().rev() {
+        suffix_sum += entry.value();
+        sum += u128::from(suffix_sum);
+    }
+    Element::from_wide(sum)
 }
 
-fn compose_bits(bits: &[Element]) -> Element {
-    Element::from_wide(bits.iter().rev().fold(0, |sum, bit| 2 * sum + u128::from(bit.value())))
+fn compose_bits(bits: &[Element; LIMB_BITS]) -> Element {
+    // 3 words with the weights 1, 2 and 4 fit in 64 bits.
+    let groups =
+        bits.as_chunks().0.iter().map(|[a, b, c]| a.value() + 2 * b.value() + 4 * c.value());
+    Element::from_wide(groups.rev().fold(0, |sum, group| 8 * sum + u128::from(group)))
 }

@@ -1,5 +1,6 @@
 //! Readers for the fixed-width fields of shares and holdings.
 
+use arrayvec::ArrayVec;
 use curlew_crypto::packing::{self, PackingError};
 use curlew_crypto::{Element, Extension};
 
@@ -46,6 +47,18 @@ pub(crate) fn read_extensions(
     elements: &mut [Extension],
 ) -> Result<(), DecodeError> {
     read_words(input, Extension::as_words_mut(elements)).map(drop)
+}
+
+/// Reads `count` elements, which is at most `N`.
+#[inline]
+pub(crate) fn read_extension_list<const N: usize>(
+    input: &mut &[u8],
+    count: usize,
+) -> Result<ArrayVec<Extension, N>, DecodeError> {
+    let mut elements = ArrayVec::from([Extension::ZERO; N]);
+    elements.truncate(count);
+    read_extensions(input, &mut elements)?;
+    Ok(elements)
 }
 
 pub(crate) fn write_extensions(elements: &[Extension], output: &mut Vec<u8>) {

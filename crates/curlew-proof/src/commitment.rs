@@ -1,21 +1,29 @@
 //! Sharing a payment and committing to the shares.
 
-use curlew_crypto::merkle::MerkleTree;
+use arrayvec::ArrayVec;
 use curlew_crypto::sharing::extrapolate;
 use curlew_crypto::{
-    COMMITTEE_SIZE, Digest, Element, Extension, Hasher, MODULUS, Seat, Secret, THRESHOLD,
+    COMMITTEE_SIZE, Digest, Element, Extension, HashDomain, MODULUS, Seat, Secret, THRESHOLD,
     expand_key, packing,
 };
-use curlew_rules::{BUCKET_COUNT, MemberId, Payment, PaymentError, PublicTerms};
+use curlew_rules::{
+    BUCKET_COUNT, MAX_SCREENING_KEY_COUNT, MemberId, Payment, PaymentError, PublicTerms,
+};
 use zeroize::Zeroizing;
 
 use crate::hidden::{
-    HIDDEN_SECTION, SeatRandomness, hash_hidden_share, write_authenticators, write_repair_tags,
+    HIDDEN_SECTION, KEY_WORD_COUNT, SeatRandomness, create_key, hash_hidden_share,
+    write_authenticators, write_repair_tags,
 };
-use crate::layout::{Layout, Section};
+use crate::layout::{Layout, Section, list_pairs};
 use crate::opening::SeatOpening;
-use crate::witness::write_witness;
+use crate::repair_tag::ShortHash;
+use crate::share_tree::{ShareTree, compute_commitment, hash_share, hash_with_public_inputs};
+use crate::witness::{pad_keys, write_witness};
 use crate::{CompiledPolicy, Opening};
+
+/// A vector that is erased when it is dropped.
+pub(crate) type SecretWords = Zeroizing<Box<[Element]>>;
 
 /// The payment cannot be encoded under the policy.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -26,6 +34,9 @@ pub enum CommitError {
     /// A screening key is not the hash of a party.
     #[error("screening key {0} has a bucket or fingerprint out of range")]
     InvalidScreeningKey(usize),
+    /// Two different keys, or a key and the padding, have the same 61-bit fingerprint.
+    #[error("screening keys {0} and {1} have one fingerprint and different buckets")]
+    FingerprintCollision(usize, usize),
 }
 
 /// What one seat receives of the vector.
@@ -33,9 +44,22 @@ pub enum CommitError {
 pub(crate) struct SeatShare {
     /// Expands to the words that are not explicit, and salts the share's hashes.
     pub key: Secret,
-    pub explicit_bytes: Vec<u8>,
-    /// The explicit words of the hidden section.
-    pub hidden_bytes: Vec<u8>,
+    /// The explicit words of the witness section, then those of the hidden section.
+    pub bytes: Vec<u8>,
+}
+
+impl SeatShare {
+    /// Returns the bytes of the witness section and of the hidden section.
+    pub fn split_bytes(&self, seat: Seat) -> (&[u8], &[u8]) {
+        self.bytes.split_at(self.bytes.len() - HIDDEN_SECTION.get_byte_count(seat))
+    }
+
+    fn create_opening(&self, seat: Seat, randomness: &SeatRandomness) -> SeatOpening {
+        SeatOpening {
+            witness_key: randomness.get_witness_key(),
+            hidden_digest: hash_hidden_share(&self.key, self.split_bytes(seat).1),
+        }
+    }
 }
 
 /// A shared payment that has not been proved yet.
@@ -44,11 +68,12 @@ pub struct CommittedPayment {
     pub(crate) member: MemberId,
     pub(crate) terms: PublicTerms,
     /// The plaintext vector.
-    pub(crate) words: Zeroizing<Vec<Element>>,
+    pub(crate) words: SecretWords,
     /// With `words`, the expansions of these keys determine the cubics.
     pub(crate) generator_keys: [Secret; THRESHOLD - 1],
     pub(crate) shares: [SeatShare; COMMITTEE_SIZE],
-    pub(crate) share_tree: MerkleTree,
+    pub(crate) answer_salts: Zeroizing<[ShortHash; COMMITTEE_SIZE]>,
+    pub(crate) share_tree: ShareTree,
     pub(crate) commitment: Digest,
 }
 
@@ -81,21 +106,28 @@ pub(crate) fn commit_altered(
     let layout = policy.get_layout(terms.size_class);
     let policy_digest = policy.policy().digest();
 
-    let root_key = derive_root_key(&policy_digest, payment, &terms, seed);
-    let derive = |label: u8| Hasher::new("proof/key").chain(root_key.expose()).chain([label]);
-    let derive_element = |label| Extension::from_digest(&derive(label).finish());
+    // A key for each seat, the two repair keys, and the key of the record's authenticator.
+    let mut randomness = Zeroizing::new([Element::ZERO; COMMITTEE_SIZE * KEY_WORD_COUNT + 6]);
+    expand_key(&derive_root_key(&policy_digest, payment, &terms, seed), &mut randomness[..]);
+    let (key_words, other_words) = randomness.split_at(COMMITTEE_SIZE * KEY_WORD_COUNT);
+    let other_keys = Extension::from_words(other_words);
     let flow_key = Extension::from_digest(&Digest(*group_key.expose())).real;
-    write_authenticators(layout, terms.kind, [derive_element(b'a').real, flow_key], &mut words);
+    write_authenticators(layout, terms.kind, [other_keys[2].real, flow_key], &mut words);
     alter_words(layout, &mut words);
-    write_repair_tags(layout, [b'r', b'f'].map(derive_element), &mut words);
+    write_repair_tags(layout, [other_keys[0], other_keys[1]], &mut words);
 
-    let seat_keys = Seat::ALL.map(|seat| Secret::from(derive(seat.into()).finish().0));
+    let seat_keys = std::array::from_fn(|index| create_key(&key_words[index * KEY_WORD_COUNT..]));
     let generator_keys = std::array::from_fn(|index| seat_keys[index].clone());
     let mut shares = share_vector(layout, seat_keys, &mut words);
     alter_shares(&mut shares);
 
-    let explicit_bytes = shares.each_ref().map(|share| &share.explicit_bytes[..]);
-    let share_tree = build_share_tree(&create_opening(&shares), explicit_bytes);
+    let mut answer_salts = Zeroizing::new([ShortHash::default(); COMMITTEE_SIZE]);
+    let share_tree = ShareTree::new(Seat::ALL.map(|seat| {
+        let share = &shares[seat.index()];
+        let randomness = SeatRandomness::new(&share.key);
+        answer_salts[seat.index()] = randomness.get_answer_salt();
+        hash_share(&share.create_opening(seat, &randomness), share.split_bytes(seat).0)
+    }));
     let member = payment.member;
     let commitment = compute_commitment(&policy_digest, member, &terms, &share_tree.root());
     Ok(CommittedPayment {
@@ -105,6 +137,7 @@ pub(crate) fn commit_altered(
         words,
         generator_keys,
         shares,
+        answer_salts,
         share_tree,
         commitment,
     })
@@ -123,34 +156,36 @@ impl CommittedPayment {
 
     /// Returns the opening of the commitment, for the receiving member.
     pub fn create_opening(&self) -> Opening {
-        create_opening(&self.shares)
+        Opening(Seat::ALL.map(|seat| {
+            let share = &self.shares[seat.index()];
+            share.create_opening(seat, &SeatRandomness::new(&share.key))
+        }))
     }
-}
-
-fn create_opening(shares: &[SeatShare; COMMITTEE_SIZE]) -> Opening {
-    Opening(shares.each_ref().map(|share| SeatOpening {
-        witness_key: SeatRandomness::new(&share.key).get_witness_key(),
-        hidden_digest: hash_hidden_share(&share.key, &share.hidden_bytes),
-    }))
 }
 
 /// Returns the terms of `payment` and its vector, whose masks and hidden words are zero.
 pub(crate) fn encode_payment(
     policy: &CompiledPolicy,
     payment: &Payment,
-) -> Result<(PublicTerms, Zeroizing<Vec<Element>>), CommitError> {
+) -> Result<(PublicTerms, SecretWords), CommitError> {
     let terms = policy.policy().get_public_terms(payment)?;
     if let Some(key_index) = (payment.screening_keys.iter())
         .position(|key| usize::from(key.bucket) >= BUCKET_COUNT || key.fingerprint >= MODULUS)
     {
         return Err(CommitError::InvalidScreeningKey(key_index));
     }
+    let keys = pad_keys(payment, terms.size_class.key_count());
+    if let Some([first, second]) = list_pairs(keys.len()).find(|&[first, second]| {
+        keys[first].fingerprint == keys[second].fingerprint && keys[first] != keys[second]
+    }) {
+        return Err(CommitError::FingerprintCollision(first, second));
+    }
     let limits =
         (policy.policy().get_applicable_limits(payment.kind, payment.member, payment.currency))
             .expect("a payment with public terms has limits");
     let limit = limits[usize::from(payment.counterparty.0)];
     let layout = policy.get_layout(terms.size_class);
-    let mut words = Zeroizing::new(vec![Element::ZERO; layout.word_count()]);
+    let mut words = SecretWords::new(vec![Element::ZERO; layout.word_count()].into());
     write_witness(policy, layout, payment, limit, &mut words);
     Ok((terms, words))
 }
@@ -162,15 +197,17 @@ fn derive_root_key(
     terms: &PublicTerms,
     seed: &Secret,
 ) -> Secret {
-    let mut hasher = hash_public_inputs("proof/root-key", policy_digest, payment.member, terms)
-        .chain(seed.expose())
-        .chain([payment.counterparty.0])
-        .chain(payment.amount.to_le_bytes());
-    for key in &payment.screening_keys {
-        hasher.update(key.bucket.to_le_bytes());
-        hasher.update(key.fingerprint.to_le_bytes());
+    static DOMAIN: HashDomain = HashDomain::new("proof/root-key");
+    let mut content = ArrayVec::<u8, { 9 + 10 * MAX_SCREENING_KEY_COUNT }>::new();
+    content.push(payment.counterparty.0);
+    content.extend(payment.amount.to_le_bytes());
+    for key in pad_keys(payment, terms.size_class.key_count()) {
+        content.extend(key.bucket.to_le_bytes());
+        content.extend(key.fingerprint.to_le_bytes());
     }
-    Secret::from(hasher.finish().0)
+    let hasher =
+        hash_with_public_inputs(&DOMAIN, policy_digest, payment.member, terms, seed.expose());
+    Secret::from(hasher.absorb(&content).digest().0)
 }
 
 /// Draws the masks and the blinding of `words`, and shares all of it.
@@ -182,17 +219,14 @@ fn share_vector(
     let randomness: [_; THRESHOLD] =
         std::array::from_fn(|index| SeatRandomness::new(&seat_keys[index]));
     let witness_keys = randomness.each_ref().map(SeatRandomness::get_witness_key);
-    let mut explicit_bytes = share_witness(layout, &witness_keys, words);
-    let mut hidden_bytes =
-        share_section(HIDDEN_SECTION, &mut words[layout.hidden.clone()], |seat, output| {
-            let start = HIDDEN_SECTION.get_explicit_word_count(seat);
-            output.copy_from_slice(&randomness[seat.index()].hidden_words()[start..]);
-        });
-    std::array::from_fn(|index| SeatShare {
-        key: seat_keys[index].clone(),
-        explicit_bytes: std::mem::take(&mut explicit_bytes[index]),
-        hidden_bytes: std::mem::take(&mut hidden_bytes[index]),
-    })
+    let mut bytes = share_witness(layout, &witness_keys, words);
+    let expand = |seat: Seat, output: &mut [Element]| {
+        let start = HIDDEN_SECTION.get_explicit_word_count(seat);
+        output.copy_from_slice(&randomness[seat.index()].hidden_words()[start..]);
+    };
+    share_section(HIDDEN_SECTION, &mut words[layout.hidden.clone()], expand, &mut bytes);
+    let mut bytes = bytes.into_iter();
+    seat_keys.map(|key| SeatShare { key, bytes: bytes.next().expect("bytes for each seat") })
 }
 
 /// Draws the masks of `words` from the `witness_keys` of the first 4 seats, and returns each seat's
@@ -205,84 +239,38 @@ pub(crate) fn share_witness(
     let expand = |seat: Seat, output: &mut [Element]| {
         expand_key(&witness_keys[seat.index()], output);
     };
-    share_section(layout.get_witness_section(), &mut words[..layout.hidden.start], expand)
+    let mut bytes = Seat::ALL.map(|seat| Vec::with_capacity(layout.get_byte_count(seat)));
+    let section = layout.get_witness_section();
+    share_section(section, &mut words[..layout.hidden.start], expand, &mut bytes);
+    bytes
 }
 
-/// Draws the random `words` of `section` and returns each seat's explicit bytes. `expand` writes
-/// the pseudorandom words of one of the first 4 seats.
+/// Draws the random `words` of `section` and appends each seat's explicit words to its `bytes`.
+/// `expand` writes the pseudorandom words of one of the first 4 seats.
 fn share_section(
     section: Section,
     words: &mut [Element],
     expand: impl Fn(Seat, &mut [Element]),
-) -> [Vec<u8>; COMMITTEE_SIZE] {
+    bytes: &mut [Vec<u8>; COMMITTEE_SIZE],
+) {
     let Section { random_start, word_count } = section;
-    let mut buffer = vec![Element::ZERO; COMMITTEE_SIZE * word_count];
-    let mut seat_words = buffer.chunks_exact_mut(word_count);
-    let [first, second, third, fourth] = Seat::ALL.first_chunk().expect("4 of 7").map(|seat| {
-        let output = seat_words.next().expect("the buffer has one vector per seat");
+    let mut buffer = vec![Element::ZERO; (THRESHOLD + 1) * word_count];
+    let (mut next, points) = buffer.split_at_mut(word_count);
+    let mut points = points.chunks_exact_mut(word_count);
+    let mut points: [_; THRESHOLD] = Seat::ALL.first_chunk().expect("4 of 7").map(|seat| {
+        let output = points.next().expect("the buffer has 4 vectors");
         expand(seat, &mut output[section.get_explicit_word_count(seat)..]);
         output
     });
     let (chosen, random) = words.split_at_mut(random_start);
+    let [first, second, third, fourth] = &mut points;
     extrapolate([chosen, first, second, third], &mut fourth[..random_start]);
-    let mut points = [&*first, second, third, fourth];
+    packing::pack(&fourth[..random_start], &mut bytes[THRESHOLD - 1]);
     extrapolate([3, 2, 1, 0].map(|index| &points[index][random_start..]), random);
-    for output in seat_words {
-        extrapolate(points, output);
-        points = [points[1], points[2], points[3], output];
+    for bytes in &mut bytes[THRESHOLD..] {
+        extrapolate(points.each_ref().map(|point| &**point), next);
+        packing::pack(next, bytes);
+        std::mem::swap(&mut points[0], &mut next);
+        points.rotate_left(1);
     }
-    Seat::ALL.map(|seat| {
-        let (start, mut bytes) = (seat.index() * word_count, Vec::new());
-        packing::pack(&buffer[start..][..section.get_explicit_word_count(seat)], &mut bytes);
-        bytes
-    })
-}
-
-pub(crate) fn build_share_tree(
-    opening: &Opening,
-    explicit_bytes: [&[u8]; COMMITTEE_SIZE],
-) -> MerkleTree {
-    let seats = opening.0.iter().zip(explicit_bytes);
-    MerkleTree::new(seats.map(|(opening, bytes)| hash_share(opening, bytes)).collect())
-}
-
-/// The seat's opening is a salt: without it, 3 holders could confirm a guessed payment against a
-/// fourth hash.
-pub(crate) fn hash_share(opening: &SeatOpening, explicit_bytes: &[u8]) -> Digest {
-    const DOMAIN: &[u8] = b"curlew/proof/share";
-    // BLAKE3 hashes 4, 8 or 16 KiB in parallel lanes, which is faster than a shorter, uneven input.
-    // The padding is unambiguous because the commitment binds the policy and the size class.
-    const MAX_PADDING_UNIT: usize = 8 << 10;
-    let parts = [DOMAIN, opening.witness_key.expose(), &opening.hidden_digest.0, explicit_bytes];
-    let length: usize = parts.iter().map(|part| part.len()).sum();
-    let padded_length = length.next_multiple_of(length.next_power_of_two().min(MAX_PADDING_UNIT));
-    let mut input = Vec::with_capacity(padded_length);
-    for part in parts {
-        input.extend_from_slice(part);
-    }
-    input.resize(padded_length, 0);
-    Digest(blake3::hash(&input).into())
-}
-
-pub(crate) fn compute_commitment(
-    policy_digest: &Digest,
-    member: MemberId,
-    terms: &PublicTerms,
-    share_root: &Digest,
-) -> Digest {
-    hash_public_inputs("proof/commitment", policy_digest, member, terms).chain(share_root).finish()
-}
-
-fn hash_public_inputs(
-    domain: &'static str,
-    policy_digest: &Digest,
-    member: MemberId,
-    terms: &PublicTerms,
-) -> Hasher {
-    Hasher::new(domain)
-        .chain(policy_digest)
-        .chain([member.0, terms.size_class as u8])
-        .chain(terms.kind.to_bytes())
-        .chain(terms.currency.0)
-        .chain(terms.settlement_date.0.to_le_bytes())
 }

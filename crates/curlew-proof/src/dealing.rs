@@ -1,60 +1,60 @@
 //! A proved payment and the message that each seat receives.
 
-use curlew_crypto::merkle::MerkleTree;
 use curlew_crypto::packing::get_packed_length;
 use curlew_crypto::sharing::evaluate_at_seat;
-use curlew_crypto::{COMMITTEE_SIZE, Digest, Element, Extension, Seat, THRESHOLD};
+use curlew_crypto::{COMMITTEE_SIZE, Digest, Extension, Seat, THRESHOLD};
 use curlew_rules::SizeClass;
 
 use crate::answer::{Answer, AnswerCheck};
-
 use crate::circuit::Circuit;
 use crate::codec::write_extensions;
 use crate::commitment::SeatShare;
-use crate::hidden::{HIDDEN_SECTION, SeatRandomness};
-use crate::layout::{MASKED_MESSAGE_COUNT, RADIX, get_table_count};
-use crate::prover::{MessageWriter, run_sumcheck};
-use crate::query::{Messages, ProofChallenges, Query, compute_consistency_value};
+use crate::hidden::SeatRandomness;
+use crate::layout::{RADIX, get_message_count, is_seeded};
+use crate::prover::{MessageWriter, compute_quotient_values, send_messages};
+use crate::query::{AnswerWeights, Messages, Query, compute_consistency_value};
 use crate::repair_tag::{ShortHash, TaggedVector, hash_key};
-use crate::transcript::Transcript;
+use crate::share_tree::{ShareTree, get_path_length};
+use crate::transcript::{LeafHasher, Transcript};
 use crate::{BlockChallenge, CommittedPayment, CompiledPolicy};
 
 /// The shares of a payment and its proof.
 pub struct Dealing {
     shares: [SeatShare; COMMITTEE_SIZE],
-    share_tree: MerkleTree,
-    proof: Proof,
-}
-
-/// The part of a dealing that every seat receives.
-pub(crate) struct Proof {
-    /// The messages, the hint and the repair key hashes.
-    common_bytes: Vec<u8>,
+    share_tree: ShareTree,
+    /// The query for the seats 1 to 3, then the messages, the claims and the hint for the others.
+    proof_bytes: Vec<u8>,
+    query_length: usize,
+    repair_key_hashes: [ShortHash; 2],
     answer_check: AnswerCheck,
     leaf: Digest,
-}
-
-/// The number of siblings on the path from the hash of `seat`'s share to the root.
-pub(crate) fn get_path_length(seat: Seat) -> usize {
-    // The last of 7 leaves has no sibling on the lowest level.
-    if seat.index() == COMMITTEE_SIZE - 1 { 2 } else { 3 }
 }
 
 /// The number of bytes that [`Dealing::write_share`] appends for `seat`.
 pub fn share_length(policy: &CompiledPolicy, size_class: SizeClass, seat: Seat) -> usize {
     let layout = policy.get_layout(size_class);
-    let message_count = MASKED_MESSAGE_COUNT + get_table_count(layout.key_count);
-    let packed_word_counts = [
-        layout.get_witness_section().get_explicit_word_count(seat),
-        HIDDEN_SECTION.get_explicit_word_count(seat),
-        2 * message_count,
-        2 * RADIX,
-        2 * THRESHOLD,
-    ];
-    packed_word_counts.into_iter().map(get_packed_length).sum::<usize>()
-        + size_of::<Digest>() * (1 + get_path_length(seat))
+    let proof_length = if is_seeded(seat) {
+        size_of::<Digest>() + get_packed_length(2 * Query::get_element_count(layout.key_count))
+    } else {
+        get_packed_length(layout.masks.len()) + get_packed_length(2 * RADIX)
+    };
+    size_of::<Digest>() * (1 + get_path_length(seat))
+        + layout.get_byte_count(seat)
+        + proof_length
+        + get_packed_length(2 * THRESHOLD)
         + size_of::<ShortHash>() * (2 + COMMITTEE_SIZE - 1)
 }
+
+/// Hooks with which a cheating dealer changes its proof. An honest one changes nothing.
+pub(crate) trait Alterations {
+    fn alter_quotient_values(&self, _values: &mut [Extension]) {}
+
+    fn alter_claims(&self, _claims: &mut [Extension]) {}
+
+    fn alter_query(&self, _query: &mut Query) {}
+}
+
+impl Alterations for () {}
 
 impl CommittedPayment {
     /// Proves the payment at the ledger `position`, with the challenges of the block that ordered
@@ -63,107 +63,97 @@ impl CommittedPayment {
     /// # Panics
     /// If `challenge` belongs to another policy than the commitment.
     pub fn prove(self, challenge: &BlockChallenge, position: u64) -> Dealing {
-        let proof = self.create_proof(challenge, position, |_| ());
-        Dealing::new(self.shares, self.share_tree, proof)
+        self.prove_altered(challenge, position, &())
     }
 
-    /// Creates the proof, with a hook that changes the claims before they are sent.
-    pub(crate) fn create_proof(
-        &self,
+    pub(crate) fn prove_altered(
+        mut self,
         challenge: &BlockChallenge,
         position: u64,
-        alter_claims: impl FnOnce(&mut [Extension]),
-    ) -> Proof {
-        let policy = challenge.policy.policy();
+        alterations: &impl Alterations,
+    ) -> Dealing {
+        let policy = challenge.policy().policy();
         assert_eq!(policy.digest(), self.policy_digest, "challenge belongs to another policy");
         let circuit =
-            &Circuit::new(challenge, self.member, &self.terms).expect("commit found limits");
-        let layout = circuit.layout;
-        let words = &self.words[..];
-        let rows = circuit.compute_rows(words);
-
-        let mut writer = MessageWriter {
-            transcript: Transcript::new(challenge, &self.commitment, position),
-            masks: Extension::from_words(&words[layout.masks.clone()]),
-            messages: Messages::with_capacity(layout.masks.len() / 2),
-        };
-        let (point, hint, table_weights) = run_sumcheck(circuit, words, &rows, &mut writer);
-        let table_values = table_weights.evaluate(circuit, words, &rows);
-        let mask_weight = writer.send_line(circuit, &table_values);
-        let MessageWriter { mut transcript, mut messages, .. } = writer;
-        alter_claims(&mut messages[MASKED_MESSAGE_COUNT..]);
-        let check_weight = transcript.send(&messages[MASKED_MESSAGE_COUNT..]);
-
-        let challenges = ProofChallenges { point, mask_weight, check_weight };
-        let query = Query::new(circuit, &messages, &challenges);
-        let mut answers = [query.evaluate(circuit, words, &rows, &table_values); THRESHOLD];
+            &Circuit::new(&challenge.rows, self.member, &self.terms).expect("commit found limits");
+        let (layout, table) = (circuit.layout, &challenge.bucket_values);
+        let words = &mut self.words[..];
         let mut consistency_values = [compute_consistency_value(circuit, words); THRESHOLD];
-        let mut share = vec![Element::ZERO; words.len()];
-        for (key, point) in self.generator_keys.iter().zip(1..) {
-            SeatRandomness::new(key).expand_share(&mut share);
-            let rows = circuit.compute_rows(&share);
-            let table_values = table_weights.evaluate(circuit, &share, &rows);
-            answers[point] = query.evaluate(circuit, &share, &rows, &table_values);
-            consistency_values[point] = compute_consistency_value(circuit, &share);
-        }
-        let answer_check = self.commit_to_answers(answers, consistency_values, &mut transcript);
-
         let repair_key_hashes = TaggedVector::ALL.map(|vector| {
             let trailer = Extension::from_words(&words[layout.get_trailer(vector)]);
             hash_key(position, vector, trailer[1])
         });
-        let mut common_bytes =
-            Vec::with_capacity(size_of::<Extension>() * (messages.len() + RADIX + 2));
-        write_extensions(&messages, &mut common_bytes);
-        write_extensions(&hint, &mut common_bytes);
-        common_bytes.extend_from_slice(repair_key_hashes.as_flattened());
-        let leaf = transcript.finish(&answer_check.cubic, &repair_key_hashes);
-        Proof { common_bytes, answer_check, leaf }
-    }
 
-    /// Takes the answers and consistency values at the points 0 to 3.
-    fn commit_to_answers(
-        &self,
-        answers: [Extension; THRESHOLD],
-        consistency_values: [Extension; THRESHOLD],
-        transcript: &mut Transcript,
-    ) -> AnswerCheck {
+        let mut quotient_values = compute_quotient_values(circuit, table, words);
+        alterations.alter_quotient_values(&mut quotient_values);
+        let mut writer = MessageWriter {
+            transcript: Transcript::new(&challenge.rows, &self.commitment, position),
+            words,
+            mask_start: layout.masks.start,
+            messages: Messages::new(),
+        };
+        let (challenges, basis, hint) =
+            send_messages(circuit, table, &quotient_values, &mut writer);
+        let MessageWriter { transcript, messages, words, .. } = &mut writer;
+        let claims = &mut messages[get_message_count(layout.key_count)..];
+        alterations.alter_claims(claims);
+        let mut query = Query::new(transcript.append(claims), challenges, hint, claims);
+        alterations.alter_query(&mut query);
+
+        let weights = AnswerWeights::new(circuit, &query, &basis);
+        let mut answers = [weights.evaluate(words) - weights.combine_claims(claims); THRESHOLD];
+        for (key, point) in self.generator_keys.iter().zip(1..) {
+            SeatRandomness::new(key).expand_share(words);
+            answers[point] = weights.evaluate(words);
+            consistency_values[point] = compute_consistency_value(circuit, words);
+        }
         let hashes = Seat::ALL.map(|seat| {
-            let answer =
-                Answer::new(evaluate_at_seat(&answers, seat), &self.shares[seat.index()].key);
-            answer.hash(evaluate_at_seat(&consistency_values, seat))
+            let (value, salt) = (evaluate_at_seat(&answers, seat), self.answer_salts[seat.index()]);
+            Answer { value, salt }.hash(evaluate_at_seat(&consistency_values, seat))
         });
-        let answer_weight = transcript.send_answer_hashes(&hashes);
+        let leaf_hasher = LeafHasher::new(&self.commitment, position, &query, &hashes);
+        let answer_weight = leaf_hasher.get_answer_weight();
         let cubic =
             std::array::from_fn(|point| consistency_values[point] + answer_weight * answers[point]);
-        AnswerCheck { hashes, answer_weight, cubic }
+
+        let elements = query.to_elements();
+        let mut proof_bytes = Vec::with_capacity(
+            size_of::<Extension>() * (2 + elements.len() + messages.len() + RADIX),
+        );
+        proof_bytes.extend_from_slice(&query.digest.0);
+        write_extensions(&elements, &mut proof_bytes);
+        let query_length = proof_bytes.len();
+        write_extensions(messages, &mut proof_bytes);
+        write_extensions(&query.hint, &mut proof_bytes);
+        Dealing {
+            shares: self.shares,
+            share_tree: self.share_tree,
+            proof_bytes,
+            query_length,
+            repair_key_hashes,
+            answer_check: AnswerCheck { hashes, answer_weight, cubic },
+            leaf: leaf_hasher.finish(&cubic, &repair_key_hashes),
+        }
     }
 }
 
 impl Dealing {
-    pub(crate) fn new(
-        shares: [SeatShare; COMMITTEE_SIZE],
-        share_tree: MerkleTree,
-        proof: Proof,
-    ) -> Self {
-        Self { shares, share_tree, proof }
-    }
-
     /// The hash of everything public in the proof: this transaction's leaf under the proof root.
     pub fn proof_leaf(&self) -> Digest {
-        self.proof.leaf
+        self.leaf
     }
 
     /// Appends the message for `seat`, which no other seat may see.
     pub fn write_share(&self, seat: Seat, output: &mut Vec<u8>) {
         let share = &self.shares[seat.index()];
         output.extend_from_slice(share.key.expose());
-        output.extend_from_slice(&share.explicit_bytes);
-        output.extend_from_slice(&share.hidden_bytes);
-        for sibling in self.share_tree.prove([seat.index()]) {
+        output.extend_from_slice(&share.bytes);
+        for sibling in self.share_tree.get_path(seat) {
             output.extend_from_slice(&sibling.0);
         }
-        output.extend_from_slice(&self.proof.common_bytes);
-        self.proof.answer_check.write_for_seat(seat, output);
+        let (query, messages) = self.proof_bytes.split_at(self.query_length);
+        output.extend_from_slice(if is_seeded(seat) { query } else { messages });
+        output.extend_from_slice(self.repair_key_hashes.as_flattened());
+        self.answer_check.write_for_seat(seat, output);
     }
 }

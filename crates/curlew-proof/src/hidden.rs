@@ -6,13 +6,13 @@
 
 use std::ops::Range;
 
-use curlew_crypto::{Digest, Element, Extension, Hasher, Secret, expand_key};
+use curlew_crypto::{Digest, Element, Extension, HashDomain, Secret, expand_key};
 use curlew_rules::TransactionKind;
 use zeroize::Zeroizing;
 
 use crate::authenticator::create_authenticator;
 use crate::layout::{Layout, Section};
-use crate::repair_tag::{TaggedVector, compute_repair_tag};
+use crate::repair_tag::{ShortHash, TaggedVector, compute_repair_tag};
 
 /// The number of elements that follow a record or a flow: its authenticator, its repair key and
 /// its repair tag.
@@ -23,7 +23,15 @@ pub(crate) const TRAILER_WORD_COUNT: usize = 2 * VECTOR_TRAILER_LENGTH;
 pub(crate) const HIDDEN_SECTION: Section =
     Section { random_start: 2 * TRAILER_WORD_COUNT, word_count: 2 * TRAILER_WORD_COUNT + 2 };
 
-const KEY_WORD_COUNT: usize = 4;
+pub(crate) const KEY_WORD_COUNT: usize = 4;
+const SALT_START: usize = KEY_WORD_COUNT + HIDDEN_SECTION.word_count;
+
+/// Returns the key that consists of the first pseudorandom `words`.
+pub(crate) fn create_key(words: &[Element]) -> Secret {
+    let words: [_; KEY_WORD_COUNT] =
+        std::array::from_fn(|index| words[index].value().to_le_bytes());
+    Secret::from(<[u8; 32]>::try_from(words.as_flattened()).expect("4 words of 8 bytes"))
+}
 
 /// Returns the indices of the trailer of `vector` among the hidden words.
 pub(crate) fn get_trailer_range(vector: TaggedVector) -> Range<usize> {
@@ -32,7 +40,7 @@ pub(crate) fn get_trailer_range(vector: TaggedVector) -> Range<usize> {
 }
 
 /// The expansion of a seat's key.
-pub(crate) struct SeatRandomness(Zeroizing<[Element; KEY_WORD_COUNT + HIDDEN_SECTION.word_count]>);
+pub(crate) struct SeatRandomness(Zeroizing<[Element; SALT_START + 2]>);
 
 impl SeatRandomness {
     pub fn new(seat_key: &Secret) -> Self {
@@ -43,14 +51,17 @@ impl SeatRandomness {
 
     /// Returns the key that expands to the seat's other pseudorandom words. The opening reveals it.
     pub fn get_witness_key(&self) -> Secret {
-        let words: [_; KEY_WORD_COUNT] =
-            std::array::from_fn(|index| self.0[index].value().to_le_bytes());
-        Secret::from(<[u8; 32]>::try_from(words.as_flattened()).expect("4 words of 8 bytes"))
+        create_key(&self.0[..])
+    }
+
+    /// Returns the salt of the seat's answer.
+    pub fn get_answer_salt(&self) -> ShortHash {
+        Extension::from_words(&self.0[SALT_START..])[0].to_bytes()
     }
 
     /// The seat's shares of the hidden words that it does not receive explicitly, at their indices.
     pub fn hidden_words(&self) -> &[Element] {
-        &self.0[KEY_WORD_COUNT..]
+        &self.0[KEY_WORD_COUNT..SALT_START]
     }
 
     /// Writes the whole share of a seeded seat to `words`.
@@ -63,7 +74,8 @@ impl SeatRandomness {
 
 /// Hashes a seat's hidden share. The opening reveals the digest, so the key is its salt.
 pub(crate) fn hash_hidden_share(seat_key: &Secret, explicit_bytes: &[u8]) -> Digest {
-    Hasher::new("proof/hidden").chain(seat_key.expose()).chain(explicit_bytes).finish()
+    static DOMAIN: HashDomain = HashDomain::new("proof/hidden");
+    DOMAIN.create_hasher().absorb_parts([seat_key.expose()]).absorb(explicit_bytes).digest()
 }
 
 /// Writes the authenticators of the record and of the flow in `words` under their `keys`.

@@ -4,16 +4,17 @@
 
 use std::ops::Range;
 
-use curlew_crypto::{Seat, THRESHOLD};
+use curlew_crypto::packing::get_packed_length;
+use curlew_crypto::{Element, Extension, Seat, THRESHOLD};
 use curlew_rules::{BUCKET_COUNT, MAX_AMOUNT};
 
 use crate::hidden::{HIDDEN_SECTION, get_trailer_range};
 use crate::repair_tag::TaggedVector;
 
-/// The bits of an amount, and of its distance from the limit.
-pub(crate) const AMOUNT_BITS: usize = MAX_AMOUNT.count_ones() as usize;
-/// The bits in each of the two limbs of a flow entry.
-pub(crate) const LIMB_BITS: usize = AMOUNT_BITS / 2;
+/// The bits in each of the two limbs of an amount or a limit.
+pub(crate) const LIMB_BITS: usize = MAX_AMOUNT.count_ones() as usize / 2;
+/// The bits of the amount's limbs, those of the distance, and whether the high limbs are equal.
+pub(crate) const BIT_COUNT: usize = 3 * LIMB_BITS + 1;
 
 /// A bucket index has `DIGIT_COUNT` digits of `DIGIT_BITS` bits, lowest first.
 pub(crate) const DIGIT_COUNT: usize = 4;
@@ -24,15 +25,35 @@ const _: () = assert!(RADIX.pow(DIGIT_COUNT as u32) == BUCKET_COUNT);
 pub(crate) const ONE_HOT_LENGTH: usize = RADIX - 1;
 
 /// The sumcheck runs over every digit but the last, which the hint covers.
-pub(crate) const ROUND_COUNT: usize = (DIGIT_COUNT - 1) * DIGIT_BITS;
-/// The messages before the claims: two per round, then one per degree of the final product.
-pub(crate) const MASKED_MESSAGE_COUNT: usize = 2 * ROUND_COUNT + DIGIT_COUNT;
-/// The two tables of row factors precede the tables of the screening keys.
-pub(crate) const FACTOR_TABLE_COUNT: usize = 2;
+pub(crate) const ROUND_COUNT: usize = CLAIMED_DIGIT_COUNT * DIGIT_BITS;
+/// The digits that the sumcheck runs over. It is also the degree of the final product in the claims.
+pub(crate) const CLAIMED_DIGIT_COUNT: usize = DIGIT_COUNT - 1;
 
-/// The number of tables whose values at the sumcheck's final point the dealer claims.
-pub(crate) const fn get_table_count(key_count: usize) -> usize {
-    FACTOR_TABLE_COUNT + DIGIT_COUNT * key_count
+/// The number of masked messages: the value of each quotient but the last, two coefficients per
+/// round, then those of the final product.
+pub(crate) const fn get_message_count(key_count: usize) -> usize {
+    key_count - 1 + 2 * ROUND_COUNT + CLAIMED_DIGIT_COUNT
+}
+
+/// The number of tables whose masked values the dealer claims: the left factors, then the digits.
+pub(crate) const fn get_claim_count(key_count: usize) -> usize {
+    1 + CLAIMED_DIGIT_COUNT * key_count
+}
+
+/// The number of pairs of screening keys.
+pub(crate) const fn get_pair_count(key_count: usize) -> usize {
+    key_count * (key_count - 1) / 2
+}
+
+/// Returns the indices of each pair of screening keys.
+pub(crate) fn list_pairs(key_count: usize) -> impl Iterator<Item = [usize; 2]> {
+    (1..key_count).flat_map(|second| (0..second).map(move |first| [first, second]))
+}
+
+/// Returns the low limb of `value` as the real word and its other bits as the imaginary word.
+#[inline]
+pub(crate) fn split_limbs(value: u64) -> Extension {
+    Extension::new(Element::new(value % (1 << LIMB_BITS)), Element::new(value >> LIMB_BITS))
 }
 
 /// Returns digit `digit_index` of `bucket`.
@@ -63,6 +84,11 @@ impl Section {
             _ => self.word_count,
         }
     }
+
+    /// The packed length of the words that `seat` receives.
+    pub fn get_byte_count(self, seat: Seat) -> usize {
+        get_packed_length(self.get_explicit_word_count(seat))
+    }
 }
 
 /// The word ranges that outlive the verdict, as their trailers among the hidden words do.
@@ -89,14 +115,18 @@ impl RetainedLayout {
 #[derive(Clone, Debug)]
 pub(crate) struct Layout {
     pub key_count: usize,
-    /// The number of coefficients of a quotient: the size of the largest bucket.
-    pub quotient_length: usize,
     pub retained: RetainedLayout,
     /// Whether the amount is within the limit, and whether no key is listed.
     pub outcome: Range<usize>,
-    /// The bits of the amount, then those of its distance from the limit, lowest first.
+    /// The limbs of the limit.
+    pub limit: Range<usize>,
+    /// Per pair of keys, the difference of remainder + i * bucket divided by that of the fingerprints.
+    pub pair_slopes: Range<usize>,
+    /// The bits of the amount and of the distance, lowest first, then whether the high limbs of the
+    /// amount and the limit are equal.
     pub bits: Range<usize>,
-    pub limit: usize,
+    /// The distance plus 1, negated if the amount is above the limit.
+    pub signed_distance: usize,
     pub amount_inverse: usize,
     /// The inverse of the product of all remainders, or zero.
     pub product_inverse: usize,
@@ -106,33 +136,36 @@ pub(crate) struct Layout {
     pub remainder_products: Range<usize>,
     /// Per key and digit, a one-hot vector.
     pub one_hots: Range<usize>,
-    /// Per key, the coefficients of its bucket's polynomial divided by X - fingerprint.
-    pub quotients: Range<usize>,
-    /// One random extension element per masked message, then one per table.
+    /// The coefficients of the sum, over the keys, of the bucket's polynomial divided by
+    /// X - fingerprint.
+    pub quotient: Range<usize>,
+    /// One random extension element per message, then one per claim. Adding a masked message to
+    /// the shares of its mask gives shares of the message.
     pub masks: Range<usize>,
     /// The words of [`HIDDEN_SECTION`]. No row reads them.
     pub hidden: Range<usize>,
 }
 
 impl Layout {
-    pub fn new(key_count: usize, member_count: usize, quotient_length: usize) -> Self {
+    pub fn new(key_count: usize, member_count: usize, largest_bucket_size: usize) -> Self {
         let retained = RetainedLayout::new(key_count, member_count);
         let mut cursor = Cursor(retained.flow.end);
-        // Every size class has an even number of keys, so the masks start at an even index.
         Self {
             key_count,
-            quotient_length,
             retained,
             outcome: cursor.take(2),
-            bits: cursor.take(2 * AMOUNT_BITS),
-            limit: cursor.take(1).start,
+            limit: cursor.take(2),
+            pair_slopes: cursor.take(2 * get_pair_count(key_count)),
+            bits: cursor.take(BIT_COUNT),
+            signed_distance: cursor.take(1).start,
             amount_inverse: cursor.take(1).start,
             product_inverse: cursor.take(1).start,
             remainders: cursor.take(key_count),
             remainder_products: cursor.take(key_count - 1),
             one_hots: cursor.take(key_count * DIGIT_COUNT * ONE_HOT_LENGTH),
-            quotients: cursor.take(key_count * quotient_length),
-            masks: cursor.take(2 * (MASKED_MESSAGE_COUNT + get_table_count(key_count))),
+            // The masks start at an even index.
+            quotient: cursor.take(largest_bucket_size + (cursor.0 + largest_bucket_size) % 2),
+            masks: cursor.take(2 * (get_message_count(key_count) + get_claim_count(key_count))),
             hidden: cursor.take(HIDDEN_SECTION.word_count),
         }
     }
@@ -146,6 +179,11 @@ impl Layout {
         Section { random_start: self.masks.start, word_count: self.hidden.start }
     }
 
+    /// The packed length of the words that `seat` receives of both sections.
+    pub fn get_byte_count(&self, seat: Seat) -> usize {
+        self.get_witness_section().get_byte_count(seat) + HIDDEN_SECTION.get_byte_count(seat)
+    }
+
     pub fn get_trailer(&self, vector: TaggedVector) -> Range<usize> {
         let Range { start, end } = get_trailer_range(vector);
         self.hidden.start + start..self.hidden.start + end
@@ -156,8 +194,9 @@ impl Layout {
         Cursor(self.one_hots.start + vector_index * ONE_HOT_LENGTH).take(ONE_HOT_LENGTH)
     }
 
-    pub fn get_quotient(&self, key_index: usize) -> Range<usize> {
-        Cursor(self.quotients.start + key_index * self.quotient_length).take(self.quotient_length)
+    /// Returns the bucket and the fingerprint of each screening key in `words`.
+    pub fn get_keys<'a>(&self, words: &'a [Element]) -> &'a [[Element; 2]] {
+        &words[self.retained.record.clone()].as_chunks().0[1..]
     }
 }
 

@@ -29,11 +29,13 @@ mod hidden;
 mod holding;
 mod layout;
 mod opening;
+mod point;
 mod policy;
 mod prover;
 mod query;
 pub mod repair_tag;
 mod retained;
+mod share_tree;
 #[cfg(test)]
 mod tests;
 mod transcript;
@@ -41,7 +43,7 @@ mod verifier;
 mod witness;
 
 pub use answer::ANSWER_LENGTH;
-pub use challenge::{BlockChallenge, HolderChallenge};
+pub use challenge::{BlockChallenge, HolderChallenge, HolderPolicy};
 pub use codec::DecodeError;
 pub use commitment::{CommitError, CommittedPayment, commit};
 pub use dealing::{Dealing, share_length};

@@ -3,7 +3,8 @@
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Secret};
 use curlew_rules::{Payment, PublicTerms};
 
-use crate::commitment::{build_share_tree, compute_commitment, encode_payment, share_witness};
+use crate::commitment::{encode_payment, share_witness};
+use crate::share_tree::{ShareTree, compute_commitment, hash_share};
 use crate::{CommitError, CompiledPolicy};
 
 /// The number of bytes in an encoded [`Opening`].
@@ -48,7 +49,8 @@ impl Opening {
         let (terms, mut words) = encode_payment(policy, payment)?;
         let witness_keys = self.0.each_ref().map(|seat| seat.witness_key.clone());
         let shares = share_witness(policy.get_layout(terms.size_class), &witness_keys, &mut words);
-        let share_root = build_share_tree(self, shares.each_ref().map(Vec::as_slice)).root();
+        let share_hashes = std::array::from_fn(|index| hash_share(&self.0[index], &shares[index]));
+        let share_root = ShareTree::new(share_hashes).root();
         let policy_digest = policy.policy().digest();
         Ok((terms, compute_commitment(&policy_digest, payment.member, &terms, &share_root)))
     }

@@ -54,8 +54,8 @@ impl CompiledPolicy {
         &self.layouts[size_class as usize]
     }
 
-    /// Divides the polynomial of `bucket` by X - `fingerprint`. Writes the quotient to the start
-    /// of `quotient` and returns the remainder.
+    /// Divides the polynomial of `bucket` by X - `fingerprint`. Adds the quotient to
+    /// `quotient` and returns the remainder.
     pub(crate) fn divide_bucket(
         &self,
         bucket: usize,
@@ -65,7 +65,7 @@ impl CompiledPolicy {
         let polynomial = self.get_polynomial(bucket);
         let mut carry = Element::ONE;
         for degree in (0..polynomial.len() - 1).rev() {
-            quotient[degree] = carry;
+            quotient[degree] += carry;
             carry = polynomial[degree] + carry * fingerprint;
         }
         carry
@@ -76,7 +76,8 @@ impl CompiledPolicy {
         (0..BUCKET_COUNT).map(|bucket| dot_words(self.get_polynomial(bucket), powers)).collect()
     }
 
-    fn get_polynomial(&self, bucket: usize) -> &[Element] {
+    /// Returns the coefficients of the polynomial of `bucket`, lowest degree first.
+    pub(crate) fn get_polynomial(&self, bucket: usize) -> &[Element] {
         &self.coefficients[self.offsets[bucket]..self.offsets[bucket + 1]]
     }
 }

@@ -1,47 +1,88 @@
-//! The dealer's messages: a sumcheck over the rows and the bucket lookups, then masked claims.
+//! The dealer's messages: the quotients' values, a sumcheck over the rows and the bucket lookups,
+//! then masked claims.
 
+use arrayvec::ArrayVec;
 use curlew_crypto::vector::{add_scaled, dot, multiply};
 use curlew_crypto::{Element, Extension};
+use curlew_rules::{BUCKET_COUNT, MAX_SCREENING_KEY_COUNT};
 
-use crate::circuit::{Circuit, Rows};
-use crate::layout::{DIGIT_BITS, DIGIT_COUNT, FACTOR_TABLE_COUNT, RADIX, ROUND_COUNT};
-use crate::query::{Messages, RUN_LENGTH, TableWeights, expand_digit, expand_run, fold_runs};
+use crate::circuit::{Circuit, KeyValues, Operand, RowSink, get_row_count};
+use crate::layout::{CLAIMED_DIGIT_COUNT, DIGIT_BITS, RADIX, ROUND_COUNT, get_digit};
+use crate::point::{Basis, RUN_LENGTH, expand_digit, expand_run, fold_runs};
+use crate::query::{Messages, ProofChallenges};
 use crate::transcript::Transcript;
 
 /// Masks messages, records them and draws the challenges that follow.
 pub(crate) struct MessageWriter<'a> {
     pub transcript: Transcript,
-    /// Indexed like `messages`.
-    pub masks: &'a [Extension],
+    /// The plaintext vector. Each message replaces its mask.
+    pub words: &'a mut [Element],
+    pub mask_start: usize,
+    /// Each message less its mask, and at the end the claims.
     pub messages: Messages,
 }
 
 impl MessageWriter<'_> {
-    fn send_masked(&mut self, values: &[Extension]) -> Extension {
-        let start = self.messages.len();
-        let masked_values = values.iter().zip(&self.masks[start..]);
-        self.messages.extend(masked_values.map(|(&value, &mask)| value + mask));
-        self.transcript.send(&self.messages[start..])
+    /// The masks of the values that have not been sent.
+    fn get_masks(&mut self) -> &mut [Extension] {
+        &mut Extension::from_words_mut(&mut self.words[self.mask_start..])[self.messages.len()..]
     }
 
-    /// Sends the coefficients of G on the line from `table_values` along the table masks, and
-    /// appends the claims without sending them. Returns the challenge that selects the claims.
-    pub fn send_line(&mut self, circuit: &Circuit, table_values: &[Extension]) -> Extension {
-        let table_masks = &self.masks[self.masks.len() - table_values.len()..];
-        let (factors, digits) = table_values.split_at(FACTOR_TABLE_COUNT);
-        let (factor_masks, digit_masks) = table_masks.split_at(FACTOR_TABLE_COUNT);
-        let mut line = multiply_lines(Extension::ONE, factors, factor_masks);
-        let keys = digits.chunks_exact(DIGIT_COUNT).zip(digit_masks.chunks_exact(DIGIT_COUNT));
-        for ((digits, masks), &weight) in keys.zip(circuit.get_row_weights()) {
-            for (sum, term) in line.iter_mut().zip(multiply_lines(weight, digits, masks)) {
-                *sum += term;
-            }
+    fn send(&mut self, values: &[Extension]) -> Extension {
+        let start = self.messages.len();
+        for &value in values {
+            let mask = std::mem::replace(&mut self.get_masks()[0], value);
+            self.messages.push(value - mask);
         }
-        let mask_weight = self.send_masked(&line[1..]);
-        let claims = table_values.iter().zip(table_masks);
-        self.messages.extend(claims.map(|(&value, &mask)| value + mask_weight * mask));
-        mask_weight
+        self.transcript.send(&self.messages[start..])
     }
+}
+
+/// Sends every message, with `quotient_values` first, and appends the claims without sending them.
+/// Returns the challenges, the basis at their point and the hint.
+pub(crate) fn send_messages(
+    circuit: &Circuit,
+    table: &[Extension],
+    quotient_values: &[Extension],
+    writer: &mut MessageWriter,
+) -> (ProofChallenges, Basis, [Extension; RADIX]) {
+    let lookup_scale = writer.send(quotient_values);
+    let mut sumcheck = Sumcheck::new(circuit, writer.words, lookup_scale);
+    let first =
+        sumcheck.run_digit(0, writer, |start| *table[start..].first_chunk().expect("a run"));
+    let second = sumcheck.run_digit(1, writer, |start| fold_runs(&table[start..], &first));
+    let run = expand_run(&first, &second);
+    // The hint needs the whole table, so all keys share this pass over it.
+    let folded_rows: [_; RADIX] =
+        std::array::from_fn(|row| fold_runs(&table[row * RADIX * RUN_LENGTH..], &run));
+    let third = sumcheck.run_digit(2, writer, |start| folded_rows[start >> ROUND_COUNT]);
+    let hint = fold_runs(folded_rows.as_flattened(), &third);
+    let basis = Basis { digits: [first, second, third], run };
+    let mask_weight = sumcheck.send_line(&basis, writer);
+    (ProofChallenges { lookup_scale, point: sumcheck.point, mask_weight }, basis, hint)
+}
+
+/// Returns the value at rho of each key's quotient but the last, from the bucket `table`.
+pub(crate) fn compute_quotient_values(
+    circuit: &Circuit,
+    table: &[Extension],
+    words: &[Element],
+) -> KeyValues {
+    let Circuit { challenges, layout, .. } = circuit;
+    let keys = &layout.get_keys(words)[..layout.key_count - 1];
+    let divisors = keys.iter().map(|&[_, fingerprint]| challenges.point - fingerprint.into());
+    let mut norms: ArrayVec<_, MAX_SCREENING_KEY_COUNT> =
+        divisors.clone().map(Extension::norm).collect();
+    Element::invert_all(&mut norms);
+    let dividends = (keys.iter().zip(&words[layout.remainders.clone()]))
+        .map(|(&[bucket, _], &remainder)| table[get_bucket_index(bucket)] - remainder.into());
+    (dividends.zip(divisors).zip(norms))
+        .map(|((dividend, divisor), inverse_norm)| dividend * divisor.conjugate() * inverse_norm)
+        .collect()
+}
+
+fn get_bucket_index(bucket: Element) -> usize {
+    bucket.value() as usize % BUCKET_COUNT
 }
 
 /// Returns the coefficients of `scale` times the product of `offsets[k] + X * slopes[k]`.
@@ -49,8 +90,8 @@ fn multiply_lines(
     scale: Extension,
     offsets: &[Extension],
     slopes: &[Extension],
-) -> [Extension; DIGIT_COUNT + 1] {
-    let mut product = [Extension::ZERO; DIGIT_COUNT + 1];
+) -> [Extension; CLAIMED_DIGIT_COUNT + 1] {
+    let mut product = [Extension::ZERO; CLAIMED_DIGIT_COUNT + 1];
     product[0] = scale;
     for (degree, (&offset, &slope)) in offsets.iter().zip(slopes).enumerate() {
         for index in (0..=degree).rev() {
@@ -67,7 +108,9 @@ fn multiply_lines(
 /// The digit's table is one-hot, so it stays a single non-zero entry as it is folded.
 struct Lookup {
     bucket: usize,
-    /// The non-zero entry, times the row weight and the tables of the earlier digits.
+    /// The weight of the lookup's row, times its scale.
+    row_weight: Extension,
+    /// The non-zero entry, times `row_weight` and the tables of the earlier digits.
     weight: Extension,
     /// The bucket table along this digit: earlier digits are folded, later ones are the key's.
     values: [Extension; RADIX],
@@ -83,48 +126,66 @@ struct Sumcheck {
     point: [Extension; ROUND_COUNT],
 }
 
-/// Runs the sumcheck on the plaintext `words`. Returns its final point, the hint and the weights
-/// of the tables at that point.
-pub(crate) fn run_sumcheck(
-    circuit: &Circuit,
-    words: &[Element],
-    rows: &Rows,
-    writer: &mut MessageWriter,
-) -> ([Extension; ROUND_COUNT], [Extension; RADIX], TableWeights) {
-    let mut sumcheck = Sumcheck::new(circuit, words, rows);
-    let table = &circuit.challenge.bucket_values;
-    let first =
-        sumcheck.run_digit(0, writer, |start| *table[start..].first_chunk().expect("a run"));
-    let second = sumcheck.run_digit(1, writer, |start| fold_runs(&table[start..], &first));
-    let run_weights = expand_run(&[first, second]);
-    // The hint needs the whole table, so all keys share this pass over it.
-    let folded_rows: [_; RADIX] =
-        std::array::from_fn(|row| fold_runs(&table[row * RADIX * RUN_LENGTH..], &run_weights));
-    let third = sumcheck.run_digit(2, writer, |start| folded_rows[start >> ROUND_COUNT]);
-    let hint = fold_runs(folded_rows.as_flattened(), &third);
-    (sumcheck.point, hint, TableWeights::new(circuit, &[first, second, third, hint], &run_weights))
+impl RowSink for Sumcheck {
+    #[inline]
+    fn push(&mut self, left: impl Operand, right: impl Operand, _: impl Operand) {
+        self.left.push(left.into());
+        self.right.push(right.into());
+    }
 }
 
 impl Sumcheck {
-    fn new(circuit: &Circuit, words: &[Element], rows: &Rows) -> Self {
+    fn new(circuit: &Circuit, words: &[Element], lookup_scale: Extension) -> Self {
         let layout = circuit.layout;
-        let collect_factors = |offset: Element, factors: &[Extension]| -> Vec<Extension> {
-            let bit_factors = words[layout.bits.clone()].iter().map(|&bit| (bit - offset).into());
-            bit_factors.chain(factors.iter().copied()).collect()
-        };
-        let mut left = collect_factors(Element::ZERO, &rows.left);
-        multiply(&mut left, &circuit.challenge.row_weights);
-        let keys = &words[layout.retained.record.clone()].as_chunks().0[1..];
-        let lookups = keys.iter().zip(circuit.get_row_weights()).map(|(&[bucket, _], &weight)| {
-            Lookup { bucket: bucket.value() as usize, weight, values: [Extension::ZERO; RADIX] }
+        let row_count = get_row_count(layout.key_count);
+        let [left, right] = [Element::ZERO, Element::ONE].map(|offset| {
+            let mut factors = Vec::with_capacity(row_count);
+            let bits = words[layout.bits.clone()].iter();
+            factors.extend(bits.map(|&bit| Extension::from(bit - offset)));
+            factors
         });
-        Self {
-            slopes: [(); 2].map(|()| Vec::with_capacity(left.len().div_ceil(2))),
+        let scales = circuit.get_lookup_scales(lookup_scale);
+        let weights = scales.iter().zip(circuit.get_row_weights()).map(|(&a, &b)| a * b);
+        let lookups = layout.get_keys(words).iter().zip(weights).map(|(&[bucket, _], weight)| {
+            let (bucket, values) = (get_bucket_index(bucket), [Extension::ZERO; RADIX]);
+            Lookup { bucket, row_weight: weight, weight, values }
+        });
+        let mut sumcheck = Self {
             left,
-            right: collect_factors(Element::ONE, &rows.right),
+            right,
+            slopes: [(); 2].map(|()| Vec::with_capacity(row_count.div_ceil(2))),
             lookups: lookups.collect(),
             point: [Extension::ZERO; ROUND_COUNT],
+        };
+        circuit.write_rows(words, &scales, &mut sumcheck);
+        multiply(&mut sumcheck.left, &circuit.challenges.row_weights);
+        sumcheck
+    }
+
+    /// After the last round, sends the coefficients of the final product on the line from the
+    /// claimed tables' values along their masks, and appends the claims without sending them.
+    /// Returns the challenge that selects the claims.
+    ///
+    /// The last factor of each term stays shared, because the answer is linear in it.
+    fn send_line(&self, basis: &Basis, writer: &mut MessageWriter) -> Extension {
+        let mut values = Messages::from_iter([self.left[0]]);
+        for lookup in &self.lookups {
+            let digits = basis.digits.iter().enumerate();
+            values.extend(digits.map(|(index, weights)| weights[get_digit(lookup.bucket, index)]));
         }
+        let masks: Messages =
+            writer.get_masks()[CLAIMED_DIGIT_COUNT..][..values.len()].iter().copied().collect();
+        let mut line = multiply_lines(self.right[0], &values[..1], &masks);
+        let [offsets, slopes] =
+            [&values, &masks].map(|values| values[1..].chunks_exact(CLAIMED_DIGIT_COUNT));
+        for ((offsets, slopes), lookup) in offsets.zip(slopes).zip(&self.lookups) {
+            let terms = multiply_lines(lookup.row_weight * lookup.values[0], offsets, slopes);
+            line.iter_mut().zip(terms).for_each(|(sum, term)| *sum += term);
+        }
+        let mask_weight = writer.send(&line[1..]);
+        let claims = values.iter().zip(&masks).map(|(&value, &mask)| value + mask_weight * mask);
+        writer.messages.extend(claims);
+        mask_weight
     }
 
     /// Runs the rounds of one digit and returns its Lagrange basis. `get_values` maps the first bucket
@@ -142,7 +203,7 @@ impl Sumcheck {
         for round in rounds.clone() {
             self.point[round] = self.run_round(round, writer);
         }
-        expand_digit(&self.point[rounds])
+        expand_digit(&self.point.as_chunks().0[digit_index])
     }
 
     /// Sends the constant and quadratic coefficients of one round, then folds the tables.
@@ -164,7 +225,7 @@ impl Sumcheck {
                 quadratic += -lookup.weight * slope;
             }
         }
-        let coordinate = writer.send_masked(&[constant, quadratic]);
+        let coordinate = writer.send(&[constant, quadratic]);
 
         add_scaled(left, left_slopes, coordinate);
         add_scaled(right, right_slopes, coordinate);

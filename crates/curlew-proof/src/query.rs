@@ -1,186 +1,249 @@
-//! The affine function, fixed by a proof's messages and challenges, that maps a share to an answer.
+//! The affine function, fixed by a proof's challenges, that maps a share to an answer.
+//!
+//! Published values are added to the shares along the cubic that is 1 at the secret and 0 at the
+//! seats 1 to 3. Those seats therefore need only the [`Query`], and none of the messages.
 
-use curlew_crypto::vector::{add_scaled, dot, dot_words, multiply};
-use curlew_crypto::{Element, Extension};
+use arrayvec::ArrayVec;
+use curlew_crypto::vector::{dot, dot_short, dot_words, multiply};
+use curlew_crypto::{Digest, Element, Extension, ProductSum};
+use curlew_rules::MAX_SCREENING_KEY_COUNT;
 
-use crate::circuit::{BIT_ROW_COUNT, Circuit, ONES, Rows, get_row_count};
+use crate::circuit::{Circuit, KeyValues, ONES, Operand, RowSink, get_row_count};
 use crate::layout::{
-    DIGIT_COUNT, FACTOR_TABLE_COUNT, MASKED_MESSAGE_COUNT, ONE_HOT_LENGTH, RADIX, ROUND_COUNT,
-    get_table_count,
+    BIT_COUNT, CLAIMED_DIGIT_COUNT, DIGIT_COUNT, RADIX, ROUND_COUNT, get_claim_count,
+    get_message_count,
 };
+use crate::point::Basis;
 
-/// One value per table: the weighted left factors, the right factors, then each key's digits.
-pub(crate) type TableValues = Vec<Extension>;
+const MAX_MASK_COUNT: usize =
+    get_message_count(MAX_SCREENING_KEY_COUNT) + get_claim_count(MAX_SCREENING_KEY_COUNT);
+/// The elements of a [`Query`] that do not belong to a key.
+const FIXED_QUERY_LENGTH: usize = 3 + ROUND_COUNT + RADIX;
 
-/// The masked messages, then the claims: each table's value plus tau times its mask.
-pub(crate) type Messages = Vec<Extension>;
+/// One value for each mask: the messages, then the claims.
+pub(crate) type Messages = ArrayVec<Extension, MAX_MASK_COUNT>;
+pub(crate) type QueryElements =
+    ArrayVec<Extension, { FIXED_QUERY_LENGTH + MAX_SCREENING_KEY_COUNT }>;
 
-/// The number of buckets that differ only in their first two digits.
-pub(crate) const RUN_LENGTH: usize = RADIX * RADIX;
-
-/// Returns the multilinear Lagrange basis of one digit at its `DIGIT_BITS` `coordinates`.
-pub(crate) fn expand_digit(coordinates: &[Extension]) -> [Extension; RADIX] {
-    let mut weights = [Extension::ONE; RADIX];
-    for (bit_index, &coordinate) in coordinates.iter().enumerate() {
-        for low in 0..1 << bit_index {
-            let high_weight = weights[low] * coordinate;
-            weights[low + (1 << bit_index)] = high_weight;
-            weights[low] = weights[low] - high_weight;
-        }
-    }
-    weights
-}
-
-/// Adds the start of the tensor product of `low` and `high` to `output`; `low` varies fastest.
-fn add_tensor_product(low: &[Extension], high: &[Extension], output: &mut [Extension]) {
-    for (output, &scalar) in output.chunks_mut(low.len()).zip(high) {
-        add_scaled(output, low, scalar);
-    }
-}
-
-/// Returns the Lagrange basis of the first two digits from the basis of each.
-pub(crate) fn expand_run(digits: &[[Extension; RADIX]]) -> [Extension; RUN_LENGTH] {
-    let mut weights = [Extension::ZERO; RUN_LENGTH];
-    add_tensor_product(&digits[0], &digits[1], &mut weights);
-    weights
-}
-
-/// Returns the inner products of the first `RADIX` consecutive runs of `values` with `weights`.
-pub(crate) fn fold_runs(values: &[Extension], weights: &[Extension]) -> [Extension; RADIX] {
-    std::array::from_fn(|run| dot(weights, &values[run * weights.len()..]))
-}
-
-/// The weights that evaluate every table at the sumcheck's final point.
-pub(crate) struct TableWeights {
-    left: Vec<Extension>,
-    right: Vec<Extension>,
-    /// The weighted sum of the constants in the right factors of the bit rows.
-    right_constant: Extension,
-    /// Per digit, its weight for 0 and then the other weights less that one. A one-hot vector's
-    /// entry 0 is 1 less the other entries.
-    digits: [[Extension; RADIX]; DIGIT_COUNT],
-}
-
-impl TableWeights {
-    /// `digits` has the Lagrange basis of each digit but the last, then the hint. `run_weights` is
-    /// its [`expand_run`].
-    pub fn new(
-        circuit: &Circuit,
-        digits: &[[Extension; RADIX]; DIGIT_COUNT],
-        run_weights: &[Extension; RUN_LENGTH],
-    ) -> Self {
-        let mut right = vec![Extension::ZERO; get_row_count(circuit.layout.key_count)];
-        add_tensor_product(run_weights, &digits[2], &mut right);
-        let mut left = right.clone();
-        multiply(&mut left, &circuit.challenge.row_weights);
-        let right_constant = -dot_words(&ONES[..BIT_ROW_COUNT], &right);
-        let mut digits = *digits;
-        for [first, others @ ..] in &mut digits {
-            others.iter_mut().for_each(|weight| *weight = *weight - *first);
-        }
-        Self { left, right, right_constant, digits }
-    }
-
-    /// Evaluates the tables of `words`, whose rows are `rows`.
-    pub fn evaluate(&self, circuit: &Circuit, words: &[Element], rows: &Rows) -> TableValues {
-        let bits = &words[circuit.layout.bits.clone()];
-        let evaluate_factors = |factors, weights: &[Extension]| {
-            dot_words(bits, weights) + dot(factors, &weights[BIT_ROW_COUNT..])
-        };
-        let mut values = TableValues::with_capacity(get_table_count(circuit.layout.key_count));
-        values.push(evaluate_factors(&rows.left, &self.left));
-        values.push(evaluate_factors(&rows.right, &self.right) + self.right_constant);
-        let one_hots = words[circuit.layout.one_hots.clone()].chunks_exact(ONE_HOT_LENGTH);
-        values.extend(
-            (one_hots.zip(self.digits.iter().cycle()))
-                .map(|(one_hot, weights)| weights[0] + dot_words(one_hot, &weights[1..])),
-        );
-        values
-    }
-}
-
-/// The challenges of one proof.
+/// The challenges that precede the claims.
+#[derive(Clone, Copy)]
 pub(crate) struct ProofChallenges {
+    /// lambda: its powers scale the lookups.
+    pub lookup_scale: Extension,
     /// r: one per sumcheck round.
     pub point: [Extension; ROUND_COUNT],
-    /// tau: the weight of the table masks in the claims.
+    /// tau: the weight of the masks in the claims.
     pub mask_weight: Extension,
-    /// nu: its powers combine the checks in an answer.
-    pub check_weight: Extension,
+}
+
+/// The public values that determine the weights of an answer.
+pub(crate) struct Query {
+    /// The hash of the messages and the claims. It gives nu, whose powers combine the checks.
+    pub digest: Digest,
+    pub challenges: ProofChallenges,
+    /// Each row of the bucket table at the sumcheck's final point.
+    pub hint: [Extension; RADIX],
+    /// The claim for the left factors.
+    left_claim: Extension,
+    /// Per key, the product of the claims for its digits.
+    digit_products: KeyValues,
+}
+
+impl Query {
+    pub fn new(
+        digest: Digest,
+        challenges: ProofChallenges,
+        hint: [Extension; RADIX],
+        claims: &[Extension],
+    ) -> Self {
+        let digit_claims = claims[1..].as_chunks::<CLAIMED_DIGIT_COUNT>().0.iter();
+        let digit_products = digit_claims.map(|claims| claims.iter().copied().product()).collect();
+        Self { digest, challenges, hint, left_claim: claims[0], digit_products }
+    }
+
+    /// The length of [`Self::to_elements`].
+    pub const fn get_element_count(key_count: usize) -> usize {
+        FIXED_QUERY_LENGTH + key_count
+    }
+
+    /// Returns everything but the digest.
+    pub fn to_elements(&self) -> QueryElements {
+        let ProofChallenges { lookup_scale, point, mask_weight } = &self.challenges;
+        let scalars = [*lookup_scale, *mask_weight, self.left_claim];
+        let mut elements = QueryElements::new();
+        for part in [&scalars[..], point, &self.hint, &self.digit_products] {
+            elements.try_extend_from_slice(part).expect("the capacity is that of 12 keys");
+        }
+        elements
+    }
+
+    /// The inverse of [`Self::to_elements`].
+    pub fn from_elements(digest: Digest, elements: &[Extension]) -> Option<Self> {
+        let (&[lookup_scale, mask_weight, left_claim], elements) = elements.split_first_chunk()?;
+        let (&point, elements) = elements.split_first_chunk()?;
+        let (&hint, products) = elements.split_first_chunk()?;
+        let challenges = ProofChallenges { lookup_scale, point, mask_weight };
+        Some(Self {
+            digest,
+            challenges,
+            hint,
+            left_claim,
+            digit_products: products.try_into().ok()?,
+        })
+    }
 }
 
 /// The weights of an answer.
 ///
 /// On the plaintext vector, the answer is the outcome plus a random combination of errors that are
 /// all zero for an honest dealer: each claim's, and that of the sumcheck's final equation.
-pub(crate) struct Query {
-    /// Indexed by table.
-    claim_weights: TableValues,
-    /// The weight of the sum that the sumcheck starts from.
-    initial_sum_weight: Extension,
-    /// Indexed like the masks.
+pub(crate) struct AnswerWeights<'a> {
+    circuit: &'a Circuit<'a>,
+    lookup_scales: KeyValues,
+    /// The weights that evaluate the left factors at the final point, then those of the right ones.
+    factor_weights: Vec<Extension>,
+    /// Per digit, its weight for 0 and then the other weights less that one. A one-hot vector's
+    /// entry 0 is 1 less the other entries.
+    digit_weights: [[Extension; RADIX]; DIGIT_COUNT],
+    /// The weights of the left factors' value, of the right factors' value and of the outputs' sum.
+    column_weights: [Extension; 3],
+    /// Per key, the weight of its last digit's value.
+    hint_weights: KeyValues,
+    /// nu^2, nu^3 and so on, indexed by claim.
+    claim_weights: ArrayVec<Extension, { get_claim_count(MAX_SCREENING_KEY_COUNT) }>,
     mask_weights: Messages,
-    constant: Extension,
+    /// The weighted sum of the constants in the right factors of the bit rows.
+    right_constant: Extension,
 }
 
-impl Query {
-    pub fn new(circuit: &Circuit, messages: &[Extension], challenges: &ProofChallenges) -> Self {
-        let ProofChallenges { point, mask_weight, check_weight } = *challenges;
-        let (masked_messages, claims) = messages.split_at(MASKED_MESSAGE_COUNT);
-        let mut message_weights = [Extension::ZERO; MASKED_MESSAGE_COUNT];
-        let (round_weights, line_weights) = message_weights.split_at_mut(2 * ROUND_COUNT);
+impl<'a> AnswerWeights<'a> {
+    /// `basis` must be that of the point of `query`.
+    pub fn new(circuit: &'a Circuit<'a>, query: &Query, basis: &Basis) -> Self {
+        let key_count = circuit.layout.key_count;
+        let ProofChallenges { lookup_scale, point, mask_weight } = query.challenges;
+        let check_weight = Extension::from_digest(&query.digest);
+
+        let row_count = get_row_count(key_count);
+        let mut factor_weights = vec![Extension::ZERO; 2 * row_count];
+        let (left, right) = factor_weights.split_at_mut(row_count);
+        basis.add_prefix(right);
+        left.copy_from_slice(right);
+        multiply(left, &circuit.challenges.row_weights);
+        let right_constant = -dot_words(&ONES[..BIT_COUNT], right);
+        let [first, second, third] = basis.digits;
+        let mut digit_weights = [first, second, third, query.hint];
+        for [first, others @ ..] in &mut digit_weights {
+            others.iter_mut().for_each(|weight| *weight = *weight - *first);
+        }
+
+        // The values of the quotients are read by the rows.
+        let mut mask_weights: Messages =
+            std::iter::repeat_n(Extension::ZERO, key_count - 1 + 2 * ROUND_COUNT).collect();
         // A round with coefficients c0 and c2 maps the sum K to r * K + (1 - 2r) * c0 + (r^2 - r) * c2.
         let mut sum_weight = check_weight;
-        for (weights, coordinate) in round_weights.chunks_exact_mut(2).zip(point).rev() {
+        for (weights, &coordinate) in mask_weights.rchunks_exact_mut(2).zip(point.iter().rev()) {
             let next_sum_weight = sum_weight * coordinate;
             weights[0] = sum_weight - next_sum_weight - next_sum_weight;
             weights[1] = next_sum_weight * coordinate - next_sum_weight;
             sum_weight = next_sum_weight;
         }
-        for (weight, power) in line_weights.iter_mut().zip(mask_weight.powers().skip(1)) {
-            *weight = check_weight * power;
-        }
-        let claim_weights: TableValues = check_weight.powers().skip(2).take(claims.len()).collect();
+        mask_weights.extend(scale_powers(check_weight, mask_weight).take(CLAIMED_DIGIT_COUNT));
+        let claim_weights: ArrayVec<_, _> =
+            scale_powers(check_weight, check_weight).take(get_claim_count(key_count)).collect();
+        mask_weights.extend(claim_weights.iter().map(|&weight| weight * mask_weight));
+
+        let lookup_scales = circuit.get_lookup_scales(lookup_scale);
+        let lookups =
+            lookup_scales.iter().zip(circuit.get_row_weights()).zip(&query.digit_products);
+        let hint_weights = lookups
+            .map(|((&scale, &weight), &product)| (scale * weight) * (-check_weight * product))
+            .collect();
         Self {
-            initial_sum_weight: sum_weight,
-            mask_weights: (message_weights.iter().map(|&weight| -weight))
-                .chain(claim_weights.iter().map(|&weight| weight * mask_weight))
-                .collect(),
-            constant: dot(masked_messages, &message_weights)
-                - dot(claims, &claim_weights)
-                - check_weight * combine_tables(circuit, claims),
+            circuit,
+            lookup_scales,
+            factor_weights,
+            digit_weights,
+            column_weights: [claim_weights[0], -check_weight * query.left_claim, sum_weight],
+            hint_weights,
             claim_weights,
+            mask_weights,
+            right_constant,
         }
     }
 
-    /// Returns the answer of `words`, whose rows are `rows` and whose tables have `table_values`.
-    pub fn evaluate(
-        &self,
-        circuit: &Circuit,
-        words: &[Element],
-        rows: &Rows,
-        table_values: &[Extension],
-    ) -> Extension {
+    /// Returns the weighted sum of `claims`. An answer is [`Self::evaluate`] less its share of it.
+    pub fn combine_claims(&self, claims: &[Extension]) -> Extension {
+        dot(claims, &self.claim_weights)
+    }
+
+    /// Applies the weights to `words`, in which the messages have replaced their masks.
+    pub fn evaluate(&self, words: &[Element]) -> Extension {
+        let Self { circuit, .. } = self;
         let layout = circuit.layout;
-        Extension::from_words(words)[layout.outcome.start / 2]
-            + self.constant
-            + self.initial_sum_weight * dot(&rows.output, circuit.get_row_weights())
-            + dot(table_values, &self.claim_weights)
+        let (left, right) = self.factor_weights.split_at(self.factor_weights.len() / 2);
+        let weights = [&left[BIT_COUNT..], &right[BIT_COUNT..], circuit.get_row_weights()];
+        let mut columns = ColumnSums { weights, sums: Default::default(), row_index: 0 };
+        circuit.write_rows(words, &self.lookup_scales, &mut columns);
+        debug_assert_eq!(BIT_COUNT + columns.row_index, left.len());
+        let [left_sum, right_sum, output_sum] = columns.sums.map(ProductSum::reduce);
+        let bits = &words[layout.bits.clone()];
+        let column_values = [
+            left_sum + dot_words(bits, left),
+            right_sum + dot_words(bits, right) + self.right_constant,
+            output_sum,
+        ];
+
+        let mut sum = ProductSum::default();
+        for (value, weight) in column_values.into_iter().zip(self.column_weights) {
+            sum.add_product(value, weight);
+        }
+        let one_hots = words[layout.one_hots.clone()].as_chunks().0.chunks_exact(DIGIT_COUNT);
+        let claim_weights = self.claim_weights[1..].chunks_exact(CLAIMED_DIGIT_COUNT);
+        for ((one_hots, weights), hint_weight) in
+            one_hots.zip(claim_weights).zip(&self.hint_weights)
+        {
+            let digits = one_hots.iter().zip(&self.digit_weights);
+            for ((one_hot, [first, others @ ..]), &weight) in
+                digits.zip(weights.iter().chain([hint_weight]))
+            {
+                sum.add_product(*first + dot_short(one_hot, others), weight);
+            }
+        }
+        Extension::from_words(&words[layout.outcome.clone()])[0]
+            + sum.reduce()
             + dot(Extension::from_words(&words[layout.masks.clone()]), &self.mask_weights)
     }
 }
 
-/// G: the polynomial in the tables whose sum over the hypercube is the weighted sum of outputs.
-fn combine_tables(circuit: &Circuit, values: &[Extension]) -> Extension {
-    let (factors, digits) = values.split_at(FACTOR_TABLE_COUNT);
-    let lookups = digits.chunks_exact(DIGIT_COUNT).zip(circuit.get_row_weights());
-    factors[0] * factors[1]
-        + lookups.map(|(digits, &weight)| digits.iter().fold(weight, |a, &b| a * b)).sum()
+/// Returns `scale * base`, `scale * base^2` and so on.
+fn scale_powers(scale: Extension, base: Extension) -> impl Iterator<Item = Extension> {
+    let mut power = scale;
+    std::iter::repeat_with(move || {
+        power *= base;
+        power
+    })
+}
+
+/// The weighted sums of the left factors, the right factors and the outputs.
+struct ColumnSums<'a> {
+    weights: [&'a [Extension]; 3],
+    sums: [ProductSum; 3],
+    row_index: usize,
+}
+
+impl RowSink for ColumnSums<'_> {
+    #[inline(always)]
+    fn push(&mut self, left: impl Operand, right: impl Operand, output: impl Operand) {
+        left.add_to(&mut self.sums[0], self.weights[0][self.row_index]);
+        right.add_to(&mut self.sums[1], self.weights[1][self.row_index]);
+        output.add_to(&mut self.sums[2], self.weights[2][self.row_index]);
+        self.row_index += 1;
+    }
 }
 
 /// V: a blinded random combination of all `words`. Shares that are not on one cubic have values
 /// that are not on one cubic.
 pub(crate) fn compute_consistency_value(circuit: &Circuit, words: &[Element]) -> Extension {
     let (blinding, others) = Extension::from_words(words).split_last().expect("words is not empty");
-    *blinding + dot(others, &circuit.challenge.consistency_weights[1..])
+    *blinding + dot(others, &circuit.challenges.consistency_weights[1..])
 }

@@ -1,25 +1,22 @@
 //! A holder's verification of its share.
 
-use arrayvec::ArrayVec;
-use curlew_crypto::{COMMITTEE_SIZE, Digest, Element, Extension, Seat, Secret, expand_key, merkle};
+use curlew_crypto::sharing::get_secret_weight;
+use curlew_crypto::{Digest, Element, Extension, Seat, Secret, expand_key};
 use curlew_rules::{Currency, MemberId, PublicTerms, SizeClass};
 
 use crate::answer::{Answer, AnswerCheck};
-
+use crate::challenge::RowChallenges;
 use crate::circuit::Circuit;
-use crate::codec::{DecodeError, read_array, read_extensions, read_words};
-use crate::commitment::{compute_commitment, hash_share};
-use crate::dealing::get_path_length;
+use crate::codec::{DecodeError, read_array, read_extension_list, read_extensions, read_words};
 use crate::hidden::{HIDDEN_SECTION, SeatRandomness, hash_hidden_share};
-use crate::layout::{
-    DIGIT_BITS, DIGIT_COUNT, Layout, MASKED_MESSAGE_COUNT, RADIX, ROUND_COUNT, get_table_count,
-};
+use crate::layout::{Layout, RADIX, get_message_count, is_seeded};
 use crate::opening::SeatOpening;
-use crate::query::{
-    ProofChallenges, Query, TableWeights, compute_consistency_value, expand_digit, expand_run,
-};
-use crate::transcript::Transcript;
-use crate::{BlockChallenge, HolderChallenge, Holding, RetainedShare, share_length};
+use crate::point::Basis;
+use crate::query::{AnswerWeights, Messages, Query, QueryElements, compute_consistency_value};
+use crate::repair_tag::ShortHash;
+use crate::share_tree::{compute_commitment, hash_share, read_root};
+use crate::transcript::{LeafHasher, Transcript};
+use crate::{HolderChallenge, Holding, RetainedShare, share_length};
 
 /// What the ledger says about a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,10 +88,9 @@ pub fn verify_share(
     mut bytes: &[u8],
 ) -> Result<VerifiedShare, ShareError> {
     let Statement { position, member, terms } = *statement;
-    let block = &*challenge.block;
-    let circuit = &get_circuit(block, statement)?;
-    let layout = circuit.layout;
-    let expected = share_length(&block.policy, terms.size_class, seat);
+    let circuit = &get_circuit(&challenge.rows, statement)?;
+    let (policy, layout) = (&challenge.rows.policy, circuit.layout);
+    let expected = share_length(policy, terms.size_class, seat);
     if bytes.len() != expected {
         return Err(ShareError::WrongLength { expected, actual: bytes.len() });
     }
@@ -102,43 +98,28 @@ pub fn verify_share(
 
     let key = Secret::from(read_array(input)?);
     let mut words = vec![Element::ZERO; layout.word_count()];
-    let share_hash = read_share(input, layout, seat, &key, &mut words)?;
-    let share_root = read_share_root(input, seat, share_hash)?;
-    let policy = block.policy.policy();
-    let commitment = compute_commitment(&policy.digest(), member, &terms, &share_root);
+    let (share_hash, salt) = read_share(input, layout, seat, &key, &mut words)?;
+    let share_root = read_root(input, seat, share_hash)?;
+    let commitment = compute_commitment(&policy.policy().digest(), member, &terms, &share_root);
+    let consistency_value = compute_consistency_value(circuit, &words);
 
-    let mut messages =
-        vec![Extension::ZERO; MASKED_MESSAGE_COUNT + get_table_count(layout.key_count)];
-    read_extensions(input, &mut messages)?;
-    let mut hint = [Extension::ZERO; RADIX];
-    read_extensions(input, &mut hint)?;
+    let (query, value) = if is_seeded(seat) {
+        answer_query(input, circuit, &words)?
+    } else {
+        let transcript = Transcript::new(&challenge.rows, &commitment, position);
+        answer_messages(input, challenge, circuit, transcript, seat, &mut words)?
+    };
+    let answer = Answer { value, salt };
     let repair_key_hashes = [read_array(input)?, read_array(input)?];
     let mut answer_check = AnswerCheck::read_for_seat(seat, input)?;
-
-    let mut transcript = Transcript::new(block, &commitment, position);
-    let challenges = replay_messages(&messages, &mut transcript);
-    let mut digits = [hint; DIGIT_COUNT];
-    for (weights, coordinates) in digits.iter_mut().zip(challenges.point.chunks(DIGIT_BITS)) {
-        *weights = expand_digit(coordinates);
-    }
-    let run_weights = expand_run(&digits);
-    if !challenge.is_hint_valid(&digits, &run_weights) {
-        return Err(ShareError::WrongHint);
-    }
-
-    let rows = circuit.compute_rows(&words);
-    let table_values =
-        TableWeights::new(circuit, &digits, &run_weights).evaluate(circuit, &words, &rows);
-    let query = Query::new(circuit, &messages, &challenges);
-    let answer = Answer::new(query.evaluate(circuit, &words, &rows, &table_values), &key);
-    let consistency_value = compute_consistency_value(circuit, &words);
     answer_check.hashes[seat.index()] = answer.hash(consistency_value);
-    answer_check.answer_weight = transcript.send_answer_hashes(&answer_check.hashes);
+    let leaf_hasher = LeafHasher::new(&commitment, position, &query, &answer_check.hashes);
+    answer_check.answer_weight = leaf_hasher.get_answer_weight();
     if answer_check.get_consistency_value(seat, &answer) != consistency_value {
         return Err(ShareError::Inconsistent);
     }
 
-    let proof_leaf = transcript.finish(&answer_check.cubic, &repair_key_hashes);
+    let proof_leaf = leaf_hasher.finish(&answer_check.cubic, &repair_key_hashes);
     let retained =
         RetainedShare::new(seat, terms.size_class, layout, &key, &words, repair_key_hashes);
     Ok(VerifiedShare {
@@ -148,8 +129,56 @@ pub fn verify_share(
     })
 }
 
+/// Reads the query of one of the seats 1 to 3, and returns it with the answer of `words`.
+///
+/// Any 4 seats include another one, which derives the query and has the same proof leaf.
+fn answer_query(
+    input: &mut &[u8],
+    circuit: &Circuit,
+    words: &[Element],
+) -> Result<(Query, Extension), ShareError> {
+    let digest = Digest(read_array(input)?);
+    let elements: QueryElements =
+        read_extension_list(input, Query::get_element_count(circuit.layout.key_count))?;
+    let query = Query::from_elements(digest, &elements).expect("the length is that of a query");
+    let basis = Basis::new(&query.challenges.point);
+    let answer = AnswerWeights::new(circuit, &query, &basis).evaluate(words);
+    Ok((query, answer))
+}
+
+/// Reads the messages, the claims and the hint of one of the seats 4 to 7. Returns the query that
+/// follows from them, and the answer of `words`.
+fn answer_messages(
+    input: &mut &[u8],
+    challenge: &HolderChallenge,
+    circuit: &Circuit,
+    mut transcript: Transcript,
+    seat: Seat,
+    words: &mut [Element],
+) -> Result<(Query, Extension), ShareError> {
+    let layout = circuit.layout;
+    let messages: Messages = read_extension_list(input, layout.masks.len() / 2)?;
+    let (messages, claims) = messages.split_at(get_message_count(layout.key_count));
+    let mut hint = [Extension::ZERO; RADIX];
+    read_extensions(input, &mut hint)?;
+    let challenges = transcript.replay(messages);
+    let query = Query::new(transcript.append(claims), challenges, hint, claims);
+    let basis = Basis::new(&challenges.point);
+    if !challenge.is_hint_valid(&hint, &basis) {
+        return Err(ShareError::WrongHint);
+    }
+
+    let secret_weight = get_secret_weight(seat);
+    for (mask, &word) in words[layout.masks.clone()].iter_mut().zip(Extension::as_words(messages)) {
+        *mask += secret_weight * word;
+    }
+    let weights = AnswerWeights::new(circuit, &query, &basis);
+    let answer = weights.evaluate(words) - weights.combine_claims(claims) * secret_weight;
+    Ok((query, answer))
+}
+
 fn get_circuit<'a>(
-    challenge: &'a BlockChallenge,
+    challenge: &'a RowChallenges,
     statement: &Statement,
 ) -> Result<Circuit<'a>, ShareError> {
     let Statement { member, terms, .. } = *statement;
@@ -161,14 +190,15 @@ fn get_circuit<'a>(
         .ok_or(ShareError::MissingLimits { member, currency: terms.currency })
 }
 
-/// Reads the explicit `words` of `seat`, expands the others from `key`, and returns the share's hash.
+/// Reads the explicit `words` of `seat`, expands the others from `key`, and returns the share's
+/// hash and the salt of its answer.
 pub(crate) fn read_share(
     input: &mut &[u8],
     layout: &Layout,
     seat: Seat,
     key: &Secret,
     words: &mut [Element],
-) -> Result<Digest, DecodeError> {
+) -> Result<(Digest, ShortHash), DecodeError> {
     let randomness = SeatRandomness::new(key);
     let witness_key = randomness.get_witness_key();
     let (witness, hidden) = words.split_at_mut(layout.hidden.start);
@@ -182,21 +212,6 @@ pub(crate) fn read_share(
     let hidden_bytes =
         read_words(input, &mut hidden[..HIDDEN_SECTION.get_explicit_word_count(seat)])?;
     let hidden_digest = hash_hidden_share(key, hidden_bytes);
-    Ok(hash_share(&SeatOpening { witness_key, hidden_digest }, explicit_bytes))
-}
-
-fn read_share_root(input: &mut &[u8], seat: Seat, leaf: Digest) -> Result<Digest, DecodeError> {
-    let siblings: ArrayVec<Digest, 3> = (0..get_path_length(seat))
-        .map(|_| read_array(input).map(Digest))
-        .collect::<Result<_, _>>()?;
-    Ok(merkle::compute_root(COMMITTEE_SIZE, vec![(seat.index(), leaf)], &siblings)
-        .expect("the path has the seat's length"))
-}
-
-fn replay_messages(messages: &[Extension], transcript: &mut Transcript) -> ProofChallenges {
-    ProofChallenges {
-        point: std::array::from_fn(|round| transcript.send(&messages[2 * round..][..2])),
-        mask_weight: transcript.send(&messages[2 * ROUND_COUNT..MASKED_MESSAGE_COUNT]),
-        check_weight: transcript.send(&messages[MASKED_MESSAGE_COUNT..]),
-    }
+    let share_hash = hash_share(&SeatOpening { witness_key, hidden_digest }, explicit_bytes);
+    Ok((share_hash, randomness.get_answer_salt()))
 }

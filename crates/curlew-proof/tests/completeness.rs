@@ -33,6 +33,26 @@ fn amounts_around_each_limit_match_the_plaintext_outcome() {
 }
 
 #[test]
+fn amounts_one_limb_from_the_limit_match_the_plaintext_outcome() {
+    const LIMB: u64 = 1 << 24;
+    let mut network = Network::new(8, 0);
+    let policy = network.policy.policy().clone();
+    let limits = policy.get_transaction_limits(MemberId(0), CURRENCY).unwrap();
+    for (&limit, counterparty) in limits.iter().zip(0..) {
+        for center in [limit, limit / LIMB * LIMB] {
+            for offset in
+                [0, LIMB, 2 * LIMB].map(|offset| [offset, offset + 1, offset + 2]).concat()
+            {
+                let amount = (center + offset).saturating_sub(LIMB + 1).clamp(1, MAX_AMOUNT);
+                let counterparty = MemberId(counterparty);
+                let payment = Payment { amount, counterparty, ..network.draw_payment(2) };
+                assert_eq!(check_outcome(&mut network, &payment).to_bits()[1], amount <= limit);
+            }
+        }
+    }
+}
+
+#[test]
 fn listed_key_at_any_index_fails_sanctions() {
     let mut network = Network::new(40, 20_000);
     for key_count in 1..=12 {

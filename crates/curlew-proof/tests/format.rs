@@ -40,9 +40,9 @@ fn commitment_leaf_and_shares_are_stable() {
     assert_eq!(
         [commitment, dealing.proof_leaf(), shares].map(|digest| digest.to_string()),
         [
-            "4366ee1cade4376ccf1583a4644262bb1a8519e1cf53da8d5c5d58198e5953fb",
-            "31fe923a2465d25632d57fc3cd563f763828a9f29c71802fe7f4f8b87fb1692f",
-            "14b76c1380636d14366a128b7d1f3ebcd6f993eb0899fd3f33331bb0e75140f6"
+            "f34f09f378b52e95c5c4076f59c5d40f2de2486406f80290ffa029d116c6f7d4",
+            "4fa79a5ccfb02a45b35d8d446043e75911e44edc036b6cd125b41690bbd36fb7",
+            "2667f72c40f6b08b76973118184101c80da3ed553ac91d255a5962f402ba5d54"
         ]
     );
 }

@@ -3,7 +3,6 @@
 mod common;
 
 use std::collections::HashSet;
-use std::sync::Arc;
 
 use common::{CURRENCY, Network, POSITION, create_group_key, decide_in_every_quorum, encode_share};
 use curlew_crypto::{Digest, MODULUS, Seat};
@@ -12,7 +11,9 @@ use curlew_proof::{
     ANSWER_LENGTH, AnswerError, BlockChallenge, CommitError, Evaluation, HolderChallenge,
     ShareError, Statement, commit, verify_share,
 };
-use curlew_rules::{Currency, MemberId, Outcome, Payment, Policy, SettlementDate, SizeClass};
+use curlew_rules::{
+    Currency, MemberId, Outcome, Payment, Policy, ScreeningKey, SettlementDate, SizeClass,
+};
 
 #[test]
 fn false_witness_is_ill_formed_in_every_quorum() {
@@ -181,14 +182,14 @@ fn proof_is_valid_only_with_the_beacon_of_its_block() {
     for listed_key_count in [0, 1_000] {
         let mut network = Network::new(40, listed_key_count);
         let (payment, seed) = (network.draw_payment(2), network.draw_seed());
-        let other_block = Arc::new(BlockChallenge::new(network.policy.clone(), &Digest([1; 32])));
+        let other_block = BlockChallenge::new(network.policy.clone(), &Digest([1; 32]));
         let [dealing, other_dealing] = [&network.block, &other_block].map(|block| {
             commit(&network.policy, &payment, &seed, &create_group_key())
                 .unwrap()
                 .prove(block, POSITION)
         });
         assert_ne!(dealing.proof_leaf(), other_dealing.proof_leaf());
-        network.holder = HolderChallenge::new(other_block, &network.draw_seed());
+        network.holder = HolderChallenge::new(&network.holder_policy, &Digest([1; 32]));
         for seat in Seat::ALL {
             assert!(network.verify(&payment, &dealing, seat).is_err());
             assert!(network.verify(&payment, &other_dealing, seat).is_ok());
@@ -221,4 +222,8 @@ fn seed_opens_the_commitment_to_exactly_one_payment() {
     let invalid_key = Err(CommitError::InvalidScreeningKey(1));
     assert_eq!(open(|payment| payment.screening_keys[1].bucket = 4096), invalid_key);
     assert_eq!(open(|payment| payment.screening_keys[1].fingerprint = MODULUS), invalid_key);
+    let collision = open(|Payment { screening_keys: keys, .. }| {
+        keys[1] = ScreeningKey { bucket: keys[0].bucket ^ 1, ..keys[0] };
+    });
+    assert_eq!(collision, Err(CommitError::FingerprintCollision(0, 1)));
 }

@@ -3,10 +3,13 @@
 use curlew_crypto::{Element, Extension};
 use curlew_rules::{MAX_AMOUNT, MemberId, Outcome, Payment, ScreeningKey};
 
-use super::common::{Network, create_group_key, decide_in_every_quorum};
-use crate::circuit::Circuit;
+use super::common::{CURRENCY, Network, POSITION, create_group_key, decide_in_every_quorum};
+use crate::circuit::{Circuit, Operand, RowSink};
 use crate::commitment::commit_altered;
-use crate::layout::{AMOUNT_BITS, Layout};
+use crate::dealing::Alterations;
+use crate::layout::{LIMB_BITS, Layout, RADIX};
+use crate::prover::compute_quotient_values;
+use crate::witness::{write_comparison, write_derived_words};
 
 fn decide_forgery(
     network: &mut Network,
@@ -25,10 +28,61 @@ fn draw_payment_above_limit(network: &mut Network) -> Payment {
     Payment { counterparty: MemberId(1), amount: 1_000, ..network.draw_payment(2) }
 }
 
-fn write_distance(layout: &Layout, words: &mut [Element], distance: u64) {
-    for (index, bit) in words[layout.bits.clone()][AMOUNT_BITS..].iter_mut().enumerate() {
-        *bit = (distance >> index & 1 == 1).into();
+impl RowSink for Vec<[Extension; 3]> {
+    fn push(&mut self, left: impl Operand, right: impl Operand, output: impl Operand) {
+        Vec::push(self, [left.into(), right.into(), output.into()]);
     }
+}
+
+/// Counts the rows that a forgery violates. The honest prover assumes one-hot digits and fails on
+/// some forgeries by itself, which says nothing about the rows.
+fn count_violated_rows(
+    network: &mut Network,
+    payment: &Payment,
+    forge: impl FnOnce(&Layout, &mut [Element]),
+) -> usize {
+    let mut committed = network.commit(payment);
+    let circuit = Circuit::new(&network.block.rows, payment.member, &committed.terms).unwrap();
+    let (layout, table, words) =
+        (circuit.layout, &network.block.bucket_values, &mut committed.words);
+    forge(layout, words);
+    let values = compute_quotient_values(&circuit, table, words);
+    let values = Extension::as_words(&values);
+    words[layout.masks.start..][..values.len()].copy_from_slice(values);
+    let mut rows = Vec::new();
+    circuit.write_rows(words, &vec![Extension::ONE; layout.key_count], &mut rows);
+    for ([.., output], [bucket, _]) in rows.iter_mut().zip(layout.get_keys(words)) {
+        *output = *output - table[bucket.value() as usize % table.len()];
+    }
+    let bits = words[layout.bits.clone()].iter();
+    bits.filter(|bit| bit.value() > 1).count()
+        + rows.into_iter().filter(|&[left, right, output]| left * right != output).count()
+}
+
+/// Asserts that a forgery violates exactly one row, and is ill-formed.
+fn check_forgery(
+    network: &mut Network,
+    payment: &Payment,
+    forge: impl Fn(&Layout, &mut [Element]),
+) {
+    assert_eq!(count_violated_rows(network, payment, &forge), 1);
+    assert_eq!(decide_forgery(network, payment, forge), Outcome::IllFormed);
+}
+
+/// Claims that the amount is within the limit, with these values for the comparison.
+fn claim_within_limit(
+    layout: &Layout,
+    words: &mut [Element],
+    has_equal_high_limbs: Element,
+    signed_distance: Element,
+) {
+    words[layout.outcome.start] = Element::ONE;
+    words[layout.signed_distance] = signed_distance;
+    let (last_bit, distance_bits) =
+        words[layout.bits.clone()][2 * LIMB_BITS..].split_last_mut().unwrap();
+    *last_bit = has_equal_high_limbs;
+    distance_bits.fill(Element::ZERO);
+    distance_bits[0] = signed_distance - Element::ONE;
 }
 
 #[test]
@@ -39,48 +93,68 @@ fn change_to_any_word_of_the_witness_is_ill_formed() {
         let payment = network.draw_payment(key_count);
         let size_class = network.get_statement(&payment).terms.size_class;
         for index in 0..network.policy.get_layout(size_class).masks.start {
-            let outcome =
-                decide_forgery(&mut network, &payment, |_, words| words[index] += Element::ONE);
+            let forge = |_: &Layout, words: &mut [Element]| words[index] += Element::ONE;
+            assert_ne!(count_violated_rows(&mut network, &payment, forge), 0, "word {index}");
+            let outcome = decide_forgery(&mut network, &payment, forge);
             assert_eq!(outcome, Outcome::IllFormed, "word {index} of {size_class:?}");
         }
     }
 }
 
 #[test]
-fn negative_distance_in_one_bit_is_ill_formed() {
+fn false_comparison_is_ill_formed_whichever_row_it_violates() {
     let mut network = Network::new(40, 100);
+    let (zero, one, amount) = (Element::ZERO, Element::ONE, Element::new(1_000));
     let payment = draw_payment_above_limit(&mut network);
-    let outcome = decide_forgery(&mut network, &payment, |layout, words| {
-        words[layout.outcome.start] = Element::ONE;
-        write_distance(layout, words, 0);
-        words[layout.bits.start + AMOUNT_BITS] = -Element::new(payment.amount);
+    for (has_equal_high_limbs, signed_distance) in [
+        // A negative distance in one bit, from the low limbs and from the high limbs.
+        (one, one - amount),
+        (zero, zero),
+        // A signed distance that is not the difference.
+        (one, one),
+        // A selector that is not a bit, and scales the difference to 1.
+        ((one - amount).invert(), one),
+    ] {
+        check_forgery(&mut network, &payment, |layout, words| {
+            claim_within_limit(layout, words, has_equal_high_limbs, signed_distance);
+        });
+    }
+    // The sign of the distance.
+    check_forgery(&mut network, &payment, |layout, words| {
+        words[layout.outcome.start] = one;
+        words[layout.signed_distance] = one - amount;
     });
-    assert_eq!(outcome, Outcome::IllFormed);
+}
+
+#[test]
+fn low_limbs_do_not_decide_when_the_high_limbs_differ() {
+    let mut network = Network::new(40, 100);
+    let limit = network.policy.policy().get_transaction_limits(MemberId(0), CURRENCY).unwrap()[3];
+    // The high limb is 1 above the limit's, and the low limb 1 below.
+    let amount = limit + (1 << LIMB_BITS) - 1;
+    let payment = Payment { counterparty: MemberId(3), amount, ..network.draw_payment(2) };
+    check_forgery(&mut network, &payment, |layout, words| {
+        claim_within_limit(layout, words, Element::ONE, Element::ONE);
+    });
 }
 
 #[test]
 fn limit_of_another_counterparty_is_ill_formed() {
     let mut network = Network::new(40, 100);
     let payment = draw_payment_above_limit(&mut network);
-    let outcome = decide_forgery(&mut network, &payment, |layout, words| {
-        words[layout.outcome.start] = Element::ONE;
-        words[layout.limit] = Element::new(MAX_AMOUNT);
-        write_distance(layout, words, MAX_AMOUNT - payment.amount);
+    check_forgery(&mut network, &payment, |layout, words| {
+        write_comparison(layout, payment.amount, MAX_AMOUNT, words);
     });
-    assert_eq!(outcome, Outcome::IllFormed);
 }
 
 #[test]
 fn flow_to_another_member_with_that_members_limit_is_ill_formed() {
     let mut network = Network::new(40, 100);
     let payment = draw_payment_above_limit(&mut network);
-    let outcome = decide_forgery(&mut network, &payment, |layout, words| {
+    check_forgery(&mut network, &payment, |layout, words| {
         Extension::from_words_mut(&mut words[layout.retained.flow.clone()]).swap(1, 2);
-        words[layout.outcome.start] = Element::ONE;
-        words[layout.limit] = Element::new(MAX_AMOUNT);
-        write_distance(layout, words, MAX_AMOUNT - payment.amount);
+        write_comparison(layout, payment.amount, MAX_AMOUNT, words);
     });
-    assert_eq!(outcome, Outcome::IllFormed);
 }
 
 #[test]
@@ -93,24 +167,88 @@ fn flow_of_another_amount_is_ill_formed() {
     assert_eq!(outcome, Outcome::IllFormed);
 }
 
-/// The honest prover cannot exploit these forgeries, so the test reads the rows instead.
 #[test]
 fn lookup_outside_the_records_bucket_violates_exactly_one_row() {
     let mut network = Network::new(40, 100);
     let mut payment = network.draw_payment(2);
     payment.screening_keys[0] = ScreeningKey { bucket: 2, fingerprint: 5 };
-    let committed = network.commit(&payment);
-    let circuit = Circuit::new(&network.block, payment.member, &committed.terms).unwrap();
-    let count_violated_rows = |first_entries: [Element; 3]| {
-        let mut words = committed.words.clone();
-        words[circuit.layout.get_one_hot(0, 0)][..3].copy_from_slice(&first_entries);
-        let rows = circuit.compute_rows(&words);
-        (circuit.layout.key_count..rows.left.len())
-            .filter(|&row| rows.left[row] * rows.right[row] != rows.output[row])
-            .count()
+    let mut count_for_entries = |first_entries: [Element; 3]| {
+        count_violated_rows(&mut network, &payment, |layout, words| {
+            words[layout.get_one_hot(0, 0)][..3].copy_from_slice(&first_entries);
+        })
     };
     let (zero, one, half) = (Element::ZERO, Element::ONE, Element::new(2).invert());
-    assert_eq!(count_violated_rows([zero, one, zero]), 0);
-    assert_eq!(count_violated_rows([one, zero, zero]), 1, "bucket 1");
-    assert_eq!(count_violated_rows([half, zero, half]), 1, "the mean of buckets 1 and 3");
+    assert_eq!(count_for_entries([zero, one, zero]), 0);
+    assert_eq!(count_for_entries([one, zero, zero]), 1, "bucket 1");
+    assert_eq!(count_for_entries([half, zero, half]), 1, "the mean of buckets 1 and 3");
+}
+
+/// The sum of the quotients fixes only the sum of the remainders of one fingerprint.
+#[test]
+fn remainder_moved_between_copies_of_a_listed_key_is_ill_formed() {
+    let mut network = Network::new(40, 5_000);
+    for (key_count, pair) in [(2, [0, 1]), (6, [1, 4]), (12, [0, 11])] {
+        let (mut payment, key) = (network.draw_payment(key_count), network.draw_listed_key());
+        pair.iter().for_each(|&index| payment.screening_keys[index] = key);
+        check_forgery(&mut network, &payment, |layout, words| {
+            for (index, remainder) in pair.into_iter().zip([Element::ONE, -Element::ONE]) {
+                words[layout.remainders.start + index] = remainder;
+            }
+            write_derived_words(layout, words);
+        });
+    }
+}
+
+#[test]
+fn remainder_averaged_with_a_listed_fingerprint_in_another_bucket_is_ill_formed() {
+    let mut network = Network::new(40, 5_000);
+    let (policy, key) = (network.policy.clone(), network.draw_listed_key());
+    let mut payment = network.draw_payment(2);
+    payment.screening_keys.fill(key);
+    check_forgery(&mut network, &payment, |layout, words| {
+        let buckets = [key.bucket, key.bucket ^ 1].map(usize::from);
+        let quotient = &mut words[layout.quotient.clone()];
+        quotient.fill(Element::ZERO);
+        let fingerprint = Element::new(key.fingerprint);
+        let remainders = buckets.map(|bucket| policy.divide_bucket(bucket, fingerprint, quotient));
+        words[layout.remainders.clone()].fill(remainders[1] * Element::new(2).invert());
+        words[layout.retained.record.end - 2] = Element::new(buckets[1] as u64);
+        for (entry, digit) in layout.get_one_hot(1, 0).zip(1..) {
+            words[entry] = (digit == buckets[1] % RADIX).into();
+        }
+        write_derived_words(layout, words);
+    });
+}
+
+/// The dealer knows the row weights before it sends the quotients' values, and picks a value whose
+/// error cancels that of a false remainder in the weighted sum. Lambda follows the value.
+#[test]
+fn quotient_value_that_cancels_under_the_row_weights_is_ill_formed() {
+    struct ShiftedValue(Extension);
+
+    impl Alterations for ShiftedValue {
+        fn alter_quotient_values(&self, values: &mut [Extension]) {
+            values[0] += self.0;
+        }
+    }
+
+    let mut network = Network::new(40, 5_000);
+    let (mut payment, seed) = (network.draw_payment(2), network.draw_seed());
+    payment.screening_keys[1] = network.draw_listed_key();
+    let forge = |layout: &Layout, words: &mut [Element]| {
+        words[layout.remainders.start + 1] = Element::ONE;
+        write_derived_words(layout, words);
+    };
+    let committed =
+        commit_altered(&network.policy, &payment, &seed, &create_group_key(), forge, |_| ())
+            .unwrap();
+    let circuit = Circuit::new(&network.block.rows, payment.member, &committed.terms).unwrap();
+    let weights = circuit.get_row_weights();
+    let [first, second] = [0, 1].map(|index| {
+        let fingerprint = Element::new(payment.screening_keys[index].fingerprint);
+        weights[index] * (Extension::from(fingerprint) - circuit.challenges.point)
+    });
+    let shift = ShiftedValue(weights[1] * (first - second).invert());
+    let dealing = committed.prove_altered(&network.block, POSITION, &shift);
+    assert_eq!(decide_in_every_quorum(&network.verify_all(&payment, &dealing)), Outcome::IllFormed);
 }

@@ -2,5 +2,6 @@
 
 #[path = "../../tests/common/mod.rs"]
 mod common;
+mod false_proof;
 mod forgery;
 mod privacy;

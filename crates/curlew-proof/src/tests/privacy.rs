@@ -9,11 +9,15 @@ use curlew_rules::{MemberId, Payment};
 use super::common::{CURRENCY, Network, create_group_key, list_subsets};
 use crate::answer::Answer;
 use crate::circuit::Circuit;
-use crate::commitment::{encode_payment, hash_share, share_witness};
-use crate::layout::Layout;
+use crate::commitment::{encode_payment, share_witness};
+use crate::hidden::SeatRandomness;
+use crate::layout::{Layout, get_digit, get_message_count};
 use crate::opening::SeatOpening;
+use crate::prover::{MessageWriter, compute_quotient_values, send_messages};
 use crate::query::compute_consistency_value;
 use crate::repair_tag::TaggedVector;
+use crate::share_tree::hash_share;
+use crate::transcript::Transcript;
 use crate::verifier::read_share;
 use crate::witness::write_witness;
 use crate::{CommittedPayment, Opening};
@@ -21,8 +25,7 @@ use crate::{CommittedPayment, Opening};
 fn expand_share(layout: &Layout, committed: &CommittedPayment, seat: Seat) -> Vec<Element> {
     let share = &committed.shares[seat.index()];
     let mut words = vec![Element::ZERO; layout.word_count()];
-    let bytes = [&share.explicit_bytes[..], &share.hidden_bytes].concat();
-    read_share(&mut &bytes[..], layout, seat, &share.key, &mut words).unwrap();
+    read_share(&mut &share.bytes[..], layout, seat, &share.key, &mut words).unwrap();
     words
 }
 
@@ -85,13 +88,13 @@ fn three_holders_confirm_a_guess_only_without_the_share_salt() {
         (490..510).find(|&amount| hash_share(salt, &predict_fourth_share(amount)) == published)
     };
 
-    let fourth = &committed.shares[3];
+    let fourth = committed.shares[3].split_bytes(Seat::ALL[3]).0;
     let Opening(salts) = committed.create_opening();
     let no_salt = SeatOpening { witness_key: [0; 32].into(), hidden_digest: Digest([0; 32]) };
-    assert_eq!(find_amount(hash_share(&no_salt, &fourth.explicit_bytes), &no_salt), Some(500));
-    // Seat 3 receives the hash of seat 4 as its first sibling.
-    let published = committed.share_tree.prove([2])[0];
-    assert_eq!(published, hash_share(&salts[3], &fourth.explicit_bytes));
+    assert_eq!(find_amount(hash_share(&no_salt, fourth), &no_salt), Some(500));
+    // Seat 5 receives the hash of seat 4 as its first sibling.
+    let published = *committed.share_tree.get_path(Seat::ALL[4]).next().unwrap();
+    assert_eq!(published, hash_share(&salts[3], fourth));
     for known_salt in salts[..3].iter().chain([&no_salt]) {
         assert_eq!(find_amount(published, known_salt), None);
     }
@@ -109,7 +112,8 @@ fn three_holders_learn_the_outcome_only_with_the_answer_salt() {
         let [first, second, third] = known.each_ref().map(|value| Extension::as_words(value));
         let mut value = [Element::ZERO; 2];
         extrapolate([&outcome.map(Element::new), first, second, third], &mut value);
-        let answer = Answer::new(Extension::new(value[0], value[1]), salt_key);
+        let salt = SeatRandomness::new(salt_key).get_answer_salt();
+        let answer = Answer { value: Extension::new(value[0], value[1]), salt };
         holdings[0].answer_check.is_valid(Seat::ALL[3], &answer)
     };
     let find_outcome = |salt_key| {
@@ -161,7 +165,7 @@ fn opening_and_three_shares_reveal_no_hidden_word() {
     }
 
     // U at 0 is linear in the group's key, and another blinding explains any other key.
-    let circuit = Circuit::new(&network.block, payment.member, &committed.terms).unwrap();
+    let circuit = Circuit::new(&network.block.rows, payment.member, &committed.terms).unwrap();
     let mut other = committed.words.clone();
     other[layout.get_trailer(TaggedVector::Flow).start] += Element::ONE;
     let [actual, changed] =
@@ -170,4 +174,40 @@ fn opening_and_three_shares_reveal_no_hidden_word() {
     *Extension::from_words_mut(&mut other[layout.hidden.clone()]).last_mut().unwrap() +=
         actual - changed;
     assert_eq!(compute_consistency_value(&circuit, &other), actual);
+}
+
+/// Each published value is its own mask, which is uniform given any 3 shares, times a non-zero
+/// public factor, plus a function of the other words.
+#[test]
+fn each_message_and_claim_has_its_own_mask() {
+    let mut network = Network::new(40, 5_000);
+    for key_count in [2, 12] {
+        let payment = network.draw_payment(key_count);
+        let mut committed = network.commit(&payment);
+        let (rows, table) = (&network.block.rows, &network.block.bucket_values);
+        let circuit = Circuit::new(rows, payment.member, &committed.terms).unwrap();
+        let mask_range = circuit.layout.masks.clone();
+        let masks = Extension::from_words(&committed.words[mask_range.clone()]).to_vec();
+        let quotient_values = compute_quotient_values(&circuit, table, &committed.words);
+        let mut writer = MessageWriter {
+            transcript: Transcript::new(rows, &committed.commitment, 0),
+            words: &mut committed.words,
+            mask_start: mask_range.start,
+            messages: Default::default(),
+        };
+        let (challenges, basis, _) = send_messages(&circuit, table, &quotient_values, &mut writer);
+        assert_eq!(writer.messages.len(), masks.len());
+        let plaintexts = Extension::from_words(&writer.words[mask_range]);
+        let message_count = get_message_count(key_count);
+        for index in 0..message_count {
+            assert_eq!(writer.messages[index] + masks[index], plaintexts[index], "message {index}");
+        }
+        let digit_values = payment.screening_keys.iter().flat_map(|key| {
+            let digits = basis.digits.iter().enumerate();
+            digits.map(|(index, weights)| weights[get_digit(key.bucket.into(), index)])
+        });
+        for (index, value) in (message_count + 1..).zip(digit_values) {
+            assert_eq!(writer.messages[index], value + challenges.mask_weight * masks[index]);
+        }
+    }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use curlew_crypto::{Digest, MODULUS, Seat, Secret};
 use curlew_proof::{
     BlockChallenge, CommittedPayment, CompiledPolicy, Dealing, Evaluation, HolderChallenge,
-    Holding, ShareError, Statement, VerifiedShare, commit, verify_share,
+    HolderPolicy, Holding, ShareError, Statement, VerifiedShare, commit, verify_share,
 };
 use curlew_rules::{
     BUCKET_COUNT, Currency, LimitRow, MAX_AMOUNT, MemberId, Outcome, Payment, Policy, ScreeningKey,
@@ -28,7 +28,8 @@ pub fn draw_key(random: &mut impl Rng) -> ScreeningKey {
 pub struct Network {
     pub random: ChaCha8Rng,
     pub policy: Arc<CompiledPolicy>,
-    pub block: Arc<BlockChallenge>,
+    pub holder_policy: HolderPolicy,
+    pub block: BlockChallenge,
     pub holder: HolderChallenge,
 }
 
@@ -54,10 +55,12 @@ impl Network {
     pub fn from_policy(policy: Policy) -> Self {
         let mut random = ChaCha8Rng::from_seed(policy.digest().0);
         let policy = Arc::new(CompiledPolicy::new(Arc::new(policy)));
-        let block = Arc::new(BlockChallenge::new(policy.clone(), &Digest(random.random())));
-        let holder =
-            HolderChallenge::new(block.clone(), &Secret::from(random.random::<[u8; 32]>()));
-        Self { random, policy, block, holder }
+        let beacon = Digest(random.random());
+        let block = BlockChallenge::new(policy.clone(), &beacon);
+        let private_seed = Secret::from(random.random::<[u8; 32]>());
+        let holder_policy = HolderPolicy::new(policy.clone(), &private_seed);
+        let holder = HolderChallenge::new(&holder_policy, &beacon);
+        Self { random, policy, holder_policy, block, holder }
     }
 
     pub fn draw_seed(&mut self) -> Secret {
@@ -108,9 +111,17 @@ impl Network {
     pub fn deal(&self, payment: &Payment, committed: CommittedPayment) -> [Holding; 7] {
         let commitment = committed.commitment();
         let dealing = committed.prove(&self.block, POSITION);
+        for seat in Seat::ALL {
+            assert_eq!(self.verify(payment, &dealing, seat).unwrap().commitment, commitment);
+        }
+        self.verify_all(payment, &dealing)
+    }
+
+    /// Checks that every seat verifies its share with the proof leaf of `dealing`.
+    pub fn verify_all(&self, payment: &Payment, dealing: &Dealing) -> [Holding; 7] {
         Seat::ALL.map(|seat| {
-            let share = self.verify(payment, &dealing, seat).unwrap();
-            assert_eq!((share.commitment, share.proof_leaf), (commitment, dealing.proof_leaf()));
+            let share = self.verify(payment, dealing, seat).unwrap();
+            assert_eq!(share.proof_leaf, dealing.proof_leaf());
             share.holding
         })
     }

@@ -43,7 +43,7 @@ impl Auditor {
         else {
             return;
         };
-        match ShareSet::verify(self.id, &*self.keystore, &context, &batch, deal) {
+        match ShareSet::verify(self.id, &context, &batch, deal) {
             Ok(shares) => {
                 self.statistics.verified_share_count += shares.header.indices.len() as u64;
                 self.store_commands.push((deal.batch, StoreCommand::Put(shares.to_open_record())));

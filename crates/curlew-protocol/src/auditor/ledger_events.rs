@@ -37,6 +37,9 @@ impl Auditor {
                             beacon: block.beacon(),
                             draw: Draw::new(network, block.beacon(), &header.suspended),
                             policy: policy.clone(),
+                            holder_policy: self
+                                .holder_policy
+                                .get_or_create(policy, &*self.keystore),
                             challenge: OnceLock::new(),
                         })
                     });

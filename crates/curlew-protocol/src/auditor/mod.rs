@@ -28,7 +28,7 @@ pub use self::custody::{CustodyBlock, CustodyInput};
 use self::disk::DiskReporter;
 use self::relay::Relay;
 use self::schedule::ReportSchedule;
-use self::shares::ShareSet;
+use self::shares::{HolderPolicyCache, ShareSet};
 pub use self::shares::{ShareSetHeader, StoredShares, StoredSharesError};
 use crate::follower::{FIRST_HEIGHT, Follower};
 use crate::message::{Message, Outbox};
@@ -68,6 +68,7 @@ pub struct Auditor {
     id: AuditorId,
     keystore: Arc<dyn Keystore>,
     follower: Follower,
+    holder_policy: HolderPolicyCache,
     /// The last block processed.
     height: u64,
     is_suspended: bool,
@@ -103,6 +104,7 @@ impl Auditor {
             network,
             id,
             keystore,
+            holder_policy: HolderPolicyCache::default(),
             height: 0,
             is_suspended: false,
             early_deals: BTreeMap::new(),

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use curlew_crypto::{Digest, Keystore, Seat, merkle};
 use curlew_proof::{
-    AnswerError, BlockChallenge, Evaluation, HolderChallenge, Holding, ShareError, Statement,
+    AnswerError, Evaluation, HolderChallenge, HolderPolicy, Holding, ShareError, Statement,
     verify_share,
 };
 use curlew_rules::{MemberId, Outcome, PublicTerms};
@@ -22,17 +22,28 @@ pub(super) struct BlockContext {
     pub(super) beacon: Digest,
     pub(super) draw: Draw,
     pub(super) policy: LoadedPolicy,
+    pub(super) holder_policy: Arc<HolderPolicy>,
     /// Computed at the first deal, because a block may have none for this auditor.
     pub(super) challenge: OnceLock<HolderChallenge>,
 }
 
-impl BlockContext {
-    fn get_challenge(&self, keystore: &dyn Keystore) -> &HolderChallenge {
-        self.challenge.get_or_init(|| {
-            let challenge = BlockChallenge::new(self.policy.compiled.clone(), &self.beacon);
-            let private_seed = keystore.derive_secret("auditor/challenge", self.beacon.as_ref());
-            HolderChallenge::new(Arc::new(challenge), &private_seed)
-        })
+/// The auditor's private projection of the latest policy that it has verified shares under.
+#[derive(Default)]
+pub(super) struct HolderPolicyCache(Option<(Digest, Arc<HolderPolicy>)>);
+
+impl HolderPolicyCache {
+    pub(super) fn get_or_create(
+        &mut self,
+        policy: &LoadedPolicy,
+        keystore: &dyn Keystore,
+    ) -> Arc<HolderPolicy> {
+        let digest = policy.id.digest;
+        self.0.take_if(|(cached_digest, _)| *cached_digest != digest);
+        let create = || {
+            let private_seed = keystore.derive_secret("auditor/challenge", digest.as_ref());
+            (digest, Arc::new(HolderPolicy::new(policy.compiled.clone(), &private_seed)))
+        };
+        self.0.get_or_insert_with(create).1.clone()
     }
 }
 
@@ -116,12 +127,12 @@ impl ShareSet {
     /// Checks the draw, every share and its proof, and that the commitments are those of `batch`.
     pub(super) fn verify(
         auditor: AuditorId,
-        keystore: &dyn Keystore,
         context: &BlockContext,
         batch: &Batch,
         deal: &Deal<'_>,
     ) -> Result<Self, DealError> {
-        let challenge = context.get_challenge(keystore);
+        let challenge = (context.challenge)
+            .get_or_init(|| HolderChallenge::new(&context.holder_policy, &context.beacon));
         let share_count = deal.shares.len().min(batch.size());
         let mut shares = Vec::with_capacity(share_count);
         let mut commitment_leaves = Vec::with_capacity(share_count);
