@@ -67,6 +67,7 @@ fn describe_link(network: &Network, own: NodeId, peer: NodeId) -> Option<Peer<No
     };
     Some(Peer {
         id: peer,
+        name: network.get_name(peer),
         public_key: network.get_public_key(peer)?,
         dial_address,
         max_frame_bytes,

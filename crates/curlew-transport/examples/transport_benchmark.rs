@@ -52,6 +52,7 @@ async fn run_node(mesh: &Mesh, id: usize) -> NodeResult {
     let peer_ids = (1..node_count).map(|offset| (id + offset) % node_count);
     let create_peer = |peer: usize| Peer {
         id: peer,
+        name: format!("node-{peer}"),
         public_key: mesh.keystores[peer].public_key(),
         dial_address: mesh.addresses[peer].get().filter(|_| peer < id).cloned(),
         max_frame_bytes: MAX_FRAME_BYTES,

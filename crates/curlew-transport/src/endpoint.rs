@@ -107,13 +107,13 @@ impl<P: PeerId> Endpoint<P> {
     /// are disconnected. Fails, without any change, if two peers share an id or a key.
     pub fn set_peers(&self, peers: Vec<Peer<P>>) -> io::Result<()> {
         let mut ids_by_key = HashMap::new();
-        let mut new_peers = BTreeMap::new();
+        let mut new_peers = BTreeMap::<P, Peer<P>>::new();
         for peer in peers {
-            let id = peer.id;
-            let problem = if let Some(other_id) = ids_by_key.insert(peer.public_key, id) {
-                format!("peers {other_id:?} and {id:?} have the same public_key")
-            } else if new_peers.insert(id, peer).is_some() {
-                format!("peer {id:?} is listed twice")
+            let problem = if let Some(other_id) = ids_by_key.insert(peer.public_key, peer.id) {
+                let Peer { name: other_name, .. } = &new_peers[&other_id];
+                format!("peers {other_name} and {} have the same public_key", peer.name)
+            } else if let Some(Peer { name, .. }) = new_peers.insert(peer.id, peer) {
+                format!("peer {name} is listed twice")
             } else {
                 continue;
             };

@@ -64,6 +64,8 @@ pub struct Config<P> {
 pub struct Peer<P> {
     /// Names the peer in calls and events.
     pub id: P,
+    /// Names the peer in logs and errors.
+    pub name: String,
     /// The key that the peer must prove in the handshake.
     pub public_key: PublicKey,
     /// The `host:port` to dial, resolved on every attempt; `None` if the peer dials this node.

@@ -77,8 +77,8 @@ pub(crate) async fn supervise_link<P: PeerId>(
             Err(error) = run_connection(&link, session) => error,
         };
         link.mark_disconnected();
-        let id = link.peer.id;
-        services.disconnect_log.warn(format_args!("connection to {id:?} closed: {error}"));
+        let name = &link.peer.name;
+        services.disconnect_log.warn(format_args!("connection to {name} closed: {error}"));
         if start.elapsed() > MAX_BACKOFF {
             backoff = MIN_BACKOFF;
         }
@@ -109,10 +109,10 @@ async fn dial_until_connected<P: PeerId>(
         services.metrics.handshake_failures.inc();
         // Nodes start in any order, so only a failure that persists is logged, and only once.
         if *backoff == MAX_BACKOFF && failure != last_failure {
-            let id = link.peer.id;
+            let name = &link.peer.name;
             services
                 .dial_log
-                .warn(format_args!("cannot connect to {id:?} at {address}: {failure}"));
+                .warn(format_args!("cannot connect to {name} at {address}: {failure}"));
             last_failure = failure;
         }
     }

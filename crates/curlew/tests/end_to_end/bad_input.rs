@@ -98,6 +98,7 @@ async fn dial_ledger(genesis: &Genesis, keystore: SoftwareKeystore) -> (Endpoint
         listen_address: None,
         peers: vec![Peer {
             id: (),
+            name: firm.name.clone(),
             public_key: firm.ledger_key,
             dial_address: Some(firm.ledger_address.clone()),
             max_frame_bytes: MAX_FRAME_BYTES,
