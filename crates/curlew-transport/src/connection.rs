@@ -12,13 +12,13 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::{Instant, Sleep};
+use tokio::time::Sleep;
 
 use crate::PeerId;
 use crate::error::ConnectionError;
 use crate::frame::{Decoder, HEARTBEAT};
 use crate::link::{Fragment, Link};
-use crate::liveness::{Liveness, TICK};
+use crate::liveness::{Liveness, TickSchedule};
 use crate::socket::Socket;
 use crate::tls::Session;
 
@@ -45,6 +45,7 @@ struct Connection<'a, P> {
     session: Box<Session>,
     decoder: Decoder,
     liveness: Liveness,
+    ticks: TickSchedule,
     is_timer_armed: bool,
     /// Whether the last batch emptied the queue, and so ended at a frame boundary.
     has_sent_whole_queue: bool,
@@ -54,6 +55,7 @@ struct Connection<'a, P> {
 pub(crate) async fn run_connection<P: PeerId>(
     link: &Arc<Link<P>>,
     mut session: Box<Session>,
+    ticks: TickSchedule,
 ) -> Result<Infallible, ConnectionError> {
     // `write_frames` bounds the ciphertext that rustls holds.
     session.tls.set_buffer_limit(None);
@@ -63,12 +65,13 @@ pub(crate) async fn run_connection<P: PeerId>(
         session,
         decoder,
         liveness: Liveness::default(),
+        ticks,
         is_timer_armed: false,
         has_sent_whole_queue: true,
     };
     // The handshake's last read may have included frames.
     BUFFERS.with_borrow_mut(|buffers| connection.receive_ciphertext(&[], &mut buffers.messages))?;
-    let mut timer = pin!(tokio::time::sleep(TICK));
+    let mut timer = pin!(tokio::time::sleep_until(ticks.get_next_tick()));
     std::future::poll_fn(|context| {
         BUFFERS.with_borrow_mut(|buffers| connection.advance(context, timer.as_mut(), buffers))?;
         Poll::Pending
@@ -95,7 +98,7 @@ impl<P: PeerId> Connection<'_, P> {
         self.write_frames(context, &mut buffers.fragments)?;
         if !self.is_timer_armed && (self.liveness.needs_tick() || !is_reading) {
             self.is_timer_armed = true;
-            timer.as_mut().reset(Instant::now() + TICK);
+            timer.as_mut().reset(self.ticks.get_next_tick());
             // The task's waker never changes, so one poll per tick registers it.
             if pin!(tokio::task::coop::unconstrained(timer)).poll(context).is_ready() {
                 context.waker().wake_by_ref();

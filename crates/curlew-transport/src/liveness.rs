@@ -1,37 +1,60 @@
 //! Detects a peer whose kernel still acknowledges data while its process does not run.
 //!
-//! A side that received message bytes answers within two ticks, with a heartbeat if it has nothing
+//! A side that received message bytes answers within three ticks, with a heartbeat if it has nothing
 //! else to send. Heartbeats are not answered, so an idle connection needs no timer.
 
 use std::time::Duration;
 
+use tokio::time::Instant;
+
 use crate::error::ConnectionError;
 
-pub(crate) const TICK: Duration = Duration::from_secs(1);
-const TIMEOUT_TICKS: u32 = 5;
-pub(crate) const PEER_TIMEOUT: Duration = TICK.saturating_mul(TIMEOUT_TICKS);
+const TICK: Duration = Duration::from_secs(1);
+/// The later the heartbeat, the more messages it answers, and the likelier a message replaces it.
+const ANSWER_TICKS: u32 = 3;
+/// The first tick can follow a message at once, so the timeout has one more.
+const TIMEOUT_TICKS: u32 = 6;
+pub(crate) const PEER_TIMEOUT: Duration = TICK.saturating_mul(TIMEOUT_TICKS - 1);
+
+/// The ticks of one endpoint. All its connections share them, and so share one wake-up.
+#[derive(Clone, Copy)]
+pub(crate) struct TickSchedule {
+    origin: Instant,
+}
+
+impl TickSchedule {
+    pub(crate) fn start() -> Self {
+        Self { origin: Instant::now() }
+    }
+
+    pub(crate) fn get_next_tick(self) -> Instant {
+        let tick_count = self.origin.elapsed().as_millis() / TICK.as_millis();
+        self.origin + TICK * (tick_count as u32 + 1)
+    }
+}
 
 /// Counts ticks, not elapsed time, so a process that was itself paused blames no peer.
 #[derive(Default)]
 pub(crate) struct Liveness {
     /// Ticks since the first message bytes that were sent after the last received bytes.
     unanswered_ticks: Option<u32>,
-    is_answer_due: bool,
+    /// Ticks since the first message bytes that were received after the last sent bytes.
+    unacknowledged_ticks: Option<u32>,
 }
 
 impl Liveness {
     pub(crate) fn handle_sent(&mut self) {
-        self.is_answer_due = false;
+        self.unacknowledged_ticks = None;
         self.unanswered_ticks.get_or_insert(0);
     }
 
     pub(crate) fn handle_received(&mut self, has_message_bytes: bool) {
         self.unanswered_ticks = None;
-        self.is_answer_due |= has_message_bytes;
+        self.unacknowledged_ticks = self.unacknowledged_ticks.or(has_message_bytes.then_some(0));
     }
 
     pub(crate) fn needs_tick(&self) -> bool {
-        self.is_answer_due || self.unanswered_ticks.is_some()
+        self.unacknowledged_ticks.is_some() || self.unanswered_ticks.is_some()
     }
 
     /// Returns whether to send a heartbeat. While `is_reading` is false, answers stay in the
@@ -43,7 +66,11 @@ impl Liveness {
                 return Err(ConnectionError::Timeout { operation: "reply", timeout: PEER_TIMEOUT });
             }
         }
-        Ok(std::mem::take(&mut self.is_answer_due) || !is_reading)
+        let is_answer_due = self.unacknowledged_ticks.take_if(|tick_count| {
+            *tick_count += 1;
+            *tick_count >= ANSWER_TICKS
+        });
+        Ok(is_answer_due.is_some() || !is_reading)
     }
 }
 
@@ -61,10 +88,12 @@ mod tests {
     }
 
     #[test]
-    fn message_gets_one_heartbeat_and_a_heartbeat_gets_none() {
+    fn messages_get_one_heartbeat_and_a_heartbeat_gets_none() {
         let mut liveness = Liveness::default();
-        liveness.handle_received(true);
-        assert!(liveness.handle_tick(true).unwrap());
+        for tick_count in 1..=ANSWER_TICKS {
+            liveness.handle_received(true);
+            assert_eq!(liveness.handle_tick(true).unwrap(), tick_count == ANSWER_TICKS);
+        }
         liveness.handle_received(false);
         assert!(!liveness.needs_tick());
     }

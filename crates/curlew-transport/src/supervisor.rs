@@ -14,6 +14,7 @@ use crate::PeerId;
 use crate::connection::run_connection;
 use crate::error::{ConnectionError, run_with_timeout};
 use crate::link::Link;
+use crate::liveness::TickSchedule;
 use crate::socket::Socket;
 use crate::telemetry::{Metrics, RateLimitedLog};
 use crate::tls::{Handshaker, Session};
@@ -27,6 +28,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct Services {
     pub(crate) handshaker: Handshaker,
     pub(crate) metrics: Arc<Metrics>,
+    pub(crate) ticks: TickSchedule,
     pub(crate) dial_log: RateLimitedLog,
     pub(crate) accept_log: RateLimitedLog,
     pub(crate) disconnect_log: RateLimitedLog,
@@ -37,6 +39,7 @@ impl Services {
         Ok(Self {
             handshaker: Handshaker::new(keystore, network_id).map_err(std::io::Error::other)?,
             metrics: Arc::default(),
+            ticks: TickSchedule::start(),
             dial_log: RateLimitedLog::default(),
             accept_log: RateLimitedLog::default(),
             disconnect_log: RateLimitedLog::default(),
@@ -74,7 +77,7 @@ pub(crate) async fn supervise_link<P: PeerId>(
                 replacement = Some(session);
                 ConnectionError::Replaced
             }
-            Err(error) = run_connection(&link, session) => error,
+            Err(error) = run_connection(&link, session, services.ticks) => error,
         };
         link.mark_disconnected();
         let name = &link.peer.name;
