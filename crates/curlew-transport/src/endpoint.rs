@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::net::SocketAddr;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -120,6 +121,7 @@ impl<P: PeerId> Endpoint<P> {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, problem));
         }
         let mut table = self.0.peers.write();
+        self.0.services.peer_count.store(new_peers.len(), Ordering::Relaxed);
         table.ids_by_key = ids_by_key;
         table.by_id.retain(|id, task| new_peers.get(id) == Some(&task.link.peer));
         for (id, peer) in new_peers {

@@ -9,7 +9,7 @@
 //!
 //! A connection closes after about 5 seconds in which the peer's host is unreachable, its process
 //! does not answer a message, or its full socket accepts no data. The dialer then redials at
-//! least once a second.
+//! least once a second. With more than 128 peers, an idle or a full connection takes up to 33 seconds.
 //!
 //! Most of a small message's cost is its system calls and the receiver's wake-up. Messages that
 //! are sent to one peer without an `await` in between share them.

@@ -11,7 +11,6 @@ use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 
 use crate::error::ConnectionError;
-use crate::socket::Socket;
 use crate::supervisor::Services;
 use crate::tls::Session;
 
@@ -63,7 +62,7 @@ pub(crate) async fn run_listener<F>(
         let (services, find_peer) = (services.clone(), find_peer.clone());
         let handshake = handshakes.spawn(async move {
             let admission = async {
-                let socket = Socket::new(stream, services.metrics.clone())?;
+                let socket = services.create_socket(stream)?;
                 services.handshaker.accept(socket, find_peer).await
             };
             match admission.await {

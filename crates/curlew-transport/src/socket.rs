@@ -14,8 +14,20 @@ use crate::liveness::PEER_TIMEOUT;
 use crate::telemetry::Metrics;
 
 /// The kernel probes idle connections, so they cost the process no wake-up.
-const KEEPALIVE: TcpKeepalive =
-    TcpKeepalive::new().with_time(Duration::from_secs(2)).with_interval(Duration::from_secs(1));
+const MIN_KEEPALIVE_TIME: Duration = Duration::from_secs(2);
+const MAX_KEEPALIVE_TIME: Duration = Duration::from_secs(30);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The most peers of an endpoint that has [`MIN_KEEPALIVE_TIME`].
+const SMALL_PEER_COUNT: f64 = 128.0;
+
+/// Returns how long a connection is idle before its first probe. The connections of a mesh grow
+/// with the square of `peer_count`, and so does this time.
+pub(crate) fn get_keepalive_time(peer_count: usize) -> Duration {
+    let time = MIN_KEEPALIVE_TIME.mul_f64((peer_count as f64 / SMALL_PEER_COUNT).powi(2));
+    // Connections that were opened together then do not probe together.
+    let time = time.min(MAX_KEEPALIVE_TIME).mul_f64(rand::random_range(0.75..1.0));
+    Duration::from_secs(time.as_secs()).max(MIN_KEEPALIVE_TIME)
+}
 
 pub(crate) struct Socket {
     stream: TcpStream,
@@ -23,13 +35,18 @@ pub(crate) struct Socket {
 }
 
 impl Socket {
-    pub(crate) fn new(stream: TcpStream, metrics: Arc<Metrics>) -> io::Result<Self> {
+    pub(crate) fn new(
+        stream: TcpStream,
+        keepalive_time: Duration,
+        metrics: Arc<Metrics>,
+    ) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         let options = SockRef::from(&stream);
-        options.set_tcp_keepalive(&KEEPALIVE)?;
+        let keepalive = TcpKeepalive::new().with_time(keepalive_time).with_interval(PROBE_INTERVAL);
+        options.set_tcp_keepalive(&keepalive)?;
         // Bounds unanswered keepalive probes, retransmissions and a closed receive window.
         #[cfg(target_os = "linux")]
-        options.set_tcp_user_timeout(Some(PEER_TIMEOUT))?;
+        options.set_tcp_user_timeout(Some(PEER_TIMEOUT + keepalive_time - MIN_KEEPALIVE_TIME))?;
         Ok(Self { stream, metrics })
     }
 }
@@ -81,5 +98,19 @@ impl AsyncWrite for Socket {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keepalive_time_grows_with_the_peers_up_to_a_bound() {
+        for (peer_count, expected_seconds) in
+            [(0, 2..=2), (128, 2..=2), (320, 9..=12), (4096, 22..=30)]
+        {
+            assert!(expected_seconds.contains(&get_keepalive_time(peer_count).as_secs()));
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::future::{pending, poll_fn};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use crate::connection::run_connection;
 use crate::error::{ConnectionError, run_with_timeout};
 use crate::link::Link;
 use crate::liveness::TickSchedule;
-use crate::socket::Socket;
+use crate::socket::{Socket, get_keepalive_time};
 use crate::telemetry::{Metrics, RateLimitedLog};
 use crate::tls::{Handshaker, Session};
 
@@ -28,6 +29,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct Services {
     pub(crate) handshaker: Handshaker,
     pub(crate) metrics: Arc<Metrics>,
+    pub(crate) peer_count: AtomicUsize,
     pub(crate) ticks: TickSchedule,
     pub(crate) dial_log: RateLimitedLog,
     pub(crate) accept_log: RateLimitedLog,
@@ -39,11 +41,17 @@ impl Services {
         Ok(Self {
             handshaker: Handshaker::new(keystore, network_id).map_err(std::io::Error::other)?,
             metrics: Arc::default(),
+            peer_count: AtomicUsize::new(0),
             ticks: TickSchedule::start(),
             dial_log: RateLimitedLog::default(),
             accept_log: RateLimitedLog::default(),
             disconnect_log: RateLimitedLog::default(),
         })
+    }
+
+    pub(crate) fn create_socket(&self, stream: TcpStream) -> std::io::Result<Socket> {
+        let keepalive_time = get_keepalive_time(self.peer_count.load(Ordering::Relaxed));
+        Socket::new(stream, keepalive_time, self.metrics.clone())
     }
 }
 
@@ -102,7 +110,7 @@ async fn dial_until_connected<P: PeerId>(
         let attempt = async {
             let stream =
                 run_with_timeout("connect", CONNECT_TIMEOUT, TcpStream::connect(address)).await?;
-            let socket = Socket::new(stream, services.metrics.clone())?;
+            let socket = services.create_socket(stream)?;
             services.handshaker.connect(socket, link.peer.public_key).await
         };
         let failure = match attempt.await {
