@@ -13,9 +13,10 @@ use crate::custody::reaudit::{SignedVerdicts, VoteRequest};
 use crate::custody::{JobId, Status};
 use crate::entry::TransactionRecord;
 use crate::evidence::Evidence;
+use crate::genesis::MAX_AUDITOR_COUNT;
 use crate::report::SignedVote;
 use crate::roster::RosterChanges;
-use crate::{Committee, Network, NodeId, codec};
+use crate::{AuditorId, Committee, FirmId, IndexSet, Network, NodeId, codec};
 
 /// A message, borrowing its bulk data from the frame that it was decoded from.
 #[derive(Serialize, Deserialize)]
@@ -59,10 +60,22 @@ pub enum Message<'a> {
     Acceptance(Box<CertifiedEvent>),
     /// Between auditors: answers of the sender's firm for accepted transactions of the recipient.
     Answers(Vec<Answer>),
+    /// From a holder that lacks answers to another holder: asks for its answers, by batch.
+    GetAnswers(
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_REQUESTED_BATCH_COUNT, _, _>")]
+        Vec<(u64, IndexSet)>,
+    ),
     /// From an auditor to a gateway: its firm's votes on that member's transactions.
     Votes(Vec<SignedVote>),
     /// To the relay of the sender's firm: answers, each for the other holders on a committee.
     RelayAnswers(Vec<(Committee, Answer)>),
+    /// Between the relays of two firms: answers of the sender's firm, by recipient.
+    InboundAnswers(
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_AUDITOR_COUNT, _, _>")]
+        Vec<(AuditorId, Vec<Answer>)>,
+    ),
+    /// From the relay of the recipient's firm: answers, each of another firm's holder.
+    ForwardedAnswers(Vec<(FirmId, Answer)>),
     /// To the relay of the sender's firm: votes, each for a member's gateway.
     RelayVotes(Vec<(MemberId, SignedVote)>),
     /// To a ledger node: asks for the changes that lead from one roster version to a later one.
@@ -121,6 +134,9 @@ pub enum Message<'a> {
 
 /// The most blocks in [`Message::Blocks`] and [`Message::CustodyBlocks`].
 pub const MAX_BLOCK_COUNT: usize = 64;
+
+/// The most batches in [`Message::GetAnswers`]. The reply then has at most 3 MiB.
+pub(crate) const MAX_REQUESTED_BATCH_COUNT: usize = 128;
 
 /// A part of the one message that an auditor sends another in one round of a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,61 +1,128 @@
 //! Exchanges answers with the other holders of each accepted transaction.
 
+use std::collections::BTreeMap;
+
 use tracing::warn;
 
 use super::Auditor;
-use crate::message::Answer;
-use crate::{AuditorId, NodeId};
+use super::shares::ShareSet;
+use crate::message::{Answer, MAX_REQUESTED_BATCH_COUNT, Message};
+use crate::{AuditorId, FirmId, IndexSet, NodeId};
 
 impl Auditor {
-    pub(super) fn handle_answer(&mut self, sender: AuditorId, answer: &Answer) {
-        let Some((&batch, tracked)) = self.batches.range_mut(..=answer.position).next_back() else {
-            return;
-        };
-        let Some(shares) = &mut tracked.shares else { return };
-        let Ok(index) = usize::try_from(answer.position - batch) else { return };
-        let Some(committee) = shares.find_unevaluated_committee(index) else { return };
-        // The sender is the holder or the relay of the holder's firm.
-        let is_senders_seat = |&(_, holder): &_| self.network.is_same_firm(holder, sender);
-        let Some((seat, holder)) = committee.seats().find(is_senders_seat) else { return };
-        match shares.add_answer(index, seat, &answer.bytes) {
-            Ok(is_evaluated) => {
-                if is_evaluated {
-                    self.statistics.evaluated_count += 1;
-                    self.schedule.pending.voted.insert(batch);
+    /// Handles `answers` from their holder, or from the relay of the holder's firm.
+    pub(super) fn handle_answers(&mut self, sender: AuditorId, answers: &[Answer]) {
+        let Some(firm) = self.network.get_firm(sender) else { return };
+        self.add_answers(Some(sender), answers.iter().map(|answer| (firm, answer)));
+    }
+
+    /// Handles `answers` from the relay of this auditor's firm.
+    pub(super) fn handle_forwarded_answers(&mut self, answers: &[(FirmId, Answer)]) {
+        self.add_answers(None, answers.iter().map(|(firm, answer)| (*firm, answer)));
+    }
+
+    /// Adds each answer for the seat of its firm.
+    fn add_answers<'a>(
+        &mut self,
+        sender: Option<AuditorId>,
+        answers: impl Iterator<Item = (FirmId, &'a Answer)>,
+    ) {
+        let mut answers = answers.peekable();
+        while let Some(&(_, first)) = answers.peek() {
+            let Some((&batch, tracked)) = self.batches.range_mut(..=first.position).next_back()
+            else {
+                answers.next();
+                continue;
+            };
+            let accepted = tracked.get_accepted();
+            // One batch's answers are consecutive, and end no later than its last held transaction.
+            let held_end = tracked.shares.as_ref().map_or(0, ShareSet::get_index_limit);
+            let positions = batch..=first.position.max(batch + held_end.saturating_sub(1) as u64);
+            let mut evaluated_count = 0;
+            while let Some((firm, answer)) =
+                answers.next_if(|it| positions.contains(&it.1.position))
+            {
+                let (Some(shares), Ok(index)) =
+                    (&mut tracked.shares, usize::try_from(answer.position - batch))
+                else {
+                    continue;
+                };
+                match shares.add_answer(&self.network, index, firm, &answer.bytes) {
+                    Ok(is_evaluated) => evaluated_count += u64::from(is_evaluated),
+                    // Under another proof root than the accepted one, honest answers fail too. A
+                    // relayed answer does not show who altered it, but every auditor is the relay
+                    // in turn.
+                    Err((holder, error)) if Some(holder) == sender && accepted.contains(index) => {
+                        let count =
+                            self.statistics.invalid_answer_counts.entry(holder).or_default();
+                        *count += 1;
+                        if count.is_power_of_two() {
+                            let auditor = self.network.get_name(NodeId::Auditor(holder));
+                            warn!(auditor, position = answer.position, count, %error, "invalid answer");
+                        }
+                    }
+                    Err(_) => {}
                 }
             }
-            // Under another proof root than the accepted one, honest answers fail too. A relayed
-            // answer does not show who altered it, but every auditor is the relay in turn.
-            Err(error) if holder == sender && tracked.get_accepted().contains(index) => {
-                let count = self.statistics.invalid_answer_counts.entry(sender).or_default();
-                *count += 1;
-                if count.is_power_of_two() {
-                    let auditor = self.network.get_name(NodeId::Auditor(sender));
-                    warn!(auditor, position = answer.position, count, %error, "invalid answer");
-                }
+            if evaluated_count > 0 {
+                self.statistics.evaluated_count += evaluated_count;
+                self.schedule.pending.voted.insert(batch);
             }
-            Err(_) => {}
         }
     }
 
-    /// Sends the answers that are due.
+    /// Sends the answers of newly accepted transactions.
     pub(super) fn send_answers(&mut self, now_ms: u64) {
-        let due: Vec<_> = (std::mem::take(&mut self.answers_due).into_iter())
-            .filter_map(|batch| Some((batch, self.batches.get_mut(&batch)?.take_unanswered())))
-            .filter(|(_, indices)| !indices.is_empty())
-            .collect();
-        let (mut answers, mut repeated_answers) = (Vec::new(), Vec::new());
-        for (batch, indices) in due {
-            // Answers that arrived before the acceptance may have completed an evaluation.
-            self.schedule.pending.voted.insert(batch);
-            let is_retry = self.batches[&batch].has_retried();
-            let answers = if is_retry { &mut repeated_answers } else { &mut answers };
-            for share in self.batches[&batch].shares.iter().flat_map(|set| set.select(indices)) {
-                let (position, bytes) = (batch + share.index as u64, share.holding.answer());
-                answers.push((share.committee, Answer { position, bytes }));
+        let mut answers = Vec::new();
+        for batch in std::mem::take(&mut self.answers_due) {
+            let Some(tracked) = self.batches.get_mut(&batch) else { continue };
+            let indices = tracked.take_unanswered();
+            if let Some(shares) = tracked.shares.as_ref().filter(|_| !indices.is_empty()) {
+                // Answers that arrived before the acceptance may have completed an evaluation.
+                self.schedule.pending.voted.insert(batch);
+                answers
+                    .extend(shares.select(indices).map(|it| (it.committee, it.to_answer(batch))));
             }
         }
         self.route_answers(now_ms, answers);
-        self.deliver_answers(repeated_answers);
+    }
+
+    /// Asks the other holders directly for the answers that `batches` lack.
+    pub(super) fn request_answers(&mut self, batches: &[u64]) {
+        let mut requests = BTreeMap::<AuditorId, BTreeMap<u64, IndexSet>>::new();
+        for &batch in batches {
+            let tracked = &self.batches[&batch];
+            for share in tracked.shares.iter().flat_map(|it| it.select(tracked.get_unevaluated())) {
+                for holder in share.committee.auditors().into_iter().filter(|&it| it != self.id) {
+                    requests
+                        .entry(holder)
+                        .or_default()
+                        .entry(batch)
+                        .or_default()
+                        .insert(share.index);
+                }
+            }
+        }
+        requests.retain(|&holder, _| self.network.is_current(NodeId::Auditor(holder)));
+        for (holder, batches) in requests {
+            for batches in Vec::from_iter(batches).chunks(MAX_REQUESTED_BATCH_COUNT) {
+                self.outbox.send(NodeId::Auditor(holder), &Message::GetAnswers(batches.to_vec()));
+            }
+        }
+    }
+
+    /// Sends `requester` the answers that it asks for, if it is a holder and they are accepted.
+    pub(super) fn repeat_answers(&mut self, requester: AuditorId, batches: &[(u64, IndexSet)]) {
+        let mut answers = Vec::new();
+        for &(batch, indices) in batches {
+            let Some(tracked) = self.batches.get(&batch) else { continue };
+            let indices = indices & tracked.get_undecided();
+            let shares = tracked.shares.iter().flat_map(|shares| shares.select(indices));
+            let shared = shares.filter(|share| share.committee.find_seat(requester).is_some());
+            answers.extend(shared.map(|share| share.to_answer(batch)));
+        }
+        if !answers.is_empty() {
+            self.outbox.send(NodeId::Auditor(requester), &Message::Answers(answers));
+        }
     }
 }

@@ -28,8 +28,8 @@ pub(super) struct TrackedBatch {
     pub(super) has_forged_relay: bool,
     answered: IndexSet,
     voted: IndexSet,
-    retry: Option<Timeout>,
-    retry_interval_ms: u64,
+    acknowledgement_retry: RetryTimer,
+    vote_retry: RetryTimer,
 }
 
 impl TrackedBatch {
@@ -62,43 +62,69 @@ impl TrackedBatch {
 
     /// Returns the transactions to answer for, and marks them as answered.
     pub(super) fn take_unanswered(&mut self) -> IndexSet {
-        let indices = self.get_accepted() - self.verdicts.indices() - self.answered;
+        let indices = self.get_undecided() - self.answered;
         self.answered |= indices;
         indices
     }
 
-    /// Whether an accepted transaction still lacks the answers of 3 other holders.
-    pub(super) fn is_evaluating(&self) -> bool {
+    /// The undecided transactions that still lack the answers of 3 other holders.
+    pub(super) fn get_unevaluated(&self) -> IndexSet {
         let evaluated = self.shares.as_ref().map(|shares| shares.outcomes.indices());
-        !(self.get_accepted() - self.verdicts.indices() - evaluated.unwrap_or_default()).is_empty()
+        self.get_undecided() - evaluated.unwrap_or_default()
     }
 
     /// Returns the vote on the outcomes that are new, and marks them as voted. The vote may be
     /// empty.
     pub(super) fn take_vote(&mut self, batch: u64) -> Option<Vote> {
         let ShareSet { header, outcomes, .. } = self.shares.as_ref()?;
-        let outcomes = outcomes.select(self.get_accepted() - self.verdicts.indices() - self.voted);
+        let outcomes = outcomes.select(self.get_undecided() - self.voted);
         self.voted |= outcomes.indices();
         let (proof_root, policy_version) = (header.proof_root, header.policy_version);
         Some(Vote { batch, proof_root, policy_version, outcomes })
     }
 
-    /// Whether [`Self::start_retry`] has returned `true`.
-    pub(super) fn has_retried(&self) -> bool {
-        self.retry_interval_ms > MIN_RETRY_INTERVAL_MS
+    /// Whether [`Self::start_vote_retry`] has returned `true`.
+    pub(super) fn has_retried_votes(&self) -> bool {
+        self.vote_retry.interval_ms > MIN_RETRY_INTERVAL_MS
     }
 
-    /// Returns whether it is time to send everything again that the ledger has not recorded.
-    pub(super) fn start_retry(&mut self, now: Now) -> bool {
-        let is_due = self.retry.is_some_and(|timeout| timeout.has_expired(now));
-        if self.shares.is_some() && (is_due || self.retry.is_none()) {
-            self.retry_interval_ms =
-                (2 * self.retry_interval_ms).clamp(MIN_RETRY_INTERVAL_MS, MAX_RETRY_INTERVAL_MS);
-            self.retry = Some(Timeout::start(now, self.retry_interval_ms));
-        }
+    /// Returns whether it is time to send the acknowledgement again.
+    pub(super) fn start_acknowledgement_retry(&mut self, now: Now) -> bool {
+        self.shares.is_some() && !self.is_closed && self.acknowledgement_retry.poll_expiry(now)
+    }
+
+    /// Returns whether it is time to ask for missing answers and to vote again. This timer starts at
+    /// the acceptance, so that a slow ledger does not make the holders bypass their relays.
+    pub(super) fn start_vote_retry(&mut self, now: Now) -> bool {
+        let is_waiting = self.is_closed || !self.get_undecided().is_empty();
+        let is_due = is_waiting && self.vote_retry.poll_expiry(now);
         if is_due {
-            (self.answered, self.voted) = Default::default();
+            self.voted = IndexSet::default();
         }
         is_due
+    }
+
+    /// The accepted transactions whose verdict the ledger has not recorded.
+    pub(super) fn get_undecided(&self) -> IndexSet {
+        self.get_accepted() - self.verdicts.indices()
+    }
+}
+
+#[derive(Default)]
+struct RetryTimer {
+    timeout: Option<Timeout>,
+    interval_ms: u64,
+}
+
+impl RetryTimer {
+    /// Starts the timer at the first call. Returns whether it has expired, and then restarts it.
+    fn poll_expiry(&mut self, now: Now) -> bool {
+        let has_expired = self.timeout.is_some_and(|timeout| timeout.has_expired(now));
+        if has_expired || self.timeout.is_none() {
+            self.interval_ms =
+                (2 * self.interval_ms).clamp(MIN_RETRY_INTERVAL_MS, MAX_RETRY_INTERVAL_MS);
+            self.timeout = Some(Timeout::start(now, self.interval_ms));
+        }
+        has_expired
     }
 }

@@ -20,7 +20,8 @@ impl Auditor {
             self.batches.retain(|_, tracked| tracked.shares.is_some());
         }
         let is_first = std::mem::replace(&mut self.height, header.height) == 0;
-        self.update_relay_candidates(&header.suspended);
+        self.update_relays(&block.result);
+        self.unstored.expect_deals(&block.result.events, network);
         self.is_suspended = header.suspended.contains(&self.id);
         self.schedule.is_progress_due |= self.is_suspended;
         let mut context = None;
@@ -44,7 +45,7 @@ impl Auditor {
                         })
                     });
                     (self.batches.entry(batch.first_position)).or_insert_with(|| {
-                        TrackedBatch::await_deal(batch.clone(), context.clone())
+                        TrackedBatch::await_deal(batch.clone(), context.clone()).into()
                     });
                     self.schedule.is_progress_due = true;
                 }
@@ -118,7 +119,7 @@ impl Auditor {
     fn settle_batch(&mut self, batch: u64) {
         // The skip limit ensures that `close_batch` has run, so only accepted shares remain.
         if let Some(TrackedBatch { shares: Some(shares), missing, verdicts, .. }) =
-            self.batches.remove(&batch)
+            self.batches.remove(&batch).map(|tracked| *tracked)
         {
             let record = shares.to_archive_record(missing, verdicts);
             self.store_commands.push((batch, StoreCommand::Archive(record)));

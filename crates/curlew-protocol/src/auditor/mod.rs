@@ -2,7 +2,7 @@
 //! with the other holders, and votes.
 //!
 //! It waits for no particular peer. Until the ledger records a verdict, it repeats its
-//! acknowledgement, answers and vote, so any 4 holders that can reach each other finish.
+//! acknowledgement, its request for missing answers and its vote, so any 4 holders that can reach each other finish.
 
 mod answers;
 mod batch;
@@ -10,6 +10,7 @@ mod custody;
 mod deals;
 mod disk;
 mod ledger_events;
+mod linger;
 mod relay;
 mod reports;
 mod schedule;
@@ -17,6 +18,7 @@ mod shares;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_crypto::Keystore;
@@ -25,13 +27,16 @@ use curlew_rules::MemberId;
 use self::batch::TrackedBatch;
 use self::custody::CustodyLink;
 pub use self::custody::{CustodyBlock, CustodyInput};
+use self::deals::UnstoredDeals;
 use self::disk::DiskReporter;
+use self::linger::Lingers;
 use self::relay::Relay;
 use self::schedule::ReportSchedule;
 use self::shares::{HolderPolicyCache, ShareSet};
 pub use self::shares::{ShareSetHeader, StoredShares, StoredSharesError};
 use crate::follower::{FIRST_HEIGHT, Follower};
 use crate::message::{Message, Outbox};
+use crate::pacing::Now;
 use crate::{AuditorId, Network, NodeId, codec};
 
 /// How often retransmissions and the follower's timers are checked.
@@ -73,10 +78,12 @@ pub struct Auditor {
     height: u64,
     is_suspended: bool,
     /// By first position.
-    batches: BTreeMap<u64, TrackedBatch>,
+    batches: BTreeMap<u64, Box<TrackedBatch>>,
     /// Deals that arrived before their block, with its height.
     early_deals: BTreeMap<MemberId, VecDeque<(u64, Bytes)>>,
+    unstored: UnstoredDeals,
     answers_due: BTreeSet<u64>,
+    lingers: Lingers,
     relay: Relay,
     schedule: ReportSchedule,
     tick_due_ms: u64,
@@ -96,7 +103,7 @@ impl Auditor {
         open_records: impl IntoIterator<Item = (u64, Vec<u8>)>,
     ) -> Result<Self, StoredSharesError> {
         let batches = open_records.into_iter().map(|(batch, record)| {
-            Ok((batch, TrackedBatch::recover(ShareSet::from_open_record(&record)?)))
+            Ok((batch, TrackedBatch::recover(ShareSet::from_open_record(&record)?).into()))
         });
         let mut auditor = Self {
             follower: Follower::new(network.clone(), id.0.into(), FIRST_HEIGHT),
@@ -108,7 +115,9 @@ impl Auditor {
             height: 0,
             is_suspended: false,
             early_deals: BTreeMap::new(),
+            unstored: UnstoredDeals::default(),
             answers_due: BTreeSet::new(),
+            lingers: Lingers::default(),
             relay: Relay::default(),
             schedule: ReportSchedule::default(),
             tick_due_ms: 0,
@@ -184,12 +193,25 @@ impl Auditor {
             (NodeId::Gateway(member), Message::Deal(deal)) if deal.height > self.height => {
                 self.queue_early_deal(member, deal.height, frame.clone());
             }
-            (NodeId::Gateway(member), Message::Deal(deal)) => self.handle_deal(member, &deal),
+            (NodeId::Gateway(member), Message::Deal(deal)) => {
+                self.handle_deal(now_ms, member, &deal)
+            }
             (NodeId::Gateway(member), Message::Acceptance(event)) => {
                 self.handle_relayed_event(member, &event);
             }
             (NodeId::Auditor(sender), Message::Answers(answers)) => {
-                answers.iter().for_each(|answer| self.handle_answer(sender, answer));
+                self.handle_answers(sender, &answers);
+            }
+            (NodeId::Auditor(sender), Message::GetAnswers(batches)) => {
+                self.repeat_answers(sender, &batches);
+            }
+            (NodeId::Auditor(sender), Message::InboundAnswers(groups)) => {
+                self.relay_inbound_answers(now_ms, sender, groups);
+            }
+            (NodeId::Auditor(sender), Message::ForwardedAnswers(answers))
+                if self.is_in_own_firm(sender) =>
+            {
+                self.handle_forwarded_answers(&answers);
             }
             (NodeId::Auditor(sender), Message::RelayAnswers(answers))
                 if self.is_in_own_firm(sender) =>
@@ -207,6 +229,9 @@ impl Auditor {
 
     fn apply_blocks(&mut self, now_ms: u64) {
         while let Some(block) = self.follower.poll_block() {
+            // The block's events may replace or erase these records.
+            self.store_deals(now_ms);
+            self.lingers.record_block(now_ms, block.block.result.count_ordered());
             self.apply_block(&block);
             self.replay_early_deals(now_ms);
         }
@@ -228,29 +253,50 @@ impl Auditor {
         if now_ms >= self.tick_due_ms {
             self.tick_due_ms = now_ms + TICK_INTERVAL_MS;
             self.follower.handle_timeout(now_ms, &mut self.outbox);
-            for (&batch, tracked) in &mut self.batches {
-                if tracked.start_retry(now) {
-                    self.answers_due.insert(batch);
-                    self.schedule.pending.retried.insert(batch);
-                }
-            }
+            self.start_retries(now);
+        }
+        if self.get_store_time().is_some_and(|due_ms| now_ms >= due_ms) {
+            self.store_deals(now_ms);
         }
         self.send_answers(now_ms);
         self.flush_relay(now_ms);
         self.send_disk_report(now_ms);
         let is_evaluating =
-            |batch| self.batches.get(&batch).is_some_and(TrackedBatch::is_evaluating);
+            |batch| self.batches.get(&batch).is_some_and(|it| !it.get_unevaluated().is_empty());
         let is_progress_due = self.schedule.is_progress_due;
-        if let Some(due) = self.schedule.poll_report(now, is_evaluating) {
+        let vote_linger_ms = self.lingers.get_vote_linger_ms();
+        if let Some(due) = self.schedule.poll_report(now, vote_linger_ms, is_evaluating) {
             self.send_reports(now_ms, &due, is_progress_due);
         }
+    }
+
+    fn start_retries(&mut self, now: Now) {
+        let mut unanswered_batches = Vec::new();
+        for (&batch, tracked) in &mut self.batches {
+            let is_vote_due = tracked.start_vote_retry(now);
+            unanswered_batches.extend(is_vote_due.then_some(batch));
+            if tracked.start_acknowledgement_retry(now) || is_vote_due {
+                self.schedule.pending.retried.insert(batch);
+            }
+        }
+        self.request_answers(&unanswered_batches);
     }
 
     /// Returns when to call [`Self::handle_timeout`] if no input arrives.
     pub fn poll_timeout(&self) -> u64 {
         let report_ms = self.schedule.get_due_time(self.follower.get_block_time());
-        let due_times = [report_ms, self.follower.poll_block_timeout(), self.relay.get_due_time()];
+        let due_times = [
+            report_ms,
+            self.follower.poll_block_timeout(),
+            self.relay.get_due_time(),
+            self.get_store_time(),
+        ];
         due_times.into_iter().flatten().fold(self.tick_due_ms, u64::min)
+    }
+
+    /// Returns how long input may wait for further input. It is zero unless the network is busy.
+    pub fn get_poll_interval(&self, now_ms: u64) -> Duration {
+        self.lingers.get_poll_interval(now_ms)
     }
 
     /// Removes and returns the frames to send.

@@ -49,7 +49,7 @@ impl Auditor {
             Some((self.batches[&signed.vote.batch].shares.as_ref()?.header.member, signed))
         });
         let (repeated_votes, votes) =
-            votes.partition(|(_, signed)| self.batches[&signed.vote.batch].has_retried());
+            votes.partition(|(_, signed)| self.batches[&signed.vote.batch].has_retried_votes());
         self.route_votes(now_ms, votes);
         self.deliver_votes(repeated_votes);
     }

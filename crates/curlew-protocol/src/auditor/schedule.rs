@@ -7,8 +7,6 @@ use std::collections::BTreeSet;
 
 use crate::pacing::{Now, get_next_entry_time};
 
-/// How long finished votes wait for the evaluations that began with them.
-const VOTE_LINGER_MS: u64 = 30;
 /// The least time between the last report and one that only shows progress.
 const PROGRESS_INTERVAL_MS: u64 = 250;
 
@@ -21,12 +19,6 @@ pub(super) struct DueReport {
     pub(super) retried: BTreeSet<u64>,
 }
 
-impl DueReport {
-    fn has_acknowledgements(&self) -> bool {
-        !self.acknowledged.is_empty() || !self.retried.is_empty()
-    }
-}
-
 #[derive(Default)]
 pub(super) struct ReportSchedule {
     pub(super) pending: DueReport,
@@ -34,7 +26,7 @@ pub(super) struct ReportSchedule {
     pub(super) is_progress_due: bool,
     /// When the pending votes stop waiting for further evaluations.
     votes_ready_ms: Option<u64>,
-    last_acknowledgement_ms: u64,
+    last_retry_ms: u64,
     last_vote_ms: u64,
     last_report_ms: u64,
 }
@@ -44,11 +36,12 @@ impl ReportSchedule {
     pub(super) fn poll_report(
         &mut self,
         now: Now,
+        vote_linger_ms: u64,
         is_evaluating: impl Fn(u64) -> bool,
     ) -> Option<DueReport> {
         let now_ms = now.time_ms;
         if !self.pending.voted.is_empty() {
-            let ready_ms = self.votes_ready_ms.get_or_insert(now_ms + VOTE_LINGER_MS);
+            let ready_ms = self.votes_ready_ms.get_or_insert(now_ms + vote_linger_ms);
             if *ready_ms > now_ms && !self.pending.voted.iter().any(|&batch| is_evaluating(batch)) {
                 *ready_ms = now_ms;
             }
@@ -60,8 +53,8 @@ impl ReportSchedule {
         } else {
             self.pending.voted = std::mem::take(&mut report.voted);
         }
-        if report.has_acknowledgements() {
-            self.last_acknowledgement_ms = now_ms;
+        if !report.retried.is_empty() {
+            self.last_retry_ms = now_ms;
         }
         (self.is_progress_due, self.last_report_ms) = (false, now_ms);
         Some(report)
@@ -70,8 +63,10 @@ impl ReportSchedule {
     /// Returns when [`Self::poll_report`] yields a report without further input.
     pub(super) fn get_due_time(&self, block_time_ms: u64) -> Option<u64> {
         let due_times = [
-            (self.pending.has_acknowledgements())
-                .then(|| get_next_entry_time(block_time_ms, self.last_acknowledgement_ms)),
+            // The commits that acknowledgements follow are paced already.
+            (!self.pending.acknowledged.is_empty()).then_some(0),
+            (!self.pending.retried.is_empty())
+                .then(|| get_next_entry_time(block_time_ms, self.last_retry_ms)),
             self.get_vote_time(block_time_ms),
             self.is_progress_due.then_some(self.last_report_ms + PROGRESS_INTERVAL_MS),
         ];

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use curlew_crypto::{Digest, Keystore, Seat, merkle};
+use curlew_crypto::{Digest, Keystore, merkle};
 use curlew_proof::{
     AnswerError, Evaluation, HolderChallenge, HolderPolicy, Holding, ShareError, Statement,
     verify_share,
@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::block::Batch;
 use crate::codec::{DecodeError, Stored};
 use crate::follower::LoadedPolicy;
-use crate::message::Deal;
-use crate::{AuditorId, Committee, Draw, IndexSet, Outcomes, entry};
+use crate::message::{Answer, Deal};
+use crate::{AuditorId, Committee, Draw, FirmId, IndexSet, Network, Outcomes, entry};
 
 /// What the batches of one block are verified with.
 pub(super) struct BlockContext {
@@ -110,10 +110,17 @@ impl<'a> Stored<'a> for StoredShares<'a> {
 pub(super) struct HeldShare {
     pub(super) index: usize,
     pub(super) committee: Committee,
-    pub(super) holding: Holding,
+    holding: Holding,
     terms: PublicTerms,
     /// Present from the first answer of another holder until the outcome is known.
     evaluation: Option<Box<Evaluation>>,
+}
+
+impl HeldShare {
+    /// `batch` is the first position of the share's batch.
+    pub(super) fn to_answer(&self, batch: u64) -> Answer {
+        Answer { position: batch + self.index as u64, bytes: self.holding.answer() }
+    }
 }
 
 pub(super) struct ShareSet {
@@ -221,34 +228,36 @@ impl ShareSet {
         self.shares.iter().filter(move |share| indices.contains(share.index))
     }
 
-    /// Adds the answer of `seat` for transaction `index`, and returns whether it completed the
-    /// evaluation.
+    /// One more than the greatest index that is held.
+    pub(super) fn get_index_limit(&self) -> usize {
+        self.shares.last().map_or(0, |share| share.index + 1)
+    }
+
+    /// Adds the answer of the seat that `firm` has for transaction `index`, and returns whether it
+    /// completed the evaluation. An error comes with the holder of that seat.
     pub(super) fn add_answer(
         &mut self,
+        network: &Network,
         index: usize,
-        seat: Seat,
+        firm: FirmId,
         answer: &[u8],
-    ) -> Result<bool, AnswerError> {
-        let Some(share_index) = self.find_share_index(index) else { return Ok(false) };
+    ) -> Result<bool, (AuditorId, AnswerError)> {
+        if self.outcomes.indices().contains(index) {
+            return Ok(false);
+        }
+        // The shares are those of the header's indices, in order.
+        let Some(share_index) = self.header.indices.find_rank(index) else { return Ok(false) };
         let share = &mut self.shares[share_index];
+        let is_in_firm = |&(_, holder): &_| network.get_firm(holder) == Some(firm);
+        let Some((seat, holder)) = share.committee.seats().find(is_in_firm) else {
+            return Ok(false);
+        };
         let evaluation =
             share.evaluation.get_or_insert_with(|| Box::new(Evaluation::new(&share.holding)));
-        let Some(outcome) = evaluation.add_answer(seat, answer)? else { return Ok(false) };
+        let outcome = evaluation.add_answer(seat, answer).map_err(|error| (holder, error))?;
+        let Some(outcome) = outcome else { return Ok(false) };
         share.evaluation = None;
         self.outcomes.insert(index, outcome);
         Ok(true)
-    }
-
-    /// Returns the committee of transaction `index` if it is held and its outcome is not known.
-    pub(super) fn find_unevaluated_committee(&self, index: usize) -> Option<Committee> {
-        if self.outcomes.indices().contains(index) {
-            return None;
-        }
-        Some(self.shares[self.find_share_index(index)?].committee)
-    }
-
-    /// The shares are those of the header's indices, in order.
-    fn find_share_index(&self, index: usize) -> Option<usize> {
-        self.header.indices.find_rank(index)
     }
 }

@@ -75,10 +75,13 @@ impl FaultyAuditor {
         };
         match (self.behaviour, codec::decode(&frame).ok()?) {
             (SelectiveSilence, _) if has_odd_index => None,
-            (DiscardedShares, Message::Answers(_) | Message::Votes(_)) => None,
+            (
+                DiscardedShares,
+                Message::Answers(_) | Message::InboundAnswers(_) | Message::Votes(_),
+            ) => None,
             (
                 DiscardedShares | SelectiveSilence,
-                Message::RelayAnswers(_) | Message::RelayVotes(_),
+                Message::RelayAnswers(_) | Message::ForwardedAnswers(_) | Message::RelayVotes(_),
             ) => None,
             (WrongAnswers, Message::Answers(mut answers)) => {
                 answers.iter_mut().for_each(falsify_answer);
@@ -87,6 +90,14 @@ impl FaultyAuditor {
             (WrongAnswers, Message::RelayAnswers(mut answers)) => {
                 answers.iter_mut().for_each(|(_, answer)| falsify_answer(answer));
                 Some(Message::RelayAnswers(answers).to_frame())
+            }
+            (WrongAnswers, Message::InboundAnswers(mut groups)) => {
+                groups.iter_mut().flat_map(|(_, answers)| answers).for_each(falsify_answer);
+                Some(Message::InboundAnswers(groups).to_frame())
+            }
+            (WrongAnswers, Message::ForwardedAnswers(mut answers)) => {
+                answers.iter_mut().for_each(|(_, answer)| falsify_answer(answer));
+                Some(Message::ForwardedAnswers(answers).to_frame())
             }
             (WrongVotes | EquivocatingVotes, Message::RelayVotes(votes)) => {
                 let rewritten = votes.into_iter().flat_map(|(member, signed)| {

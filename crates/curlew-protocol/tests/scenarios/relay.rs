@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use curlew_api::Wait;
 use curlew_protocol::byzantine::AuditorBehaviour;
 use curlew_protocol::message::Message;
-use curlew_protocol::{AuditorId, NodeId};
+use curlew_protocol::{AuditorId, NodeId, codec};
 use curlew_sim::{Config, Fault, Simulation};
 
 use crate::support::*;
@@ -85,5 +85,61 @@ fn auditor_relays_nothing_for_another_firm() {
         simulation.send_frame(sender, relay, frame.clone());
         simulation.run_for(200);
         assert_eq!(!answers.borrow().is_empty(), is_relayed);
+    }
+}
+
+/// Returns 7 firms that are large enough to receive answers through their relays.
+fn create_large_config() -> Config {
+    Config { auditor_counts: vec![9; 7], max_link_delay_ms: 1, ..Config::new(0, 7) }
+}
+
+#[test]
+fn large_firms_exchange_answers_between_their_relays() {
+    let mut simulation = start_simulation(create_large_config());
+    let answers = capture_frames(&mut simulation, true, |message| {
+        matches!(message, Message::Answers(_) | Message::InboundAnswers(_))
+    });
+    let payments = submit_payments(&mut simulation);
+    wait_for_verdicts(&mut simulation, payments);
+    let links: BTreeSet<_> = answers.borrow().iter().map(|&(from, to, _)| (from, to)).collect();
+    assert_eq!(links.len(), 7 * 6);
+    assert_clean(simulation);
+}
+
+#[test]
+fn holders_finish_without_the_ledger_when_every_relay_drops_inbound_answers() {
+    let mut simulation = start_simulation(create_large_config());
+    let dropped =
+        capture_frames(&mut simulation, false, |it| matches!(it, Message::InboundAnswers(_)));
+    let payments = submit_payments(&mut simulation);
+    assert!(simulation.run_until(TIMEOUT_MS, |simulation| count_accepted(simulation) == 60));
+    simulation.begin_fault(Fault::LedgerStall);
+    wait_for_verdicts(&mut simulation, payments);
+    assert!(!dropped.borrow().is_empty());
+    assert_clean(simulation);
+}
+
+#[test]
+fn forwarded_answers_count_only_from_the_own_firm_and_accuse_nobody() {
+    let mut simulation = start_simulation(create_large_config());
+    let forwarded =
+        capture_frames(&mut simulation, false, |it| matches!(it, Message::ForwardedAnswers(_)));
+    submit_payments(&mut simulation);
+    assert!(simulation.run_until(TIMEOUT_MS, |_| !forwarded.borrow().is_empty()));
+    let (relay, holder, frame) = forwarded.borrow()[0].clone();
+    let NodeId::Auditor(id) = holder else { unreachable!() };
+    let Ok(Message::ForwardedAnswers(mut answers)) = codec::decode(&frame) else { unreachable!() };
+    answers.iter_mut().for_each(|(_, answer)| answer.bytes[0] ^= 1);
+    let altered = Message::ForwardedAnswers(answers).to_frame();
+    let other_firm = NodeId::Auditor(AuditorId((id.0 + 9) % 63));
+    deliver_all_frames(&mut simulation);
+    for (sender, frame, is_counted) in
+        [(other_firm, &frame, false), (relay, &altered, false), (relay, &frame, true)]
+    {
+        simulation.send_frame(sender, holder, frame.clone());
+        simulation.run_for(20);
+        let statistics = simulation.get_auditor(id).unwrap().statistics();
+        assert_eq!(statistics.evaluated_count > 0, is_counted);
+        assert!(statistics.invalid_answer_counts.is_empty());
     }
 }
