@@ -11,6 +11,7 @@ mod links;
 pub mod membership;
 mod monitoring;
 pub mod operator;
+mod poll_interval;
 mod process;
 pub mod session;
 
