@@ -28,6 +28,8 @@ pub(crate) trait WritableFile: Send {
     /// `offset` and the length of `blocks` are multiples of [`BLOCK_BYTES`].
     fn write_blocks(&mut self, offset: u64, blocks: &[u8]) -> io::Result<()>;
     fn sync_data(&mut self) -> io::Result<()>;
+    /// A hint that the file's content is dead.
+    fn evict_cached_pages(&mut self) {}
 }
 
 pub(crate) trait ReadableFile: Send {
@@ -87,6 +89,11 @@ impl WritableFile for File {
 
     fn sync_data(&mut self) -> io::Result<()> {
         File::sync_data(self)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn evict_cached_pages(&mut self) {
+        _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
     }
 }
 

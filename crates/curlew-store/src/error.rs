@@ -4,6 +4,8 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
+use rustix::io::Errno;
+
 use crate::MAX_ITEM_BYTES;
 use crate::segment::FORMAT_VERSION;
 
@@ -67,7 +69,9 @@ pub(crate) enum ReadError {
 
 impl ReadError {
     pub(crate) fn from_io(error: io::Error, path: &Path) -> Self {
-        if error.kind() == io::ErrorKind::NotFound || error.raw_os_error() == Some(libc::EIO) {
+        if error.kind() == io::ErrorKind::NotFound
+            || Errno::from_io_error(&error) == Some(Errno::IO)
+        {
             return Self::Corrupt;
         }
         Self::Failed(StoreError::Io { operation: "read", path: path.into(), error })

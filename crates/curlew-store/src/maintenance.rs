@@ -174,7 +174,9 @@ impl Maintainer {
         let file_number = free_file.unwrap_or(self.next_file_number);
         let path = self.get_path(file_number);
         let writer = if free_file.is_some() {
-            SegmentWriter::recycle(&self.directory, path, label)?
+            let mut writer = SegmentWriter::recycle(&self.directory, path, label)?;
+            writer.evict_cached_pages();
+            writer
         } else {
             self.next_file_number += 1;
             SegmentWriter::create(&self.directory, path, label)?

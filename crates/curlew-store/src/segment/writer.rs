@@ -49,6 +49,12 @@ impl SegmentWriter {
         Ok(writer)
     }
 
+    /// Evicts the previous segment's pages. Linux would otherwise process, and charge to this process,
+    /// a whole large folio for each commit that overwrites a part of one.
+    pub(crate) fn evict_cached_pages(&mut self) {
+        self.file.evict_cached_pages();
+    }
+
     /// The end of the last record.
     pub(crate) fn get_length(&self) -> usize {
         self.written_offset + self.buffer.len()
