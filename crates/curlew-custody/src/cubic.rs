@@ -82,6 +82,25 @@ fn interpolate(points: &Points, skipped: &[Seat]) -> Option<Extension> {
         let &(seat, point) = points.next()?;
         (mask, *value) = (mask | 1 << seat.index(), point?);
     }
+    // Usually no seat is missing, and equidistant points need no multiplication.
+    if mask == (1 << THRESHOLD) - 1 {
+        let secret = extrapolate_cubic([basis[3], basis[2], basis[1], basis[0]]);
+        let mut index = THRESHOLD - 1;
+        let is_on_cubic = |&(seat, value): &(Seat, _)| {
+            for _ in std::mem::replace(&mut index, seat.index())..seat.index() {
+                basis = [basis[1], basis[2], basis[3], extrapolate_cubic(basis)];
+            }
+            value == Some(basis[3])
+        };
+        return points.all(is_on_cubic).then_some(secret);
+    }
     let evaluate = |point: usize| dot_words(&WEIGHTS[mask][point], &basis);
     points.all(|&(seat, value)| value == Some(evaluate(1 + seat.index()))).then(|| evaluate(0))
+}
+
+/// Returns a cubic's value after 4 equidistant ones. Its fourth difference is zero.
+#[inline]
+fn extrapolate_cubic([first, second, third, fourth]: [Extension; THRESHOLD]) -> Extension {
+    let double = |value| value + value;
+    double(double(second + fourth - third) - third) - first
 }

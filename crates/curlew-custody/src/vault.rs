@@ -60,6 +60,11 @@ pub enum Columns {
     All,
 }
 
+/// Returns the least range that contains `positions`, which ascend.
+pub fn get_covering_range(positions: &[u64]) -> Range<u64> {
+    positions.first().zip(positions.last()).map_or(0..0, |(&first, last)| first..last + 1)
+}
+
 /// The storage of one auditor. One thread inserts while another scans, stages and applies.
 pub trait Vault: Send + Sync {
     /// Adds the rows of a settled batch from its archive record; see [`read_settled_rows`]. Later
@@ -77,6 +82,17 @@ pub trait Vault: Send + Sync {
         select: &mut dyn FnMut(&RowInfo) -> bool,
         visit: &mut dyn FnMut(Row),
     ) -> io::Result<()>;
+
+    /// Calls `visit` on the current rows at `positions`, which ascend, like [`Self::scan`].
+    fn read_rows(
+        &self,
+        positions: &[u64],
+        columns: Columns,
+        visit: &mut dyn FnMut(Row),
+    ) -> io::Result<()> {
+        let mut select = |info: &RowInfo| positions.binary_search(&info.position).is_ok();
+        self.scan(get_covering_range(positions), columns, &mut select, visit)
+    }
 
     /// Durably stores the new rows of `job`, which are of one generation and ascend by position.
     /// Scans skip them until a [`Change::Commit`]. A job stages at most once.

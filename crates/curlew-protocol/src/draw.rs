@@ -8,6 +8,8 @@ use crate::genesis::MAX_FIRM_COUNT;
 use crate::roster::Status;
 use crate::{AuditorId, Network};
 
+const DRAW_BATCH_SIZE: usize = 64;
+
 /// The holders of one transaction, by seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Committee([AuditorId; COMMITTEE_SIZE]);
@@ -72,18 +74,73 @@ impl Draw {
 
     /// Returns the committee of the transaction at `position`.
     pub fn get_committee(&self, position: u64) -> Committee {
+        let [firm_fraction, auditor_fraction] = self.draw_fractions(position);
+        self.select_auditors(self.select_firms(firm_fraction), auditor_fraction)
+    }
+
+    /// Returns those of `positions` whose committees include `auditor`, with their committees.
+    pub fn list_committees_of(
+        &self,
+        auditor: AuditorId,
+        positions: &[u64],
+    ) -> Vec<(u64, Committee)> {
+        let mut committees = Vec::new();
+        let firm = self.candidates_by_firm.iter().position(|firm| firm.contains(&auditor));
+        let Some(firm) = firm else { return committees };
+        let mut fractions = Vec::with_capacity(DRAW_BATCH_SIZE);
+        for positions in positions.chunks(DRAW_BATCH_SIZE) {
+            // Consecutive hashes overlap in the processor.
+            fractions.extend(positions.iter().map(|&position| self.draw_fractions(position)));
+            for (&position, [firm_fraction, auditor_fraction]) in
+                positions.iter().zip(fractions.drain(..))
+            {
+                if self.includes_firm(firm_fraction, firm) {
+                    let committee =
+                        self.select_auditors(self.select_firms(firm_fraction), auditor_fraction);
+                    committees.extend(committee.find_seat(auditor).map(|_| (position, committee)));
+                }
+            }
+        }
+        committees
+    }
+
+    /// Returns the randomness for the firms, and for their auditors.
+    #[inline]
+    fn draw_fractions(&self, position: u64) -> [u128; 2] {
         let Digest(bytes) =
             Hasher::new("draw").chain(self.beacon).chain(position.to_le_bytes()).finish();
         let halves = bytes.as_chunks().0;
-        let [mut firm_fraction, mut auditor_fraction] =
-            [halves[0], halves[1]].map(u128::from_le_bytes);
+        [halves[0], halves[1]].map(u128::from_le_bytes)
+    }
+
+    /// A partial Fisher-Yates shuffle of the firms.
+    #[inline]
+    fn select_firms(&self, mut fraction: u128) -> [u8; COMMITTEE_SIZE] {
         let firm_count = self.candidates_by_firm.len();
         let mut firms: [u8; MAX_FIRM_COUNT] = std::array::from_fn(|index| index as u8);
-        // A partial Fisher-Yates shuffle of the firms.
-        Committee(std::array::from_fn(|index| {
-            firms.swap(index, index + extract_digit(&mut firm_fraction, firm_count - index));
-            let candidates = &self.candidates_by_firm[usize::from(firms[index])];
-            candidates[extract_digit(&mut auditor_fraction, candidates.len())]
+        std::array::from_fn(|index| {
+            firms.swap(index, index + extract_digit(&mut fraction, firm_count - index));
+            firms[index]
+        })
+    }
+
+    /// Whether [`Self::select_firms`] selects `firm`. It follows that one firm through the shuffle.
+    #[inline]
+    fn includes_firm(&self, mut fraction: u128, mut firm: usize) -> bool {
+        let (firm_count, mut is_selected) = (self.candidates_by_firm.len(), false);
+        for index in 0..COMMITTEE_SIZE {
+            let selected = index + extract_digit(&mut fraction, firm_count - index);
+            is_selected |= selected == firm;
+            firm = if firm == index { selected } else { firm };
+        }
+        is_selected
+    }
+
+    #[inline]
+    fn select_auditors(&self, firms: [u8; COMMITTEE_SIZE], mut fraction: u128) -> Committee {
+        Committee(firms.map(|firm| {
+            let candidates = &self.candidates_by_firm[usize::from(firm)];
+            candidates[extract_digit(&mut fraction, candidates.len())]
         }))
     }
 }

@@ -23,7 +23,10 @@ impl DerefMut for SecretBytes {
 
 impl Drop for SecretBytes {
     fn drop(&mut self) {
-        self.0.fill(0);
-        zeroize::optimization_barrier(self.0.as_slice());
+        // With AVX-512, `memset` on the dangling pointer of an empty vector takes a microcode assist.
+        if !self.0.is_empty() {
+            self.0.fill(0);
+            zeroize::optimization_barrier(self.0.as_slice());
+        }
     }
 }

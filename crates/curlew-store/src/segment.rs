@@ -62,6 +62,7 @@ pub(crate) fn generate_random_bytes<const N: usize>() -> [u8; N] {
 }
 
 /// Copies the field at `offset` out of a fixed layout.
+#[inline]
 pub(crate) fn get_field<const N: usize>(bytes: &[u8], offset: usize) -> [u8; N] {
     *bytes[offset..].first_chunk().expect("the layout contains the field")
 }

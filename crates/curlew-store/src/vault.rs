@@ -23,7 +23,9 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use curlew_custody::vault::{Change, Columns, Row, RowInfo, Vault, read_settled_rows};
+use curlew_custody::vault::{
+    Change, Columns, Row, RowInfo, Vault, get_covering_range, read_settled_rows,
+};
 use curlew_protocol::custody::{JobId, TOTALS_START};
 use curlew_protocol::{AuditorId, MAX_BATCH_SIZE};
 use foldhash::HashMap;
@@ -35,7 +37,7 @@ pub use self::inspection::{RowStatus, inspect_vault, list_vault_ranges};
 pub(crate) use self::layout::Layout;
 use self::root::Root;
 use self::row::StoredRow;
-use self::scan::{Query, Snapshot};
+use self::scan::{PositionCursor, Query, Snapshot};
 use self::writer::Writer;
 use crate::attachment::BatchReferences;
 use crate::counter::COUNTER_KEY;
@@ -283,7 +285,19 @@ impl Vault for DiskVault {
         select: &mut dyn FnMut(&RowInfo) -> bool,
         visit: &mut dyn FnMut(Row),
     ) -> io::Result<()> {
-        self.run_query(&mut Query { range, columns, select, visit }).map_err(io::Error::other)
+        let query = &mut Query { range, positions: None, columns, select, visit };
+        self.run_query(query).map_err(io::Error::other)
+    }
+
+    fn read_rows(
+        &self,
+        positions: &[u64],
+        columns: Columns,
+        visit: &mut dyn FnMut(Row),
+    ) -> io::Result<()> {
+        let (range, positions) = (get_covering_range(positions), Some(PositionCursor(positions)));
+        let query = &mut Query { range, positions, columns, select: &mut |_| true, visit };
+        self.run_query(query).map_err(io::Error::other)
     }
 
     fn stage(&self, job: JobId, rows: Vec<Row>) -> io::Result<()> {

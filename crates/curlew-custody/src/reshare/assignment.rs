@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use arrayvec::ArrayVec;
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Hasher, Seat, THRESHOLD};
 use curlew_protocol::custody::reshare::{Plan, Selector, Start};
-use curlew_protocol::{AuditorId, Committee, Draw, codec};
+use curlew_protocol::{AuditorId, Committee, Draw};
 use serde::{Deserialize, Serialize};
 
 use crate::auditor_set::AuditorSet;
@@ -27,6 +27,11 @@ pub(super) struct Description {
 }
 
 impl Description {
+    pub(super) fn new(row: &Row) -> Self {
+        let (record_length, flow_length) = (row.record.len() as u16, row.flow.len() as u16);
+        Self { info: row.info, record_length, flow_length }
+    }
+
     /// The number of elements that move.
     pub(super) fn len(&self) -> usize {
         usize::from(self.record_length) + usize::from(self.flow_length)
@@ -36,10 +41,6 @@ impl Description {
 /// A row that this auditor holds and that the plan moves.
 pub(super) struct OldRow {
     pub(super) row: Row,
-    /// The encoded [`Description`].
-    pub(super) description: Vec<u8>,
-    /// The old holders that claimed anything in this job.
-    pub(super) holders: Seats,
     pub(super) dealers: Dealers,
     pub(super) new_committee: Committee,
 }
@@ -154,28 +155,22 @@ impl<'a> Assignment<'a> {
         holders.any(|(_, auditor)| self.plan.ambiguous.contains(&auditor))
     }
 
-    /// Keeps the planned `rows` of which this auditor is one of at least 4 holders.
-    pub(super) fn assign_old_rows(&self, rows: Vec<Row>) -> Vec<OldRow> {
-        let assign = |mut row: Row| {
-            let (holders, dealers) = self.find_dealers(&row.info)?;
-            holders.iter().find(|&&(_, holder)| holder == self.auditor)?;
-            if row.flow.is_empty() {
-                row.info.repair_key_hashes[1] = Default::default();
-            }
-            let (record_length, flow_length) = (row.record.len() as u16, row.flow.len() as u16);
-            let description =
-                codec::encode(&Description { info: row.info, record_length, flow_length });
-            let new_committee = self.draw.get_committee(row.info.position);
-            Some(OldRow { row, description, holders, dealers, new_committee })
-        };
-        rows.into_iter().filter_map(assign).collect()
+    /// Returns a planned `row` with its holders, if this auditor is one of at least 4.
+    pub(super) fn assign_old_row(&self, mut row: Row) -> Option<(OldRow, Seats)> {
+        let (holders, dealers) = self.find_dealers(&row.info)?;
+        holders.iter().find(|&&(_, holder)| holder == self.auditor)?;
+        if row.flow.is_empty() {
+            row.info.repair_key_hashes[1] = Default::default();
+        }
+        let new_committee = self.draw.get_committee(row.info.position);
+        Some((OldRow { row, dealers, new_committee }, holders))
     }
 
-    /// Returns the positions whose new committee includes this auditor.
-    pub(super) fn list_new_seats(&self) -> Vec<(u64, Committee)> {
-        let is_receiver = self.receivers.contains(&self.auditor);
-        let positions = self.plan.positions.iter().take_while(|_| is_receiver);
-        let committees = positions.map(|position| (position, self.draw.get_committee(position)));
-        committees.filter(|(_, committee)| committee.find_seat(self.auditor).is_some()).collect()
+    /// Returns those of the plan's `positions` whose new committee includes this auditor.
+    pub(super) fn list_new_seats(&self, positions: Vec<u64>) -> Vec<(u64, Committee)> {
+        match self.receivers.contains(&self.auditor) {
+            true => self.draw.list_committees_of(self.auditor, &positions),
+            false => Vec::new(),
+        }
     }
 }

@@ -1,17 +1,20 @@
 //! The first round: dealers share their weighted shares and their masks.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use bytes::Bytes;
 use curlew_crypto::sharing::{compute_lagrange_weights, extrapolate};
 use curlew_crypto::{COMMITTEE_SIZE, Element, Extension, Seat, THRESHOLD, expand_key};
-use curlew_protocol::{AuditorId, Committee};
+use curlew_protocol::custody::reshare::Plan;
+use curlew_protocol::{AuditorId, codec};
 use zeroize::Zeroizing;
 
 use super::DEALING_ROUND;
-use super::assignment::{Assignment, OldRow};
+use super::assignment::{Assignment, Description, OldRow, Seats};
 use super::stream::Writers;
 use crate::job::Job;
+use crate::vault::{Columns, Row};
 
 /// From a row's first dealer to its new holders: the encoded description.
 pub(super) const DESCRIPTION_STREAM: usize = 0;
@@ -28,36 +31,52 @@ const CHUNK_ROW_COUNT: usize = 128;
 pub(super) struct Inputs(pub(super) BTreeMap<AuditorId, Bytes>);
 
 impl Inputs {
-    /// Deals this auditor's rows and collects the others' dealings.
-    pub(super) async fn exchange(
-        job: &Job,
-        assignment: &Assignment<'_>,
-        old_rows: &[OldRow],
-        new_seats: &[(u64, Committee)],
-    ) -> Self {
-        let holders = &assignment.plan.holders;
-        // A new holder cannot know its dealers, so it waits for a message from every holder.
-        if holders.contains(&job.auditor) {
-            let mut writers = Writers::new(holders.iter().chain(&assignment.receivers).copied());
-            let dealt: Vec<_> = old_rows
-                .iter()
-                .filter_map(|old| Some((old, find_weight(old, job.auditor)?)))
-                .collect();
-            for chunk in dealt.chunks(CHUNK_ROW_COUNT) {
-                deal_chunk(job, assignment, chunk, &mut writers);
-            }
-            writers.send(job, DEALING_ROUND);
-        }
-        let is_involved = !old_rows.is_empty() || !new_seats.is_empty();
-        let senders = holders.iter().copied().filter(|_| is_involved);
-        Self(job.receive_messages(DEALING_ROUND, senders, assignment.plan.receive_timeout_ms).await)
+    /// Collects the dealings. A new holder cannot know its dealers, so it waits for every holder.
+    pub(super) async fn receive(job: &Job, plan: &Plan, is_involved: bool) -> Self {
+        let senders = plan.holders.iter().copied().filter(|_| is_involved);
+        Self(job.receive_messages(DEALING_ROUND, senders, plan.receive_timeout_ms).await)
     }
 }
 
-/// Returns the Lagrange weight of `auditor`, if it deals the row.
-fn find_weight(old: &OldRow, auditor: AuditorId) -> Option<Element> {
-    let index = old.dealers.iter().position(|&(_, dealer)| dealer == auditor)?;
-    Some(compute_lagrange_weights(old.dealers.map(|(seat, _)| seat))[index])
+/// A row that this auditor deals.
+struct DealtRow {
+    /// In the list of old rows.
+    index: usize,
+    /// The old holders that claimed anything in this job.
+    holders: Seats,
+    /// This auditor's Lagrange weight.
+    weight: Element,
+}
+
+/// Returns this auditor's rows at the plan's `positions`, and sends its dealings. It deals a row while
+/// that is still in the processor's cache.
+pub(super) fn deal_rows(
+    job: &Job,
+    assignment: &Assignment<'_>,
+    positions: &[u64],
+    columns: Columns,
+) -> io::Result<Vec<OldRow>> {
+    let holders = &assignment.plan.holders;
+    if !holders.contains(&job.auditor) {
+        return Ok(Vec::new());
+    }
+    let mut writers = Writers::new(holders.iter().chain(&assignment.receivers).copied());
+    let (mut old_rows, mut chunk) = (Vec::new(), Vec::with_capacity(CHUNK_ROW_COUNT));
+    job.vault.read_rows(positions, columns, &mut |row| {
+        let Some((old, holders)) = assignment.assign_old_row(row) else { return };
+        if let Some(dealer) = old.dealers.iter().position(|&(_, id)| id == job.auditor) {
+            let weight = compute_lagrange_weights(old.dealers.map(|(seat, _)| seat))[dealer];
+            chunk.push(DealtRow { index: old_rows.len(), holders, weight });
+        }
+        old_rows.push(old);
+        if chunk.len() == CHUNK_ROW_COUNT {
+            deal_chunk(job, assignment, &old_rows, &chunk, &mut writers);
+            chunk.clear();
+        }
+    })?;
+    deal_chunk(job, assignment, &old_rows, &chunk, &mut writers);
+    writers.send(job, DEALING_ROUND);
+    Ok(old_rows)
 }
 
 /// The values of random cubics at the points 0 to 7, each point's after the previous one's.
@@ -100,21 +119,22 @@ impl Sharing {
 fn deal_chunk(
     job: &Job,
     assignment: &Assignment<'_>,
-    chunk: &[(&OldRow, Element)],
+    old_rows: &[OldRow],
+    chunk: &[DealtRow],
     writers: &mut Writers<DEALING_STREAM_COUNT>,
 ) {
     let random_count = assignment.get_old_share_count();
-    let get_length = |old: &OldRow| old.row.record.len() + old.row.flow.len() + 1;
-    let mut new = Sharing::draw(job, chunk.iter().map(|(old, _)| get_length(old)).sum());
+    let get_length = |row: &Row| row.record.len() + row.flow.len() + 1;
+    let lengths = chunk.iter().map(|dealt| get_length(&old_rows[dealt.index].row));
+    let mut new = Sharing::draw(job, lengths.sum());
     // A separate draw: the two sharings of a mask have only their secret in common.
     let mut old = Sharing::draw(job, chunk.len() * random_count);
     let mut secrets = new.get_secrets();
-    for (&(OldRow { row, .. }, weight), old_secrets) in
-        chunk.iter().zip(old.get_secrets().chunks(random_count))
-    {
-        let elements = row.record.iter().chain(&row.flow).map(|&element| element * weight);
-        let length = row.record.len() + row.flow.len() + 1;
-        let row_secrets = secrets.split_off_mut(..length).expect("the lengths were summed");
+    for (dealt, old_secrets) in chunk.iter().zip(old.get_secrets().chunks(random_count)) {
+        let row = &old_rows[dealt.index].row;
+        let elements = row.record.iter().chain(&row.flow).map(|&element| element * dealt.weight);
+        let row_secrets =
+            secrets.split_off_mut(..get_length(row)).expect("the lengths were summed");
         row_secrets
             .iter_mut()
             .zip(elements.chain([old_secrets[0]]))
@@ -122,13 +142,16 @@ fn deal_chunk(
     }
     new.extend();
     old.extend();
-    let mut start = 0;
-    for (index, &(row, _)) in chunk.iter().enumerate() {
-        let (position, end) = (row.row.info.position, start + get_length(row));
-        let fingerprint = assignment.compute_fingerprint(&row.description);
-        for (seat, receiver) in row.new_committee.seats() {
-            if row.dealers[0].1 == job.auditor {
-                writers.push(receiver, DESCRIPTION_STREAM, position, &row.description, &[]);
+    let (mut start, mut description) = (0, Vec::new());
+    for (index, dealt) in chunk.iter().enumerate() {
+        let OldRow { row, dealers, new_committee } = &old_rows[dealt.index];
+        let (position, end) = (row.info.position, start + get_length(row));
+        description.clear();
+        description = codec::append(&Description::new(row), description);
+        let fingerprint = assignment.compute_fingerprint(&description);
+        for (seat, receiver) in new_committee.seats() {
+            if dealers[0].1 == job.auditor {
+                writers.push(receiver, DESCRIPTION_STREAM, position, &description, &[]);
             }
             writers.push(
                 receiver,
@@ -138,7 +161,7 @@ fn deal_chunk(
                 &new.get_shares(seat)[start..end],
             );
         }
-        for &(seat, holder) in &row.holders {
+        for &(seat, holder) in &dealt.holders {
             let shares = &old.get_shares(seat)[index * random_count..][..random_count];
             writers.push(holder, OLD_SEAT_STREAM, position, &[], shares);
         }

@@ -15,7 +15,7 @@ mod values;
 
 use std::io;
 
-use curlew_protocol::custody::reshare::{Plan, ReshareEvent, ResharePost, Selector, Start};
+use curlew_protocol::custody::reshare::{ReshareEvent, ResharePost, Selector, Start};
 use curlew_protocol::custody::{CustodyEvent, JobId, PositionSet, PostBody};
 use tracing::error;
 
@@ -25,7 +25,7 @@ use self::dealing::Inputs;
 use self::values::Challenge;
 use crate::auditor_set::AuditorSet;
 use crate::job::{Job, JobEvent};
-use crate::vault::{Change, Columns, Row, RowInfo, TagState};
+use crate::vault::{Change, Columns, RowInfo, TagState};
 
 const DEALING_ROUND: u32 = 0;
 const CHECK_ROUND: u32 = 1;
@@ -68,9 +68,12 @@ pub(crate) async fn run_job(job: Job, start: Start) -> io::Result<()> {
     let JobEvent { event, height, beacon } = job.next_event().await;
     let CustodyEvent::Reshare(_, ReshareEvent::Planned(plan)) = event else { return Ok(()) };
     let assignment = Assignment::new(&job, &start, &plan, height, beacon);
-    let old_rows = assignment.assign_old_rows(read_planned_rows(&job, &start, &plan)?);
-    let new_seats = assignment.list_new_seats();
-    let inputs = Inputs::exchange(&job, &assignment, &old_rows, &new_seats).await;
+    let positions: Vec<_> = plan.positions.iter().collect();
+    let columns = if start.has_flows { Columns::All } else { Columns::Record };
+    let old_rows = dealing::deal_rows(&job, &assignment, &positions, columns)?;
+    let new_seats = assignment.list_new_seats(positions);
+    let is_involved = !old_rows.is_empty() || !new_seats.is_empty();
+    let inputs = Inputs::receive(&job, &plan, is_involved).await;
     post(ResharePost::Frozen);
 
     let JobEvent { event, beacon, .. } = job.next_event().await;
@@ -83,7 +86,7 @@ pub(crate) async fn run_job(job: Job, start: Start) -> io::Result<()> {
     }
     let challenge = Challenge::new(beacon, participants);
     let mut evidence = Evidence::default();
-    if !old_rows.is_empty() || !new_seats.is_empty() {
+    if is_involved {
         let holders = plan.holders.iter().copied().filter(|&id| challenge.is_participant(id));
         let silent = holders.filter(|holder| !inputs.0.contains_key(holder));
         evidence.record_silent_holders(&job.network, silent.collect());
@@ -134,17 +137,4 @@ fn list_selected_positions(job: &Job, start: &Start) -> io::Result<PositionSet> 
     };
     job.vault.scan(start.range.clone(), Columns::Record, &mut select, &mut drop)?;
     Ok(PositionSet::from_ascending(&claim))
-}
-
-fn read_planned_rows(job: &Job, start: &Start, plan: &Plan) -> io::Result<Vec<Row>> {
-    let (mut rows, mut is_planned) = (Vec::new(), plan.positions.to_cursor());
-    let mut positions = plan.positions.iter().filter(|_| plan.holders.contains(&job.auditor));
-    if let Some(first) = positions.next() {
-        let range = first..plan.positions.iter().last().unwrap_or(first) + 1;
-        let columns = if start.has_flows { Columns::All } else { Columns::Record };
-        job.vault.scan(range, columns, &mut |info| is_planned(info.position), &mut |row| {
-            rows.push(row)
-        })?;
-    }
-    Ok(rows)
 }

@@ -9,6 +9,10 @@ use curlew_protocol::AuditorId;
 use crate::job::Job;
 
 const ELEMENT_BYTES: usize = 16;
+const CACHE_LINE_BYTES: usize = 64;
+/// A job reads more streams in turn than the processor's prefetcher follows, so a reader loads this
+/// many bytes at once. Their cache misses then overlap.
+const PRELOAD_BYTES: usize = 1024;
 
 fn write_varint(output: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
@@ -68,6 +72,7 @@ impl<const N: usize> Writers<N> {
         writers
     }
 
+    #[inline]
     fn get_streams(&mut self, recipient: AuditorId) -> &mut [StreamWriter; N] {
         let index = usize::from(recipient.0);
         if index >= self.0.len() {
@@ -77,6 +82,7 @@ impl<const N: usize> Writers<N> {
     }
 
     /// Appends the entry of `position`, which is `prefix` and then `elements`.
+    #[inline(always)]
     pub(super) fn push(
         &mut self,
         recipient: AuditorId,
@@ -131,10 +137,19 @@ impl<'a> StreamReader<'a> {
     #[inline]
     fn find(&mut self, position: u64) -> Option<&'a [u8]> {
         while self.position < position {
+            let previous_length = self.remainder.len();
             *self = Self::read(self.position, self.remainder).unwrap_or(Self::END);
+            if self.remainder.len() / PRELOAD_BYTES != previous_length / PRELOAD_BYTES {
+                preload_bytes(self.remainder);
+            }
         }
         (self.position == position).then_some(self.entry)
     }
+}
+
+fn preload_bytes(bytes: &[u8]) {
+    let lines = bytes.chunks(CACHE_LINE_BYTES).take(PRELOAD_BYTES / CACHE_LINE_BYTES + 2);
+    std::hint::black_box(lines.fold(0, |sum, line| sum ^ line[0]));
 }
 
 /// Reads the messages of one round.
@@ -156,6 +171,7 @@ impl<'a, const N: usize> Readers<'a, N> {
     }
 
     /// Returns the entry of `position` from `sender`. It skips the entries before it for good.
+    #[inline]
     pub(super) fn find(
         &mut self,
         sender: AuditorId,

@@ -44,6 +44,18 @@ fn committee_depends_on_the_beacon_and_the_position() {
 }
 
 #[test]
+fn each_auditor_lists_exactly_the_committees_that_include_it() {
+    let suspended = [0, 1, 2, 3, 4, 17].map(AuditorId);
+    let draw = Draw::new(&create_network(), Digest([1; 32]), &suspended);
+    let positions: Vec<_> = (0..500).collect();
+    for auditor in (0..61).map(AuditorId) {
+        let committees = positions.iter().map(|&position| (position, draw.get_committee(position)));
+        let expected = committees.filter(|(_, committee)| committee.find_seat(auditor).is_some());
+        assert!(expected.eq(draw.list_committees_of(auditor, &positions)), "{auditor:?}");
+    }
+}
+
+#[test]
 fn suspended_auditors_are_not_drawn_while_seven_firms_remain() {
     // Five whole firms, and all but one auditor of a sixth.
     let suspended: Vec<_> = (0..29).map(AuditorId).collect();

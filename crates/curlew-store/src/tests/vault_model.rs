@@ -226,6 +226,8 @@ impl Driver {
             };
             let mut visit = |row| rows.push(to_plain_row(&row));
             vault.scan(range.clone(), columns, &mut select, &mut visit).unwrap();
+            let positions: Vec<_> = range.clone().step_by(modulus as usize).collect();
+            vault.read_rows(&positions, columns, &mut visit).unwrap();
             (offered, rows, vault.get_height())
         });
         assert!(actual == expected, "seed {seed}: {columns:?} of {range:?} differ");

@@ -17,8 +17,9 @@ use crate::segment::{
     create_cipher, create_constant_nonce, generate_random_bytes, open_bytes, seal_suffix,
 };
 
-/// Buffered blobs are written once they reach this size.
-const WRITE_BYTES: usize = 1 << 20;
+/// Blobs are written and synced in pieces of this size. All auditors of a machine stage a job's rows
+/// at once, and a commit of the intake log waits behind whatever they have queued at the disk.
+const WRITE_BYTES: usize = 128 << 10;
 
 /// The address and key of a blob.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -105,12 +106,14 @@ impl Output {
         self.written_offset + self.buffer.len() as u64
     }
 
-    fn write_full_blocks(&mut self) -> Result<()> {
-        let length = self.buffer.len() / BLOCK_BYTES * BLOCK_BYTES;
-        let blocks = &self.buffer[..length];
-        self.file.write_blocks(self.written_offset, blocks).context("write", &self.path)?;
+    /// Makes the first `length` bytes of the buffer durable.
+    fn sync_prefix(&mut self, length: usize) -> Result<()> {
+        for piece in self.buffer[..length].chunks(WRITE_BYTES) {
+            self.file.write_blocks(self.written_offset, piece).context("write", &self.path)?;
+            self.file.sync_data().context("sync", &self.path)?;
+            self.written_offset += piece.len() as u64;
+        }
         self.buffer.drain(..length);
-        self.written_offset += length as u64;
         Ok(())
     }
 }
@@ -166,9 +169,7 @@ impl<'a> BlobWriter<'a> {
         if output.get_length() >= self.layout.file_bytes[lifetime as usize] {
             self.sync_output(output)?;
         } else {
-            if output.buffer.len() >= WRITE_BYTES {
-                output.write_full_blocks()?;
-            }
+            output.sync_prefix(output.buffer.len() / WRITE_BYTES * WRITE_BYTES)?;
             self.outputs[lifetime as usize] = Some(output);
         }
         Ok(Blob { file_number, offset, length, key })
@@ -201,8 +202,7 @@ impl<'a> BlobWriter<'a> {
 
     fn sync_output(&mut self, mut output: Output) -> Result<()> {
         output.buffer.resize(output.buffer.len().next_multiple_of(BLOCK_BYTES), 0);
-        output.write_full_blocks()?;
-        output.file.sync_data().context("sync", &output.path)?;
+        output.sync_prefix(output.buffer.len())?;
         let file = self.table.files.get_mut(&output.file_number).expect("the file is registered");
         file.length = output.written_offset;
         Ok(())

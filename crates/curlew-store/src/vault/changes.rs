@@ -12,6 +12,7 @@ use super::chunk::{Chunk, RowEdit};
 use super::partition::Update;
 use super::root::DeferredChange;
 use super::row::{Entry, StoredRow};
+use super::scan::PositionCursor;
 use super::writer::Writer;
 use crate::error::Result;
 
@@ -163,15 +164,12 @@ impl Writer {
     }
 
     fn drop_flows(&mut self, end: u64) -> Result<()> {
-        let drop_flow = |entry: &Entry| {
-            if entry.info.position < end { RowEdit::DropFlow } else { RowEdit::Keep }
-        };
         self.update_partitions(&(self.root.flow_start..end), |update| {
             update.edit_chunks(
                 |chunk| chunk.flows.is_some() && chunk.positions.start < end,
                 |chunk, files, writer| match chunk.positions.end <= end {
                     true => Ok(chunk.flows.take().is_some()),
-                    false => chunk.edit_rows(files, writer, drop_flow),
+                    false => chunk.edit_rows(files, writer, |at| at < end, |_| RowEdit::DropFlow),
                 },
             )
         })?;
@@ -180,9 +178,6 @@ impl Writer {
     }
 
     fn erase_range(&mut self, range: &Range<u64>) -> Result<()> {
-        let erase = |entry: &Entry| {
-            if range.contains(&entry.info.position) { RowEdit::Erase } else { RowEdit::Keep }
-        };
         self.update_partitions(range, |update| {
             update.remove_chunks(|chunk| {
                 is_current(chunk)
@@ -191,24 +186,27 @@ impl Writer {
             });
             update.edit_chunks(
                 |chunk| is_current(chunk) && chunk.overlaps(range),
-                |chunk, files, writer| chunk.edit_rows(files, writer, erase),
+                |chunk, files, writer| {
+                    chunk.edit_rows(files, writer, |at| range.contains(&at), |_| RowEdit::Erase)
+                },
             )
         })
     }
 
     /// Groups ascending `rows`, and drops the flows that are no longer needed.
-    fn split_by_partition(&self, rows: Vec<StoredRow>) -> Vec<(u64, Vec<StoredRow>)> {
-        let mut groups: Vec<(u64, Vec<_>)> = Vec::new();
-        for mut row in rows {
-            if row.position() < self.root.flow_start {
-                row.drop_flow();
-            }
-            let index = self.layout.get_partition(row.position());
-            match groups.last_mut() {
-                Some((last_index, rows)) if *last_index == index => rows.push(row),
-                _ => groups.push((index, vec![row])),
-            }
+    fn split_by_partition(&self, mut rows: Vec<StoredRow>) -> Vec<(u64, Vec<StoredRow>)> {
+        let dropped = rows.iter_mut().take_while(|row| row.position() < self.root.flow_start);
+        dropped.for_each(StoredRow::drop_flow);
+        let get_partition = |row: &StoredRow| self.layout.get_partition(row.position());
+        let mut groups = Vec::new();
+        while let Some(index) = rows.last().map(get_partition) {
+            let group = match rows.partition_point(|row| get_partition(row) < index) {
+                0 => std::mem::take(&mut rows),
+                start => rows.split_off(start),
+            };
+            groups.push((index, group));
         }
+        groups.reverse();
         groups
     }
 
@@ -241,13 +239,18 @@ impl Commit {
                 let mut is_committed =
                     create_cursor(select_range(&self.positions, &chunk.positions));
                 chunk.job = None;
-                chunk.edit_rows(files, writer, |entry| {
-                    let position = entry.info.position;
-                    match is_committed(position) && !up_to_date.contains(&position) {
-                        true => self.activate_row(entry, owner),
-                        false => RowEdit::Erase,
-                    }
-                })?;
+                chunk.edit_rows(
+                    files,
+                    writer,
+                    |_| true,
+                    |entry| {
+                        let position = entry.info.position;
+                        match is_committed(position) && !up_to_date.contains(&position) {
+                            true => self.activate_row(entry, owner),
+                            false => RowEdit::Erase,
+                        }
+                    },
+                )?;
                 Ok(true)
             },
         )
@@ -290,10 +293,8 @@ fn edit_rows_at(
     update.edit_chunks(
         |chunk| select(chunk) && !select_range(positions, &chunk.positions).is_empty(),
         |chunk, files, writer| {
-            let mut is_listed = create_cursor(select_range(positions, &chunk.positions));
-            chunk.edit_rows(files, writer, |entry| {
-                if is_listed(entry.info.position) { edit(entry) } else { RowEdit::Keep }
-            })
+            let is_listed = create_cursor(select_range(positions, &chunk.positions));
+            chunk.edit_rows(files, writer, is_listed, &mut edit)
         },
     )
 }
@@ -305,13 +306,7 @@ fn select_range<'a>(positions: &'a [u64], range: &Range<u64>) -> &'a [u64] {
 }
 
 /// Returns a membership test of ascending `positions`, for queries that do not descend.
-fn create_cursor(mut positions: &[u64]) -> impl FnMut(u64) -> bool {
-    move |position| {
-        while let [first, rest @ ..] = positions
-            && *first < position
-        {
-            positions = rest;
-        }
-        positions.first() == Some(&position)
-    }
+fn create_cursor(positions: &[u64]) -> impl FnMut(u64) -> bool {
+    let mut cursor = PositionCursor(positions);
+    move |position| cursor.contains(position)
 }

@@ -93,7 +93,7 @@ impl Chunk {
         if self.flows.is_some() {
             let (mut reader, mut byte_count) = (ChunkReader::open(self, files)?, 0);
             while reader.advance()? {
-                if reader.entry().shape.encoding == Encoding::Attached
+                if reader.entries.shape().encoding == Encoding::Attached
                     && let reference = reader.read_flow()?
                     && !reference.is_empty()
                 {
@@ -114,18 +114,22 @@ impl Chunk {
         Ok(leaves.any(|(&has_flow, &has_record)| has_flow && !has_record))
     }
 
-    /// Applies `edit` to each live row in order, and returns whether the chunk changed. It is left
-    /// with a `live_row_count` of 0 if it must be removed.
+    /// Applies `edit` in order to each live row whose position `select` accepts, and returns whether
+    /// the chunk changed. It is left with a `live_row_count` of 0 if it must be removed.
     pub(super) fn edit_rows(
         &mut self,
         files: &BlobReader,
         writer: &mut BlobWriter<'_>,
+        mut select: impl FnMut(u64) -> bool,
         mut edit: impl FnMut(&Entry) -> RowEdit,
     ) -> Result<bool, ReadError> {
         let mut reader = ChunkReader::open(self, files)?;
         let (mut erased, mut without_flow, mut replacements) = (Vec::new(), Vec::new(), Vec::new());
         while reader.advance()? {
-            match edit(reader.entry()) {
+            if !select(reader.position()) {
+                continue;
+            }
+            match edit(&reader.decode_entry()) {
                 RowEdit::Keep => {}
                 RowEdit::Replace(entry) => replacements.push((reader.get_index(), entry)),
                 RowEdit::DropFlow => without_flow.push(reader.get_index()),
@@ -151,8 +155,9 @@ impl Chunk {
             }
         }
         if !replacements.is_empty() {
-            let mut reader = EntryReader::new(files.read_blob(&self.entries)?)?;
-            let entries = (0..self.row_count).map(|_| reader.read_next().map(|()| reader.entry));
+            let mut reader = EntryReader::new(files.read_blob(&self.entries)?, self.row_count)?;
+            let entries =
+                (0..self.row_count).map(|_| reader.advance().map(|()| reader.decode_entry()));
             let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
             replacements.into_iter().for_each(|(index, entry)| entries[index] = *entry);
             self.entries = writer.append_blob(self.lifetime, &encode_entries(entries.iter()))?;
@@ -205,7 +210,7 @@ impl<'a> ChunkReader<'a> {
         Ok(Self {
             chunk,
             files,
-            entries: EntryReader::new(files.read_blob(&chunk.entries)?)?,
+            entries: EntryReader::new(files.read_blob(&chunk.entries)?, chunk.row_count)?,
             read_count: 0,
             record_range: 0..0,
             flow_range: 0..0,
@@ -220,9 +225,9 @@ impl<'a> ChunkReader<'a> {
     #[inline]
     pub(super) fn advance(&mut self) -> Result<bool, ReadError> {
         while let Some(&is_live) = self.record_keys.live_leaves().get(self.read_count) {
-            self.entries.read_next()?;
+            self.entries.advance()?;
             self.read_count += 1;
-            let shape = self.entries.entry.shape;
+            let shape = self.entries.shape();
             let (record_start, flow_start) = (self.record_range.end, self.flow_range.end);
             self.record_range = record_start..record_start + shape.get_record_bytes();
             self.flow_range = flow_start..flow_start + shape.get_flow_bytes();
@@ -233,26 +238,32 @@ impl<'a> ChunkReader<'a> {
         Ok(false)
     }
 
-    pub(super) fn entry(&self) -> &Entry {
-        &self.entries.entry
+    pub(super) fn position(&self) -> u64 {
+        self.entries.position()
+    }
+
+    #[inline]
+    pub(super) fn decode_entry(&self) -> Entry {
+        self.entries.decode_entry()
     }
 
     pub(super) fn read_row(&mut self, columns: Columns) -> Result<Row, ReadError> {
-        let encoding = self.entry().shape.encoding;
+        let entry = &self.decode_entry();
+        let encoding = entry.shape.encoding;
         let flow =
             if columns == Columns::Record { SecretBytes::default() } else { self.read_flow()? };
         if encoding == Encoding::Attached && !flow.is_empty() {
             let attachment = self.attachments.read_attachment(&flow)?;
-            return decode_attached_row(self.entry(), columns, &attachment);
+            return decode_attached_row(entry, columns, &attachment);
         }
         let needs_record = columns != Columns::Flow || encoding == Encoding::Seeded;
         let record = if needs_record { self.read_record()? } else { SecretBytes::default() };
-        decode_row(self.entry(), columns, &record, &flow)
+        decode_row(entry, columns, &record, &flow)
     }
 
     pub(super) fn read_stored_row(&mut self) -> Result<StoredRow, ReadError> {
         let (record, flow) = (self.read_record()?, self.read_flow()?);
-        let mut row = StoredRow { entry: *self.entry(), record, flow };
+        let mut row = StoredRow { entry: self.decode_entry(), record, flow };
         if row.flow.is_empty() {
             row.drop_flow();
         }

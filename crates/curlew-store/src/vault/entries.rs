@@ -10,38 +10,51 @@ use curlew_rules::MemberId;
 use foldhash::{HashMap, HashMapExt};
 use serde::{Deserialize, Serialize};
 
-use super::row::Entry;
+use super::row::{Entry, Shape};
 use crate::error::ReadError;
+use crate::segment::get_field;
 
-/// The class, the step from the previous position, the generation, the member, then the seats.
-type Numbers = [u64; 4 + COMMITTEE_SIZE];
-/// A field of up to 64 bits at any bit offset is within one read of this many bytes.
-const READ_BYTES: usize = size_of::<u128>();
+/// The class, the step from the previous position, the low half of the generation, the member, then
+/// the seats. A chunk lies within a partition, so a step fits.
+type Numbers = [u32; FIELD_COUNT];
+const FIELD_COUNT: usize = 4 + COMMITTEE_SIZE;
+const CLASS_FIELD: usize = 0;
+const STEP_FIELD: usize = 1;
+/// Every 8-byte read of a row's fields is within this many bytes from the row's start.
+const WINDOW_BYTES: usize = MAX_FIELD_OFFSET + 1 + size_of::<u64>();
+const MAX_FIELD_OFFSET: usize = 63;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
-    /// Entries whose numeric fields are those of the chunk's first row.
+    /// Entries with the position of the chunk's first row, and zero in the other numeric fields.
     classes: Vec<Entry>,
     minima: Numbers,
-    widths: [u8; 4 + COMMITTEE_SIZE],
+    widths: [u8; FIELD_COUNT],
 }
 
 /// Encodes `entries`, which are not empty and do not descend by position.
 pub(super) fn encode_entries<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<u8> {
     let mut entries = entries.peekable();
-    let RowInfo { position, generation, member, committee, .. } =
-        entries.peek().expect("a chunk has a row").info;
+    let position = entries.peek().expect("a chunk has a row").info.position;
     let (mut classes, mut class_indices, mut previous) = (Vec::new(), HashMap::new(), position);
     let to_numbers = |entry @ Entry { info, .. }: &Entry| {
+        let (member, committee) = (MemberId(0), [AuditorId(0); COMMITTEE_SIZE].into());
+        let generation = info.generation & !u64::from(u32::MAX);
         let class =
             Entry { info: RowInfo { position, generation, member, committee, ..*info }, ..*entry };
         let class_index = *class_indices.entry(class).or_insert_with(|| {
             classes.push(class);
-            classes.len() as u64 - 1
+            classes.len() as u32 - 1
         });
         let step = info.position - std::mem::replace(&mut previous, info.position);
+        let step = step.try_into().expect("a partition has at most 2^32 positions");
         let mut numbers = Numbers::default();
-        numbers[..4].copy_from_slice(&[class_index, step, info.generation, info.member.0.into()]);
+        numbers[..4].copy_from_slice(&[
+            class_index,
+            step,
+            info.generation as u32,
+            info.member.0.into(),
+        ]);
         for (seat, auditor) in info.committee.seats() {
             numbers[4 + seat.index()] = auditor.0.into();
         }
@@ -52,7 +65,7 @@ pub(super) fn encode_entries<'a>(entries: impl Iterator<Item = &'a Entry>) -> Ve
     let minima: Numbers = std::array::from_fn(|field| list_field(field).min().unwrap_or(0));
     let widths = std::array::from_fn(|field| {
         let excess = list_field(field).max().unwrap_or(0) - minima[field];
-        (u64::BITS - excess.leading_zeros()) as u8
+        (u32::BITS - excess.leading_zeros()) as u8
     });
     let mut bytes = codec::encode(&Header { classes, minima, widths });
     let (mut pending, mut pending_bits) = (0u128, 0);
@@ -70,46 +83,92 @@ pub(super) fn encode_entries<'a>(entries: impl Iterator<Item = &'a Entry>) -> Ve
     bytes
 }
 
-/// Decodes entries one at a time.
+/// A cursor over the entries. Moving it decodes only a row's position and class.
 pub(super) struct EntryReader {
     header: Header,
     masks: Numbers,
+    /// The bit offset of each field in a row, and the length of a row.
+    field_offsets: [usize; FIELD_COUNT],
+    row_bits: usize,
     bytes: Vec<u8>,
-    bit_offset: usize,
-    /// The entry that [`Self::read_next`] decoded last.
-    pub(super) entry: Entry,
+    /// The bit offsets of the current row and of the next.
+    row_offset: usize,
+    next_offset: usize,
+    position: u64,
+    class_index: usize,
 }
 
 impl EntryReader {
-    pub(super) fn new(mut bytes: Vec<u8>) -> Result<Self, ReadError> {
+    /// Opens a cursor before the first of `row_count` rows.
+    pub(super) fn new(mut bytes: Vec<u8>, row_count: usize) -> Result<Self, ReadError> {
         let (header, rest): (Header, _) =
             postcard::take_from_bytes(&bytes).map_err(|_| ReadError::Corrupt)?;
-        let entry = *header.classes.first().ok_or(ReadError::Corrupt)?;
-        let bit_offset = 8 * (bytes.len() - rest.len());
-        let masks = header.widths.map(|width| !u64::MAX.unbounded_shl(width.into()));
-        bytes.extend([0; READ_BYTES]);
-        Ok(Self { header, masks, bytes, bit_offset, entry })
+        let position = header.classes.first().ok_or(ReadError::Corrupt)?.info.position;
+        let mut row_bits = 0;
+        let field_offsets = header.widths.map(|width| {
+            row_bits += usize::from(width);
+            row_bits - usize::from(width)
+        });
+        if row_bits > 8 * MAX_FIELD_OFFSET || row_bits * row_count > 8 * rest.len() {
+            return Err(ReadError::Corrupt);
+        }
+        let row_offset = 8 * (bytes.len() - rest.len());
+        let masks = header.widths.map(|width| !u32::MAX.unbounded_shl(width.into()));
+        bytes.extend([0; WINDOW_BYTES]);
+        let (next_offset, class_index) = (row_offset, 0);
+        Ok(Self {
+            header,
+            masks,
+            field_offsets,
+            row_bits,
+            bytes,
+            row_offset,
+            next_offset,
+            position,
+            class_index,
+        })
+    }
+
+    /// Moves to the next row, which must exist.
+    #[inline]
+    pub(super) fn advance(&mut self) -> Result<(), ReadError> {
+        self.row_offset = self.next_offset;
+        self.next_offset += self.row_bits;
+        let [class_index, step] = self.read_fields([CLASS_FIELD, STEP_FIELD]);
+        (self.class_index, self.position) = (class_index as usize, self.position + u64::from(step));
+        if self.class_index < self.header.classes.len() { Ok(()) } else { Err(ReadError::Corrupt) }
+    }
+
+    pub(super) fn position(&self) -> u64 {
+        self.position
+    }
+
+    pub(super) fn shape(&self) -> Shape {
+        self.header.classes[self.class_index].shape
     }
 
     #[inline]
-    pub(super) fn read_next(&mut self) -> Result<(), ReadError> {
-        let Header { classes, minima, widths } = &self.header;
-        let (mut numbers, mut offset) = (*minima, self.bit_offset);
-        for ((number, mask), &width) in numbers.iter_mut().zip(&self.masks).zip(widths) {
-            let bytes = self.bytes.get(offset / 8..).and_then(<[u8]>::first_chunk::<READ_BYTES>);
-            let Some(&bytes) = bytes else { return Err(ReadError::Corrupt) };
-            *number += (u128::from_le_bytes(bytes) >> (offset % 8)) as u64 & mask;
-            offset += usize::from(width);
+    pub(super) fn decode_entry(&self) -> Entry {
+        let fields: [usize; FIELD_COUNT - 2] = std::array::from_fn(|index| STEP_FIELD + 1 + index);
+        let [generation, member, seats @ ..] = self.read_fields(fields);
+        let mut entry = self.header.classes[self.class_index];
+        let info = &mut entry.info;
+        (info.position, info.member) = (self.position, MemberId(member as u8));
+        info.generation |= u64::from(generation);
+        info.committee = seats.map(|auditor| AuditorId(auditor as u16)).into();
+        entry
+    }
+
+    #[inline(always)]
+    fn read_fields<const N: usize>(&self, fields: [usize; N]) -> [u32; N] {
+        let window = &self.bytes[self.row_offset / 8..][..WINDOW_BYTES];
+        let mut numbers = [0; N];
+        for (number, field) in numbers.iter_mut().zip(fields) {
+            let offset = self.row_offset % 8 + self.field_offsets[field];
+            let word = u64::from_le_bytes(get_field(window, (offset / 8) & MAX_FIELD_OFFSET));
+            let excess = (word >> (offset % 8)) as u32 & self.masks[field];
+            *number = self.header.minima[field].wrapping_add(excess);
         }
-        self.bit_offset = offset;
-        let [class_index, step, generation, member, seats @ ..] = numbers;
-        let position = self.entry.info.position + step;
-        let Some(class) = classes.get(class_index as usize) else { return Err(ReadError::Corrupt) };
-        self.entry = *class;
-        let info = &mut self.entry.info;
-        (info.position, info.generation, info.member) =
-            (position, generation, MemberId(member as u8));
-        info.committee = std::array::from_fn(|seat| AuditorId(seats[seat] as u16)).into();
-        Ok(())
+        numbers
     }
 }

@@ -110,10 +110,10 @@ fn visit_chunk(
     while reader.advance()? {
         let status = match chunk.job {
             Some(job) => RowStatus::Staged(job),
-            None if reader.entry().is_superseded => RowStatus::Superseded,
+            None if reader.decode_entry().is_superseded => RowStatus::Superseded,
             None => RowStatus::Current,
         };
-        if positions.contains(&reader.entry().info.position) {
+        if positions.contains(&reader.position()) {
             visit(status, reader.read_row(Columns::All)?);
         }
     }

@@ -106,7 +106,9 @@ impl StoredRow {
     fn from_words(info: RowInfo, [record, flow]: [&[Element]; 2]) -> Self {
         let mut row = Self::from_hashes(info, [record.len(), flow.len()], Encoding::Words);
         packing::pack(record, &mut row.record);
-        packing::pack(flow, &mut row.flow);
+        if !flow.is_empty() {
+            packing::pack(flow, &mut row.flow);
+        }
         row
     }
 

@@ -17,9 +17,27 @@ pub(super) struct Snapshot {
     pub(super) has_invalid_copy: bool,
 }
 
+/// Ascending positions, of which those below the last query are dropped.
+pub(super) struct PositionCursor<'a>(pub(super) &'a [u64]);
+
+impl PositionCursor<'_> {
+    /// `position` is not below the previous call's.
+    #[inline]
+    pub(super) fn contains(&mut self, position: u64) -> bool {
+        while let [first, rest @ ..] = self.0
+            && *first < position
+        {
+            self.0 = rest;
+        }
+        self.0.first() == Some(&position)
+    }
+}
+
 /// The arguments of a scan.
 pub(super) struct Query<'a> {
     pub(super) range: Range<u64>,
+    /// If present, the only positions that are offered to `select`.
+    pub(super) positions: Option<PositionCursor<'a>>,
     pub(super) columns: Columns,
     pub(super) select: &'a mut dyn FnMut(&RowInfo) -> bool,
     pub(super) visit: &'a mut dyn FnMut(Row),
@@ -29,12 +47,14 @@ impl Query<'_> {
     /// Handles the rows of `reader` up to position `last`, and returns whether more remain.
     fn read_rows(&mut self, reader: &mut ChunkReader<'_>, last: u64) -> Result<bool, ReadError> {
         loop {
-            let entry = reader.entry();
-            if entry.info.position >= self.range.end {
+            let position = reader.position();
+            if position >= self.range.end {
                 return Ok(false);
-            } else if entry.info.position > last {
+            } else if position > last {
                 return Ok(true);
-            } else if entry.info.position >= self.range.start
+            } else if position >= self.range.start
+                && self.positions.as_mut().is_none_or(|positions| positions.contains(position))
+                && let entry = reader.decode_entry()
                 && !entry.is_superseded
                 && (self.select)(&entry.info)
             {
@@ -79,7 +99,7 @@ impl Snapshot {
             };
             match result {
                 Ok((true, reader)) => {
-                    let position = reader.entry().info.position;
+                    let position = reader.position();
                     let index = readers.partition_point(|other| other.0 > position);
                     readers.insert(index, (position, chunk, reader));
                 }
