@@ -76,7 +76,7 @@ pub struct History {
 
 impl Recording {
     /// Starts `rate` payments per second through `clients`, which belong to distinct members and
-    /// are those members' only clients. The policy must not change during the recording.
+    /// are those members' only clients. Whoever changes the policy must record it.
     pub async fn start(
         clients: Vec<Client>,
         cheaters: Vec<String>,
@@ -122,7 +122,7 @@ impl Recording {
         let recorder = &self.recorder;
         History {
             records: recorder.list_records(),
-            payments: recorder.list_payments(0..recorder.count_payments()),
+            payments: recorder.list_all_payments(),
             failures: lock(&recorder.failures).clone(),
         }
     }
@@ -213,6 +213,11 @@ impl Recorder {
     pub fn list_payments(&self, indices: Range<usize>) -> Vec<Progress> {
         let is_honest = |payment: &&Progress| self.is_honest(&self.clients[payment.client_index]);
         lock(&self.payments)[indices].iter().filter(is_honest).copied().collect()
+    }
+
+    /// Returns all payments that honest members sent.
+    pub fn list_all_payments(&self) -> Vec<Progress> {
+        self.list_payments(0..self.count_payments())
     }
 
     /// Waits up to [`VERDICT_TIMEOUT`] until the honest members' payments at `indices` satisfy

@@ -1,7 +1,7 @@
 //! Scenarios in which nodes deviate from the protocol.
 
 use anyhow::ensure;
-use curlew::cluster::Role;
+use curlew::cluster::{Node, Role};
 use curlew::policy::PolicyUpdate;
 
 use super::FAULT_DURATION;
@@ -64,15 +64,15 @@ pub async fn run_collusion(
     cheat: &str,
 ) -> anyhow::Result<()> {
     let liars = testbed.list_auditors(index * LIAR_COUNT..(index + 1) * LIAR_COUNT);
-    let cheater = &testbed.list_nodes(Role::Gateway)[CHEATER_INDEX..=CHEATER_INDEX];
+    let cheater = &[get_cheater(testbed)];
     testbed.start_behaviour(cheater, cheat).await?;
     testbed.start_behaviour(&liars, lie).await?;
     observe_cheater(testbed, cheat).await?;
-    testbed.stop_behaviour(&[&liars, cheater].concat()).await
+    testbed.stop_behaviour(&[&liars[..], cheater].concat()).await
 }
 
 pub async fn run_cheater(testbed: &mut Testbed, cheat: &str) -> anyhow::Result<()> {
-    let cheater = &testbed.list_nodes(Role::Gateway)[CHEATER_INDEX..=CHEATER_INDEX];
+    let cheater = &[get_cheater(testbed)];
     testbed.start_behaviour(cheater, cheat).await?;
     if cheat == "old-policy" {
         // The gateway keeps the policy of its first commitment from now on.
@@ -102,9 +102,13 @@ pub async fn run_faulty_ledger(testbed: &mut Testbed, behaviour: &str) -> anyhow
     testbed.stop_behaviour(faulty).await
 }
 
+fn get_cheater(testbed: &Testbed) -> Node {
+    testbed.list_nodes(Role::Gateway).swap_remove(CHEATER_INDEX)
+}
+
 /// Expects service for the honest members, and that the ledger decides transactions of the cheater.
 async fn observe_cheater(testbed: &mut Testbed, cheat: &str) -> anyhow::Result<()> {
-    let cheater = &testbed.list_nodes(Role::Gateway)[CHEATER_INDEX..=CHEATER_INDEX];
+    let cheater = &[get_cheater(testbed)];
     let read_decisions = async || {
         let accepted_count = read_counter(cheater, "curlew_accepted_transactions_total").await?;
         anyhow::Ok((

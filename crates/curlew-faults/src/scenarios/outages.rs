@@ -135,7 +135,7 @@ pub async fn run_refusal(testbed: &mut Testbed) -> anyhow::Result<()> {
     let is_refused = |payment: &Progress| payment.state == PaymentState::Refused;
     let other_count = testbed.recorder.wait_for_payments(burst.clone(), is_refused).await;
     ensure!(other_count == 0, "{other_count} payments are not refused after {VERDICT_TIMEOUT:?}");
-    let payments = testbed.recorder.list_payments(0..testbed.recorder.count_payments());
+    let payments = testbed.recorder.list_all_payments();
     let last_accepted = payments.iter().filter_map(|payment| payment.state.get_position()).max();
     let refused: BTreeSet<_> =
         stored.into_iter().filter(|&key| Some(key) > last_accepted).collect();

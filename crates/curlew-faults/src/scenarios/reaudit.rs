@@ -70,7 +70,7 @@ async fn record_reaudit(testbed: &mut Testbed, rule: Rule, version: u64) -> anyh
         ReauditResult { position: row.position, passes, is_unverified: row.unverified }
     };
     let verdicts: Vec<_> = rows.iter().map(to_result).collect();
-    let payments = testbed.recorder.list_payments(0..testbed.recorder.count_payments());
+    let payments = testbed.recorder.list_all_payments();
     let passed = payments.iter().filter(|it| it.state.get_outcome() == Some(Outcome::PASS));
     let is_flagged = |position: &u64| {
         let index = verdicts.binary_search_by_key(position, |verdict| verdict.position);

@@ -140,7 +140,7 @@ async fn expect_participation(testbed: &mut Testbed, nodes: &[Node]) -> anyhow::
     match nodes[0].role {
         Role::Auditor => {
             testbed.begin_phase("  holding new shares");
-            let payments = testbed.recorder.list_payments(0..testbed.recorder.count_payments());
+            let payments = testbed.recorder.list_all_payments();
             let earlier_positions =
                 payments.iter().filter_map(|it| it.state.get_position()).collect();
             let initial_count = read_counter(nodes, VERIFIED_SHARES).await?;
