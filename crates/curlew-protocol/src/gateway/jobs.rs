@@ -13,9 +13,9 @@ use curlew_proof::{
 };
 use curlew_rules::Payment;
 
+use super::deal_frame::encode_deal;
 use super::tags::{SessionId, TaggedPayment, derive_group_key};
 use crate::entry::{EntryBody, Submission, Tag, TransactionRecord};
-use crate::message::{Deal, DealtShare, Message};
 use crate::{AuditorId, Committee, Draw, Network, codec};
 
 /// A larger batch is dealt on several threads, so that its acknowledgements can make the next block.
@@ -158,34 +158,24 @@ impl DealJob {
         }
         let commitment_tree = TransactionRecord::build_tree(records);
         let proof_tree = MerkleTree::new(dealings.iter().map(Dealing::proof_leaf).collect());
-        let encode_deal = |(holder, seats): (AuditorId, Vec<(usize, Seat)>)| {
-            let get_length = |&(index, seat): &(usize, Seat)| {
-                share_length(&self.policy, records[index].terms.size_class, seat)
-            };
-            let mut bytes = Vec::with_capacity(seats.iter().map(get_length).sum());
-            let mut ranges = Vec::with_capacity(seats.len());
-            for &(index, seat) in &seats {
-                let start = bytes.len();
-                dealings[index].write_share(seat, &mut bytes);
-                ranges.push(start..bytes.len());
-            }
-            let indices = || seats.iter().map(|&(index, _)| index);
-            let shares = indices().zip(ranges).map(|(index, range)| DealtShare {
-                index: index as u16,
-                terms: records[index].terms,
-                bytes: &bytes[range],
+        let encode_frame = |(holder, seats): (AuditorId, Vec<(usize, Seat)>)| {
+            let headers = seats.iter().map(|&(index, seat)| {
+                let terms = records[index].terms;
+                (index as u16, terms, share_length(&self.policy, terms.size_class, seat))
             });
-            let deal = Deal {
-                height,
-                batch,
-                shares: shares.collect(),
-                commitment_siblings: commitment_tree.prove(indices()),
-                proof_siblings: proof_tree.prove(indices()),
+            let write_share = |share_index: usize, frame: &mut Vec<u8>| {
+                let (index, seat) = seats[share_index];
+                dealings[index].write_share(seat, frame);
             };
-            (holder, Message::Deal(deal).to_frame())
+            let siblings = [&commitment_tree, &proof_tree]
+                .map(|tree| tree.prove(seats.iter().map(|&(index, _)| index)));
+            (
+                holder,
+                encode_deal(height, batch, &headers.collect::<Vec<_>>(), write_share, &siblings),
+            )
         };
         let holders = seats_by_holder.into_iter().collect();
-        let frames = map_in_parallel(holders, get_thread_count(dealings.len()), encode_deal);
+        let frames = map_in_parallel(holders, get_thread_count(dealings.len()), encode_frame);
         Dealt { batch, frames, proof_root: proof_tree.root(), committees }
     }
 }

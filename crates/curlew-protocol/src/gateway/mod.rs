@@ -8,6 +8,7 @@
 pub mod activity;
 pub mod day_reports;
 mod days;
+mod deal_frame;
 pub mod holders;
 pub mod index;
 pub(crate) mod jobs;
