@@ -19,7 +19,7 @@ pub mod vector;
 pub use block_hash::{BlockHasher, HashDomain};
 #[doc(hidden)]
 pub use byte_array::macro_support;
-pub use extension::{Extension, ProductSum};
+pub use extension::Extension;
 pub use field::{Element, MODULUS};
 pub use hash::{Digest, Hasher};
 pub use keystore::{Keystore, KeystoreError, Secret, SoftwareKeystore};

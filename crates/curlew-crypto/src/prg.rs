@@ -17,12 +17,15 @@ pub fn expand_key(key: &Secret, words: &mut [Element]) {
 fn sample_words(mut read_stream: impl FnMut(&mut [u8]), mut words: &mut [Element]) {
     loop {
         read_stream(bytemuck::cast_slice_mut(words));
-        let carries = vectorize(|| {
-            words.iter_mut().fold(0, |carries, word| {
-                word.0 = u64::from_le(word.0) & MODULUS;
-                carries | (word.0 + 1)
-            })
-        });
+        let carries = vectorize(
+            #[inline(always)]
+            || {
+                words.iter_mut().fold(0, |carries, word| {
+                    word.0 = u64::from_le(word.0) & MODULUS;
+                    carries | (word.0 + 1)
+                })
+            },
+        );
         if carries <= MODULUS {
             return;
         }

@@ -28,17 +28,20 @@ const SEAT_WEIGHTS: [[Element; THRESHOLD]; COMMITTEE_SIZE + 1 - THRESHOLD] = [
 /// # Panics
 /// If a slice of `points` is shorter than `output`.
 pub fn extrapolate(points: [&[Element]; THRESHOLD], output: &mut [Element]) {
-    vectorize(move || {
-        let [first, second, third, fourth] = points;
-        let length = output.len();
-        let inputs = (first[..length].iter().zip(&second[..length]))
-            .zip(third[..length].iter().zip(&fourth[..length]));
-        for (output, ((&first, &second), (&third, &fourth))) in output.iter_mut().zip(inputs) {
-            // A cubic's fourth difference is zero: next = 4 * (second + fourth) - 6 * third - first.
-            let outer = (second + fourth - third).0;
-            *output = Element::new(4 * outer + 2 * (MODULUS - third.0) + (MODULUS - first.0));
-        }
-    });
+    vectorize(
+        #[inline(always)]
+        move || {
+            let [first, second, third, fourth] = points;
+            let length = output.len();
+            let inputs = (first[..length].iter().zip(&second[..length]))
+                .zip(third[..length].iter().zip(&fourth[..length]));
+            for (output, ((&first, &second), (&third, &fourth))) in output.iter_mut().zip(inputs) {
+                // A cubic's fourth difference is zero: next = 4 * (second + fourth) - 6 * third - first.
+                let outer = (second + fourth - third).0;
+                *output = Element::new(4 * outer + 2 * (MODULUS - third.0) + (MODULUS - first.0));
+            }
+        },
+    );
 }
 
 /// Returns the share of `seat` on the cubic whose values at 0 to 3 are `points`.

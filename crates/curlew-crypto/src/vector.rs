@@ -1,6 +1,8 @@
-//! Operations on field vectors. Each has a portable form and, on x86-64 processors with AVX-512
-//! IFMA, a vectorized form that is selected at run time.
+//! Operations on field vectors. Each has a portable form and, on x86-64, forms for AVX-512 IFMA and
+//! for AVX2 that are selected at run time.
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
 mod portable;
@@ -14,6 +16,8 @@ macro_rules! dispatch {
         #[cfg(target_arch = "x86_64")]
         if let Some(ifma) = ifma::Ifma::detect() {
             return ifma.$function($($argument),*);
+        } else if let Some(avx2) = avx2::Avx2::detect() {
+            return avx2.run(#[inline(always)] move || portable::$function($($argument),*));
         }
         portable::$function($($argument),*)
     }};
@@ -81,7 +85,17 @@ pub(crate) fn unpack_words(bytes: &[u8], words: &mut [Element]) -> bool {
     dispatch!(unpack_words(bytes, words))
 }
 
-/// Runs `operation`. Loops that are inlined into it are compiled for AVX-512 as well.
+/// Runs `operation`, with BMI2's multiplication for the scalar arithmetic that is inlined into it.
+#[inline]
+pub fn run_with_bmi2<T>(operation: impl FnOnce() -> T) -> T {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(avx2) = avx2::Avx2::detect() {
+        return avx2.run(operation);
+    }
+    operation()
+}
+
+/// Runs `operation`. Loops that are inlined into it are compiled for AVX-512 and AVX2 as well.
 #[inline]
 pub(crate) fn vectorize<T>(operation: impl FnOnce() -> T) -> T {
     dispatch!(vectorize(operation))

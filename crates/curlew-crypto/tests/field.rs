@@ -1,13 +1,11 @@
 //! Field arithmetic, packing and sharing against their definitions.
 
-use std::array::from_fn;
-
 use curlew_crypto::packing::{PackingError, get_packed_length, pack, unpack};
 use curlew_crypto::sharing::{
     compute_lagrange_weights, compute_lagrange_weights_at, evaluate_at_seat, extrapolate,
 };
 use curlew_crypto::vector::dot_short;
-use curlew_crypto::{Element, Extension, MODULUS, ProductSum, Seat};
+use curlew_crypto::{Element, Extension, MODULUS, Seat};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
@@ -56,17 +54,11 @@ proptest! {
     }
 
     #[test]
-    fn unreduced_sums_match_reduced_ones(
-        pairs in prop::collection::vec((generate_extension(), generate_extension()), 7..200),
+    fn short_inner_product_matches_reduced_products(
+        pairs in prop::array::uniform7((generate_element(), generate_extension())),
     ) {
-        let mut sum = ProductSum::default();
-        for &(value, weight) in &pairs {
-            sum.add_product(value, weight);
-            sum.add_word_product(value.real, weight);
-        }
-        prop_assert_eq!(sum.reduce(), pairs.iter().map(|&(a, b)| a * b + b * a.real).sum());
-        let actual = dot_short::<7>(&from_fn(|index| pairs[index].0.real), &from_fn(|index| pairs[index].1));
-        prop_assert_eq!(actual, pairs[..7].iter().map(|&(a, b)| b * a.real).sum());
+        let actual = dot_short(&pairs.map(|pair| pair.0), &pairs.map(|pair| pair.1));
+        prop_assert_eq!(actual, pairs.iter().map(|&(value, weight)| weight * value).sum());
         let largest = -Extension::new(Element::ONE, Element::ONE);
         prop_assert_eq!(dot_short(&[largest.real; 7], &[largest; 7]), -largest * Element::new(7));
     }

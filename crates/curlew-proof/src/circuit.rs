@@ -4,8 +4,8 @@
 //! of the rows.
 
 use arrayvec::ArrayVec;
-use curlew_crypto::vector::{dot, dot_short, dot_words};
-use curlew_crypto::{Element, Extension, ProductSum};
+use curlew_crypto::vector::{dot, dot_short, dot_words, run_with_bmi2};
+use curlew_crypto::{Element, Extension};
 use curlew_rules::{MAX_MEMBER_COUNT, MAX_SCREENING_KEY_COUNT, MemberId, PublicTerms};
 
 use crate::challenge::RowChallenges;
@@ -29,31 +29,29 @@ pub(crate) const fn get_row_count(key_count: usize) -> usize {
 /// One value for each screening key.
 pub(crate) type KeyValues = ArrayVec<Extension, MAX_SCREENING_KEY_COUNT>;
 
-/// A word or an extension element. A product with a word takes half the multiplications.
-pub(crate) trait Operand: Copy + Into<Extension> {
-    fn add_to(self, sum: &mut ProductSum, weight: Extension);
+/// The rows of one vector that follow the bit rows.
+struct Rows<'a> {
+    /// The left factors, the right factors and the outputs.
+    columns: [&'a mut [Extension]; 3],
+    row_count: usize,
 }
 
-impl Operand for Element {
+impl Rows<'_> {
     #[inline(always)]
-    fn add_to(self, sum: &mut ProductSum, weight: Extension) {
-        sum.add_word_product(self, weight);
+    fn push(
+        &mut self,
+        left: impl Into<Extension>,
+        right: impl Into<Extension>,
+        output: impl Into<Extension>,
+    ) {
+        self.columns[0][self.row_count] = left.into();
+        self.columns[1][self.row_count] = right.into();
+        self.columns[2][self.row_count] = output.into();
+        self.row_count += 1;
     }
-}
-
-impl Operand for Extension {
-    #[inline(always)]
-    fn add_to(self, sum: &mut ProductSum, weight: Extension) {
-        sum.add_product(self, weight);
-    }
-}
-
-/// Receives, in order, the rows that follow the bit rows.
-pub(crate) trait RowSink {
-    fn push(&mut self, left: impl Operand, right: impl Operand, output: impl Operand);
 
     #[inline(always)]
-    fn push_zero(&mut self, value: impl Operand) {
+    fn push_zero(&mut self, value: impl Into<Extension>) {
         self.push(Element::ZERO, Element::ZERO, value);
     }
 }
@@ -79,7 +77,7 @@ impl<'a> Circuit<'a> {
         Some(Self { challenges, layout: policy.get_layout(terms.size_class), limits })
     }
 
-    /// The weights of the rows that a [`RowSink`] receives.
+    /// The weights of the rows that follow the bit rows.
     pub fn get_row_weights(&self) -> &'a [Extension] {
         &self.challenges.row_weights[BIT_COUNT..]
     }
@@ -90,27 +88,34 @@ impl<'a> Circuit<'a> {
         lookup_scale.powers().skip(1).take(self.layout.key_count).collect()
     }
 
-    /// Passes the rows of `words`, in which the messages have replaced their masks, to `rows`.
+    /// Writes the left factors, the right factors and the outputs of the rows that follow the bit
+    /// rows to `columns`. In `words`, the messages have replaced their masks.
     ///
     /// Row q below the key count is the lookup of key q. It holds once `lookup_scales[q]` times the
     /// value of that key's bucket is added to its product.
-    #[inline(always)]
     pub fn write_rows(
         &self,
         words: &[Element],
         lookup_scales: &[Extension],
-        rows: &mut impl RowSink,
+        columns: [&mut [Extension]; 3],
     ) {
-        self.write_lookup_rows(words, lookup_scales, rows);
-        self.write_bucket_rows(words, rows);
-        self.write_remainder_rows(words, rows);
-        self.write_amount_rows(words, rows);
+        run_with_bmi2(
+            #[inline(always)]
+            move || {
+                let rows = &mut Rows { columns, row_count: 0 };
+                self.write_lookup_rows(words, lookup_scales, rows);
+                self.write_bucket_rows(words, rows);
+                self.write_remainder_rows(words, rows);
+                self.write_amount_rows(words, rows);
+                debug_assert_eq!(BIT_COUNT + rows.row_count, get_row_count(self.layout.key_count));
+            },
+        );
     }
 
     /// P(rho) = (rho - fingerprint) * Q(rho) + remainder for each key, with values Q(rho) that sum
     /// to the value of one polynomial.
     #[inline(always)]
-    fn write_lookup_rows(&self, words: &[Element], scales: &[Extension], rows: &mut impl RowSink) {
+    fn write_lookup_rows(&self, words: &[Element], scales: &[Extension], rows: &mut Rows) {
         let Self { challenges, layout, .. } = self;
         let sent_values = &Extension::from_words(&words[layout.masks.clone()])[..scales.len() - 1];
         let last_value = dot_words(&words[layout.quotient.clone()], &challenges.point_powers)
@@ -124,7 +129,7 @@ impl<'a> Circuit<'a> {
     }
 
     #[inline(always)]
-    fn write_bucket_rows(&self, words: &[Element], rows: &mut impl RowSink) {
+    fn write_bucket_rows(&self, words: &[Element], rows: &mut Rows) {
         let Self { challenges, layout, .. } = self;
         let [weights, indexed_weights] =
             [&challenges.entry_weights, &challenges.indexed_entry_weights]
@@ -144,7 +149,7 @@ impl<'a> Circuit<'a> {
     }
 
     #[inline(always)]
-    fn write_remainder_rows(&self, words: &[Element], rows: &mut impl RowSink) {
+    fn write_remainder_rows(&self, words: &[Element], rows: &mut Rows) {
         let layout = self.layout;
         let (keys, remainders) = (layout.get_keys(words), &words[layout.remainders.clone()]);
         // The lookups fix only the sum of the remainders of keys with one fingerprint. These rows
@@ -170,7 +175,7 @@ impl<'a> Circuit<'a> {
     }
 
     #[inline(always)]
-    fn write_amount_rows(&self, words: &[Element], rows: &mut impl RowSink) {
+    fn write_amount_rows(&self, words: &[Element], rows: &mut Rows) {
         let Self { challenges, layout, limits } = self;
         let retained = &layout.retained;
         let [amount, counterparty] = [0, 1].map(|index| words[retained.record.start + index]);

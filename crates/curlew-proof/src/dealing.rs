@@ -100,7 +100,7 @@ impl CommittedPayment {
         let mut query = Query::new(transcript.append(claims), challenges, hint, claims);
         alterations.alter_query(&mut query);
 
-        let weights = AnswerWeights::new(circuit, &query, &basis);
+        let mut weights = AnswerWeights::new(circuit, &query, &basis);
         let mut answers = [weights.evaluate(words) - weights.combine_claims(claims); THRESHOLD];
         for (key, point) in self.generator_keys.iter().zip(1..) {
             SeatRandomness::new(key).expand_share(words);

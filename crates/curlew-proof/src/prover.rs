@@ -6,8 +6,8 @@ use curlew_crypto::vector::{add_scaled, dot, multiply};
 use curlew_crypto::{Element, Extension};
 use curlew_rules::{BUCKET_COUNT, MAX_SCREENING_KEY_COUNT};
 
-use crate::circuit::{Circuit, KeyValues, Operand, RowSink, get_row_count};
-use crate::layout::{CLAIMED_DIGIT_COUNT, DIGIT_BITS, RADIX, ROUND_COUNT, get_digit};
+use crate::circuit::{Circuit, KeyValues, get_row_count};
+use crate::layout::{BIT_COUNT, CLAIMED_DIGIT_COUNT, DIGIT_BITS, RADIX, ROUND_COUNT, get_digit};
 use crate::point::{Basis, RUN_LENGTH, expand_digit, expand_run, fold_runs};
 use crate::query::{Messages, ProofChallenges};
 use crate::transcript::Transcript;
@@ -126,22 +126,15 @@ struct Sumcheck {
     point: [Extension; ROUND_COUNT],
 }
 
-impl RowSink for Sumcheck {
-    #[inline]
-    fn push(&mut self, left: impl Operand, right: impl Operand, _: impl Operand) {
-        self.left.push(left.into());
-        self.right.push(right.into());
-    }
-}
-
 impl Sumcheck {
     fn new(circuit: &Circuit, words: &[Element], lookup_scale: Extension) -> Self {
         let layout = circuit.layout;
         let row_count = get_row_count(layout.key_count);
-        let [left, right] = [Element::ZERO, Element::ONE].map(|offset| {
+        let [mut left, mut right] = [Element::ZERO, Element::ONE].map(|offset| {
             let mut factors = Vec::with_capacity(row_count);
             let bits = words[layout.bits.clone()].iter();
             factors.extend(bits.map(|&bit| Extension::from(bit - offset)));
+            factors.resize(row_count, Extension::ZERO);
             factors
         });
         let scales = circuit.get_lookup_scales(lookup_scale);
@@ -150,16 +143,18 @@ impl Sumcheck {
             let (bucket, values) = (get_bucket_index(bucket), [Extension::ZERO; RADIX]);
             Lookup { bucket, row_weight: weight, weight, values }
         });
-        let mut sumcheck = Self {
+        let mut slopes = [(); 2].map(|()| vec![Extension::ZERO; row_count]);
+        // The outputs are not needed.
+        let columns = [&mut left[BIT_COUNT..], &mut right[BIT_COUNT..], &mut slopes[0]];
+        circuit.write_rows(words, &scales, columns);
+        multiply(&mut left, &circuit.challenges.row_weights);
+        Self {
             left,
             right,
-            slopes: [(); 2].map(|()| Vec::with_capacity(row_count.div_ceil(2))),
+            slopes,
             lookups: lookups.collect(),
             point: [Extension::ZERO; ROUND_COUNT],
-        };
-        circuit.write_rows(words, &scales, &mut sumcheck);
-        multiply(&mut sumcheck.left, &circuit.challenges.row_weights);
-        sumcheck
+        }
     }
 
     /// After the last round, sends the coefficients of the final product on the line from the

@@ -4,11 +4,11 @@
 //! seats 1 to 3. Those seats therefore need only the [`Query`], and none of the messages.
 
 use arrayvec::ArrayVec;
-use curlew_crypto::vector::{dot, dot_short, dot_words, multiply};
-use curlew_crypto::{Digest, Element, Extension, ProductSum};
+use curlew_crypto::vector::{dot, dot_short, dot_words, multiply, run_with_bmi2};
+use curlew_crypto::{Digest, Element, Extension};
 use curlew_rules::MAX_SCREENING_KEY_COUNT;
 
-use crate::circuit::{Circuit, KeyValues, ONES, Operand, RowSink, get_row_count};
+use crate::circuit::{Circuit, KeyValues, ONES, get_row_count};
 use crate::layout::{
     BIT_COUNT, CLAIMED_DIGIT_COUNT, DIGIT_COUNT, RADIX, ROUND_COUNT, get_claim_count,
     get_message_count,
@@ -24,6 +24,10 @@ const FIXED_QUERY_LENGTH: usize = 3 + ROUND_COUNT + RADIX;
 pub(crate) type Messages = ArrayVec<Extension, MAX_MASK_COUNT>;
 pub(crate) type QueryElements =
     ArrayVec<Extension, { FIXED_QUERY_LENGTH + MAX_SCREENING_KEY_COUNT }>;
+
+/// The value of the left factors, that of the right factors, the weighted sum of the outputs, then
+/// the value of each key's digits.
+type TableValues = ArrayVec<Extension, { 3 + DIGIT_COUNT * MAX_SCREENING_KEY_COUNT }>;
 
 /// The challenges that precede the claims.
 #[derive(Clone, Copy)]
@@ -100,15 +104,13 @@ impl Query {
 pub(crate) struct AnswerWeights<'a> {
     circuit: &'a Circuit<'a>,
     lookup_scales: KeyValues,
-    /// The weights that evaluate the left factors at the final point, then those of the right ones.
-    factor_weights: Vec<Extension>,
+    /// The weights that evaluate the left factors at the final point, those of the right factors,
+    /// then scratch space for the rows.
+    buffer: Vec<Extension>,
     /// Per digit, its weight for 0 and then the other weights less that one. A one-hot vector's
     /// entry 0 is 1 less the other entries.
     digit_weights: [[Extension; RADIX]; DIGIT_COUNT],
-    /// The weights of the left factors' value, of the right factors' value and of the outputs' sum.
-    column_weights: [Extension; 3],
-    /// Per key, the weight of its last digit's value.
-    hint_weights: KeyValues,
+    table_weights: TableValues,
     /// nu^2, nu^3 and so on, indexed by claim.
     claim_weights: ArrayVec<Extension, { get_claim_count(MAX_SCREENING_KEY_COUNT) }>,
     mask_weights: Messages,
@@ -124,8 +126,8 @@ impl<'a> AnswerWeights<'a> {
         let check_weight = Extension::from_digest(&query.digest);
 
         let row_count = get_row_count(key_count);
-        let mut factor_weights = vec![Extension::ZERO; 2 * row_count];
-        let (left, right) = factor_weights.split_at_mut(row_count);
+        let mut buffer = vec![Extension::ZERO; 2 * row_count + 3 * (row_count - BIT_COUNT)];
+        let (left, right) = buffer[..2 * row_count].split_at_mut(row_count);
         basis.add_prefix(right);
         left.copy_from_slice(right);
         multiply(left, &circuit.challenges.row_weights);
@@ -155,16 +157,23 @@ impl<'a> AnswerWeights<'a> {
         let lookup_scales = circuit.get_lookup_scales(lookup_scale);
         let lookups =
             lookup_scales.iter().zip(circuit.get_row_weights()).zip(&query.digit_products);
-        let hint_weights = lookups
-            .map(|((&scale, &weight), &product)| (scale * weight) * (-check_weight * product))
-            .collect();
+        let mut table_weights = TableValues::from_iter([
+            claim_weights[0],
+            -check_weight * query.left_claim,
+            sum_weight,
+        ]);
+        for (((&scale, &weight), &product), weights) in
+            lookups.zip(claim_weights[1..].chunks_exact(CLAIMED_DIGIT_COUNT))
+        {
+            table_weights.extend(weights.iter().copied());
+            table_weights.push((scale * weight) * (-check_weight * product));
+        }
         Self {
             circuit,
             lookup_scales,
-            factor_weights,
+            buffer,
             digit_weights,
-            column_weights: [claim_weights[0], -check_weight * query.left_claim, sum_weight],
-            hint_weights,
+            table_weights,
             claim_weights,
             mask_weights,
             right_constant,
@@ -177,40 +186,36 @@ impl<'a> AnswerWeights<'a> {
     }
 
     /// Applies the weights to `words`, in which the messages have replaced their masks.
-    pub fn evaluate(&self, words: &[Element]) -> Extension {
-        let Self { circuit, .. } = self;
-        let layout = circuit.layout;
-        let (left, right) = self.factor_weights.split_at(self.factor_weights.len() / 2);
-        let weights = [&left[BIT_COUNT..], &right[BIT_COUNT..], circuit.get_row_weights()];
-        let mut columns = ColumnSums { weights, sums: Default::default(), row_index: 0 };
-        circuit.write_rows(words, &self.lookup_scales, &mut columns);
-        debug_assert_eq!(BIT_COUNT + columns.row_index, left.len());
-        let [left_sum, right_sum, output_sum] = columns.sums.map(ProductSum::reduce);
+    pub fn evaluate(&mut self, words: &[Element]) -> Extension {
+        let (circuit, layout) = (self.circuit, self.circuit.layout);
+        let row_count = get_row_count(layout.key_count);
+        let (weights, rows) = self.buffer.split_at_mut(2 * row_count);
+        let (left_weights, right_weights) = weights.split_at(row_count);
+        let mut columns = rows.chunks_exact_mut(row_count - BIT_COUNT);
+        let [left, right, output] = [(); 3].map(|()| columns.next().expect("3 columns"));
+        circuit.write_rows(words, &self.lookup_scales, [left, right, output]);
         let bits = &words[layout.bits.clone()];
-        let column_values = [
-            left_sum + dot_words(bits, left),
-            right_sum + dot_words(bits, right) + self.right_constant,
-            output_sum,
-        ];
-
-        let mut sum = ProductSum::default();
-        for (value, weight) in column_values.into_iter().zip(self.column_weights) {
-            sum.add_product(value, weight);
-        }
+        let evaluate_factors = |factors: &[Extension], weights: &[Extension]| {
+            dot_words(bits, weights) + dot(factors, &weights[BIT_COUNT..])
+        };
+        let mut values = TableValues::new();
+        values.push(evaluate_factors(left, left_weights));
+        values.push(evaluate_factors(right, right_weights) + self.right_constant);
+        values.push(dot(output, circuit.get_row_weights()));
         let one_hots = words[layout.one_hots.clone()].as_chunks().0.chunks_exact(DIGIT_COUNT);
-        let claim_weights = self.claim_weights[1..].chunks_exact(CLAIMED_DIGIT_COUNT);
-        for ((one_hots, weights), hint_weight) in
-            one_hots.zip(claim_weights).zip(&self.hint_weights)
-        {
-            let digits = one_hots.iter().zip(&self.digit_weights);
-            for ((one_hot, [first, others @ ..]), &weight) in
-                digits.zip(weights.iter().chain([hint_weight]))
-            {
-                sum.add_product(*first + dot_short(one_hot, others), weight);
-            }
-        }
+        run_with_bmi2(
+            #[inline(always)]
+            || {
+                for one_hots in one_hots {
+                    for (one_hot, [first, others @ ..]) in one_hots.iter().zip(&self.digit_weights)
+                    {
+                        values.push(*first + dot_short(one_hot, others));
+                    }
+                }
+            },
+        );
         Extension::from_words(&words[layout.outcome.clone()])[0]
-            + sum.reduce()
+            + dot(&values, &self.table_weights)
             + dot(Extension::from_words(&words[layout.masks.clone()]), &self.mask_weights)
     }
 }
@@ -222,23 +227,6 @@ fn scale_powers(scale: Extension, base: Extension) -> impl Iterator<Item = Exten
         power *= base;
         power
     })
-}
-
-/// The weighted sums of the left factors, the right factors and the outputs.
-struct ColumnSums<'a> {
-    weights: [&'a [Extension]; 3],
-    sums: [ProductSum; 3],
-    row_index: usize,
-}
-
-impl RowSink for ColumnSums<'_> {
-    #[inline(always)]
-    fn push(&mut self, left: impl Operand, right: impl Operand, output: impl Operand) {
-        left.add_to(&mut self.sums[0], self.weights[0][self.row_index]);
-        right.add_to(&mut self.sums[1], self.weights[1][self.row_index]);
-        output.add_to(&mut self.sums[2], self.weights[2][self.row_index]);
-        self.row_index += 1;
-    }
 }
 
 /// V: a blinded random combination of all `words`. Shares that are not on one cubic have values

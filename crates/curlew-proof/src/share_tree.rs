@@ -16,15 +16,15 @@ pub(crate) fn hash_share(opening: &SeatOpening, explicit_bytes: &[u8]) -> Digest
 }
 
 /// The number of nodes in a binary tree with a leaf for each seat.
-const NODE_COUNT: usize = 2 * COMMITTEE_SIZE - 1;
+const TREE_SIZE: usize = 2 * COMMITTEE_SIZE - 1;
 
 /// The Merkle tree of the share hashes. Node j has the children 2j + 1 and 2j + 2.
 #[derive(Clone)]
-pub(crate) struct ShareTree([Digest; NODE_COUNT]);
+pub(crate) struct ShareTree([Digest; TREE_SIZE]);
 
 impl ShareTree {
     pub fn new(share_hashes: [Digest; COMMITTEE_SIZE]) -> Self {
-        let mut nodes = [Digest([0; 32]); NODE_COUNT];
+        let mut nodes = [Digest([0; 32]); TREE_SIZE];
         nodes[COMMITTEE_SIZE - 1..].copy_from_slice(&share_hashes);
         for index in (0..COMMITTEE_SIZE - 1).rev() {
             nodes[index] = hash_children(&nodes[2 * index + 1], &nodes[2 * index + 2]);

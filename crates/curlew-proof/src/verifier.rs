@@ -172,7 +172,7 @@ fn answer_messages(
     for (mask, &word) in words[layout.masks.clone()].iter_mut().zip(Extension::as_words(messages)) {
         *mask += secret_weight * word;
     }
-    let weights = AnswerWeights::new(circuit, &query, &basis);
+    let mut weights = AnswerWeights::new(circuit, &query, &basis);
     let answer = weights.evaluate(words) - weights.combine_claims(claims) * secret_weight;
     Ok((query, answer))
 }

@@ -1,7 +1,7 @@
 //! The vector operations with AVX-512 IFMA. Slices have matching lengths.
 //!
 //! A register holds 4 extension elements as they lie in memory. IFMA multiplies 52-bit operands,
-//! so a word is split into limbs of 52 and 9 bits, and a product of words takes 7 instructions.
+//! so words are split into limbs, and a product of words takes 5 instructions.
 
 #![allow(unsafe_code, reason = "masked loads and calls after run-time feature detection")]
 
@@ -15,7 +15,7 @@ use crate::{Element, Extension, MODULUS};
 
 /// The extension elements in a register.
 const WIDTH: usize = 4;
-/// A [`Sum`] holds 1,024 products of words per lane; an extension product adds 2.
+/// A [`Sum`] holds 512 products of words per lane.
 const BLOCK_LENGTH: usize = 512 * WIDTH;
 const REAL_LANES: __mmask8 = 0b0101_0101;
 
@@ -54,28 +54,33 @@ macro_rules! define_operations {
 
 define_operations! {
     fn dot(values: &[Extension], weights: &[Extension]) -> Extension {
-        sum_products(values, weights, |sum, values, weights| {
-            sum.add_extension_products(load(values), load(weights))
-        })
+        let [straight, crossed] = sum_products(values, weights, |[straight, crossed], values, weights| {
+            let (values, weights) = (load(values), load(weights));
+            [straight.add_products(values, weights), crossed.add_products(swap_words(values), weights)]
+        });
+        let real = _mm512_sub_epi64(_mm512_add_epi64(straight, splat(2 * MODULUS)), swap_words(straight));
+        let imaginary = _mm512_add_epi64(crossed, swap_words(crossed));
+        add_elements(fold(_mm512_mask_blend_epi64(REAL_LANES, imaginary, real)))
     }
 
     fn dot_words(values: &[Element], weights: &[Extension]) -> Extension {
         let duplicate_words = _mm512_set_epi64(3, 3, 2, 2, 1, 1, 0, 0);
-        sum_products(values, weights, |sum, values, weights| {
-            sum.add_products(_mm512_permutexvar_epi64(duplicate_words, load(values)), load(weights))
-        })
+        let [sum] = sum_products(values, weights, |[sum], values, weights| {
+            [sum.add_products(_mm512_permutexvar_epi64(duplicate_words, load(values)), load(weights))]
+        });
+        add_elements(sum)
     }
 
     fn multiply(values: &mut [Extension], factors: &[Extension]) {
         update(values, factors, |values, factors| {
-            Sum::new().add_extension_products(values, factors).combine()
+            multiply_elements(values, factors)
         })
     }
 
     fn add_scaled(sums: &mut [Extension], terms: &[Extension], scalar: Extension) {
         let scalar = load(&[scalar; WIDTH]);
         update(sums, terms, |sums, terms| {
-            _mm512_add_epi64(sums, Sum::new().add_extension_products(scalar, terms).combine())
+            _mm512_add_epi64(sums, multiply_elements(terms, scalar))
         })
     }
 
@@ -110,91 +115,112 @@ define_operations! {
 /// Unreduced sums of products, one per lane. Separate registers keep the instructions independent.
 #[derive(Clone, Copy)]
 struct Sum {
-    /// Weight 1.
-    low: __m512i,
-    /// Weight 2^52.
-    middle: [__m512i; 3],
-    /// Weight 2^104.
-    high: [__m512i; 3],
+    weight_0: __m512i,
+    weight_43: __m512i,
+    weight_52: [__m512i; 2],
+    weight_77: __m512i,
 }
 
 impl Sum {
     #[inline]
     #[target_feature(enable = "avx512f")]
     fn new() -> Self {
-        Self { low: splat(0), middle: [splat(0); 3], high: [splat(0); 3] }
+        let zero = splat(0);
+        Self { weight_0: zero, weight_43: zero, weight_52: [zero; 2], weight_77: zero }
     }
 
-    /// Adds the product of the words in each lane.
+    /// Adds the product of the words in each lane. `left` has limbs of 43 and 18 bits. The first
+    /// multiplies limbs of `right` of 52 and 9 bits, and the second limbs of 34 and 27 bits, so
+    /// only one of the 4 products has more than 52 bits.
     #[inline]
     #[target_feature(enable = "avx512f,avx512ifma")]
     fn add_products(self, left: __m512i, right: __m512i) -> Self {
-        let (left_top, right_top) = (_mm512_srli_epi64::<52>(left), _mm512_srli_epi64::<52>(right));
+        let low = _mm512_and_si512(left, splat((1 << 43) - 1));
+        let high = _mm512_srli_epi64::<43>(left);
+        let right_low = _mm512_and_si512(right, splat((1 << 34) - 1));
         Self {
-            low: _mm512_madd52lo_epu64(self.low, left, right),
-            middle: [
-                _mm512_madd52hi_epu64(self.middle[0], left, right),
-                _mm512_madd52lo_epu64(self.middle[1], left, right_top),
-                _mm512_madd52lo_epu64(self.middle[2], left_top, right),
+            weight_0: _mm512_madd52lo_epu64(self.weight_0, low, right),
+            weight_43: _mm512_madd52lo_epu64(self.weight_43, high, right_low),
+            weight_52: [
+                _mm512_madd52hi_epu64(self.weight_52[0], low, right),
+                _mm512_madd52lo_epu64(self.weight_52[1], low, _mm512_srli_epi64::<52>(right)),
             ],
-            high: [
-                _mm512_madd52hi_epu64(self.high[0], left, right_top),
-                _mm512_madd52hi_epu64(self.high[1], left_top, right),
-                _mm512_madd52lo_epu64(self.high[2], left_top, right_top),
-            ],
+            weight_77: _mm512_madd52lo_epu64(self.weight_77, high, _mm512_srli_epi64::<34>(right)),
         }
     }
 
-    /// Adds `left * right.real + (i * left) * right.imaginary` for each element.
-    #[inline]
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    fn add_extension_products(self, left: __m512i, right: __m512i) -> Self {
-        let swapped = _mm512_shuffle_epi32::<_MM_PERM_BADC>(left);
-        let rotated = _mm512_mask_sub_epi64(swapped, REAL_LANES, splat(MODULUS), swapped);
-        self.add_products(left, _mm512_unpacklo_epi64(right, right))
-            .add_products(rotated, _mm512_unpackhi_epi64(right, right))
-    }
-
-    /// Returns congruent values below 2^63 + 2^56.
+    /// Returns congruent values below 2^63 + 2^54.
     #[inline]
     #[target_feature(enable = "avx512f")]
     fn combine(self) -> __m512i {
-        let add = |[a, b, c]: [__m512i; 3]| _mm512_add_epi64(_mm512_add_epi64(a, b), c);
-        let (middle, high) = (add(self.middle), add(self.high));
-        // Modulo 2^61 - 1 a multiplication by 2^k is a rotation, and 2^104 is 2^43.
-        let mask = |value| _mm512_and_si512(value, splat(MODULUS));
-        add([
-            add([self.low, mask(_mm512_slli_epi64::<52>(middle)), _mm512_srli_epi64::<9>(middle)]),
-            mask(_mm512_slli_epi64::<43>(high)),
-            _mm512_srli_epi64::<18>(high),
-        ])
+        let add = |a, b| _mm512_add_epi64(a, b);
+        let weight_52 = add(self.weight_52[0], self.weight_52[1]);
+        // Modulo 2^61 - 1 a multiplication by 2^k is a rotation, and 2^77 is 2^16.
+        let rotations = [
+            (_mm512_slli_epi64::<43>(self.weight_43), _mm512_srli_epi64::<18>(self.weight_43)),
+            (_mm512_slli_epi64::<52>(weight_52), _mm512_srli_epi64::<9>(weight_52)),
+            (_mm512_slli_epi64::<16>(self.weight_77), _mm512_srli_epi64::<45>(self.weight_77)),
+        ];
+        let mut sum = self.weight_0;
+        for (low_bits, high_bits) in rotations {
+            sum = add(sum, add(_mm512_and_si512(low_bits, splat(MODULUS)), high_bits));
+        }
+        sum
     }
 }
 
-/// Sums what `add_group` adds for each group of at most `WIDTH` values and weights.
+/// Exchanges the two words of each element.
 #[inline]
 #[target_feature(enable = "avx512f")]
-fn sum_products<T>(
+fn swap_words(elements: __m512i) -> __m512i {
+    _mm512_shuffle_epi32::<_MM_PERM_BADC>(elements)
+}
+
+/// Returns `left.real * right + left.imaginary * (i * right)` for each element, unreduced.
+#[inline]
+#[target_feature(enable = "avx512f,avx512ifma")]
+fn multiply_elements(left: __m512i, right: __m512i) -> __m512i {
+    let swapped = swap_words(right);
+    let rotated = _mm512_mask_sub_epi64(swapped, REAL_LANES, splat(MODULUS), swapped);
+    let sum = Sum::new().add_products(_mm512_unpacklo_epi64(left, left), right);
+    sum.add_products(_mm512_unpackhi_epi64(left, left), rotated).combine()
+}
+
+/// Returns `N` folded sums of what `add_group` adds for each group of at most `WIDTH` values and
+/// weights.
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn sum_products<T, const N: usize>(
     values: &[T],
     weights: &[Extension],
-    add_group: impl Fn(Sum, &[T], &[Extension]) -> Sum,
-) -> Extension {
-    let mut total = splat(0);
+    add_group: impl Fn([Sum; N], &[T], &[Extension]) -> [Sum; N],
+) -> [__m512i; N] {
+    let mut totals = [splat(0); N];
     for (values, weights) in values.chunks(BLOCK_LENGTH).zip(weights.chunks(BLOCK_LENGTH)) {
         let (value_groups, last_values) = values.as_chunks::<WIDTH>();
         let (weight_groups, last_weights) = weights.as_chunks::<WIDTH>();
-        let mut sum = Sum::new();
+        let mut sums = [Sum::new(); N];
         for (values, weights) in value_groups.iter().zip(weight_groups) {
-            sum = add_group(sum, values, weights);
+            sums = add_group(sums, values, weights);
         }
         if !last_values.is_empty() {
-            sum = add_group(sum, last_values, last_weights);
+            sums = add_group(sums, last_values, last_weights);
         }
-        total = fold(_mm512_add_epi64(total, sum.combine()));
+        for (total, sum) in totals.iter_mut().zip(sums) {
+            *total = fold(_mm512_add_epi64(*total, sum.combine()));
+        }
     }
-    let total = _mm512_add_epi64(total, _mm512_shuffle_i64x2::<0b01_00_11_10>(total, total));
-    let total = _mm512_add_epi64(total, _mm512_shuffle_i64x2::<0b10_11_00_01>(total, total));
-    bytemuck::cast(_mm512_castsi512_si128(reduce(total)))
+    totals
+}
+
+/// Returns the sum of 4 folded `elements`.
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn add_elements(elements: __m512i) -> Extension {
+    let sums =
+        _mm512_add_epi64(elements, _mm512_shuffle_i64x2::<0b01_00_11_10>(elements, elements));
+    let sums = _mm512_add_epi64(sums, _mm512_shuffle_i64x2::<0b10_11_00_01>(sums, sums));
+    bytemuck::cast(_mm512_castsi512_si128(reduce(sums)))
 }
 
 /// Replaces each group of `values` with the reduction of `compute(values, operands)`.

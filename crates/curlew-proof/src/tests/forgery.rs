@@ -4,7 +4,7 @@ use curlew_crypto::{Element, Extension};
 use curlew_rules::{MAX_AMOUNT, MemberId, Outcome, Payment, ScreeningKey};
 
 use super::common::{CURRENCY, Network, POSITION, create_group_key, decide_in_every_quorum};
-use crate::circuit::{Circuit, Operand, RowSink};
+use crate::circuit::{Circuit, MAX_ROW_COUNT};
 use crate::commitment::commit_altered;
 use crate::dealing::Alterations;
 use crate::layout::{LIMB_BITS, Layout, RADIX};
@@ -28,12 +28,6 @@ fn draw_payment_above_limit(network: &mut Network) -> Payment {
     Payment { counterparty: MemberId(1), amount: 1_000, ..network.draw_payment(2) }
 }
 
-impl RowSink for Vec<[Extension; 3]> {
-    fn push(&mut self, left: impl Operand, right: impl Operand, output: impl Operand) {
-        Vec::push(self, [left.into(), right.into(), output.into()]);
-    }
-}
-
 /// Counts the rows that a forgery violates. The honest prover assumes one-hot digits and fails on
 /// some forgeries by itself, which says nothing about the rows.
 fn count_violated_rows(
@@ -49,14 +43,15 @@ fn count_violated_rows(
     let values = compute_quotient_values(&circuit, table, words);
     let values = Extension::as_words(&values);
     words[layout.masks.start..][..values.len()].copy_from_slice(values);
-    let mut rows = Vec::new();
-    circuit.write_rows(words, &vec![Extension::ONE; layout.key_count], &mut rows);
-    for ([.., output], [bucket, _]) in rows.iter_mut().zip(layout.get_keys(words)) {
+    let mut columns = [[Extension::ZERO; MAX_ROW_COUNT]; 3];
+    let scales = vec![Extension::ONE; layout.key_count];
+    circuit.write_rows(words, &scales, columns.each_mut().map(|column| &mut column[..]));
+    let [left, right, mut outputs] = columns;
+    for (output, [bucket, _]) in outputs.iter_mut().zip(layout.get_keys(words)) {
         *output = *output - table[bucket.value() as usize % table.len()];
     }
-    let bits = words[layout.bits.clone()].iter();
-    bits.filter(|bit| bit.value() > 1).count()
-        + rows.into_iter().filter(|&[left, right, output]| left * right != output).count()
+    words[layout.bits.clone()].iter().filter(|bit| bit.value() > 1).count()
+        + (0..MAX_ROW_COUNT).filter(|&row| left[row] * right[row] != outputs[row]).count()
 }
 
 /// Asserts that a forgery violates exactly one row, and is ill-formed.
