@@ -81,6 +81,9 @@ pub struct ReauditVerdict {
     pub verdict: Verdict,
     /// Whether the record was reshared from 4 holders without a check.
     pub unverified: bool,
+    /// Whether the reshared record does not match its authenticator, so that the rule fails without an
+    /// evaluation. The member has cheated, or auditors have changed the record.
+    pub unauthenticated: bool,
 }
 
 /// Consecutive verdicts of a re-audit. A page ends before the first pending position.

@@ -92,7 +92,13 @@ impl Merger<'_> {
             };
             let group = Group { date, currency: row.currency, member };
             let (conservation, is_unverified) = (to_bit(row.daily_conservation), row.unverified);
-            let verdict = DailyVerdict { group, exposure, conservation, is_unverified };
+            let verdict = DailyVerdict {
+                group,
+                exposure,
+                conservation,
+                is_unverified,
+                is_unauthenticated: row.unauthenticated,
+            };
             self.add_verdict(row.checkpoint, row.last_position, row.policy_version, verdict);
             groups.push(group);
         }

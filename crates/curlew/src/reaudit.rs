@@ -174,6 +174,7 @@ mod tests {
             member: MemberId(0),
             passes: true,
             is_unverified: false,
+            is_unauthenticated: false,
         };
         let segments =
             Verdicts::from_ascending(&Vec::from_iter(positions.iter().map(create_verdict)));

@@ -14,7 +14,7 @@ use curlew_protocol::{AuditorId, Committee};
 use curlew_rules::{Outcome, PublicTerms, SizeClass, StatementPart, TransactionKind};
 
 use super::dealing::{Words, create_zeros, read_sums, read_words};
-use super::layout::Layout;
+use super::layout::{Layout, REPAIR_LENGTH};
 use super::quorums::Quorums;
 use super::rules::Totals;
 use super::verification::{Contribution, Fault, check_degrees, check_runs};
@@ -22,7 +22,7 @@ use super::{FIRST_MPC_ROUND, RUN_ROUND, SUM_ROUND};
 use crate::exchange::JobExchange;
 use crate::job::Job;
 use crate::pacing::Pacer;
-use crate::vault::{Row, RowInfo, TagState, VECTOR_TRAILER_LENGTH};
+use crate::vault::{Row, RowInfo, TagState};
 
 pub(super) struct Member<'a> {
     pub(super) job: &'a Job,
@@ -131,7 +131,7 @@ impl Member<'_> {
         let result = async {
             check_degrees(&mut session, members, contributions).await?;
             check_runs(&mut session, self.quorums, contributions, missing_counts).await?;
-            let totals = Totals::open_marks(&mut session, self.layout, shares).await?;
+            let totals = Totals::check(&mut session, self.layout, shares).await?;
             let outcomes = totals.evaluate_rules(&mut session, &policy).await?;
             Ok((totals, outcomes))
         };
@@ -168,8 +168,8 @@ impl Member<'_> {
                 is_reshared: false,
                 is_unverified: totals.is_unverified[slot],
             };
-            let shares = self.layout.get_totals(totals.shares, slot);
-            let flow = [shares, &[Extension::ZERO; VECTOR_TRAILER_LENGTH]].concat();
+            let shares = self.layout.get_elements(totals.shares, slot);
+            let flow = [shares, &[Extension::ZERO; REPAIR_LENGTH]].concat();
             Row { info, record: Vec::new(), flow }
         };
         (self.start.first_total..).zip(kept).map(create_row).collect()

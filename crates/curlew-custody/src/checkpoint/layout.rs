@@ -1,14 +1,15 @@
 //! Where each total lies in the one vector that a checkpoint computes, and what a row adds to it.
 //!
 //! The vector is a sequence of *slots*: the number of folded rows, the totals of each group with
-//! payments by counterparty, then the four parts of each statement. The last element of every slot
-//! but the first counts its unverified rows.
+//! payments by counterparty, then the four parts of each statement. A group's totals and each part are
+//! followed by their authenticator. The last element of every slot but the first counts its
+//! unverified rows.
 
 use std::ops::Range;
 
 use curlew_crypto::{Element, Extension};
 use curlew_protocol::custody::TOTALS_START;
-use curlew_protocol::custody::checkpoint::{Plan, Start, StatementId};
+use curlew_protocol::custody::checkpoint::{FinalCheck, Plan, Predecessor, Start, StatementId};
 use curlew_protocol::custody::day::Group;
 use curlew_rules::{StatementPart, TransactionKind};
 
@@ -18,7 +19,12 @@ use crate::vault::{Row, VECTOR_TRAILER_LENGTH};
 /// imaginary word. A constant is its own share at every seat.
 pub(super) const ROW_COUNT_SLOT: usize = 0;
 
-pub(super) const PART_COUNT: usize = StatementPart::ALL.len();
+const PART_COUNT: usize = StatementPart::ALL.len();
+/// A part of a statement is its limbs and their authenticator.
+const PART_LENGTH: usize = 2;
+
+/// The repair key and tag at the end of a flow, which no checkpoint adds up.
+pub(super) const REPAIR_LENGTH: usize = VECTOR_TRAILER_LENGTH - 1;
 
 /// What one part of a statement adds to [`ROW_COUNT_SLOT`].
 const ONE_PART: Extension = Extension::new(Element::ZERO, Element::ONE);
@@ -50,9 +56,32 @@ impl<'a> Layout<'a> {
         self.get_offset(slot)..self.get_offset(slot + 1)
     }
 
-    /// Returns the totals of `slot` in `vector`, without the count of unverified rows.
-    pub(super) fn get_totals<'v>(&self, vector: &'v [Extension], slot: usize) -> &'v [Extension] {
+    /// Returns the elements of `slot` in `vector`, without the count of unverified rows.
+    pub(super) fn get_elements<'v>(&self, vector: &'v [Extension], slot: usize) -> &'v [Extension] {
         &vector[self.get_offset(slot)..self.get_unverified_index(slot)]
+    }
+
+    /// Returns the totals by counterparty of the payment `slot` in `vector`.
+    pub(super) fn get_totals<'v>(&self, vector: &'v [Extension], slot: usize) -> &'v [Extension] {
+        &vector[self.get_offset(slot)..][..self.member_count]
+    }
+
+    /// Returns the totals of a payment `slot` in `vector`, or each part of a statement, with their
+    /// authenticator.
+    pub(super) fn list_vectors<'v>(
+        &self,
+        vector: &'v [Extension],
+        slot: usize,
+    ) -> impl Iterator<Item = (&'v [Extension], Extension)> + use<'v> {
+        let is_statement = slot > self.plan.payments.len();
+        let length = if is_statement { PART_LENGTH } else { self.member_count + 1 };
+        let chunks = self.get_elements(vector, slot).chunks(length);
+        chunks.map(move |chunk| (&chunk[..length - 1], chunk[length - 1]))
+    }
+
+    /// Returns the number of flows whose sum each of [`Self::list_vectors`] is.
+    pub(super) fn get_flow_count(&self, slot: usize) -> u64 {
+        self.plan.payment_counts.get(slot - 1).copied().unwrap_or(1)
     }
 
     pub(super) fn get_unverified_index(&self, slot: usize) -> usize {
@@ -80,6 +109,19 @@ impl<'a> Layout<'a> {
         Some(1 + self.plan.payments.len() + index)
     }
 
+    /// Returns the slots of the statements that `check` reads: its own, and the previous one.
+    pub(super) fn list_statement_slots(
+        self,
+        check: &FinalCheck,
+    ) -> impl Iterator<Item = usize> + use<'a> {
+        let own = check.revision.map(|revision| StatementId { group: check.group, revision });
+        let previous = match check.predecessor {
+            Predecessor::Statement(previous) => Some(previous),
+            Predecessor::None | Predecessor::Forgotten => None,
+        };
+        own.into_iter().chain(previous).filter_map(move |id| self.find_statement_slot(id))
+    }
+
     /// Calls `add` with each run of shares that the well-formed `row` adds to the vector and with the
     /// index of its first element. Returns the slot of the row, unless the plan no longer needs it.
     pub(super) fn project_row(
@@ -90,10 +132,10 @@ impl<'a> Layout<'a> {
         let (info, is_total) = (&row.info, row.info.position >= TOTALS_START);
         let group = Group::new(info.member, info.terms);
         let is_statement = info.terms.kind != TransactionKind::Payment;
-        let length = if is_total && is_statement { PART_COUNT } else { self.member_count };
+        let length =
+            if is_total && is_statement { PART_COUNT * PART_LENGTH } else { self.member_count + 1 };
         // A row without its flow is not counted, so the checkpoint fails and repairs it.
-        let flow =
-            row.flow.get(..length).filter(|_| row.flow.len() == length + VECTOR_TRAILER_LENGTH)?;
+        let flow = row.flow.get(..length).filter(|_| row.flow.len() == length + REPAIR_LENGTH)?;
         add(self.get_offset(ROW_COUNT_SLOT), &[Extension::ONE]);
         let slot = match info.terms.kind {
             TransactionKind::Payment => {
@@ -108,12 +150,15 @@ impl<'a> Layout<'a> {
                     let is_held =
                         |index: &usize| positions[*index].is_some_and(|at| at < self.flow_start);
                     for index in (0..PART_COUNT).filter(is_held) {
-                        add(self.get_offset(slot) + index, &flow[index..=index]);
+                        let start = index * PART_LENGTH;
+                        add(self.get_offset(slot) + start, &flow[start..][..PART_LENGTH]);
                         add(self.get_offset(ROW_COUNT_SLOT), &[ONE_PART]);
                     }
                 } else if positions[part as usize] == Some(info.position) {
                     // A flow has one entry that is not zero, whichever counterparty it names.
-                    add(self.get_offset(slot) + part as usize, &[flow.iter().copied().sum()]);
+                    let (&authenticator, entries) = flow.split_last()?;
+                    let shares = [entries.iter().copied().sum(), authenticator];
+                    add(self.get_offset(slot) + part as usize * PART_LENGTH, &shares);
                     add(self.get_offset(ROW_COUNT_SLOT), &[ONE_PART]);
                 } else {
                     return None;
@@ -130,6 +175,7 @@ impl<'a> Layout<'a> {
     fn get_offset(&self, slot: usize) -> usize {
         let Some(index) = slot.checked_sub(1) else { return 0 };
         let payment_count = index.min(self.plan.payments.len());
-        1 + payment_count * (self.member_count + 1) + (index - payment_count) * (PART_COUNT + 1)
+        1 + payment_count * (self.member_count + 2)
+            + (index - payment_count) * (PART_COUNT * PART_LENGTH + 1)
     }
 }

@@ -4,6 +4,7 @@
 //! deals the sums to a freshly drawn committee. After the freeze it deals its terms of the runs, with
 //! which the committee checks the sums before it evaluates the daily rules on them.
 
+mod authentication;
 mod committee;
 mod dealing;
 mod fold;

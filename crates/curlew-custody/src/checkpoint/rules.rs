@@ -1,5 +1,7 @@
 //! The daily rules on a committee's shares of the verified totals. Only the verdicts are opened.
 
+use std::collections::BTreeSet;
+
 use curlew_crypto::{Element, Extension};
 use curlew_mpc::{
     Abort, Exchange, INTEGER_LIMB_COUNT, Lanes, Session, evaluate_exposure,
@@ -11,6 +13,7 @@ use curlew_protocol::custody::checkpoint::{
 use curlew_protocol::custody::day::Group;
 use curlew_rules::{BALANCE_DIGIT_WEIGHTS, MemberId, Policy};
 
+use super::authentication::find_unauthenticated_slots;
 use super::layout::Layout;
 
 /// Shares of the radix-2^24 digits of an integer, which may be negative or exceed the radix.
@@ -22,11 +25,14 @@ pub(super) struct Totals<'a> {
     pub(super) shares: &'a [Extension],
     /// By slot, whether one of its rows is unverified.
     pub(super) is_unverified: Vec<bool>,
+    /// The slots whose owners fail the rules that read them, without an evaluation.
+    unauthenticated_slots: BTreeSet<usize>,
 }
 
 impl<'a> Totals<'a> {
-    /// Opens the counts of unverified rows, which follow from public events.
-    pub(super) async fn open_marks<E: Exchange>(
+    /// Opens the counts of unverified rows, which follow from public events, and checks the
+    /// authenticators.
+    pub(super) async fn check<E: Exchange>(
         session: &mut Session<E>,
         layout: Layout<'a>,
         shares: &'a [Extension],
@@ -35,7 +41,9 @@ impl<'a> Totals<'a> {
             (1..layout.slot_count()).map(|slot| shares[layout.get_unverified_index(slot)].real);
         let counts = session.open_unauthenticated(&Lanes::from_single(counts.collect())).await;
         let marks = counts.get_lane(0)?.iter().map(|&count| count != Element::ZERO);
-        Ok(Self { layout, shares, is_unverified: [false].into_iter().chain(marks).collect() })
+        let is_unverified = [false].into_iter().chain(marks).collect();
+        let unauthenticated_slots = find_unauthenticated_slots(session, layout, shares).await?;
+        Ok(Self { layout, shares, is_unverified, unauthenticated_slots })
     }
 
     /// Returns the outcome of each subject of the plan.
@@ -52,24 +60,27 @@ impl<'a> Totals<'a> {
             true => Vec::new().into_iter(),
             false => evaluate_integer_equalities(session, &stated).await?.into_iter(),
         };
-        let intraday = plan.intraday.iter().map(|&group| {
-            (
-                false,
-                self.layout.find_payment_slot(group).is_some_and(|slot| self.is_unverified[slot]),
-            )
-        });
-        // A missing statement fails whatever the member's activity.
-        let finals = plan.finals.iter().zip(&checks).map(|(check, differences)| {
-            let conservation = differences.is_some() && equalities.next() == Some(true);
-            (conservation, self.has_unverified_input(check))
-        });
-        let outcomes = exposures.into_iter().zip(intraday.chain(finals));
-        let create_outcome = |(exposure, (conservation, is_unverified))| SubjectOutcome {
-            exposure,
-            conservation,
-            is_unverified,
+        let mut exposures = exposures.into_iter();
+        let create_intraday = |(&group, exposure)| {
+            let slot = self.layout.find_payment_slot(group);
+            SubjectOutcome {
+                exposure,
+                conservation: false,
+                is_unverified: slot.is_some_and(|slot| self.is_unverified[slot]),
+                is_unauthenticated: slot.is_some_and(|slot| !self.is_authenticated(slot)),
+            }
         };
-        Ok(outcomes.map(create_outcome).collect())
+        let intraday: Vec<_> =
+            plan.intraday.iter().zip(&mut exposures).map(create_intraday).collect();
+        let finals = plan.finals.iter().zip(&checks).zip(exposures);
+        let finals = finals.map(|((check, differences), exposure)| SubjectOutcome {
+            exposure,
+            // A missing statement fails whatever the member's activity.
+            conservation: differences.is_some() && equalities.next() == Some(true),
+            is_unverified: self.has_unverified_input(check),
+            is_unauthenticated: self.has_unauthenticated_input(check),
+        });
+        Ok(intraday.into_iter().chain(finals).collect())
     }
 
     async fn evaluate_exposures<E: Exchange>(
@@ -80,7 +91,8 @@ impl<'a> Totals<'a> {
         let layout = self.layout;
         let (mut totals, mut limits) = (Vec::new(), Vec::new());
         for group in layout.plan.list_subjects() {
-            let Some(slot) = layout.find_payment_slot(group) else { continue };
+            let slot = layout.find_payment_slot(group).filter(|&slot| self.is_authenticated(slot));
+            let Some(slot) = slot else { continue };
             totals.extend_from_slice(layout.get_totals(self.shares, slot));
             // A policy for fewer members has no limit for the others, which allows them nothing.
             limits.extend_from_slice(policy.get_daily_limits(group.member, group.currency));
@@ -92,13 +104,23 @@ impl<'a> Totals<'a> {
                 evaluate_exposure(session, &totals, &limits, layout.member_count).await?.into_iter()
             }
         };
-        let evaluate =
-            |group| layout.find_payment_slot(group).is_none() || passes.next() == Some(true);
+        let evaluate = |group| {
+            let slot = layout.find_payment_slot(group);
+            slot.is_none_or(|slot| self.is_authenticated(slot) && passes.next() == Some(true))
+        };
         Ok(layout.plan.list_subjects().map(evaluate).collect())
     }
 
-    /// Returns the integers that must be zero for `daily_conservation`, if there is a statement.
+    /// Returns the integers that must be zero for `daily_conservation`, if there is a statement and
+    /// the member's own inputs are authenticated.
+    ///
+    /// What it has received counts whatever the senders' authenticators, or one cheating sender would
+    /// fail every member. An error there is harmless: these integers are zero for a correct statement,
+    /// so the verdict then tells liars only whether their own error is zero.
     fn list_differences(&self, check: &FinalCheck) -> Option<Vec<Digits>> {
+        if self.has_unauthenticated_input(check) {
+            return None;
+        }
         let group = check.group;
         let [opening, closing] =
             self.get_balances(StatementId { group, revision: check.revision? })?;
@@ -121,7 +143,8 @@ impl<'a> Totals<'a> {
     /// Returns the opening and the closing balance, each plus the same public constant.
     fn get_balances(&self, statement: StatementId) -> Option<[Digits; 2]> {
         let parts =
-            self.layout.get_totals(self.shares, self.layout.find_statement_slot(statement)?);
+            self.layout.list_vectors(self.shares, self.layout.find_statement_slot(statement)?);
+        let parts: Vec<_> = parts.map(|(limbs, _)| limbs[0]).collect();
         let weigh = |(&limb, weight): (&Element, i64)| {
             let term = limb * Element::new(weight.unsigned_abs());
             if weight < 0 { -term } else { term }
@@ -132,18 +155,27 @@ impl<'a> Totals<'a> {
         }))
     }
 
+    fn is_authenticated(&self, slot: usize) -> bool {
+        !self.unauthenticated_slots.contains(&slot)
+    }
+
+    /// Only the member's own payments and statements count.
+    fn has_unauthenticated_input(&self, check: &FinalCheck) -> bool {
+        let payments = self.layout.find_payment_slot(check.group);
+        !self
+            .layout
+            .list_statement_slots(check)
+            .chain(payments)
+            .all(|slot| self.is_authenticated(slot))
+    }
+
     /// Any payment in the currency could have been to the member, so all of them are inputs.
     fn has_unverified_input(&self, check: &FinalCheck) -> bool {
-        let own = check.revision.map(|revision| StatementId { group: check.group, revision });
-        let previous = match check.predecessor {
-            Predecessor::None => None,
-            Predecessor::Statement(previous) => Some(previous),
-            Predecessor::Forgotten => return true,
-        };
-        let statements = own.into_iter().chain(previous);
-        (statements.filter_map(|statement| self.layout.find_statement_slot(statement)))
-            .chain(self.list_sender_slots(check.group))
-            .any(|slot| self.is_unverified[slot])
+        let statements = self.layout.list_statement_slots(check);
+        check.predecessor == Predecessor::Forgotten
+            || statements
+                .chain(self.list_sender_slots(check.group))
+                .any(|slot| self.is_unverified[slot])
     }
 
     /// The slots of all members' payments in the currency and on the date of `group`.

@@ -13,6 +13,7 @@ use curlew_protocol::block::PolicyId;
 use curlew_protocol::custody::reaudit::Rule;
 use curlew_rules::{Outcome, Policy, ScreeningKey};
 
+use super::authentication::AUTHENTICATION_COST;
 use crate::vault::{Row, RowInfo};
 
 /// What a comparison costs, in multiplications of the sanctions circuit.
@@ -100,7 +101,7 @@ impl Evaluator {
 
     pub(super) fn estimate_multiplication_count(&self, info: &RowInfo) -> u64 {
         let count = match self.select_method(info) {
-            Method::Known(_) => 0,
+            Method::Known(_) => return 0,
             Method::Evaluate(Circuit::Limit) => COMPARISON_COST + self.current.member_count() / 2,
             Method::Evaluate(circuit) => {
                 let list_length = self.get_list(circuit).0.len();
@@ -108,7 +109,7 @@ impl Evaluator {
                     * ScreeningList::estimate_multiplication_count(list_length)
             }
         };
-        count as u64
+        (count + usize::from(info.is_reshared) * AUTHENTICATION_COST) as u64
     }
 
     /// Evaluates `circuit` on `rows`, which are the lanes of `session`.

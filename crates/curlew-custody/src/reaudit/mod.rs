@@ -1,6 +1,7 @@
 //! An auditor's part in a re-audit job: it claims its rows, evaluates each with the row's own
 //! committee, and signs the verdicts.
 
+mod authentication;
 mod evaluator;
 
 use std::io;
@@ -16,16 +17,17 @@ use curlew_protocol::custody::{CustodyEvent, PositionSet, PostBody};
 use curlew_rules::TransactionKind;
 use tracing::warn;
 
+use self::authentication::authenticate_records;
 pub(crate) use self::evaluator::Evaluator;
 use self::evaluator::{Circuit, Method};
 use crate::exchange::JobExchange;
 use crate::job::Job;
 use crate::vault::{Columns, Row, RowInfo};
 
-/// The round numbers that each circuit may use.
+/// The round numbers that the authentication, and then each circuit, may use.
 const ROUNDS_PER_CIRCUIT: u32 = 64;
-/// An evaluation may take this long, and [`ROUND_ALLOWANCE_MS`] more for each round. One circuit
-/// then ends before the ledger's timeout even if a liar stalls every round.
+/// An evaluation may take this long, and [`ROUND_ALLOWANCE_MS`] more for each round. The
+/// authentication and one circuit then end before the ledger's timeout even if a liar stalls every round.
 const EVALUATION_TIMEOUT_MS: u64 = 5000;
 /// It exceeds the usual difference between the times at which two auditors receive the plan.
 const ROUND_ALLOWANCE_MS: u64 = 500;
@@ -106,33 +108,47 @@ async fn evaluate_rows(
     evaluator: &Evaluator,
     rows: &[Row],
 ) -> (Vec<Verdict>, Vec<AuditorId>) {
-    let (mut verdicts, mut silent) = (Vec::with_capacity(rows.len()), Vec::new());
-    let mut add_verdict = |&RowInfo { position, member, is_unverified, .. }: &RowInfo, passes| {
-        verdicts.push(Verdict { position, member, passes, is_unverified });
+    let mut verdicts = Vec::with_capacity(rows.len());
+    let mut add_verdict = |info: &RowInfo, passes, is_unauthenticated| {
+        let &RowInfo { position, member, is_unverified, .. } = info;
+        verdicts.push(Verdict { position, member, passes, is_unverified, is_unauthenticated });
     };
     let mut circuit_rows = Circuit::ALL.map(|_| Vec::new());
     for row in rows {
         match evaluator.select_method(&row.info) {
-            Method::Known(passes) => add_verdict(&row.info, passes),
+            Method::Known(passes) => add_verdict(&row.info, passes, false),
             Method::Evaluate(circuit) => circuit_rows[circuit as usize].push(row),
         }
     }
     let mut exchange =
         JobExchange::with_total_timeout(job, EVALUATION_TIMEOUT_MS, ROUND_ALLOWANCE_MS);
+    // Any two auditors list their common rows in the same order: by circuit, then by position.
+    let (authentications, mut silent) =
+        authenticate_records(job, &mut exchange, circuit_rows.iter().flatten().copied()).await;
     for (circuit, rows) in
         Circuit::ALL.into_iter().zip(circuit_rows).filter(|(_, rows)| !rows.is_empty())
     {
         let committees: Vec<_> = rows.iter().map(|row| row.info.committee.auditors()).collect();
-        exchange.skip_to_round(circuit as u32 * ROUNDS_PER_CIRCUIT);
+        exchange.skip_to_round((1 + circuit as u32) * ROUNDS_PER_CIRCUIT);
         let Ok(mut session) =
             Session::start(&mut exchange, job.auditor, &committees, &job.generate_secret()).await
         else {
             continue;
         };
+        // A holder whose authentication aborted cannot know its result, so every row keeps its lane.
+        for (lane, row) in rows.iter().enumerate() {
+            let result = authentications.get(&row.info.position).copied().unwrap_or(Ok(true));
+            if result != Ok(true) {
+                session.abort_lane(lane);
+            }
+            if result == Ok(false) {
+                add_verdict(&row.info, false, true);
+            }
+        }
         for (row, result) in
             rows.iter().zip(evaluator.run_circuit(circuit, &mut session, &rows).await)
         {
-            result.into_iter().for_each(|passes| add_verdict(&row.info, passes));
+            result.into_iter().for_each(|passes| add_verdict(&row.info, passes, false));
         }
         silent.extend(session.get_silent_peers());
     }

@@ -221,6 +221,7 @@ async fn close_day(
     })
     .await?;
     ensure!(rows.iter().all(|row| !row.unverified), "{date} has an unverified verdict");
+    ensure!(rows.iter().all(|row| !row.unauthenticated), "{date} has an unauthenticated verdict");
     let passed_counts = rows.iter().fold([0, 0], |[exposure, conservation], row| {
         let count = |verdict| usize::from(verdict == Verdict::Pass);
         [exposure + count(row.daily_exposure), conservation + count(row.daily_conservation)]

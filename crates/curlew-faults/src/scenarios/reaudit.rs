@@ -27,6 +27,7 @@ struct Row {
     position: u64,
     verdict: Verdict,
     unverified: bool,
+    unauthenticated: bool,
 }
 
 /// Re-audits both rules after an auditor was replaced. Two holders are then destroyed, or one is
@@ -65,6 +66,7 @@ async fn record_reaudit(testbed: &mut Testbed, rule: Rule, version: u64) -> anyh
         testbed.command_line.run_command(&format!("reaudit --rule {name} --wait")).await?;
     let duration = start.elapsed();
     ensure!(rows.iter().all(|row| !row.unverified), "{name} has an unverified verdict");
+    ensure!(rows.iter().all(|row| !row.unauthenticated), "{name} has an unauthenticated verdict");
     let to_result = |row: &Row| {
         let passes = row.verdict == Verdict::Pass;
         ReauditResult { position: row.position, passes, is_unverified: row.unverified }

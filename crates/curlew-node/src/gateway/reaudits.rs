@@ -41,12 +41,14 @@ pub(super) async fn list_verdicts(
         index.list_reaudit_verdicts(rule, policy_version, from, MAX_PAGE_LENGTH)
     };
     let Some((verdicts, next)) = read_complete_index(backend, read).await? else { return Ok(None) };
-    let describe = |Verdict { position, member, passes, is_unverified }| ReauditVerdict {
-        position,
-        member: backend.identity.network.get_name(NodeId::Gateway(member)),
-        verdict: passes.into(),
-        unverified: is_unverified,
-    };
+    let describe =
+        |Verdict { position, member, passes, is_unverified, is_unauthenticated }| ReauditVerdict {
+            position,
+            member: backend.identity.network.get_name(NodeId::Gateway(member)),
+            verdict: passes.into(),
+            unverified: is_unverified,
+            unauthenticated: is_unauthenticated,
+        };
     let selected =
         verdicts.into_iter().filter(|verdict| member.is_none_or(|id| id == verdict.member));
     Ok(Some(ReauditPage { verdicts: selected.map(describe).collect(), next }))

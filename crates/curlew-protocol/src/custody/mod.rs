@@ -211,8 +211,10 @@ impl Custody {
 
     /// Records the `verdicts` of the batch at `first_position`, which is settled.
     pub(crate) fn settle_batch(&mut self, first_position: u64, verdicts: &Outcomes) {
-        let well_formed_count = self.services.days.settle_batch(first_position, verdicts);
-        self.services.checkpoints.record_settlement(first_position, well_formed_count);
+        let Services { days, checkpoints, .. } = &mut self.services;
+        let window_start = checkpoints.find_window_start(first_position);
+        let well_formed_count = days.settle_batch(first_position, window_start, verdicts);
+        checkpoints.record_settlement(first_position, well_formed_count);
     }
 
     /// Applies the entries of a block, and returns the events and the valid changes of the roster.

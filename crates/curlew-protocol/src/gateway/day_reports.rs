@@ -69,6 +69,7 @@ fn describe_verdicts(
             daily_exposure: verdict.exposure.into(),
             daily_conservation: verdict.conservation.map_or(Verdict::Pending, Verdict::from),
             unverified: verdict.is_unverified,
+            unauthenticated: verdict.is_unauthenticated,
             checkpoint,
             last_position,
             policy_version,

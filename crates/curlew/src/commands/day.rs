@@ -190,6 +190,12 @@ pub fn write_report(sink: impl io::Write, format: Format, report: &DayReport) ->
     let mut writer = RowWriter::new(sink, format, &REPORT_COLUMNS[..column_count])?;
     let date = report.settlement_date.to_string();
     for verdicts in &report.verdicts {
+        if verdicts.unauthenticated {
+            let DailyVerdicts { member, currency, .. } = verdicts;
+            print_notice!(
+                "warning: the shares of {member} in {currency} do not match their authenticators, so its rules fail without an evaluation"
+            );
+        }
         writer.write_row(
             &build_row(&date, &verdicts.currency.to_string(), verdicts)[..column_count],
         )?;
@@ -247,6 +253,7 @@ fn build_row<'a>(
 ) -> [Cell<'a>; REPORT_COLUMNS.len()] {
     let [exposure, conservation] =
         [verdicts.daily_exposure, verdicts.daily_conservation].map(|verdict| match verdict {
+            Verdict::Fail if verdicts.unauthenticated => verdict.into(),
             Verdict::Pass | Verdict::Fail if verdicts.unverified => "unverified".into(),
             verdict => verdict.into(),
         });

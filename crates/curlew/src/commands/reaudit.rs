@@ -20,9 +20,9 @@ use crate::output::{Format, RowWriter, print_object};
 use crate::progress;
 use crate::reaudit::VerdictReader;
 
-/// Only JSON has the last column.
-const COLUMNS: [&str; 6] =
-    ["position", "member", "rule", "policy_version", "verdict", "unverified"];
+/// Only JSON has the last two columns.
+const COLUMNS: [&str; 7] =
+    ["position", "member", "rule", "policy_version", "verdict", "unverified", "unauthenticated"];
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -125,7 +125,7 @@ async fn request_reaudit(
 }
 
 fn count_columns(format: Format) -> usize {
-    COLUMNS.len() - usize::from(format != Format::Json)
+    COLUMNS.len() - if format == Format::Json { 0 } else { 2 }
 }
 
 fn open_rows(format: Format) -> std::io::Result<RowWriter> {
@@ -212,6 +212,7 @@ fn write_ready_rows(
             policy.version.into(),
             api::Verdict::from(verdict.passes).into(),
             verdict.is_unverified.into(),
+            verdict.is_unauthenticated.into(),
         ];
         rows.write_row(&cells[..count_columns(format)])?;
         unverified_count += u64::from(verdict.is_unverified);

@@ -31,7 +31,7 @@ fn list_expected(payments: &[Value], rule: &str, passes: impl Fn(usize) -> bool)
     let create_row = |(index, payment): (usize, &Value)| {
         let (position, member) = (&payment["position"], &payment["member"]);
         let verdict = if passes(index) { "pass" } else { "fail" };
-        json!({ "position": position, "member": member, "rule": rule, "policy_version": 3, "verdict": verdict, "unverified": false })
+        json!({ "position": position, "member": member, "rule": rule, "policy_version": 3, "verdict": verdict, "unverified": false, "unauthenticated": false })
     };
     let mut rows: Vec<_> = payments.iter().enumerate().map(create_row).collect();
     rows.sort_by_key(|row| row["position"].as_u64());
@@ -117,7 +117,7 @@ fn reaudit_is_exact_without_gateways_after_a_replacement_and_two_losses() {
         member: None,
     };
     let page = runtime.block_on(client.list_reaudit_verdicts(&query)).unwrap();
-    let columns = ["position", "member", "verdict", "unverified"];
+    let columns = ["position", "member", "verdict", "unverified", "unauthenticated"];
     assert_eq!(
         select_columns(json!(page.verdicts).as_array().unwrap(), &columns),
         select_columns(&expected[10..], &columns)

@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use curlew_api::{PaymentState, PaymentStatus};
 use curlew_crypto::{Digest, Element, Extension};
+use curlew_proof::authenticator::create_authenticator;
 use curlew_protocol::custody::checkpoint::{
     CheckpointEvent, Completion, DailyReport, DailyVerdict, Selection,
 };
@@ -16,7 +17,7 @@ use curlew_rules::{
     BalanceStatement, Currency, DailyEvaluator, LimitRow, MAX_AMOUNT, MemberId, Outcome, Payment,
     PaymentRecord, Policy, SettlementDate, SizeClass, format_amount,
 };
-use curlew_sim::{Config, Simulation};
+use curlew_sim::{Config, Simulation, reconstruct};
 
 use crate::support::TIMEOUT_MS;
 
@@ -152,6 +153,19 @@ impl Harness {
         indices.iter().map(|&index| self.find_position(index).unwrap()).collect()
     }
 
+    pub fn count_members(&self) -> usize {
+        self.simulation.fixture().members.names().len()
+    }
+
+    /// Returns the flow at `position`, with its trailer.
+    pub fn reconstruct_flow(&self, position: u64) -> Vec<Extension> {
+        let rows = &self.simulation.list_rows()[&position];
+        let shares = rows
+            .iter()
+            .map(|(id, row)| (row.info.committee.find_seat(*id).unwrap(), &row.flow[..]));
+        reconstruct(&Vec::from_iter(shares))
+    }
+
     /// Makes the flow at `position` that of `count` more payments of the largest amount.
     pub fn inflate_flow(&mut self, position: u64, count: u64) {
         let index =
@@ -159,9 +173,16 @@ impl Harness {
         let payment =
             Payment { amount: MAX_AMOUNT, ..self.simulation.get_payment(index).payment.clone() };
         let limb = Element::new(count * ((1 << 24) - 1));
+        let (member_count, entry) = (self.count_members(), usize::from(payment.counterparty.0));
+        let mut flow = self.reconstruct_flow(position);
+        let old_authenticator = flow[member_count];
+        flow[entry] += Extension::new(limb, limb);
+        let words = Extension::as_words(&flow[..member_count]);
+        let difference = create_authenticator(words, old_authenticator.real) - old_authenticator;
         for auditor in self.simulation.fixture().network.auditors() {
             self.simulation.get_vault(auditor).edit_row(position, |row| {
-                row.flow[usize::from(payment.counterparty.0)] += Extension::new(limb, limb);
+                row.flow[entry] += Extension::new(limb, limb);
+                row.flow[member_count] += difference;
             });
         }
         (0..count).for_each(|_| self.books.add_transaction(&payment));

@@ -13,7 +13,7 @@ use crate::support::crash_auditors;
 const LIAR: AuditorId = AuditorId(2);
 
 /// The sixth rounds of the limit circuit and of the circuit for added keys. No resharing has them.
-const ATTACKED_ROUNDS: [u32; 2] = [5, 64 + 5];
+const ATTACKED_ROUNDS: [u32; 2] = [64 + 5, 128 + 5];
 
 fn count_moved(simulation: &Simulation) -> u64 {
     simulation.get_status().campaigns.iter().map(|campaign| campaign.moved_count).sum()

@@ -115,6 +115,7 @@ fn evaluate_plaintext(
                 member: payment.member,
                 passes,
                 is_unverified: false,
+                is_unauthenticated: false,
             });
         }
     }

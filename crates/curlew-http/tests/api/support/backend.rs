@@ -282,6 +282,7 @@ impl GatewayBackend for TestBackend {
             daily_exposure: Verdict::Fail,
             daily_conservation: Verdict::Pending,
             unverified: false,
+            unauthenticated: false,
             checkpoint: from + 1,
             last_position: 9,
             policy_version: POLICY_VERSION,
@@ -325,6 +326,7 @@ impl GatewayBackend for TestBackend {
             member: "m01".into(),
             verdict: Verdict::Fail,
             unverified: false,
+            unauthenticated: false,
         };
         Ok((rule == ReauditRule::Sanctions)
             .then_some(ReauditPage { verdicts: vec![verdict], next: from + 1 }))

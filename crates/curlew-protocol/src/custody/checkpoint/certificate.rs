@@ -39,6 +39,8 @@ pub struct DailyClaims {
     pub daily_conservation: Option<FinalVerdict>,
     /// [`super::DailyVerdict::is_unverified`].
     pub unverified: bool,
+    /// [`super::DailyVerdict::is_unauthenticated`].
+    pub unauthenticated: bool,
     /// The names of the checkpoint's committee, by seat.
     pub committee: Vec<String>,
     /// The names of the committee members that signed the verdicts.
@@ -155,6 +157,7 @@ impl DailyProof {
             daily_exposure: verdict.exposure.into(),
             daily_conservation: verdict.conservation.map(FinalVerdict::from),
             unverified: verdict.is_unverified,
+            unauthenticated: verdict.is_unauthenticated,
             committee: committee.seats().map(|(_, auditor)| get_name(auditor)).collect(),
             signers: completion.votes.iter().map(|vote| get_name(vote.auditor)).collect(),
         })

@@ -125,6 +125,12 @@ impl Default for Checkpoints {
 }
 
 impl Checkpoints {
+    /// Returns the start of the range of the checkpoint that folds the unsettled batch at
+    /// `first_position`.
+    pub(super) fn find_window_start(&self, first_position: u64) -> u64 {
+        self.windows.find_start(first_position)
+    }
+
     /// Counts the well-formed transactions of the settled batch at `first_position`.
     pub(super) fn record_settlement(&mut self, first_position: u64, well_formed_count: u64) {
         self.windows.record_settlement(first_position, well_formed_count);

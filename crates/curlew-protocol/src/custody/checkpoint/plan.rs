@@ -41,7 +41,7 @@ pub struct FinalCheck {
     pub predecessor: Predecessor,
 }
 
-/// The totals and verdicts of one checkpoint. Every list ascends.
+/// The totals and verdicts of one checkpoint. Every list of groups ascends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plan {
     /// Counts from 1.
@@ -54,6 +54,8 @@ pub struct Plan {
     pub closed_date: Option<SettlementDate>,
     /// The groups with payments. Each has a total for every counterparty.
     pub payments: Vec<Group>,
+    /// For each of those groups, the number of payments in its totals.
+    pub payment_counts: Vec<u64>,
     /// The statements to hold, with the position of each part that has arrived.
     pub statements: Vec<(StatementId, PartPositions)>,
     /// The groups that get an intraday `daily_exposure` verdict.
@@ -84,6 +86,7 @@ impl Plan {
                 exposure: outcome.exposure,
                 conservation: is_final.then_some(outcome.conservation),
                 is_unverified: outcome.is_unverified,
+                is_unauthenticated: outcome.is_unauthenticated,
             }
         });
         (outcomes.iter().len() == self.intraday.len() + self.finals.len()).then(|| DailyReport {

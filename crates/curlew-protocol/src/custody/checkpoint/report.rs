@@ -20,6 +20,8 @@ pub struct SubjectOutcome {
     pub conservation: bool,
     /// [`DailyVerdict::is_unverified`].
     pub is_unverified: bool,
+    /// [`DailyVerdict::is_unauthenticated`].
+    pub is_unauthenticated: bool,
 }
 
 /// The outcomes of a plan's subjects, one byte each.
@@ -30,17 +32,22 @@ impl DailyOutcomes {
     /// The outcomes, in the order of the subjects.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = SubjectOutcome> {
         self.0.iter().map(|&bits| {
-            let [exposure, conservation, is_unverified] = [1, 2, 4].map(|mask| bits & mask != 0);
-            SubjectOutcome { exposure, conservation, is_unverified }
+            let [exposure, conservation, is_unverified, is_unauthenticated] =
+                [1, 2, 4, 8].map(|mask| bits & mask != 0);
+            SubjectOutcome { exposure, conservation, is_unverified, is_unauthenticated }
         })
     }
 }
 
 impl FromIterator<SubjectOutcome> for DailyOutcomes {
     fn from_iter<I: IntoIterator<Item = SubjectOutcome>>(outcomes: I) -> Self {
-        let encode = |SubjectOutcome { exposure, conservation, is_unverified }| {
-            u8::from(exposure) | u8::from(conservation) << 1 | u8::from(is_unverified) << 2
-        };
+        let encode =
+            |SubjectOutcome { exposure, conservation, is_unverified, is_unauthenticated }| {
+                u8::from(exposure)
+                    | u8::from(conservation) << 1
+                    | u8::from(is_unverified) << 2
+                    | u8::from(is_unauthenticated) << 3
+            };
         Self(outcomes.into_iter().map(encode).collect())
     }
 }
@@ -59,6 +66,9 @@ pub struct DailyVerdict {
     /// Whether an input was reshared from 4 holders without a check, or the previous closing
     /// balance was no longer held.
     pub is_unverified: bool,
+    /// Whether the member's totals or statements do not match their authenticators, so that the rules
+    /// that read them fail without an evaluation. The member has cheated, or auditors have changed them.
+    pub is_unauthenticated: bool,
 }
 
 /// The verdicts of one checkpoint.

@@ -50,6 +50,12 @@ impl Windows {
         }
     }
 
+    /// Returns the start of the window of the unsettled batch at `first_position`.
+    pub(super) fn find_start(&self, first_position: u64) -> u64 {
+        let index = self.sealed.partition_point(|&(end, _)| end <= first_position);
+        index.checked_sub(1).map_or(self.start.position, |previous| self.sealed[previous].0)
+    }
+
     /// Counts the well-formed transactions of the settled batch at `first_position`.
     pub(super) fn record_settlement(&mut self, first_position: u64, well_formed_count: u64) {
         let index = self.sealed.partition_point(|&(end, _)| end <= first_position);

@@ -1,7 +1,6 @@
 //! What the ledger knows of one member's transactions in one currency on one open date.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use curlew_rules::{
     Currency, MemberId, PublicTerms, SettlementDate, StatementPart, TransactionKind,
@@ -40,15 +39,16 @@ pub(super) struct GroupState {
     pending_count: u32,
     /// The payments that are pending, or accepted and well-formed.
     pub(super) payment_count: u64,
-    /// From the first to the last accepted, well-formed payment.
-    pub(super) payments: Option<Range<u64>>,
+    /// The accepted, well-formed payments, by the start of their checkpoint's range. Those of stored
+    /// checkpoints are under 0.
+    pub(super) settled_counts: BTreeMap<u64, u64>,
     /// The first accepted, well-formed transaction of each part, by revision.
     pub(super) statements: BTreeMap<u16, PartPositions>,
 }
 
 impl GroupState {
     pub(super) fn is_empty(&self) -> bool {
-        self.pending_count == 0 && self.payments.is_none() && self.statements.is_empty()
+        self.pending_count == 0 && self.settled_counts.is_empty() && self.statements.is_empty()
     }
 
     pub(super) fn admit(&mut self, kind: TransactionKind) {
@@ -57,12 +57,17 @@ impl GroupState {
     }
 
     /// Records the end of an admitted transaction, which counts if it is accepted and well-formed.
-    pub(super) fn settle(&mut self, kind: TransactionKind, position: u64, counts: bool) {
+    pub(super) fn settle(
+        &mut self,
+        kind: TransactionKind,
+        position: u64,
+        window_start: u64,
+        counts: bool,
+    ) {
         self.pending_count -= 1;
         match kind {
             TransactionKind::Payment if counts => {
-                let known = self.payments.take().unwrap_or(position..position);
-                self.payments = Some(known.start.min(position)..known.end.max(position + 1));
+                *self.settled_counts.entry(window_start).or_default() += 1;
             }
             TransactionKind::Payment => self.payment_count -= 1,
             TransactionKind::Statement { revision, part } if counts => {
@@ -72,6 +77,18 @@ impl GroupState {
             }
             TransactionKind::Statement { .. } => {}
         }
+    }
+
+    /// Returns the number of accepted, well-formed payments below the `end` of a checkpoint's range.
+    pub(super) fn count_payments(&self, end: u64) -> u64 {
+        self.settled_counts.range(..end).map(|(_, count)| count).sum()
+    }
+
+    /// Records that a stored checkpoint covers the payments below `end`.
+    pub(super) fn merge_counts(&mut self, end: u64) {
+        let count = self.count_payments(end);
+        self.settled_counts.retain(|&start, _| start >= end);
+        self.settled_counts.extend((count > 0).then_some((0, count)));
     }
 
     /// Returns the statement that counts: the highest revision that has all its parts.

@@ -93,8 +93,14 @@ impl Days {
         barred
     }
 
-    /// Records the `verdicts` of a settled batch, and returns how many are well-formed.
-    pub(super) fn settle_batch(&mut self, first_position: u64, verdicts: &Outcomes) -> u64 {
+    /// Records the `verdicts` of a settled batch in the checkpoint's range from `window_start`, and
+    /// returns how many are well-formed.
+    pub(super) fn settle_batch(
+        &mut self,
+        first_position: u64,
+        window_start: u64,
+        verdicts: &Outcomes,
+    ) -> u64 {
         let Some(PendingBatch { member, terms }) = self.batches.remove(&first_position) else {
             return 0;
         };
@@ -104,7 +110,7 @@ impl Days {
             let group = Group::new(member, terms);
             let state = self.groups.get_mut(&group).expect("a pending transaction has a group");
             let counts = verdicts.get(index).is_some_and(|outcome| outcome != Outcome::IllFormed);
-            state.settle(terms.kind, first_position + index as u64, counts);
+            state.settle(terms.kind, first_position + index as u64, window_start, counts);
             well_formed_count += u64::from(counts);
             if state.is_empty() {
                 self.remove_group(group);

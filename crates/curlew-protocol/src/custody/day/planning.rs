@@ -17,7 +17,7 @@ impl Days {
 
     /// Whether some payment counts toward an open date.
     pub(in crate::custody) fn has_payments(&self) -> bool {
-        self.groups.values().any(|state| state.payments.is_some())
+        self.groups.values().any(|state| !state.settled_counts.is_empty())
     }
 
     /// Plans the checkpoint that adds the settled `positions` to the totals. It closes the earliest
@@ -33,12 +33,13 @@ impl Days {
         let Range { start, end } = positions;
         let closing = self.closing_dates.first_key_value();
         let closed_date = closing.filter(|&(_, &bound)| bound <= end).map(|(&date, _)| date);
-        let (mut payments, mut intraday) = (Vec::new(), Vec::new());
+        let (mut payments, mut payment_counts, mut intraday) = (Vec::new(), Vec::new(), Vec::new());
         let mut statements: Vec<_> = self.closings.list_statements().collect();
         for (&group, state) in &self.groups {
-            if let Some(known) = state.payments.as_ref().filter(|known| known.start < end) {
+            if let count @ 1.. = state.count_payments(end) {
                 payments.push(group);
-                let has_changed = is_policy_new || known.end > start;
+                payment_counts.push(count);
+                let has_changed = is_policy_new || count > state.count_payments(start);
                 intraday.extend((has_changed && Some(group.date) != closed_date).then_some(group));
             }
             statements.extend(state.statements.iter().filter_map(|(&revision, parts)| {
@@ -52,11 +53,22 @@ impl Days {
         statements.sort_unstable();
         let finals = closed_date.map(|date| self.list_final_checks(member_count, date));
         let finals = finals.unwrap_or_default();
-        Plan { checkpoint, positions, policy, closed_date, payments, statements, intraday, finals }
+        Plan {
+            checkpoint,
+            positions,
+            policy,
+            closed_date,
+            payments,
+            payment_counts,
+            statements,
+            intraday,
+            finals,
+        }
     }
 
-    /// Removes the date that `plan` has closed, if there is one.
+    /// Records that `plan` is stored, and removes the date that it has closed, if there is one.
     pub(in crate::custody) fn finish_plan(&mut self, plan: &Plan) {
+        self.groups.values_mut().for_each(|state| state.merge_counts(plan.positions.end));
         let Some(date) = plan.closed_date else { return };
         self.closing_dates.remove(&date);
         for check in &plan.finals {
@@ -73,7 +85,7 @@ impl Days {
         let mut groups = BTreeSet::new();
         let mut used_currency = None;
         for (&group, state) in self.groups.iter().filter(|(group, _)| group.date == date) {
-            if state.payments.is_some()
+            if !state.settled_counts.is_empty()
                 && used_currency.replace(group.currency) != Some(group.currency)
             {
                 let members = (0..=u8::MAX).map(MemberId).take(member_count);

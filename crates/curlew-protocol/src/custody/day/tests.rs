@@ -20,10 +20,11 @@ fn order(days: &mut Days, member: MemberId, position: u64, terms: PublicTerms) -
     days.admit_batch(MEMBER_COUNT, member, position, [terms].into_iter()).is_empty()
 }
 
+/// Settles the transaction at `position`. The ranges of the checkpoints start at 1, 101 and so on.
 fn settle(days: &mut Days, position: u64, outcome: Option<Outcome>) -> u64 {
     let mut verdicts = Outcomes::default();
     outcome.inspect(|&outcome| verdicts.insert(0, outcome));
-    days.settle_batch(position, &verdicts)
+    days.settle_batch(position, position / 100 * 100 + 1, &verdicts)
 }
 
 fn create_terms(date: u16) -> PublicTerms {
@@ -59,6 +60,23 @@ fn payments_are_barred_before_a_sum_of_limbs_can_wrap() {
     assert!(order(&mut days, MEMBER, 3, PublicTerms { kind, ..PAYMENT }));
     settle(&mut days, 1, None);
     assert!(order(&mut days, MEMBER, 4, PAYMENT));
+}
+
+#[test]
+fn plan_counts_only_the_well_formed_payments_below_its_end() {
+    let mut days = Days::default();
+    let outcomes = [Some(Outcome::PASS), Some(Outcome::IllFormed), None, Some(Outcome::PASS)];
+    for (position, outcome) in [201, 1].into_iter().flat_map(|start| (start..).zip(outcomes)) {
+        order(&mut days, MEMBER, position, PAYMENT);
+        settle(&mut days, position, outcome);
+    }
+    let policy = PolicyId { version: 1, digest: Digest([0; 32]) };
+    for (start, expected) in [(1, (2, 1)), (101, (2, 0)), (201, (4, 1)), (301, (4, 0))] {
+        let plan = days.create_plan(MEMBER_COUNT, 1, start..start + 100, policy, false);
+        assert_eq!((plan.payment_counts[0], plan.intraday.len()), expected, "from {start}");
+        days.finish_plan(&plan);
+    }
+    assert_eq!(days.groups[&Group::new(MEMBER, PAYMENT)].settled_counts.len(), 1);
 }
 
 #[test]
@@ -117,8 +135,9 @@ fn largest_plan_fits_in_a_block_result() {
     let predecessor = Predecessor::Statement(statement);
     let check_bytes =
         codec::encode(&FinalCheck { group, revision: Some(u16::MAX), predecessor }).len();
-    // A group has payments, an intraday verdict and 4 revisions.
-    let group_bytes = 2 * codec::encode(&group).len() + 4 * statement_bytes;
+    // A group has payments and their count, an intraday verdict and 4 revisions.
+    let count_bytes = codec::encode(&MAX_TOTAL_PAYMENT_COUNT).len();
+    let group_bytes = 2 * codec::encode(&group).len() + count_bytes + 4 * statement_bytes;
     for member_count in 1..=MAX_MEMBER_COUNT {
         let account_bytes = CURRENCY_COUNT * (4 * statement_bytes + check_bytes);
         let plan_bytes =

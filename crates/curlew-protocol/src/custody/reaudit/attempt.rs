@@ -17,6 +17,9 @@ use crate::custody::round::{
 use crate::custody::{Context, CustodyEvent, JobId, PositionSet};
 use crate::{AuditorId, Network};
 
+/// It exceeds the deadlines of all rounds of the authentication and of one circuit.
+const VOTE_TIMEOUT_MS: u64 = 45_000;
+
 /// The part of the claims that a job goes on with.
 #[derive(Serialize, Deserialize)]
 struct Assignment {
@@ -215,7 +218,8 @@ impl Attempt {
         if assignment.planned.is_empty() {
             return Some(assignment.summarize(context, rates, self.job, &[]));
         }
-        let round = Round::open(context.now, self.job, participants.iter().copied());
+        let round = Round::open(context.now, self.job, participants.iter().copied())
+            .with_timeout(VOTE_TIMEOUT_MS);
         let plan = Plan { positions: assignment.planned.clone(), participants };
         context.emit(CustodyEvent::Reaudit(self.job, ReauditEvent::Planned(Box::new(plan))));
         self.step = Step::Voting(round, assignment);

@@ -36,6 +36,8 @@ pub struct ReauditClaims {
     pub verdict: FinalVerdict,
     /// Whether the record was reshared from 4 holders without a check.
     pub unverified: bool,
+    /// [`super::Verdict::is_unauthenticated`].
+    pub unauthenticated: bool,
     /// The names of the auditors that signed the verdict.
     pub signers: Vec<String>,
 }
@@ -193,6 +195,7 @@ impl ReauditProof {
             policy_version: rule_version.policy.version,
             verdict: verdict.passes.into(),
             unverified: verdict.is_unverified,
+            unauthenticated: verdict.is_unauthenticated,
             signers,
         })
     }

@@ -27,6 +27,9 @@ pub struct Verdict {
     pub passes: bool,
     /// Whether the record was reshared from 4 holders without a check.
     pub is_unverified: bool,
+    /// Whether the reshared record does not match its authenticator, so that the rule fails without an
+    /// evaluation. The member has cheated, or auditors have changed the record.
+    pub is_unauthenticated: bool,
 }
 
 /// The verdicts of one segment of positions.
@@ -39,6 +42,7 @@ pub struct Verdicts {
     members: Bytes,
     failed: PositionSet,
     unverified: PositionSet,
+    unauthenticated: PositionSet,
 }
 
 impl Verdicts {
@@ -53,6 +57,7 @@ impl Verdicts {
                 members: segment.iter().map(|verdict| verdict.member.0).collect(),
                 failed: select(|verdict| !verdict.passes),
                 unverified: select(|verdict| verdict.is_unverified),
+                unauthenticated: select(|verdict| verdict.is_unauthenticated),
             }
         };
         let get_segment = |verdict: &Verdict| verdict.position / SEGMENT_LENGTH;
@@ -66,11 +71,13 @@ impl Verdicts {
     pub fn iter(&self) -> impl Iterator<Item = Verdict> {
         let (mut has_failed, mut is_unverified) =
             (self.failed.to_cursor(), self.unverified.to_cursor());
+        let mut is_unauthenticated = self.unauthenticated.to_cursor();
         self.positions.iter().zip(&self.members).map(move |(position, &member)| Verdict {
             position,
             member: MemberId(member),
             passes: !has_failed(position),
             is_unverified: is_unverified(position),
+            is_unauthenticated: is_unauthenticated(position),
         })
     }
 

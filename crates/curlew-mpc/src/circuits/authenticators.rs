@@ -1,0 +1,82 @@
+//! The check of a dealer's authenticators, which shows any additive change to a shared vector.
+//!
+//! The tag is the algebraic manipulation detection code of Cramer, Dodis, Fehr, Padró and Wichs
+//! (EUROCRYPT 2008). The key is never opened, so a failed check can be repeated, and whoever changed
+//! a vector knows the result in advance.
+
+use bytemuck::Zeroable;
+use curlew_crypto::{Element, Extension};
+
+use crate::{Exchange, Lanes, Opened, Session, Share};
+
+/// One seat's shares of the sum of vectors that their dealer authenticated under one key.
+#[derive(Clone, Copy)]
+pub struct AuthenticatedSum<'a> {
+    /// The sum of the vectors, each of d words.
+    pub words: &'a [Element],
+    /// The sum of the authenticators. Each has the key k as its real word, and `k^(d + 2)` plus the
+    /// sum of `words[j] * k^(j + 1)` as its imaginary word.
+    pub authenticator: Extension,
+    /// The number of vectors, which is not zero. It must come from a source that liars cannot
+    /// change, since another count scales the key.
+    pub vector_count: u64,
+}
+
+impl AuthenticatedSum<'_> {
+    /// Returns the share of a coefficient of the polynomial that has the key as a root.
+    fn get_coefficient(&self, degree: usize) -> Element {
+        match degree.checked_sub(1) {
+            None => -self.authenticator.imaginary,
+            Some(index) if index == self.words.len() + 1 => Element::new(self.vector_count),
+            Some(index) => self.words.get(index).copied().unwrap_or_default(),
+        }
+    }
+
+    fn compute_key(&self) -> Element {
+        match self.vector_count {
+            1 => self.authenticator.real,
+            count => self.authenticator.real * Element::new(count).invert(),
+        }
+    }
+}
+
+/// Opens for each of `sums` whether its authenticator matches. A changed sum of d words matches with
+/// a probability of at most (d + 1) / p.
+///
+/// Each sum takes about 2 * sqrt(`max_word_count`) multiplications. It takes 16 rounds for 26 words,
+/// and 21 for 80.
+///
+/// # Panics
+/// If a sum has more than `max_word_count` words.
+pub async fn verify_authenticators<E: Exchange>(
+    session: &mut Session<E>,
+    sums: &Lanes<AuthenticatedSum<'_>>,
+    max_word_count: usize,
+) -> Opened<bool> {
+    assert!(sums.items().iter().all(|sum| sum.words.len() <= max_word_count), "word count");
+    let max_degree = max_word_count + 2;
+    let block_length = max_degree.isqrt() + 1;
+    let keys = session.authenticate(&sums.map(AuthenticatedSum::compute_key)).await;
+    let powers = session.compute_powers(&keys, block_length).await;
+    // Horner's rule, on blocks of coefficients. A sum joins at its leading block.
+    let mut values = sums.map(|_| Share::zeroed());
+    for start in (0..=max_degree / block_length).rev().map(|block| block * block_length) {
+        let has_block = |sum: &AuthenticatedSum| start <= sum.words.len() + 2;
+        let products = sums.map_lanes(|lane, sums, output| {
+            let inputs = sums.iter().zip(powers[lane].chunks(block_length + 1)).zip(&values[lane]);
+            for ((sum, powers), &value) in inputs.filter(|((sum, _), _)| has_block(sum)) {
+                let terms = (powers[..block_length].iter().zip(start..)).map(|(power, degree)| {
+                    power.multiply_unauthenticated(sum.get_coefficient(degree))
+                });
+                output.push(value * powers[block_length] + terms.sum());
+            }
+        });
+        let results = session.multiply(products).await;
+        values = sums.map_lanes(|lane, sums, output| {
+            let mut results = results[lane].iter().copied();
+            let get_value = |sum| has_block(sum).then(|| results.next()).flatten();
+            output.extend(sums.iter().map(get_value).map(|value| value.unwrap_or(Share::zeroed())));
+        });
+    }
+    session.test_zero(&values, &values.map(|_| 1)).await
+}
