@@ -5,7 +5,7 @@ mod codec;
 use std::collections::BTreeMap;
 use std::fmt;
 
-use curlew_crypto::Digest;
+use curlew_crypto::{Digest, Hasher};
 
 use crate::screening::FINGERPRINT_MODULUS;
 use crate::{
@@ -237,6 +237,17 @@ impl Policy {
         static ZEROS: [u64; MAX_MEMBER_COUNT] = [0; MAX_MEMBER_COUNT];
         self.get_table_row(&self.daily_limits, member, currency)
             .unwrap_or(&ZEROS[..self.member_count])
+    }
+
+    /// Returns a digest that changes only with the currencies and their daily limits.
+    pub fn compute_daily_limits_digest(&self) -> Digest {
+        let mut hasher = Hasher::new("policy/daily-limits");
+        let tables = self.daily_limits.chunks(self.member_count.pow(2));
+        for (currency, table) in self.currencies.iter().zip(tables) {
+            hasher.update(currency.0);
+            table.iter().for_each(|limit| hasher.update(limit.to_le_bytes()));
+        }
+        hasher.finish()
     }
 
     fn get_table_row<'a>(

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use curlew_formats::{ListDifference, SanctionsList, read_sanctions};
+use curlew_protocol::ledger::MAX_DAILY_LIMIT_CHANGE_COUNT;
 use curlew_rules::{
     LimitRow, MemberDirectory, MemberId, Policy, ScreeningKey, SizeClass, format_amount,
 };
@@ -124,6 +126,17 @@ pub async fn change_policy(
     let member_count = operators.network().genesis().members.len();
     let policy =
         update.apply_to_policy(member_count, previous.as_ref().map(|(_, policy)| &**policy))?;
+    let has_other_limits = |(_, previous): &(_, Arc<Policy>)| {
+        previous.compute_daily_limits_digest() != policy.compute_daily_limits_digest()
+    };
+    if previous.as_ref().is_some_and(has_other_limits) {
+        let minute_count = operators.get_status().await?.daily_limit_delay_ms.div_ceil(60_000);
+        ensure!(
+            minute_count == 0,
+            "the daily limits changed {MAX_DAILY_LIMIT_CHANGE_COUNT} times within 24 hours, which is the \
+             limit. They can change again in {minute_count} minutes, and the other parts of the policy at once"
+        );
+    }
     let version = operators.approve_policy(&policy).await?;
     if let Some(cluster) = &operators.cluster {
         let gateways = Gateways::from_cluster(LocalCluster::open(&cluster.layout().0)?)?;

@@ -38,3 +38,10 @@ pub fn crash_auditors(simulation: &mut Simulation, auditors: &[AuditorId]) -> Fa
     let nodes = auditors.iter().copied().map(NodeId::Auditor).collect();
     simulation.begin_fault(Fault::Crash(nodes, DiskState::Current))
 }
+
+/// Returns the greatest value below 2^`bit_count` that `is_within` accepts, given that it accepts
+/// exactly the values up to some bound. It is never called with 0.
+pub fn search_bound(bit_count: u32, mut is_within: impl FnMut(u64) -> bool) -> u64 {
+    let candidates = (0..bit_count).rev().map(|bit| 1u64 << bit);
+    candidates.fold(0, |bound, step| if is_within(bound + step) { bound + step } else { bound })
+}

@@ -162,3 +162,14 @@ fn equalities_are_exact_for_unnormalized_limbs() {
     let expected = checks.iter().map(|integers| integers.iter().all(is_zero)).collect();
     assert_eq!(get_common_result(run_equalities(&checks, deliver_all)), Ok(expected));
 }
+
+/// Liars can move any multiple of the radix between two limbs of an integer that is zero. Where that
+/// leaves the limbs' range, the result must not show the secret carry between them.
+#[test]
+fn equality_has_no_threshold_on_a_carry_at_the_edge_of_its_range() {
+    for shift in [-1 << 35, 1 << 35] {
+        let create_check = |carry: i64| vec![[(carry + shift) * RADIX, -carry - shift, 0, 0]];
+        let checks = [-100_000, -1, 0, 1, 100_000].map(create_check);
+        assert_eq!(get_common_result(run_equalities(&checks, deliver_all)), Ok(vec![true; 5]));
+    }
+}

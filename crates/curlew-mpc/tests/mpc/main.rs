@@ -1,6 +1,7 @@
 //! The circuits against plaintext references, with honest and with lying parties.
 
 mod attacks;
+mod authenticators;
 mod daily;
 mod exposure_attacks;
 mod records;

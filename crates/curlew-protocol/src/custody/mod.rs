@@ -146,6 +146,8 @@ pub struct Status {
     pub checkpoints: CheckpointStatus,
     /// The latest re-audits, oldest first.
     pub reaudits: Vec<ReauditStatus>,
+    /// The time until a policy with other daily limits can come into force.
+    pub daily_limit_delay_ms: u64,
 }
 
 /// The custody entries of one block.
@@ -266,7 +268,7 @@ impl Custody {
         self.services.checkpoints.apply_beacon(beacon);
     }
 
-    pub(crate) fn get_status(&self, main_path: &MainPath<'_>) -> Status {
+    pub(crate) fn get_status(&self, main_path: &MainPath<'_>, daily_limit_delay_ms: u64) -> Status {
         let Services { motions, resharing, .. } = &self.services;
         Status {
             height: main_path.now.height,
@@ -279,6 +281,7 @@ impl Custody {
             decisions: motions.decisions.iter().cloned().collect(),
             checkpoints: self.services.checkpoints.get_status(&self.services.days),
             reaudits: self.services.reaudits.list_statuses(),
+            daily_limit_delay_ms,
         }
     }
 }

@@ -1,15 +1,21 @@
 //! Policy versions: uploads, approvals and activation by a quorum of firms.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use curlew_crypto::Keystore;
+use curlew_crypto::{Digest, Keystore};
 use curlew_rules::{MAX_POLICY_BYTES, Policy};
 use serde::{Deserialize, Serialize};
 
+use super::Instant;
 use crate::block::PolicyId;
 use crate::entry::{EntryBody, POLICY_CHUNK_BYTES, PolicyChunk, PolicyProposal};
 use crate::{FirmId, Network, NodeId, codec};
+
+/// Other daily limits give new verdicts on the same totals, and so one more bit about each. They
+/// therefore change at most this often within [`DAILY_LIMIT_WINDOW_MS`].
+pub const MAX_DAILY_LIMIT_CHANGE_COUNT: usize = 8;
+const DAILY_LIMIT_WINDOW_MS: u64 = 24 * 3_600_000;
 
 /// Returns the signed entries by which `firm` approves `policy`, and uploads `content` if given.
 pub fn create_policy_entries(
@@ -35,7 +41,7 @@ pub fn create_policy_entries(
 #[derive(Serialize, Deserialize)]
 enum Upload {
     Partial(BTreeMap<u16, Bytes>),
-    Valid(Bytes),
+    Valid { content: Bytes, daily_limits: Digest },
     Invalid,
 }
 
@@ -51,6 +57,10 @@ struct Approval {
 pub(super) struct Governance {
     in_force: Option<(PolicyId, Bytes)>,
     approvals: BTreeMap<FirmId, Approval>,
+    /// The digest of the daily limits in force.
+    daily_limits: Option<Digest>,
+    /// The confirmed times of their latest changes, oldest first.
+    change_times_ms: VecDeque<u64>,
 }
 
 impl Governance {
@@ -58,7 +68,19 @@ impl Governance {
         self.in_force.as_ref().map(|(policy, content)| (*policy, content))
     }
 
-    pub(super) fn apply_proposal(&mut self, network: &Network, proposal: PolicyProposal) {
+    /// Returns the time from `now` until the daily limits can change again.
+    pub(super) fn get_daily_limit_delay_ms(&self, now: Instant) -> u64 {
+        let oldest = self.change_times_ms.iter().nth_back(MAX_DAILY_LIMIT_CHANGE_COUNT - 1);
+        oldest
+            .map_or(0, |time_ms| (time_ms + DAILY_LIMIT_WINDOW_MS).saturating_sub(now.confirmed_ms))
+    }
+
+    pub(super) fn apply_proposal(
+        &mut self,
+        network: &Network,
+        now: Instant,
+        proposal: PolicyProposal,
+    ) {
         let PolicyProposal { firm, revision, policy, chunk } = proposal;
         if policy.version != self.policy().map_or(1, |(current, _)| current.version + 1) {
             return;
@@ -77,14 +99,32 @@ impl Governance {
         }
         self.approvals.retain(|&firm, _| network.is_current(NodeId::Operator(firm)));
         let matching = || self.approvals.values().filter(|approval| approval.policy == policy);
-        let content = matching().find_map(|approval| match &approval.upload {
-            Upload::Valid(content) => Some(content.clone()),
+        let upload = matching().find_map(|approval| match &approval.upload {
+            Upload::Valid { content, daily_limits } => Some((content.clone(), *daily_limits)),
             _ => None,
         });
-        if let Some(content) = content.filter(|_| matching().count() >= network.firm_quorum()) {
+        if let Some((content, daily_limits)) = upload
+            && matching().count() >= network.firm_quorum()
+            && self.admit_daily_limits(now, daily_limits)
+        {
             self.in_force = Some((policy, content));
             self.approvals.clear();
         }
+    }
+
+    /// Puts `daily_limits` in force unless they have changed too often, and returns whether they are.
+    fn admit_daily_limits(&mut self, now: Instant, daily_limits: Digest) -> bool {
+        if self.daily_limits.is_some_and(|current| current != daily_limits) {
+            if self.get_daily_limit_delay_ms(now) > 0 {
+                return false;
+            }
+            if self.change_times_ms.len() == MAX_DAILY_LIMIT_CHANGE_COUNT {
+                self.change_times_ms.pop_front();
+            }
+            self.change_times_ms.push_back(now.confirmed_ms);
+        }
+        self.daily_limits = Some(daily_limits);
+        true
     }
 }
 
@@ -103,9 +143,13 @@ impl Approval {
             return;
         }
         let content = chunks.values().map(Bytes::as_ref).collect::<Vec<_>>().concat();
-        let is_valid = Policy::compute_digest(&content) == self.policy.digest
-            && Policy::decode(&content)
-                .is_ok_and(|policy| policy.member_count() == network.genesis().members.len());
-        self.upload = if is_valid { Upload::Valid(content.into()) } else { Upload::Invalid };
+        let policy = (Policy::compute_digest(&content) == self.policy.digest)
+            .then(|| Policy::decode(&content).ok())
+            .flatten()
+            .filter(|policy| policy.member_count() == network.genesis().members.len());
+        self.upload = policy.map_or(Upload::Invalid, |policy| Upload::Valid {
+            content: content.into(),
+            daily_limits: policy.compute_daily_limits_digest(),
+        });
     }
 }

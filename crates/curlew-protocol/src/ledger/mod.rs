@@ -24,7 +24,7 @@ use self::batch::OpenBatch;
 use self::clock::Clock;
 pub(crate) use self::clock::Instant;
 use self::governance::Governance;
-pub use self::governance::create_policy_entries;
+pub use self::governance::{MAX_DAILY_LIMIT_CHANGE_COUNT, create_policy_entries};
 use self::member::MemberState;
 use self::suspension::Suspensions;
 use crate::block::{Batch, BatchPart, BlockResult, Event, Header, PolicyId};
@@ -164,7 +164,7 @@ impl Ledger {
                 }
                 Some(EntryBody::Report(report)) => self.apply_report(&report, &mut reported),
                 Some(EntryBody::PolicyProposal(proposal)) => {
-                    self.state.governance.apply_proposal(&self.network, proposal);
+                    self.state.governance.apply_proposal(&self.network, self.state.now, proposal);
                 }
                 Some(EntryBody::DiskReport(report)) => custody_entries.disk_reports.push(report),
                 Some(EntryBody::Post(post)) => custody_entries.posts.push(post),
@@ -216,7 +216,8 @@ impl Ledger {
 
     /// Summarizes the work on stored shares.
     pub fn get_status(&self) -> Status {
-        self.state.custody.get_status(&self.state.describe_main_path(&self.network))
+        let delay_ms = self.state.governance.get_daily_limit_delay_ms(self.state.now);
+        self.state.custody.get_status(&self.state.describe_main_path(&self.network), delay_ms)
     }
 
     /// The policy in force and its encoded content.

@@ -10,7 +10,8 @@ use curlew_protocol::ledger::{BlockInput, Ledger};
 use curlew_protocol::report::{Report, Vote};
 use curlew_protocol::{AuditorId, FirmId, Outcomes, codec};
 use curlew_rules::{
-    Currency, MemberId, Policy, PublicTerms, SettlementDate, SizeClass, TransactionKind,
+    Currency, LimitRow, MemberId, Policy, PublicTerms, ScreeningKey, SettlementDate, SizeClass,
+    TransactionKind,
 };
 use curlew_sim::{Config, Fixture, create_policy};
 use rand::SeedableRng;
@@ -114,6 +115,36 @@ fn policy_needs_nine_of_twelve_firms_on_one_content() {
     assert_eq!(chain.approve_policy(8..9, 1, 2, &first), Some((1, first.digest())));
     assert_eq!(chain.approve_policy(0..12, 1, 9, &second), Some((1, first.digest())));
     assert_eq!(chain.approve_policy(3..12, 2, 1, &second), Some((2, second.digest())));
+}
+
+#[test]
+fn daily_limits_change_eight_times_a_day_and_the_rest_of_a_policy_at_any_time() {
+    let create_policy = |daily_limit, transaction_limit, identifier| {
+        let currency = Currency(*b"EUR");
+        let row =
+            LimitRow { member: None, counterparty: None, currency, transaction_limit, daily_limit };
+        Policy::new(3, [row], [ScreeningKey::from_identifier(identifier)], SizeClass::Two).unwrap()
+    };
+    let mut chain = Chain::new();
+    let is_admitted = |chain: &mut Chain, policy: Policy| {
+        let version = chain.ledger.policy().map_or(1, |(policy, _)| policy.version + 1);
+        chain.approve_policy(0..9, version, chain.height, &policy).unwrap().0 == version
+    };
+    let advance_hours = |chain: &mut Chain, hour_count: u32| {
+        // Confirmed time follows the claims once 4 proposers agree.
+        for elapsed_ms in [vec![3_600_000; 3 + hour_count as usize], vec![0; 12]].concat() {
+            chain.execute_block(elapsed_ms, &[]);
+        }
+    };
+    assert!((0..2).all(|limit| is_admitted(&mut chain, create_policy(limit, 0, "A1"))));
+    advance_hours(&mut chain, 1);
+    assert!((2..9).all(|limit| is_admitted(&mut chain, create_policy(limit, 0, "A1"))));
+    assert!(!is_admitted(&mut chain, create_policy(9, 0, "A1")));
+    assert_eq!(chain.ledger.get_status().daily_limit_delay_ms, 23 * 3_600_000);
+    assert!(is_admitted(&mut chain, create_policy(8, 1, "B2")));
+    advance_hours(&mut chain, 23);
+    assert!(is_admitted(&mut chain, create_policy(9, 1, "B2")));
+    assert!(!is_admitted(&mut chain, create_policy(10, 1, "B2")));
 }
 
 #[test]

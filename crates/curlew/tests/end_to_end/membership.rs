@@ -137,7 +137,7 @@ fn lost_auditors_are_repaired_and_a_refresh_moves_every_transaction() {
 }
 
 #[test]
-fn rotated_gateway_key_keeps_idempotency_and_advices() {
+fn rotated_gateway_key_keeps_idempotency_advices_and_daily_totals() {
     let cluster = TestCluster::start(1);
     cluster.write_payments("p.csv", &["a,m01,m02,D1,C1,5.00,EUR,2027-01-08"]);
     let position = cluster.run_command("submit p.csv --wait").expect_rows()[0]["position"].clone();
@@ -150,6 +150,14 @@ fn rotated_gateway_key_keeps_idempotency_and_advices() {
     verify_certificate(&cluster, &submit_payments(&cluster, 1)).expect_success();
     let arguments = "policy show --config cluster/operators/f01.toml --output json";
     assert_eq!(cluster.run_offline(arguments).expect_json()["version"], 1);
+
+    // The authenticators from before and after the rotation add up.
+    cluster.write_payments("q.csv", &["b,m01,m03,D1,C1,6.00,EUR,2027-01-08"]);
+    cluster.run_command("submit q.csv --wait").expect_success();
+    cluster.run_command("day close 2027-01-08").expect_success();
+    let rows = cluster.run_command("day report 2027-01-08 --member m01").expect_rows();
+    let row = rows.iter().find(|row| row["currency"] == "EUR").unwrap();
+    assert_eq!(row["daily_exposure"], "pass");
 
     cluster.run_command("cluster stop m01").expect_success();
     let config =

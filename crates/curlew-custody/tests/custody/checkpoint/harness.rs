@@ -52,6 +52,8 @@ pub struct Harness {
     pub attempts: Attempts,
     /// The reports that have been compared.
     pub reports: Vec<DailyReport>,
+    /// The members whose verdicts may be unauthenticated, and are then not compared.
+    pub unauthenticated_members: Vec<MemberId>,
     evaluator: DailyEvaluator,
     /// The submitted payments that no report covers yet.
     payments: Vec<usize>,
@@ -91,6 +93,7 @@ impl Harness {
             simulation: Simulation::new(config),
             attempts: Attempts::default(),
             reports: Vec::new(),
+            unauthenticated_members: Vec::new(),
             evaluator: DailyEvaluator::default(),
             payments: Vec::new(),
             repetitions: BTreeMap::new(),
@@ -323,7 +326,11 @@ impl Harness {
             } else {
                 (self.evaluator.evaluate_exposure(policy, date, (member, currency)), None)
             };
-            assert_eq!((verdict.exposure, verdict.conservation), outcome, "{verdict:?}");
+            if verdict.is_unauthenticated {
+                assert!(self.unauthenticated_members.contains(&member), "{verdict:?}");
+            } else {
+                assert_eq!((verdict.exposure, verdict.conservation), outcome, "{verdict:?}");
+            }
         }
         assert!(expected.is_empty(), "no final verdicts for {expected:?}");
         self.reports.push(report.clone());

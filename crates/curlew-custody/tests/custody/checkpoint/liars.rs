@@ -4,56 +4,22 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use curlew_crypto::{Digest, Element, Extension, Seat, packing};
+use curlew_crypto::{Element, Extension, Seat, packing};
 use curlew_protocol::custody::checkpoint::{
     CheckpointPost, DailyOutcomes, Failure, Shortfall, SubjectOutcome,
 };
 use curlew_protocol::custody::{Motion, PostBody};
 use curlew_protocol::message::JobFragment;
-use curlew_protocol::{AuditorId, FirmId, Network};
+use curlew_protocol::{AuditorId, FirmId};
 use curlew_sim::{Config, reconstruct};
 
+use super::dealings::{RUN_ROUND, SUM_ROUND, TOTAL_INDEX, shift_dealing};
 use super::harness::*;
 use crate::support::crash_auditors;
-
-const SUM_ROUND: u32 = 0;
-const RUN_ROUND: u32 = 1;
-/// The index in the vector of the total that [`Harness::pay_total`] adds to.
-const TOTAL_INDEX: usize = 2;
-/// The marks of the row count and of one group precede the dealt sums.
-const SUM_HEADER_LENGTH: usize = 2;
 
 const ABSENT: AuditorId = AuditorId(8);
 const LIAR: AuditorId = AuditorId(4);
 const LIAR_FIRM: FirmId = FirmId(4);
-
-/// Adds `errors` to the secrets of a dealing without changing the shares of seats 1 to 3.
-fn shift_secrets(fragment: &mut JobFragment, seat_index: usize, errors: &[(usize, Extension)]) {
-    let Some(index) = seat_index.checked_sub(3) else { return };
-    let header_length = if fragment.round == SUM_ROUND { SUM_HEADER_LENGTH } else { 0 };
-    let (header, body) = fragment.bytes.split_at(header_length);
-    let mut words = vec![Element::ZERO; body.len() * 8 / 61];
-    packing::unpack(body, &mut words).unwrap();
-    for &(element_index, error) in errors {
-        if let Some(share) = Extension::from_words_mut(&mut words).get_mut(element_index) {
-            *share += -error * Element::new([1, 4, 10, 20][index]);
-        }
-    }
-    let mut message = header.to_vec();
-    packing::pack(&words, &mut message);
-    fragment.bytes = message.into();
-}
-
-/// Returns the two firms that each run avoids.
-fn list_runs(network: &Network, attempt: &Attempt) -> Vec<[FirmId; 2]> {
-    let participants = network.auditors().filter(|&auditor| attempt.is_participant(auditor));
-    let mut firms: Vec<_> = participants.filter_map(|auditor| network.get_firm(auditor)).collect();
-    firms.dedup();
-    let pair_with_earlier = |(index, &second): (usize, &FirmId)| {
-        firms[..index].iter().map(move |&first| [first, second])
-    };
-    firms.iter().enumerate().flat_map(pair_with_earlier).collect()
-}
 
 /// Makes `sum_liar` lower the total by one unit. For each run, `select_liar` names the auditor that
 /// matches that in its term.
@@ -65,21 +31,11 @@ fn falsify_total(
     let (attempts, network) =
         (harness.attempts.clone(), harness.simulation.fixture().network.clone());
     harness.simulation.set_fragment_filter(move |sender, recipient, fragment| {
-        let attempts = attempts.borrow();
-        let Some(attempt) = attempts.get(&fragment.job) else { return true };
-        let seat_index = attempt.list_members().iter().position(|&id| id == recipient).unwrap();
-        if fragment.round == SUM_ROUND && Some(sender) == sum_liar {
-            shift_secrets(fragment, seat_index, &[(TOTAL_INDEX, -Extension::ONE)]);
-        } else if fragment.round == RUN_ROUND {
-            let digest = Digest::compute("checkpoint/challenge", attempt.challenge_beacon.unwrap());
-            let error = -Extension::from_digest(&digest).powers().nth(TOTAL_INDEX + 1).unwrap();
-            let runs = list_runs(&network, attempt).into_iter().enumerate();
-            let errors = runs.filter(|&(_, pair)| select_liar(pair) == Some(sender));
-            shift_secrets(
-                fragment,
-                seat_index,
-                &Vec::from_iter(errors.map(|(run, _)| (run, error))),
-            );
+        if let Some(attempt) = attempts.borrow().get(&fragment.job) {
+            let errors = [(TOTAL_INDEX, -Extension::ONE)];
+            let shifts_run = |pair| select_liar(pair) == Some(sender);
+            let shifts_sum = Some(sender) == sum_liar;
+            shift_dealing(&network, attempt, recipient, fragment, &errors, shifts_sum, shifts_run);
         }
         true
     });

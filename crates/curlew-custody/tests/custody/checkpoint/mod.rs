@@ -1,6 +1,8 @@
 //! Checkpoints and days, compared with the plaintext evaluation.
 
+mod authenticators;
 mod days;
+mod dealings;
 mod faults;
 mod harness;
 mod liars;

@@ -1,5 +1,6 @@
 //! Re-audits, compared with a plaintext evaluation of the policy.
 
+mod authenticators;
 mod certificates;
 mod faults;
 mod requests;

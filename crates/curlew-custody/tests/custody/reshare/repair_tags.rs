@@ -1,6 +1,6 @@
 //! Resharing from exactly 4 holders, where only the repair tags can show a lie.
 
-use curlew_custody::vault::{Change, TagState, Vault};
+use curlew_custody::vault::{Change, TagState, VECTOR_TRAILER_LENGTH, Vault};
 use curlew_protocol::AuditorId;
 use curlew_protocol::byzantine::MemberBehaviour;
 use curlew_protocol::custody::PostBody;
@@ -50,6 +50,15 @@ fn liar_among_four_holders_is_detected_and_the_record_stays() {
     assert_eq!((repair.moved_count, repair.failed_tag_count, repair.exception_count), (0, 1, 1));
     assert_eq!(get_tag_state(&network, holders[0]), TagState::Failed);
     assert!(network.list_commits().iter().all(|commit| commit.positions.is_empty()));
+}
+
+#[test]
+fn liar_among_four_holders_cannot_spoil_an_authenticator() {
+    let (mut network, holders) = start_with_four_holders(1);
+    let index = network.simulation.list_rows()[&1][0].1.record.len() - VECTOR_TRAILER_LENGTH;
+    network.corrupt_shares(holders[2], index);
+    assert!(!network.wait_for_campaigns(10_000));
+    assert_eq!(get_repair(&network).failed_tag_count, 1);
 }
 
 #[test]
