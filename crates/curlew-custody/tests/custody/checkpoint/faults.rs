@@ -68,7 +68,7 @@ fn row_whose_holders_are_all_away_delays_the_verdict_instead_of_changing_it() {
     assert!(!harness.wait_for_close(DATE)[&GROUP].exposure);
 }
 
-/// Runs two checkpoints and returns the second committee, unless it has 4 shares of one of its inputs.
+/// Runs two checkpoints and returns the second committee, unless one of its inputs cannot move without it.
 fn prepare_committee_loss(seed: u64) -> Option<(Harness, Vec<AuditorId>)> {
     let config = Config { auditor_counts: vec![4; 8], ..create_config(seed, 8) };
     let mut harness = Harness::start(config);
@@ -82,7 +82,8 @@ fn prepare_committee_loss(seed: u64) -> Option<(Harness, Vec<AuditorId>)> {
     let is_recoverable = harness.simulation.list_rows().into_iter().all(|(position, holders)| {
         let survivor_count = holders.iter().filter(|(auditor, _)| !lost.contains(auditor)).count();
         let is_needed = position < TOTALS_START + 2 && !holders[0].1.flow.is_empty();
-        !is_needed || survivor_count >= 4
+        // Totals have no repair key, so they move from 4 holders only after a declared loss.
+        !is_needed || survivor_count >= 4 + usize::from(position >= TOTALS_START)
     });
     is_recoverable.then_some((harness, lost))
 }
