@@ -38,11 +38,16 @@ pub fn run_in_parallel<T: Sync, R: Send>(
 /// Returns the positions whose shares can be decrypted from the disk of `auditor`, which is stopped
 /// or paused.
 pub fn list_readable_positions(auditor: &Node) -> anyhow::Result<BTreeSet<u64>> {
-    let mut positions: BTreeSet<_> = list_open_positions(auditor)?.into_keys().collect();
+    Ok(list_readable_shares(auditor)?.into_iter().map(|(position, _)| position).collect())
+}
+
+/// Returns the position and the generation of each of those shares.
+fn list_readable_shares(auditor: &Node) -> anyhow::Result<BTreeSet<(u64, u64)>> {
+    let mut shares: BTreeSet<_> = list_open_positions(auditor)?.into_iter().collect();
     inspect_vault(get_store_path(auditor), &open_keystore(auditor)?, 0..TOTALS_START, |_, row| {
-        positions.insert(row.info.position);
+        shares.insert((row.info.position, row.info.generation));
     })?;
-    Ok(positions)
+    Ok(shares)
 }
 
 /// Returns the positions in the intake log of `auditor`, with their generations. An item counts until
@@ -60,13 +65,13 @@ pub fn list_open_positions(auditor: &Node) -> anyhow::Result<BTreeMap<u64, u64>>
 
 /// Checks that 6 holders of each certified transaction in `records` have its share on disk. A
 /// holder that lied or lost its disk counts as having it. The holders are the certificate's committee
-/// until the transaction is reshared. Returns the number of transactions.
+/// until the transaction is reshared, and only a share of the latest generation counts. Returns the number of transactions.
 pub fn check_holders(cluster: &LocalCluster, records: &[Record]) -> anyhow::Result<usize> {
     let (mut certificates, mut excused) = (BTreeMap::new(), BTreeSet::new());
     for record in records {
         match &record.event {
             Event::Certificate { position, certificate, .. } => {
-                certificates.insert(position, certificate);
+                certificates.insert(*position, certificate);
             }
             Event::Fault(Fault::DiskLoss(name) | Fault::Byzantine(name)) => {
                 excused.insert(name);
@@ -76,23 +81,27 @@ pub fn check_holders(cluster: &LocalCluster, records: &[Record]) -> anyhow::Resu
     }
     let auditors: Vec<_> =
         cluster.nodes().iter().filter(|node| node.role == Role::Auditor).collect();
-    let positions = run_in_parallel(&auditors, |node| list_readable_positions(node))?;
-    let positions_by_auditor: BTreeMap<_, _> =
-        auditors.iter().map(|node| &node.name).zip(positions).collect();
-    let mut latest_committees = BTreeMap::new();
+    let shares = run_in_parallel(&auditors, |node| list_readable_shares(node))?;
+    let shares_by_auditor: BTreeMap<_, _> =
+        auditors.iter().map(|node| &node.name).zip(shares).collect();
+    let mut latest_rows = BTreeMap::new();
     RecordReader::new(cluster, &[])?.read_records(|stored| {
-        latest_committees.insert(stored.info.position, stored.info.committee);
+        latest_rows.insert(stored.info.position, (stored.info.committee, stored.info.generation));
         Ok(())
     })?;
-    for (position, certificate) in &certificates {
+    for (&position, certificate) in &certificates {
         let get_name = |(_, id)| cluster.network().get_name(NodeId::Auditor(id)).to_string();
-        let committee = match latest_committees.get(position) {
-            Some(committee) => committee.seats().map(get_name).collect(),
-            None => certificate.claims.committee.to_vec(),
+        let (committee, min_generation) = match latest_rows.get(&position) {
+            Some(&(committee, generation)) => {
+                (committee.seats().map(get_name).collect(), generation)
+            }
+            None => (certificate.claims.committee.to_vec(), 0),
         };
-        let holders = committee.iter().filter(|name| {
-            let positions = positions_by_auditor.get(name);
-            excused.contains(name) || positions.is_some_and(|all| all.contains(position))
+        let is_stored = |shares: &BTreeSet<_>| {
+            shares.range((position, min_generation)..=(position, u64::MAX)).next().is_some()
+        };
+        let holders = (committee.iter()).filter(|name| {
+            excused.contains(name) || shares_by_auditor.get(name).is_some_and(is_stored)
         });
         let holders: Vec<_> = holders.collect();
         ensure!(
