@@ -15,6 +15,8 @@ use crate::{Invariant, Simulation};
 
 /// How long jobs may take after the last fault. A liar can cost each of many attempts a timeout.
 const JOB_TIMEOUT_MS: u64 = 300_000;
+/// The same while a re-audit runs. An abort names no liar, so each one tries several committees.
+const REAUDIT_TIMEOUT_MS: u64 = 900_000;
 /// How long a run lasts beyond the point at which it requires nothing more of the jobs.
 const GRACE_PERIOD_MS: u64 = 20_000;
 const POLL_INTERVAL_MS: u64 = 1000;
@@ -28,8 +30,6 @@ impl Simulation {
     /// Waits until the jobs have done all that the bounds promise.
     pub(crate) fn wait_for_jobs(&mut self) {
         let start_ms = self.now_ms();
-        let timeout_ms =
-            if self.config.planted_bug.is_some() { GRACE_PERIOD_MS } else { JOB_TIMEOUT_MS };
         loop {
             let (rows, elapsed_ms) = (self.list_rows(), self.now_ms() - start_ms);
             let is_within_bounds = self.is_within_bounds(&rows);
@@ -37,6 +37,12 @@ impl Simulation {
             let finding = (self.find_stale_row())
                 .or_else(|| self.find_unrestored_row(&rows))
                 .or(unfinished.clone().filter(|_| is_within_bounds));
+            let has_reaudit = self.get_status().reaudits.iter().any(|it| !it.pending.is_empty());
+            let timeout_ms = match finding {
+                _ if self.config.planted_bug.is_some() => GRACE_PERIOD_MS,
+                Some((Invariant::JobsFinish, _)) if has_reaudit => REAUDIT_TIMEOUT_MS,
+                _ => JOB_TIMEOUT_MS,
+            };
             match finding {
                 Some((invariant, description)) if elapsed_ms >= timeout_ms => {
                     return self.report_violation(invariant, description);
@@ -184,18 +190,12 @@ impl Simulation {
 
     fn find_unfinished_job(&self) -> Option<Finding> {
         let status = self.get_status();
-        // A re-audit of few rows cannot identify a liar, and draws a committee a minute to avoid it.
-        let has_spare_firms = self.count_firms(|id| self.is_active(id))
-            >= PROMISED_COMMITTEE_SIZE + 3 * self.count_firms(|id| !self.is_honest_in_jobs(id));
         let is_leaving = |id| !self.is_active(id);
         let findings = [
             (status.campaigns.iter().any(|it| it.end_time_ms.is_none()), "a campaign"),
             (status.checkpoints.end_position < status.positions.end, "a checkpoint"),
             (!status.checkpoints.closing_dates.is_empty(), "a day close"),
-            (
-                has_spare_firms && status.reaudits.iter().any(|it| !it.pending.is_empty()),
-                "a re-audit",
-            ),
+            (status.reaudits.iter().any(|it| !it.pending.is_empty()), "a re-audit"),
             (
                 self.network().auditors().filter(|&id| self.is_honest_in_jobs(id)).any(is_leaving),
                 "a drain",
