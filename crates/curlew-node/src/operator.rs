@@ -18,6 +18,8 @@ use crate::session::LedgerSession;
 
 /// How often approvals and uploads are repeated until they take effect.
 const RESUBMISSION_INTERVAL_MS: u64 = 5000;
+/// How long after its end a refresh is the one that a firm outside its quorum means.
+const LATE_REFRESH_PERIOD_MS: u64 = 24 * 3_600_000;
 
 /// A session with the operator keys of one or more firms.
 ///
@@ -97,16 +99,27 @@ impl Session {
         }
     }
 
-    /// Returns whether `motion` has passed among the ledger's recent decisions. A ledger node's
+    /// Returns the latest of the ledger's recent decisions on `motion`, if it passed. A ledger node's
     /// status only locates the decision, which is then read from its certified block.
-    pub async fn has_passed(&mut self, motion: &Motion) -> bool {
+    pub async fn find_passed(&mut self, motion: &Motion) -> Option<Decision> {
         let (status, digest) = (self.ledger.get_status().await, motion.compute_digest());
-        let Some(hint) = status.decisions.iter().rfind(|decision| decision.motion == digest) else {
-            return false;
-        };
+        let hint = status.decisions.iter().rfind(|decision| decision.motion == digest)?;
         let blocks = self.ledger.get_custody_blocks(hint.height.saturating_sub(1)).await;
         let mut decisions = blocks.iter().filter_map(|block| find_decision(&block.result, digest));
-        decisions.any(|decision| decision.result.is_ok())
+        decisions.rfind(|decision| decision.result.is_ok()).cloned()
+    }
+
+    /// Returns the campaign of a recent refresh that passed without this session's firms, unless a
+    /// firm has since proposed the next one. A late approval would count toward that next one.
+    pub async fn find_missed_refresh(&mut self) -> Option<u64> {
+        let decision = self.find_passed(&Motion::Refresh).await?;
+        let (status, id) = (self.ledger.get_status().await, decision.result.ok()??);
+        let campaign = status.campaigns.iter().find(|campaign| campaign.id.0 == id)?;
+        let is_recent = (campaign.end_time_ms)
+            .is_none_or(|end_ms| status.time_ms.saturating_sub(end_ms) < LATE_REFRESH_PERIOD_MS);
+        let has_approved = self.approvers.iter().any(|(firm, _)| decision.firms.contains(firm));
+        let is_proposed = status.pending_motions.iter().any(|(it, _)| *it == decision.motion);
+        (is_recent && !has_approved && !is_proposed).then_some(id)
     }
 
     /// Uploads `policy`, approves it as the next version for each firm, and returns its version once

@@ -60,6 +60,10 @@ struct DiskState {
     counter: DiskCounter,
     /// The block that recorded the latest finding.
     height: u64,
+    /// The block that recorded the latest start, and the count that it was checked with.
+    start: Option<(u64, u64)>,
+    /// Whether a report of the previous process, ordered after that start, had a higher count.
+    has_unrecorded_loss: bool,
     /// The earliest time of the next finding.
     due_ms: u64,
     /// The interval after the latest loss or damage, and its end. Only another one waits for that.
@@ -85,6 +89,36 @@ impl Disks {
         let known = &mut self.0.entry(auditor).or_default().counter;
         if counter.incarnation == known.incarnation {
             known.count = known.count.max(counter.count);
+        }
+    }
+
+    /// Records the counter in a report of the block at `height`. A process counts only after it has
+    /// seen its start recorded, so a higher count from before that block shows an old disk.
+    pub(super) fn record_report(&mut self, auditor: AuditorId, height: u64, counter: DiskCounter) {
+        let state = self.0.entry(auditor).or_default();
+        let incarnation = state.counter.incarnation;
+        let is_ahead = |&mut (start_height, count): &mut (u64, u64)| {
+            height < start_height && counter.incarnation == incarnation && counter.count > count
+        };
+        state.has_unrecorded_loss |= state.start.take_if(is_ahead).is_some();
+        self.record_counter(auditor, counter);
+    }
+
+    /// Repairs the losses that late reports have shown.
+    pub(super) fn record_late_losses(
+        &mut self,
+        context: &mut Context<'_>,
+        resharing: &mut Resharing,
+    ) {
+        let now = context.now;
+        for (&auditor, state) in &mut self.0 {
+            if state.has_unrecorded_loss && now.time_ms >= state.repair_due_ms {
+                state.has_unrecorded_loss = false;
+                state.delay_after_repair(now.time_ms);
+                if !resharing.losses.is_permanent(auditor) {
+                    resharing.record_loss(context, vec![auditor], now.height);
+                }
+            }
         }
     }
 
@@ -119,7 +153,7 @@ impl Disks {
                     resharing.record_loss(context, vec![auditor], now.height);
                     state.delay_after_repair(now.time_ms);
                 }
-                state.counter = *counter;
+                (state.counter, state.start) = (*counter, Some((now.height, counter.count)));
             }
             DiskFinding::Damage(positions) => {
                 resharing.record_damage(context, auditor, positions.clone());

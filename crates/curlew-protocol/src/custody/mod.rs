@@ -190,9 +190,14 @@ impl Custody {
         !self.jobs.is_empty()
     }
 
-    /// Records the `counter` in a report of `auditor`.
-    pub(crate) fn record_disk_counter(&mut self, auditor: AuditorId, counter: DiskCounter) {
-        self.services.disks.record_counter(auditor, counter);
+    /// Records the `counter` in the report that `auditor` made at the block of `height`.
+    pub(crate) fn record_disk_counter(
+        &mut self,
+        auditor: AuditorId,
+        height: u64,
+        counter: DiskCounter,
+    ) {
+        self.services.disks.record_report(auditor, height, counter);
     }
 
     /// Records that some accepted transactions in `positions` have only 6 holders.
@@ -231,6 +236,7 @@ impl Custody {
             for report in entries.disk_reports {
                 services.disks.apply_report(context, &mut services.resharing, report);
             }
+            services.disks.record_late_losses(context, &mut services.resharing);
             for approval in entries.approvals {
                 services.apply_approval(context, approval);
             }
@@ -306,7 +312,8 @@ impl Services {
         if self.motions.add_approval(context, &approval) {
             let (motion, height) = (approval.motion.compute_digest(), context.now.height);
             let result = self.apply_motion(context, approval.motion);
-            let decision = Decision { motion, height, result };
+            let firms = self.motions.list_approvers(context, motion);
+            let decision = Decision { motion, height, firms, result };
             context.emit(CustodyEvent::Decided(decision.clone()));
             self.motions.record_decision(decision);
         }

@@ -61,6 +61,8 @@ pub struct Decision {
     pub motion: Digest,
     /// The block that completed the quorum.
     pub height: u64,
+    /// The firms of the quorum, in ascending order.
+    pub firms: Vec<FirmId>,
     /// The identifier of the work that the motion started, if any, or why the ledger refused it.
     pub result: Result<Option<u64>, String>,
 }
@@ -103,7 +105,7 @@ impl Motions {
             height: approval.height,
             time_ms: now.time_ms,
         });
-        self.count_approvals(context, motion) >= context.network.firm_quorum()
+        self.list_approvers(context, motion).len() >= context.network.firm_quorum()
     }
 
     pub(super) fn record_decision(&mut self, decision: Decision) {
@@ -127,9 +129,11 @@ impl Motions {
         firms.into_iter().collect()
     }
 
-    fn count_approvals(&self, context: &Context<'_>, motion: Digest) -> usize {
-        let pending = context.network.firms().filter_map(|firm| self.approvals.get(&firm));
-        pending.flatten().filter(|approval| approval.motion == motion).count()
+    pub(super) fn list_approvers(&self, context: &Context<'_>, motion: Digest) -> Vec<FirmId> {
+        let has_approved = |firm: &FirmId| {
+            self.approvals.get(firm).into_iter().flatten().any(|it| it.motion == motion)
+        };
+        context.network.firms().filter(has_approved).collect()
     }
 
     fn expire_approvals(&mut self, now_ms: u64) {

@@ -244,7 +244,7 @@ impl Ledger {
     }
 
     fn apply_report(&mut self, report: &Report, reported: &mut ReportedBatches) {
-        self.state.custody.record_disk_counter(report.auditor, report.disk_counter);
+        self.state.custody.record_disk_counter(report.auditor, report.height, report.disk_counter);
         let State { batches, suspensions, now, next_position, .. } = &mut self.state;
         suspensions.record_report(report.auditor, report.height, *now);
         for acknowledgement in &report.acknowledgements {

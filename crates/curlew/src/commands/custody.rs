@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use clap::{Arg, Args, Subcommand};
+use curlew_node::session::wait_for_response;
 use curlew_protocol::custody::reaudit::ReauditStatus;
 use curlew_protocol::custody::reshare::{CampaignStatus, Purpose};
 use curlew_protocol::custody::{Motion, Schedule};
@@ -143,7 +144,13 @@ impl ScheduleOptions {
 
 pub async fn run_refresh(arguments: ChangeArguments, format: Format) -> anyhow::Result<()> {
     let mut operators = arguments.operators.connect_operators().await?;
-    let first_id = operators.approve_motion(Motion::Refresh).await?.unwrap_or_default();
+    let first_id = match wait_for_response(operators.session.find_missed_refresh()).await? {
+        Some(id) => {
+            eprintln!("refresh {id} already has its quorum, so this approval is not needed");
+            id
+        }
+        None => operators.approve_motion(Motion::Refresh).await?.unwrap_or_default(),
+    };
     // A later refresh replaces one that is running.
     let is_selected = |it: &CampaignStatus| it.purpose == Purpose::Refresh && it.id.0 >= first_id;
     let campaigns = follow_campaigns(&mut operators, arguments.wait, is_selected, |_| true).await?;

@@ -144,7 +144,7 @@ async fn fetch_certificate(arguments: CertificateArguments) -> anyhow::Result<Da
 pub async fn close_day(mut operators: Operators, date: SettlementDate) -> anyhow::Result<()> {
     // A firm's approval after the quorum would open a second motion, which never passes.
     let motion = Motion::CloseDay(date);
-    if !wait_for_response(operators.session.has_passed(&motion)).await? {
+    if wait_for_response(operators.session.find_passed(&motion)).await?.is_none() {
         operators.approve_motion(motion).await?;
     }
     let _spinner = progress::create_spinner("waiting for the day's verdicts");

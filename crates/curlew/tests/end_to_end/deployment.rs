@@ -127,6 +127,10 @@ fn separately_initialized_parties_audit_payments_and_change_the_roster() {
             .into_iter()
             .for_each(|mut it| assert!(it.0.wait().unwrap().success(), "{command}"));
     };
+    approve(quorum, "refresh");
+    approve(late_firms, "refresh");
+    let status = workspace.run_offline("status --config f02/operators/f02.toml").expect_json();
+    assert_eq!(status["pending_motions"], serde_json::json!([]));
     let addresses = format!("--ledger 127.0.0.1:{} --auditor 127.0.0.1:{}", port - 5, port - 2);
     workspace
         .run_offline(&format!("init firm f08 --directory f08 --listen-ip 127.0.0.1 {addresses}"))

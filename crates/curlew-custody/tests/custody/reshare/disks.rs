@@ -9,6 +9,7 @@ use curlew_custody::vault::{Change, Vault};
 use curlew_protocol::custody::reshare::ReshareEvent;
 use curlew_protocol::custody::{CustodyEvent, DiskCounter, DiskFinding, DiskReport, JobId};
 use curlew_protocol::entry::EntryBody;
+use curlew_protocol::report::Report;
 use curlew_protocol::{AuditorId, NodeId};
 use curlew_rules::MemberId;
 use curlew_sim::{DiskState, Fault, FaultId, Simulation};
@@ -146,6 +147,24 @@ fn acknowledgement_that_is_ordered_after_the_disk_check_does_not_count() {
     network.wait_for_event(|event| matches!(event, ReshareEvent::Committed(_)));
     assert_repaired(&mut network, 1..31);
     assert_eq!(count_losses(&network.simulation), 0);
+}
+
+#[test]
+fn report_that_is_ordered_after_the_disk_check_still_shows_an_old_disk() {
+    let mut network = Network::start(9, 30);
+    let simulation = &mut network.simulation;
+    let height = simulation.blocks().len() as u64;
+    restart_auditor(simulation, DiskState::Current, 2000);
+    let DiskFinding::Start(start) = list_recorded(simulation).remove(1).finding else { panic!() };
+    for (extra_count, expected) in [(0, 0), (1, 1), (2, 1)] {
+        let disk_counter = DiskCounter { count: start.count + extra_count, ..start };
+        let (acknowledgements, votes) = Default::default();
+        let report = Report { auditor: AUDITOR, height, disk_counter, acknowledgements, votes };
+        simulation.add_entry(simulation.fixture().sign_entry(EntryBody::Report(report)));
+        simulation.run_for(2000);
+        assert_eq!(count_losses(simulation), expected);
+    }
+    assert_repaired(&mut network, 1..31);
 }
 
 #[test]
