@@ -9,7 +9,7 @@ use curlew_protocol::custody::checkpoint::Completion;
 use curlew_protocol::custody::day::DayEvent;
 use curlew_protocol::custody::reshare::{Commit, ReshareEvent};
 use curlew_protocol::custody::{CustodyEvent, JobId, TOTALS_START};
-use curlew_protocol::{AuditorId, Draw};
+use curlew_protocol::{AuditorId, Draw, NodeId};
 
 use crate::{Invariant, Simulation, reconstruct};
 
@@ -29,6 +29,8 @@ pub(crate) struct Generations {
     /// The honest shares of the first generation of each row, as its record and then its flow.
     first_shares: BTreeMap<u64, BTreeMap<Seat, Vec<Extension>>>,
     spent_keys: BTreeSet<u64>,
+    /// The rows that have moved from fewer than 4 honest holders. A liar could strand them until then.
+    pub rescued: BTreeSet<u64>,
     /// The flows below this position are erased.
     pub flow_start: u64,
     /// The running jobs, with the blocks that started them.
@@ -162,6 +164,14 @@ impl Simulation {
                 self.report_violation(Invariant::RecordsPreserved, description);
                 continue;
             };
+            let is_true_holder = |&&id: &&AuditorId| {
+                self.is_honest_in_jobs(id)
+                    && self.network().is_current(NodeId::Auditor(id))
+                    && self.auditors[usize::from(id.0)].distrusted_height <= previous.height
+            };
+            if previous.holders.iter().filter(is_true_holder).count() < PROMISED_THRESHOLD {
+                self.generations.rescued.insert(position);
+            }
             if unverified.contains(&position) {
                 self.check_unverified_row(position, &previous);
             }

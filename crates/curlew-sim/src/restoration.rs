@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_api::HolderCounts;
 use curlew_custody::vault::Row;
-use curlew_history::{Event as HistoryEvent, PROMISED_COMMITTEE_SIZE, PROMISED_THRESHOLD};
+use curlew_history::{
+    Event as HistoryEvent, PROMISED_COMMITTEE_SIZE, PROMISED_THRESHOLD, VERDICT_TIMEOUT_MS,
+};
 use curlew_protocol::byzantine::AuditorBehaviour;
 use curlew_protocol::gateway::holders::HolderReader;
 use curlew_protocol::roster::Status;
@@ -15,7 +17,7 @@ use crate::{Invariant, Simulation};
 
 /// How long jobs may take after the last fault. A liar can cost each of many attempts a timeout.
 const JOB_TIMEOUT_MS: u64 = 300_000;
-/// The same while a re-audit runs. An abort names no liar, so each one tries several committees.
+/// The limit if re-audits extend that. An abort names no liar, so they go on moving rows for long.
 const REAUDIT_TIMEOUT_MS: u64 = 900_000;
 /// How long a run lasts beyond the point at which it requires nothing more of the jobs.
 const GRACE_PERIOD_MS: u64 = 20_000;
@@ -29,7 +31,7 @@ type Finding = (Invariant, String);
 impl Simulation {
     /// Waits until the jobs have done all that the bounds promise.
     pub(crate) fn wait_for_jobs(&mut self) {
-        let start_ms = self.now_ms();
+        let (start_ms, mut reaudit_end_ms) = (self.now_ms(), 0);
         loop {
             let (rows, elapsed_ms) = (self.list_rows(), self.now_ms() - start_ms);
             let is_within_bounds = self.is_within_bounds(&rows);
@@ -38,10 +40,10 @@ impl Simulation {
                 .or_else(|| self.find_unrestored_row(&rows))
                 .or(unfinished.clone().filter(|_| is_within_bounds));
             let has_reaudit = self.get_status().reaudits.iter().any(|it| !it.pending.is_empty());
-            let timeout_ms = match finding {
-                _ if self.config.planted_bug.is_some() => GRACE_PERIOD_MS,
-                Some((Invariant::JobsFinish, _)) if has_reaudit => REAUDIT_TIMEOUT_MS,
-                _ => JOB_TIMEOUT_MS,
+            reaudit_end_ms = if has_reaudit { elapsed_ms } else { reaudit_end_ms };
+            let timeout_ms = match self.config.planted_bug {
+                Some(_) => GRACE_PERIOD_MS,
+                None => (reaudit_end_ms + JOB_TIMEOUT_MS).min(REAUDIT_TIMEOUT_MS),
             };
             match finding {
                 Some((invariant, description)) if elapsed_ms >= timeout_ms => {
@@ -58,15 +60,19 @@ impl Simulation {
 
     /// Records the holder counts of an honest gateway, if every row had to return to 7 holders.
     pub(crate) fn record_holder_counts(&mut self) {
-        // The gateway is up to a few blocks behind the commit that the checks have seen.
-        self.run_for(if self.generations.is_within_bounds { 3000 } else { 0 });
+        // Byzantine ledger nodes can keep the gateway behind the commit that the checks have seen.
+        let (member, height) = (self.list_honest_members()[0], self.blocks().len() as u64);
+        let timeout_ms = if self.generations.is_within_bounds { VERDICT_TIMEOUT_MS } else { 0 };
+        self.run_until(timeout_ms, |it| {
+            it.get_gateway(member).is_some_and(|it| it.height() >= height)
+        });
         let is_idle = self.find_unfinished_job().is_none()
             && self.find_unrestored_row(&self.list_rows()).is_none();
         if self.generations.is_within_bounds
             && is_idle
             && self.config.schedule.refresh_interval_ms.is_none()
         {
-            let index = self.get_index(self.list_honest_members()[0]);
+            let index = self.get_index(member);
             let reader = HolderReader::new(&index, self.network(), &BTreeSet::new());
             let histogram = reader
                 .and_then(|mut it| it.count_holders(0..u64::MAX, 0, 1))

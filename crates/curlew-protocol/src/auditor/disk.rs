@@ -11,7 +11,8 @@ const RETRY_INTERVAL_MS: u64 = 1000;
 
 #[derive(Default)]
 pub(super) struct DiskReporter {
-    /// The store's durable counter.
+    /// The store's durable counter, or the default until the ledger has checked it. The ledger takes
+    /// any other counter from before its check for that of an earlier process.
     pub(super) counter: DiskCounter,
     /// The finding that the ledger has yet to record.
     pending: Option<DiskFinding>,
@@ -40,13 +41,15 @@ impl Auditor {
     /// it until [`Self::poll_recorded_finding`] returns the start. `nonce` is random.
     pub fn start_disk_check(&mut self, counter: DiskCounter, nonce: u64) {
         let pending = Some(DiskFinding::Start(counter));
-        self.disk = DiskReporter { counter, pending, nonce, ..DiskReporter::default() };
+        self.disk = DiskReporter { pending, nonce, ..DiskReporter::default() };
     }
 
     /// Handles a new durable value of the store's counter.
     pub fn handle_disk_counter(&mut self, counter: DiskCounter) {
-        self.schedule.is_progress_due |= counter != self.disk.counter;
-        self.disk.counter = counter;
+        if self.disk.is_checked() {
+            self.schedule.is_progress_due |= counter != self.disk.counter;
+            self.disk.counter = counter;
+        }
     }
 
     /// Reports corrupt rows at `positions`. The call has no effect until

@@ -146,7 +146,7 @@ pub async fn run_refresh(arguments: ChangeArguments, format: Format) -> anyhow::
     let mut operators = arguments.operators.connect_operators().await?;
     let first_id = match wait_for_response(operators.session.find_missed_refresh()).await? {
         Some(id) => {
-            eprintln!("refresh {id} already has its quorum, so this approval is not needed");
+            print_notice!("refresh {id} already has its quorum, so this approval is not needed");
             id
         }
         None => operators.approve_motion(Motion::Refresh).await?.unwrap_or_default(),

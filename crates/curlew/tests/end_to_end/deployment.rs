@@ -129,7 +129,8 @@ fn separately_initialized_parties_audit_payments_and_change_the_roster() {
     };
     approve(quorum, "refresh");
     approve(late_firms, "refresh");
-    let status = workspace.run_offline("status --config f02/operators/f02.toml").expect_json();
+    let arguments = "status --config f02/operators/f02.toml --output json";
+    let status = workspace.run_offline(arguments).expect_json();
     assert_eq!(status["pending_motions"], serde_json::json!([]));
     let addresses = format!("--ledger 127.0.0.1:{} --auditor 127.0.0.1:{}", port - 5, port - 2);
     workspace

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_protocol::AuditorId;
+use curlew_protocol::custody::checkpoint::{CheckpointPost, Failure};
 use curlew_protocol::custody::reshare::ResharePost;
 use curlew_protocol::custody::{Motion, PostBody};
 use curlew_sim::{Config, JobBehaviour, JobLiar};
@@ -102,6 +103,21 @@ fn second_liar_is_left_out_however_many_strikes_the_first_has() {
     spoil_dealings(&mut harness, &[LIAR, AuditorId(1)]);
     harness.wait_until(|harness| !harness.reports.is_empty());
     assert!(harness.list_attempts().len() <= 28);
+}
+
+#[test]
+fn false_accuser_loses_its_seat_although_only_one_firm_can_be_spared() {
+    let mut harness = Harness::start(create_config(1, 8));
+    harness.pay_total(DAILY_LIMIT + 1);
+    harness.simulation.set_post_filter(|post| {
+        if (post.auditor, &post.body) == (LIAR, &PostBody::Checkpoint(CheckpointPost::Frozen)) {
+            let failure = Failure::Suspects(vec![AuditorId(0)]);
+            post.body = PostBody::Checkpoint(CheckpointPost::Abort(failure));
+        }
+        true
+    });
+    assert!(!harness.close_day(DATE)[&GROUP].exposure);
+    assert_eq!(harness.list_attempts().len(), 2);
 }
 
 #[test]

@@ -116,7 +116,12 @@ impl Blame {
             involved.extend(named.chain([accuser]));
         }
         self.add_strikes(network.auditors().filter(|auditor| dealers.contains(auditor)));
-        self.add_member_strikes(network.auditors().filter(|auditor| involved.contains(auditor)));
+        let others = network.auditors().filter(|id| involved.contains(id) && !dealers.contains(id));
+        self.add_member_strikes(others);
+        // The accuser loses a tie, because its exclusion needs no repair.
+        for accuser in accusers.iter().filter(|&id| !list_named(id).is_empty()) {
+            self.member_strikes.entry(*accuser).and_modify(|weight| *weight += 1);
+        }
         members
             .iter()
             .for_each(|&id| *self.committee_strikes.entry(id).or_default() += STRIKE_WEIGHT);
@@ -137,7 +142,12 @@ impl Blame {
             strikes if 2 * strikes > most_strikes => strikes,
             _ => 0,
         };
-        remove_worst(network, self.hint_count, ready, MAX_LYING_FIRM_COUNT, get_score)
+        // Where few firms can be spared, a false accuser must not keep its seat by having the
+        // accused left out.
+        let most_named = (self.member_strikes.iter().max_by_key(|&(_, weight)| weight))
+            .filter(|_| self.guess.is_none())
+            .map(|(&auditor, _)| auditor);
+        remove_worst(network, self.hint_count, ready, most_named, MAX_LYING_FIRM_COUNT, get_score)
     }
 
     /// Returns the `participants` from which the next committee is drawn.
@@ -149,7 +159,7 @@ impl Blame {
     ) -> BTreeSet<AuditorId> {
         // A strike counts against the whole firm, or each of its auditors could fail one attempt.
         let mut firm_strikes = BTreeMap::<_, u32>::new();
-        for (&auditor, &count) in self.strikes.iter().chain(&self.member_strikes) {
+        for (&auditor, &count) in &self.member_strikes {
             *firm_strikes.entry(network.get_firm(auditor)).or_default() += count;
         }
         let get_score = |auditor| {
@@ -164,7 +174,7 @@ impl Blame {
                 + STRIKE_WEIGHT * u32::from(suspended.contains(&auditor))
                 + u32::from(was_suspect)
         };
-        remove_worst(network, self.hint_count, participants, usize::MAX, get_score)
+        remove_worst(network, self.hint_count, participants, None, usize::MAX, get_score)
     }
 
     /// The auditors with the most strikes of each kind. Mere membership of a failed committee counts
@@ -189,6 +199,7 @@ impl Blame {
         }
         for auditor in auditors {
             *self.strikes.entry(auditor).or_default() += STRIKE_WEIGHT;
+            *self.member_strikes.entry(auditor).or_default() += STRIKE_WEIGHT;
             self.guess = None;
         }
     }
@@ -226,11 +237,13 @@ pub(super) fn count_drawable_firms(
 }
 
 /// Removes the `auditors` with the highest positive scores, from at most `max_firm_count` firms,
-/// as long as enough firms for a committee remain. `tie_seed` orders firms with equal scores.
+/// as long as enough firms for a committee remain without `unseated`. `tie_seed` orders firms with
+/// equal scores.
 fn remove_worst(
     network: &Network,
     tie_seed: u64,
     mut auditors: BTreeSet<AuditorId>,
+    unseated: Option<AuditorId>,
     max_firm_count: usize,
     get_score: impl Fn(AuditorId) -> u32,
 ) -> BTreeSet<AuditorId> {
@@ -242,7 +255,7 @@ fn remove_worst(
     let mut affected_firms = BTreeSet::new();
     for auditor in ranking {
         let firm = network.get_firm(auditor);
-        let others = auditors.iter().copied().filter(|&other| other != auditor);
+        let others = auditors.iter().copied().filter(|&it| it != auditor && Some(it) != unseated);
         if (affected_firms.len() < max_firm_count || affected_firms.contains(&firm))
             && count_drawable_firms(network, others) >= COMMITTEE_SIZE
         {

@@ -17,6 +17,8 @@ const MIN_RECEIVE_TIMEOUT_MS: u64 = 4000;
 const OMISSION_STRIKE_COUNT: u32 = 3;
 /// The consecutive attempts without a moved row after which a piece yields to other work.
 const STALL_FAILURE_COUNT: u32 = 4;
+/// No cycle of strategies has this length, so each of them gets long timeouts at times.
+const LONG_ATTEMPT_PERIOD: u32 = 5;
 
 /// Who takes part in an attempt.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,12 +51,18 @@ pub(super) struct Retries {
     pub(super) strategy: Strategy,
     pub(super) due_ms: u64,
     scores: BTreeMap<FirmId, Score>,
+    /// Whether the last attempt named a firm.
+    has_suspect: bool,
 }
 
 impl Retries {
-    /// It grows after attempts that moved nothing, in case the network is just slow.
+    /// It grows after attempts that moved nothing, in case the network is just slow. Once that has
+    /// not helped against a named firm, most attempts are short again, since they hold a lock.
     pub(super) fn get_receive_timeout(&self) -> u64 {
-        MIN_RECEIVE_TIMEOUT_MS << self.failure_count.min(2)
+        let is_short = self.is_stalled()
+            && self.has_suspect
+            && !self.failure_count.is_multiple_of(LONG_ATTEMPT_PERIOD);
+        MIN_RECEIVE_TIMEOUT_MS << if is_short { 0 } else { self.failure_count.min(2) }
     }
 
     /// Whether every strategy has had its turn without effect.
@@ -75,6 +83,7 @@ impl Retries {
         // A stalled piece leaves its range unlocked for at least half of the time.
         let min_delay_ms = if self.is_stalled() { progress.duration_ms } else { 0 };
         self.due_ms = now_ms + compute_retry_delay_ms(self.failure_count / 2).max(min_delay_ms);
+        self.has_suspect = !progress.named_firms.is_empty();
         for (&firm, &reporter_count) in &progress.named_firms {
             let prior = Score { strike_count: count_prior_strikes(firm), reporter_count: 0 };
             let score = self.scores.entry(firm).or_insert(prior);
