@@ -14,6 +14,9 @@ pub(super) struct DiskReporter {
     /// The store's durable counter, or the default until the ledger has checked it. The ledger takes
     /// any other counter from before its check for that of an earlier process.
     pub(super) counter: DiskCounter,
+    /// The counter of the start, until the ledger has checked it and the store has passed it. An
+    /// acknowledgement before that would not tell this disk from a copy without the shares.
+    start_counter: Option<DiskCounter>,
     /// The finding that the ledger has yet to record.
     pending: Option<DiskFinding>,
     nonce: u64,
@@ -26,6 +29,10 @@ impl DiskReporter {
     /// Whether the ledger has checked the counter that the store was opened with.
     pub(super) fn is_checked(&self) -> bool {
         !matches!(self.pending, Some(DiskFinding::Start(_)))
+    }
+
+    pub(super) fn may_acknowledge(&self) -> bool {
+        self.start_counter.is_none()
     }
 
     pub(super) fn handle_event(&mut self, report: &DiskReport) {
@@ -41,15 +48,24 @@ impl Auditor {
     /// it until [`Self::poll_recorded_finding`] returns the start. `nonce` is random.
     pub fn start_disk_check(&mut self, counter: DiskCounter, nonce: u64) {
         let pending = Some(DiskFinding::Start(counter));
-        self.disk = DiskReporter { pending, nonce, ..DiskReporter::default() };
+        self.disk = DiskReporter {
+            start_counter: Some(counter),
+            pending,
+            nonce,
+            ..DiskReporter::default()
+        };
     }
 
     /// Handles a new durable value of the store's counter.
     pub fn handle_disk_counter(&mut self, counter: DiskCounter) {
-        if self.disk.is_checked() {
-            self.schedule.is_progress_due |= counter != self.disk.counter;
-            self.disk.counter = counter;
+        if !self.disk.is_checked() {
+            return;
         }
+        if self.disk.start_counter.take_if(|start| counter != *start).is_some() {
+            self.schedule.pending.acknowledged.extend(self.batches.keys());
+        }
+        self.schedule.is_progress_due |= counter != self.disk.counter;
+        self.disk.counter = counter;
     }
 
     /// Reports corrupt rows at `positions`. The call has no effect until

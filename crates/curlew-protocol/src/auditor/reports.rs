@@ -13,6 +13,7 @@ const MAX_REPORT_ITEM_COUNT: usize = 512;
 impl Auditor {
     pub(super) fn send_reports(&mut self, now_ms: u64, due: &DueReport, is_progress_due: bool) {
         let mut acknowledgements: Vec<_> = (due.acknowledged.union(&due.retried))
+            .filter(|_| self.disk.may_acknowledge())
             .filter_map(|&batch| self.batches.get(&batch)?.create_acknowledgement(batch))
             .collect();
         let mut votes: Vec<_> = (due.voted.union(&due.retried))

@@ -1,8 +1,8 @@
 //! Notices that an auditor has come back with an empty or an old disk, or has found corruption.
 //!
 //! A store counts the commits that it acknowledges, and every report, and every post that
-//! acknowledges staged rows, carries the durable count. A restarted auditor stops counting, and joins
-//! no job, until the ledger has compared its count with the greatest one reported. An honest restart
+//! acknowledges staged rows, carries the durable count. A restarted auditor stops counting, and acknowledges
+//! nothing, until the ledger has compared its count with the greatest one reported. An honest restart
 //! therefore never shows a regression, and an old copy always does, however often it is restarted.
 
 use std::collections::BTreeMap;

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use curlew_custody::vault::{Change, Vault};
 use curlew_protocol::custody::reshare::ReshareEvent;
 use curlew_protocol::custody::{CustodyEvent, DiskCounter, DiskFinding, DiskReport, JobId};
-use curlew_protocol::entry::EntryBody;
+use curlew_protocol::entry::{Entry, EntryBody};
 use curlew_protocol::report::Report;
-use curlew_protocol::{AuditorId, NodeId};
+use curlew_protocol::{AuditorId, NodeId, codec};
 use curlew_rules::MemberId;
 use curlew_sim::{DiskState, Fault, FaultId, Simulation};
 
@@ -190,6 +190,29 @@ fn restarts_under_load_are_never_a_loss() {
     }
     assert!(list_recorded(&network.simulation).len() > 10);
     assert_eq!(count_losses(&network.simulation), 0);
+}
+
+#[test]
+fn no_share_is_acknowledged_under_the_counter_of_the_start() {
+    let mut network = Network::start(10, 1);
+    let simulation = &mut network.simulation;
+    restart_auditor(simulation, DiskState::Current, 0);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| list_recorded(it).len() == 2));
+    // The ledger delays the check of this second start, while payments go on.
+    restart_auditor(simulation, DiskState::Current, 0);
+    let height = simulation.blocks().len();
+    simulation.run_for(200);
+    add_payments(simulation);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| list_recorded(it).len() == 3));
+    let DiskFinding::Start(start) = list_recorded(simulation).remove(2).finding else { panic!() };
+    let entries = simulation.blocks()[height..].iter().flat_map(|block| &block.entries);
+    let counters = entries.filter_map(|entry| match codec::decode(entry) {
+        Ok(Entry { body: EntryBody::Report(report), .. }) if report.auditor == AUDITOR => {
+            (!report.acknowledgements.is_empty()).then_some(report.disk_counter)
+        }
+        _ => None,
+    });
+    assert!(counters.min().unwrap() > start);
 }
 
 #[test]
