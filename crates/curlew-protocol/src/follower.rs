@@ -4,6 +4,7 @@
 //! No ledger node is trusted. A follower uses two at a time, so the failure of one causes no gap,
 //! and it rotates through all of them, so no pair can delay or censor it for long.
 
+mod blocks;
 mod sources;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -13,12 +14,12 @@ use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
 use curlew_proof::CompiledPolicy;
 use curlew_rules::{MemberId, Policy};
 
+pub use self::blocks::FollowedBlock;
 use self::sources::{SOURCE_COUNT, Sources};
-use crate::block::{BlockResult, CertifiedBlock, Event, PolicyId};
-use crate::codec::{self, Stored};
+use crate::block::PolicyId;
+use crate::codec;
 use crate::confirmation::{Confirmations, hash_block};
-use crate::entry::TransactionRecord;
-use crate::message::{FeedItem, Message, Outbox, Subscription};
+use crate::message::{Message, Outbox, Subscription};
 use crate::pacing::Now;
 use crate::roster_tracker::RosterTracker;
 use crate::{FirmId, Network, NodeId};
@@ -34,8 +35,6 @@ const STALL_TIMEOUT_MS: u64 = 400;
 const MAX_BLOCK_AGE_MS: u64 = 10_000;
 /// How long a ledger node is ignored after it sent something that fails verification.
 const BAN_DURATION_MS: u64 = 10_000;
-/// The most blocks that wait for their policy.
-const MAX_QUEUED_BLOCK_COUNT: usize = 1024;
 
 /// A policy version with its content.
 #[derive(Clone)]
@@ -52,18 +51,6 @@ impl LoadedPolicy {
         let policy = Policy::decode(content).ok().filter(|policy| policy.digest() == id.digest)?;
         Some(Self { id, compiled: Arc::new(CompiledPolicy::new(Arc::new(policy))) })
     }
-}
-
-/// A verified block.
-pub struct FollowedBlock {
-    /// The block.
-    pub block: Arc<CertifiedBlock>,
-    /// The network at the roster that the block's header names.
-    pub network: Arc<Network>,
-    /// Whether blocks before it were skipped.
-    pub follows_gap: bool,
-    /// If requested, the verified records of each of the member's batches in the block.
-    pub records: Vec<Vec<TransactionRecord>>,
 }
 
 /// The follower's state machine.
@@ -117,6 +104,11 @@ impl Follower {
     /// Allows skipping a long backlog of blocks below `height`.
     pub fn set_skip_limit(&mut self, height: u64) {
         self.skip_limit = height;
+    }
+
+    /// Lets a block wait `delay_ms` longer for confirmations, because the owner reads them that late.
+    pub(crate) fn set_input_delay(&mut self, delay_ms: u64) {
+        self.confirmations.input_delay_ms = delay_ms;
     }
 
     /// Requires each block to come with the records of `member`'s batches, or ends that.
@@ -360,52 +352,6 @@ impl Follower {
     fn resubscribe(&self, outbox: &mut Outbox) {
         let message = Message::Subscribe(Some(self.create_subscription()));
         self.sources.iter().for_each(|source| outbox.send(NodeId::Ledger(source), &message));
-    }
-
-    /// Returns `false` if the block is the next one and fails verification.
-    fn handle_block(&mut self, now_ms: u64, item: FeedItem<'_>, outbox: &mut Outbox) -> bool {
-        let height = item.height;
-        if self.create_subscription().get_start_height(height) != height
-            || self.queue.len() >= MAX_QUEUED_BLOCK_COUNT
-        {
-            return true;
-        }
-        let Some(followed) = self.verify_block(item) else { return false };
-        self.next_height = height + 1;
-        if followed.follows_gap {
-            self.skip_limit = 0;
-            self.resubscribe(outbox);
-        }
-        self.queue.push_back(followed);
-        self.backlog_count = u64::MAX;
-        self.last_block_ms = Some(now_ms);
-        self.stall_due_ms = None;
-        true
-    }
-
-    fn verify_block(&self, item: FeedItem<'_>) -> Option<FollowedBlock> {
-        let result = BlockResult::from_stored(item.result).ok()?;
-        let block = CertifiedBlock::new(result, item.signature);
-        let mut records = item.records.iter();
-        let has_records = block.result.events.iter().all(|event| match event {
-            Event::Ordered(batch) if Some(batch.member) == self.records_member => {
-                records.next().is_some_and(|records| batch.matches_records(records))
-            }
-            _ => true,
-        });
-        let (digest, (_, verifier)) =
-            (hash_block(item.result, &item.signature), self.beacon_key()?);
-        let is_valid = has_records
-            && block.result.header.height == item.height
-            && (self.confirmations.is_confirmed(self.network(), digest)
-                || block.verify(verifier).is_ok());
-        is_valid.then(|| FollowedBlock {
-            block: Arc::new(block),
-            // `poll_block` replaces it.
-            network: self.network().clone(),
-            follows_gap: item.height != self.next_height,
-            records: if self.records_member.is_some() { item.records } else { Vec::new() },
-        })
     }
 
     fn find_missing_policy(&self) -> Option<PolicyId> {

@@ -232,6 +232,7 @@ impl Auditor {
             // The block's events may replace or erase these records.
             self.store_deals(now_ms);
             self.lingers.record_block(now_ms, block.block.result.count_ordered());
+            self.follower.set_input_delay(2 * self.get_poll_interval(now_ms).as_millis() as u64);
             self.apply_block(&block);
             self.replay_early_deals(now_ms);
         }
