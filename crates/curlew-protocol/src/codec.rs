@@ -52,7 +52,14 @@ pub trait Stored<'a>: Serialize + Deserialize<'a> {
 
     /// Encodes the version and the record.
     fn to_stored(&self) -> Vec<u8> {
-        append(self, vec![Self::FORMAT_VERSION])
+        let mut buffer = Vec::with_capacity(1 + self.estimate_length());
+        buffer.push(Self::FORMAT_VERSION);
+        append(self, buffer)
+    }
+
+    /// The number of bytes that [`Self::to_stored`] reserves for the record.
+    fn estimate_length(&self) -> usize {
+        0
     }
 
     /// Decodes the output of [`Self::to_stored`].

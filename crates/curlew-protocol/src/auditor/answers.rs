@@ -1,13 +1,14 @@
 //! Exchanges answers with the other holders of each accepted transaction.
 
 use std::collections::BTreeMap;
+use std::iter::{from_fn, once};
 
+use curlew_proof::AnswerError;
 use tracing::warn;
 
-use super::Auditor;
-use super::shares::ShareSet;
+use super::{Auditor, AuditorStatistics};
 use crate::message::{Answer, MAX_REQUESTED_BATCH_COUNT, Message};
-use crate::{AuditorId, FirmId, IndexSet, NodeId};
+use crate::{AuditorId, FirmId, IndexSet, Network, NodeId};
 
 impl Auditor {
     /// Handles `answers` from their holder, or from the relay of the holder's firm.
@@ -21,52 +22,37 @@ impl Auditor {
         self.add_answers(None, answers.iter().map(|(firm, answer)| (*firm, answer)));
     }
 
-    /// Adds each answer for the seat of its firm.
+    /// Adds each answer for the seat of its firm. One batch's answers are usually consecutive.
     fn add_answers<'a>(
         &mut self,
         sender: Option<AuditorId>,
         answers: impl Iterator<Item = (FirmId, &'a Answer)>,
     ) {
         let mut answers = answers.peekable();
-        while let Some(&(_, first)) = answers.peek() {
-            let Some((&batch, tracked)) = self.batches.range_mut(..=first.position).next_back()
-            else {
-                answers.next();
+        while let Some(first @ (_, &Answer { position, .. })) = answers.next() {
+            let Some((&batch, tracked)) = self.batches.range_mut(..=position).next_back() else {
                 continue;
             };
             let accepted = tracked.get_accepted();
-            // One batch's answers are consecutive, and end no later than its last held transaction.
-            let held_end = tracked.shares.as_ref().map_or(0, ShareSet::get_index_limit);
-            let positions = batch..=first.position.max(batch + held_end.saturating_sub(1) as u64);
-            let mut evaluated_count = 0;
-            while let Some((firm, answer)) =
-                answers.next_if(|it| positions.contains(&it.1.position))
-            {
-                let (Some(shares), Ok(index)) =
-                    (&mut tracked.shares, usize::try_from(answer.position - batch))
-                else {
-                    continue;
-                };
+            let Some(shares) = &mut tracked.shares else { continue };
+            let positions = batch..batch + shares.get_index_limit() as u64;
+            let others =
+                from_fn(|| answers.next_if(|(_, next)| positions.contains(&next.position)));
+            for (firm, answer) in once(first).chain(others) {
+                let Ok(index) = usize::try_from(answer.position - batch) else { continue };
                 match shares.add_answer(&self.network, index, firm, &answer.bytes) {
-                    Ok(is_evaluated) => evaluated_count += u64::from(is_evaluated),
+                    Ok(true) => {
+                        self.statistics.evaluated_count += 1;
+                        self.schedule.pending.voted.insert(batch);
+                    }
                     // Under another proof root than the accepted one, honest answers fail too. A
                     // relayed answer does not show who altered it, but every auditor is the relay
                     // in turn.
                     Err((holder, error)) if Some(holder) == sender && accepted.contains(index) => {
-                        let count =
-                            self.statistics.invalid_answer_counts.entry(holder).or_default();
-                        *count += 1;
-                        if count.is_power_of_two() {
-                            let auditor = self.network.get_name(NodeId::Auditor(holder));
-                            warn!(auditor, position = answer.position, count, %error, "invalid answer");
-                        }
+                        self.statistics.count_invalid_answer(&self.network, holder, answer, error);
                     }
-                    Err(_) => {}
+                    Ok(false) | Err(_) => {}
                 }
-            }
-            if evaluated_count > 0 {
-                self.statistics.evaluated_count += evaluated_count;
-                self.schedule.pending.voted.insert(batch);
             }
         }
     }
@@ -123,6 +109,23 @@ impl Auditor {
         }
         if !answers.is_empty() {
             self.outbox.send(NodeId::Auditor(requester), &Message::Answers(answers));
+        }
+    }
+}
+
+impl AuditorStatistics {
+    fn count_invalid_answer(
+        &mut self,
+        network: &Network,
+        holder: AuditorId,
+        answer: &Answer,
+        error: AnswerError,
+    ) {
+        let count = self.invalid_answer_counts.entry(holder).or_default();
+        *count += 1;
+        if count.is_power_of_two() {
+            let auditor = network.get_name(NodeId::Auditor(holder));
+            warn!(auditor, position = answer.position, count, %error, "invalid answer");
         }
     }
 }

@@ -105,6 +105,10 @@ pub struct StoredShares<'a> {
 
 impl<'a> Stored<'a> for StoredShares<'a> {
     const FORMAT_VERSION: u8 = 1;
+
+    fn estimate_length(&self) -> usize {
+        self.shares.len() + 32 * self.transactions.len() + 384
+    }
 }
 
 pub(super) struct HeldShare {
@@ -112,11 +116,14 @@ pub(super) struct HeldShare {
     pub(super) committee: Committee,
     holding: Holding,
     terms: PublicTerms,
-    /// Present from the first answer of another holder until the outcome is known.
-    evaluation: Option<Box<Evaluation>>,
+    evaluation: Evaluation,
 }
 
 impl HeldShare {
+    fn new(index: usize, committee: Committee, terms: PublicTerms, holding: Holding) -> Self {
+        Self { index, committee, evaluation: Evaluation::new(&holding), holding, terms }
+    }
+
     /// `batch` is the first position of the share's batch.
     pub(super) fn to_answer(&self, batch: u64) -> Answer {
         Answer { position: batch + self.index as u64, bytes: self.holding.answer() }
@@ -154,8 +161,7 @@ impl ShareSet {
                 .map_err(|error| DealError::Share(position, error))?;
             commitment_leaves.push((index, entry::hash_leaf(terms, verified.commitment)));
             proof_leaves.push((index, verified.proof_leaf));
-            let holding = verified.holding;
-            shares.push(HeldShare { index, committee, holding, terms, evaluation: None });
+            shares.push(HeldShare::new(index, committee, terms, verified.holding));
         }
         // Both trees take their shape from the ledger's batch size, never from the gateway.
         merkle::compute_root(batch.size(), commitment_leaves, &deal.commitment_siblings)
@@ -178,8 +184,7 @@ impl ShareSet {
         let StoredShares { header, transactions, shares: mut bytes, .. } =
             StoredShares::from_stored(record)?;
         let shares = header.indices.iter().zip(transactions).map(|(index, (terms, committee))| {
-            let holding = Holding::read(&mut bytes).ok()?;
-            Some(HeldShare { index, committee, holding, terms, evaluation: None })
+            Some(HeldShare::new(index, committee, terms, Holding::read(&mut bytes).ok()?))
         });
         let shares = (shares.collect::<Option<Vec<_>>>())
             .filter(|shares| shares.len() == header.indices.len() && bytes.is_empty())
@@ -252,11 +257,8 @@ impl ShareSet {
         let Some((seat, holder)) = share.committee.seats().find(is_in_firm) else {
             return Ok(false);
         };
-        let evaluation =
-            share.evaluation.get_or_insert_with(|| Box::new(Evaluation::new(&share.holding)));
-        let outcome = evaluation.add_answer(seat, answer).map_err(|error| (holder, error))?;
+        let outcome = share.evaluation.add_answer(seat, answer).map_err(|error| (holder, error))?;
         let Some(outcome) = outcome else { return Ok(false) };
-        share.evaluation = None;
         self.outcomes.insert(index, outcome);
         Ok(true)
     }
