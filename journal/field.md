@@ -1,5 +1,7 @@
 # The field and its vector operations
 
+[proof-size.md](proof-size.md) has the later changes to the hashes and the kernels.
+
 ## Problem
 
 The main-path proof is the system's largest CPU cost, and most of it is inner products and hashing

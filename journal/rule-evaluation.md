@@ -1,5 +1,7 @@
 # Evaluating the rules on shares
 
+[proof-size.md](proof-size.md) continues this with the present proof.
+
 ## Problem
 
 Any 4 of 7 holders must compute the limit and sanctions verdicts without reconstruction. General MPC
