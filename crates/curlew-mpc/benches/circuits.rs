@@ -6,8 +6,9 @@ use std::time::Instant;
 use curlew_crypto::{COMMITTEE_SIZE, Element, Extension};
 use curlew_mpc::testing::{MemoryExchange, derive_randomness, run_parties};
 use curlew_mpc::{
-    INTEGER_LIMB_COUNT, Lanes, LimitInput, LimitTable, ScreeningList, Session, evaluate_exposure,
-    evaluate_integer_equalities, evaluate_limit, evaluate_sanctions,
+    AuthenticatedSum, INTEGER_LIMB_COUNT, Lanes, LimitInput, LimitTable, ScreeningList, Session,
+    evaluate_exposure, evaluate_integer_equalities, evaluate_limit, evaluate_sanctions,
+    verify_authenticators,
 };
 use curlew_rules::ScreeningKey;
 use rand::SeedableRng;
@@ -81,6 +82,21 @@ fn main() {
             .iter()
             .all(|result| *result == Ok(true))
     });
+    let groups = (COMMITTEE_SIZE, 1, GROUP_COUNT, [2 * MEMBER_COUNT; 2]);
+    for (name, (party_count, lane_count, sum_count, [word_count, max_word_count])) in [
+        ("authenticator, record of 2 keys", (AUDITOR_COUNT, 30_000, 1, [6, 26])),
+        ("authenticators, 280 groups of 40", groups),
+    ] {
+        let words = vec![Element::ZERO; word_count];
+        measure(name, party_count, lane_count, async |session| {
+            let sum =
+                AuthenticatedSum { words: &words, authenticator: Extension::ZERO, vector_count: 1 };
+            let sums =
+                Lanes::build(session.lane_count(), |_, sums| sums.extend(vec![sum; sum_count]));
+            let results = verify_authenticators(session, &sums, max_word_count).await;
+            results.iter().all(|result| result.is_ok_and(|matches| !matches.contains(&false)))
+        });
+    }
     measure("daily_exposure, 280 groups of 40", COMMITTEE_SIZE, 1, async |session| {
         let totals = vec![Extension::ZERO; GROUP_COUNT * MEMBER_COUNT];
         let results =

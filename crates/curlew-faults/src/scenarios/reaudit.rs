@@ -14,9 +14,16 @@ use serde::Deserialize;
 
 use crate::testbed::Testbed;
 
-/// Round 5 is in the circuit of `counterparty_limit`, and round 69 in that for added keys.
-pub const LIES: [&str; 5] =
-    ["wrong-shares", "tampered-round-5", "withheld-round-69", "false-posts", "withheld-posts"];
+/// Round 5 is in the authentication of reshared records, round 69 in the circuit of
+/// `counterparty_limit`, and round 133 in that for added keys.
+pub const LIES: [&str; 6] = [
+    "wrong-shares",
+    "tampered-round-5",
+    "tampered-round-69",
+    "withheld-round-133",
+    "false-posts",
+    "withheld-posts",
+];
 
 /// Each rank adds a debtor and a creditor of the workload to the list, 100 keys in all.
 const LISTED_RANKS: std::ops::Range<u64> = 10..60;
