@@ -41,6 +41,8 @@ No check on the shares does better: 6 points of a cubic can correct one error or
 
 ## Not fixed, and now documented
 
+[Authenticated inputs](authenticated-inputs.md) later closed the first finding, and bounded the policy changes.
+
 | severity | finding | evidence |
 | --- | --- | --- |
 | high | **Active privacy through daily and re-audit verdicts holds against 2 firms, not 3.** Every run of a checkpoint contains one of any 3 firms, so they add a chosen error to a total, and the verdict compares the total with their threshold. Aborting after the opening repeats the query. Changing a record in a resharing does the same to a re-audit. The design pairs "correct against 2" with "private against 3", which cannot both be tight once an output is opened. | Three firms changed a final verdict in the simulator. I did not run the search itself. |
