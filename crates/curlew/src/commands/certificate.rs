@@ -14,7 +14,7 @@ use curlew_protocol::{Certificate, CertificateError};
 use serde::Serialize;
 
 use super::arguments::{Source, TargetArguments};
-use super::reaudit::parse_rule;
+use super::reaudit::{fetch_reaudit_certificate, parse_rule};
 use super::{parse_document, read_text};
 use crate::gateways::Gateways;
 use crate::output::{Format, print_object};
@@ -56,23 +56,22 @@ struct Verification<'a, T> {
 
 pub async fn run_export(arguments: ExportArguments, format: Format) -> anyhow::Result<()> {
     let ExportArguments { position, rule, policy_version, target } = arguments;
-    let gateways = match target.open_source().await? {
-        Source::Gateways(gateways) => gateways,
-        Source::Ledger(reader) => {
-            ensure!(
-                rule.is_none(),
-                "a firm exports a re-audit verdict with `curlew reaudit --certificate {position}`"
-            );
-            return Ok(print_object(format, &assemble_certificate(*reader, position).await?)?);
-        }
-    };
     let Some((rule, policy_version)) = rule.zip(policy_version) else {
-        return Ok(print_object(format, &fetch_certificate(&gateways, position).await?)?);
+        let certificate = match target.open_source().await? {
+            Source::Gateways(gateways) => fetch_certificate(&gateways, position).await?,
+            Source::Ledger(reader) => assemble_certificate(*reader, position).await?,
+        };
+        return Ok(print_object(format, &certificate)?);
     };
     let query = ReauditCertificateQuery { rule, policy_version, position };
-    let certificate: ReauditCertificate =
-        (gateways.select_reader().await?.get_reaudit_certificate(&query).await)
-            .with_context(|| format!("no certificate for position {position}"))?;
+    let certificate = match target.connect_operator().await? {
+        Some(mut operator) => fetch_reaudit_certificate(&mut operator, query).await?,
+        None => {
+            let gateways = target.open_gateways().await?;
+            (gateways.select_reader().await?.get_reaudit_certificate(&query).await)
+                .with_context(|| format!("no certificate for position {position}"))?
+        }
+    };
     Ok(print_object(format, &certificate)?)
 }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use curlew_client::api;
@@ -69,30 +69,37 @@ pub async fn run_reaudit(
     let mut operators = operators.connect_operators().await?;
     let policy = operators.session.ledger.header().policy.context("no policy is in force")?;
     let version = policy_version.unwrap_or(policy.version);
+    if let Some(position) = certificate {
+        let query = api::ReauditCertificateQuery { rule, policy_version: version, position };
+        let certificate = fetch_reaudit_certificate(&mut operators, query).await?;
+        return Ok(print_object(output.unwrap_or(Format::Json), &certificate)?);
+    }
     let format = output.unwrap_or(Format::Table);
     if policy_version.is_none()
-        && certificate.is_none()
         && !request_reaudit(&mut operators, RuleVersion { rule, policy }, range.clone()).await?
     {
         return Ok(open_rows(format)?.finish()?);
     }
-    let status = operators.get_status().await?;
-    let reader = VerdictReader::new(rule, version, range, find_status(&status, rule, version));
-    let describe = || format!("{} under policy version {version}", rule.name());
-    if let Some(position) = certificate {
-        let certificate = fetch_certificate(&mut operators, reader, position).await?;
-        let certificate = certificate.with_context(|| {
-            format!("position {position} has no re-audit verdict for {}", describe())
-        })?;
-        return Ok(print_object(output.unwrap_or(Format::Json), &certificate)?);
-    }
+    let reader = open_reader(&mut operators, rule, version, range).await?;
     let status = print_verdicts(&mut operators, reader, wait, format).await?;
-    let status = status.with_context(|| format!("no re-audit of {} was requested", describe()))?;
+    let status = status.with_context(|| {
+        format!("no re-audit of {} under policy version {version} was requested", rule.name())
+    })?;
     // One auditor's false claim also raises the count, so it is no error.
     if let count @ 1.. = status.stranded_count {
         print_notice!("warning: {count} positions have fewer than 4 holders, and so no verdict");
     }
     Ok(())
+}
+
+async fn open_reader(
+    operators: &mut Operators,
+    rule: Rule,
+    version: u64,
+    range: Range<u64>,
+) -> anyhow::Result<VerdictReader> {
+    let status = operators.get_status().await?;
+    Ok(VerdictReader::new(rule, version, range, find_status(&status, rule, version)))
 }
 
 fn find_status(status: &Status, rule: Rule, version: u64) -> Option<&ReauditStatus> {
@@ -139,7 +146,7 @@ async fn print_verdicts(
     wait: bool,
     format: Format,
 ) -> anyhow::Result<Option<ReauditStatus>> {
-    let (mut rows, mut unverified_count) = (open_rows(format)?, 0);
+    let (mut rows, mut marks) = (open_rows(format)?, MarkCounts::default());
     let bar = progress::create_estimating_bar("re-auditing");
     let mut notice_timer = progress::NoticeTimer::start();
     let start_height = operators.session.ledger.header().height;
@@ -156,19 +163,16 @@ async fn print_verdicts(
         let (pending_count, position_count) = reader.count_positions().unwrap_or_default();
         let is_last_block =
             (blocks.is_empty() || reader.height >= start_height) && (!wait || pending_count == 0);
-        unverified_count += bar.suspend(|| {
-            write_ready_rows(&mut rows, format, operators.network(), &mut reader, is_last_block)
+        bar.suspend(|| {
+            let network = operators.network();
+            write_ready_rows(&mut rows, &mut marks, format, network, &mut reader, is_last_block)
         })?;
         if is_last_block {
             drop(bar);
             if reader.status().is_some() {
                 rows.finish()?;
             }
-            if unverified_count > 0 {
-                print_notice!(
-                    "warning: {unverified_count} verdicts are on records that moved from 4 holders without a check"
-                );
-            }
+            marks.print_warnings();
             if pending_count > 0 {
                 print_notice!(
                     "{pending_count} of {position_count} positions are pending; --wait prints all verdicts"
@@ -190,19 +194,40 @@ async fn print_verdicts(
     }
 }
 
-/// Returns the number of unverified verdicts among those written.
+/// The numbers of printed verdicts with the marks that only JSON shows.
+#[derive(Default)]
+struct MarkCounts {
+    unverified: u64,
+    unauthenticated: u64,
+}
+
+impl MarkCounts {
+    fn print_warnings(&self) {
+        if let count @ 1.. = self.unverified {
+            print_notice!(
+                "warning: {count} verdicts are on records that moved from 4 holders without a check"
+            );
+        }
+        if let count @ 1.. = self.unauthenticated {
+            print_notice!(
+                "warning: {count} records do not match their authenticators, so they fail without an evaluation"
+            );
+        }
+    }
+}
+
 fn write_ready_rows(
     rows: &mut RowWriter,
+    marks: &mut MarkCounts,
     format: Format,
     network: &Network,
     reader: &mut VerdictReader,
     is_last_block: bool,
-) -> anyhow::Result<u64> {
+) -> anyhow::Result<()> {
     let Some(RuleVersion { rule, policy }) = reader.status().map(|status| status.rule_version)
     else {
-        return Ok(0);
+        return Ok(());
     };
-    let mut unverified_count = 0;
     for verdict in std::iter::from_fn(|| reader.pop_verdicts(is_last_block)).flatten() {
         let member = network.genesis().members.get(usize::from(verdict.member.0));
         let cells = [
@@ -215,17 +240,18 @@ fn write_ready_rows(
             verdict.is_unauthenticated.into(),
         ];
         rows.write_row(&cells[..count_columns(format)])?;
-        unverified_count += u64::from(verdict.is_unverified);
+        marks.unverified += u64::from(verdict.is_unverified);
+        marks.unauthenticated += u64::from(verdict.is_unauthenticated);
     }
-    rows.flush_if_streaming()?;
-    Ok(unverified_count)
+    Ok(rows.flush_if_streaming()?)
 }
 
-async fn fetch_certificate(
+/// Returns the verified certificate that `query` names, from the ledger nodes.
+pub async fn fetch_reaudit_certificate(
     operators: &mut Operators,
-    reader: VerdictReader,
-    position: u64,
-) -> anyhow::Result<Option<ReauditCertificate>> {
+    api::ReauditCertificateQuery { rule, policy_version, position }: api::ReauditCertificateQuery,
+) -> anyhow::Result<ReauditCertificate> {
+    let reader = open_reader(operators, rule, policy_version, 0..0).await?;
     let (mut height, end_height) = (reader.height, operators.session.ledger.header().height);
     while height < end_height {
         let blocks = wait_for_response(operators.session.ledger.get_custody_blocks(height)).await?;
@@ -237,12 +263,14 @@ async fn fetch_certificate(
             };
             if let Some((event_index, _)) = Recorded::list_in_block(block).find(has_verdict) {
                 let recording = block.prove_event(event_index);
-                return wait_for_response(
-                    operators.session.ledger.get_reaudit_certificate(&recording, position),
-                )
-                .await;
+                let request =
+                    operators.session.ledger.get_reaudit_certificate(&recording, position);
+                return wait_for_response(request).await?.context("the block lacks the verdict");
             }
         }
     }
-    Ok(None)
+    bail!(
+        "position {position} has no re-audit verdict for {} under policy version {policy_version}",
+        rule.name()
+    )
 }

@@ -79,6 +79,10 @@ fn reaudit_is_exact_without_gateways_after_a_replacement_and_two_losses() {
     let certificate = cluster
         .run_command(&format!("reaudit --rule sanctions --certificate {position}"))
         .expect_json();
+    let operator = "--config cluster/operators/f02.toml";
+    let arguments =
+        format!("certificate {position} --rule sanctions --policy-version 3 {operator}");
+    assert_eq!(cluster.run_offline(&arguments).expect_json(), certificate);
     let verify = |certificate: &Value| {
         cluster.write_file("c.json", certificate.to_string());
         cluster.run_offline("verify c.json --genesis cluster/genesis.json --output json")
