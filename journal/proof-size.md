@@ -10,7 +10,7 @@ The system's goals of 300 µs and 20 KB per payment left 80 µs and 14 KB for th
 ac03124 it sent 19,866 bytes.
 
 The byte goal is missed: the proof sends 16,933 bytes. The time goal is met only in the fastest runs,
-which take 72 to 79 µs against 100 to 109 µs before. The median run on a busy host takes 108 µs.
+which take 76 to 79 µs against 100 to 109 µs before. The median run on a busy host takes 108 µs.
 
 ## Result
 
@@ -84,7 +84,7 @@ with a test:
 - Each key's value of its quotient is now a message, sent after α. The dealer could pick one that
   cancels a false remainder in the weighted sum, so the lookups get another challenge.
 
-The price is that `commit` rejects two different keys with one fingerprint.
+The price is that a gateway rejects a payment that has two different keys with one fingerprint.
 
 **The query.** Adding a public value to every share is one way to add it to the secret. Adding it along
 the cubic that vanishes at the seats 1 to 3 is another, and those seats then need only the challenges.

@@ -15,7 +15,7 @@ use crate::hidden::{
     HIDDEN_SECTION, KEY_WORD_COUNT, SeatRandomness, create_key, hash_hidden_share,
     write_authenticators, write_repair_tags,
 };
-use crate::layout::{Layout, Section, list_pairs};
+use crate::layout::{Layout, Section};
 use crate::opening::SeatOpening;
 use crate::repair_tag::ShortHash;
 use crate::share_tree::{ShareTree, compute_commitment, hash_share, hash_with_public_inputs};
@@ -34,9 +34,6 @@ pub enum CommitError {
     /// A screening key is not the hash of a party.
     #[error("screening key {0} has a bucket or fingerprint out of range")]
     InvalidScreeningKey(usize),
-    /// Two different keys, or a key and the padding, have the same 61-bit fingerprint.
-    #[error("screening keys {0} and {1} have one fingerprint and different buckets")]
-    FingerprintCollision(usize, usize),
 }
 
 /// What one seat receives of the vector.
@@ -173,12 +170,6 @@ pub(crate) fn encode_payment(
         .position(|key| usize::from(key.bucket) >= BUCKET_COUNT || key.fingerprint >= MODULUS)
     {
         return Err(CommitError::InvalidScreeningKey(key_index));
-    }
-    let keys = pad_keys(payment, terms.size_class.key_count());
-    if let Some([first, second]) = list_pairs(keys.len()).find(|&[first, second]| {
-        keys[first].fingerprint == keys[second].fingerprint && keys[first] != keys[second]
-    }) {
-        return Err(CommitError::FingerprintCollision(first, second));
     }
     let limits =
         (policy.policy().get_applicable_limits(payment.kind, payment.member, payment.currency))

@@ -12,7 +12,8 @@ use curlew_proof::{
     ShareError, Statement, commit, verify_share,
 };
 use curlew_rules::{
-    Currency, MemberId, Outcome, Payment, Policy, ScreeningKey, SettlementDate, SizeClass,
+    Currency, MemberId, Outcome, Payment, PaymentError, PaymentFault, Policy, ScreeningKey,
+    SettlementDate, SizeClass,
 };
 
 #[test]
@@ -225,5 +226,12 @@ fn seed_opens_the_commitment_to_exactly_one_payment() {
     let collision = open(|Payment { screening_keys: keys, .. }| {
         keys[1] = ScreeningKey { bucket: keys[0].bucket ^ 1, ..keys[0] };
     });
-    assert_eq!(collision, Err(CommitError::FingerprintCollision(0, 1)));
+    let expected =
+        Err(PaymentError::new("screening_keys", PaymentFault::FingerprintCollision).into());
+    assert_eq!(collision, expected);
+    let like_padding = ScreeningKey { bucket: 1, ..ScreeningKey::PADDING };
+    let payment =
+        Payment { screening_keys: [like_padding].into_iter().collect(), ..payment.clone() };
+    let result = commit(&network.policy, &payment, &seed, &create_group_key());
+    assert_eq!(result.map(|committed| committed.commitment()), expected);
 }

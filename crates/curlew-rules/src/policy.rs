@@ -290,6 +290,10 @@ impl Policy {
                 return Err(PaymentError::new(field, PaymentFault::UnknownMember));
             }
         }
+        let keys = || payment.screening_keys.iter().chain([&ScreeningKey::PADDING]);
+        if keys().any(|a| keys().any(|b| a.fingerprint == b.fingerprint && a != b)) {
+            return Err(PaymentError::new("screening_keys", PaymentFault::FingerprintCollision));
+        }
         let limits = self
             .get_applicable_limits(payment.kind, payment.member, payment.currency)
             .ok_or(PaymentError::new(

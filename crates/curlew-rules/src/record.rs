@@ -102,6 +102,9 @@ pub enum PaymentFault {
     /// The parties do not fit in the largest size class.
     #[error("the payment's parties need more than {MAX_SCREENING_KEY_COUNT} screening keys")]
     TooManyParties,
+    /// Two different screening keys have one fingerprint, which the proof cannot represent.
+    #[error("two of the payment's parties have screening keys with the same 61-bit fingerprint")]
+    FingerprintCollision,
     /// The policy has no limit row in the currency.
     #[error("the policy has no limits for {0}")]
     CurrencyWithoutLimits(Currency),
