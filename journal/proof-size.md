@@ -10,7 +10,7 @@ The system's goals of 300 µs and 20 KB per payment left 80 µs and 14 KB for th
 ac03124 it sent 19,866 bytes.
 
 The byte goal is missed: the proof sends 16,933 bytes. The time goal is met only in the fastest runs,
-which take 76 to 79 µs against 100 to 109 µs before. The median run on a busy host takes 108 µs.
+which take 74 to 79 µs against 100 to 109 µs before. The median run on a busy host takes 98 µs against 131.
 
 ## Result
 
@@ -28,7 +28,16 @@ and the range of the runs' medians. The earlier commit does not yet deal authent
 | 1,000,000 listed, 6 keys | 274 (221 to 359) | 147 (115 to 185) | 79,034 | 31,449 |
 
 The protocol and the hashes (commit f55c224) account for all of the first row's gain: that version had a
-median of 106 µs in the same runs. I did not compare whole networks.
+median of 106 µs in the same runs. A last change keeps the rows' weights as two factors and does not
+multiply them out. In 21 further alternating runs of the first two cases:
+
+| Version | With IFMA (µs) | Without (µs) |
+| --- | --- | --- |
+| ac03124 | 131 (109 to 154) | 213 (152 to 236) |
+| 754c2f4 | 106 (74 to 112) | 145 (102 to 166) |
+| with factored weights | 98 (76 to 113) | 137 (101 to 164) |
+
+I did not compare whole networks.
 
 ## Roofline
 
@@ -151,6 +160,6 @@ The optimum is flat: every other trade that I computed is within a few hundred b
   code. Its gain is inside the noise, like that of the 5-instruction product.
 - **I expected 63 µs from the counts.** The fastest runs come close. In the others every step is about
   1.5 times as slow, presumably because the core is shared, and the profile has no part left that would
-  repay a rewrite. Not materializing the rows' weights would remove about an eighth of the products, and
-  verifying 8 shares at once, one in each lane, would help only large deals. Neither was built.
+  repay a rewrite. Verifying 8 shares at once, one in each lane, would help only large deals and was
+  not built.
 - Rounding an expansion up to the 64 blocks that VAES takes at once would save 70 ns of 240. I left it.

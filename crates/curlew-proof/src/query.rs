@@ -4,7 +4,7 @@
 //! seats 1 to 3. Those seats therefore need only the [`Query`], and none of the messages.
 
 use arrayvec::ArrayVec;
-use curlew_crypto::vector::{dot, dot_short, dot_words, multiply, run_with_bmi2};
+use curlew_crypto::vector::{dot, dot_short, run_with_bmi2};
 use curlew_crypto::{Digest, Element, Extension};
 use curlew_rules::MAX_SCREENING_KEY_COUNT;
 
@@ -13,7 +13,7 @@ use crate::layout::{
     BIT_COUNT, CLAIMED_DIGIT_COUNT, DIGIT_COUNT, RADIX, ROUND_COUNT, get_claim_count,
     get_message_count,
 };
-use crate::point::Basis;
+use crate::point::{Basis, FactorWeights};
 
 const MAX_MASK_COUNT: usize =
     get_message_count(MAX_SCREENING_KEY_COUNT) + get_claim_count(MAX_SCREENING_KEY_COUNT);
@@ -104,9 +104,10 @@ impl Query {
 pub(crate) struct AnswerWeights<'a> {
     circuit: &'a Circuit<'a>,
     lookup_scales: KeyValues,
-    /// The weights that evaluate the left factors at the final point, those of the right factors,
-    /// then scratch space for the rows.
-    buffer: Vec<Extension>,
+    left_weights: FactorWeights,
+    right_weights: FactorWeights,
+    /// Scratch space for the 3 columns of the rows.
+    rows: Vec<Extension>,
     /// Per digit, its weight for 0 and then the other weights less that one. A one-hot vector's
     /// entry 0 is 1 less the other entries.
     digit_weights: [[Extension; RADIX]; DIGIT_COUNT],
@@ -125,13 +126,10 @@ impl<'a> AnswerWeights<'a> {
         let ProofChallenges { lookup_scale, point, mask_weight } = query.challenges;
         let check_weight = Extension::from_digest(&query.digest);
 
-        let row_count = get_row_count(key_count);
-        let mut buffer = vec![Extension::ZERO; 2 * row_count + 3 * (row_count - BIT_COUNT)];
-        let (left, right) = buffer[..2 * row_count].split_at_mut(row_count);
-        basis.add_prefix(right);
-        left.copy_from_slice(right);
-        multiply(left, &circuit.challenges.row_weights);
-        let right_constant = -dot_words(&ONES[..BIT_COUNT], right);
+        let (mut left_weights, right_weights) =
+            (FactorWeights::new(basis), FactorWeights::new(basis));
+        left_weights.scale(&circuit.challenges.row_weights);
+        let right_constant = -right_weights.evaluate(&ONES[..BIT_COUNT], &[]);
         let [first, second, third] = basis.digits;
         let mut digit_weights = [first, second, third, query.hint];
         for [first, others @ ..] in &mut digit_weights {
@@ -171,7 +169,9 @@ impl<'a> AnswerWeights<'a> {
         Self {
             circuit,
             lookup_scales,
-            buffer,
+            left_weights,
+            right_weights,
+            rows: vec![Extension::ZERO; 3 * (get_row_count(key_count) - BIT_COUNT)],
             digit_weights,
             table_weights,
             claim_weights,
@@ -188,19 +188,13 @@ impl<'a> AnswerWeights<'a> {
     /// Applies the weights to `words`, in which the messages have replaced their masks.
     pub fn evaluate(&mut self, words: &[Element]) -> Extension {
         let (circuit, layout) = (self.circuit, self.circuit.layout);
-        let row_count = get_row_count(layout.key_count);
-        let (weights, rows) = self.buffer.split_at_mut(2 * row_count);
-        let (left_weights, right_weights) = weights.split_at(row_count);
-        let mut columns = rows.chunks_exact_mut(row_count - BIT_COUNT);
+        let mut columns = self.rows.chunks_exact_mut(get_row_count(layout.key_count) - BIT_COUNT);
         let [left, right, output] = [(); 3].map(|()| columns.next().expect("3 columns"));
         circuit.write_rows(words, &self.lookup_scales, [left, right, output]);
         let bits = &words[layout.bits.clone()];
-        let evaluate_factors = |factors: &[Extension], weights: &[Extension]| {
-            dot_words(bits, weights) + dot(factors, &weights[BIT_COUNT..])
-        };
         let mut values = TableValues::new();
-        values.push(evaluate_factors(left, left_weights));
-        values.push(evaluate_factors(right, right_weights) + self.right_constant);
+        values.push(self.left_weights.evaluate(bits, left));
+        values.push(self.right_weights.evaluate(bits, right) + self.right_constant);
         values.push(dot(output, circuit.get_row_weights()));
         let one_hots = words[layout.one_hots.clone()].as_chunks().0.chunks_exact(DIGIT_COUNT);
         run_with_bmi2(
