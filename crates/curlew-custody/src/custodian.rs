@@ -32,6 +32,8 @@ const REQUEST_TIMEOUT_MS: u64 = 1000;
 /// A job's work. It fails only if the vault does.
 type Task = Pin<Box<dyn Future<Output = io::Result<()>>>>;
 
+type OutputSink = Box<dyn FnMut(Vec<CustodianOutput>)>;
+
 /// Something for the process to send.
 #[derive(Debug)]
 pub enum CustodianOutput {
@@ -57,6 +59,7 @@ pub struct Custodian {
     has_new_input: bool,
     request_due_ms: u64,
     request_count: usize,
+    output_sink: Option<OutputSink>,
 }
 
 /// Returns the task that `event` starts, if it starts one.
@@ -119,11 +122,18 @@ impl Custodian {
             has_new_input: false,
             request_due_ms: 0,
             request_count: auditor.0.into(),
+            output_sink: None,
             auditor,
             network,
             keystore,
             vault,
         }
+    }
+
+    /// Passes the outputs to `sink` after each step of a task, so that the peers of one job do not
+    /// wait for the computation of another. [`Self::poll_outputs`] returns the rest.
+    pub fn set_output_sink(&mut self, sink: impl FnMut(Vec<CustodianOutput>) + 'static) {
+        self.output_sink = Some(Box::new(sink));
     }
 
     /// The number of jobs that this auditor is working on.
@@ -255,6 +265,9 @@ impl Custodian {
         for (&job, task) in &mut self.tasks {
             if task.as_mut().poll(&mut Context::from_waker(Waker::noop()))?.is_ready() {
                 finished.push(job);
+            }
+            if let Some(sink) = &mut self.output_sink {
+                sink(std::mem::take(&mut self.shared.borrow_mut().outputs));
             }
         }
         finished.iter().for_each(|job| drop(self.tasks.remove(job)));

@@ -113,15 +113,15 @@ impl Draw {
         [halves[0], halves[1]].map(u128::from_le_bytes)
     }
 
-    /// A partial Fisher-Yates shuffle of the firms.
+    /// A partial Fisher-Yates shuffle of the firms. The first 7 are the committee's.
     #[inline]
-    fn select_firms(&self, mut fraction: u128) -> [u8; COMMITTEE_SIZE] {
-        let firm_count = self.candidates_by_firm.len();
-        let mut firms: [u8; MAX_FIRM_COUNT] = std::array::from_fn(|index| index as u8);
-        std::array::from_fn(|index| {
+    fn select_firms(&self, mut fraction: u128) -> [u8; MAX_FIRM_COUNT] {
+        let (firm_count, mut firms) =
+            (self.candidates_by_firm.len(), std::array::from_fn(|index| index as u8));
+        for index in 0..COMMITTEE_SIZE {
             firms.swap(index, index + extract_digit(&mut fraction, firm_count - index));
-            firms[index]
-        })
+        }
+        firms
     }
 
     /// Whether [`Self::select_firms`] selects `firm`. It follows that one firm through the shuffle.
@@ -137,11 +137,13 @@ impl Draw {
     }
 
     #[inline]
-    fn select_auditors(&self, firms: [u8; COMMITTEE_SIZE], mut fraction: u128) -> Committee {
-        Committee(firms.map(|firm| {
+    fn select_auditors(&self, firms: [u8; MAX_FIRM_COUNT], mut fraction: u128) -> Committee {
+        let mut auditors = [AuditorId(0); COMMITTEE_SIZE];
+        for (auditor, &firm) in auditors.iter_mut().zip(&firms) {
             let candidates = &self.candidates_by_firm[usize::from(firm)];
-            candidates[extract_digit(&mut fraction, candidates.len())]
-        }))
+            *auditor = candidates[extract_digit(&mut fraction, candidates.len())];
+        }
+        Committee(auditors)
     }
 }
 

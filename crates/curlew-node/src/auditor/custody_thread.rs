@@ -1,5 +1,6 @@
 //! The thread that runs the custodian, at a lower priority than the main path.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -110,22 +111,44 @@ fn run_custodian(
     queued_bytes: &AtomicUsize,
     outputs: &UnboundedSender<Outputs>,
 ) -> io::Result<()> {
+    let sender = outputs.clone();
+    let send_outputs = move |due: Vec<CustodianOutput>| {
+        if !due.is_empty() {
+            let _ = sender.send(Ok(due));
+        }
+    };
+    custodian.set_output_sink(send_outputs.clone());
     let clock = Clock::start();
+    let handle_input = |custodian: &mut Custodian, input| {
+        queued_bytes.fetch_sub(get_cost(&input), Ordering::Relaxed);
+        custodian.handle_input(clock.now_ms(), input)
+    };
+    let mut backlog = VecDeque::new();
     loop {
-        let timeout =
-            Duration::from_millis(custodian.poll_timeout().saturating_sub(clock.now_ms()));
-        let first = match inputs.recv_timeout(timeout) {
+        let timeout_ms = if backlog.is_empty() {
+            custodian.poll_timeout().saturating_sub(clock.now_ms())
+        } else {
+            0
+        };
+        let mut first = match inputs.recv_timeout(Duration::from_millis(timeout_ms)) {
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
             first => first.ok(),
         };
-        for input in first.into_iter().chain(inputs.try_iter().take(MAX_INPUTS_PER_ROUND)) {
-            queued_bytes.fetch_sub(get_cost(&input), Ordering::Relaxed);
-            custodian.handle_input(clock.now_ms(), input)?;
+        for remaining_count in (0..=MAX_INPUTS_PER_ROUND).rev() {
+            // A block can take seconds, and then expires timeouts. The fragments that have arrived
+            // meanwhile go first, or their senders would count as silent.
+            for input in
+                first.take().into_iter().chain(inputs.try_iter().take(MAX_INPUTS_PER_ROUND))
+            {
+                match input {
+                    CustodyInput::Fragment(..) => handle_input(&mut custodian, input)?,
+                    _ => backlog.push_back(input),
+                }
+            }
+            let Some(input) = backlog.pop_front_if(|_| remaining_count > 0) else { break };
+            handle_input(&mut custodian, input)?;
         }
         custodian.handle_timeout(clock.now_ms())?;
-        let due = custodian.poll_outputs();
-        if !due.is_empty() {
-            let _ = outputs.send(Ok(due));
-        }
+        send_outputs(custodian.poll_outputs());
     }
 }

@@ -157,8 +157,8 @@ impl Chunk {
         if !replacements.is_empty() {
             let mut reader = EntryReader::new(files.read_blob(&self.entries)?, self.row_count)?;
             let entries =
-                (0..self.row_count).map(|_| reader.advance().map(|()| reader.decode_entry()));
-            let mut entries = entries.collect::<Result<Vec<_>, _>>()?;
+                (0..self.row_count).map(|_| reader.advance().map(|_| reader.decode_entry()));
+            let mut entries = entries.collect::<Option<Vec<_>>>().ok_or(ReadError::Corrupt)?;
             replacements.into_iter().for_each(|(index, entry)| entries[index] = *entry);
             self.entries = writer.append_blob(self.lifetime, &encode_entries(entries.iter()))?;
         }
@@ -222,15 +222,16 @@ impl<'a> ChunkReader<'a> {
     }
 
     /// Moves to the next live row, and returns whether there is one.
-    #[inline]
+    #[inline(always)]
     pub(super) fn advance(&mut self) -> Result<bool, ReadError> {
         while let Some(&is_live) = self.record_keys.live_leaves().get(self.read_count) {
-            self.entries.advance()?;
+            let Some([record_bytes, flow_bytes]) = self.entries.advance() else {
+                return Err(ReadError::Corrupt);
+            };
             self.read_count += 1;
-            let shape = self.entries.shape();
             let (record_start, flow_start) = (self.record_range.end, self.flow_range.end);
-            self.record_range = record_start..record_start + shape.get_record_bytes();
-            self.flow_range = flow_start..flow_start + shape.get_flow_bytes();
+            self.record_range = record_start..record_start + record_bytes;
+            self.flow_range = flow_start..flow_start + flow_bytes;
             if is_live {
                 return Ok(true);
             }
@@ -242,7 +243,7 @@ impl<'a> ChunkReader<'a> {
         self.entries.position()
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn decode_entry(&self) -> Entry {
         self.entries.decode_entry()
     }

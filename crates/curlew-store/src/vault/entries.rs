@@ -17,9 +17,12 @@ use crate::segment::get_field;
 /// The class, the step from the previous position, the low half of the generation, the member, then
 /// the seats. A chunk lies within a partition, so a step fits.
 type Numbers = [u32; FIELD_COUNT];
-const FIELD_COUNT: usize = 4 + COMMITTEE_SIZE;
 const CLASS_FIELD: usize = 0;
 const STEP_FIELD: usize = 1;
+const GENERATION_FIELD: usize = 2;
+const MEMBER_FIELD: usize = 3;
+const FIRST_SEAT_FIELD: usize = 4;
+const FIELD_COUNT: usize = FIRST_SEAT_FIELD + COMMITTEE_SIZE;
 /// Every 8-byte read of a row's fields is within this many bytes from the row's start.
 const WINDOW_BYTES: usize = MAX_FIELD_OFFSET + 1 + size_of::<u64>();
 const MAX_FIELD_OFFSET: usize = 63;
@@ -49,14 +52,14 @@ pub(super) fn encode_entries<'a>(entries: impl Iterator<Item = &'a Entry>) -> Ve
         let step = info.position - std::mem::replace(&mut previous, info.position);
         let step = step.try_into().expect("a partition has at most 2^32 positions");
         let mut numbers = Numbers::default();
-        numbers[..4].copy_from_slice(&[
+        numbers[..FIRST_SEAT_FIELD].copy_from_slice(&[
             class_index,
             step,
             info.generation as u32,
             info.member.0.into(),
         ]);
         for (seat, auditor) in info.committee.seats() {
-            numbers[4 + seat.index()] = auditor.0.into();
+            numbers[FIRST_SEAT_FIELD + seat.index()] = auditor.0.into();
         }
         numbers
     };
@@ -86,6 +89,8 @@ pub(super) fn encode_entries<'a>(entries: impl Iterator<Item = &'a Entry>) -> Ve
 /// A cursor over the entries. Moving it decodes only a row's position and class.
 pub(super) struct EntryReader {
     header: Header,
+    /// By class, the bytes of a record and of a flow.
+    lengths: Vec<[usize; 2]>,
     masks: Numbers,
     /// The bit offset of each field in a row, and the length of a row.
     field_offsets: [usize; FIELD_COUNT],
@@ -114,10 +119,14 @@ impl EntryReader {
         }
         let row_offset = 8 * (bytes.len() - rest.len());
         let masks = header.widths.map(|width| !u32::MAX.unbounded_shl(width.into()));
+        let shapes = header.classes.iter().map(|class| class.shape);
+        let lengths =
+            shapes.map(|shape| [shape.get_record_bytes(), shape.get_flow_bytes()]).collect();
         bytes.extend([0; WINDOW_BYTES]);
         let (next_offset, class_index) = (row_offset, 0);
         Ok(Self {
             header,
+            lengths,
             masks,
             field_offsets,
             row_bits,
@@ -129,14 +138,15 @@ impl EntryReader {
         })
     }
 
-    /// Moves to the next row, which must exist.
-    #[inline]
-    pub(super) fn advance(&mut self) -> Result<(), ReadError> {
+    /// Moves to the next row, which must exist. Returns the bytes of its record and of its flow, or
+    /// `None` if it is malformed.
+    #[inline(always)]
+    pub(super) fn advance(&mut self) -> Option<[usize; 2]> {
         self.row_offset = self.next_offset;
         self.next_offset += self.row_bits;
-        let [class_index, step] = self.read_fields([CLASS_FIELD, STEP_FIELD]);
-        (self.class_index, self.position) = (class_index as usize, self.position + u64::from(step));
-        if self.class_index < self.header.classes.len() { Ok(()) } else { Err(ReadError::Corrupt) }
+        self.class_index = self.read_field(CLASS_FIELD) as usize;
+        self.position += u64::from(self.read_field(STEP_FIELD));
+        self.lengths.get(self.class_index).copied()
     }
 
     pub(super) fn position(&self) -> u64 {
@@ -147,28 +157,25 @@ impl EntryReader {
         self.header.classes[self.class_index].shape
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn decode_entry(&self) -> Entry {
-        let fields: [usize; FIELD_COUNT - 2] = std::array::from_fn(|index| STEP_FIELD + 1 + index);
-        let [generation, member, seats @ ..] = self.read_fields(fields);
+        let mut auditors = [AuditorId(0); COMMITTEE_SIZE];
+        for (auditor, field) in auditors.iter_mut().zip(FIRST_SEAT_FIELD..) {
+            auditor.0 = self.read_field(field) as u16;
+        }
         let mut entry = self.header.classes[self.class_index];
         let info = &mut entry.info;
-        (info.position, info.member) = (self.position, MemberId(member as u8));
-        info.generation |= u64::from(generation);
-        info.committee = seats.map(|auditor| AuditorId(auditor as u16)).into();
+        (info.position, info.committee) = (self.position, auditors.into());
+        info.generation |= u64::from(self.read_field(GENERATION_FIELD));
+        info.member = MemberId(self.read_field(MEMBER_FIELD) as u8);
         entry
     }
 
     #[inline(always)]
-    fn read_fields<const N: usize>(&self, fields: [usize; N]) -> [u32; N] {
+    fn read_field(&self, field: usize) -> u32 {
         let window = &self.bytes[self.row_offset / 8..][..WINDOW_BYTES];
-        let mut numbers = [0; N];
-        for (number, field) in numbers.iter_mut().zip(fields) {
-            let offset = self.row_offset % 8 + self.field_offsets[field];
-            let word = u64::from_le_bytes(get_field(window, (offset / 8) & MAX_FIELD_OFFSET));
-            let excess = (word >> (offset % 8)) as u32 & self.masks[field];
-            *number = self.header.minima[field].wrapping_add(excess);
-        }
-        numbers
+        let offset = self.row_offset % 8 + self.field_offsets[field];
+        let word = u64::from_le_bytes(get_field(window, (offset / 8) & MAX_FIELD_OFFSET));
+        self.header.minima[field].wrapping_add((word >> (offset % 8)) as u32 & self.masks[field])
     }
 }
