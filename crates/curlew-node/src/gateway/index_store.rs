@@ -12,6 +12,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_crypto::Secret;
 use curlew_protocol::codec;
 use curlew_protocol::gateway::index::{KeyValueStore, Row, Table};
 use fjall::config::PartitioningPolicy;
@@ -22,7 +23,9 @@ use serde_bytes::Bytes;
 use tracing::warn;
 
 const CACHE_BYTES: u64 = 32 << 20;
-const MEMTABLE_BYTES: u64 = 8 << 20;
+/// Every gateway indexes the same batches. With equal memtables, those that share a disk would all
+/// write their tables in the same second, so each draws a size between half of this and this.
+const MAX_MEMTABLE_BYTES: u64 = 8 << 20;
 /// The journal is replayed at each start; this is the least that the library allows.
 const JOURNAL_BYTES: u64 = 64 << 20;
 /// A killed process loses the writes of this long.
@@ -94,12 +97,17 @@ impl IndexStore {
         Ok(Self { database, keyspaces, payment_log, buffer, log_length })
     }
 
-    /// Flushes the buffer at intervals, until that fails.
+    /// Flushes the buffer at intervals, until that fails. It syncs although the index is a cache: the
+    /// kernel would write half a minute of it at once, which stalls other commits on the same disk.
     pub(super) async fn flush_periodically(self: Arc<Self>) -> io::Error {
         loop {
             tokio::time::sleep(FLUSH_INTERVAL).await;
             let store = self.clone();
-            let result = tokio::task::spawn_blocking(move || store.flush()).await;
+            let flush = move || {
+                store.flush()?;
+                store.database.persist(PersistMode::SyncData).map_err(convert_error)
+            };
+            let result = tokio::task::spawn_blocking(flush).await;
             if let Err(error) = result.map_err(io::Error::from).flatten() {
                 return error;
             }
@@ -169,8 +177,9 @@ fn read_payment_log(log: &Keyspace) -> fjall::Result<HashMap<Slice, Slice>> {
 /// Every new payment looks up a key that is absent. A table's whole filter soon outgrows what the
 /// cache admits and would be read again for each lookup, so filters and indexes are partitioned.
 fn create_options() -> KeyspaceCreateOptions {
+    let random_byte = u64::from(Secret::generate().expose()[0]);
     KeyspaceCreateOptions::default()
-        .max_memtable_size(MEMTABLE_BYTES)
+        .max_memtable_size(MAX_MEMTABLE_BYTES - MAX_MEMTABLE_BYTES / 512 * random_byte)
         .filter_block_partitioning_policy(PartitioningPolicy::all(true))
         .index_block_partitioning_policy(PartitioningPolicy::all(true))
 }
