@@ -197,7 +197,9 @@ impl DiskVault {
         let rows = {
             let mut memory = self.memory.lock();
             memory.row_bytes = 0;
-            std::mem::take(&mut memory.rows)
+            // The next round has about as many rows, and growing would copy them.
+            let capacity = memory.rows.len() + memory.rows.len() / 4;
+            std::mem::replace(&mut memory.rows, Vec::with_capacity(capacity))
         };
         writer.insert_rows(rows)
     }

@@ -104,6 +104,11 @@ impl<'a> Assignment<'a> {
         1 + usize::from(self.plan.is_diagnostic)
     }
 
+    /// The number of new seats that one auditor can expect in `row_count` rows.
+    pub(super) fn count_seats_per_receiver(&self, row_count: usize) -> usize {
+        row_count * COMMITTEE_SIZE / self.receivers.len().max(COMMITTEE_SIZE)
+    }
+
     /// Hashes an encoded [`Description`].
     pub(super) fn compute_fingerprint(&self, description: &[u8]) -> [u8; 16] {
         let digest = Hasher::new("reshare/row").chain(self.beacon).chain(description).finish();

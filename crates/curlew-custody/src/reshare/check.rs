@@ -76,7 +76,7 @@ pub(super) async fn check_rows(
     let readers = Readers::new(&messages);
     let mut checker = Checker { auditor: job.auditor, assignment, challenge, readers, evidence };
     let (mut rows, mut failed, mut tagged, mut unverified) =
-        (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        (Vec::with_capacity(new_seats.len()), Vec::new(), Vec::new(), Vec::new());
     for NewSeat { position, committee, row } in new_seats {
         let checked = match row {
             Ok(row) => checker.check_row(committee, &row).map(|assurance| (row, assurance)),

@@ -49,19 +49,25 @@ struct DealtRow {
 }
 
 /// Returns this auditor's rows at the plan's `positions`, and sends its dealings. It deals a row while
-/// that is still in the processor's cache.
+/// that is still in the processor's cache. `claim_count` estimates the number of rows.
 pub(super) fn deal_rows(
     job: &Job,
     assignment: &Assignment<'_>,
     positions: &[u64],
     columns: Columns,
+    claim_count: usize,
 ) -> io::Result<Vec<OldRow>> {
     let holders = &assignment.plan.holders;
     if !holders.contains(&job.auditor) {
         return Ok(Vec::new());
     }
-    let mut writers = Writers::new(holders.iter().chain(&assignment.receivers).copied());
-    let (mut old_rows, mut chunk) = (Vec::new(), Vec::with_capacity(CHUNK_ROW_COUNT));
+    // Each holder of a row sends its description with probability 1/7, and deals with 4/7.
+    let description_count = assignment.count_seats_per_receiver(claim_count) / COMMITTEE_SIZE;
+    let entry_counts = [1, THRESHOLD, THRESHOLD].map(|factor| factor * description_count);
+    let mut writers =
+        Writers::new(holders.iter().chain(&assignment.receivers).copied(), entry_counts);
+    let (mut old_rows, mut chunk) =
+        (Vec::with_capacity(claim_count), Vec::with_capacity(CHUNK_ROW_COUNT));
     job.vault.read_rows(positions, columns, &mut |row| {
         let Some((old, holders)) = assignment.assign_old_row(row) else { return };
         if let Some(dealer) = old.dealers.iter().position(|&(_, id)| id == job.auditor) {

@@ -9,6 +9,8 @@ use curlew_protocol::AuditorId;
 use crate::job::Job;
 
 const ELEMENT_BYTES: usize = 16;
+/// The usual length of the two varints before an entry.
+const ENTRY_HEADER_BYTES: usize = 4;
 const CACHE_LINE_BYTES: usize = 64;
 /// A job reads more streams in turn than the processor's prefetcher follows, so a reader loads this
 /// many bytes at once. Their cache misses then overlap.
@@ -62,12 +64,20 @@ struct StreamWriter {
 }
 
 /// The messages of one round, each of `N` streams.
-pub(super) struct Writers<const N: usize>(Vec<Option<[StreamWriter; N]>>);
+pub(super) struct Writers<const N: usize> {
+    /// By recipient.
+    messages: Vec<Option<[StreamWriter; N]>>,
+    /// A stream reserves this many entries like its first, because growing would copy it.
+    expected_entry_counts: [usize; N],
+}
 
 impl<const N: usize> Writers<N> {
     /// Starts a message for each of `recipients`, which is sent even if it stays empty.
-    pub(super) fn new(recipients: impl IntoIterator<Item = AuditorId>) -> Self {
-        let mut writers = Self(Vec::new());
+    pub(super) fn new(
+        recipients: impl IntoIterator<Item = AuditorId>,
+        expected_entry_counts: [usize; N],
+    ) -> Self {
+        let mut writers = Self { messages: Vec::new(), expected_entry_counts };
         recipients.into_iter().for_each(|recipient| _ = writers.get_streams(recipient));
         writers
     }
@@ -75,10 +85,10 @@ impl<const N: usize> Writers<N> {
     #[inline]
     fn get_streams(&mut self, recipient: AuditorId) -> &mut [StreamWriter; N] {
         let index = usize::from(recipient.0);
-        if index >= self.0.len() {
-            self.0.resize_with(index + 1, || None);
+        if index >= self.messages.len() {
+            self.messages.resize_with(index + 1, || None);
         }
-        self.0[index].get_or_insert_with(|| std::array::from_fn(|_| StreamWriter::default()))
+        self.messages[index].get_or_insert_with(|| std::array::from_fn(|_| StreamWriter::default()))
     }
 
     /// Appends the entry of `position`, which is `prefix` and then `elements`.
@@ -91,18 +101,25 @@ impl<const N: usize> Writers<N> {
         prefix: &[u8],
         elements: &[Extension],
     ) {
+        let length = prefix.len() + ELEMENT_BYTES * elements.len();
+        let expected_count = self.expected_entry_counts[stream];
         let writer = &mut self.get_streams(recipient)[stream];
+        if writer.bytes.is_empty() {
+            writer
+                .bytes
+                .reserve((expected_count + expected_count / 8) * (ENTRY_HEADER_BYTES + length));
+        }
         write_varint(
             &mut writer.bytes,
             position - std::mem::replace(&mut writer.position, position),
         );
-        write_varint(&mut writer.bytes, (prefix.len() + ELEMENT_BYTES * elements.len()) as u64);
+        write_varint(&mut writer.bytes, length as u64);
         writer.bytes.extend_from_slice(prefix);
         elements.iter().for_each(|element| writer.bytes.extend_from_slice(&element.to_bytes()));
     }
 
     pub(super) fn send(self, job: &Job, round: u32) {
-        for (index, streams) in self.0.into_iter().enumerate() {
+        for (index, streams) in self.messages.into_iter().enumerate() {
             let Some(streams) = streams else { continue };
             let mut message =
                 Vec::with_capacity(streams.iter().map(|stream| stream.bytes.len() + 10).sum());

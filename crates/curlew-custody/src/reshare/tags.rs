@@ -82,7 +82,7 @@ async fn open_values(
     let list_holders = |row: &Row| {
         row.info.committee.seats().filter(|(_, id)| participants.binary_search(id).is_ok())
     };
-    let (mut writers, mut peers) = (Writers::<1>::new([]), BTreeSet::new());
+    let (mut writers, mut peers) = (Writers::new([], [0]), BTreeSet::new());
     for (row, shares) in rows.iter().zip(&shares) {
         for (_, holder) in list_holders(row) {
             writers.push(holder, 0, row.info.position, &[], shares);

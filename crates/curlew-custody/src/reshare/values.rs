@@ -88,8 +88,9 @@ pub(super) fn send_values(
     old_rows: Vec<OldRow>,
     new_seats: Vec<(u64, Committee)>,
 ) -> Vec<NewSeat> {
-    let (mut readers, mut writers) =
-        (Readers::new(&messages), Writers::<VALUE_STREAM_COUNT>::new([]));
+    let entry_counts: [_; VALUE_STREAM_COUNT] =
+        [old_rows.len(), new_seats.len()].map(|count| assignment.count_seats_per_receiver(count));
+    let (mut readers, mut writers) = (Readers::new(&messages), Writers::new([], entry_counts));
     let mut push = |committee: Committee, stream, position, prefix: &[u8], values: &[Extension]| {
         for (_, receiver) in committee.seats().filter(|&(_, id)| challenge.is_participant(id)) {
             writers.push(receiver, stream, position, prefix, values);

@@ -14,7 +14,7 @@ use crate::directory::Directory;
 use crate::disk::{BLOCK_BYTES, ReadableFile, WritableFile};
 use crate::error::{IoContext, ReadError, Result};
 use crate::segment::{
-    create_cipher, create_constant_nonce, generate_random_bytes, open_bytes, seal_suffix,
+    TAG_BYTES, create_cipher, create_constant_nonce, generate_random_bytes, open_bytes, seal_suffix,
 };
 
 /// Blobs are written and synced in pieces of this size. All auditors of a machine stage a job's rows
@@ -163,6 +163,8 @@ impl<'a> BlobWriter<'a> {
         };
         let (offset, start) = (output.get_length(), output.buffer.len());
         let key = Zeroizing::new(generate_random_bytes());
+        // A buffer that grew for the tag or the padding would be copied.
+        output.buffer.reserve(plaintext.len() + TAG_BYTES + BLOCK_BYTES);
         output.buffer.extend_from_slice(plaintext);
         seal_suffix(&create_cipher(&key), create_constant_nonce(), &mut output.buffer, start);
         let (file_number, length) = (output.file_number, output.get_length() - offset);

@@ -33,7 +33,7 @@ struct Commit {
 impl Writer {
     /// Adds the rows of settled batches, unless their positions have rows or were erased.
     pub(super) fn insert_rows(&mut self, mut rows: Vec<StoredRow>) -> Result<()> {
-        rows.sort_by_key(StoredRow::position);
+        rows.sort_by_cached_key(StoredRow::position);
         rows.dedup_by_key(|row| row.position());
         rows.retain_mut(|row| match self.root.deferred_changes.get(&row.position()) {
             Some(&DeferredChange::RaiseTagState(state)) => {
