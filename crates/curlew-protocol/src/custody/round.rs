@@ -77,6 +77,11 @@ impl<T> Round<T> {
         }
     }
 
+    /// The time until two thirds of the expected auditors had posted, or else until `now`.
+    pub(crate) fn get_majority_ms(&self, now: Instant) -> u64 {
+        self.majority_at.unwrap_or(now).confirmed_ms - self.opened_at.confirmed_ms
+    }
+
     /// The expected auditors without a post.
     pub(crate) fn list_absent(&self) -> impl Iterator<Item = AuditorId> {
         self.expected.iter().copied().filter(|auditor| !self.posts.contains_key(auditor))
@@ -104,7 +109,7 @@ impl<T> Round<T> {
         self.list_stragglers(context).next().is_none()
             || has_elapsed(self.opened_at, self.timeout_ms)
             || self.majority_at.is_some_and(|majority_at| {
-                let majority_ms = majority_at.confirmed_ms - self.opened_at.confirmed_ms;
+                let majority_ms = self.get_majority_ms(now);
                 has_elapsed(majority_at, self.min_straggler_timeout_ms.max(2 * majority_ms))
             })
     }

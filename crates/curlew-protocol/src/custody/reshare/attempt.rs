@@ -37,6 +37,8 @@ pub(super) struct Attempt {
     planner: Planner,
     roster_version: u32,
     started_at: Instant,
+    /// The time that two thirds of the auditors took for the rounds so far.
+    majority_ms: u64,
     /// What the steps so far hold against whom.
     evidence: Evidence,
     step: Step,
@@ -52,8 +54,7 @@ impl Attempt {
         start: Start,
         suspects: &Suspects,
     ) -> Self {
-        let planner =
-            Planner::new(context, &campaign.scope, &start, piece.retries.strategy, suspects);
+        let planner = Planner::new(context, campaign, &start, piece.retries.strategy, suspects);
         let step = Step::Claiming(Round::open(context.now, job, planner.expected.iter().copied()));
         context.emit(CustodyEvent::Reshare(job, ReshareEvent::Started(Box::new(start))));
         Self {
@@ -63,6 +64,7 @@ impl Attempt {
             planner,
             roster_version: context.network.roster_id().version,
             started_at: context.now,
+            majority_ms: 0,
             evidence: Evidence::default(),
             step,
             assignment: Assignment::default(),
@@ -107,6 +109,7 @@ impl Attempt {
     ) -> Option<Progress> {
         let mut progress = self.advance_step(context, suspects, damaged)?;
         progress.duration_ms = context.now.time_ms - self.started_at.time_ms;
+        progress.majority_ms = self.majority_ms;
         if progress.moved_count < progress.planned_count {
             progress.named_firms = self.evidence.count_reporters(context.network);
         }
@@ -133,6 +136,7 @@ impl Attempt {
         let start_height = self.started_at.height;
         let (event, step) = match &mut self.step {
             Step::Claiming(round) if round.is_closed(context) => {
+                self.majority_ms += round.get_majority_ms(now);
                 let stragglers = round.list_stragglers(context);
                 suspects.record_absences(context, start_height, stragglers);
                 let claims = std::mem::take(&mut round.posts);
@@ -145,6 +149,7 @@ impl Attempt {
                 (ReshareEvent::Planned(Box::new(plan)), Step::Freezing(round))
             }
             Step::Freezing(round) if round.is_closed(context) => {
+                self.majority_ms += round.get_majority_ms(now);
                 self.evidence.absent.extend(suspects.record_absences(
                     context,
                     start_height,
@@ -156,6 +161,7 @@ impl Attempt {
                 (ReshareEvent::Challenged { participants }, Step::Storing(round))
             }
             Step::Storing(round) if round.is_closed(context) => {
+                self.majority_ms += round.get_majority_ms(now);
                 self.evidence.absent.extend(suspects.record_absences(
                     context,
                     start_height,

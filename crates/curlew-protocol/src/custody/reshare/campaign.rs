@@ -7,13 +7,11 @@ use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
 use serde::{Deserialize, Serialize};
 
 use super::retry::Retries;
+use super::window::Window;
 use super::{Selector, Start};
 use crate::custody::{Context, Losses, PositionSet, TOTALS_START};
-use crate::{AuditorId, FirmId, Network};
+use crate::{AuditorId, FirmId};
 
-/// The number of records that one auditor should receive in one job. It bounds the job's memory
-/// and amortizes its messages, of which every pair of auditors exchanges two.
-const TARGET_ROW_COUNT: u64 = 10_240;
 /// The most positions in one job. A claim of all of them still fits in an entry.
 const MAX_PIECE_LENGTH: u64 = 3 << 19;
 /// A campaign takes on no new range while this many pieces wait for a retry.
@@ -107,6 +105,8 @@ pub(super) struct Progress {
     /// Whether some of the moved rows have only 6 holders.
     pub(super) has_missing_seats: bool,
     pub(super) duration_ms: u64,
+    /// The time that two thirds of the auditors took for the job's rounds.
+    pub(super) majority_ms: u64,
     /// The firms that may have made planned rows fail, each with the number of firms that name it.
     pub(super) named_firms: BTreeMap<FirmId, u32>,
 }
@@ -124,16 +124,11 @@ pub(super) struct Campaign {
     untried: VecDeque<Piece>,
     retries: Vec<Piece>,
     was_last_piece_stalled: bool,
+    pub(super) window: Window,
+    /// Whether a range had more rows than a job moves. Only then does the window limit the jobs.
+    has_full_jobs: bool,
     pub(super) running_job_count: usize,
     pub(super) last_start_height: u64,
-}
-
-/// Returns the number of rows that one job should move.
-pub(super) fn get_target_row_count(network: &Network, has_flows: bool) -> u64 {
-    // A flow has one element for each member, and the smallest record has 5 elements.
-    let member_count = network.genesis().members.len() as u64;
-    let size_factor = if has_flows { 1 + member_count.div_ceil(5) } else { 1 };
-    TARGET_ROW_COUNT * network.auditors().count() as u64 / COMMITTEE_SIZE as u64 / size_factor
 }
 
 impl Piece {
@@ -195,6 +190,8 @@ impl Campaign {
             untried,
             retries,
             was_last_piece_stalled: false,
+            window: Window::default(),
+            has_full_jobs: false,
             running_job_count: 0,
             last_start_height: 0,
         }
@@ -210,6 +207,10 @@ impl Campaign {
         let has_moved =
             |piece: &Piece| piece.retries.attempt_count > 0 && piece.exception_count == 0;
         self.untried.is_empty() && self.running_job_count == 0 && self.retries.iter().all(has_moved)
+    }
+
+    pub(super) fn has_room_for_job(&self) -> bool {
+        !self.has_full_jobs || self.running_job_count < self.window.get_job_count()
     }
 
     /// Whether a checkpoint waits for the campaign.
@@ -273,9 +274,10 @@ impl Campaign {
         let has_flows = start >= flow_start;
         let mut split = end.min(
             start
-                + (get_target_row_count(context.network, has_flows) * self.spacing / 1000)
+                + (self.window.get_row_count(context.network, has_flows) * self.spacing / 1000)
                     .min(MAX_PIECE_LENGTH),
         );
+        self.has_full_jobs |= split < end;
         if !has_flows {
             split = split.min(flow_start);
         }
@@ -316,7 +318,11 @@ impl Campaign {
         mut piece: Piece,
         progress: &Progress,
     ) {
+        if progress.moved_count > 0 {
+            self.window.record_job(progress.majority_ms);
+        }
         if let Some(range) = progress.remainder.clone() {
+            self.has_full_jobs = true;
             self.untried.push_front(Piece { range, exception_count: 0, ..piece.clone() });
         }
         if piece.retries.attempt_count == 0 && progress.remainder.is_some() | progress.is_complete {

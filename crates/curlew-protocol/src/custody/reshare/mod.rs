@@ -12,6 +12,7 @@ mod planning;
 mod retry;
 mod summary;
 mod suspects;
+mod window;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -260,6 +261,7 @@ impl Resharing {
             // Jobs start a block apart, so that their steps interleave. Congestion causes missing
             // seats, so repairing them at once would make it worse.
             if self.attempts.len() < MAX_RUNNING_JOB_COUNT
+                && campaign.has_room_for_job()
                 && (campaign.is_urgent() || !context.is_congested())
                 && let Some((piece, job)) =
                     campaign.take_piece(context, self.flow_start, |context, piece| {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use curlew_crypto::{COMMITTEE_SIZE, Digest, THRESHOLD};
 use serde::{Deserialize, Serialize};
 
-use super::campaign::{Piece, Scope, get_target_row_count};
+use super::campaign::{Campaign, Piece};
 use super::retry::Strategy;
 use super::suspects::Suspects;
 use super::{Plan, Start};
@@ -60,7 +60,7 @@ fn can_form_committee(context: &Context<'_>, auditors: &BTreeSet<AuditorId>) -> 
 impl Planner {
     pub(super) fn new(
         context: &Context<'_>,
-        scope: &Scope,
+        Campaign { scope, window, .. }: &Campaign,
         start: &Start,
         strategy: Strategy,
         suspects: &Suspects,
@@ -83,7 +83,7 @@ impl Planner {
             ambiguous: evicted.iter().copied().filter(|&id| suspects.is_ambiguous(id)).collect(),
             evicted,
             is_overdue: scope.overdue_ms.is_some_and(|time_ms| context.now.time_ms >= time_ms),
-            max_row_count: get_target_row_count(network, start.has_flows) as usize * 3 / 2,
+            max_row_count: window.get_row_count(network, start.has_flows) as usize * 3 / 2,
         }
     }
 
