@@ -79,16 +79,15 @@ impl Folder<'_> {
         is_needed: impl Fn(&Holders) -> bool,
         mut visit: impl FnMut(&Holders, &Row),
     ) -> io::Result<Shortfall> {
-        let Start { inputs, losses, .. } = self.start;
+        let inputs = &self.start.inputs;
         let mut scan = |range, is_short: &mut bool| {
             let mut select = |info: &RowInfo| {
-                let holders = self.quorums.find_holders(info, losses);
+                let holders = self.quorums.find_holders(info);
                 let is_well_formed = info.outcome != Outcome::IllFormed;
                 *is_short |= is_well_formed && !holders.can_avoid_any_pair();
                 is_well_formed && holders.can_avoid_any_pair() && is_needed(&holders)
             };
-            let mut visit_row =
-                |row: Row| visit(&self.quorums.find_holders(&row.info, losses), &row);
+            let mut visit_row = |row: Row| visit(&self.quorums.find_holders(&row.info), &row);
             self.vault.scan(range, Columns::Flow, &mut select, &mut visit_row)
         };
         let mut shortfall = Shortfall::default();

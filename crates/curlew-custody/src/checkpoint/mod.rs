@@ -61,7 +61,8 @@ pub(crate) async fn run_job(job: Job, start: Start) -> io::Result<()> {
     }
     let committee = selection.draw_committee(&job.network, beacon);
     let layout = Layout::new(&start, job.network.genesis().members.len());
-    let (start, quorums) = (&start, &Quorums::new(&job.network, job.auditor, participants));
+    let start = &start;
+    let quorums = &Quorums::new(&job.network, job.auditor, participants, &start.losses);
     let pacer = Pacer::new(&job, start.scan_duration_ms);
     let folder = Folder { vault: &*job.vault, pacer, start, layout, quorums };
     let member = committee.find_seat(job.auditor).map(|seat| Member {

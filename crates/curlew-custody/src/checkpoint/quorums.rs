@@ -38,14 +38,26 @@ impl Holders {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Participant {
+    firm_index: usize,
+    /// Its shares of earlier generations are lost.
+    first_generation: u64,
+}
+
+impl Participant {
+    /// An auditor that does not take part.
+    const ABSENT: Self = Self { firm_index: usize::MAX, first_generation: u64::MAX };
+}
+
 pub(super) struct Quorums {
     auditor: AuditorId,
     /// The firms of the participants, in ascending order.
     pub(super) firms: Vec<FirmId>,
     /// The two indices into `firms` that each run avoids.
     pub(super) runs: Vec<[usize; 2]>,
-    /// By auditor, the index of a participant's firm.
-    firm_indices: Vec<Option<usize>>,
+    /// By auditor.
+    participants: Vec<Participant>,
     /// For each set of seats, the Lagrange weights of its first 4, and zero for other seats.
     weights: Vec<[Element; COMMITTEE_SIZE]>,
 }
@@ -57,20 +69,31 @@ struct Correction {
 }
 
 impl Quorums {
-    pub(super) fn new(network: &Network, auditor: AuditorId, participants: &[AuditorId]) -> Self {
+    pub(super) fn new(
+        network: &Network,
+        auditor: AuditorId,
+        participants: &[AuditorId],
+        losses: &Losses,
+    ) -> Self {
         let mut firms: Vec<_> =
             participants.iter().filter_map(|&id| network.get_firm(id)).collect();
         firms.sort_unstable();
         firms.dedup();
-        let firm_indices = network.auditor_records().map(|(id, record, _)| {
-            participants.binary_search(&id).and_then(|_| firms.binary_search(&record.firm)).ok()
-        });
+        let participants = Vec::from_iter(network.auditor_records().map(|(id, record, _)| {
+            let firm_index =
+                participants.binary_search(&id).and_then(|_| firms.binary_search(&record.firm));
+            let first_generation = losses.get_first_generation(id);
+            firm_index.map_or(Participant::ABSENT, |firm_index| Participant {
+                firm_index,
+                first_generation,
+            })
+        }));
         let runs =
             (0..firms.len()).flat_map(|second| (0..second).map(move |first| [first, second]));
         Self {
             auditor,
             runs: runs.collect(),
-            firm_indices: firm_indices.collect(),
+            participants,
             weights: (0..1 << COMMITTEE_SIZE).map(compute_quorum_weights).collect(),
             firms,
         }
@@ -78,21 +101,23 @@ impl Quorums {
 
     /// Whether `dealer` is outside the two firms that `run` avoids.
     pub(super) fn is_in_run(&self, dealer: AuditorId, run: usize) -> bool {
-        self.get_firm_index(dealer).is_some_and(|index| !self.runs[run].contains(&index))
+        let participant = self.get_participant(dealer);
+        participant != Participant::ABSENT && !self.runs[run].contains(&participant.firm_index)
     }
 
-    pub(super) fn find_holders(&self, info: &RowInfo, losses: &Losses) -> Holders {
-        let mut holders = Holders { seats: 0, firm_indices: [0; COMMITTEE_SIZE], own_index: None };
-        let mut own_seats = 0;
-        for (seat, auditor) in info.get_live_seats(losses) {
-            let Some(firm_index) = self.get_firm_index(auditor) else { continue };
-            holders.seats |= 1 << seat.index();
-            holders.firm_indices[seat.index()] = firm_index;
-            own_seats |= usize::from(auditor == self.auditor) << seat.index();
+    /// Every scan calls this for every row, so it has no branch that depends on the row.
+    pub(super) fn find_holders(&self, info: &RowInfo) -> Holders {
+        let (mut seats, mut own_seats, mut firm_indices) = (0, 0, [0; COMMITTEE_SIZE]);
+        for (seat, auditor) in info.committee.seats() {
+            let participant = self.get_participant(auditor);
+            let is_live =
+                info.holders.contains(seat) & (info.generation >= participant.first_generation);
+            seats |= usize::from(is_live) << seat.index();
+            own_seats |= usize::from(is_live & (auditor == self.auditor)) << seat.index();
+            firm_indices[seat.index()] = participant.firm_index;
         }
-        // A branch in the loop would be mispredicted for most rows.
-        holders.own_index = (own_seats != 0).then_some(own_seats.trailing_zeros() as usize);
-        holders
+        let own_index = (own_seats != 0).then_some(own_seats.trailing_zeros() as usize);
+        Holders { seats, firm_indices, own_index }
     }
 
     /// Returns the weight of this auditor's share of a row in `run`.
@@ -122,8 +147,8 @@ impl Quorums {
         corrections
     }
 
-    fn get_firm_index(&self, auditor: AuditorId) -> Option<usize> {
-        *self.firm_indices.get(usize::from(auditor.0))?
+    fn get_participant(&self, auditor: AuditorId) -> Participant {
+        self.participants.get(usize::from(auditor.0)).copied().unwrap_or(Participant::ABSENT)
     }
 }
 

@@ -19,7 +19,12 @@ impl Losses {
 
     /// Whether `auditor` has lost its shares of `generation`.
     pub fn contains(&self, auditor: AuditorId, generation: u64) -> bool {
-        self.0.get(&auditor).is_some_and(|&height| generation < height)
+        generation < self.get_first_generation(auditor)
+    }
+
+    /// Returns the first generation whose shares `auditor` has not lost.
+    pub fn get_first_generation(&self, auditor: AuditorId) -> u64 {
+        self.0.get(&auditor).copied().unwrap_or(0)
     }
 
     /// Whether `auditor` has lost the shares of every generation, future ones included.
