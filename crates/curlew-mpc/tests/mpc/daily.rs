@@ -116,6 +116,11 @@ fn exposure_fails_a_total_that_wraps_to_less_than_its_limit() {
     ];
     let results = run_exposure(entries.as_flattened(), 2, deliver_all);
     assert_eq!(get_common_result(results), Ok(vec![false, false, false, false, true]));
+
+    // Each of these limits fits in the field, but their sum exceeds the total that wraps.
+    let mut entries = [(0, 0, (1 << 58) - 1); 9];
+    entries[0].1 = 1 << 37;
+    assert_eq!(get_common_result(run_exposure(&entries, 9, deliver_all)), Ok(vec![false]));
 }
 
 #[test]
