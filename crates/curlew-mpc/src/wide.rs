@@ -18,8 +18,8 @@ const LANE: usize = 0;
 /// One party's state in a computation on plain degree-3 shares.
 pub(crate) struct WideLane<'a, E: Exchange> {
     session: &'a mut Session<E>,
-    /// Everything that the kings have announced. It is equal at all seats unless a king lied.
-    announcements: Hasher,
+    /// What the kings have announced since the last check. It is equal at all seats unless one lied.
+    announcements: Option<Hasher>,
 }
 
 impl<'a, E: Exchange> WideLane<'a, E> {
@@ -27,8 +27,7 @@ impl<'a, E: Exchange> WideLane<'a, E> {
     /// If `session` does not have exactly one lane.
     pub fn new(session: &'a mut Session<E>) -> Self {
         assert_eq!(session.lane_count(), 1, "lane count of the session");
-        let announcements = Hasher::new("curlew/mpc/1/announcements");
-        Self { session, announcements }
+        Self { session, announcements: None }
     }
 
     /// Returns unchecked shares of each `left[j] * right[j]`, in 1 round.

@@ -8,7 +8,7 @@
 //! one of 2k - 1 elements of the extension field.
 
 use curlew_crypto::vector::{add_scaled, dot};
-use curlew_crypto::{Element, Extension};
+use curlew_crypto::{Element, Extension, Hasher};
 
 use super::{LANE, WideLane};
 use crate::dealing::{SEED_WORD_COUNT, derive_seed, expand_seed};
@@ -28,7 +28,7 @@ pub(super) type Triples<'a> = [&'a [Element]; 3];
 
 impl<E: Exchange> WideLane<'_, E> {
     /// Aborts the lane unless all `triples` are right. A wrong one passes with probability 2^-60.
-    /// It takes 9 rounds, and 3 for each level; 1 million products have 5 levels.
+    /// It takes 7 rounds, 2 after announcements, and 3 for each level; 1 million products have 5.
     pub(super) async fn verify(&mut self, triples: &[Triples<'_>]) {
         self.compare_announcements().await;
         // Random multiplications fill the last element of both vectors, so the operands of the last
@@ -66,7 +66,7 @@ impl<E: Exchange> WideLane<'_, E> {
     /// Aborts the lane unless all seats have the same announcements. With different factors for one
     /// root, a king could otherwise make a valid bit that it knows.
     async fn compare_announcements(&mut self) {
-        let digest = self.announcements.clone().finish();
+        let Some(digest) = self.announcements.take().map(Hasher::finish) else { return };
         let words = digest.0.as_chunks().0.iter().map(|&bytes| u64::from_le_bytes(bytes));
         let words = Lanes::from_single(words.map(Element::new).collect());
         let copies = self.session.broadcast(&words).await.values;

@@ -6,7 +6,7 @@
 
 use std::array;
 
-use curlew_crypto::{COMMITTEE_SIZE, Element, MODULUS};
+use curlew_crypto::{COMMITTEE_SIZE, Element, Hasher, MODULUS};
 
 use super::{LANE, WideLane};
 use crate::Exchange;
@@ -76,8 +76,9 @@ impl<E: Exchange> WideLane<'_, E> {
         }
         convert(&mut values);
         let announced = mesh.exchange_by_seat(array::from_fn(|_| values.clone()), counts).await;
+        let hasher = self.announcements.get_or_insert_with(|| Hasher::new("curlew/mpc/1/king"));
         for words in &announced {
-            self.announcements.update(bytemuck::cast_slice::<_, u8>(words));
+            hasher.update(bytemuck::cast_slice::<_, u8>(words));
         }
         announced
     }

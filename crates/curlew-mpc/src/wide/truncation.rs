@@ -1,15 +1,21 @@
-//! Exact truncation by the method of [`crate::comparison`], with the fewest multiplications instead
-//! of the fewest rounds: the borrow ripples through digits of 2 bits.
+//! Exact truncation by the method of [`crate::comparison`], with one column of shares for each bit.
 
 use curlew_crypto::Element;
 
 use super::WideLane;
 use crate::Exchange;
 use crate::comparison::{MASK_BIT_COUNT, MAX_MAGNITUDE_BIT_COUNT, Masked, OFFSET, Relation};
+use crate::mesh::take_words;
 
 /// The most values that are truncated at once. It bounds a message to about 2 MB, and the memory
 /// to about 60 MB.
 const MAX_PASS_LENGTH: usize = 1 << 14;
+
+/// A round of about this many products costs little more than an empty one.
+const ROUND_PRODUCT_COUNT: usize = 1 << 14;
+
+/// How one range of the bits of each mask relates to that of its masked value.
+type Relations = Relation<Vec<Element>>;
 
 impl<E: Exchange> WideLane<'_, E> {
     /// Returns checked shares of floor(value / 2^`bit_count`) for each of `values`, which are in
@@ -51,9 +57,8 @@ impl<E: Exchange> WideLane<'_, E> {
         let digits = (pairs.iter().zip(products.chunks(count)))
             .map(|(&[lows, highs], products)| [lows, highs, products])
             .chain(unpaired.iter().map(|&lows| [lows, &zeros, &zeros]));
-        let (mut borrows, mut steps) = (wraps.clone(), Vec::new());
-        for (digit_index, [lows, highs, products]) in digits.enumerate() {
-            let (are_greater, are_equal): (Vec<_>, Vec<_>) = (0..count)
+        let compare_digit = |(digit_index, [lows, highs, products]): (usize, [&[Element]; 3])| {
+            let (is_greater, is_equal) = (0..count)
                 .map(|index| {
                     let public_digit = masked[index].get_low_part(bit_count) >> (2 * digit_index);
                     let digit = [lows[index], highs[index], products[index]];
@@ -61,13 +66,11 @@ impl<E: Exchange> WideLane<'_, E> {
                     (relation.is_greater, relation.is_equal)
                 })
                 .unzip();
-            let passed = self.multiply(&are_equal, &borrows).await;
-            let next_borrows = passed.iter().zip(are_greater).map(|(&passed, own)| passed + own);
-            let next_borrows = next_borrows.collect();
-            steps.push([are_equal, std::mem::replace(&mut borrows, next_borrows), passed]);
-        }
-        let triples = steps.iter().map(|step| step.each_ref().map(Vec::as_slice));
-        self.verify(&Vec::from_iter(triples)).await;
+            Relations { is_greater, is_equal }
+        };
+        let lowest = Relations { is_greater: wraps.clone(), is_equal: Vec::new() };
+        let ranges = [lowest].into_iter().chain(digits.enumerate().map(compare_digit));
+        let borrows = self.merge_ranges(ranges.collect()).await;
 
         let high_masks = compose_columns(&columns[bit_count..]);
         let wrap_weight = Masked::get_wrap_weight(bit_count);
@@ -77,6 +80,40 @@ impl<E: Exchange> WideLane<'_, E> {
                 - borrows[index]
         };
         (0..count).map(compute_quotient).collect()
+    }
+
+    /// Returns checked shares of whether each secret number is greater, given its `ranges` from the
+    /// lowest. That one has no `is_equal`, so merging it takes 1 product, and any other pair 2.
+    ///
+    /// Many numbers therefore merge only their lowest pair in a round, and few merge all, as a tree.
+    async fn merge_ranges(&mut self, mut ranges: Vec<Relations>) -> Vec<Element> {
+        let count = ranges[0].is_greater.len();
+        let mut rounds = Vec::new();
+        while ranges.len() > 1 {
+            let pair_count = (ROUND_PRODUCT_COUNT / (2 * count)).clamp(1, ranges.len() / 2);
+            let pairs = Vec::from_iter(ranges.drain(..2 * pair_count));
+            let (mut left, mut right) = (Vec::new(), Vec::new());
+            for [low, high] in pairs.as_chunks().0 {
+                left.extend(high.is_equal.iter().chain(&high.is_equal[..low.is_equal.len()]));
+                right.extend(low.is_greater.iter().chain(&low.is_equal));
+            }
+            let products = self.multiply(&left, &right).await;
+            let mut cursor = products.as_slice();
+            let merged = pairs.as_chunks().0.iter().map(|[low, high]| {
+                let terms = high.is_greater.iter().zip(take_words(&mut cursor, count));
+                let is_greater =
+                    terms.map(|(&high_term, &low_term)| high_term + low_term).collect();
+                Relations {
+                    is_greater,
+                    is_equal: take_words(&mut cursor, low.is_equal.len()).into(),
+                }
+            });
+            ranges.splice(..0, merged);
+            rounds.push([left, right, products]);
+        }
+        let triples = rounds.iter().map(|round| round.each_ref().map(Vec::as_slice));
+        self.verify(&Vec::from_iter(triples)).await;
+        ranges.swap_remove(0).is_greater
     }
 }
 

@@ -13,10 +13,10 @@ use crate::support::{add_to_word, unpack_message};
 /// The rounds in which the kings receive the terms of the mask bits' squares and of their products.
 /// Each is followed by its announcement.
 const KING_ROUNDS: [usize; 2] = [3, 6];
-/// For up to 40 totals, the round in which they are opened under their masks.
+/// The round of [`run_breach`] in which the total is opened under its mask.
 const MASKED_ROUND: usize = 24;
-/// The rounds in which the borrow ripples through the digits.
-const RIPPLE_ROUNDS: std::ops::Range<usize> = MASKED_ROUND + 1..MASKED_ROUND + 31;
+/// The rounds in which the digits' relations are merged.
+const MERGE_ROUNDS: std::ops::Range<usize> = MASKED_ROUND + 1..MASKED_ROUND + 6;
 
 fn run_breach(intercept: Intercept) -> Vec<Result<Vec<bool>, Abort>> {
     run_exposure(&[(6, 0, 5)], 1, intercept)
@@ -109,7 +109,7 @@ fn total_is_not_opened_after_a_king_announces_different_values() {
 #[test]
 fn verdict_is_not_opened_after_an_error_in_a_borrow() {
     let result_round = record_rounds(&[(6, 0, 5)]).len() - 1;
-    for lie_round in RIPPLE_ROUNDS {
+    for lie_round in MERGE_ROUNDS {
         assert_aborts_before(result_round, Abort::FailedCheck, &mut |round, messages| {
             if round == lie_round {
                 add_to_dealing(messages, COMMITTEE, 0, Element::ONE);
