@@ -1,7 +1,7 @@
 //! A committee member's part of a checkpoint: it adds up the dealings, has them checked, evaluates
 //! the rules, stores the totals and votes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bytes::Bytes;
@@ -12,13 +12,14 @@ use curlew_protocol::custody::checkpoint::{CheckpointPost, DailyOutcomes, Failur
 use curlew_protocol::custody::day::Group;
 use curlew_protocol::{AuditorId, Committee};
 use curlew_rules::{Outcome, PublicTerms, SizeClass, StatementPart, TransactionKind};
+use futures::future::join;
 
 use super::dealing::{Words, create_zeros, read_sums, read_words};
 use super::layout::{Layout, REPAIR_LENGTH};
 use super::quorums::Quorums;
 use super::rules::Totals;
 use super::verification::{Contribution, Fault, check_degrees, check_runs};
-use super::{FIRST_MPC_ROUND, RUN_ROUND, SUM_ROUND};
+use super::{FIRST_CONSERVATION_ROUND, FIRST_MPC_ROUND, RUN_ROUND, SUM_ROUND};
 use crate::exchange::JobExchange;
 use crate::job::Job;
 use crate::pacing::Pacer;
@@ -117,26 +118,39 @@ impl Member<'_> {
         let mut seats = self.committee.seats();
         let members: [_; COMMITTEE_SIZE] =
             std::array::from_fn(|_| seats.next().expect("7 seats").1);
-        let exchange = JobExchange::new(
-            job,
-            FIRST_MPC_ROUND,
-            self.start.receive_timeout_ms,
-            self.pacer.create_sender(),
-        );
-        let mut session =
+        let start_session = async |first_round| {
+            let sender = self.pacer.create_sender();
+            let exchange =
+                JobExchange::new(job, first_round, self.start.receive_timeout_ms, sender);
             (Session::start(exchange, job.auditor, &[members], &job.generate_secret()).await)
-                .expect("a committee has 7 auditors, and this one has a seat");
+                .expect("a committee has 7 auditors, and this one has a seat")
+        };
+        let (mut session, mut silent) = (start_session(FIRST_MPC_ROUND).await, BTreeSet::new());
         let missing_counts =
             self.layout.compute_missing_counts(shares, self.start.inputs.row_count);
         let result = async {
             check_degrees(&mut session, members, contributions).await?;
             check_runs(&mut session, self.quorums, contributions, missing_counts).await?;
             let totals = Totals::check(&mut session, self.layout, shares).await?;
-            let outcomes = totals.evaluate_rules(&mut session, &policy).await?;
+            // On slow links the time of a day close is its number of rounds, so the rules run at once.
+            let conservations = async {
+                if self.start.plan.finals.is_empty() {
+                    return Ok(Vec::new());
+                }
+                let mut session = start_session(FIRST_CONSERVATION_ROUND).await;
+                let results = totals.evaluate_conservations(&mut session).await;
+                silent.extend(session.get_silent_peers());
+                results
+            };
+            let (exposures, conservations) =
+                join(totals.evaluate_exposures(&mut session, &policy), conservations).await;
+            let outcomes = totals.create_outcomes(exposures?, conservations?);
             Ok((totals, outcomes))
         };
-        result.await.map_err(|fault| match fault {
-            Fault::Aborted => Failure::Aborted(session.get_silent_peers()),
+        let result = result.await;
+        silent.extend(session.get_silent_peers());
+        result.map_err(|fault| match fault {
+            Fault::Aborted => Failure::Aborted(silent.into_iter().collect()),
             Fault::Failed(failure) => failure,
         })
     }

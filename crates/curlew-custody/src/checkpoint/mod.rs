@@ -32,6 +32,7 @@ use crate::vault::Change;
 const SUM_ROUND: u32 = 0;
 const RUN_ROUND: u32 = 1;
 const FIRST_MPC_ROUND: u32 = 2;
+const FIRST_CONSERVATION_ROUND: u32 = 1 << 31;
 
 /// Returns what a stored checkpoint changes in every vault.
 pub(crate) fn get_changes(completion: &Completion) -> Vec<Change> {

@@ -46,20 +46,13 @@ impl<'a> Totals<'a> {
         Ok(Self { layout, shares, is_unverified, unauthenticated_slots })
     }
 
-    /// Returns the outcome of each subject of the plan.
-    pub(super) async fn evaluate_rules<E: Exchange>(
+    /// Returns the outcome of each subject of the plan, from the results of the two rules.
+    pub(super) fn create_outcomes(
         &self,
-        session: &mut Session<E>,
-        policy: &Policy,
-    ) -> Result<DailyOutcomes, Abort> {
+        exposures: Vec<bool>,
+        conservations: Vec<bool>,
+    ) -> DailyOutcomes {
         let plan = self.layout.plan;
-        let exposures = self.evaluate_exposures(session, policy).await?;
-        let checks: Vec<_> = plan.finals.iter().map(|check| self.list_differences(check)).collect();
-        let stated: Vec<_> = checks.iter().flatten().cloned().collect();
-        let mut equalities = match stated.is_empty() {
-            true => Vec::new().into_iter(),
-            false => evaluate_integer_equalities(session, &stated).await?.into_iter(),
-        };
         let mut exposures = exposures.into_iter();
         let create_intraday = |(&group, exposure)| {
             let slot = self.layout.find_payment_slot(group);
@@ -72,18 +65,34 @@ impl<'a> Totals<'a> {
         };
         let intraday: Vec<_> =
             plan.intraday.iter().zip(&mut exposures).map(create_intraday).collect();
-        let finals = plan.finals.iter().zip(&checks).zip(exposures);
-        let finals = finals.map(|((check, differences), exposure)| SubjectOutcome {
+        let finals = plan.finals.iter().zip(conservations).zip(exposures);
+        let finals = finals.map(|((check, conservation), exposure)| SubjectOutcome {
             exposure,
-            // A missing statement fails whatever the member's activity.
-            conservation: differences.is_some() && equalities.next() == Some(true),
+            conservation,
             is_unverified: self.has_unverified_input(check),
             is_unauthenticated: self.has_unauthenticated_input(check),
         });
-        Ok(intraday.into_iter().chain(finals).collect())
+        intraday.into_iter().chain(finals).collect()
     }
 
-    async fn evaluate_exposures<E: Exchange>(
+    /// Returns whether each subject with final verdicts passes `daily_conservation`.
+    pub(super) async fn evaluate_conservations<E: Exchange>(
+        &self,
+        session: &mut Session<E>,
+    ) -> Result<Vec<bool>, Abort> {
+        let finals = &self.layout.plan.finals;
+        let checks: Vec<_> = finals.iter().map(|check| self.list_differences(check)).collect();
+        let stated: Vec<_> = checks.iter().flatten().cloned().collect();
+        let mut equalities = match stated.is_empty() {
+            true => Vec::new().into_iter(),
+            false => evaluate_integer_equalities(session, &stated).await?.into_iter(),
+        };
+        // A missing statement fails whatever the member's activity.
+        Ok(checks.iter().map(|check| check.is_some() && equalities.next() == Some(true)).collect())
+    }
+
+    /// Returns whether each subject of the plan passes `daily_exposure`.
+    pub(super) async fn evaluate_exposures<E: Exchange>(
         &self,
         session: &mut Session<E>,
         policy: &Policy,

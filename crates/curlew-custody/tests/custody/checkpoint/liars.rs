@@ -144,6 +144,17 @@ fn committee_member_that_lies_or_falls_silent_is_replaced() {
 }
 
 #[test]
+fn committee_member_that_lies_only_about_conservation_is_replaced() {
+    const ROUND: u32 = (1 << 31) + 5;
+    for edit in [|seat, _: &mut _| seat != 2, |_, fragment: &mut _| flip_bit(fragment)] {
+        assert_liar_is_bypassed(|harness| {
+            harness.state_balances(&[harness.create_statement(GROUP, 0)]);
+            falsify_round(harness, ROUND, edit);
+        });
+    }
+}
+
+#[test]
 fn auditor_that_also_lies_in_the_repairs_is_bypassed() {
     assert_liar_is_bypassed(|harness| {
         harness.simulation.set_fragment_filter(|sender, _, it| sender != LIAR || flip_bit(it));
