@@ -101,6 +101,7 @@ Each mutation was run once, behind an environment variable in a temporary build.
 | a statement, or the previous one, is not checked | `changed_balance_fails_conservation_without_an_evaluation` |
 | a sender's tag fails its receivers | `member_with_wrong_authenticators_fails_alone_and_delays_nothing` |
 | the group key depends on the session | `authenticators_add_up_across_a_gateways_restart_and_a_refresh` |
+| the hidden words, or the blinding alone, follow from the advice | `opening_and_three_shares_reveal_no_hidden_word` |
 | records are not checked | `three_firms_find_a_reshared_amount_only_with_the_key_of_its_record` |
 | a failed record's outcome is opened, and discarded | the same |
 | the daily limits change at any time | `daily_limits_change_eight_times_a_day_and_the_rest_of_a_policy_at_any_time` |

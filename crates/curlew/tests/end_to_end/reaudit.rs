@@ -138,3 +138,14 @@ fn reaudit_is_exact_without_gateways_after_a_replacement_and_two_losses() {
     assert_eq!(export(3).expect_json(), certificate);
     export(2).expect_error(&["no re-audit verdict"]);
 }
+
+#[test]
+fn daily_limits_stop_changing_and_the_sanctions_list_does_not() {
+    let cluster = TestCluster::start(1);
+    for daily_limit in 1..=8 {
+        set_policy(&cluster, &format!("*,*,EUR,1.00,{daily_limit}.00"), &["A1".into()]);
+    }
+    cluster.write_file("limits.csv", format!("{LIMIT_HEADER}\n*,*,EUR,1.00,9.00\n"));
+    cluster.run_command("policy set --limits limits.csv").expect_error(&["8 times", "minutes"]);
+    set_policy(&cluster, "*,*,EUR,2.00,8.00", &["B2".into()]);
+}
