@@ -18,7 +18,7 @@ use crate::recorder::VERDICT_TIMEOUT;
 use crate::testbed::{Testbed, wait_until};
 
 /// Round 0 deals the sums and round 1 the runs. The later ones are the committee's computation.
-pub const LIES: [&str; 10] = [
+pub const LIES: [&str; 11] = [
     "wrong-shares",
     "wrong-job-messages",
     "tampered-round-0",
@@ -26,6 +26,7 @@ pub const LIES: [&str; 10] = [
     "tampered-round-1",
     "tampered-round-3",
     "tampered-round-30",
+    "tampered-round-60",
     "withheld-round-20",
     "false-posts",
     "withheld-posts",

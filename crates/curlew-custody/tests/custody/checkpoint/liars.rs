@@ -137,7 +137,7 @@ fn dealings_that_are_withheld_or_no_cubics_are_detected() {
 
 #[test]
 fn committee_member_that_lies_or_falls_silent_is_replaced() {
-    for round in [3, 6, 9, 30] {
+    for round in [3, 6, 9, 30, 60] {
         assert_liar_is_bypassed(|harness| falsify_round(harness, round, |_, it| flip_bit(it)));
     }
     assert_liar_is_bypassed(|harness| falsify_round(harness, 20, |seat, _| seat != 2));
