@@ -59,7 +59,7 @@ pub enum Message<'a> {
     /// From a gateway to an auditor that may be cut off from the ledger: an acceptance.
     Acceptance(Box<CertifiedEvent>),
     /// Between auditors: answers of the sender's firm for accepted transactions of the recipient.
-    Answers(Vec<Answer>),
+    Answers(#[serde(with = "crate::answer_list")] Vec<Answer>),
     /// From a holder that lacks answers to another holder: asks for its answers, by batch.
     GetAnswers(
         #[serde(deserialize_with = "deserialize_bounded::<MAX_REQUESTED_BATCH_COUNT, _, _>")]

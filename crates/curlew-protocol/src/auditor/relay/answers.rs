@@ -1,6 +1,8 @@
 //! The route of answers: holder, its firm's relay, the other firm's relay if that firm is large, the
 //! other holder.
 
+use curlew_crypto::COMMITTEE_SIZE;
+
 use super::buffer::Deadline;
 use crate::auditor::Auditor;
 use crate::message::{Answer, Message};
@@ -9,6 +11,8 @@ use crate::{AuditorId, Committee, FirmId, NodeId};
 /// A firm with this many auditors gets their answers through its relay. That saves messages, and
 /// costs a hop and a second copy of each answer.
 const MIN_LARGE_FIRM_SIZE: usize = 8;
+/// The number of seats, cyclically after its own, that a holder sends its answer to.
+const RECIPIENT_COUNT: usize = 5;
 
 impl Auditor {
     /// Sends this auditor's `answers` to the other holders.
@@ -46,7 +50,8 @@ impl Auditor {
     }
 
     /// Sends the `answers` of this auditor's firm to the other firms' holders or relays.
-    pub(super) fn deliver_firm_answers(&mut self, answers: Vec<(Committee, Answer)>) {
+    pub(super) fn deliver_firm_answers(&mut self, mut answers: Vec<(Committee, Answer)>) {
+        answers.sort_by_key(|(_, answer)| answer.position);
         let network = self.network.clone();
         let mut groups = self.split_by_holder(&answers);
         groups.sort_by_key(|&(holder, _)| network.get_firm(holder));
@@ -100,11 +105,20 @@ impl Auditor {
         }
     }
 
-    /// Returns each holder in another firm with the `answers` that are due to it.
+    /// Returns each holder in another firm with the `answers` that are due to it. An answer goes to 5
+    /// of the other 6 seats, so every holder has enough without a request if any 2 are silent.
     fn split_by_holder(&self, answers: &[(Committee, Answer)]) -> Vec<(AuditorId, Vec<Answer>)> {
-        let copies = (answers.iter())
-            .flat_map(|(committee, answer)| committee.auditors().map(|holder| (holder, answer)));
-        let mut groups = self.group_by_auditor(copies.map(|(holder, answer)| (holder, *answer)));
+        let own_firm = self.network.get_firm(self.id);
+        let mut copies = Vec::with_capacity(answers.len() * RECIPIENT_COUNT);
+        for (committee, answer) in answers {
+            let holders = committee.auditors();
+            let is_own = |&holder: &_| self.network.get_firm(holder) == own_firm;
+            let Some(own_index) = holders.iter().position(is_own) else { continue };
+            let indices = (1..=RECIPIENT_COUNT).map(|step| (own_index + step) % COMMITTEE_SIZE);
+            copies.extend(indices.map(|index| (holders[index], answer)));
+        }
+        let mut groups = self.group_by_auditor(copies.iter().map(|&(holder, it)| (holder, *it)));
+        // Another auditor may have named a false committee.
         groups.retain(|&(holder, _)| !self.is_in_own_firm(holder));
         groups
     }
