@@ -77,6 +77,8 @@ that I first saw:
 
 ## Retransmission without requests
 
+[auditor-cost.md](auditor-cost.md) later replaced the repetition of answers with requests.
+
 Every holder repeats its answers and vote until the ledger records the verdict. A returning fourth
 holder therefore needs no request protocol. An auditor that skipped blocks sends an empty vote, and the
 ledger repeats `Settled`; a low watermark in the header was rejected because one stranded transaction

@@ -55,6 +55,24 @@ within the noise of that host, which took up to 14% of the processors' time away
 stayed near 150,000 a second: an auditor is woken about as often, by fewer messages. The relay also
 adds about 0.3 KB per payment on the wire. It stays for what it does for larger networks.
 
+The cause of that small gain was the linger of 6 ms, which expired before the firm's other auditors had
+sent anything. [auditor-cost.md](auditor-cost.md) has the fix.
+
+## Inbound relays
+
+With 1,008 auditors, 12 relays still sent about 11,000 messages of answers a block. A firm of 8 or more
+now also receives through its relay: 996 + 132 + 996 messages, against 996 + 11,088.
+
+- **It costs no further seat.** An inbound relay can withhold or alter only the answers for its own
+  firm's holder. That holder then asks the others directly.
+- **Nothing is trusted.** The relay names the firm of each answer, and the answer must match that seat's
+  hash. A holder takes forwarded answers only from its own firm, and blames nobody for them.
+- **Privacy is unchanged.** The relay sees the answers of transactions that it does not hold, which its
+  firm's holder sees anyway. They follow the acceptance and reveal only the outcome, which is public.
+
+With 60 auditors it did not pay: the auditors' CPU was 647, 632 and 687 µs against 598, 625 and 646, with
+1.3 KB more on the wire and about 60 ms more latency at 300 ms blocks. The bound of 8 is not tuned.
+
 ## Open
 
 - With 1,008 auditors, 20,000/s collapsed to 3,100/s and connections timed out. Deals are still one

@@ -67,6 +67,8 @@ paused process is tested through a proxy that stops forwarding. One-way partitio
 `TCP_USER_TIMEOUT` also closes a connection whose receive window stays shut for 5 s. I left that: a
 consumer that reads nothing for so long is as good as paused.
 
+[auditor-cost.md](auditor-cost.md) later made heartbeats and keepalive probes less frequent.
+
 ## Other decisions
 
 - **Fairness** is one FIFO with a 256 KiB window per peer. Round-robin over per-peer queues would be
