@@ -44,7 +44,7 @@ separate calls, and the real release profile halved both parts.
 
 The aim was a few CPU-seconds for the 600,000 payments of a checkpoint at 20,000 a second. These
 figures extrapolate to 18 s, or 30 µs for each payment, so the aim is missed. A payment is read 11
-times: by 4 holders for the sums and by 7 for the runs. Two ideas are untried. The seventh holder is
+times: by 4 holders for the sums and by 7 for the runs. [exposure-cost.md](exposure-cost.md) continues this. Two ideas were untried. The seventh holder is
 in no quorum and could skip its read. A group with fewer than 2,048 payments has totals below 2^59,
 which need one comparison instead of a truncation and a comparison.
 

@@ -68,6 +68,22 @@ where slices are 2 to 40 words long.
 The first run was 1.4 to 4 times slower (sanctions 362 µs, limit 1,039 µs, exposure 14 s). The
 profile showed calls to `Zip::new`: that build had link-time optimization switched off.
 
-Exposure is the expensive circuit: 122 mask bits for each total, 2 GB and 4 s of CPU for 11,200.
-Untried: batch openings of the squares, and the recursive check, which suits one committee because its
-rounds are cheap.
+Exposure was the expensive circuit: 122 mask bits for each total, 2 GB and 4 s of CPU for 11,200.
+[exposure-cost.md](exposure-cost.md) has what replaced it.
+
+## Screening in the prime field
+
+The first circuit took a key as one element of the extension field, so each of its 2√n multiplications
+dealt two words and two MACs.
+
+| option | words multiplied for one key against 100 | why |
+| --- | --- | --- |
+| powers in the extension field, √n polynomials | 39 | the first circuit |
+| the same with a second level of powers and sums of products | about 31 | not built |
+| the key folded into one word with a random weight | about 16 | not built; a false match has probability n / 2^61 |
+| **powers of the fingerprint, and a polynomial that gives its bucket** | 20 | exact; the blocks and the bucket need no MAC, which also halves the local products |
+
+Interpolation is quadratic in a part's length, so a part has at most 1,023 keys, and a list of a million
+sends as much as before. Two listed keys can share a fingerprint; they go to different parts.
+
+SANCTIONS_RESULTS
