@@ -86,4 +86,5 @@ dealt two words and two MACs.
 Interpolation is quadratic in a part's length, so a part has at most 1,023 keys, and a list of a million
 sends as much as before. Two listed keys can share a fingerprint; they go to different parts.
 
-SANCTIONS_RESULTS
+Alternating on an idle 2-core machine, 2 keys against 100 took 266, 212 and 204 µs before and 79, 83 and
+113 µs after, and 19.4 KB instead of 34.5 KB. With 12 keys the medians were 598 and 329 µs.
