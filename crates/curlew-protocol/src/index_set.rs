@@ -269,6 +269,22 @@ mod tests {
     }
 
     #[test]
+    fn only_equal_outcomes_are_excluded() {
+        let failures = [(false, true), (true, false)].map(|(counterparty_limit, sanctions)| {
+            Outcome::WellFormed { counterparty_limit, sanctions }
+        });
+        let outcomes = [Outcome::PASS, Outcome::IllFormed, failures[0], failures[1]];
+        for (own, other) in outcomes.into_iter().flat_map(|own| outcomes.map(|other| (own, other)))
+        {
+            let (mut vote, mut verdicts) = (Outcomes::default(), Outcomes::default());
+            [1, 300].into_iter().for_each(|index| vote.insert(index, own));
+            [2, 300].into_iter().for_each(|index| verdicts.insert(index, other));
+            let expected = [(1, own)].into_iter().chain((own != other).then_some((300, own)));
+            assert!(vote.exclude_matches(&verdicts).iter().eq(expected));
+        }
+    }
+
+    #[test]
     fn first_outcome_is_final() {
         let (mut outcomes, mut other) = (Outcomes::default(), Outcomes::default());
         outcomes.insert(3, Outcome::PASS);

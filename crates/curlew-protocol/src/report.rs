@@ -210,3 +210,24 @@ impl Tally {
         SeatSet(others.iter().fold(0, |mask, seats| mask | seats.0))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fourth_matching_seat_gives_the_verdict_and_exposes_the_others() {
+        for verdict in Tally::OUTCOMES {
+            for lie in Tally::OUTCOMES.into_iter().filter(|&lie| lie != verdict) {
+                let (mut tally, (liars, honest)) = (Tally::default(), Seat::ALL.split_at(3));
+                liars.iter().for_each(|&seat| assert!(tally.insert(seat, lie)));
+                for &seat in honest {
+                    assert_eq!(tally.get_verdict(), None);
+                    assert!(tally.insert(seat, verdict) && !tally.insert(seat, verdict));
+                }
+                assert_eq!(tally.get_verdict(), Some(verdict));
+                assert_eq!(tally.get_dissenters(verdict), liars.iter().copied().collect());
+            }
+        }
+    }
+}

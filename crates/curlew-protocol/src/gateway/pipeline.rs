@@ -192,3 +192,21 @@ impl Pipeline {
         Some((records, payments))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deferral_follows_the_shorter_of_the_last_two_block_intervals() {
+        let mut pipeline = Pipeline::default();
+        pipeline.record_block(1000, false);
+        // The last block ends an idle period, which says nothing about the next interval.
+        for (now_ms, has_own_batch, expected_ms) in
+            [(1200, false, 0), (1400, true, 1450), (1440, true, 1450), (2440, true, 2450)]
+        {
+            pipeline.record_block(now_ms, has_own_batch);
+            assert_eq!(pipeline.deferral_end_ms, expected_ms);
+        }
+    }
+}

@@ -87,6 +87,16 @@ mod tests {
     }
 
     #[test]
+    fn full_window_reaches_its_bound_within_a_few_round_trips() {
+        let mut window = Window::default();
+        for _ in 0..6 {
+            let size = window.size();
+            window.record_delay(size, size, Now::default(), create_now(500, 2));
+        }
+        assert_eq!(window.size(), MAX_SIZE as usize);
+    }
+
+    #[test]
     fn unused_window_does_not_grow() {
         let mut window = Window::default();
         (0..10_000).for_each(|_| window.record_delay(10, 20, Now::default(), create_now(100, 2)));
