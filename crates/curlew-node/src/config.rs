@@ -2,6 +2,7 @@
 //! the directory of that file.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -23,7 +24,7 @@ pub struct LedgerConfig {
     /// The least time between blocks. A shorter interval lowers latency and costs CPU on every node.
     #[serde(default = "get_default_block_interval_ms")]
     pub block_interval_ms: u64,
-    /// The least time between blocks for each 1,000 payments per second, up to 300 ms. Set the same
+    /// The least time between blocks for each 1,000 payments per second, up to 200 ms. Set the same
     /// value on every ledger node; 0 suits a network whose nodes all have idle processors.
     #[serde(default = "get_default_block_interval_growth_ms")]
     pub block_interval_growth_ms: u32,
@@ -31,7 +32,7 @@ pub struct LedgerConfig {
 
 /// The default of [`LedgerConfig::block_interval_growth_ms`].
 pub const fn get_default_block_interval_growth_ms() -> u32 {
-    4
+    3
 }
 
 /// The default of [`LedgerConfig::block_interval_ms`].
@@ -69,6 +70,15 @@ pub struct GatewayConfig {
     /// derive from it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tag_key_file: Option<PathBuf>,
+    /// The threads for HTTP, the links and the state machine. One uses the least CPU. More suit a
+    /// member that sends over 25,000 payments a second, or has many readers of the API.
+    #[serde(default = "get_default_thread_count")]
+    pub thread_count: NonZeroU8,
+}
+
+/// The default of [`GatewayConfig::thread_count`].
+pub const fn get_default_thread_count() -> NonZeroU8 {
+    NonZeroU8::MIN
 }
 
 /// The settings that every role has. A node finds its own name by looking its key up in the roster.

@@ -26,8 +26,8 @@ use crate::{ApiConfig, BackendError, GatewayBackend, NewPayment, Submission};
 
 const DEFAULT_WAIT: Duration = Duration::from_secs(60);
 
-/// A larger body takes milliseconds to validate, which would delay the runtime's other tasks.
-const MAX_INLINE_BODY_BYTES: usize = 256 << 10;
+/// A larger body takes half a millisecond to validate, which would delay the runtime's other tasks.
+const MAX_INLINE_BODY_BYTES: usize = 32 << 10;
 
 /// Submit payments
 ///

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_protocol::gateway::{Gateway, GatewayError, Job, JobOutput};
@@ -18,6 +19,7 @@ use crate::behaviour::Hooks;
 use crate::links::send_frames;
 use crate::membership::RosterUpdater;
 use crate::monitoring::{Monitor, NodeStatus, Sample};
+use crate::poll_interval::PollInterval;
 use crate::process::Clock;
 
 /// The most calls that wait for the driver; callers then wait too.
@@ -27,6 +29,9 @@ const MAX_EVENTS_PER_ROUND: usize = 64;
 /// A job for at most this many payments takes about a millisecond and runs on the driver's task,
 /// which saves two wake-ups.
 const MAX_INLINE_PAYMENT_COUNT: usize = 32;
+/// With this many undecided payments, a single thread wakes at most once in this interval.
+const MIN_BUSY_PAYMENT_COUNT: usize = 8;
+const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// How often the state of departed clients is freed.
 const CLEANUP_INTERVAL_MS: u64 = 1000;
 
@@ -121,6 +126,7 @@ impl Driver {
         mut self,
         mut events: Events<NodeId>,
         mut monitor: Monitor,
+        poll_interval: Option<PollInterval>,
     ) -> Result<(), GatewayError> {
         let mut cleanup_due_ms = 0;
         // Registering a timer wakes the thread that polls the sockets, so one that is due earlier
@@ -148,6 +154,14 @@ impl Driver {
             let now_ms = self.clock.now_ms();
             self.gateway.handle_timeout(now_ms)?;
             self.publish_output(now_ms, previous_height);
+            if let Some(poll_interval) = &poll_interval {
+                let is_busy = self.gateway.pending_count() >= MIN_BUSY_PAYMENT_COUNT;
+                poll_interval.set_interval(if is_busy {
+                    BUSY_POLL_INTERVAL
+                } else {
+                    Duration::ZERO
+                });
+            }
             monitor.refresh(now_ms, || describe_status(&self.gateway, now_ms));
             if now_ms >= cleanup_due_ms {
                 cleanup_due_ms = now_ms + CLEANUP_INTERVAL_MS;

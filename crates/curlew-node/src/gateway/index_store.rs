@@ -117,20 +117,25 @@ impl IndexStore {
     /// Passes every write so far to the operating system, atomically.
     pub(super) fn flush(&self) -> io::Result<()> {
         let mut log_length = self.log_length.lock();
-        let (mut buffer, mut batch) = (self.buffer.lock(), self.database.batch());
-        for ((table, key), value) in buffer.rows.iter() {
+        // The buffer is not locked during the commit, which can wait for the disk.
+        let mut buffer = self.buffer.lock();
+        let (rows, payments) = (buffer.rows.clone(), std::mem::take(&mut buffer.unlogged_payments));
+        drop(buffer);
+        let mut batch = self.database.batch();
+        for ((table, key), value) in rows.iter() {
             batch.insert(&self.keyspaces[*table as usize], key.clone(), value.clone());
         }
-        let payments = buffer.unlogged_payments.iter();
-        let payments: Vec<_> =
-            payments.map(|(key, row)| [key, row].map(|it| Bytes::new(it))).collect();
         if !payments.is_empty() {
-            batch.insert(&self.payment_log, log_length.to_be_bytes(), codec::encode(&payments));
+            let pairs = payments.iter().map(|(key, row)| [key, row].map(|it| Bytes::new(it)));
+            let record = codec::encode(&pairs.collect::<Vec<_>>());
+            batch.insert(&self.payment_log, log_length.to_be_bytes(), record);
             *log_length += 1;
         }
         batch.commit().map_err(convert_error)?;
-        buffer.rows = Arc::default();
-        buffer.unlogged_payments.clear();
+        let mut buffer = self.buffer.lock();
+        let later_rows = buffer.rows.iter().filter(|&(key, value)| rows.get(key) != Some(value));
+        buffer.rows =
+            Arc::new(later_rows.map(|(key, value)| (key.clone(), value.clone())).collect());
         if buffer.recent_payments.len() >= MAX_LOGGED_PAYMENT_COUNT {
             drop(buffer);
             self.ingest_payment_log(&mut log_length).map_err(convert_error)?;
@@ -277,6 +282,36 @@ mod tests {
         store.flush().unwrap();
         assert!(scan.map(Result::unwrap).eq([[2, 0], [3, 1], [4, 1], [6, 0], [7, 1]]));
         assert_eq!(store.get(Table::Batches, &[6]).unwrap(), Some(vec![6, 2]));
+    }
+
+    #[test]
+    fn write_during_a_flush_is_neither_hidden_nor_lost() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = IndexStore::open(directory.path()).unwrap();
+        let tables = [Table::Batches, Table::Payments];
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| {
+                for version in 0..5000_u32 {
+                    let value = version.to_le_bytes().to_vec();
+                    store
+                        .write(tables.map(|table| (table, vec![1], value.clone())).into())
+                        .unwrap();
+                    for table in tables {
+                        assert_eq!(store.get(table, &[1]).unwrap().as_ref(), Some(&value));
+                    }
+                    assert!(store.scan(Table::Batches, &[]).map(Result::unwrap).eq([value]));
+                }
+            });
+            while !writer.is_finished() {
+                store.flush().unwrap();
+            }
+        });
+        store.flush().unwrap();
+        drop(store);
+        let store = IndexStore::open(directory.path()).unwrap();
+        for table in tables {
+            assert_eq!(store.get(table, &[1]).unwrap(), Some(4999_u32.to_le_bytes().to_vec()));
+        }
     }
 
     #[test]

@@ -23,6 +23,7 @@ use curlew_protocol::gateway::index::Index;
 use curlew_protocol::gateway::{Gateway, GatewayError};
 use curlew_rules::{MemberDirectory, MemberId};
 use prometheus_client::registry::Registry;
+use tokio::runtime::{Builder, Runtime};
 use tracing::{info, warn};
 
 use self::advice_log::AdviceLog;
@@ -36,11 +37,10 @@ use crate::config::GatewayConfig;
 use crate::links::start_endpoint;
 use crate::membership::RosterUpdater;
 use crate::monitoring::Monitor;
+use crate::poll_interval::PollInterval;
 use crate::process::{Identity, wait_for_shutdown};
 
-/// The threads for HTTP, TLS and the state machine.
-const WORKER_THREAD_COUNT: usize = 2;
-/// The most threads for proofs and index reads. They start on demand.
+/// The most threads for proofs, large requests and index reads. They start on demand.
 const MAX_BLOCKING_THREAD_COUNT: usize = 8;
 
 /// Runs a gateway.
@@ -53,12 +53,9 @@ pub fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     identity.claim_data_directory(&config.node.data_directory)?;
     let index_directory = config.node.data_directory.join("index");
     let store = Arc::new(IndexStore::open(&index_directory)?);
-    let result = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(WORKER_THREAD_COUNT)
-        .max_blocking_threads(MAX_BLOCKING_THREAD_COUNT)
-        .enable_all()
-        .build()?
-        .block_on(serve_gateway(config, identity, member, store));
+    let (runtime, poll_interval) = build_runtime(config.thread_count.get().into())?;
+    let result = runtime.block_on(serve_gateway(config, identity, member, store, poll_interval));
+    drop(runtime);
     if let Some(GatewayError::Index(error)) =
         result.as_ref().err().and_then(|error| error.downcast_ref())
         && error.kind() == io::ErrorKind::InvalidData
@@ -69,11 +66,23 @@ pub fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     result
 }
 
+/// Several workers wake each other for most messages, which costs up to a sixth of a gateway's CPU.
+/// See journal/gateway-cost.md.
+fn build_runtime(thread_count: usize) -> io::Result<(Runtime, Option<PollInterval>)> {
+    let is_single = thread_count == 1;
+    let mut builder =
+        if is_single { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    let poll_interval = is_single.then(|| PollInterval::install(&mut builder));
+    builder.worker_threads(thread_count).max_blocking_threads(MAX_BLOCKING_THREAD_COUNT);
+    Ok((builder.enable_all().build()?, poll_interval))
+}
+
 async fn serve_gateway(
     config: GatewayConfig,
     identity: Identity,
     member: MemberId,
     store: Arc<IndexStore>,
+    poll_interval: Option<PollInterval>,
 ) -> anyhow::Result<()> {
     let index = Index::new(store.clone());
     let Identity { network, keystore, .. } = identity.clone();
@@ -116,7 +125,7 @@ async fn serve_gateway(
         curlew_http::serve(api_config, Arc::new(backend), http_metrics, monitor.get_encoder())
             .await?;
     tokio::select! {
-        result = tokio::spawn(driver.run(events, monitor)) => Ok(result??),
+        result = tokio::spawn(driver.run(events, monitor, poll_interval)) => Ok(result??),
         error = tokio::spawn(store.clone().flush_periodically()) => {
             Err(GatewayError::Index(error?).into())
         }

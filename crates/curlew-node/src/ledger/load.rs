@@ -18,6 +18,8 @@ const DELAY_LIFETIME_MS: u64 = 1000;
 const MAX_DELAY_MS: u64 = 5000;
 /// Acceptance follows ordering by 1 to 3 blocks, unless gateways or auditors are saturated.
 const SATURATED_DELAY_BLOCKS: f64 = 3.5;
+/// Beyond this, a longer interval saves little CPU, and is chosen only for a saturated network.
+const MAX_RATE_INTERVAL_MS: f64 = 200.0;
 const MAX_INTERVAL: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
@@ -65,8 +67,8 @@ impl LoadEstimate {
         // The lower median, so that a member that deals late does not slow the others.
         let delay_ms =
             delays_ms.get(delays_ms.len().saturating_sub(1) / 2).map_or(0, |&delay| delay);
-        let interval_ms =
-            (self.rate * self.growth_ms).max(delay_ms as f64 / SATURATED_DELAY_BLOCKS);
+        let rate_interval_ms = (self.rate * self.growth_ms).min(MAX_RATE_INTERVAL_MS);
+        let interval_ms = rate_interval_ms.max(delay_ms as f64 / SATURATED_DELAY_BLOCKS);
         Duration::from_secs_f64(interval_ms / 1000.0).min(MAX_INTERVAL)
     }
 }
@@ -100,7 +102,7 @@ mod tests {
     #[test]
     fn interval_is_proportional_to_the_rate_up_to_a_bound() {
         let mut load = LoadEstimate::new(4);
-        for (size, expected_ms) in [(2000, 80), (50_000, 300), (0, 0)] {
+        for (size, expected_ms) in [(2000, 80), (50_000, 200), (0, 0)] {
             (0..200).for_each(|_| load.record_block(100, &[create_ordering(0, size)]));
             assert!(load.get_block_interval().as_millis().abs_diff(expected_ms) <= 1);
         }

@@ -20,6 +20,8 @@ use crate::{AuditorId, Committee, Draw, Network, codec};
 
 /// A larger batch is dealt on several threads, so that its acknowledgements can make the next block.
 const MAX_TRANSACTIONS_PER_THREAD: usize = 128;
+/// The batches of one block are dealt at the same time, and divide this many threads among them.
+const MAX_THREAD_COUNT: usize = 4;
 
 /// CPU-bound work for [`Job::run`].
 pub enum Job {
@@ -122,6 +124,8 @@ pub struct DealJob {
     /// the proof's challenges before it commits.
     pub(crate) beacon: Digest,
     pub(crate) draw: Draw,
+    /// The number of the member's batches in that block.
+    pub(crate) batch_count: usize,
     pub(crate) policy: Arc<CompiledPolicy>,
     pub(crate) records: Vec<TransactionRecord>,
     pub(crate) payments: Vec<CommittedPayment>,
@@ -137,7 +141,7 @@ pub(crate) struct Dealt {
 impl DealJob {
     pub(crate) fn run(mut self) -> Dealt {
         let challenge = BlockChallenge::new(self.policy.clone(), &self.beacon);
-        let thread_count = get_thread_count(self.payments.len());
+        let thread_count = self.count_threads();
         let payments = std::mem::take(&mut self.payments).into_iter().zip(self.batch..).collect();
         let prove =
             |(payment, position): (CommittedPayment, _)| payment.prove(&challenge, position);
@@ -175,13 +179,14 @@ impl DealJob {
             )
         };
         let holders = seats_by_holder.into_iter().collect();
-        let frames = map_in_parallel(holders, get_thread_count(dealings.len()), encode_frame);
+        let frames = map_in_parallel(holders, self.count_threads(), encode_frame);
         Dealt { batch, frames, proof_root: proof_tree.root(), committees }
     }
-}
 
-fn get_thread_count(transaction_count: usize) -> usize {
-    transaction_count.div_ceil(MAX_TRANSACTIONS_PER_THREAD)
+    fn count_threads(&self) -> usize {
+        let max_count = MAX_THREAD_COUNT.div_ceil(self.batch_count);
+        self.records.len().div_ceil(MAX_TRANSACTIONS_PER_THREAD).min(max_count)
+    }
 }
 
 /// Maps `items` in order, on the calling thread and `thread_count - 1` others.

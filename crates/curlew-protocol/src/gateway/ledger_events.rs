@@ -64,9 +64,7 @@ impl Gateway {
             self.payments.apply_change(change, own_batch.as_deref());
             self.apply_counted_verdicts(first_position);
         }
-        let is_own =
-            |event: &Event| matches!(event, Event::Ordered(it) if it.member == self.member);
-        self.payments.pipeline.record_block(now_ms, block.result.events.iter().any(is_own));
+        self.payments.pipeline.record_block(now_ms, self.count_own_batches(&block) > 0);
         let header = &block.result.header;
         if let Some(policy) = header.policy {
             self.payments.pipeline.void_outdated_submissions(policy.version);
@@ -77,6 +75,12 @@ impl Gateway {
         // a lookup has shown it a later state.
         self.publication_due_ms = 0;
         Ok(self.register.write_changes()?)
+    }
+
+    fn count_own_batches(&self, block: &CertifiedBlock) -> usize {
+        let is_own =
+            |event: &&Event| matches!(event, Event::Ordered(it) if it.member == self.member);
+        block.result.events.iter().filter(is_own).count()
     }
 
     fn apply_session(&mut self, opening: &SessionOpening) -> Result<(), GatewayError> {
@@ -112,6 +116,7 @@ impl Gateway {
             batch: batch.first_position,
             beacon,
             draw: Draw::new(network, beacon, &header.suspended),
+            batch_count: self.count_own_batches(block),
             policy: policy.compiled.clone(),
             records,
             payments,

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use curlew_client::api::{PaymentState, PaymentUpdate, VerdictStreamQuery, Wait};
 use curlew_client::{Client, ClientError};
+use curlew_protocol::gateway::MAX_PENDING_COUNT;
 use curlew_rules::{MemberId, PaymentRecord};
 use futures::TryStreamExt;
 use indicatif::ProgressBar;
@@ -22,7 +23,7 @@ use crate::workload::Workload;
 const MAX_REQUEST_PAYMENT_COUNT: usize = 1024;
 
 /// Twice what a gateway admits, so that overload reaches the gateway as requests that it rejects.
-const MAX_MEMBER_PAYMENT_COUNT: usize = 98_304;
+const MAX_MEMBER_PAYMENT_COUNT: usize = 2 * MAX_PENDING_COUNT;
 
 /// Bounds the generated payments in memory; the backlog holds only their indices.
 const MAX_TOTAL_PAYMENT_COUNT: usize = 400_000;

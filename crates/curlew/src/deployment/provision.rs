@@ -8,7 +8,7 @@ use curlew_client::ClientConfig;
 use curlew_crypto::{Keystore, SoftwareKeystore};
 use curlew_node::config::{
     AuditorConfig, GatewayConfig, LedgerConfig, NodeConfig, OperatorConfig,
-    get_default_block_interval_growth_ms, get_default_block_interval_ms,
+    get_default_block_interval_growth_ms, get_default_block_interval_ms, get_default_thread_count,
 };
 use curlew_protocol::genesis::{Firm, Member};
 
@@ -110,6 +110,7 @@ pub fn provision_member(layout: &Layout, plan: &MemberPlan) -> anyhow::Result<Pu
         token_digests: vec![curlew_http::hash_token(&token)],
         web_listen_address: None,
         tag_key_file: None,
+        thread_count: get_default_thread_count(),
     };
     write_toml(&node.config_file(), &gateway_config)?;
     write_file(&node.directory.join(gateway_config.tls_certificate_file), &certificate)?;
