@@ -25,3 +25,5 @@ each of 60 auditors names each batch's 32-byte proof root in its acknowledgement
 
 Both depend on the batch size, so low rates cost more. Random
 tags and commitments are a floor of 768 bytes for 12 ledger nodes.
+
+The level is now -2, for a third less CPU and 5% more bytes; see [gateway-cost.md](gateway-cost.md).
