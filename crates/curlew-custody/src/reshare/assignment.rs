@@ -143,7 +143,7 @@ impl<'a> Assignment<'a> {
     }
 
     /// Whether a row's holders are down to 4 for good. Its one-time repair keys are not spent on a
-    /// holder that is only away, unless the plan is overdue.
+    /// holder that is only away, unless the plan is urgent.
     pub(super) fn has_only_four_holders(&self, info: &RowInfo) -> bool {
         let holders = info.get_live_seats(&self.selector.losses);
         let is_gone = |auditor| {

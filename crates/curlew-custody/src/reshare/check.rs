@@ -3,7 +3,7 @@
 use arrayvec::ArrayVec;
 use curlew_crypto::{COMMITTEE_SIZE, Extension, Seat, THRESHOLD};
 use curlew_protocol::custody::PositionSet;
-use curlew_protocol::custody::reshare::Stored;
+use curlew_protocol::custody::reshare::{Stored, Urgency};
 use curlew_protocol::{ACCEPTANCE_QUORUM, AuditorId, Committee};
 use curlew_rules::Outcome;
 
@@ -154,9 +154,12 @@ impl Checker<'_> {
     fn get_assurance(&self, row: &NewRow, old_holder_count: usize) -> Option<Assurance> {
         let info = &row.description.info;
         if old_holder_count == THRESHOLD {
-            let may_spend_keys =
-                self.assignment.plan.is_overdue && info.tag_state == TagState::Unspent;
-            (may_spend_keys || self.assignment.has_only_four_holders(info)).then_some(())?;
+            let is_urgent = match self.assignment.plan.urgency {
+                Urgency::Normal => false,
+                Urgency::SpendKeys => info.tag_state == TagState::Unspent,
+                Urgency::AssumeLoss => true,
+            };
+            (is_urgent || self.assignment.has_only_four_holders(info)).then_some(())?;
         } else if old_holder_count >= ACCEPTANCE_QUORUM
             || !self.assignment.has_ambiguous_eviction(info)
         {

@@ -1,6 +1,6 @@
 //! Auditors that are down or lost.
 
-use curlew_protocol::custody::checkpoint::CheckpointEvent;
+use curlew_protocol::custody::checkpoint::{CheckpointEvent, DailyVerdict};
 use curlew_protocol::custody::day::Group;
 use curlew_protocol::custody::{CustodyEvent, Motion, TOTALS_START};
 use curlew_protocol::{AuditorId, NodeId};
@@ -82,8 +82,7 @@ fn prepare_committee_loss(seed: u64) -> Option<(Harness, Vec<AuditorId>)> {
     let is_recoverable = harness.simulation.list_rows().into_iter().all(|(position, holders)| {
         let survivor_count = holders.iter().filter(|(auditor, _)| !lost.contains(auditor)).count();
         let is_needed = position < TOTALS_START + 2 && !holders[0].1.flow.is_empty();
-        // Totals have no repair key, so they move from 4 holders only after a declared loss.
-        !is_needed || survivor_count >= 4 + usize::from(position >= TOTALS_START)
+        !is_needed || survivor_count >= 4
     });
     is_recoverable.then_some((harness, lost))
 }
@@ -93,8 +92,29 @@ fn losing_a_whole_committee_strands_nothing() {
     let (mut harness, lost) = (3..20).find_map(prepare_committee_loss).unwrap();
     let nodes = lost.iter().copied().map(NodeId::Auditor).collect();
     harness.simulation.begin_fault(Fault::Crash(nodes, DiskState::Empty));
-    let verdict = harness.close_day(DATE)[&GROUP];
+    let verdict = close_day_after_repairs(&mut harness);
     assert_eq!((verdict.exposure, verdict.conservation), (false, Some(true)));
+}
+
+/// Allows for the 10 minutes after which totals move from 4 running holders.
+fn close_day_after_repairs(harness: &mut Harness) -> DailyVerdict {
+    harness.simulation.approve_motion(&Motion::CloseDay(DATE));
+    harness.run_until(600_000, |it| it.reports.iter().any(|it| it.closed_date == Some(DATE)));
+    harness.wait_for_close(DATE)[&GROUP]
+}
+
+#[test]
+fn totals_with_four_running_holders_move_as_unverified_only_after_ten_minutes() {
+    let mut harness = Harness::start(create_config(8, 10));
+    harness.pay([(GROUP, 1, DAILY_LIMIT + 1)]);
+    (0..2).for_each(|_| drop(harness.run_checkpoint()));
+    let [first, second] = [0, 1].map(|index| harness.list_attempts()[index].list_members());
+    let common = Vec::from_iter(first.into_iter().filter(|id| second.contains(id)));
+    crash_auditors(&mut harness.simulation, &common[..3]);
+    let start_ms = harness.simulation.now_ms();
+    let verdict = close_day_after_repairs(&mut harness);
+    assert_eq!((verdict.exposure, verdict.is_unverified), (false, true));
+    assert!(harness.simulation.now_ms() - start_ms > 600_000);
 }
 
 #[test]

@@ -29,7 +29,7 @@ pub use self::report::{
 use self::windows::{Boundary, Windows};
 use super::day::Days;
 use super::jobs::Access;
-use super::reshare::{CampaignId, Resharing, Scope};
+use super::reshare::{CampaignId, Resharing, Scope, Urgency};
 use super::{Context, CustodyEvent, JobId, TOTALS_START};
 use crate::{ACCEPTANCE_QUORUM, AuditorId};
 
@@ -43,6 +43,8 @@ const CONGESTED_RECEIVE_TIMEOUT_MS: u64 = 15_000;
 const MAX_RECEIVE_TIMEOUT_MS: u64 = 60_000;
 /// How long a checkpoint waits for a repair before it tries again with whoever is then available.
 const REPAIR_TIMEOUT_MS: u64 = 60_000;
+/// After this many such timeouts, a row without repair keys moves from 4 holders as unverified.
+const MAX_EXPIRED_REPAIR_COUNT: u32 = 10;
 /// An attempt with fewer rows is not paced.
 const MIN_PACED_ROW_COUNT: u64 = 1 << 16;
 /// Two such scans, a timeout and a second attempt still show a breach within 60 s.
@@ -84,6 +86,7 @@ struct Task {
     attempt_count: u32,
     /// The attempts that lacked the holders of some row.
     shortfall_count: u32,
+    expired_repair_count: u32,
     uses_fallback: bool,
     /// A repair, and the ledger time until which to wait for it.
     repair: Option<(CampaignId, u64)>,
@@ -211,6 +214,7 @@ impl Checkpoints {
             attempt: None,
             attempt_count: 0,
             shortfall_count: 0,
+            expired_repair_count: 0,
             uses_fallback: false,
             repair: None,
             due_ms: 0,
@@ -221,10 +225,11 @@ impl Checkpoints {
         let now_ms = context.now.time_ms;
         let Some(mut task) = self.task.take_if(|task| task.attempt.is_none()) else { return };
         // The next attempt counts the rows, so it notices one that nobody has claimed.
-        if let Some((campaign, _)) = task.repair.take_if(|&mut (campaign, end_ms)| {
+        if let Some((campaign, end_ms)) = task.repair.take_if(|&mut (campaign, end_ms)| {
             resharing.has_moved_claimed_rows(campaign) || now_ms >= end_ms
         }) {
             resharing.cancel(campaign);
+            task.expired_repair_count += u32::from(now_ms >= end_ms);
         }
         // The lock also covers the rows that the checkpoint erases.
         let locked = vec![
@@ -356,12 +361,16 @@ impl Checkpoints {
         let ranges: Vec<_> = ranges.into_iter().filter(|pair| pair.0).map(|pair| pair.1).collect();
         if !ranges.is_empty() {
             let is_absent = |auditor: &AuditorId| participants.binary_search(auditor).is_err();
+            let urgency = match task.expired_repair_count {
+                ..MAX_EXPIRED_REPAIR_COUNT => Urgency::SpendKeys,
+                _ => Urgency::AssumeLoss,
+            };
             let scope = Scope {
                 ranges,
                 max_holder_count: ACCEPTANCE_QUORUM as u8 - 1,
                 avoided: context.network.auditors().filter(is_absent).collect(),
                 positions: None,
-                overdue_ms: Some(context.now.time_ms + REPAIR_TIMEOUT_MS / 2),
+                deadline: Some((context.now.time_ms + REPAIR_TIMEOUT_MS / 2, urgency)),
             };
             let end_ms = context.now.time_ms + REPAIR_TIMEOUT_MS;
             task.repair = Some((resharing.request_repair(context, scope), end_ms));

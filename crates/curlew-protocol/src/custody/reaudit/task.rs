@@ -310,7 +310,7 @@ impl Task {
                     max_holder_count: COMMITTEE_SIZE as u8,
                     avoided,
                     positions,
-                    overdue_ms: None,
+                    deadline: None,
                 };
                 piece.repair = Some(resharing.request_repair(context, scope));
                 piece.due_ms = now_ms + REPAIR_TIMEOUT_MS;

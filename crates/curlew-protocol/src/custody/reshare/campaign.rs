@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::retry::Retries;
 use super::window::Window;
-use super::{Selector, Start};
+use super::{Selector, Start, Urgency};
 use crate::custody::{Context, Losses, PositionSet, TOTALS_START};
 use crate::{AuditorId, FirmId};
 
@@ -77,8 +77,8 @@ pub(crate) struct Scope {
     pub(crate) avoided: Vec<AuditorId>,
     /// If present, only these rows move.
     pub(crate) positions: Option<PositionSet>,
-    /// The ledger time from which jobs are [overdue](super::Plan::is_overdue).
-    pub(crate) overdue_ms: Option<u64>,
+    /// For a checkpoint's repair, a ledger time and the urgency of the jobs that start after it.
+    pub(crate) deadline: Option<(u64, Urgency)>,
 }
 
 /// A range that one job attempts.
@@ -215,7 +215,7 @@ impl Campaign {
 
     /// Whether a checkpoint waits for the campaign.
     pub(super) fn has_deadline(&self) -> bool {
-        self.scope.overdue_ms.is_some()
+        self.scope.deadline.is_some()
     }
 
     /// Whether the campaign runs even while the network is congested.

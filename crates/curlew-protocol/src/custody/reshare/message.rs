@@ -61,11 +61,23 @@ pub struct Plan {
     /// The auditors that count as absent on evidence that 2 liars could have fabricated: some
     /// evicted ones (see [`Blame::ambiguous`]), and those that only this attempt omits.
     pub ambiguous: Vec<AuditorId>,
-    /// Whether a checkpoint has waited so long that unspent repair keys are used also on a row
-    /// whose fifth holder is only away.
-    pub is_overdue: bool,
+    /// What happens to a row with 4 running holders and a fifth that is only away.
+    pub urgency: Urgency,
     /// How long an auditor waits for the messages of one round.
     pub receive_timeout_ms: u64,
+}
+
+/// How far a job goes to move a row whose fifth holder is only away.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Urgency {
+    /// The row waits.
+    #[default]
+    Normal,
+    /// It moves if it has unspent repair keys to check it with.
+    SpendKeys,
+    /// It moves as if the other holders were lost.
+    AssumeLoss,
 }
 
 /// The result of a job.

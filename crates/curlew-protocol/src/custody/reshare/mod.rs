@@ -25,7 +25,7 @@ use self::campaign::Campaign;
 pub(crate) use self::campaign::Scope;
 pub use self::campaign::{CampaignId, CampaignStatus, Purpose};
 pub use self::message::{
-    Blame, Commit, Plan, ReshareEvent, ResharePost, Selector, Start, Stored, TagResults,
+    Blame, Commit, Plan, ReshareEvent, ResharePost, Selector, Start, Stored, TagResults, Urgency,
 };
 use self::suspects::Suspects;
 use super::jobs::Access;

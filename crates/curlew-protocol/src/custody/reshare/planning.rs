@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::campaign::{Campaign, Piece};
 use super::retry::Strategy;
 use super::suspects::Suspects;
-use super::{Plan, Start};
+use super::{Plan, Start, Urgency};
 use crate::custody::round::{count_firms, count_firms_by_position, is_credible_remnant};
 use crate::custody::{Context, PositionSet};
 use crate::roster::Status;
@@ -45,7 +45,7 @@ pub(super) struct Planner {
     /// The auditors that can hold a share and count as absent.
     evicted: Vec<AuditorId>,
     ambiguous: Vec<AuditorId>,
-    is_overdue: bool,
+    urgency: Urgency,
     max_row_count: usize,
 }
 
@@ -82,7 +82,8 @@ impl Planner {
             lost: selector.losses.iter().map(|(auditor, _)| auditor).collect(),
             ambiguous: evicted.iter().copied().filter(|&id| suspects.is_ambiguous(id)).collect(),
             evicted,
-            is_overdue: scope.overdue_ms.is_some_and(|time_ms| context.now.time_ms >= time_ms),
+            urgency: (scope.deadline.filter(|&(time_ms, _)| context.now.time_ms >= time_ms))
+                .map_or(Urgency::Normal, |(_, urgency)| urgency),
             max_row_count: window.get_row_count(network, start.has_flows) as usize * 3 / 2,
         }
     }
@@ -131,7 +132,7 @@ impl Planner {
             suspects: if retries.strategy == Strategy::Lenient { Vec::new() } else { suspects },
             evicted: self.evicted.clone(),
             ambiguous: [&self.ambiguous[..], &omitted].concat(),
-            is_overdue: self.is_overdue && omitted.is_empty(),
+            urgency: if omitted.is_empty() { self.urgency } else { Urgency::Normal },
             receive_timeout_ms: retries.get_receive_timeout(),
         };
         (assignment, Some(plan))
