@@ -85,3 +85,21 @@ impl Jobs {
         self.restarts.retain(|&(other, _)| other != job);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn waiting_job_goes_before_later_requests_of_its_block() {
+        let mut jobs = Jobs::default();
+        let start = |jobs: &mut Jobs, access, range| jobs.start(access, vec![range]);
+        let reader = start(&mut jobs, Access::Read, 0..10).unwrap();
+        assert_eq!(start(&mut jobs, Access::Write, 0..20), None);
+        assert_eq!(start(&mut jobs, Access::Read, 10..20), None);
+        assert!(start(&mut jobs, Access::Write, 20..30).is_some());
+        jobs.clear_waiting();
+        jobs.end(reader);
+        assert!(start(&mut jobs, Access::Write, 0..20).is_some());
+    }
+}

@@ -2,6 +2,7 @@
 
 use curlew_protocol::custody::PostBody;
 use curlew_protocol::custody::reaudit::{Claim, ReauditPost, Vote};
+use curlew_protocol::custody::reshare::Purpose;
 use curlew_protocol::message::JobFragment;
 use curlew_protocol::{AuditorId, NodeId};
 use curlew_rules::MemberId;
@@ -184,21 +185,28 @@ fn false_claims_cannot_reopen_a_decided_position() {
 }
 
 #[test]
-fn liar_loses_its_seat_although_only_one_firm_can_be_spared() {
-    for seed in 0..3 {
-        let mut simulation = start_with_payments(Config::new(seed, 8), 1);
-        let (holders, payment) = (&simulation.list_rows()[&1], list_payments(&simulation, 1));
-        let (liar, keys) = (holders[3].0, vec![payment[0].screening_keys[0]]);
-        let limit_rows = create_limits(&simulation, |_| payment[0].amount);
-        put_policy_in_force(&mut simulation, limit_rows, keys);
-        // It follows the resharing, whose rounds end before this one, so it is never a suspect.
-        simulation.set_fragment_filter(move |sender, _, fragment| {
-            if sender == liar && fragment.round == 4 {
-                fragment.bytes = fragment.bytes.iter().map(|byte| byte ^ 1).collect();
-            }
-            true
-        });
-        assert_reaudit_is_exact(&mut simulation, Rule::CounterpartyLimit, 1);
-        assert!(count_moved(&simulation) <= 8, "seed {seed}");
+fn reaudits_that_never_end_starve_no_refresh() {
+    let mut simulation = start_with_new_policy(Config::new(0, 7));
+    // With 7 firms the liar is on every committee. Resharing has no round 4.
+    simulation.set_fragment_filter(|sender, _, it| sender != AuditorId(0) || it.round != 4);
+    for limit in [1, 2] {
+        let (limit_rows, payments) =
+            (create_limits(&simulation, |_| limit), list_payments(&simulation, 2));
+        put_policy_in_force(
+            &mut simulation,
+            limit_rows,
+            vec![payments[limit as usize - 1].screening_keys[0]],
+        );
+        for rule in Rule::ALL {
+            let rule_version = get_latest_version(&simulation, rule);
+            request_reaudit(&mut simulation, rule_version, ALL_POSITIONS).unwrap();
+        }
     }
+    simulation.approve_motion(&Motion::Refresh);
+    let is_refreshed = |simulation: &Simulation| {
+        let mut campaigns = simulation.get_status().campaigns.into_iter();
+        campaigns.any(|it| it.purpose == Purpose::Refresh && it.end_time_ms.is_some())
+    };
+    assert!(run_until(&mut simulation, 60_000, is_refreshed));
+    assert!(simulation.get_status().reaudits.iter().any(|status| !status.pending.is_empty()));
 }

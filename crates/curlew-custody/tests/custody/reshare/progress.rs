@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use curlew_crypto::{Element, Extension};
 use curlew_custody::vault::{Change, TagState, Vault};
 use curlew_protocol::custody::reshare::{ReshareEvent, ResharePost};
-use curlew_protocol::custody::{DiskFinding, DiskReport, PostBody};
+use curlew_protocol::custody::{CustodyEvent, DiskFinding, DiskReport, PostBody};
 use curlew_protocol::entry::EntryBody;
 use curlew_protocol::{AuditorId, NodeId};
 use curlew_sim::{Config, DiskState, Fault};
@@ -129,8 +129,15 @@ fn eviction_from_a_network_of_seven_firms_stops_no_job() {
     let config = Config { schedule: create_config(11).schedule, ..Config::new(11, 7) };
     let mut network = Network::from_config(config, 2);
     evict_auditor(&mut network, AuditorId(0));
-    network.start_refresh();
-    assert!(network.wait_for_campaigns(10_000));
+    network.wait_for_campaigns(TIMEOUT_MS);
+    let count_jobs = |network: &Network| {
+        let events = network.simulation.list_custody_events();
+        events.filter(|event| matches!(event, CustodyEvent::JobEnded(_))).count()
+    };
+    network.simulation.run_for(20_000);
+    let job_count = count_jobs(&network);
+    assert_eq!(network.refresh().moved_count, 2);
+    assert_eq!(count_jobs(&network), job_count + 1);
     network.assert_unchanged(7, &[]);
 }
 
@@ -191,8 +198,9 @@ fn row_with_one_holder_left_is_stranded() {
 
 #[test]
 fn rows_that_cannot_move_starve_no_other_repair() {
-    let mut network = Network::start(5, 60);
-    let lost = [1, 4, 7, 10].map(AuditorId);
+    let config = Config { auditor_counts: vec![2; 10], block_interval_ms: 25, ..create_config(5) };
+    let mut network = Network::from_config(config, 100);
+    let lost = [2, 4, 6, 8, 10, 12, 14, 16].map(AuditorId);
     // A holder that sends nothing makes every job wait, and stops the rows of which it is one of 4.
     network.edit_messages(|message| message.sender != AuditorId(0));
     for auditor in lost {
@@ -201,10 +209,10 @@ fn rows_that_cannot_move_starve_no_other_repair() {
         network.simulation.end_fault(crash);
     }
     let count_movable = |network: &Network| {
-        let rows = network.simulation.list_rows().into_values();
+        let rows = network.simulation.list_rows().into_values().filter(|rows| rows.len() < 7);
         let honest_counts =
             rows.map(|rows| rows.iter().filter(|row| row.0 != AuditorId(0)).count());
-        honest_counts.filter(|&count| count == 5).count()
+        honest_counts.filter(|&count| (5..7).contains(&count)).count()
     };
     assert!(count_movable(&network) > 0);
     network.simulation.run_for(3000);

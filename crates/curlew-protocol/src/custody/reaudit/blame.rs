@@ -92,3 +92,23 @@ pub(super) fn select_dispensable(
         suspects.into_iter().filter(&mut is_dispensable).take(max_count).collect();
     selected.into_iter().collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn auditor_is_not_avoided_forever_while_jobs_fail_without_it() {
+        let (mut rates, avoided) = (FailureRates::default(), AuditorId(0));
+        let create_claims = |get_end: fn(u16) -> u64| -> BTreeMap<_, PositionSet> {
+            (0..8).map(|index| (AuditorId(index), (0..get_end(index)).collect())).collect()
+        };
+        let undecided = (0..1).collect();
+        // By chance, the only row of an honest auditor is the one that failed.
+        rates.record_job(&create_claims(|index| if index == 0 { 1 } else { 2 }), &undecided, true);
+        let rank = |rates: &FailureRates| rates.rank_outliers(JobId(1), (0..8).map(AuditorId));
+        assert_eq!(rank(&rates), [avoided]);
+        rates.record_job(&create_claims(|index| u64::from(index > 0)), &undecided, false);
+        assert!(!rank(&rates).is_empty() && !rank(&rates).contains(&avoided));
+    }
+}
