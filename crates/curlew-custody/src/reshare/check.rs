@@ -170,8 +170,10 @@ impl Checker<'_> {
             TagState::Spent => Some(Assurance::Unverified),
             // The member of an ill-formed transaction has cheated, so it can be the liar.
             TagState::Failed if info.outcome == Outcome::IllFormed => Some(Assurance::Unverified),
-            // One of these holders is known to lie, so the row waits for another.
-            TagState::Failed => None,
+            // The member or one of these holders lies. The row waits for another holder, but must
+            // not let a cheating member hold up every checkpoint.
+            TagState::Failed => (self.assignment.plan.urgency == Urgency::AssumeLoss)
+                .then_some(Assurance::Unverified),
         }
     }
 

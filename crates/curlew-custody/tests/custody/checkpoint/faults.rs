@@ -1,5 +1,6 @@
 //! Auditors that are down or lost.
 
+use curlew_crypto::Extension;
 use curlew_protocol::custody::checkpoint::{CheckpointEvent, DailyVerdict};
 use curlew_protocol::custody::day::Group;
 use curlew_protocol::custody::{CustodyEvent, Motion, TOTALS_START};
@@ -115,6 +116,20 @@ fn totals_with_four_running_holders_move_as_unverified_only_after_ten_minutes() 
     let verdict = close_day_after_repairs(&mut harness);
     assert_eq!((verdict.exposure, verdict.is_unverified), (false, true));
     assert!(harness.simulation.now_ms() - start_ms > 600_000);
+}
+
+#[test]
+fn wrong_repair_tag_of_a_member_holds_up_no_day_for_good() {
+    let mut harness = Harness::start(create_config(9, 10));
+    let position = harness.pay([(GROUP, 1, DAILY_LIMIT + 1)])[0];
+    let holders = Vec::from_iter(harness.simulation.list_rows()[&position].iter().map(|it| it.0));
+    for &holder in &holders {
+        let vault = harness.simulation.get_vault(holder);
+        vault.edit_row(position, |row| *row.record.last_mut().unwrap() += Extension::ONE);
+    }
+    crash_auditors(&mut harness.simulation, &holders[..3]);
+    let verdict = close_day_after_repairs(&mut harness);
+    assert_eq!((verdict.exposure, verdict.is_unverified), (false, true));
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! How long liars can delay a checkpoint, also through the repairs that it needs.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use curlew_protocol::AuditorId;
 use curlew_protocol::custody::checkpoint::{CheckpointPost, Failure};
@@ -128,4 +130,27 @@ fn firm_that_delayed_a_checkpoint_is_not_on_the_next_committees() {
     (0..5).for_each(|_| drop(harness.run_checkpoint()));
     let committees = harness.list_attempts().into_iter().map(|it| it.list_members());
     assert_eq!(committees.filter(|members| members.contains(&LIAR)).count(), 1);
+}
+
+#[test]
+fn conservation_adds_no_rounds_to_a_day_close() {
+    let list_rounds = |has_statement: bool| {
+        let mut harness = Harness::start(create_config(2, 7));
+        harness.pay_total(DAILY_LIMIT);
+        if has_statement {
+            harness.state_balances(&[harness.create_statement(GROUP, 0)]);
+        }
+        let rounds = Rc::<RefCell<Vec<u32>>>::default();
+        let seen = rounds.clone();
+        harness.simulation.set_fragment_filter(move |sender, recipient, fragment| {
+            seen.borrow_mut().extend(((sender.0, recipient.0) == (0, 1)).then_some(fragment.round));
+            true
+        });
+        assert_eq!(harness.close_day(DATE)[&GROUP].conservation, Some(has_statement));
+        rounds.take()
+    };
+    let (without, with) = (list_rounds(false), list_rounds(true));
+    // The further rounds are a second sequence, which starts before the first one ends.
+    assert!(with.len() > without.len() && !with.is_sorted());
+    assert_eq!(Vec::from_iter(with.into_iter().filter(|&round| round < 1 << 31)), without);
 }

@@ -187,8 +187,8 @@ fn false_claims_cannot_reopen_a_decided_position() {
 #[test]
 fn reaudits_that_never_end_starve_no_refresh() {
     let mut simulation = start_with_new_policy(Config::new(0, 7));
-    // With 7 firms the liar is on every committee. Resharing has no round 4.
-    simulation.set_fragment_filter(|sender, _, it| sender != AuditorId(0) || it.round != 4);
+    // With 7 firms the liar is on every committee. Resharing has only 4 rounds.
+    simulation.set_fragment_filter(|sender, _, it| sender != AuditorId(0) || it.round < 4);
     for limit in [1, 2] {
         let (limit_rows, payments) =
             (create_limits(&simulation, |_| limit), list_payments(&simulation, 2));

@@ -76,7 +76,7 @@ pub enum Urgency {
     Normal,
     /// It moves if it has unspent repair keys to check it with.
     SpendKeys,
-    /// It moves as if the other holders were lost.
+    /// It moves as if the other holders were lost, even if its repair tags have failed.
     AssumeLoss,
 }
 

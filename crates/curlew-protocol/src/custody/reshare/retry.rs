@@ -107,3 +107,42 @@ impl Retries {
         };
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the state after each of 12 attempts of 20 s that move nothing and name `firms`.
+    fn fail_attempts(firms: &[FirmId]) -> Vec<Retries> {
+        let named_firms = firms.iter().map(|&firm| (firm, 4)).collect();
+        let progress = Progress { named_firms, duration_ms: 20_000, ..Progress::default() };
+        let mut retries = Retries::default();
+        let fail = |_| {
+            retries.record_attempt(0, &progress, |_| 0);
+            retries.clone()
+        };
+        (0..12).map(fail).collect()
+    }
+
+    #[test]
+    fn stalled_piece_still_tries_every_strategy_and_every_named_firm() {
+        let states = fail_attempts(&[FirmId(1), FirmId(2)]);
+        let strategies = Vec::from_iter(states[3..].iter().map(|retries| retries.strategy));
+        let omissions = [1, 2].map(|index| Strategy::Omitting(FirmId(index)));
+        for expected in [Strategy::Normal, Strategy::Lenient].into_iter().chain(omissions) {
+            assert!(strategies.contains(&expected), "{strategies:?}");
+        }
+    }
+
+    #[test]
+    fn stalled_piece_releases_its_lock_and_waits_long_only_for_a_slow_network() {
+        let list_timeouts = |firms: &[FirmId]| {
+            let states = fail_attempts(firms);
+            assert!(states[..3].iter().all(|retries| retries.due_ms <= 500));
+            assert!(states[3..].iter().all(|retries| retries.due_ms >= 20_000));
+            Vec::from_iter(states[..6].iter().map(|retries| retries.get_receive_timeout() / 1000))
+        };
+        assert_eq!(list_timeouts(&[]), [8, 16, 16, 16, 16, 16]);
+        assert_eq!(list_timeouts(&[FirmId(1)]), [8, 16, 16, 4, 16, 4]);
+    }
+}
