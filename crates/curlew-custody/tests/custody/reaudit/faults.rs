@@ -185,7 +185,7 @@ fn false_claims_cannot_reopen_a_decided_position() {
 }
 
 #[test]
-fn reaudits_that_never_end_starve_no_refresh() {
+fn reaudits_and_checkpoints_that_never_end_starve_no_refresh() {
     let mut simulation = start_with_new_policy(Config::new(0, 7));
     // With 7 firms the liar is on every committee. Resharing has only 4 rounds.
     simulation.set_fragment_filter(|sender, _, it| sender != AuditorId(0) || it.round < 4);
@@ -207,6 +207,6 @@ fn reaudits_that_never_end_starve_no_refresh() {
         let mut campaigns = simulation.get_status().campaigns.into_iter();
         campaigns.any(|it| it.purpose == Purpose::Refresh && it.end_time_ms.is_some())
     };
-    assert!(run_until(&mut simulation, 60_000, is_refreshed));
+    assert!(run_until(&mut simulation, 90_000, is_refreshed));
     assert!(simulation.get_status().reaudits.iter().any(|status| !status.pending.is_empty()));
 }

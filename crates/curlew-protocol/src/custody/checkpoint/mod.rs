@@ -33,6 +33,8 @@ use super::reshare::{CampaignId, Resharing, Scope, Urgency};
 use super::{Context, CustodyEvent, JobId, TOTALS_START};
 use crate::{ACCEPTANCE_QUORUM, AuditorId};
 
+/// The attempts that keep their rows locked. After each later one, a waiting repair gets its turn.
+const EXCLUSIVE_ATTEMPT_COUNT: u32 = 4;
 /// The attempts that follow each other at once. They suffice to leave out each of 12 firms in turn.
 const IMMEDIATE_ATTEMPT_COUNT: u32 = 16;
 /// The delay before each later attempt.
@@ -316,9 +318,12 @@ impl Checkpoints {
         if let Some((shortfall, Selection { participants, .. })) = shortfall.zip(selection) {
             self.recover_rows(context, &mut task, shortfall, &participants, resharing);
         }
-        if task.attempt_count >= IMMEDIATE_ATTEMPT_COUNT {
-            task.due_ms = context.now.time_ms + RETRY_DELAY_MS;
-        }
+        task.due_ms = context.now.time_ms
+            + match task.attempt_count {
+                ..EXCLUSIVE_ATTEMPT_COUNT => 0,
+                EXCLUSIVE_ATTEMPT_COUNT..IMMEDIATE_ATTEMPT_COUNT => 1,
+                _ => RETRY_DELAY_MS,
+            };
         self.task = Some(task);
     }
 
