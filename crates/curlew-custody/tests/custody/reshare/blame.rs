@@ -149,3 +149,16 @@ fn new_holder_whose_own_value_is_the_outlier_stores_nothing() {
     assert_eq!(network.list_commits()[0].missing, [(victim, [1].into_iter().collect())]);
     network.assert_unchanged(6, &[]);
 }
+
+#[test]
+fn dealings_that_are_late_everywhere_make_no_suspects() {
+    let mut network = Network::start(4, 60);
+    network.edit_messages(|message| {
+        let is_late = message.sender.0 == (message.recipient.0 + 1) % 12;
+        !(is_late && message.round == DEALING_ROUND)
+    });
+    network.start_refresh();
+    network.wait_for_event(|event| matches!(event, ReshareEvent::Committed(_)));
+    assert!(network.list_commits()[0].positions.len() < 30);
+    assert_eq!(network.simulation.get_status().suspects, []);
+}

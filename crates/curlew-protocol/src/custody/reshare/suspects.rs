@@ -102,15 +102,19 @@ impl Suspects {
         {
             return Vec::new();
         }
-        for auditor in list_reported(context, reports, THRESHOLD, |blame| &blame.suspected) {
+        // The same holds for each other kind of finding that more firms share than can lie.
+        let suspected = list_reported(context, reports, THRESHOLD, |blame| &blame.suspected);
+        let disputes = list_reported(context, reports, THRESHOLD, |blame| &blame.disputes);
+        let are_suspects_credible =
+            count_firms(context.network, suspected.iter().copied()) < THRESHOLD;
+        let are_disputes_credible = count_disjoint_disputes(context.network, &disputes) < THRESHOLD;
+        for auditor in suspected.into_iter().filter(|_| are_suspects_credible) {
             self.add_suspect(context, auditor);
         }
         for auditor in accused {
             self.add_accusation(context, start_height, auditor);
         }
-        for (participant, dealer) in
-            list_reported(context, reports, THRESHOLD, |blame| &blame.disputes)
-        {
+        for (participant, dealer) in disputes.into_iter().filter(|_| are_disputes_credible) {
             self.add_suspect(context, participant).opponents.insert(dealer);
             self.add_suspect(context, dealer).opponents.insert(participant);
         }
@@ -120,7 +124,13 @@ impl Suspects {
             self.suspects.entry(auditor).and_modify(|suspect| suspect.is_ambiguous = true);
         }
         let naming = reports.iter().filter(|&&(_, blame)| *blame != Blame::default());
-        naming.map(|&(reporter, blame)| (reporter, blame.truncate(MAX_BLAME_COUNT))).collect()
+        let keep_credible = |&(reporter, blame): &(AuditorId, &Blame)| {
+            let mut blame = blame.truncate(MAX_BLAME_COUNT);
+            blame.suspected.retain(|_| are_suspects_credible);
+            blame.disputes.retain(|_| are_disputes_credible);
+            (reporter, blame)
+        };
+        naming.map(keep_credible).collect()
     }
 
     /// Adds the accusations of the job of `start_height` to the earlier complaints.
@@ -187,6 +197,18 @@ impl Suspects {
         suspect.expiry_ms = context.now.time_ms + SUSPICION_LIFETIME_MS;
         suspect
     }
+}
+
+/// Returns a number of `disputes` that have no firm in common, so that each needs a liar of its own.
+fn count_disjoint_disputes(network: &Network, disputes: &[(AuditorId, AuditorId)]) -> usize {
+    let mut involved = BTreeSet::new();
+    for &(participant, dealer) in disputes {
+        let firms = [participant, dealer].map(|auditor| network.get_firm(auditor));
+        if firms.iter().all(|firm| !involved.contains(firm)) {
+            involved.extend(firms);
+        }
+    }
+    involved.len() / 2
 }
 
 /// Returns the items that `min_firm_count` firms report. With 4, one is honest, so the ids are valid.
