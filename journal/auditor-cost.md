@@ -34,7 +34,7 @@ each, about 10 µs together.
 
 ## Changes
 
-Each row turns one change off in the final build. Three alternating runs, µs of the auditors' CPU per
+Each row turns one change off. Three alternating runs, µs of the auditors' CPU per
 payment:
 
 | build | auditors | all processes |
@@ -62,11 +62,52 @@ acknowledged before it is durable, and a group is handed to the store before the
 earlier attempt with a fixed 1 ms had failed: messages are more than 1 ms apart. The interval is 5 ms at
 20,000/s and zero after a small block.
 
-It also caused a regression. With 300 ms blocks the interval exceeded the 15 ms that a block waits for
+The poll interval also caused a regression. With 300 ms blocks the interval exceeded the 15 ms that a block waits for
 confirmations, and pairings were about 7% of the main thread. That timeout now includes two intervals.
 
 **Answers.** Each goes to the next 5 seats and not to all 6, so any 2 silent holders still cause no
 request. Positions are differences, so an answer takes 33 bytes and not 37, or 39 on a long ledger.
+
+With that timeout, the shorter answers and further changes to the proof and the store, one run had 406 µs.
+
+## The large machine
+
+One binary on 32 vCPUs without AVX-512, at 20,000/s for 10 s with 80 ms blocks. "Off" has the fixed
+lingers, no groups of deals, no poll interval and 6 recipients; it still stores deals at the pace of
+entries, so it understates the gain. A star marks a run in which the host took more than 1 processor.
+
+| setting | auditors, µs | all processes, µs | p99, ms |
+| --- | --- | --- | --- |
+| off | 407*; 347*; 327 | 946*; 833*; 788 | 435*; 336*; 287 |
+| on | 292*; 272; 268 | 757*; 708; 700 | 349*; 289; 275 |
+| no poll interval | 296 | 740 | 321 |
+| 8 polls a block, not 16 | 275 | 733 | 368 |
+| deals wait a sixth, or half, of a block and not a third | 269; 273 | 700; 714 | 328; 278 |
+| relays wait half a block, not a quarter | 284* | 741* | 333* |
+| 6 recipients of an answer | 290*; 276 | 750*; 715 | 323*; 285 |
+
+The median was 212 to 225 ms in all but two runs (244 ms: the first, and the one with 8 polls), so the
+lingers cost no measurable latency. Context switches fell from about 100,000 to 82,000 a second. The
+auditors sent 2,425 bytes a payment, against 2,655 with 6 recipients. The fractions are not sensitive.
+
+With 80,000/s offered, "on" audited 72,600/s at 174 µs in the auditors, and "off" 45,000/s at 248 µs. That is one
+run each, both disturbed, with the data in memory.
+
+## What is left
+
+The main thread at 15,500/s in batches of 512, where it is 73% of an auditor's 167 µs:
+
+| part | share |
+| --- | --- |
+| verifying shares | 43% |
+| system calls for sockets | 9% |
+| TLS, AES-GCM and framing | 11% |
+| answers: decoding, routing, checking, interpolating | 11% |
+| the event loop, its timers and reports | 8% |
+| records for the store | 5% |
+| Merkle paths, leaves and draws | 4% |
+
+No single function outside the proof is above 2%, apart from `memcpy`.
 
 ## Retransmission in a large network
 

@@ -2,7 +2,7 @@
 
 use curlew_api::Wait;
 use curlew_protocol::message::Message;
-use curlew_protocol::{AuditorId, NodeId};
+use curlew_protocol::{AuditorId, NodeId, codec};
 use curlew_sim::{Config, Fault, Simulation};
 
 use crate::support::*;
@@ -62,4 +62,23 @@ fn holder_gets_no_answer_before_the_acceptance() {
     simulation.run_for(500);
     assert_eq!(simulation.list_storing_auditors(position, 0).len(), 7);
     assert!(!is_answered(&mut simulation, AuditorId(1), AuditorId(0), position));
+}
+
+#[test]
+fn every_holder_evaluates_without_a_request_when_two_send_no_answers() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    simulation.set_frame_filter(|sender, _, frame| match codec::decode(frame) {
+        Ok(Message::GetAnswers(_)) => false,
+        Ok(Message::Answers(_)) => !matches!(sender, NodeId::Auditor(AuditorId(0 | 1))),
+        _ => true,
+    });
+    // The two have other seats in each committee.
+    for payment in simulation.submit_payments(MEMBER, 100, 0) {
+        assert!(wait_for_state(&mut simulation, payment, Wait::Verdict).get_outcome().is_some());
+    }
+    simulation.run_for(500);
+    for auditor in simulation.fixture().network.auditors() {
+        assert_eq!(simulation.get_auditor(auditor).unwrap().statistics().evaluated_count, 100);
+    }
+    assert_clean(simulation);
 }

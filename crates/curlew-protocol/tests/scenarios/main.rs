@@ -4,6 +4,7 @@ mod answer_requests;
 mod availability;
 mod certificates;
 mod cheating;
+mod deal_groups;
 mod draw;
 mod feeds;
 mod firms;
