@@ -66,7 +66,9 @@ fn holder_gets_no_answer_before_the_acceptance() {
 
 #[test]
 fn every_holder_evaluates_without_a_request_when_two_send_no_answers() {
-    let mut simulation = start_simulation(Config::new(0, 7));
+    // Even the slowest answer arrives before the block that settles its batch.
+    let config = Config { max_link_delay_ms: 1, block_interval_ms: 200, ..Config::new(0, 7) };
+    let mut simulation = start_simulation(config);
     simulation.set_frame_filter(|sender, _, frame| match codec::decode(frame) {
         Ok(Message::GetAnswers(_)) => false,
         Ok(Message::Answers(_)) => !matches!(sender, NodeId::Auditor(AuditorId(0 | 1))),
