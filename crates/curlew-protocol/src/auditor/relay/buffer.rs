@@ -13,8 +13,8 @@ pub(super) struct Deadline {
     pub(super) linger_ms: u64,
 }
 
-/// It takes at most `CAPACITY` items from one message, and is due once it has as many. That keeps
-/// the relay's frames within its peers' limit.
+/// It takes at most `CAPACITY` items from one message, and releases its items once it has as many.
+/// That keeps the relay's frames within its peers' limit.
 pub(super) struct Buffer<T, const CAPACITY: usize> {
     items: Vec<T>,
     senders: BTreeSet<AuditorId>,
@@ -28,7 +28,7 @@ impl<T, const CAPACITY: usize> Default for Buffer<T, CAPACITY> {
 }
 
 impl<T, const CAPACITY: usize> Buffer<T, CAPACITY> {
-    /// Adds `items`, and returns everything if the buffer is now due.
+    /// Adds `items`, and returns everything if the buffer is now due or full.
     pub(super) fn add_items(
         &mut self,
         now_ms: u64,
@@ -39,8 +39,11 @@ impl<T, const CAPACITY: usize> Buffer<T, CAPACITY> {
         self.items.extend(items.into_iter().take(CAPACITY));
         self.senders.insert(sender);
         self.due_ms.get_or_insert(now_ms + deadline.linger_ms);
-        if self.senders.len() >= deadline.sender_count || self.items.len() >= CAPACITY {
+        if self.senders.len() >= deadline.sender_count {
             self.due_ms = Some(now_ms);
+        } else if self.items.len() >= CAPACITY {
+            // The senders stay counted, so the last one does not wait for them again.
+            return std::mem::take(&mut self.items);
         }
         self.take_due_items(now_ms)
     }
@@ -52,5 +55,30 @@ impl<T, const CAPACITY: usize> Buffer<T, CAPACITY> {
 
     pub(super) fn get_due_time(&self) -> Option<u64> {
         self.due_ms
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DEADLINE: Deadline = Deadline { sender_count: 3, linger_ms: 10 };
+
+    #[test]
+    fn items_wait_for_the_other_senders_until_the_linger_ends() {
+        let mut buffer = Buffer::<u8, 8>::default();
+        assert_eq!(buffer.add_items(100, DEADLINE, AuditorId(0), [1]), [0; 0]);
+        assert_eq!(buffer.add_items(105, DEADLINE, AuditorId(1), [2]), [0; 0]);
+        assert_eq!(buffer.take_due_items(109), [0; 0]);
+        assert_eq!(buffer.take_due_items(110), [1, 2]);
+        assert_eq!(buffer.get_due_time(), None);
+    }
+
+    #[test]
+    fn last_sender_does_not_wait_after_a_full_buffer() {
+        let mut buffer = Buffer::<u8, 2>::default();
+        assert_eq!(buffer.add_items(0, DEADLINE, AuditorId(0), [1]), [0; 0]);
+        assert_eq!(buffer.add_items(0, DEADLINE, AuditorId(1), [2, 3, 4]), [1, 2, 3]);
+        assert_eq!(buffer.add_items(0, DEADLINE, AuditorId(2), [5]), [5]);
     }
 }
