@@ -41,6 +41,8 @@ No check on the shares does better: 6 points of a cubic can correct one error or
 
 ## Not fixed, and now documented
 
+[A later change](custody-progress.md) fixed the stalled rows and the false claim.
+
 [Authenticated inputs](authenticated-inputs.md) later closed the first finding, and bounded the policy changes.
 
 | severity | finding | evidence |

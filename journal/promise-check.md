@@ -156,7 +156,7 @@ permanent loss would still hold back every later checkpoint. That is beyond the 
 | --- | --- |
 | `assert_proposers` (53e95b9) counts the blocks after one more entry, instead of those of the last epoch. | The old test was wrong: a node that is killed after an epoch starts may have proposed in it. Each expected node must now propose after the fault, which is stricter. The function no longer notices a removed node that proposes between the start of the epoch and that entry. The callers wait for the epoch first, and such a node would go on proposing, so the replacement is as strict in effect. |
 | `losing_a_whole_committee_strands_nothing` (f112409) also declares the committee lost. | Weaker: it no longer shows a close without an operator. The need is real for its seed, because a row with exactly 4 holders moves only after a recorded loss. The undeclared case is now `daily/lost-committee`, which found the third fault above, and `repair_does_not_wait_for_auditors_that_are_down_in_four_firms`. |
-| `check_holders` requires 6 members of the latest committee on disk, instead of the certificate's. | The old check failed for any row that a repair had moved. For other rows the committees are equal. Nobody but its author has reviewed this change. |
+| `check_holders` requires 6 members of the latest committee on disk, instead of the certificate's. | The old check failed for any row that a repair had moved. For other rows the committees are equal. A second model [found it weaker](custody-progress.md#the-checks) and corrected it. |
 
 ## Repeated at `f8f758b`
 

@@ -144,6 +144,8 @@ are tasks over its archive and the transport, and the simulated server must also
 
 ## Open
 
+[A later change](custody-progress.md) fixed seeds 449 and 1541, and restored most of the weakened checks.
+
 - The last complete sweep, of seeds 0 to 1,999, failed 4: three led to the changes for ill-formed rows
   and ambiguous evictions above. A second sweep with those changes was stopped after seed 1,541 and
   before its end, with two failures of progress and none of safety. In seed 449, two auditors lie, one
