@@ -7,6 +7,7 @@ mod blame;
 mod certificate;
 mod message;
 mod plan;
+mod recovery;
 mod report;
 mod windows;
 
@@ -29,9 +30,9 @@ pub use self::report::{
 use self::windows::{Boundary, Windows};
 use super::day::Days;
 use super::jobs::Access;
-use super::reshare::{CampaignId, Resharing, Scope, Urgency};
+use super::reshare::{CampaignId, Resharing};
 use super::{Context, CustodyEvent, JobId, TOTALS_START};
-use crate::{ACCEPTANCE_QUORUM, AuditorId};
+use crate::AuditorId;
 
 /// The attempts that keep their rows locked. After each later one, a waiting repair gets its turn.
 const EXCLUSIVE_ATTEMPT_COUNT: u32 = 4;
@@ -43,10 +44,6 @@ const RETRY_DELAY_MS: u64 = 10_000;
 const MIN_RECEIVE_TIMEOUT_MS: u64 = 5000;
 const CONGESTED_RECEIVE_TIMEOUT_MS: u64 = 15_000;
 const MAX_RECEIVE_TIMEOUT_MS: u64 = 60_000;
-/// How long a checkpoint waits for a repair before it tries again with whoever is then available.
-const REPAIR_TIMEOUT_MS: u64 = 60_000;
-/// After this many such timeouts, a row without repair keys moves from 4 holders as unverified.
-const MAX_EXPIRED_REPAIR_COUNT: u32 = 10;
 /// An attempt with fewer rows is not paced.
 const MIN_PACED_ROW_COUNT: u64 = 1 << 16;
 /// Two such scans, a timeout and a second attempt still show a breach within 60 s.
@@ -345,45 +342,6 @@ impl Checkpoints {
         self.stored_ms = Some(context.now.time_ms);
         self.blame.record_success(context.network, context.now.time_ms);
         totals
-    }
-
-    /// Arranges that the next attempt has 6 holders of every row among `participants`.
-    fn recover_rows(
-        &mut self,
-        context: &Context<'_>,
-        task: &mut Task,
-        shortfall: Shortfall,
-        participants: &[AuditorId],
-        resharing: &mut Resharing,
-    ) {
-        task.shortfall_count += 1;
-        // Totals have no repair tag, so recomputing them is safer than resharing them from 4
-        // holders. Later attempts alternate, since either base can be beyond repair.
-        let switches_base = shortfall.in_totals && task.shortfall_count % 2 == 1;
-        task.uses_fallback ^= switches_base;
-        let Inputs { totals, flows, .. } = self.get_inputs(task.uses_fallback);
-        let ranges = [(shortfall.in_totals && !switches_base, totals), (shortfall.in_flows, flows)];
-        let ranges: Vec<_> = ranges.into_iter().filter(|pair| pair.0).map(|pair| pair.1).collect();
-        if !ranges.is_empty() {
-            let is_absent = |auditor: &AuditorId| participants.binary_search(auditor).is_err();
-            let urgency = match task.expired_repair_count {
-                ..MAX_EXPIRED_REPAIR_COUNT => Urgency::SpendKeys,
-                _ => Urgency::AssumeLoss,
-            };
-            let scope = Scope {
-                ranges,
-                max_holder_count: ACCEPTANCE_QUORUM as u8 - 1,
-                avoided: context.network.auditors().filter(is_absent).collect(),
-                positions: None,
-                deadline: Some((context.now.time_ms + REPAIR_TIMEOUT_MS / 2, urgency)),
-            };
-            let end_ms = context.now.time_ms + REPAIR_TIMEOUT_MS;
-            task.repair = Some((resharing.request_repair(context, scope), end_ms));
-        }
-        // A row that cannot be repaired without the suspects must not block the checkpoint forever.
-        if task.shortfall_count.is_multiple_of(IMMEDIATE_ATTEMPT_COUNT / 2) {
-            self.blame.clear();
-        }
     }
 }
 
