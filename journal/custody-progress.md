@@ -108,6 +108,12 @@ slowest links would use about half of a useful budget without any liar (estimate
 I wrote a scenario after seed 1541 and removed it, because it passed without the fixes. Unit tests cover the
 lock queue and the delays; the order of starved campaigns and the alternation of pieces have only the sweep.
 
+## False claims
+
+One false claim counted as a stranded row, which kept a loss on record. A real row has 6 holders, so few claims
+count only if known faults and 2 liars can explain the missing ones. Wrong guess: I first allowed for neither
+damage nor liars. In seed 1214 a re-audit then finished without a row's verdict and reported nothing.
+
 ## The checks
 
 I put 23 of the fixes behind temporary switches, one at a time. Eighteen failed a test at once. Four of the other
@@ -128,7 +134,7 @@ Two checks were wrong, and nobody but their author has reviewed the changes:
 - The holder counts were read 3 s after the last commit. In seed 218 they matched a gateway about 4 s behind, with
   3 Byzantine ledger nodes and a rotation of 5 s. The check now waits for the gateway's height.
 - A finished re-audit had to cover every row that could move at the end. In seed 428 a row had 3 honest
-  holders and a liar, was rightly reported as stranded, and moved later. Such rows are now exempt.
+  holders and a liar, was rightly reported as stranded, and moved later. Such rows are now exempt if the re-audit reports any as stranded.
 
 The earlier change to `check_holders` in `curlew-faults` was right to follow the latest committee, but was
 weaker for a moved row: a new holder counted with a share of any generation. Only the latest counts now.

@@ -168,6 +168,10 @@ impl Simulation {
                 self.is_honest_in_jobs(id)
                     && self.network().is_current(NodeId::Auditor(id))
                     && self.auditors[usize::from(id.0)].distrusted_height <= previous.height
+                    && (!self.has_lost_shares(id, previous.height)
+                        || self.get_vault(id).list_all_rows().iter().any(|row| {
+                            (row.info.position, row.info.generation) == (position, previous.height)
+                        }))
             };
             if previous.holders.iter().filter(is_true_holder).count() < PROMISED_THRESHOLD {
                 self.generations.rescued.insert(position);

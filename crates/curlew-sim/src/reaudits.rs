@@ -49,7 +49,7 @@ impl Simulation {
     }
 
     /// Records the verdicts of every re-audit, and a certificate of its first. Beyond the bounds, a
-    /// finished range can lack the verdicts of transactions that were stranded at the time.
+    /// finished range can lack the verdicts of transactions that it reported as stranded.
     pub(crate) fn record_reaudits(&mut self) {
         for status in self.get_status().reaudits {
             let RuleVersion { rule, policy } = status.rule_version;
@@ -60,7 +60,13 @@ impl Simulation {
             let verdicts: Vec<_> = verdicts.collect();
             let finished =
                 status.requested.iter().flat_map(|it| list_gaps(&status.pending, it.clone()));
-            let rescued = Vec::from_iter(self.generations.rescued.iter().map(|&it| it..it + 1));
+            let rescued = Vec::from_iter(
+                self.generations
+                    .rescued
+                    .iter()
+                    .filter(|_| status.stranded_count > 0)
+                    .map(|&it| it..it + 1),
+            );
             let finished = finished.flat_map(|range| list_gaps(&rescued, range));
             let finished: Vec<_> = finished.filter(|_| self.generations.is_within_bounds).collect();
             for complete_positions in finished.into_iter().chain(std::iter::once(0..0)) {

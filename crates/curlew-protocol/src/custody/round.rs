@@ -120,11 +120,12 @@ pub(crate) fn compute_retry_delay_ms(doubling_count: u32) -> u64 {
     (MIN_RETRY_DELAY_MS << doubling_count.min(16)).min(MAX_RETRY_DELAY_MS)
 }
 
-/// Whether the claims of `claim_count` firms, too few to use a row, show that it exists. They do if
-/// they cannot all be false, or if the firms that are absent or have losses could be its other holders.
+/// Whether the claims of `claim_count` firms, too few to use a row, can be true. Its other holders
+/// must be among the firms that are absent or have losses or damage, or be liars that deny it.
 pub(crate) fn is_credible_remnant(claim_count: usize, missing_firm_count: usize) -> bool {
     claim_count > MAX_LYING_FIRM_COUNT
-        || claim_count > 0 && claim_count + missing_firm_count >= ACCEPTANCE_QUORUM
+        || claim_count > 0
+            && claim_count + missing_firm_count + MAX_LYING_FIRM_COUNT >= ACCEPTANCE_QUORUM
 }
 
 /// Returns the number of distinct firms among `auditors`.

@@ -2,11 +2,11 @@
 
 use curlew_protocol::custody::PostBody;
 use curlew_protocol::custody::reaudit::{Claim, ReauditPost, Vote};
-use curlew_protocol::custody::reshare::Purpose;
+use curlew_protocol::custody::reshare::{Purpose, ResharePost};
 use curlew_protocol::message::JobFragment;
 use curlew_protocol::{AuditorId, NodeId};
 use curlew_rules::MemberId;
-use curlew_sim::Fault;
+use curlew_sim::{DiskState, Fault};
 
 use super::*;
 use crate::support::crash_auditors;
@@ -209,4 +209,28 @@ fn reaudits_and_checkpoints_that_never_end_starve_no_refresh() {
     };
     assert!(run_until(&mut simulation, 90_000, is_refreshed));
     assert!(simulation.get_status().reaudits.iter().any(|status| !status.pending.is_empty()));
+}
+
+#[test]
+fn row_that_a_liar_denies_after_losses_is_reported_as_stranded() {
+    let mut simulation = start_with_payments(Config::new(1, 12), 1);
+    let holders = Vec::from_iter(simulation.list_rows()[&1].iter().map(|row| row.0));
+    let nodes = holders[..3].iter().copied().map(NodeId::Auditor).collect();
+    // Two holders claim nothing, so the row stays with 2 claims and 3 recorded losses.
+    simulation.set_post_filter(move |post| {
+        match &mut post.body {
+            _ if !holders[3..5].contains(&post.auditor) => {}
+            PostBody::Reaudit(ReauditPost::Claim(claim)) => claim.positions = Default::default(),
+            PostBody::Reshare(ResharePost::Claim(claim)) => *claim = Default::default(),
+            _ => {}
+        }
+        true
+    });
+    let crash = simulation.begin_fault(Fault::Crash(nodes, DiskState::Empty));
+    simulation.end_fault(crash);
+    simulation.run_for(5000);
+    let rule_version = get_latest_version(&simulation, Rule::Sanctions);
+    request_reaudit(&mut simulation, rule_version, ALL_POSITIONS).unwrap();
+    let status = wait_until_finished(&mut simulation);
+    assert_eq!((status.verdict_count, status.stranded_count), (0, 1));
 }

@@ -81,7 +81,7 @@ pub(super) struct Attempt {
     positions: Option<PositionSet>,
     /// Auditors that are left out if the others span 7 firms.
     suspects: Vec<AuditorId>,
-    /// The auditors with unrepaired losses.
+    /// The auditors with unrepaired losses or damage.
     lost: Vec<AuditorId>,
     step: Step,
 }
@@ -92,6 +92,7 @@ impl Attempt {
         job: JobId,
         start: Start,
         suspects: Vec<AuditorId>,
+        damaged: Vec<AuditorId>,
     ) -> Self {
         let expected =
             context.network.auditors().filter(|&auditor| !start.losses.is_permanent(auditor));
@@ -102,7 +103,7 @@ impl Attempt {
             range: start.range.clone(),
             positions: start.positions.clone(),
             suspects,
-            lost: start.losses.iter().map(|(auditor, _)| auditor).collect(),
+            lost: start.losses.iter().map(|(auditor, _)| auditor).chain(damaged).collect(),
             step,
         };
         context.emit(CustodyEvent::Reaudit(job, ReauditEvent::Started(Box::new(start))));

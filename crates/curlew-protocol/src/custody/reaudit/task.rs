@@ -243,8 +243,13 @@ impl Task {
                 losses: resharing.losses.clone(),
                 multiplication_budget: self.multiplication_budget,
             };
-            let attempt =
-                Attempt::start(context, job, start, self.suspects.keys().copied().collect());
+            let attempt = Attempt::start(
+                context,
+                job,
+                start,
+                self.suspects.keys().copied().collect(),
+                resharing.list_damaged(),
+            );
             self.running.insert(job, (piece, attempt));
             return true;
         }

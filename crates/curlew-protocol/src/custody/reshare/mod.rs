@@ -285,7 +285,7 @@ impl Resharing {
     }
 
     /// The auditors whose corrupt rows are being repaired.
-    fn list_damaged(&self) -> Vec<AuditorId> {
+    pub(super) fn list_damaged(&self) -> Vec<AuditorId> {
         let get_auditor = |campaign: &Campaign| match campaign.status.purpose {
             Purpose::Damage(auditor) => Some(auditor),
             _ => None,
