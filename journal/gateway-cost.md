@@ -59,6 +59,7 @@ With these and the other parts' changes up to then, the full setup audited 84,00
 | Jobs of up to 32 payments run on that thread; a hash function for tags that is not SipHash; a timer that is registered less often; the event tree is built on demand | Not measured alone. With the index and the votes, small batches: 715 and 742 against 758 and 782 µs. |
 | The ledger skips votes that agree with a verdict, and counts the others without a search | `execute` itself took 0.86 µs per payment and node in the first profile, and 0.15 with large batches. |
 | A submission waits a quarter of the block interval; forwards at a third of the remaining time; zstd level -2 with reused buffers | Small batches, ledger: 497 against 526 and 533 µs. zstd alone, on a recorded archive: 1.2 against 1.8 ns a byte, for 5% more bytes. |
+| That wait is 55% of the interval, so one submission makes each block | Small batches: 54 against 98 submissions a block. Ledger 343 and 328 against 360 and 367 µs, gateways 461 and 439 against 475 and 484, at the same p50. With a quarter, the doubling rule had sent a third submission just before the next block arrived. |
 | The batches of one block share 4 threads | Creating threads was about 2 µs per payment with large batches. Not measured afterwards. |
 | The load generator's tick is 1 ms for each 1,000/s, up to 40 ms, not up to 10 | 24 against 39 µs at 20,000/s, on different machines. The wait counts as latency, up to 10 ms more at that rate. |
 
@@ -98,7 +99,7 @@ to about 350 ms.
 | Hold votes until they decide their batch, and check the largest first | Kept, because it gives one response chunk and one check of a signature for several batches. But I expected half the CPU, and small batches gave 241 against 262 ms a second. Twenty payments need about 35 of the 60 signatures in any order. |
 | A runtime for the protocol and another for HTTP, one thread each | Small batches: 670 and 696 against 585 and 594 µs on one thread. Each request crosses twice. |
 | One worker thread for a ledger node | 151 against 171 µs at 20,000/s. Not kept: with 1,000 auditors that thread would also do all handshakes and the feed. |
-| No huge pages (`MIMALLOC_ALLOW_THP=0`) | An auditor's resident set fell from 108 to 41 MB and a ledger node's from 277 to 111, at equal CPU with small batches, and I nearly made it the default. With large batches it cost 8 to 19% more CPU in auditors and gateways. It suits a machine that is short of memory. |
+| No huge pages (`MIMALLOC_ALLOW_THP=0`) | An auditor's resident set fell from 108 to 41 MB and a ledger node's from 277 to 111, at equal CPU with small batches, and I nearly made it the default. With large batches it cost 5 to 19% more CPU in auditors, and up to 16% in gateways. It suits a machine that is short of memory. |
 
 Not tried:
 

@@ -23,10 +23,10 @@ pub const MAX_PENDING_COUNT: usize = 49_152;
 const MAX_ATTEMPT_COUNT: u8 = 3;
 /// How often a submission is sent until the ledger orders it.
 const RESUBMISSION_INTERVAL_MS: u64 = 500;
-/// After a block with an own batch, the next submission waits for this fraction of the block
-/// interval. It still makes the next block, and every ledger node checks fewer signatures.
-const DEFERRAL_DIVISOR: u64 = 4;
-const MAX_DEFERRAL_MS: u64 = 75;
+/// After a block with an own batch, the next submission waits for this part of the block interval.
+/// It still makes the next block and is the only one in it, so ledger nodes check fewer signatures.
+const DEFERRAL_PERCENT: u64 = 55;
+const MAX_DEFERRAL_MS: u64 = 165;
 
 struct PendingPayment {
     tagged: TaggedPayment,
@@ -101,7 +101,7 @@ impl Pipeline {
         let [earlier_ms, previous_ms] = self.block_times_ms;
         self.block_times_ms = [previous_ms, now_ms];
         let interval_ms = (previous_ms - earlier_ms).min(now_ms - previous_ms);
-        let deferral_ms = (interval_ms / DEFERRAL_DIVISOR).min(MAX_DEFERRAL_MS);
+        let deferral_ms = (interval_ms * DEFERRAL_PERCENT / 100).min(MAX_DEFERRAL_MS);
         self.deferral_end_ms = if has_own_batch { now_ms + deferral_ms } else { 0 };
     }
 
@@ -203,7 +203,7 @@ mod tests {
         pipeline.record_block(1000, false);
         // The last block ends an idle period, which says nothing about the next interval.
         for (now_ms, has_own_batch, expected_ms) in
-            [(1200, false, 0), (1400, true, 1450), (1440, true, 1450), (2440, true, 2450)]
+            [(1200, false, 0), (1400, true, 1510), (1440, true, 1462), (2440, true, 2462)]
         {
             pipeline.record_block(now_ms, has_own_batch);
             assert_eq!(pipeline.deferral_end_ms, expected_ms);
