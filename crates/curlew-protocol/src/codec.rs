@@ -34,10 +34,17 @@ pub fn append<T: Serialize + ?Sized>(value: &T, buffer: Vec<u8>) -> Vec<u8> {
 
 /// Decodes a value that fills `bytes` exactly. Memory use is proportional to `bytes.len()`.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
-    match postcard::take_from_bytes(bytes)? {
+    match decode_prefix(bytes)? {
         (value, []) => Ok(value),
         (_, trailing) => Err(DecodeError::TrailingBytes(trailing.len())),
     }
+}
+
+/// Decodes the value at the start of `bytes`, and returns it with the bytes that follow it.
+pub fn decode_prefix<'a, T: Deserialize<'a>>(
+    bytes: &'a [u8],
+) -> Result<(T, &'a [u8]), DecodeError> {
+    Ok(postcard::take_from_bytes(bytes)?)
 }
 
 /// Hashes the encoding of `value` in `domain`.

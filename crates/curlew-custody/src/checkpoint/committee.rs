@@ -10,10 +10,11 @@ use curlew_crypto::{COMMITTEE_SIZE, Element, Extension, Seat};
 use curlew_mpc::Session;
 use curlew_protocol::custody::checkpoint::{CheckpointPost, DailyOutcomes, Failure, Start};
 use curlew_protocol::custody::day::Group;
-use curlew_protocol::{AuditorId, Committee};
+use curlew_protocol::{AuditorId, Committee, codec};
 use curlew_rules::{Outcome, PublicTerms, SizeClass, StatementPart, TransactionKind};
 use futures::future::join;
 
+use super::claims::has_claims_for_all_rows;
 use super::dealing::{Words, create_zeros, read_sums, read_words};
 use super::layout::{Layout, REPAIR_LENGTH};
 use super::quorums::Quorums;
@@ -71,8 +72,9 @@ impl Member<'_> {
             read_sums(self.layout, self.seat, &sums.messages[&dealer], |index, shares| {
                 sum += dot(shares, &challenges[index..]);
             })?;
-            let words = read_words(self.seat, &message, self.quorums.runs.len() + 1)?;
-            Some(Contribution { sum, words })
+            let (claim, body) = codec::decode_prefix(&message).ok()?;
+            let words = read_words(self.seat, body, self.quorums.runs.len() + 1)?;
+            Some(Contribution { sum, words, claim })
         };
         let contributions = match self.receive_all(RUN_ROUND, read_contribution).await {
             Ok(contributions) => contributions,
@@ -131,6 +133,10 @@ impl Member<'_> {
         let result = async {
             check_degrees(&mut session, members, contributions).await?;
             check_runs(&mut session, self.quorums, contributions, missing_counts).await?;
+            let claims = contributions.iter().map(|(&dealer, it)| (dealer, &it.claim));
+            if !has_claims_for_all_rows(&job.network, &self.start.inputs, claims) {
+                return Err(Fault::Failed(Failure::MissingRows));
+            }
             let totals = Totals::check(&mut session, self.layout, shares).await?;
             // On slow links the time of a day close is its number of rounds, so the rules run at once.
             let conservations = async {

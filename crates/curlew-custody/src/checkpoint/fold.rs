@@ -1,12 +1,14 @@
-//! A participant's two passes over its rows. Its memory does not depend on their number.
+//! A participant's two passes over its rows. It keeps only their positions in memory.
 
 use std::io;
 
 use curlew_crypto::vector::{add_scaled, dot};
 use curlew_crypto::{Digest, Element, Extension};
 use curlew_protocol::custody::checkpoint::{Shortfall, Start};
+use curlew_protocol::custody::{PositionSet, TOTALS_START};
 use curlew_rules::Outcome;
 
+use super::claims::Claim;
 use super::dealing::{Words, create_zeros};
 use super::layout::{Layout, ROW_COUNT_SLOT};
 use super::quorums::{Holders, MAIN_RUN, Quorums, RunSums};
@@ -45,7 +47,7 @@ impl Folder<'_> {
         let get_weight = |holders: &Holders| self.quorums.get_weight(holders, MAIN_RUN);
         let shortfall = self
             .scan_rows(
-                |holders| get_weight(holders) != Element::ZERO,
+                |holders, _| get_weight(holders) != Element::ZERO,
                 |holders, row| {
                     let weight = get_weight(holders).into();
                     let slot = self.layout.project_row(row, |index, shares| {
@@ -59,24 +61,34 @@ impl Folder<'_> {
     }
 
     /// Returns this auditor's term of each run: the inner product of `challenges` with its sums
-    /// under that run's quorums. Each row takes one inner product for all runs.
-    pub(super) async fn compute_runs(&self, challenges: &[Extension]) -> io::Result<RunSums<'_>> {
-        let mut runs = RunSums::new(self.quorums);
-        self.scan_rows(Holders::has_own_term, |holders, row| {
+    /// under that run's quorums, and its claim. Each row takes one inner product for all runs.
+    pub(super) async fn compute_runs(
+        &self,
+        challenges: &[Extension],
+    ) -> io::Result<(RunSums<'_>, Claim)> {
+        let (mut runs, mut flows, mut totals) =
+            (RunSums::new(self.quorums), Vec::new(), Vec::new());
+        let select = |holders: &Holders, position| {
+            let positions = if position < TOTALS_START { &mut flows } else { &mut totals };
+            positions.extend(holders.has_own_seat().then_some(position));
+            holders.has_own_term()
+        };
+        self.scan_rows(select, |holders, row| {
             let mut share = Extension::ZERO;
             self.layout
                 .project_row(row, |index, shares| share += dot(shares, &challenges[index..]));
             runs.add_share(holders, share);
         })
         .await?;
-        Ok(runs)
+        let [flows, totals] = [flows, totals].map(PositionSet::from_iter);
+        Ok((runs, Claim { flows, totals }))
     }
 
     /// Visits the well-formed input rows that have enough holders and that `is_needed` accepts.
     /// The ledger locks both ranges for the attempt, so no resharing moves a row between two slices.
     async fn scan_rows(
         &self,
-        is_needed: impl Fn(&Holders) -> bool,
+        mut is_needed: impl FnMut(&Holders, u64) -> bool,
         mut visit: impl FnMut(&Holders, &Row),
     ) -> io::Result<Shortfall> {
         let inputs = &self.start.inputs;
@@ -85,7 +97,7 @@ impl Folder<'_> {
                 let holders = self.quorums.find_holders(info);
                 let is_well_formed = info.outcome != Outcome::IllFormed;
                 *is_short |= is_well_formed && !holders.can_avoid_any_pair();
-                is_well_formed && holders.can_avoid_any_pair() && is_needed(&holders)
+                is_well_formed && holders.can_avoid_any_pair() && is_needed(&holders, info.position)
             };
             let mut visit_row = |row: Row| visit(&self.quorums.find_holders(&row.info), &row);
             self.vault.scan(range, Columns::Flow, &mut select, &mut visit_row)

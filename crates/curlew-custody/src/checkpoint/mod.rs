@@ -5,6 +5,7 @@
 //! which the committee checks the sums before it evaluates the daily rules on them.
 
 mod authentication;
+mod claims;
 mod committee;
 mod dealing;
 mod fold;
@@ -16,9 +17,9 @@ mod verification;
 use std::io;
 
 use curlew_crypto::{COMMITTEE_SIZE, Extension, expand_key};
-use curlew_protocol::Committee;
 use curlew_protocol::custody::checkpoint::{CheckpointEvent, CheckpointPost, Completion, Start};
 use curlew_protocol::custody::{CustodyEvent, PositionSet, PostBody, TOTALS_START};
+use curlew_protocol::{Committee, codec};
 
 use self::committee::Member;
 use self::dealing::{create_zeros, deal_sums, deal_words};
@@ -121,11 +122,12 @@ async fn send_runs(
     // The last element stays random. It masks the value that the degree check opens.
     let mut words = create_zeros(folder.quorums.runs.len() + 1);
     expand_key(&job.generate_secret(), &mut words);
-    let runs = folder.compute_runs(challenges).await?;
+    let (runs, claim) = folder.compute_runs(challenges).await?;
     for (element, term) in Extension::from_words_mut(&mut words).iter_mut().zip(runs.list_terms()) {
         *element = term;
     }
-    let messages = deal_words(&[], &words, std::array::from_fn(|_| job.generate_secret()));
+    let seeds = std::array::from_fn(|_| job.generate_secret());
+    let messages = deal_words(&codec::encode(&claim), &words, seeds);
     send_messages(job, committee, RUN_ROUND, messages);
     Ok(())
 }

@@ -32,6 +32,10 @@ impl Holders {
         self.seats.count_ones() as usize >= ACCEPTANCE_QUORUM
     }
 
+    pub(super) fn has_own_seat(&self) -> bool {
+        self.own_index.is_some()
+    }
+
     /// Whether this auditor is in the quorum of some run. The last of 7 holders is in none.
     pub(super) fn has_own_term(&self) -> bool {
         self.own_index.is_some_and(|index| index < ACCEPTANCE_QUORUM || self.seats != ALL_SEATS)

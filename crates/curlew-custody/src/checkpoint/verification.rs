@@ -9,16 +9,18 @@ use curlew_mpc::{Abort, Exchange, Lanes, Session};
 use curlew_protocol::AuditorId;
 use curlew_protocol::custody::checkpoint::Failure;
 
+use super::claims::Claim;
 use super::dealing::Words;
 use super::quorums::{MAIN_RUN, Quorums};
 use crate::cubic::Fit;
 
-/// One committee member's shares of what a participant dealt.
+/// One committee member's shares of what a participant dealt, and that participant's claim.
 pub(super) struct Contribution {
     /// The inner product of the challenges with the participant's sums.
     pub(super) sum: Extension,
     /// Its term of each run, then a random mask.
     pub(super) words: Words,
+    pub(super) claim: Claim,
 }
 
 impl Contribution {

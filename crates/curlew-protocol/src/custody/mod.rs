@@ -43,6 +43,7 @@ pub use self::position_set::PositionSet;
 use self::reaudit::{ReauditEvent, ReauditPost, ReauditStatus, Reaudits, Recorded};
 use self::reshare::{CampaignId, CampaignStatus, ReshareEvent, ResharePost, Resharing};
 use self::retention::Retention;
+pub use self::round::count_firms_by_position;
 pub use self::schedule::Schedule;
 use crate::roster::RosterChange;
 use crate::{AuditorId, FirmId, IndexSet, Outcomes};

@@ -151,7 +151,7 @@ pub(crate) fn collect_confirmed<'a, T: Copy + Ord + 'a>(
 }
 
 /// Returns, for each position in `range`, the number of distinct firms whose auditors list it.
-pub(crate) fn count_firms_by_position<'a>(
+pub fn count_firms_by_position<'a>(
     network: &Network,
     range: Range<u64>,
     sets: impl IntoIterator<Item = (AuditorId, &'a PositionSet)>,

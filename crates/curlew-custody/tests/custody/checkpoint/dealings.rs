@@ -1,8 +1,9 @@
-//! A liar's changes to its dealings in a checkpoint of one group.
+//! A liar's changes to its dealings in a checkpoint.
 
 use curlew_crypto::{Digest, Element, Extension, packing};
+use curlew_protocol::custody::PositionSet;
 use curlew_protocol::message::JobFragment;
-use curlew_protocol::{AuditorId, FirmId, Network};
+use curlew_protocol::{AuditorId, FirmId, Network, codec};
 
 use super::harness::Attempt;
 
@@ -10,8 +11,6 @@ pub const SUM_ROUND: u32 = 0;
 pub const RUN_ROUND: u32 = 1;
 /// The index in the vector of the total that `Harness::pay_total` adds to.
 pub const TOTAL_INDEX: usize = 2;
-/// The marks of the row count and of one group precede the dealt sums.
-const SUM_HEADER_LENGTH: usize = 2;
 
 /// Adds `errors`, by index in the vector, to the sums in `fragment` if `shifts_sum`, and to its terms
 /// of the runs whose avoided firms `shifts_run` selects.
@@ -26,21 +25,38 @@ pub fn shift_dealing(
 ) {
     let seat_index = attempt.list_members().iter().position(|&id| id == recipient).unwrap();
     if fragment.round == SUM_ROUND && shifts_sum {
-        shift_secrets(fragment, seat_index, errors);
+        shift_secrets(fragment, attempt.slot_count, seat_index, errors);
     } else if fragment.round == RUN_ROUND {
         let digest = Digest::compute("checkpoint/challenge", attempt.challenge_beacon.unwrap());
         let get_weight = |index| Extension::from_digest(&digest).powers().nth(index + 1).unwrap();
         let error: Extension = errors.iter().map(|&(index, error)| error * get_weight(index)).sum();
         let runs = list_runs(network, attempt).into_iter().enumerate();
         let runs = runs.filter(|&(_, pair)| shifts_run(pair));
-        shift_secrets(fragment, seat_index, &Vec::from_iter(runs.map(|(run, _)| (run, error))));
+        let errors = Vec::from_iter(runs.map(|(run, _)| (run, error)));
+        shift_secrets(fragment, get_claim_length(fragment), seat_index, &errors);
     }
 }
 
+/// Replaces the flows that the sender claims in `fragment`, which is of [`RUN_ROUND`].
+pub fn replace_claimed_flows(fragment: &mut JobFragment, flows: &PositionSet) {
+    let (_, remainder) = codec::decode_prefix::<PositionSet>(&fragment.bytes).unwrap();
+    fragment.bytes = [&codec::encode(flows), remainder].concat().into();
+}
+
+/// The claimed flows and totals precede the dealt runs.
+fn get_claim_length(fragment: &JobFragment) -> usize {
+    let (_, body) = codec::decode_prefix::<[PositionSet; 2]>(&fragment.bytes).unwrap();
+    fragment.bytes.len() - body.len()
+}
+
 /// Adds `errors` to the secrets of a dealing without changing the shares of seats 1 to 3.
-fn shift_secrets(fragment: &mut JobFragment, seat_index: usize, errors: &[(usize, Extension)]) {
+fn shift_secrets(
+    fragment: &mut JobFragment,
+    header_length: usize,
+    seat_index: usize,
+    errors: &[(usize, Extension)],
+) {
     let Some(index) = seat_index.checked_sub(3) else { return };
-    let header_length = if fragment.round == SUM_ROUND { SUM_HEADER_LENGTH } else { 0 };
     let (header, body) = fragment.bytes.split_at(header_length);
     let mut words = vec![Element::ZERO; body.len() * 8 / 61];
     packing::unpack(body, &mut words).unwrap();

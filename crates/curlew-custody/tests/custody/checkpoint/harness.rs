@@ -30,6 +30,8 @@ pub const GROUP: Group = Group { date: DATE, currency: EUR, member: MemberId(0) 
 /// What the ledger has published about one attempt.
 #[derive(Clone, Default)]
 pub struct Attempt {
+    /// The number of slots in the vector: the row count, the groups and the statements.
+    pub slot_count: usize,
     pub draw: Option<(Selection, Committee)>,
     pub challenge_beacon: Option<Digest>,
 }
@@ -280,8 +282,9 @@ impl Harness {
         for event in block.result.list_custody_events() {
             let attempts = &mut *self.attempts.borrow_mut();
             match event {
-                CustodyEvent::Checkpoint(job, CheckpointEvent::Started(_)) => {
-                    attempts.insert(*job, Attempt::default());
+                CustodyEvent::Checkpoint(job, CheckpointEvent::Started(start)) => {
+                    let slot_count = 1 + start.plan.payments.len() + start.plan.statements.len();
+                    attempts.insert(*job, Attempt { slot_count, ..Attempt::default() });
                 }
                 CustodyEvent::Checkpoint(job, CheckpointEvent::Selected(selection)) => {
                     let network = &self.simulation.fixture().network;

@@ -6,5 +6,6 @@ mod dealings;
 mod faults;
 mod harness;
 mod liars;
+mod omissions;
 mod progress;
 mod verdicts;

@@ -97,7 +97,7 @@ pub enum Failure {
     ),
     /// The runs disagree. The list has the firms to try leaving out.
     Runs(#[serde(deserialize_with = "deserialize_bounded::<MAX_FIRM_COUNT, _, _>")] Vec<FirmId>),
-    /// The runs agree, and cover fewer rows than [`Inputs::row_count`].
+    /// The runs agree, and they or the claims of 4 firms cover fewer rows than [`Inputs::row_count`].
     MissingRows,
 }
 
