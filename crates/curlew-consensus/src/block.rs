@@ -12,7 +12,7 @@ pub const MAX_ENTRY_BYTES: usize = 1 << 20;
 /// The most bytes in the entries of one block.
 pub const MAX_BLOCK_BYTES: usize = 4 << 20;
 /// The most entries in one block.
-pub const MAX_BLOCK_ENTRIES: usize = 4096;
+pub const MAX_BLOCK_ENTRIES: usize = 8192;
 /// The most time that one block accounts for, and the time between the blocks of an idle ledger.
 pub const MAX_ELAPSED_MS: u32 = 1000;
 

@@ -16,6 +16,9 @@ const EXECUTION_TIME_FACTOR: u32 = 3;
 /// A longer execution was a stall, which says nothing about the load.
 const MAX_EXECUTION_TIME: Duration = Duration::from_millis(150);
 const MAX_SLOWDOWN: u32 = 16;
+/// Each multiple of this in a recent block adds 1 to the slowdown: a leader that sends it to 11 nodes
+/// at 300 Mbit/s takes one leader timeout. See journal/scale.md.
+const BLOCK_BYTES_PER_SLOWDOWN: usize = 512 << 10;
 /// The slowdown halves after this long without a need for it.
 const SLOWDOWN_HALF_LIFE: Duration = Duration::from_secs(3);
 
@@ -32,6 +35,8 @@ pub struct Pacer {
     demanded_views: BTreeSet<u64>,
     slowdown: u32,
     slowdown_changed_at: Instant,
+    /// The size of the largest recent proposal, less a quarter for each later one.
+    recent_block_bytes: usize,
     /// The smoothed time that this node takes to execute and certify a block.
     execution_time: Duration,
     /// What the state machine asks for.
@@ -54,6 +59,7 @@ impl Pacer {
             demanded_views: BTreeSet::new(),
             slowdown: 1,
             slowdown_changed_at: now,
+            recent_block_bytes: 0,
             execution_time: Duration::ZERO,
             requested_interval: Duration::ZERO,
             has_pending_deadline: false,
@@ -107,6 +113,10 @@ impl Pacer {
         }
     }
 
+    pub fn record_block_size(&mut self, byte_count: usize) {
+        self.recent_block_bytes = byte_count.max(self.recent_block_bytes / 4 * 3);
+    }
+
     pub fn handle_finalization(&mut self, view: u64, now: Instant) {
         self.finalized_view = self.finalized_view.max(view);
         self.enter_view(view + 1, now);
@@ -154,11 +164,13 @@ impl Pacer {
         due_time: Instant,
         now: Instant,
     ) -> (Option<u32>, Option<Instant>) {
+        let size_slowdown = 1 + (self.recent_block_bytes / BLOCK_BYTES_PER_SLOWDOWN) as u32;
+        let slowdown = Some(self.slowdown.max(size_slowdown));
         let pause_time = self.view_entered_at + self.min_interval;
         if self.proposal.0 >= self.view || now >= due_time || pause_time >= due_time {
-            (Some(self.slowdown), None)
+            (slowdown, None)
         } else if now < pause_time {
-            (Some(self.slowdown), Some(pause_time))
+            (slowdown, Some(pause_time))
         } else {
             (None, Some(due_time))
         }
@@ -214,6 +226,16 @@ mod tests {
         assert_eq!(pacer.get_clock_slowdown(pacer.get_due_time(true), later), (Some(1), None));
         pacer.handle_proposal(2, later);
         assert_eq!(pacer.get_clock_slowdown(pacer.get_due_time(false), later), (Some(1), None));
+    }
+
+    #[test]
+    fn timeouts_follow_the_size_of_recent_blocks() {
+        let now = Instant::now();
+        let mut pacer = create_pacer(now);
+        for (kibibytes, expected) in [(400, 1), (4096, 9), (0, 7), (0, 5), (3000, 6)] {
+            pacer.record_block_size(kibibytes << 10);
+            assert_eq!(pacer.get_clock_slowdown(now, now), (Some(expected), None));
+        }
     }
 
     #[test]

@@ -65,6 +65,7 @@ impl State {
     pub fn handle_proposal(&mut self, block: &HashedBlock) {
         self.mempool.handle_proposal(block.block.header.view, &block.entry_digests);
         self.pacer.handle_proposal(block.block.header.view, Instant::now());
+        self.pacer.record_block_size(block.block.count_entry_bytes());
     }
 }
 

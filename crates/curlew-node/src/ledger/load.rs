@@ -20,6 +20,8 @@ const MAX_DELAY_MS: u64 = 5000;
 const SATURATED_DELAY_BLOCKS: f64 = 3.5;
 /// Beyond this, a longer interval saves little CPU, and is chosen only for a saturated network.
 const MAX_RATE_INTERVAL_MS: f64 = 200.0;
+/// Every auditor receives each block and reports on it. See journal/scale.md.
+const INTERVAL_PER_AUDITOR_MS: f64 = 0.15;
 const MAX_INTERVAL: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
@@ -60,7 +62,7 @@ impl LoadEstimate {
             .retain(|_, (_, ordered_ms)| self.time_ms - *ordered_ms <= MAX_DELAY_MS);
     }
 
-    pub(super) fn get_block_interval(&self) -> Duration {
+    pub(super) fn get_block_interval(&self, auditor_count: usize) -> Duration {
         let mut delays_ms: Vec<_> =
             self.delays_ms.values().map(|&(delay_ms, _)| delay_ms).collect();
         delays_ms.sort_unstable();
@@ -68,7 +70,9 @@ impl LoadEstimate {
         let delay_ms =
             delays_ms.get(delays_ms.len().saturating_sub(1) / 2).map_or(0, |&delay| delay);
         let rate_interval_ms = (self.rate * self.growth_ms).min(MAX_RATE_INTERVAL_MS);
-        let interval_ms = rate_interval_ms.max(delay_ms as f64 / SATURATED_DELAY_BLOCKS);
+        let interval_ms = rate_interval_ms
+            .max(delay_ms as f64 / SATURATED_DELAY_BLOCKS)
+            .max(auditor_count as f64 * INTERVAL_PER_AUDITOR_MS);
         Duration::from_secs_f64(interval_ms / 1000.0).min(MAX_INTERVAL)
     }
 }
@@ -104,8 +108,13 @@ mod tests {
         let mut load = LoadEstimate::new(4);
         for (size, expected_ms) in [(2000, 80), (50_000, 200), (0, 0)] {
             (0..200).for_each(|_| load.record_block(100, &[create_ordering(0, size)]));
-            assert!(load.get_block_interval().as_millis().abs_diff(expected_ms) <= 1);
+            assert!(load.get_block_interval(0).as_millis().abs_diff(expected_ms) <= 1);
         }
+    }
+
+    #[test]
+    fn interval_grows_with_the_number_of_auditors() {
+        assert_eq!(LoadEstimate::new(4).get_block_interval(1000).as_millis(), 150);
     }
 
     #[test]
@@ -117,9 +126,9 @@ mod tests {
             load.record_block(50, &[0, 1, 2].map(|member| create_ordering(member, 1)));
             load.record_block(70, &accept(0..prompt_count));
             load.record_block(630, &accept(prompt_count..3));
-            assert_eq!(load.get_block_interval().as_millis(), expected_ms);
+            assert_eq!(load.get_block_interval(0).as_millis(), expected_ms);
             load.record_block(1001, &[]);
-            assert_eq!(load.get_block_interval(), Duration::ZERO);
+            assert_eq!(load.get_block_interval(0), Duration::ZERO);
         }
     }
 }

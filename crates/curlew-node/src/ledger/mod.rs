@@ -161,7 +161,7 @@ impl StateMachine for Replica {
     }
 
     fn get_min_block_interval(&self) -> Duration {
-        self.load.get_block_interval()
+        self.load.get_block_interval(self.ledger.network().auditors().count())
     }
 
     fn snapshot(&self) -> Vec<u8> {

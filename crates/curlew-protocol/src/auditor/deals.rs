@@ -10,7 +10,6 @@ use super::shares::ShareSet;
 use super::{Auditor, StoreCommand};
 use crate::block::Event;
 use crate::message::Deal;
-use crate::pacing::get_next_entry_time;
 use crate::{Network, NodeId};
 
 /// The most bytes of one member's deals that wait for their block; the oldest are dropped.
@@ -58,7 +57,8 @@ impl Auditor {
         let UnstoredDeals { commands, start_ms, last_group_ms, awaited } = &self.unstored;
         commands.first()?;
         let deal_count: f32 = awaited.iter().map(|&(_, seat_count)| seat_count).sum();
-        let entry_ms = get_next_entry_time(self.follower.get_block_time(), *last_group_ms);
+        let entry_ms =
+            self.schedule.get_next_report_time(self.follower.get_block_time(), *last_group_ms);
         Some(entry_ms.max(start_ms + self.lingers.get_store_linger_ms(deal_count as u64)))
     }
 

@@ -22,6 +22,7 @@ impl Auditor {
         let is_first = std::mem::replace(&mut self.height, header.height) == 0;
         self.update_relays(&block.result);
         self.unstored.expect_deals(&block.result.events, network);
+        self.schedule.set_auditor_count(network.auditors().count());
         self.is_suspended = header.suspended.contains(&self.id);
         self.schedule.is_progress_due |= self.is_suspended;
         let mut context = None;

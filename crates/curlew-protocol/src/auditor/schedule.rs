@@ -9,6 +9,9 @@ use crate::pacing::{Now, get_next_entry_time};
 
 /// The least time between the last report and one that only shows progress.
 const PROGRESS_INTERVAL_MS: u64 = 250;
+/// The most reports of one kind that all auditors together send in a millisecond. More would not
+/// fit in the blocks of a network with 1,000 auditors. See journal/scale.md.
+const MAX_REPORTS_PER_MS: u64 = 5;
 
 /// The batches that the next report covers.
 #[derive(Default)]
@@ -26,12 +29,22 @@ pub(super) struct ReportSchedule {
     pub(super) is_progress_due: bool,
     /// When the pending votes stop waiting for further evaluations.
     votes_ready_ms: Option<u64>,
+    min_interval_ms: u64,
     last_retry_ms: u64,
     last_vote_ms: u64,
     last_report_ms: u64,
 }
 
 impl ReportSchedule {
+    pub(super) fn set_auditor_count(&mut self, auditor_count: usize) {
+        self.min_interval_ms = auditor_count as u64 / MAX_REPORTS_PER_MS;
+    }
+
+    /// Returns when a report may follow the one of its kind that was sent at `sent_ms`.
+    pub(super) fn get_next_report_time(&self, block_time_ms: u64, sent_ms: u64) -> u64 {
+        get_next_entry_time(block_time_ms, sent_ms).max(sent_ms + self.min_interval_ms)
+    }
+
     /// Returns the next report if it is due. `is_evaluating` tells whether a batch awaits answers.
     pub(super) fn poll_report(
         &mut self,
@@ -66,7 +79,7 @@ impl ReportSchedule {
             // The commits that acknowledgements follow are paced already.
             (!self.pending.acknowledged.is_empty()).then_some(0),
             (!self.pending.retried.is_empty())
-                .then(|| get_next_entry_time(block_time_ms, self.last_retry_ms)),
+                .then(|| self.get_next_report_time(block_time_ms, self.last_retry_ms)),
             self.get_vote_time(block_time_ms),
             self.is_progress_due.then_some(self.last_report_ms + PROGRESS_INTERVAL_MS),
         ];
@@ -74,6 +87,22 @@ impl ReportSchedule {
     }
 
     fn get_vote_time(&self, block_time_ms: u64) -> Option<u64> {
-        Some(self.votes_ready_ms?.max(get_next_entry_time(block_time_ms, self.last_vote_ms)))
+        Some(self.votes_ready_ms?.max(self.get_next_report_time(block_time_ms, self.last_vote_ms)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_network_has_fewer_reports_from_each_auditor() {
+        for (auditor_count, expected_count) in [(60, 5), (1000, 2)] {
+            let mut schedule = ReportSchedule::default();
+            schedule.set_auditor_count(auditor_count);
+            let get_next = |&sent_ms: &u64| Some(schedule.get_next_report_time(1000, sent_ms));
+            let times = std::iter::successors(Some(1000), get_next);
+            assert_eq!(times.take_while(|&time_ms| time_ms < 1300).count(), expected_count);
+        }
     }
 }

@@ -9,6 +9,8 @@ use crate::pacing::Now;
 /// target stretches with slow blocks, which a smaller window would not speed up.
 const TARGET_DELAY_MS: f64 = 700.0;
 const TARGET_DELAY_BLOCKS: f64 = 4.0;
+/// It also shrinks beyond this delay, since load can be what makes the blocks slow.
+const MAX_DELAY_MS: f64 = 1500.0;
 const MIN_SIZE: f64 = 64.0;
 const INITIAL_SIZE: f64 = 4096.0;
 /// Bounds the memory for shares. A member that sends 25,000 payments a second needs this much when
@@ -40,8 +42,10 @@ impl Window {
         if accepted_count == 0 {
             return;
         }
-        let relative_delay = ((now.time_ms - ordered_at.time_ms) as f64 / TARGET_DELAY_MS)
-            .min((now.height - ordered_at.height) as f64 / TARGET_DELAY_BLOCKS);
+        let delay_ms = (now.time_ms - ordered_at.time_ms) as f64;
+        let relative_delay = (delay_ms / TARGET_DELAY_MS)
+            .min((now.height - ordered_at.height) as f64 / TARGET_DELAY_BLOCKS)
+            .max(delay_ms / MAX_DELAY_MS);
         let slack = (1.0 - relative_delay).max(-1.0);
         let change = if slack < 0.0 { slack / 2.0 } else { slack };
         let in_flight_count = in_flight_count as f64;
@@ -67,6 +71,13 @@ mod tests {
         let mut window = Window::default();
         window.record_delay(100, 100, Now::default(), create_now(1500, 3));
         assert_eq!(window.size(), 4096);
+    }
+
+    #[test]
+    fn delay_near_the_deadline_shrinks_the_window_however_few_blocks_it_took() {
+        let mut window = Window::default();
+        window.record_delay(4096, 4096, Now::default(), create_now(3000, 3));
+        assert_eq!(window.size(), 2048);
     }
 
     #[test]
