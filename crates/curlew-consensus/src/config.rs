@@ -86,7 +86,7 @@ impl Config {
         let interval_ms = self.min_block_interval.as_millis();
         if interval_ms > MAX_ELAPSED_MS.into() {
             return Err(format!(
-                "the block interval is {interval_ms} ms, expected at most {MAX_ELAPSED_MS}"
+                "min_block_interval is {interval_ms} ms, expected at most {MAX_ELAPSED_MS}"
             ));
         }
         if self.snapshot_interval_blocks == 0 {
