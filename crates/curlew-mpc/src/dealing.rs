@@ -284,3 +284,59 @@ fn combine_shares(
         *output = Element::from_wide(terms.sum());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::Session;
+    use crate::testing::{COMMITTEE, derive_randomness, run_committee, run_parties};
+
+    /// Returns each seat's pad in a session in which `changed_seat` has other randomness.
+    fn draw_pads(changed_seat: Option<usize>) -> Vec<Element> {
+        let run_party = async |seat, exchange| {
+            let randomness = derive_randomness(u64::from(changed_seat == Some(seat)), seat);
+            let Session { mesh, mut dealer, .. } =
+                Session::start(exchange, seat, &[COMMITTEE], &randomness).await.unwrap();
+            let mut pad = [Element::ZERO];
+            dealer.add_zero_terms(&mesh.lanes[0], &mut pad);
+            pad[0]
+        };
+        run_parties(COMMITTEE_SIZE, run_party, |_, _| ())
+    }
+
+    #[test]
+    fn pads_connect_any_four_seats() {
+        let (pads, changed_pads) = (draw_pads(None), COMMITTEE.map(|seat| draw_pads(Some(seat))));
+        let depends_on = |seat: usize, other: usize| changed_pads[other][seat] != pads[seat];
+        for mask in (0..1u8 << COMMITTEE_SIZE).filter(|mask| mask.count_ones() == 4) {
+            let mut others =
+                Vec::from_iter((0..COMMITTEE_SIZE).filter(|seat| mask >> seat & 1 == 1));
+            let mut reached = others.split_off(3);
+            while let Some(seat) = reached.pop() {
+                let is_linked =
+                    |other: &mut usize| depends_on(seat, *other) || depends_on(*other, seat);
+                reached.extend(others.extract_if(.., is_linked));
+            }
+            assert!(others.is_empty(), "seats {mask:07b}");
+        }
+    }
+
+    #[test]
+    fn no_pad_or_random_share_repeats() {
+        let draw_words = async |_, Session { mesh, dealer, .. }: &mut Session<_>| {
+            let mut words = Vec::new();
+            for _ in 0..2 {
+                let mut pads = vec![Element::ZERO; 2 * PAD_CHUNK_LENGTH];
+                dealer.add_zero_terms(&mesh.lanes[0], &mut pads);
+                words.extend(pads);
+                words.extend(dealer.deal_random(mesh, 8).await);
+                words.extend(dealer.deal_random(mesh, 8).await);
+            }
+            words
+        };
+        let words = run_committee(0, draw_words, |_, _| ()).concat();
+        assert_eq!(BTreeSet::from_iter(words.iter().map(|word| word.value())).len(), words.len());
+    }
+}

@@ -128,7 +128,7 @@ impl HolderPolicy {
 /// A holder's challenges for the commitments that one block ordered.
 pub struct HolderChallenge {
     pub(crate) rows: RowChallenges,
-    hint_weights: [Extension; RADIX],
+    pub(crate) hint_weights: [Extension; RADIX],
     /// The rows of the bucket table, combined with `hint_weights`.
     projected_values: Vec<Extension>,
 }

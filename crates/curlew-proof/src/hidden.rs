@@ -112,3 +112,26 @@ pub(crate) fn write_repair_tags(layout: &Layout, keys: [Extension; 2], words: &m
             .copy_from_slice(&[key, tag]);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use curlew_crypto::Seat;
+
+    use super::*;
+
+    #[test]
+    fn hidden_digest_depends_on_each_byte_of_the_key_and_of_the_share() {
+        for seat in Seat::ALL {
+            let length = size_of::<Digest>() + HIDDEN_SECTION.get_byte_count(seat);
+            let compute_digest = |changed_index: Option<usize>| {
+                let bytes =
+                    Vec::from_iter((0..length).map(|at| u8::from(Some(at) == changed_index)));
+                let (&key, explicit_bytes) = bytes.split_first_chunk().unwrap();
+                hash_hidden_share(&Secret::from(key), explicit_bytes)
+            };
+            for index in 0..length {
+                assert_ne!(compute_digest(Some(index)), compute_digest(None), "{seat:?}, {index}");
+            }
+        }
+    }
+}

@@ -140,6 +140,8 @@ fn fold_blocks(elements: &mut [Extension], length: usize, factor: Extension) {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use curlew_crypto::packing;
     use curlew_crypto::sharing::extrapolate;
 
@@ -148,6 +150,7 @@ mod tests {
 
     /// Checks the squares of `values`, of which some are wrong by `errors`.
     fn run_check(
+        seed: u64,
         values: &[Element],
         errors: &[(usize, Element)],
         intercept: impl FnMut(usize, &mut Messages),
@@ -156,7 +159,7 @@ mod tests {
         errors.iter().for_each(|&(index, error)| squares[index] += error);
         let (values, squares) = (share_secrets(values, 0), share_secrets(&squares, 1));
         run_committee(
-            0,
+            seed,
             async |seat, session| {
                 let triples = [&values[seat][..], &values[seat], &squares[seat]];
                 WideLane::new(session).verify(&[triples]).await;
@@ -166,14 +169,27 @@ mod tests {
         )
     }
 
+    /// Returns the `count` values that the round with `messages` opens.
+    fn reconstruct_opened(messages: &Messages, count: usize) -> Vec<Element> {
+        let shares = [3, 2, 1, 0].map(|sender| {
+            // A status word precedes the shares.
+            let mut words = vec![Element::ZERO; 1 + count];
+            packing::unpack(&messages[&(sender, 6)], &mut words).unwrap();
+            words
+        });
+        let mut values = vec![Element::ZERO; count];
+        extrapolate(shares.each_ref().map(|words| &words[1..]), &mut values);
+        values
+    }
+
     #[test]
     fn check_passes_exactly_if_every_product_is_right() {
         // The lengths give 1 to 3 levels, with whole and partial last blocks.
         for length in [1, 2, 3, 125, 126, 127, 128, 129, 8_193] {
             let values = Vec::from_iter((0..length as u64).map(|index| Element::new(index + 2)));
-            assert_eq!(run_check(&values, &[], |_, _| ()), [None; 7], "length {length}");
+            assert_eq!(run_check(0, &values, &[], |_, _| ()), [None; 7], "length {length}");
             for index in [0, length / 2, length - 1] {
-                let aborts = run_check(&values, &[(index, Element::ONE)], |_, _| ());
+                let aborts = run_check(0, &values, &[(index, Element::ONE)], |_, _| ());
                 assert_eq!(aborts, [Some(Abort::FailedCheck); 7], "index {index} of {length}");
             }
         }
@@ -183,24 +199,48 @@ mod tests {
     fn errors_that_sum_to_zero_fail_the_check() {
         for index in [1, 2, COEFFICIENT_CHUNK_LENGTH] {
             let errors = [(0, Element::ONE), (index, -Element::ONE)];
-            let aborts = run_check(&[Element::ONE; 5_000], &errors, |_, _| ());
+            let aborts = run_check(0, &[Element::ONE; 5_000], &errors, |_, _| ());
             assert_eq!(aborts, [Some(Abort::FailedCheck); 7], "index {index}");
         }
+    }
+
+    #[test]
+    fn errors_that_cancel_under_the_coefficients_of_another_session_fail_the_check() {
+        const COIN_ROUND: usize = 5;
+        let (ones, mut coins) = ([Element::ONE; 2], Vec::new());
+        run_check(0, &ones, &[], |round, messages| {
+            if round == COIN_ROUND {
+                coins = reconstruct_opened(messages, SEED_WORD_COUNT);
+            }
+        });
+        let (coefficients, _) = apply_coefficients(&[[&ones[..]; 3]], &coins);
+        let errors = [(0, coefficients[1]), (1, -coefficients[0])];
+        assert_eq!(run_check(0, &ones, &errors, |_, _| ()), [None; 7]);
+        assert_eq!(run_check(1, &ones, &errors, |_, _| ()), [Some(Abort::FailedCheck); 7]);
+    }
+
+    #[test]
+    fn each_level_of_each_session_has_another_coin() {
+        let draw_coins = async |_, session: &mut _| {
+            let (mut lane, mut coins) = (WideLane::new(session), Vec::new());
+            for _ in 0..2 {
+                // A constant is its own share, and these operands fold to the coin.
+                let [mut left, mut right] = [[Extension::ZERO, Extension::ONE]; 2];
+                lane.compress_claim(&mut left, &mut right, Extension::ONE).await;
+                coins.push(left[0].to_bytes());
+            }
+            coins
+        };
+        let coins = [0, 1].map(|seed| run_committee(seed, draw_coins, |_, _| ()).concat());
+        assert_eq!(BTreeSet::from_iter(coins.concat()).len(), 4);
     }
 
     #[test]
     fn last_claim_does_not_reveal_that_all_operands_are_zero() {
         for length in [1, 2] {
             let mut messages = Messages::new();
-            run_check(&vec![Element::ZERO; length], &[], |_, round| messages = round.clone());
-            let shares = [3, 2, 1, 0].map(|sender| {
-                let mut words = [Element::ZERO; 7];
-                packing::unpack(&messages[&(sender, 6)], &mut words).unwrap();
-                words
-            });
-            // The status word precedes the two operands.
-            let mut operands = [Element::ZERO; 4];
-            extrapolate(shares.each_ref().map(|words| &words[1..]), &mut operands);
+            run_check(0, &vec![Element::ZERO; length], &[], |_, round| messages = round.clone());
+            let operands = &reconstruct_opened(&messages, 6)[..4];
             assert!(!operands.contains(&Element::ZERO), "length {length}");
         }
     }

@@ -147,6 +147,13 @@ fn terms_of_a_square_are_padded() {
 }
 
 #[test]
+fn announced_products_of_mask_bits_are_masked() {
+    for message in record_rounds(&[(0, 0, 0); 63])[KING_ROUNDS[1] + 1].values() {
+        assert_uniform(&unpack_message(message));
+    }
+}
+
+#[test]
 fn masks_of_totals_cover_the_whole_field() {
     for total in [0, (1 << 48) - 1] {
         let rounds = record_rounds(&[(total, 0, 0); 255]);

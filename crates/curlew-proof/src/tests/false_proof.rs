@@ -1,15 +1,16 @@
 //! False proofs for a true witness.
 
-use curlew_crypto::{Digest, Extension, Seat};
+use curlew_crypto::{Digest, Element, Extension, Seat};
 use curlew_rules::Outcome;
 
 use super::common::{Network, POSITION, decide_in_every_quorum};
-use crate::ShareError;
 use crate::byzantine::duplicate_payment;
 use crate::dealing::Alterations;
-use crate::layout::{get_claim_count, is_seeded};
+use crate::layout::{RADIX, get_claim_count, get_message_count, is_seeded};
+use crate::point::Basis;
 use crate::query::Query;
-use crate::transcript::LeafHasher;
+use crate::transcript::{LeafHasher, Transcript};
+use crate::{HolderChallenge, HolderPolicy, ShareError};
 
 struct WrongClaim(usize);
 
@@ -85,4 +86,36 @@ fn leaf_binds_each_element_of_the_query_apart_from_the_answers() {
         let [changed, original] = [Some(index), None].map(compute_leaf);
         assert!(changed.0 != original.0 && changed.1 != original.1, "element {index}");
     }
+}
+
+#[test]
+fn digest_depends_on_each_message_and_claim() {
+    let network = Network::new(4, 0);
+    let message_count = get_message_count(12);
+    let compute_digest = |changed_index: Option<usize>| {
+        let indices = 0..message_count + get_claim_count(12);
+        let elements =
+            Vec::from_iter(indices.map(|index| Element::from(Some(index) == changed_index).into()));
+        let mut transcript = Transcript::new(&network.block.rows, &Digest([0; 32]), POSITION);
+        transcript.replay(&elements[..message_count]);
+        transcript.append(&elements[message_count..])
+    };
+    for index in 0..message_count + get_claim_count(12) {
+        assert_ne!(compute_digest(Some(index)), compute_digest(None), "element {index}");
+    }
+}
+
+#[test]
+fn hint_that_passes_one_holders_check_fails_that_of_another() {
+    let mut network = Network::new(4, 0);
+    let holders = [(); 2].map(|()| {
+        let seed = network.draw_seed();
+        HolderChallenge::new(&HolderPolicy::new(network.policy.clone(), &seed), &Digest([0; 32]))
+    });
+    // Without a list, every bucket's polynomial is 1.
+    let (basis, mut hint) = (Basis::new(&[Extension::ZERO; _]), [Extension::ONE; RADIX]);
+    assert!(holders.iter().all(|holder| holder.is_hint_valid(&hint, &basis)));
+    hint[0] += holders[0].hint_weights[1];
+    hint[1] += -holders[0].hint_weights[0];
+    assert_eq!(holders.map(|holder| holder.is_hint_valid(&hint, &basis)), [true, false]);
 }

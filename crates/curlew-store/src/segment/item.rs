@@ -110,3 +110,23 @@ fn derive_keys(cipher: &LessSafeKey, offset: u32, count: usize) -> SecretBytes {
 fn open_attachment(key: &[u8; KEY_BYTES], ciphertext: &[u8]) -> Option<SecretBytes> {
     open_bytes(&create_cipher(key), create_constant_nonce(), ciphertext.to_vec()).map(SecretBytes)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use super::*;
+
+    #[test]
+    fn each_attachment_has_a_key_of_its_own_that_no_ciphertext_reveals() {
+        let (mut keys, mut output) = (HashSet::new(), Vec::new());
+        for (segment_key, offset) in [(1, 8192), (1, 12_288), (2, 8192)] {
+            // The ciphertext of zeros is the keystream.
+            let (cipher, bytes) = (create_cipher(&[segment_key; KEY_BYTES]), [0; 512]);
+            let addresses = encode_item(&cipher, offset, &bytes, &[0..64, 64..128], &mut output);
+            keys.extend(addresses.iter().map(|address| address.key));
+        }
+        assert_eq!(keys.len(), 6);
+        assert!(!output.windows(KEY_BYTES).any(|window| keys.contains(window)));
+    }
+}
