@@ -8,7 +8,7 @@ use std::ops::Range;
 use curlew_crypto::THRESHOLD;
 use curlew_protocol::custody::checkpoint::Inputs;
 use curlew_protocol::custody::{PositionSet, count_firms_by_position};
-use curlew_protocol::{AuditorId, Network};
+use curlew_protocol::{AuditorId, Network, codec};
 use serde::{Deserialize, Serialize};
 
 /// The input rows that a participant holds and that have enough holders to be folded.
@@ -16,6 +16,18 @@ use serde::{Deserialize, Serialize};
 pub(super) struct Claim {
     pub(super) flows: PositionSet,
     pub(super) totals: PositionSet,
+}
+
+impl Claim {
+    /// Decodes the claim at the start of `message`, and returns it with the bytes that follow it. A
+    /// claim with more positions than the ranges of `inputs` is malformed, which bounds its cost.
+    pub(super) fn read<'a>(message: &'a [u8], inputs: &Inputs) -> Option<(Self, &'a [u8])> {
+        let (claim, remainder) = codec::decode_prefix::<Self>(message).ok()?;
+        let fits =
+            |set: &PositionSet, range: &Range<u64>| set.len() as u64 <= range.end - range.start;
+        (fits(&claim.flows, &inputs.flows) && fits(&claim.totals, &inputs.totals))
+            .then_some((claim, remainder))
+    }
 }
 
 /// Returns whether 4 firms claim each row of `inputs`. One of them is then honest, so all honest

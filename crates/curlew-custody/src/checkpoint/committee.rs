@@ -10,11 +10,11 @@ use curlew_crypto::{COMMITTEE_SIZE, Element, Extension, Seat};
 use curlew_mpc::Session;
 use curlew_protocol::custody::checkpoint::{CheckpointPost, DailyOutcomes, Failure, Start};
 use curlew_protocol::custody::day::Group;
-use curlew_protocol::{AuditorId, Committee, codec};
+use curlew_protocol::{AuditorId, Committee};
 use curlew_rules::{Outcome, PublicTerms, SizeClass, StatementPart, TransactionKind};
 use futures::future::join;
 
-use super::claims::has_claims_for_all_rows;
+use super::claims::{Claim, has_claims_for_all_rows};
 use super::dealing::{Words, create_zeros, read_sums, read_words};
 use super::layout::{Layout, REPAIR_LENGTH};
 use super::quorums::Quorums;
@@ -72,7 +72,7 @@ impl Member<'_> {
             read_sums(self.layout, self.seat, &sums.messages[&dealer], |index, shares| {
                 sum += dot(shares, &challenges[index..]);
             })?;
-            let (claim, body) = codec::decode_prefix(&message).ok()?;
+            let (claim, body) = Claim::read(&message, &self.start.inputs)?;
             let words = read_words(self.seat, body, self.quorums.runs.len() + 1)?;
             Some(Contribution { sum, words, claim })
         };

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 
 use curlew_api::{PaymentState, PaymentStatus};
@@ -32,6 +33,7 @@ pub const GROUP: Group = Group { date: DATE, currency: EUR, member: MemberId(0) 
 pub struct Attempt {
     /// The number of slots in the vector: the row count, the groups and the statements.
     pub slot_count: usize,
+    pub flows: Range<u64>,
     pub draw: Option<(Selection, Committee)>,
     pub challenge_beacon: Option<Digest>,
 }
@@ -284,7 +286,8 @@ impl Harness {
             match event {
                 CustodyEvent::Checkpoint(job, CheckpointEvent::Started(start)) => {
                     let slot_count = 1 + start.plan.payments.len() + start.plan.statements.len();
-                    attempts.insert(*job, Attempt { slot_count, ..Attempt::default() });
+                    let flows = start.inputs.flows.clone();
+                    attempts.insert(*job, Attempt { slot_count, flows, ..Attempt::default() });
                 }
                 CustodyEvent::Checkpoint(job, CheckpointEvent::Selected(selection)) => {
                     let network = &self.simulation.fixture().network;

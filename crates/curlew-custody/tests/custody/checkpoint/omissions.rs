@@ -35,7 +35,7 @@ fn forge_row_count(harness: &mut Harness) {
             let (errors, shifts_sum) = ([(ROW_COUNT_INDEX, Extension::ONE)], firm == FirmId(2));
             shift_dealing(&network, attempt, recipient, fragment, &errors, shifts_sum, shifts_run);
             if fragment.round == RUN_ROUND {
-                replace_claimed_flows(fragment, &(0..100).collect());
+                replace_claimed_flows(fragment, &attempt.flows.clone().collect());
             }
         }
         true
@@ -92,4 +92,19 @@ fn two_firms_that_claim_no_row_cost_no_attempt() {
     });
     assert!(!harness.close_day(DATE)[&GROUP].exposure);
     assert_eq!(harness.list_attempts().len(), 1);
+}
+
+#[test]
+fn claim_with_more_positions_than_the_range_is_attributed_to_its_dealer() {
+    const LIAR: AuditorId = AuditorId(0);
+    let mut harness = Harness::start(create_config(0, 8));
+    harness.pay_total(DAILY_LIMIT + 1);
+    harness.simulation.set_fragment_filter(|sender, _, fragment| {
+        if sender == LIAR && fragment.round == RUN_ROUND {
+            replace_claimed_flows(fragment, &(0..100).collect());
+        }
+        true
+    });
+    assert!(!harness.close_day(DATE)[&GROUP].exposure);
+    assert!(!harness.list_attempts().last().unwrap().is_participant(LIAR));
 }
