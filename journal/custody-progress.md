@@ -106,7 +106,7 @@ slowest links would use about half of a useful budget without any liar (estimate
 | Seeds 32 and 584: a re-audit avoided an honest auditor for good, since an avoided auditor's failure rate never changed. | A job that fails without an auditor counts in its favour. |
 
 I wrote a scenario after seed 1541 and removed it, because it passed without the fixes. Unit tests cover the
-lock queue and the delays; the order of starved campaigns and the alternation of pieces have only the sweep.
+lock queue and the delays; the order among starved campaigns and the alternation of pieces have only the sweep.
 
 ## False claims
 
@@ -116,8 +116,9 @@ damage nor liars. In seed 1214 a re-audit then finished without a row's verdict 
 
 ## The checks
 
-I put 23 of the fixes behind temporary switches, one at a time. Eighteen failed a test at once. Four of the other
-five got a new or stricter test; the fifth is the order of campaigns above.
+I put 27 of the fixes behind temporary switches, one at a time. Twenty-two failed a test at once, and two more
+fail a new or stricter scenario. The lock queue, the delays and the failure rates got unit tests, which I did not
+run against the switches.
 
 | check | change |
 | --- | --- |
@@ -138,3 +139,18 @@ Two checks were wrong, and nobody but their author has reviewed the changes:
 
 The earlier change to `check_holders` in `curlew-faults` was right to follow the latest committee, but was
 weaker for a moved row: a new holder counted with a share of any generation. Only the latest counts now.
+
+## Sweeps
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| `b28beaa` | 0 to 2,999 | 1214, fixed above |
+| `a915e1b` | 3,000 to 5,499 | none |
+| `c8ed642` | 0 to 1,999 | none |
+
+Earlier sweeps failed `TimelyExposure` without any liar in up to 4 of 2,000 seeds, all that I read on the slowest
+links, where a day close of 154 rounds took up to 36 s. It now has about 80 rounds.
+
+On real processes (20 auditors, 100 payments a second, load average 30 to 73, one run each), 12 scenarios of
+`churn`, `daily`, `reaudit`, `total-crash` and `auditor-recovery` passed at `b28beaa`. With a firm down and another
+withholding round 0 or 20, the breaches showed after 35 s and 34 s.
