@@ -89,6 +89,7 @@ For one moved transaction with 2 screening keys and no flow:
 
 All on 60 auditors, one run each. The target was 500,000 a second under 20,000/s of load, with a floor
 of 200,000. **Under that load it is 19,000 to 61,000, so the floor is missed.** Without load it is 213,000.
+[resharing-cost.md](resharing-cost.md) continues this section.
 
 | step | figure |
 | --- | --- |

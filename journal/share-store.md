@@ -79,6 +79,7 @@ A full disk was also checked on a 3 MiB tmpfs: the call fails with the path and 
 
 ## Open
 
+- The intake log has since given up `O_DIRECT`; see [disk-writes.md](disk-writes.md).
 - Restart takes 70-330 ms. My guess is the stale tails of recycled files, which are searched for
   descriptors every 32 bytes; I did not profile it.
 - The archive described here was replaced by [the vault](vault.md), and the benchmark's arguments

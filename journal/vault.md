@@ -56,7 +56,8 @@ padding. In the test with 1,500 single rows the vault never has more than 7 file
 payments a second a record is thus written more than once; flows are rewritten only if 64 small chunks
 accumulate before a checkpoint drops them.
 
-Vault writes use the page cache, unlike the intake log's: a checkpoint reads the flows within 30 s.
+Vault writes use the page cache: a checkpoint reads the flows within 30 s. Most flows have since moved
+out of the vault; see [disk-writes.md](disk-writes.md).
 
 ## CPU
 
