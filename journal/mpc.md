@@ -88,3 +88,16 @@ sends as much as before. Two listed keys can share a fingerprint; they go to dif
 
 Alternating on an idle 2-core machine, 2 keys against 100 took 266, 212 and 204 µs before and 79, 83 and
 113 µs after, and 19.4 KB instead of 34.5 KB. With 12 keys the medians were 598 and 329 µs.
+
+A re-audit of 880,000 payments against 100 added keys alternated between commits ac03124 and 9706896, on 60
+auditors and 32 vCPUs without AVX-512, with the data in memory. The later commit has all other changes
+between them too, and no record was reshared, so none needed its authenticator checked. The host was busy. A
+first pair is missing: the earlier commit timed out at 110 s while its processors waited 1,674 s for the
+host, and its directory spoiled the next run.
+
+| commit | transactions a second | CPU for each, µs | the run's wait for the host, s | `day close` afterwards, s |
+| --- | --- | --- | --- | --- |
+| before | 31,300 | 614 | 571 | 4.3 |
+| after | 46,500 | 396 | 449 | 2.4 |
+| before | 42,300 | 532 | 262 | 3.4 |
+| after | 77,000 | 335 | 61 | 1.6 |
