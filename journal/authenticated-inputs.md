@@ -117,5 +117,6 @@ wrong authenticators.
   member knows, made before the first evaluation.
 - Three liars can make an honest member's verdict fail as `unauthenticated`, and the mark does not say who
   cheated. They can also still change a conservation verdict, through what the member has received.
-- The argument that every error is additive and known to the liars is mine, a model's. Nobody else has
-  reviewed it.
+- The argument that every error is additive and known to the liars is mine, a model's. It missed that
+  liars could have a whole row left out, which [a second model's review](custody-review.md#second-review-authenticators-and-wide-lanes)
+  found and fixed.

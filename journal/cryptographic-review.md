@@ -95,3 +95,67 @@ the ledger tolerates. A fix would pin the beacon key in the genesis after the fi
 | Accept a payment twice | A sequence number is ordered once, an opening voids earlier sessions, and admission waits for their batches to close. |
 | Replay an opening to stop a gateway | An earlier run never signed a number above the one that the current run opens. |
 | An advice for other shares | The receiver recomputes all 7 share hashes and checks sender, receiver, terms and acceptance. |
+
+## Second review: the shorter proof
+
+Another model, which wrote none of the code, reviewed what changed between commits ac03124 and f2a50ab. The
+same review's part on [authenticators and the new MPC](custody-review.md#second-review-authenticators-and-wide-lanes)
+found one break. I found none here. The counts of masks and the hint's lifetime in the tables above are
+those of the earlier proof.
+
+| read | not read |
+| --- | --- |
+| `curlew-proof`, from the witness to the evaluation, with the hidden words and the opening | its codec, holdings and retained shares |
+| `curlew-crypto`: block hashes, Merkle trees, all vector forms, batch signatures | the machine code, and `blake3` itself |
+| the auditor's answers and relays, the gateway's votes and key derivation | the other changes to the gateway, the ledger, the follower and the transport; operator reads |
+| the store's attachments, item encoding and erased files | the rest of the vault's rewrite |
+
+### Refuted attacks
+
+| attack | why it fails |
+| --- | --- |
+| Move a remainder between keys under the one quotient | H and the remainders precede ρ, so the errors of each fingerprint sum to 0. The pair rows make them equal. λ follows the values q. |
+| A false comparison with the 24-bit distance | If the high limbs differ, h is 0. If they are equal and h is 0, then σ = 0, which is not ±(d + 1). Limits are capped at 2^48 - 1. |
+| Give seats 1 to 3 another query | Four honest holders include one of the seats 4 to 7, and its leaf has the digest and every element of the query. |
+| Learn a holder's hint weights over a policy version | Only an accepted wrong hint would tell anything. The weights come from that holder's keystore. |
+| Two inputs for one unpadded hash | Each of the 8 domains has one layout. Its length follows from the policy, the size class and the seat, which the commitment and the path bind. |
+| Extend a hash | No use accepts a longer input, and no hash serves as a MAC. The root key is never sent. |
+| Pass a node as a leaf | Nodes have their own domain, and a tree's shape follows from the leaf count, which is 7 or is in the root. |
+| Test a guess of the 61-bit group key offline, with the advice and 3 shares | Each public value that depends on it has a seat key or the blinding as its salt. |
+| Get an answer for an unaccepted transaction | Relays and replies both send only what is accepted under the holder's own proof root. A relay sees only what its firm's seat sees. |
+| Get a verdict from queued votes | Their tally is a copy that sets only the time of the signature check. |
+| Repeat a nonce through attachments | Each has its own key, from a nonce that encrypts nothing else. A recycled file gets a new segment key. |
+| Read a flow after its erasure | Once the segment is erased, the attachment's only key is under the row's leaf of the flow key tree. |
+
+Resharing does not use seeded shares: every dealing is explicit and freshly drawn.
+
+**`hash_many`.** A stripe is one BLAKE3 chunk of whole blocks with the root flag, so each result is a standard
+hash, which a test confirms for the processor that runs it. The call needs no unsafe code here. By
+[the author's figures](proof-size.md) it saves 0.83 µs for each of 8 hashes, about 6% of the proof's time. I kept
+it. The price is an exact version in the manifest, and `blake3::hash` can replace it without a change of format.
+
+### Mutations
+
+Each was behind an environment variable in a temporary build, and ran against its own crate's tests. The test of
+the format fails for nearly any change, so it does not count.
+
+| mutation | test that fails |
+| --- | --- |
+| the hint is not checked | `query_that_does_not_follow_from_the_messages_is_rejected_by_the_seats_4_to_7` |
+| all holders have the same hint weights | new: `hint_that_passes_one_holders_check_fails_that_of_another` |
+| the leaf omits the query | `leaf_binds_each_element_of_the_query_apart_from_the_answers` |
+| the leaf omits the answer hashes | `any_flipped_byte_of_a_share_is_rejected_or_changes_the_leaf` |
+| the transcript takes only the first block of a message | new: `digest_depends_on_each_message_and_claim` |
+| λ is 1 | `quotient_value_that_cancels_under_the_row_weights_is_ill_formed` |
+| no pair rows | `remainder_moved_between_copies_of_a_listed_key_is_ill_formed` |
+| no row h · Δhi = 0 | `low_limbs_do_not_decide_when_the_high_limbs_differ` |
+| V omits the trailers | `exactly_the_seats_with_inconsistent_shares_reject` |
+| V has no blinding | `opening_and_three_shares_reveal_no_hidden_word` |
+| the hidden digest omits the key, or the share | new: `hidden_digest_depends_on_each_byte_of_the_key_and_of_the_share` |
+| the opening reveals the answers' salts | none; it is harmless, since the receiver can compute every answer |
+| a request is answered before the acceptance | `holder_gets_no_answer_before_the_acceptance` |
+| anyone's request is answered | `only_a_holder_gets_an_answer` |
+| votes are not verified, or count while they are queued | `votes_bind_network_position_proof_root_and_policy_version` |
+| attachment keys are zero, ignore the offset, or share the item's nonce | new: `each_attachment_has_a_key_of_its_own_that_no_ciphertext_reveals` |
+
+The fuzz targets compile against these interfaces. I did not run them, and did not examine side channels.

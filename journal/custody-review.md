@@ -122,3 +122,82 @@ to be the sum of all 4 dealt masks, on cubics of full degree that share only the
 - Real processes: everything ran in the simulator, with vaults in memory. A simulated liar cannot change
   its messages to itself.
 - Side channels, copies of secrets in freed memory, and whether a disk overwrites in place.
+
+## Second review: authenticators and wide lanes
+
+Another model, which wrote none of the code, reviewed what changed between commits ac03124 and f2a50ab. I read
+all of `curlew-mpc`, both sides of checkpoints, and the auditor's side of re-audits and of resharing, without
+its blame. For each opened value and each abort I asked whether it can depend on a secret and on the liars'
+errors together. Unless a test is named, a conclusion rests on reading.
+
+### Finding: an error that the liars do not know
+
+Severity: high. The [authenticators](authenticated-inputs.md) assume that liars can add only values that they
+know. They could also have a whole row left out.
+
+1. A row has 3 lying holders. Two honest ones are down, or are left out after false accusations.
+2. The other two skip the row, which has fewer than 6 participating holders. They report that, but the ledger
+   needs 3 firms.
+3. The liars add 1 to the row count, in the sums and in every run, and all checks pass.
+
+In the simulator, with 2 honest holders down, the receiver's correct statement then failed and another member's
+passed, for either receiver. That reveals the counterparty, and an abort would hide the attempt and allow a guess
+of the amount in the next. The sender's group had no row left, so its key and tag were 0. Its total, one unit
+above the limit, passed without the mark. The same would apply to the previous totals, which have one
+committee. I did not run that case, nor the false accusations.
+
+| option | why not |
+| --- | --- |
+| the ledger believes one report | one liar then ends every attempt |
+| an honest holder that skipped a row makes the attempt fail, and is left out if the count was right | the liars get those holders left out, and repeat the attempt |
+| fail conservation when a sender's tag fails | one cheating member fails everybody, and the key 0 still passes |
+| **each participant tells the committee its positions, and each row needs 4 firms** | chosen |
+
+A folded row has 6 holders, so 2 liars cannot make the new check fail, and 3 cannot make it pass. It adds no
+round. By the size of a `PositionSet` it sends about 28 bytes for each payment with 60 auditors; I did not
+measure its time. `three_firms_that_forge_the_row_count_get_no_verdict_without_the_row` fails without the
+check and with 3 firms in place of 4, and `two_firms_that_claim_no_row_cost_no_attempt` fails with 5.
+With the fix, 600 random seeds of the simulator passed with liars enabled, and so did the day tests on real processes.
+
+### Refuted attacks
+
+| attack | why it fails |
+| --- | --- |
+| Double dipping: a king announces different values, and reads a secret from the next degree-6 opening | Kings see only mask material. Pads leave them one sum of the honest terms, which is a square or has a fresh uniform mask. Products of inputs are dealt, not opened. |
+| Make a check pass only for one sign of a mask bit | With one announcement for all seats, a bit's validity depends on the square alone. |
+| Fix an error after its challenge | Each coin is opened after all seats confirm every earlier message. |
+| Read an input from a failed check | The last operands are masked, and their product is off by a function of the errors and of the squares. |
+| Use the bucket's missing MAC in `sanctions` | It is multiplied by an authenticated 1, so a share off the cubic gives a wrong MAC. |
+| Wrap a total past its limit | Such a total makes the guard negative, and the guard has its own term in the zero test. |
+| Scale a total, where one honest holder has silently lost a row | The runs with and without that holder differ by a multiple of a value that includes the secret key. |
+| Scale a record in a resharing | One of the 4 dealers is honest and fixes the description, and so every weight. |
+| Find a carry at the edge of the truncation's range | I derived the same linear error probability as the author, 2^-60 a unit. |
+| Learn the group key from a repair | The repair opens its own key, and a difference that depends only on the liars' errors. |
+
+### Mutations of `curlew-mpc`
+
+*New* marks a mutation that no earlier test caught, or caught only by the way.
+
+| mutation | test that fails |
+| --- | --- |
+| announcements are not compared | `total_is_not_opened_after_a_king_announces_different_values` |
+| mask bits, or their products, are not checked | `total_is_not_opened_after_a_wrong_term_for_a_king` |
+| borrows are not checked | `verdict_is_not_opened_after_an_error_in_a_borrow` |
+| a coin is opened without the confirmation | `no_coin_is_opened_while_a_message_is_outstanding` |
+| the coefficients are the same in every session | new: `errors_that_cancel_under_the_coefficients_of_another_session_fail_the_check` |
+| they repeat in every chunk | `errors_that_sum_to_zero_fail_the_check` |
+| a level's coin is fixed | new: `each_level_of_each_session_has_another_coin` |
+| the last claim has no masks | `last_claim_does_not_reveal_that_all_operands_are_zero` |
+| no pads | `terms_of_a_square_are_padded` |
+| pads only between neighbouring seats | new: `pads_connect_any_four_seats` |
+| pads, or random shares, repeat | new: `no_pad_or_random_share_repeats` |
+| a king announces a product without its mask | new: `announced_products_of_mask_bits_are_masked` |
+| no guard | `exposure_fails_a_total_that_wraps_to_less_than_its_limit` |
+| the bucket is ignored | `sanctions_needs_bucket_and_fingerprint_of_one_key` |
+
+### Not checked in the second review
+
+- The author's mutations of the authenticators, which I did not repeat.
+- The ledger's side of resharing and of re-audits, with their new retries, and daily and re-audit certificates.
+- An adversary that lets one honest seat run ahead of another: the in-memory network has lockstep rounds.
+- The guess of a wrong statement's discrepancy stays open, as [the security model](../docs/security.md#authenticated-inputs) says.
