@@ -147,6 +147,7 @@ weaker for a moved row: a new holder counted with a share of any generation. Onl
 | `b28beaa` | 0 to 2,999 | 1214, fixed above |
 | `a915e1b` | 3,000 to 5,499 | none |
 | `c8ed642` | 0 to 1,999 | none |
+| `131f0df` | 5,500 to 7,999 | none |
 
 Earlier sweeps failed `TimelyExposure` without any liar in up to 4 of 2,000 seeds, all that I read on the slowest
 links, where a day close of 154 rounds took up to 36 s. It now has about 80 rounds.
