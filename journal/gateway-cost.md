@@ -29,7 +29,7 @@ From profiles with call stacks, in µs.
 | load generator | 11 | about 150 for each request |
 
 At 100,000/s with 4 blocks a second that is about 75 + 24 + 11 µs for each payment, and 15 for the
-blocks. The serial parts fit: the busiest gateway's one thread needs about 20 µs for each of 25,000
+blocks. The serial parts fit: the busiest gateway's sockets and state machine need about 20 µs for each of 25,000
 payments a second, and a ledger node's state machine about 1.5 for each of 100,000.
 
 ## The limit was a window
@@ -54,7 +54,7 @@ With these and the other parts' changes up to then, the full setup audited 84,00
 
 | change | own effect |
 | --- | --- |
-| One thread for a gateway's sockets and state machine, woken at most every 2 ms under load | Full setup, 20,000/s: 212 against 247 to 261 µs. At 70,000/s: 132 against 144. Small batches: only 468 and 473 against 508 and 474. That thread was 57% busy with 25,000/s from one member, before requests above 32 KiB moved off it. |
+| `thread_count = 1`: one thread for a gateway's sockets and state machine, woken at most every 2 ms under load. It is [not the default](#the-last-runs). | Full setup, 20,000/s: 212 against 247 to 261 µs. At 70,000/s: 132 against 144. Small batches: only 468 and 473 against 508 and 474. That thread was 57% busy with 25,000/s from one member, before requests above 32 KiB moved off it. |
 | A write buffer before the index, and payments outside the memtable | A lookup and an insertion took 6.4 µs in the skip list. A lookup now takes 0.8 to 1.7 µs, and the insertion's 2 µs are on another thread. Small batches: 63 against 100 ms of CPU a second. |
 | Jobs of up to 32 payments run on that thread; a hash function for tags that is not SipHash; a timer that is registered less often; the event tree is built on demand | Not measured alone. With the index and the votes, small batches: 715 and 742 against 758 and 782 µs. |
 | The ledger skips votes that agree with a verdict, and counts the others without a search | `execute` itself took 0.86 µs per payment and node in the first profile, and 0.15 with large batches. |
@@ -91,6 +91,32 @@ Full setup.
 
 At saturation the rules that follow the acceptance delay and the execution time still lengthen blocks
 to about 350 ms.
+
+## The last runs
+
+Full setup with every change above, on a host that took up to 37% of the processors' time (steal).
+
+| load | gateway threads | steal | audited a second, in mid-run | p99, ms | auditors, gateways, ledger, generator, µs |
+| --- | --- | --- | --- | --- | --- |
+| 20,000/s, 3 runs | 1 | 0, 1, 9% | all | 258, 310, 344 | 281, 237, 202, 24 in the first |
+| 20,000/s | 2 | 5% | all | 266 | 301, 271, 212, 27 |
+| 88,000/s | 1 | 1% | 84,000 | 2,527 | 160, 123, 40, 10 |
+| 100,000/s | 1 | 3% | 84,000 | 10,166 | 182, 138, 58, 11 |
+| 100,000/s | 2 | 18% | 54,000 | 10,822 | 202, 154, 58, 11 |
+
+One thread was the default until these runs. At 88,000/s the busiest gateway's thread ran for 40% of
+the time and waited for a processor for another 53%, while 12% of the machine was idle. Earlier, two
+threads had audited 84,000 of 85,000 a second with a p99 of 1,675 ms, each runnable for 70% of the time.
+I went back to two on that evidence; no undisturbed run compares the two at capacity.
+
+With 140,000/s offered for 8 s to the earlier build, the network audited 75,000 a second in mid-run, 90% of
+84,000. The gateways answered 358 requests with 429, the largest took 1.2 GB, and no verdict was wrong or missing. A run of
+190,000/s lost 34% to the host. It audited 41,000 a second, and counted 2,048 payments as missing or
+wrong; my script added the two. Its p99 was at the generator's timeout, so they were probably two full
+requests that got 429 until then.
+
+100,000/s at 300 µs is not reached, and the CPU outside the proof is not halved at 20,000/s. What remains
+is flat: each idea under "Not tried" is worth 3% of all CPU or less.
 
 ## Failed or not kept
 

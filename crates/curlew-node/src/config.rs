@@ -70,15 +70,15 @@ pub struct GatewayConfig {
     /// derive from it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tag_key_file: Option<PathBuf>,
-    /// The threads for HTTP, the links and the state machine. One uses the least CPU. More suit a
-    /// member that sends over 25,000 payments a second, or has many readers of the API.
+    /// The threads for HTTP, the links and the state machine. One uses the least CPU, but limits
+    /// the member to about 20,000 payments a second on a saturated machine.
     #[serde(default = "get_default_thread_count")]
     pub thread_count: NonZeroU8,
 }
 
 /// The default of [`GatewayConfig::thread_count`].
 pub const fn get_default_thread_count() -> NonZeroU8 {
-    NonZeroU8::MIN
+    NonZeroU8::new(2).expect("2 is not zero")
 }
 
 /// The settings that every role has. A node finds its own name by looking its key up in the roster.
