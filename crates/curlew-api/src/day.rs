@@ -34,7 +34,8 @@ pub struct DailyVerdicts {
     /// Whether the verdicts rest on an input that the auditors could not check.
     pub unverified: bool,
     /// Whether the member's totals or statements do not match their authenticators, so that the rules
-    /// that read them fail without an evaluation. The member has cheated, or auditors have changed them.
+    /// that read them fail without an evaluation. The member has cheated, or auditors have changed
+    /// them.
     pub unauthenticated: bool,
     /// The checkpoint, counted from 1.
     pub checkpoint: u64,

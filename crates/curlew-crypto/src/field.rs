@@ -41,11 +41,6 @@ impl Element {
         (value < MODULUS).then_some(Self(value))
     }
 
-    /// Reads `values` as elements, or returns `None` if one is not below the modulus.
-    pub fn from_canonical_slice(values: &[u64]) -> Option<&[Self]> {
-        values.iter().all(|&value| value < MODULUS).then(|| bytemuck::cast_slice(values))
-    }
-
     /// Reduces a `value` that is at most the sum of 7 products of words.
     #[inline]
     pub(crate) const fn reduce_product(value: u128) -> Self {

@@ -36,7 +36,8 @@ pub fn extrapolate(points: [&[Element]; THRESHOLD], output: &mut [Element]) {
             let inputs = (first[..length].iter().zip(&second[..length]))
                 .zip(third[..length].iter().zip(&fourth[..length]));
             for (output, ((&first, &second), (&third, &fourth))) in output.iter_mut().zip(inputs) {
-                // A cubic's fourth difference is zero: next = 4 * (second + fourth) - 6 * third - first.
+                // A cubic's fourth difference is zero: next = 4 * (second + fourth) - 6 * third -
+                // first.
                 let outer = (second + fourth - third).0;
                 *output = Element::new(4 * outer + 2 * (MODULUS - third.0) + (MODULUS - first.0));
             }

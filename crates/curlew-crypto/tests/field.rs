@@ -124,5 +124,4 @@ fn only_the_canonical_packing_is_accepted() {
     }
     assert_eq!(Extension::from_bytes(u128::from(MODULUS).to_le_bytes()), None);
     assert_eq!(Extension::from_bytes((u128::from(MODULUS) << 64).to_le_bytes()), None);
-    assert_eq!(Element::from_canonical_slice(&[0, MODULUS]), None);
 }

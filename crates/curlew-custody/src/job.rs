@@ -164,7 +164,8 @@ impl Job {
     }
 
     /// Stages `rows`, and returns the store's durable counter that covers them. The post that
-    /// acknowledges them must carry it, so that the ledger recognizes any copy of the disk without them.
+    /// acknowledges them must carry it, so that the ledger recognizes any copy of the disk without
+    /// them.
     pub(crate) async fn stage_rows(&self, rows: Vec<Row>) -> io::Result<DiskCounter> {
         self.vault.stage(self.id, rows)?;
         self.shared.borrow_mut().outputs.push(CustodianOutput::CounterRequest(self.id));

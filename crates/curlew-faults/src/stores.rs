@@ -65,7 +65,8 @@ pub fn list_open_positions(auditor: &Node) -> anyhow::Result<BTreeMap<u64, u64>>
 
 /// Checks that 6 holders of each certified transaction in `records` have its share on disk. A
 /// holder that lied or lost its disk counts as having it. The holders are the certificate's committee
-/// until the transaction is reshared, and only a share of the latest generation counts. Returns the number of transactions.
+/// until the transaction is reshared, and only a share of the latest generation counts. Returns the
+/// number of transactions.
 pub fn check_holders(cluster: &LocalCluster, records: &[Record]) -> anyhow::Result<usize> {
     let (mut certificates, mut excused) = (BTreeMap::new(), BTreeSet::new());
     for record in records {

@@ -116,7 +116,7 @@ impl<'a> Facts<'a> {
         let mut facts = Self {
             genesis,
             auditors: genesis.auditors.iter().chain(joiners).collect(),
-            members: MemberDirectory::new(genesis.members.iter().map(|member| &member.name))?,
+            members: genesis.create_member_directory()?,
             policies: BTreeMap::new(),
             payments: BTreeMap::new(),
             observations: BTreeMap::new(),

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use curlew_crypto::{COMMITTEE_SIZE, Digest, PublicKey};
-use curlew_rules::MAX_MEMBER_COUNT;
+use curlew_rules::{DirectoryError, MAX_MEMBER_COUNT, MemberDirectory};
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
@@ -148,6 +148,11 @@ pub enum GenesisError {
 }
 
 impl Genesis {
+    /// Returns the members by name.
+    pub fn create_member_directory(&self) -> Result<MemberDirectory, DirectoryError> {
+        MemberDirectory::new(self.members.iter().map(|member| &member.name))
+    }
+
     /// Checks the version, the list lengths and that names and keys are distinct.
     pub fn validate(&self) -> Result<(), GenesisError> {
         if self.version != GENESIS_VERSION {

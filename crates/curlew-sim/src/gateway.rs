@@ -1,16 +1,16 @@
 //! A gateway's process, its index, and the requests that it answers.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use curlew_api::{ListedTransaction, PaymentState, Transaction, VerdictPage};
+use curlew_api::{ListedTransaction, PaymentState, VerdictPage};
 use curlew_protocol::byzantine::FaultyMember;
 use curlew_protocol::entry::Tag;
 use curlew_protocol::evidence::Evidence;
 use curlew_protocol::gateway::Gateway;
 use curlew_protocol::gateway::index::{Index, KeyValueStore, Row, Table};
 use curlew_protocol::gateway::listing::read_page;
+use curlew_protocol::gateway::memory_store::MemoryStore;
 use curlew_protocol::{Certificate, NodeId, codec};
 use curlew_rules::{MemberId, Outcome};
 use rand::Rng;
@@ -21,47 +21,36 @@ use crate::{DiskState, PlantedBug, Simulation};
 /// The most writes that a crash loses while the disk survives.
 const MAX_UNSYNCED_WRITE_COUNT: usize = 20;
 
+/// An index in memory that records its writes.
 #[derive(Default)]
-pub(crate) struct StoreContent {
-    rows: BTreeMap<(Table, Vec<u8>), Vec<u8>>,
-    /// Every write that the store has kept.
-    pub writes: Vec<Vec<Row>>,
+pub(crate) struct RecordingStore {
+    rows: MemoryStore,
+    writes: Mutex<Vec<Vec<Row>>>,
 }
 
-#[derive(Default)]
-pub(crate) struct MemoryStore(Mutex<StoreContent>);
-
-impl MemoryStore {
-    pub fn lock(&self) -> MutexGuard<'_, StoreContent> {
-        self.0.lock().expect("the simulation has one thread")
-    }
-
-    fn append_write(&self, rows: Vec<Row>) {
-        let mut content = self.lock();
-        content.rows.extend(rows.iter().cloned().map(|(table, key, value)| ((table, key), value)));
-        content.writes.push(rows);
+impl RecordingStore {
+    /// Returns every write that the store has kept.
+    pub fn lock_writes(&self) -> MutexGuard<'_, Vec<Vec<Row>>> {
+        self.writes.lock().expect("the simulation has one thread")
     }
 }
 
-impl KeyValueStore for MemoryStore {
+impl KeyValueStore for RecordingStore {
     fn get(&self, table: Table, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.lock().rows.get(&(table, key.to_vec())).cloned())
+        self.rows.get(table, key)
     }
 
     fn scan(
         &self,
         table: Table,
         first_key: &[u8],
-    ) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>>> {
-        let content = self.lock();
-        let rows = content.rows.range((table, first_key.to_vec())..);
-        let values = rows.take_while(|(key, _)| key.0 == table).map(|(_, value)| Ok(value.clone()));
-        Box::new(values.collect::<Vec<_>>().into_iter())
+    ) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
+        self.rows.scan(table, first_key)
     }
 
     fn write(&self, rows: Vec<Row>) -> io::Result<()> {
-        self.append_write(rows);
-        Ok(())
+        self.lock_writes().push(rows.clone());
+        self.rows.write(rows)
     }
 }
 
@@ -69,7 +58,7 @@ impl KeyValueStore for MemoryStore {
 pub(crate) struct GatewayNode {
     /// `None` while the process is down.
     pub machine: Option<Gateway>,
-    pub store: Arc<MemoryStore>,
+    pub store: Arc<RecordingStore>,
     /// It outlives the process, so that a member keeps its old policy across restarts.
     cheater: Option<FaultyMember>,
 }
@@ -78,14 +67,15 @@ impl GatewayNode {
     /// Ends the process and loses a suffix of the index's writes.
     pub fn crash(&mut self, disk_state: DiskState, random: &mut impl Rng) {
         self.machine = None;
-        let StoreContent { mut writes, .. } = std::mem::take(&mut *self.store.lock());
+        let mut writes = std::mem::take(&mut *self.store.lock_writes());
+        self.store.rows.lock_rows().clear();
         let lost_count = match disk_state {
             DiskState::Current => random.random_range(0..=MAX_UNSYNCED_WRITE_COUNT),
             DiskState::Old => random.random_range(0..=writes.len()),
             DiskState::Empty => writes.len(),
         };
         writes.truncate(writes.len().saturating_sub(lost_count));
-        writes.into_iter().for_each(|rows| self.store.append_write(rows));
+        writes.into_iter().for_each(|rows| self.store.write(rows).expect("it is in memory"));
     }
 
     fn get_index(&self) -> Index {
@@ -183,12 +173,11 @@ impl Simulation {
         let lists_passes = member.0 == 0 && self.config.has_bug(PlantedBug::FalseListing);
         let listed =
             page.transactions.into_iter().filter(|it| it.outcome.is_some() || !omits_pending);
-        let transactions =
-            listed.map(|ListedTransaction { position, member, policy_version, outcome }| {
-                let outcome = if lists_passes { outcome.and(Some(Outcome::PASS)) } else { outcome };
-                let member = self.fixture.network.get_name(NodeId::Gateway(member));
-                Transaction { position, member, policy_version, verdicts: outcome.into() }
-            });
+        let transactions = listed.map(|listed @ ListedTransaction { member, outcome, .. }| {
+            let outcome = if lists_passes { outcome.and(Some(Outcome::PASS)) } else { outcome };
+            let name = self.fixture.network.get_name(NodeId::Gateway(member));
+            ListedTransaction { outcome, ..listed }.to_transaction(name)
+        });
         Some(VerdictPage { transactions: transactions.collect(), next: page.next })
     }
 

@@ -86,8 +86,8 @@ impl Simulation {
             .iter()
             .flat_map(|it| it.disk.open.values().chain(it.disk.archive.values()));
         let is_in_index = self.gateways.iter().any(|gateway| {
-            let content = gateway.store.lock();
-            let mut rows = content.writes.iter().flatten();
+            let writes = gateway.store.lock_writes();
+            let mut rows = writes.iter().flatten();
             rows.any(|(_, key, value)| patterns.is_found_in(key) || patterns.is_found_in(value))
         });
         let mut entries = self.consensus.blocks.iter().flat_map(|block| &block.entries);

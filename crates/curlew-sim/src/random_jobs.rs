@@ -5,7 +5,7 @@ use curlew_protocol::{AuditorId, NodeId};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
-use crate::random_run::{Action, Schedule, add_fault, choose, draw_fault};
+use crate::random_run::{Action, TimedActions, add_fault, choose, draw_fault};
 use crate::{Config, DiskState, Fault, JobBehaviour, JobLiar, Simulation};
 
 /// Gives up to 2 auditors a behaviour in jobs, and sometimes removes the other lying auditors.
@@ -25,7 +25,11 @@ pub(crate) fn add_job_liars(config: &mut Config, random: &mut impl Rng) {
 }
 
 /// Adds actions that start jobs, and faults shortly after them.
-pub(crate) fn add_jobs(simulation: &Simulation, schedule: &mut Schedule, random: &mut impl Rng) {
+pub(crate) fn add_jobs(
+    simulation: &Simulation,
+    schedule: &mut TimedActions,
+    random: &mut impl Rng,
+) {
     let config = &simulation.config;
     let job_ms = 12 * (config.block_interval_ms + config.max_link_delay_ms);
     let draw_auditor =

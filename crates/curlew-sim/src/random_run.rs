@@ -17,7 +17,7 @@ use crate::random_jobs::{add_job_liars, add_jobs};
 use crate::{Config, DiskState, Fault, FeedBehaviour, PlantedBug, RunResult, Simulation};
 
 /// Actions with their times, in any order.
-pub(crate) type Schedule = Vec<(u64, Action)>;
+pub(crate) type TimedActions = Vec<(u64, Action)>;
 
 #[derive(Debug)]
 pub(crate) enum Action {
@@ -117,7 +117,7 @@ pub fn run_seed(seed: u64, planted_bug: Option<PlantedBug>) -> RunResult {
     simulation.finish()
 }
 
-pub(crate) fn add_fault(schedule: &mut Schedule, time_ms: Range<u64>, fault: Fault) {
+pub(crate) fn add_fault(schedule: &mut TimedActions, time_ms: Range<u64>, fault: Fault) {
     let index = schedule.len();
     schedule.extend([
         (time_ms.start, Action::BeginFault(fault)),
@@ -169,7 +169,7 @@ fn draw_config(seed: u64, random: &mut impl Rng) -> Config {
 
 /// Returns up to 3 changes of the auditors for a third of the seeds, and adds the spare auditors
 /// that they need to `config`. The ledger refuses some of them.
-fn draw_churn(config: &mut Config, random: &mut impl Rng) -> Schedule {
+fn draw_churn(config: &mut Config, random: &mut impl Rng) -> TimedActions {
     let firms = (0..).map(FirmId).zip(&config.auditor_counts);
     let mut firm_by_auditor: Vec<_> =
         firms.flat_map(|(firm, &count)| std::iter::repeat_n(firm, count)).collect();
@@ -188,7 +188,7 @@ fn draw_churn(config: &mut Config, random: &mut impl Rng) -> Schedule {
     changes
 }
 
-fn draw_schedule(simulation: &Simulation, has_faults: bool, random: &mut impl Rng) -> Schedule {
+fn draw_schedule(simulation: &Simulation, has_faults: bool, random: &mut impl Rng) -> TimedActions {
     let end_ms = random.random_range(3000..10_000);
     let mut schedule = Vec::new();
     for _ in 0..random.random_range(4..12) {

@@ -52,8 +52,8 @@ pub struct ShareStore {
 }
 
 impl ShareStore {
-    /// Opens the store of `owner` in `directory`, creating it if necessary. The time depends on the intake
-    /// log, not on the size of the vault.
+    /// Opens the store of `owner` in `directory`, creating it if necessary. The time depends on the
+    /// intake log, not on the size of the vault.
     pub fn open(
         directory: impl AsRef<Path>,
         keystore: &dyn Keystore,
@@ -123,9 +123,10 @@ impl ShareStore {
         &self.vault
     }
 
-    /// Opens the item `key`, which is below `u64::MAX`, or replaces its bytes; the replaced bytes are erased like removed
-    /// ones. Durable after the next [`Self::commit`]. If the bytes are the open record of the batch at
-    /// position `key`, the vault later refers to its flows and does not write them again.
+    /// Opens the item `key`, which is below `u64::MAX`, or replaces its bytes; the replaced bytes
+    /// are erased like removed ones. Durable after the next [`Self::commit`]. If the bytes are the
+    /// open record of the batch at position `key`, the vault later refers to its flows and does not
+    /// write them again.
     pub fn put(&mut self, key: u64, bytes: &[u8]) -> Result<()> {
         check_item_length(key, bytes)?;
         assert!(key != COUNTER_KEY, "key {key} is reserved");

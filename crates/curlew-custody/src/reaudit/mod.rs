@@ -27,7 +27,8 @@ use crate::vault::{Columns, Row, RowInfo};
 /// The round numbers that the authentication, and then each circuit, may use.
 const ROUNDS_PER_CIRCUIT: u32 = 64;
 /// An evaluation may take this long, and [`ROUND_ALLOWANCE_MS`] more for each round. The
-/// authentication and one circuit then end before the ledger's timeout even if a liar stalls every round.
+/// authentication and one circuit then end before the ledger's timeout even if a liar stalls every
+/// round.
 const EVALUATION_TIMEOUT_MS: u64 = 5000;
 /// It exceeds the usual difference between the times at which two auditors receive the plan.
 const ROUND_ALLOWANCE_MS: u64 = 500;

@@ -14,7 +14,7 @@ use curlew_client::Client;
 use curlew_client::api::{PaymentRecord, PaymentState};
 use curlew_history::{Event, Record, VERDICT_TIMEOUT_MS};
 use curlew_protocol::Genesis;
-use curlew_rules::{MemberDirectory, SizeClass};
+use curlew_rules::SizeClass;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -136,7 +136,7 @@ impl Recorder {
     ) -> anyhow::Result<Self> {
         let reader = clients.first().context("a recording needs at least one client")?;
         let genesis: Genesis = reader.get_genesis().await?;
-        let members = MemberDirectory::new(genesis.members.iter().map(|member| &member.name))?;
+        let members = genesis.create_member_directory()?;
         let (version, policy) = reader.get_policy().await?;
         let policy = Arc::new(policy);
         let start_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;

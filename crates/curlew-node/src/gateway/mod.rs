@@ -21,7 +21,7 @@ use curlew_protocol::NodeId;
 use curlew_protocol::entry::Tag;
 use curlew_protocol::gateway::index::Index;
 use curlew_protocol::gateway::{Gateway, GatewayError};
-use curlew_rules::{MemberDirectory, MemberId};
+use curlew_rules::MemberId;
 use prometheus_client::registry::Registry;
 use tokio::runtime::{Builder, Runtime};
 use tracing::{info, warn};
@@ -116,9 +116,7 @@ async fn serve_gateway(
         viewer_secret,
         web_listen_address: config.web_listen_address,
         member,
-        directory: MemberDirectory::new(
-            network.genesis().members.iter().map(|member| &member.name),
-        )?,
+        directory: network.genesis().create_member_directory()?,
         limits: Limits::default(),
     };
     let _server =

@@ -2,7 +2,8 @@
 //! with the other holders, and votes.
 //!
 //! It waits for no particular peer. Until the ledger records a verdict, it repeats its
-//! acknowledgement, its request for missing answers and its vote, so any 4 holders that can reach each other finish.
+//! acknowledgement, its request for missing answers and its vote, so any 4 holders that can reach
+//! each other finish.
 
 mod answers;
 mod batch;

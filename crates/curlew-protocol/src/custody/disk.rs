@@ -1,9 +1,10 @@
 //! Notices that an auditor has come back with an empty or an old disk, or has found corruption.
 //!
 //! A store counts the commits that it acknowledges, and every report, and every post that
-//! acknowledges staged rows, carries the durable count. A restarted auditor stops counting, and acknowledges
-//! nothing, until the ledger has compared its count with the greatest one reported. An honest restart
-//! therefore never shows a regression, and an old copy always does, however often it is restarted.
+//! acknowledges staged rows, carries the durable count. A restarted auditor stops counting, and
+//! acknowledges nothing, until the ledger has compared its count with the greatest one reported. An
+//! honest restart therefore never shows a regression, and an old copy always does, however often it
+//! is restarted.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -84,7 +85,8 @@ impl DiskState {
 pub(super) struct Disks(BTreeMap<AuditorId, DiskState>);
 
 impl Disks {
-    /// Records the counter in a report or a post. A replayed one is lower, or of an earlier incarnation.
+    /// Records the counter in a report or a post. A replayed one is lower, or of an earlier
+    /// incarnation.
     pub(super) fn record_counter(&mut self, auditor: AuditorId, counter: DiskCounter) {
         let known = &mut self.0.entry(auditor).or_default().counter;
         if counter.incarnation == known.incarnation {

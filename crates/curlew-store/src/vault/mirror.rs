@@ -16,7 +16,10 @@ use crate::directory::Directory;
 use crate::disk::BLOCK_BYTES;
 use crate::error::{IoContext, ReadError, Result, StoreError};
 use crate::secret_bytes::SecretBytes;
-use crate::segment::{HEADER_BYTES, HeaderError, Label, TAG_BYTES, decode_header, generate_header};
+use crate::segment::{
+    HEADER_BYTES, HeaderError, Label, TAG_BYTES, create_constant_nonce, decode_header,
+    generate_header,
+};
 
 /// The two files, and the order of their next write.
 pub(super) struct Mirror {
@@ -119,7 +122,7 @@ impl Mirror {
 
     /// A header's key encrypts one value, so the nonce is constant.
     fn get_nonce_and_aad(&self) -> (Nonce, Aad<[u8; 8]>) {
-        (Nonce::assume_unique_for_key([0; 12]), Aad::from(self.identifier.to_le_bytes()))
+        (create_constant_nonce(), Aad::from(self.identifier.to_le_bytes()))
     }
 }
 

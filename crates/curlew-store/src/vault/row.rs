@@ -1,8 +1,8 @@
 //! The stored form of a row's secret part.
 //!
 //! A record or a flow is stored as the hash of its repair key and its packed words. The words of a
-//! *seeded* row are the expansion of a key, which is stored in place of the record's words. The flow of an
-//! *attached* row is a [`Reference`] to the whole share in the intake log's files.
+//! *seeded* row are the expansion of a key, which is stored in place of the record's words. The
+//! flow of an *attached* row is a [`Reference`] to the whole share in the intake log's files.
 
 use curlew_crypto::{Element, Extension, Secret, packing};
 use curlew_custody::vault::{Columns, Row, RowInfo};

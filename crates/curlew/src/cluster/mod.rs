@@ -61,7 +61,7 @@ impl LocalCluster {
         );
         let layout = Layout(directory.canonicalize()?);
         let genesis = load_genesis(&layout.genesis_file())?;
-        let members = MemberDirectory::new(genesis.members.iter().map(|member| &member.name))?;
+        let members = genesis.create_member_directory()?;
         let network = roster::load_latest_roster(&layout, Network::new(genesis)?);
         Ok(Self {
             members,

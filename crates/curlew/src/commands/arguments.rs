@@ -99,7 +99,7 @@ impl OperatorArguments {
             return Ok(LocalCluster::open(directory)?.members().clone());
         }
         let genesis = load_genesis(&OperatorConfig::load(&self.config[0])?.genesis_file)?;
-        Ok(MemberDirectory::new(genesis.members.iter().map(|member| &member.name))?)
+        Ok(genesis.create_member_directory()?)
     }
 
     /// Loads the credentials and connects to the ledger.

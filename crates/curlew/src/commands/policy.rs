@@ -3,7 +3,6 @@
 use anyhow::Context;
 use clap::{ArgGroup, Args, Subcommand};
 use curlew_client::api::PolicySummary;
-use curlew_rules::MemberDirectory;
 
 use super::arguments::{OperatorArguments, PolicyArguments, TargetArguments};
 use crate::output::{Format, print_object};
@@ -59,8 +58,8 @@ async fn run_show(
                 .ledger
                 .policy()
                 .context("the firms have not approved a policy")?;
-            let names = operators.network().genesis().members.iter().map(|member| &member.name);
-            (loaded.id.version, loaded.compiled.policy().clone(), MemberDirectory::new(names)?)
+            let members = operators.network().genesis().create_member_directory()?;
+            (loaded.id.version, loaded.compiled.policy().clone(), members)
         }
         None => {
             let gateways = target.open_gateways().await?;

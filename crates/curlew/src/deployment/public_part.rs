@@ -4,7 +4,6 @@ use anyhow::{Context, ensure};
 use curlew_crypto::PublicKey;
 use curlew_protocol::genesis::{Auditor, Firm, GENESIS_VERSION, Member, Parameters};
 use curlew_protocol::{FirmId, Genesis};
-use curlew_rules::MemberDirectory;
 use serde::{Deserialize, Serialize};
 
 /// The names, public keys and addresses of one party. It holds no secret.
@@ -80,7 +79,7 @@ pub fn assemble_genesis(parts: Vec<PublicPart>, parameters: Parameters) -> anyho
     let genesis =
         Genesis { version: GENESIS_VERSION, firms, auditors: all_auditors, members, parameters };
     genesis.validate()?;
-    MemberDirectory::new(genesis.members.iter().map(|member| &member.name))?;
+    genesis.create_member_directory()?;
     Ok(genesis)
 }
 

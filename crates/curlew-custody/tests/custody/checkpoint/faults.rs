@@ -69,7 +69,8 @@ fn row_whose_holders_are_all_away_delays_the_verdict_instead_of_changing_it() {
     assert!(!harness.wait_for_close(DATE)[&GROUP].exposure);
 }
 
-/// Runs two checkpoints and returns the second committee, unless one of its inputs cannot move without it.
+/// Runs two checkpoints and returns the second committee, unless one of its inputs cannot move
+/// without it.
 fn prepare_committee_loss(seed: u64) -> Option<(Harness, Vec<AuditorId>)> {
     let config = Config { auditor_counts: vec![4; 8], ..create_config(seed, 8) };
     let mut harness = Harness::start(config);

@@ -67,7 +67,8 @@ pub struct DailyVerdict {
     /// balance was no longer held.
     pub is_unverified: bool,
     /// Whether the member's totals or statements do not match their authenticators, so that the rules
-    /// that read them fail without an evaluation. The member has cheated, or auditors have changed them.
+    /// that read them fail without an evaluation. The member has cheated, or auditors have changed
+    /// them.
     pub is_unauthenticated: bool,
 }
 

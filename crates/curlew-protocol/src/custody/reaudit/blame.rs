@@ -42,9 +42,10 @@ impl FailureRates {
         }
     }
 
-    /// Returns those of `auditors` that fail most often or far more often than the median, highest rate first. All
-    /// lanes that a liar spoils are its own, and only some are any other auditor's. An auditor
-    /// without a claim has shown no success. The order of equal rates differs in every `job`.
+    /// Returns those of `auditors` that fail most often or far more often than the median, highest
+    /// rate first. All lanes that a liar spoils are its own, and only some are any other auditor's.
+    /// An auditor without a claim has shown no success. The order of equal rates differs in every
+    /// `job`.
     pub(super) fn rank_outliers(
         &self,
         job: JobId,

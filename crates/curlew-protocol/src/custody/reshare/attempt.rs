@@ -150,11 +150,8 @@ impl Attempt {
             }
             Step::Freezing(round) if round.is_closed(context) => {
                 self.majority_ms += round.get_majority_ms(now);
-                self.evidence.absent.extend(suspects.record_absences(
-                    context,
-                    start_height,
-                    round.list_absent(),
-                ));
+                let absent = suspects.record_absences(context, start_height, round.list_absent());
+                self.evidence.absent.extend(absent);
                 let participants: Vec<_> = round.posts.keys().copied().collect();
                 let round = Round::open(now, self.job, participants.iter().copied())
                     .extend_straggler_timeout(timeout_ms);
@@ -162,11 +159,8 @@ impl Attempt {
             }
             Step::Storing(round) if round.is_closed(context) => {
                 self.majority_ms += round.get_majority_ms(now);
-                self.evidence.absent.extend(suspects.record_absences(
-                    context,
-                    start_height,
-                    round.list_absent(),
-                ));
+                let absent = suspects.record_absences(context, start_height, round.list_absent());
+                self.evidence.absent.extend(absent);
                 let stored = std::mem::take(&mut round.posts);
                 let reports: Vec<_> = stored.iter().map(|(&id, post)| (id, &post.blame)).collect();
                 self.evidence.reports = suspects.record_blame(context, start_height, &reports);

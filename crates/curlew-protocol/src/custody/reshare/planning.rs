@@ -99,7 +99,9 @@ impl Planner {
         damaged: &[AuditorId],
     ) -> (Assignment, Option<Plan>) {
         let (network, retries) = (context.network, piece.retries.clone());
-        let is_omitted = |&id: &AuditorId| matches!(retries.strategy, Strategy::Omitting(firm) if network.get_firm(id) == Some(firm));
+        let is_omitted = |&id: &AuditorId| {
+            network.get_firm(id).map(Strategy::Omitting) == Some(retries.strategy)
+        };
         let receivers = self.select_receivers(context, piece, &claims, suspects, is_omitted);
         claims.retain(|id, _| !self.evicted.contains(id));
         let omitted: Vec<_> = (claims.extract_if(.., |id, set| is_omitted(id) && !set.is_empty()))
