@@ -45,7 +45,8 @@ by the commands of the deployment guide.
 | as first written, 17 nodes | All started, audited payments and stopped cleanly. `systemd-analyze security` gave 4.2. Every node could read every other node's key on its machine, by its path and through `/proc/PID/root`. |
 | with a private view of both directories, a user namespace and a system call filter | Both paths fail. The exposure is 1.2. |
 
-The second set ran one node of each role beside 12 nodes outside the guest:
+The second set ran one node of each role beside 12 nodes outside the guest. It did so again, with the same
+results, after the changes to storage and threads:
 
 | step | result |
 | --- | --- |
