@@ -50,7 +50,8 @@ the mailbox and the Merkle proof of a re-audit vote were read for indices and le
 chooses; each is bounded before use.
 
 Two fuzz targets are new: `custody_ledger` executes signed posts from within a checkpoint, a re-audit
-or a resharing, and `custody_certificate` reads the two new certificates. Random byte mutations of their seeds, with overflow checks in `curlew-protocol`, caused no
+or a resharing, and `custody_certificate` reads the two new certificates.
+Random byte mutations of their seeds, with overflow checks in `curlew-protocol`, caused no
 failure in 33,783 and 467,638 inputs, of which 10,805 decoded and 862 still verified.
 
 ### Left as it is
@@ -78,6 +79,7 @@ failure in 33,783 and 467,638 inputs, of which 10,805 decoded and 862 still veri
   files, the verbs of function names, broken links, and figures that stand on two pages.
 - Not read: the web page's styles and tests, and `experiments/`. The cryptography was read for its
   structure only; its soundness had a review of its own.
+- The same model wrote [the operator's reads](operator-access.md), so this review does not cover them.
 
 ### Changes
 
