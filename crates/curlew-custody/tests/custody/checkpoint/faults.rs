@@ -69,8 +69,8 @@ fn row_whose_holders_are_all_away_delays_the_verdict_instead_of_changing_it() {
     assert!(!harness.wait_for_close(DATE)[&GROUP].exposure);
 }
 
-/// Runs two checkpoints and returns the second committee, unless one of its inputs cannot move
-/// without it.
+/// Runs two checkpoints and returns the second committee, unless one of its inputs cannot move at
+/// once without it. That takes 4 holders of a payment, and 5 of totals, which have no repair tag.
 fn prepare_committee_loss(seed: u64) -> Option<(Harness, Vec<AuditorId>)> {
     let config = Config { auditor_counts: vec![4; 8], ..create_config(seed, 8) };
     let mut harness = Harness::start(config);
@@ -84,7 +84,7 @@ fn prepare_committee_loss(seed: u64) -> Option<(Harness, Vec<AuditorId>)> {
     let is_recoverable = harness.simulation.list_rows().into_iter().all(|(position, holders)| {
         let survivor_count = holders.iter().filter(|(auditor, _)| !lost.contains(auditor)).count();
         let is_needed = position < TOTALS_START + 2 && !holders[0].1.flow.is_empty();
-        !is_needed || survivor_count >= 4
+        !is_needed || survivor_count >= if position < TOTALS_START { 4 } else { 5 }
     });
     is_recoverable.then_some((harness, lost))
 }
@@ -94,8 +94,9 @@ fn losing_a_whole_committee_strands_nothing() {
     let (mut harness, lost) = (3..20).find_map(prepare_committee_loss).unwrap();
     let nodes = lost.iter().copied().map(NodeId::Auditor).collect();
     harness.simulation.begin_fault(Fault::Crash(nodes, DiskState::Empty));
-    let verdict = close_day_after_repairs(&mut harness);
+    let verdict = harness.close_day(DATE)[&GROUP];
     assert_eq!((verdict.exposure, verdict.conservation), (false, Some(true)));
+    assert!(!verdict.is_unverified);
 }
 
 /// Allows for the 10 minutes after which totals move from 4 running holders.
