@@ -175,3 +175,84 @@ the old check was wrong and that the new one is at least as strict.
 Seeds 2,000 to 2,299 of the simulator had one failure. In seed 2138, a row was not back at 7 holders after
 15 minutes. An honest auditor with damaged rows was evicted from a network of exactly 7 firms, so no job had
 enough receivers. Nobody is evicted now if fewer than 7 firms would remain.
+
+## Repeated at `b4e79ae`
+
+This followed changes to the proof, the computation on shares, the store, the answer relay, the gateway's
+index, consensus timeouts and the retries of resharing. The checker is a model that wrote none of them. The
+promises are those of the two tables above, and these:
+
+| promise | source | check |
+| --- | --- | --- |
+| accepted shares, flows and totals are durable, and not only written | brief, deployment | [power loss](#power-loss) |
+| no honest member's verdict is `unauthenticated` within the bounds | security | every `daily` and `reaudit` run; power loss |
+| a second relay costs no verdict | protocol | `firm-loss` and `lying-auditor` with 9 auditors in each firm |
+
+A release build ran three clusters at a time, with data on tmpfs, at load averages of 30 to 213. No run was
+repeated, and no scenario was changed.
+
+| commit | size | result |
+| --- | --- | --- |
+| `131f0df` | 60 auditors; 2,000/s for the groups and 200/s for the variants | 32 runs of a selection passed |
+| `b4e79ae` | 60 auditors, 2,000/s | all 12 groups that share a cluster passed |
+| `b4e79ae` | 108 auditors, 2,000/s | `firm-loss` and `lying-auditor` passed |
+| `b4e79ae` | 60 auditors, 200/s | all 32 variants of `churn`, `daily` and `reaudit` passed |
+
+### Power loss
+
+Four virtual machines of 8 cores held 3 firms and 10 gateways each, and a fifth ran `curlew-faults record`. A cut
+kills every process and drops unsynced writes. The nodes were started again within a few seconds. Checkpoints were 10 s
+apart, so that many cuts interrupted one. Except in the first run, each disk was capped at 6,000 operations a second.
+
+After the load, a script added up the accepted payments and submitted 280 statements, 7 of them wrong by one unit.
+It closed the day, changed the policy and ran the re-audits, and `curlew-history` judged all of that. One wrong
+or lost flow fails a correct statement. After one more cut, `read-records` read copies of the disks.
+
+| commit | rate | cuts of all servers under load | interrupted | payments | re-audits |
+| --- | --- | --- | --- | --- | --- |
+| `131f0df` | 3,000/s | 6 | checkpoints, a replacement, a refresh | 569,992 | both rules |
+| `131f0df` | 5,000/s | 7 | a start-up; one cut followed the approval of a replacement | 824,997 | `sanctions` |
+| `b4e79ae` | 5,000/s | 7, and 1 of one server | checkpoints, a start-up, a replacement, a refresh | 1,099,986 | both rules |
+
+In each run, every payment was accepted and kept a correct verdict, and exactly the 7 wrong statements failed. Every
+re-audit verdict equalled the plaintext evaluation. The disks had 7 consistent shares of each transaction, and no
+stale one. No auditor reported damage or an old disk, so no repair hid a lost write. The second run had no refresh.
+Eight more cuts under `curlew bench` gave 950,000 verdicts and no wrong one.
+
+The recorder's large canary amounts put all 280 groups above a daily limit, so these runs show no `daily_exposure` that passes.
+
+| observation | cause | outcome |
+| --- | --- | --- |
+| Without fault records, the first history had one `NoRegression`: a verdict from just before a cut was listed as pending 1.8 s after the start, and was back 0.6 s later. | The gateway had counted it from votes that the ledger had not yet recorded. | As `docs/api.md` states. With a record of each gateway's crash, which the checker requires, there is no violation. |
+| After 4 of the 20 cuts, one client got no response for 15 s, although its gateway went on serving its requests. Those payments took up to 30 s; the others at most 17 s. | Linux TCP with the test network's MTU of 60,000. In both cases that `ss` sampled, the gateway had over 2 MB queued and the peer's window was just below one segment (58,368 and 56,320 against 59,948 bytes). The persist timer stayed near 200 ms while requests kept arriving, so it never sent. | Not changed. The client's ping timeout replaces the connection. I first suspected the gateway's window and then HTTP/2 flow control. I did not repeat the run with a smaller MTU. |
+| Two honest auditors were suspects after the first run. | Presumably the interrupted refresh. | As the runbook states. |
+
+### Changed tests
+
+| change | judgement |
+| --- | --- |
+| `losing_a_whole_committee_strands_nothing` declares no loss, searches its seed, and may take 15 minutes. | Stricter without the declaration, but weaker in time, and it passed with an `unverified` verdict. Only totals with 4 holders need the wait, and those have their own test. It now selects a seed that leaves them 5, allows 5 minutes, and requires a verified verdict. No second model has reviewed that change. |
+| The simulator reads the holder counts once the gateway has the ledger's height, not after 3 s. | The old test was wrong: nothing promises 3 s. The expected counts are the same, so it is as strict. |
+| A finished re-audit need not cover a row that later moved from fewer than 4 honest holders. | The old test was wrong, because that row is beyond the bounds. The new one is slightly weaker than it could be: any stranded count above 0 excuses all such rows. Rows within the bounds are checked as before. |
+| `check_unverified_row` treats an omitted auditor like an evicted one. | Weaker, as the new retries are: a row may move unverified from 5 holders after an omission. An omission in any plan excuses that auditor's rows for the rest of the run, and no check asks whether it was justified. Changed records are still detected. |
+| The time for jobs is 5 minutes again; a liar's rows must move with 5 honest holders; re-audits must finish with fewer spare firms; an old disk after a job is not excused. | Stricter. |
+| `nobody_is_evicted_from_a_network_of_seven_firms` became `eviction_from_a_network_of_seven_firms_stops_no_job`. | The old test asserted a mechanism that is gone. The new one asserts its purpose, that a refresh finishes with 7 holders. As strict. |
+| `check_holders` counts only the latest generation. | Stricter. |
+| `list_open_positions` uses `inspect_intake`. | As strict: it reads every segment and ignores tombstones, and `refusal` still first requires that it finds the shares. It no longer misses an item whose tombstone is in the same segment. |
+| The vault's bound is 93 bytes for each row, from 88. | Looser by 5 bytes, in the commit that added an authenticator to each record. The bounds on erasure and compaction are unchanged. |
+| The proof's soundness test lost `WrongRecordTag` and `WrongFlowTag`. | Weaker, as the proof is: it no longer covers repair tags. `wrong_repair_tag_of_a_member_holds_up_no_day_for_good` covers the consequence, and the bounds in `docs/security.md` require an honest member for the tag. |
+| The re-audit budget test has 42,000 keys, from 10,000. | As strict: the circuit is cheaper, and the test still requires several jobs and exact verdicts. |
+| The lies in re-audits moved by 64 rounds. | They are in the same circuits as before, and one variant is new. A run without a lie still fails. |
+| The exposure half of `no_changed_word_changes_a_daily_result` moved to `exposure_attacks.rs`. | As strict: the stride is the same, and the receiver must abort. |
+| `every_holder_evaluates_without_a_request_when_two_send_no_answers` got faster links and longer blocks after it failed. | The test was new and wrong: a holder need not evaluate a batch that has settled. Its assertions are unchanged. |
+| The heartbeat test expects an answer after `ANSWER_TICKS` ticks instead of one; block limits doubled; the scan duration's test moved. | They follow the new constants, and still assert exact values. |
+| The consensus fault tests were split and share helpers. | No assertion, limit or seed changed. |
+
+### Not checked
+
+- Partitions, clock skew, advices, the throttle's bound, and faults at 20,000 payments a second.
+- A power loss that tears a 4 KiB block. The cuts drop whole blocks.
+- That old shares of a *flow* are erased. `read-records` and `refusal` read records and intake items, and flows now
+  stay in erased intake files under keys of their own. A unit test shows only that those keys are distinct.
+- Three lying firms against the authenticators, on real processes. The simulator has those tests.
+- Commits after `b4e79ae`.
