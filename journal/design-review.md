@@ -104,7 +104,7 @@ sanitizer and without a failure: from 40,932 inputs for `gateway` to 4.6 million
 | --- | --- | --- |
 | the simulator's `check_unverified_row` | A row may also move as `unverified` after a plan omitted one of its holders. | It follows a weaker promise: one liar among 6 holders can now cause that mark. |
 | the simulator's coverage of a re-audit | A row that once had fewer than 4 honest holders needs no verdict if the re-audit reports a stranded row. | The old check demanded more than the bounds promise. |
-| `losing_a_whole_committee_strands_nothing` | It searches for a seed, and allows 10 more minutes. | It no longer declares the loss, which is harder. |
+| `losing_a_whole_committee_strands_nothing` | It searches for a seed, and allows 10 more minutes. | It no longer declares the loss, which is harder. The promise check later restored the 5 minutes. |
 | `false_witness_is_ill_formed_in_every_quorum` | It lost its two wrong repair tags. | The proof no longer covers them, by design. |
 | `nobody_is_evicted_from_a_network_of_seven_firms` | Replaced by a test that such an eviction stops no job. | The behaviour changed. |
 | the vault's bytes per row | The bound rose from 88 to 93. | Each record gained an authenticator. |
