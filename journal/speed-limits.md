@@ -53,5 +53,5 @@ seconds. Two ideas are untried: folding a row while it is still in memory, and p
 interval when the processors are scarce.
 
 20 million transactions took 70 GB right after a fill at 70,000/s, against 38 GB after one at 38,000/s. The
-flows of two checkpoints, which now stay in whole intake files, explain about 25 GB by arithmetic. I did not
+flows of two checkpoints, which now stay in whole intake files, explain up to 25 GB by arithmetic. I did not
 measure the size again after they were dropped.
