@@ -26,6 +26,18 @@ fn wait_for_verdicts(simulation: &mut Simulation, payments: Vec<usize>) {
     }
 }
 
+/// Drops the messages that match `is_dropped`, and stalls the ledger once all payments are accepted.
+fn assert_verdicts_without_ledger(config: Config, is_dropped: fn(&Message<'_>) -> bool) {
+    let mut simulation = start_simulation(config);
+    let dropped = capture_frames(&mut simulation, false, is_dropped);
+    let payments = submit_payments(&mut simulation);
+    assert!(simulation.run_until(TIMEOUT_MS, |simulation| count_accepted(simulation) == 60));
+    simulation.begin_fault(Fault::LedgerStall);
+    wait_for_verdicts(&mut simulation, payments);
+    assert!(!dropped.borrow().is_empty());
+    assert_clean(simulation);
+}
+
 #[test]
 fn one_auditor_of_each_firm_sends_its_answers() {
     let mut simulation = start_simulation(Config { max_link_delay_ms: 1, ..create_config() });
@@ -39,16 +51,9 @@ fn one_auditor_of_each_firm_sends_its_answers() {
 
 #[test]
 fn holders_finish_without_the_ledger_when_every_relay_drops_their_messages() {
-    let mut simulation = start_simulation(create_config());
-    let dropped = capture_frames(&mut simulation, false, |message| {
+    assert_verdicts_without_ledger(create_config(), |message| {
         matches!(message, Message::RelayAnswers(_) | Message::RelayVotes(_))
     });
-    let payments = submit_payments(&mut simulation);
-    assert!(simulation.run_until(TIMEOUT_MS, |simulation| count_accepted(simulation) == 60));
-    simulation.begin_fault(Fault::LedgerStall);
-    wait_for_verdicts(&mut simulation, payments);
-    assert!(!dropped.borrow().is_empty());
-    assert_clean(simulation);
 }
 
 #[test]
@@ -108,15 +113,9 @@ fn large_firms_exchange_answers_between_their_relays() {
 
 #[test]
 fn holders_finish_without_the_ledger_when_every_relay_drops_inbound_answers() {
-    let mut simulation = start_simulation(create_large_config());
-    let dropped =
-        capture_frames(&mut simulation, false, |it| matches!(it, Message::InboundAnswers(_)));
-    let payments = submit_payments(&mut simulation);
-    assert!(simulation.run_until(TIMEOUT_MS, |simulation| count_accepted(simulation) == 60));
-    simulation.begin_fault(Fault::LedgerStall);
-    wait_for_verdicts(&mut simulation, payments);
-    assert!(!dropped.borrow().is_empty());
-    assert_clean(simulation);
+    assert_verdicts_without_ledger(create_large_config(), |message| {
+        matches!(message, Message::InboundAnswers(_))
+    });
 }
 
 #[test]
