@@ -29,7 +29,7 @@ that doubles the timeouts never applied, because fewer than `f + 2` views failed
 happen to 60 auditors on slow links. I did not measure the three changes of the fourth row separately.
 
 A Byzantine leader can now lengthen the timeouts by proposing a full block, to 9 times for the next
-view and less for about 7 more. That matters only if one of those views has a faulty leader too.
+view and less for about 3 more, since a node records each block's size twice. That matters only if one of those views has a faulty leader too.
 
 | other option | why not |
 | --- | --- |

@@ -35,7 +35,8 @@ pub struct Pacer {
     demanded_views: BTreeSet<u64>,
     slowdown: u32,
     slowdown_changed_at: Instant,
-    /// The size of the largest recent proposal, less a quarter for each later one.
+    /// The size of the largest recent proposal, less a quarter for each later record. A node records
+    /// a proposal when it votes, and again when the proposal is notarized.
     recent_block_bytes: usize,
     /// The smoothed time that this node takes to execute and certify a block.
     execution_time: Duration,
