@@ -1,8 +1,11 @@
 //! A cheating dealer, for tests.
 
+mod forged_pass;
+
 use curlew_crypto::{COMMITTEE_SIZE, Element, Extension, Seat, Secret};
 use curlew_rules::Payment;
 
+pub use self::forged_pass::prove_forged_pass;
 use crate::commitment::{SeatShare, commit_altered};
 use crate::dealing::Alterations;
 use crate::layout::Layout;

@@ -52,6 +52,8 @@ pub(crate) trait Alterations {
     fn alter_claims(&self, _claims: &mut [Extension]) {}
 
     fn alter_query(&self, _query: &mut Query) {}
+
+    fn alter_answers(&self, _answers: &mut [Extension; THRESHOLD]) {}
 }
 
 impl Alterations for () {}
@@ -107,6 +109,7 @@ impl CommittedPayment {
             answers[point] = weights.evaluate(words);
             consistency_values[point] = compute_consistency_value(circuit, words);
         }
+        alterations.alter_answers(&mut answers);
         let hashes = Seat::ALL.map(|seat| {
             let (value, salt) = (evaluate_at_seat(&answers, seat), self.answer_salts[seat.index()]);
             Answer { value, salt }.hash(evaluate_at_seat(&consistency_values, seat))
