@@ -234,3 +234,23 @@ fn row_that_a_liar_denies_after_losses_is_reported_as_stranded() {
     let status = wait_until_finished(&mut simulation);
     assert_eq!((status.verdict_count, status.stranded_count), (0, 1));
 }
+
+#[test]
+fn liar_loses_its_seat_although_only_one_firm_can_be_spared() {
+    for seed in 0..3 {
+        let mut simulation = start_with_payments(Config::new(seed, 8), 1);
+        let (holders, payment) = (&simulation.list_rows()[&1], list_payments(&simulation, 1));
+        let (liar, keys) = (holders[3].0, vec![payment[0].screening_keys[0]]);
+        let limit_rows = create_limits(&simulation, |_| payment[0].amount);
+        put_policy_in_force(&mut simulation, limit_rows, keys);
+        // It follows the resharing, whose rounds end before this one, so it is never a suspect.
+        simulation.set_fragment_filter(move |sender, _, fragment| {
+            if sender == liar && fragment.round == ATTACKED_ROUNDS[0] {
+                fragment.bytes = fragment.bytes.iter().map(|byte| byte ^ 1).collect();
+            }
+            true
+        });
+        assert_reaudit_is_exact(&mut simulation, Rule::CounterpartyLimit, 1);
+        assert!((1..=8).contains(&count_moved(&simulation)), "seed {seed}");
+    }
+}

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_crypto::{Element, Extension};
-use curlew_custody::vault::{Change, Vault};
-use curlew_protocol::AuditorId;
+use curlew_custody::vault::{Change, TagState, Vault};
 use curlew_protocol::custody::reshare::{ReshareEvent, ResharePost};
 use curlew_protocol::custody::{CustodyEvent, DiskFinding, DiskReport, PostBody};
 use curlew_protocol::entry::EntryBody;
-use curlew_sim::Config;
+use curlew_protocol::{AuditorId, NodeId};
+use curlew_sim::{Config, DiskState, Fault};
 
 use super::support::*;
 use crate::support::{TIMEOUT_MS, crash_auditors};
@@ -194,4 +194,30 @@ fn row_with_one_holder_left_is_stranded() {
     network.lose_auditors(&holders[1..]);
     assert!(network.wait_for_campaigns(TIMEOUT_MS));
     assert_eq!(network.simulation.get_status().campaigns[0].stranded_count, 1);
+}
+
+#[test]
+fn rows_that_cannot_move_starve_no_other_repair() {
+    let config = Config { auditor_counts: vec![2; 10], block_interval_ms: 25, ..create_config(5) };
+    let mut network = Network::from_config(config, 100);
+    let lost = [2, 4, 6, 8, 10, 12, 14, 16].map(AuditorId);
+    // A holder that sends nothing makes every job wait, and stops the rows of which it is one of 4.
+    network.edit_messages(|message| message.sender != AuditorId(0));
+    for auditor in lost {
+        let crash = Fault::Crash(vec![NodeId::Auditor(auditor)], DiskState::Empty);
+        let crash = network.simulation.begin_fault(crash);
+        network.simulation.end_fault(crash);
+    }
+    let count_movable = |network: &Network| {
+        let rows = network.simulation.list_rows().into_values().filter(|rows| rows.len() < 7);
+        let honest_counts =
+            rows.map(|rows| rows.iter().filter(|row| row.0 != AuditorId(0)).count());
+        honest_counts.filter(|&count| (5..7).contains(&count)).count()
+    };
+    assert!(count_movable(&network) > 0);
+    network.simulation.run_for(3000);
+    assert!(!network.wait_for_campaigns(TIMEOUT_MS));
+    assert_eq!(count_movable(&network), 0);
+    let mut rows = network.simulation.list_rows().into_values().flatten();
+    assert!(rows.all(|(_, row)| row.info.tag_state != TagState::Failed));
 }
