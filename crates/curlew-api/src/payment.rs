@@ -12,10 +12,8 @@ use crate::Verdicts;
 pub enum PaymentState {
     /// The ledger has not decided yet.
     Pending,
-    /// The gateway stopped retrying. Submitting the payment again starts a new attempt.
-    Refused,
-    /// Refused because the settlement date is closed. The payment id can be used again.
-    DayClosed,
+    /// No attempt was accepted, and the gateway makes no further one.
+    Refused(RefusalReason),
     /// The commitment is ordered and at least 6 auditors have stored their shares.
     Accepted {
         /// The ledger position of the transaction.
@@ -32,14 +30,19 @@ impl PaymentState {
     pub fn get_status(self) -> PaymentStatus {
         match self {
             Self::Pending => PaymentStatus::Pending,
-            Self::Refused | Self::DayClosed => PaymentStatus::Refused,
+            Self::Refused(_) => PaymentStatus::Refused,
             Self::Accepted { .. } => PaymentStatus::Accepted,
         }
     }
 
-    /// Returns why a refused payment would be refused again.
+    /// Returns why a payment is refused.
     pub fn get_refusal_reason(self) -> Option<RefusalReason> {
-        (self == Self::DayClosed).then_some(RefusalReason::DayClosed)
+        if let Self::Refused(reason) = self { Some(reason) } else { None }
+    }
+
+    /// Whether the payment is refused, and submitting it again unchanged can succeed.
+    pub fn is_transient_refusal(self) -> bool {
+        self.get_refusal_reason().is_some_and(RefusalReason::is_transient)
     }
 
     /// Returns the ledger position of an accepted payment.
@@ -82,16 +85,44 @@ pub enum PaymentStatus {
     Accepted,
 }
 
-/// Why a new attempt would be refused too.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// Why a payment or a statement is refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum RefusalReason {
+    /// Too few auditors acknowledged their shares in time.
+    TooFewAuditors,
+    /// The policy changed after the submission and no longer covers the payment.
+    PolicyChanged,
     /// The settlement date is closed or closing.
     DayClosed,
 }
 
-/// The progress of a payment. Only a refused payment can have a `reason`, and only an accepted one
-/// has the fields after it.
+impl RefusalReason {
+    /// Whether a new attempt with the same content can succeed. Any other refusal frees the
+    /// payment id.
+    pub fn is_transient(self) -> bool {
+        self == Self::TooFewAuditors
+    }
+
+    /// Returns a clause that completes "payments refused because".
+    pub fn get_explanation(self) -> &'static str {
+        match self {
+            Self::TooFewAuditors => "too few auditors were reached",
+            Self::PolicyChanged => "the policy changed and no longer covers them",
+            Self::DayClosed => "their settlement date is closed",
+        }
+    }
+}
+
+/// Writes the name that the reason has in JSON.
+impl std::fmt::Display for RefusalReason {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// The progress of a payment. A refused payment has a `reason`, and an accepted one has the fields
+/// after it.
 #[derive(Serialize, Deserialize, ToSchema)]
 #[schema(as = PaymentState)]
 struct StateDocument {
@@ -130,8 +161,9 @@ impl TryFrom<StateDocument> for PaymentState {
     fn try_from(document: StateDocument) -> Result<Self, Self::Error> {
         Ok(match document.status {
             PaymentStatus::Pending => Self::Pending,
-            PaymentStatus::Refused if document.reason.is_some() => Self::DayClosed,
-            PaymentStatus::Refused => Self::Refused,
+            PaymentStatus::Refused => {
+                Self::Refused(document.reason.ok_or("missing field `reason`")?)
+            }
             PaymentStatus::Accepted => Self::Accepted {
                 position: document.position.ok_or("missing field `position`")?,
                 policy_version: document.policy_version.ok_or("missing field `policy_version`")?,
@@ -213,8 +245,10 @@ mod tests {
             (well_formed.into_iter().chain([None, Some(Outcome::IllFormed)])).map(|outcome| {
                 PaymentState::Accepted { position: u64::MAX, policy_version: 2, outcome }
             });
+        let refused =
+            [RefusalReason::TooFewAuditors, RefusalReason::PolicyChanged, RefusalReason::DayClosed];
         for state in
-            accepted.chain([PaymentState::Pending, PaymentState::Refused, PaymentState::DayClosed])
+            accepted.chain([PaymentState::Pending]).chain(refused.map(PaymentState::Refused))
         {
             let expected = PaymentResult { payment_id: "a".into(), state };
             let text = serde_json::to_string(&expected).unwrap();

@@ -29,7 +29,7 @@ pub struct StatementResult {
     pub revision: u16,
     /// An accepted statement replaces the lower revisions.
     pub status: PaymentStatus,
-    /// Why a new attempt would be refused too.
+    /// Why the statement is refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<RefusalReason>,
 }
@@ -46,7 +46,8 @@ impl StatementResult {
             .into_iter()
             .find(|&status| parts.iter().any(|part| part.get_status() == status))
             .unwrap_or(PaymentStatus::Accepted);
-        let reason = parts.iter().find_map(|part| part.get_refusal_reason());
+        let reasons = parts.iter().filter_map(|part| part.get_refusal_reason());
+        let reason = reasons.min_by_key(|reason| reason.is_transient());
         Self { currency, settlement_date, revision, status, reason }
     }
 }

@@ -3,8 +3,6 @@
 use std::fmt;
 use std::ops::Range;
 
-use curlew_client::api::PaymentState;
-
 use crate::recorder::Progress;
 
 /// A named interval of a recording.
@@ -54,7 +52,7 @@ impl PhaseFigures {
             name: phase.name.clone(),
             duration_ms: end - start,
             payment_count: due().count(),
-            refused_count: due().filter(|payment| payment.state == PaymentState::Refused).count(),
+            refused_count: due().filter(|payment| payment.state.is_transient_refusal()).count(),
             latencies_ms: (!latencies.is_empty()).then(|| [50, 99, 100].map(get_percentile)),
             longest_gap_ms: times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0),
         }
@@ -80,6 +78,7 @@ impl fmt::Display for PhaseFigures {
 
 #[cfg(test)]
 mod tests {
+    use curlew_client::api::{PaymentState, RefusalReason};
     use curlew_rules::Outcome;
 
     use super::*;
@@ -91,7 +90,7 @@ mod tests {
         let payments = [
             (900, accepted, 1100),
             (1000, accepted, 1200),
-            (1100, PaymentState::Refused, 1500),
+            (1100, PaymentState::Refused(RefusalReason::TooFewAuditors), 1500),
             (1900, accepted, 5000),
         ]
         .map(|(due_ms, state, time_ms)| Progress {

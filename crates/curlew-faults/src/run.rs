@@ -11,7 +11,6 @@ use curlew::cluster::monitoring::fetch_metrics;
 use curlew::cluster::{LocalCluster, Role, Topology};
 use curlew::gateways::Gateways;
 use curlew::policy::PolicyUpdate;
-use curlew_client::api::PaymentState;
 use curlew_history::{check_history, write_records};
 
 use crate::phases::{Phase, PhaseFigures};
@@ -186,7 +185,7 @@ fn check_refusals(testbed: &Testbed, history: &History, _: &mut RunReport) -> an
                 && payment.finished_ms >= Some(time_ms.start)
         })
     };
-    let refused = history.payments.iter().filter(|p| p.state == PaymentState::Refused);
+    let refused = history.payments.iter().filter(|p| p.state.is_transient_refusal());
     let count = refused.filter(|payment| !is_excused(payment)).count();
     ensure!(count == 0, "{count} payments are refused although enough auditors were reachable");
     Ok(())

@@ -10,7 +10,8 @@ use crate::{Promise, Report};
 pub(crate) fn check_states(facts: &Facts<'_>, report: &mut Report) {
     report.payment_count = facts.payments.len();
     for (&(member, payment_id), history) in &facts.payments {
-        let is_refused = |&(_, state): &(_, _)| state == Some(PaymentState::Refused);
+        let is_refused =
+            |&(_, state): &(_, Option<_>)| state.is_some_and(PaymentState::is_transient_refusal);
         report.refused_count += usize::from(history.states.iter().any(is_refused));
         let accepted = history.list_positions().min_by_key(|(time, _)| time.end_ms);
         let Some((accepted_at, position)) = accepted.filter(|_| !facts.is_byzantine(member)) else {
@@ -75,7 +76,7 @@ pub(crate) fn check_unclaimed_transactions(facts: &Facts<'_>, report: &mut Repor
 fn find_final_refusal(history: &PaymentHistory<'_>) -> Option<u64> {
     let (time, _) = history.states.iter().find(|&&(refusal, state)| {
         let mut submissions = history.submissions.iter();
-        state == Some(PaymentState::Refused)
+        state.is_some_and(PaymentState::is_transient_refusal)
             && submissions
                 .all(|(sent, _)| sent.precedes(refusal) || sent.start_ms == refusal.start_ms)
     })?;

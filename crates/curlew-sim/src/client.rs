@@ -48,7 +48,7 @@ impl Client {
     pub fn handle_gateway_crash(&mut self, member: MemberId, random: &mut impl Rng) {
         for payment in self.payments.iter_mut().filter(|it| it.tagged.payment.member == member) {
             payment.is_due |= match payment.state {
-                Some(PaymentState::Refused) => false,
+                Some(state) if state.is_transient_refusal() => false,
                 Some(PaymentState::Accepted { outcome: Some(_), .. }) => random.random_ratio(1, 3),
                 _ => true,
             };
@@ -183,7 +183,7 @@ impl Simulation {
         self.record_state(index, Some(state));
         let payment = &mut self.client.payments[index];
         payment.state = Some(state);
-        if state == PaymentState::Refused && payment.resubmission_count > 0 {
+        if state.is_transient_refusal() && payment.resubmission_count > 0 {
             payment.resubmission_count -= 1;
             payment.is_due = true;
         }

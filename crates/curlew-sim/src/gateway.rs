@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use curlew_api::{ListedTransaction, PaymentState, VerdictPage};
+use curlew_api::{ListedTransaction, PaymentState, RefusalReason, VerdictPage};
 use curlew_protocol::byzantine::FaultyMember;
 use curlew_protocol::entry::Tag;
 use curlew_protocol::evidence::Evidence;
@@ -156,7 +156,7 @@ impl Simulation {
             gateway.find_payment(id_tag).expect("the index is valid").map(|(_, state)| state);
         match state {
             Some(PaymentState::Pending) if self.config.has_bug(PlantedBug::EarlyRefusal) => {
-                Some(Some(PaymentState::Refused))
+                Some(Some(PaymentState::Refused(RefusalReason::TooFewAuditors)))
             }
             Some(PaymentState::Accepted { .. }) => Some(state),
             _ => (gateway.has_complete_index() || self.config.has_bug(PlantedBug::EarlyLookup))

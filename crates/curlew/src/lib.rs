@@ -25,6 +25,7 @@ mod payment_file;
 pub mod policy;
 mod progress;
 mod reaudit;
+mod refusals;
 pub mod schedule;
 mod submit;
 pub mod workload;

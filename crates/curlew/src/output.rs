@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::io::{self, BufWriter, Stdout, Write};
 use std::time::Duration;
 
-use curlew_client::api::{PaymentStatus, Verdict};
+use curlew_client::api::{PaymentStatus, RefusalReason, Verdict};
 use curlew_formats::escape_spreadsheet_text;
 use serde::Serialize;
 use unicode_width::UnicodeWidthStr;
@@ -37,6 +37,8 @@ pub enum Cell<'a> {
     Number(f64),
     /// `true` or `false`.
     Boolean(bool),
+    /// The name that the API gives the reason.
+    Reason(RefusalReason),
     /// `null` in JSON, and empty otherwise.
     Missing,
 }
@@ -73,6 +75,12 @@ impl From<PaymentStatus> for Cell<'_> {
     }
 }
 
+impl From<RefusalReason> for Cell<'_> {
+    fn from(reason: RefusalReason) -> Self {
+        Self::Reason(reason)
+    }
+}
+
 impl From<f64> for Cell<'_> {
     fn from(number: f64) -> Self {
         Self::Number(number)
@@ -99,6 +107,7 @@ impl<'a> Cell<'a> {
             Self::Integer(integer) => integer.to_string().into(),
             Self::Number(number) => number.to_string().into(),
             Self::Boolean(boolean) => if boolean { "true" } else { "false" }.into(),
+            Self::Reason(reason) => reason.to_string().into(),
             Self::Missing => "".into(),
         }
     }

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use curlew::cluster::{Node, Role};
-use curlew_client::api::PaymentState;
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
 use curlew_protocol::ACCEPTANCE_QUORUM;
 use tokio::time::sleep;
@@ -132,7 +131,7 @@ pub async fn run_refusal(testbed: &mut Testbed) -> anyhow::Result<()> {
     sleep(BASELINE_DURATION).await;
     let stored = read_positions(testbed, &live)?;
 
-    let is_refused = |payment: &Progress| payment.state == PaymentState::Refused;
+    let is_refused = |payment: &Progress| payment.state.is_transient_refusal();
     let other_count = testbed.recorder.wait_for_payments(burst.clone(), is_refused).await;
     ensure!(other_count == 0, "{other_count} payments are not refused after {VERDICT_TIMEOUT:?}");
     let payments = testbed.recorder.list_all_payments();

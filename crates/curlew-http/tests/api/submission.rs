@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use curlew_api::{
-    MAX_PAYMENT_COUNT, PaymentRecord, PaymentResult, PaymentState, PaymentUpdate, ProblemKind, Wait,
+    MAX_PAYMENT_COUNT, PaymentRecord, PaymentResult, PaymentState, PaymentUpdate, ProblemKind,
+    RefusalReason, Wait,
 };
 use curlew_client::ClientError;
 use curlew_rules::Outcome;
@@ -58,7 +59,7 @@ async fn verdicts_arrive_in_request_order() {
     fixture.backend.accept_payments(3);
     fixture.backend.decide_payments(3);
     let expected = [
-        PaymentState::Refused,
+        PaymentState::Refused(RefusalReason::TooFewAuditors),
         build_accepted(0, Some(Outcome::PASS)),
         build_accepted(2, Some(Outcome::WellFormed { counterparty_limit: false, sanctions: true })),
         build_accepted(4, Some(Outcome::WellFormed { counterparty_limit: true, sanctions: false })),

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use curlew_api::{DayStatus, PaymentState};
+use curlew_api::{DayStatus, PaymentState, RefusalReason};
 use curlew_rules::{Account, SettlementDate};
 use serde::{Deserialize, Serialize};
 
@@ -70,8 +70,8 @@ impl Calendar {
         state: PaymentState,
         date: SettlementDate,
     ) -> PaymentState {
-        if state == PaymentState::Refused && self.is_barred(date) {
-            PaymentState::DayClosed
+        if state.is_transient_refusal() && self.is_barred(date) {
+            PaymentState::Refused(RefusalReason::DayClosed)
         } else {
             state
         }

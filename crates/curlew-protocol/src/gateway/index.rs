@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use curlew_api::PaymentState;
+use curlew_api::{PaymentState, RefusalReason};
 use curlew_crypto::Digest;
 use curlew_rules::{Currency, MemberId, PublicTerms, SettlementDate, TransactionKind};
 use serde::{Deserialize, Serialize};
@@ -168,7 +168,7 @@ impl BatchRecord {
             let (policy_version, outcome) = (self.policy_version, self.verdicts.get(index));
             PaymentState::Accepted { position, policy_version, outcome }
         } else if self.is_closed {
-            PaymentState::Refused
+            PaymentState::Refused(RefusalReason::TooFewAuditors)
         } else {
             PaymentState::Pending
         }

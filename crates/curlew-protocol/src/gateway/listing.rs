@@ -29,7 +29,7 @@ pub fn read_page(index: &Index, from: u64, limit: usize) -> io::Result<Page> {
                         outcome,
                     });
                 }
-                PaymentState::Refused | PaymentState::DayClosed => {}
+                PaymentState::Refused(_) => {}
             }
             page.next = position + 1;
         }

@@ -32,7 +32,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use curlew_api::PaymentState;
+use curlew_api::{PaymentState, RefusalReason};
 use curlew_beacon::BeaconKeyCertificate;
 use curlew_crypto::Keystore;
 use curlew_rules::MemberId;
@@ -259,9 +259,8 @@ impl Gateway {
                 if let Some(output) =
                     pipeline.handle_committed(self.follower.get_now(now_ms), output)
                 {
-                    updates.extend(
-                        output.invalid_tags.iter().map(|&tag| (tag, PaymentState::Refused)),
-                    );
+                    let refused = PaymentState::Refused(RefusalReason::PolicyChanged);
+                    updates.extend(output.invalid_tags.iter().map(|&tag| (tag, refused)));
                     if !output.invalid_tags.is_empty() {
                         self.publication_due_ms = 0;
                     }

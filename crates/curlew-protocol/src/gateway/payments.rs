@@ -1,6 +1,6 @@
 //! The admission of a member's payments, the lookup of their states, and the changes to publish.
 
-use curlew_api::PaymentState;
+use curlew_api::{PaymentState, RefusalReason};
 use foldhash::{HashMap, HashMapExt};
 
 use super::days::Calendar;
@@ -55,11 +55,11 @@ impl Payments {
                     self.pipeline.remove_payment(id_tag);
                 }
                 PaymentState::Accepted { .. } => self.statistics.verdict_count += 1,
-                PaymentState::DayClosed => {
+                PaymentState::Refused(reason) if !reason.is_transient() => {
                     self.statistics.refused_count += 1;
                     self.pipeline.remove_payment(id_tag);
                 }
-                PaymentState::Pending | PaymentState::Refused => {
+                PaymentState::Pending | PaymentState::Refused(_) => {
                     self.statistics.refused_count += 1;
                     if self.pipeline.retry_payment(id_tag) {
                         continue;
@@ -87,22 +87,23 @@ impl Gateway {
         let mut states = Vec::with_capacity(payments.len());
         let mut new_contents = HashMap::with_capacity(payments.len());
         for (index, payment) in payments.iter().enumerate() {
-            // No attempt on a closed date can be accepted any more, so its id is free.
-            let known = self.find_payment(payment.id_tag)?;
-            let (content_tag, state) =
-                match known.filter(|known| known.1 != PaymentState::DayClosed) {
-                    Some(known) if known.1 != PaymentState::Refused => known,
-                    _ if self.payments.calendar.is_barred(payment.payment.settlement_date) => {
-                        (payment.content_tag, PaymentState::DayClosed)
-                    }
-                    refused => {
-                        let content_tag = refused.map_or(payment.content_tag, |(known, _)| known);
-                        (
-                            *new_contents.entry(payment.id_tag).or_insert(content_tag),
-                            PaymentState::Pending,
-                        )
-                    }
-                };
+            // A permanent refusal frees the payment id for other content.
+            let known = self.find_payment(payment.id_tag)?.filter(|(_, state)| {
+                state.get_refusal_reason().is_none_or(RefusalReason::is_transient)
+            });
+            let (content_tag, state) = match known {
+                Some(known) if !known.1.is_transient_refusal() => known,
+                _ if self.payments.calendar.is_barred(payment.payment.settlement_date) => {
+                    (payment.content_tag, PaymentState::Refused(RefusalReason::DayClosed))
+                }
+                refused => {
+                    let content_tag = refused.map_or(payment.content_tag, |(known, _)| known);
+                    (
+                        *new_contents.entry(payment.id_tag).or_insert(content_tag),
+                        PaymentState::Pending,
+                    )
+                }
+            };
             if content_tag != payment.content_tag {
                 return Ok(Err(Rejection::Conflict(index)));
             }

@@ -1,6 +1,6 @@
 //! Acceptance and verdicts while holders or the ledger are unreachable.
 
-use curlew_api::{PaymentState, Wait};
+use curlew_api::{PaymentState, RefusalReason, Wait};
 use curlew_protocol::block::Event;
 use curlew_protocol::message::Message;
 use curlew_protocol::{AuditorId, NodeId};
@@ -73,7 +73,10 @@ fn five_reachable_holders_refuse_erase_and_never_answer() {
     let payment = submit_payment(&mut simulation, MEMBER);
     simulation.run_for(1000);
     assert_eq!(simulation.list_storing_auditors(1, 0).len(), 5);
-    assert_eq!(wait_for_state(&mut simulation, payment, Wait::Verdict), PaymentState::Refused);
+    assert_eq!(
+        wait_for_state(&mut simulation, payment, Wait::Verdict),
+        PaymentState::Refused(RefusalReason::TooFewAuditors)
+    );
     simulation.end_all_faults();
     simulation.run_for(TIMEOUT_MS);
     for &batch in simulation.batches().keys() {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use curlew_api::{PaymentState, Wait};
+use curlew_api::{PaymentState, RefusalReason, Wait};
 use curlew_crypto::Digest;
 use curlew_protocol::byzantine::{AuditorBehaviour, Behaviour, MemberBehaviour};
 use curlew_protocol::entry::{Entry, EntryBody};
@@ -74,7 +74,10 @@ fn member_cannot_pin_an_old_policy() {
 fn proof_with_the_challenges_of_an_earlier_block_is_refused() {
     let mut simulation = start_with_cheater(0, MemberBehaviour::OldChallenge);
     assert!(complete_payment(&mut simulation, MEMBER).get_outcome().is_some());
-    assert_eq!(complete_payment(&mut simulation, MEMBER), PaymentState::Refused);
+    assert_eq!(
+        complete_payment(&mut simulation, MEMBER),
+        PaymentState::Refused(RefusalReason::TooFewAuditors)
+    );
     assert_clean(simulation);
 }
 
@@ -82,7 +85,10 @@ fn proof_with_the_challenges_of_an_earlier_block_is_refused() {
 fn every_attempt_has_a_fresh_commitment() {
     let mut simulation = start_simulation(Config::new(0, 7));
     capture_frames(&mut simulation, false, |message| matches!(message, Message::Deal(_)));
-    assert_eq!(complete_payment(&mut simulation, MEMBER), PaymentState::Refused);
+    assert_eq!(
+        complete_payment(&mut simulation, MEMBER),
+        PaymentState::Refused(RefusalReason::TooFewAuditors)
+    );
     let records = simulation.batches().values().map(|batch| batch.records[0]);
     let commitments: BTreeSet<_> = records.map(|record| record.commitment.0).collect();
     assert_eq!((simulation.batches().len(), commitments.len()), (3, 3));

@@ -83,7 +83,10 @@ fn transactions_that_the_close_overtakes_are_refused_without_a_retry() {
     simulation.approve_motion(&Motion::CloseDay(settlement_date));
     simulation.run_for(1000);
     deliver_all_frames(&mut simulation);
-    assert_eq!(wait_for_state(&mut simulation, payment, Wait::Verdict), PaymentState::DayClosed);
+    assert_eq!(
+        wait_for_state(&mut simulation, payment, Wait::Verdict),
+        PaymentState::Refused(RefusalReason::DayClosed)
+    );
     simulation.run_for(5000);
     let result = simulation.submit_statement(&statement).unwrap();
     assert_eq!(result.reason, Some(RefusalReason::DayClosed));

@@ -227,12 +227,12 @@ impl Driver {
             }
             let mut tally = self.lock_tally();
             match state {
-                PaymentState::Refused if can_resubmit => {
+                PaymentState::Refused(reason) if reason.is_transient() && can_resubmit => {
                     tally.counts.resubmissions += 1;
                     refused_indices.push(index);
                     continue;
                 }
-                PaymentState::Refused | PaymentState::DayClosed => tally.counts.refused += 1,
+                PaymentState::Refused(_) => tally.counts.refused += 1,
                 _ => tally.counts.missing_verdicts += 1,
             }
             let latency = self.start.elapsed().saturating_sub(self.schedule.get_due_time(index));

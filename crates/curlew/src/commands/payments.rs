@@ -14,9 +14,10 @@ use super::statement::print_balances;
 use crate::gateways::Gateways;
 use crate::output::{Cell, Format, RowWriter, to_milliseconds};
 use crate::payment_file::{FileSummary, PaymentFile};
+use crate::refusals::RefusalCounts;
 use crate::submit::{PaymentReport, SubmitOptions, check_file, submit_file};
 
-const SUBMIT_COLUMNS: [&str; 10] = [
+const SUBMIT_COLUMNS: [&str; 11] = [
     "member",
     "payment_id",
     "status",
@@ -24,13 +25,14 @@ const SUBMIT_COLUMNS: [&str; 10] = [
     "well_formed",
     "counterparty_limit",
     "sanctions",
+    "reason",
     "policy_version",
     "accept_ms",
     "verdict_ms",
 ];
 
-/// The number of leading [`SUBMIT_COLUMNS`] that tables and CSV have.
-const SUBMIT_TABLE_COLUMN_COUNT: usize = 7;
+/// The number of leading [`SUBMIT_COLUMNS`] that CSV has. A table also has `reason`.
+const SUBMIT_CSV_COLUMN_COUNT: usize = 7;
 
 #[derive(Args)]
 pub struct SubmitArguments {
@@ -73,14 +75,15 @@ pub async fn submit_and_print(
     report_duplicates(file, &summary);
     let column_count = match format {
         Format::Json => SUBMIT_COLUMNS.len(),
-        Format::Table | Format::Csv => SUBMIT_TABLE_COLUMN_COUNT,
+        Format::Table => SUBMIT_CSV_COLUMN_COUNT + 1,
+        Format::Csv => SUBMIT_CSV_COLUMN_COUNT,
     };
     let mut writer = RowWriter::open_stdout(format, &SUBMIT_COLUMNS[..column_count])?;
-    let (mut last_position, mut late_count) = (None, 0);
+    let (mut last_position, mut refusals) = (None, RefusalCounts::default());
     let print_reports = |reports: &[PaymentReport]| {
         let result = reports.iter().try_for_each(|report| {
             last_position = report.state.get_position().or(last_position);
-            late_count += u64::from(report.state == PaymentState::DayClosed);
+            refusals.record_reason(report.state.get_refusal_reason());
             let member = &gateways.members().names()[usize::from(report.member.0)];
             writer.write_row(&build_submit_row(member, report)[..column_count])
         });
@@ -90,15 +93,13 @@ pub async fn submit_and_print(
     };
     let result = submit_file(gateways.clone(), file, summary, options, print_reports).await;
     let completion = writer.finish();
-    if late_count > 0 {
-        print_notice!("payments refused because their settlement date is closed: {late_count}");
-    }
+    refusals.print_counts("payments");
     result?;
     completion?;
     Ok(last_position)
 }
 
-fn build_submit_row<'a>(member: &'a str, report: &'a PaymentReport) -> [Cell<'a>; 10] {
+fn build_submit_row<'a>(member: &'a str, report: &'a PaymentReport) -> [Cell<'a>; 11] {
     let policy_version = match report.state {
         PaymentState::Accepted { policy_version, .. } => Some(policy_version),
         _ => None,
@@ -112,6 +113,7 @@ fn build_submit_row<'a>(member: &'a str, report: &'a PaymentReport) -> [Cell<'a>
         verdicts.well_formed.into(),
         verdicts.counterparty_limit.into(),
         verdicts.sanctions.into(),
+        report.state.get_refusal_reason().into(),
         policy_version.into(),
         report.accept_latency.map(to_milliseconds).into(),
         report.verdict_latency.map(to_milliseconds).into(),

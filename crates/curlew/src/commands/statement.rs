@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
-use curlew_client::api::{
-    MAX_STATEMENT_COUNT, PaymentStatus, RefusalReason, StatementRecord, StatementResult,
-};
+use curlew_client::api::{MAX_STATEMENT_COUNT, PaymentStatus, StatementRecord, StatementResult};
 use curlew_formats::{BALANCE_COLUMNS, BalanceFile, BalanceOptions, read_balances};
 use curlew_rules::MemberId;
 use futures::future::try_join_all;
@@ -17,8 +15,11 @@ use crate::gateways::Gateways;
 use crate::output::{Cell, Format, RowWriter};
 use crate::payment_file::{PaymentFile, fail_on_errors};
 use crate::progress;
+use crate::refusals::RefusalCounts;
 
-const RESULT_COLUMNS: [&str; 5] = ["member", "currency", "settlement_date", "status", "revision"];
+/// CSV lacks the last column.
+const RESULT_COLUMNS: [&str; 6] =
+    ["member", "currency", "settlement_date", "status", "revision", "reason"];
 
 #[derive(Subcommand)]
 pub enum StatementCommand {
@@ -51,22 +52,25 @@ pub async fn run_statement_command(
     let own_name = gateways.get_only_member().and_then(|id| gateways.members().get_name(id));
     let member = member.or(own_name.map(str::to_owned));
     let results = submit_file(&gateways, &file, member, timeout).await?;
-    let mut writer = RowWriter::open_stdout(format, &RESULT_COLUMNS)?;
+    let column_count = RESULT_COLUMNS.len() - usize::from(format == Format::Csv);
+    let mut writer = RowWriter::open_stdout(format, &RESULT_COLUMNS[..column_count])?;
+    let mut refusals = RefusalCounts::default();
     for (member, result) in &results {
         let is_accepted = result.status == PaymentStatus::Accepted;
-        writer.write_row(&[
-            gateways.members().get_name(*member).into(),
-            result.currency.to_string().as_str().into(),
-            result.settlement_date.to_string().as_str().into(),
-            result.status.into(),
-            is_accepted.then_some(u64::from(result.revision)).into(),
-        ])?;
+        writer.write_row(
+            &[
+                gateways.members().get_name(*member).into(),
+                result.currency.to_string().as_str().into(),
+                result.settlement_date.to_string().as_str().into(),
+                result.status.into(),
+                is_accepted.then_some(u64::from(result.revision)).into(),
+                result.reason.into(),
+            ][..column_count],
+        )?;
+        refusals.record_reason(result.reason);
     }
     writer.finish()?;
-    let late = results.iter().filter(|(_, result)| result.reason == Some(RefusalReason::DayClosed));
-    if let count @ 1.. = late.count() {
-        print_notice!("statements refused because their settlement date is closed: {count}");
-    }
+    refusals.print_counts("statements");
     Ok(())
 }
 

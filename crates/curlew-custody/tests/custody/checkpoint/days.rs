@@ -1,6 +1,6 @@
 //! Statements, and the closing of dates.
 
-use curlew_api::PaymentState;
+use curlew_api::{PaymentState, RefusalReason};
 use curlew_protocol::block::Event;
 use curlew_protocol::custody::Motion;
 use curlew_protocol::custody::day::{CutOffAttestation, Group};
@@ -27,7 +27,13 @@ fn is_refused(harness: &mut Harness, group: Group) -> bool {
     let index = harness.submit_payment(group, 1, 1);
     let get_state = move |harness: &Harness| harness.simulation.get_state(index);
     harness.wait_until(|harness| get_state(harness).is_some_and(|it| it != PaymentState::Pending));
-    matches!(get_state(harness), Some(PaymentState::Refused | PaymentState::DayClosed))
+    matches!(
+        get_state(harness),
+        Some(
+            PaymentState::Refused(RefusalReason::TooFewAuditors)
+                | PaymentState::Refused(RefusalReason::DayClosed)
+        )
+    )
 }
 
 #[test]

@@ -5,8 +5,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use curlew_api::{
     DailyVerdicts, DayReport, DayStatus, ExposurePage, Overview, ReauditCertificateQuery,
-    ReauditPage, ReauditRule, ReauditSummary, ReauditVerdict, TimeRange, TransactionHolders,
-    Verdict,
+    ReauditPage, ReauditRule, ReauditSummary, ReauditVerdict, RefusalReason, TimeRange,
+    TransactionHolders, Verdict,
 };
 use curlew_crypto::Hasher;
 use curlew_http::{
@@ -94,7 +94,8 @@ impl TestBackend {
     /// Refuses up to `count` pending payments.
     pub fn refuse_payments(&self, count: usize) {
         self.advance_payments(count, |state, index| {
-            (state.entries[index].state == PaymentState::Pending).then_some(PaymentState::Refused)
+            (state.entries[index].state == PaymentState::Pending)
+                .then_some(PaymentState::Refused(RefusalReason::TooFewAuditors))
         });
     }
 
@@ -132,7 +133,7 @@ impl TestBackend {
         for entry in &mut state.entries {
             entry.subscribers.clear();
             if entry.state == PaymentState::Pending {
-                entry.state = PaymentState::Refused;
+                entry.state = PaymentState::Refused(RefusalReason::TooFewAuditors);
             }
         }
     }
