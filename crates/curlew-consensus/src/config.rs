@@ -52,6 +52,9 @@ pub struct Config {
     /// The most blocks between two snapshots; the same on every node. A restart executes up to this
     /// many blocks again.
     pub snapshot_interval_blocks: u64,
+    /// Returns whether the application holds all that it keeps beside the archive. Until it does,
+    /// the node reports incomplete history and approves no epoch. It must not block.
+    pub has_derived_data: Arc<dyn Fn() -> bool + Send + Sync>,
     /// How this node deviates from the protocol.
     #[cfg(feature = "byzantine")]
     pub misbehavior: Option<crate::Misbehavior>,
@@ -76,6 +79,7 @@ impl Config {
             data_directory,
             min_block_interval: Duration::from_millis(50),
             snapshot_interval_blocks: 256,
+            has_derived_data: Arc::new(|| true),
             #[cfg(feature = "byzantine")]
             misbehavior: None,
         }

@@ -38,7 +38,8 @@ pub struct Status {
     pub height: u64,
     /// The consensus view.
     pub view: u64,
-    /// Whether every height up to `height` is in this node's archive.
+    /// Whether every height up to `height` is in this node's archive, and
+    /// [`Config::has_derived_data`](crate::Config::has_derived_data) holds.
     pub is_archive_complete: bool,
     /// Entries submitted to this node that have not been executed.
     pub mempool_entry_count: usize,
@@ -109,7 +110,7 @@ impl Handle {
             is_member: state.committee.own_index.is_some(),
             height,
             view: state.pacer.get_view(),
-            is_archive_complete: self.node.metrics.is_archive_complete.get() == 1,
+            is_archive_complete: self.node.has_complete_history(),
             mempool_entry_count: state.mempool.count_local_entries(),
         }
     }
@@ -121,6 +122,7 @@ impl Handle {
         metrics.height.set(status.height as i64);
         metrics.is_voting.set(status.is_voting.into());
         metrics.is_behind.set(status.is_behind.into());
+        metrics.is_archive_complete.set(status.is_archive_complete.into());
         metrics.epoch.set(status.epoch as i64);
         metrics.mempool_entries.set(status.mempool_entry_count as i64);
         self.node.context.encode()

@@ -9,7 +9,7 @@ use commonware_runtime::Supervisor;
 use commonware_runtime::telemetry::metrics::{Counter, Gauge, MetricsExt};
 use commonware_runtime::tokio::Context;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 
 use crate::block::{Block, HashedBlock};
 use crate::chain::{Candidate, Chain};
@@ -79,7 +79,7 @@ pub struct Node {
     pub height: watch::Sender<u64>,
     /// The latest proposal that this node voted for.
     pub proposal: watch::Sender<Option<Arc<HashedBlock>>>,
-    pub backfill_requests: Notify,
+    pub completeness: sync::Completeness,
     recent_commits: Mutex<VecDeque<Commit>>,
     failures: mpsc::Sender<ConsensusError>,
     #[cfg(feature = "byzantine")]
@@ -128,7 +128,7 @@ impl Node {
             key_message: Mutex::default(),
             beacon: OnceLock::new(),
             height: watch::Sender::new(0),
-            backfill_requests: Notify::new(),
+            completeness: sync::Completeness::new(),
             proposal: watch::Sender::new(None),
             recent_commits: Mutex::default(),
             failures,
@@ -198,6 +198,16 @@ impl Node {
         self.read_executed(chain_height, Archive::read_block)
     }
 
+    /// Blocking.
+    pub fn read_record(&self, chain_height: u64) -> io::Result<Option<(Block, Commit)>> {
+        self.read_executed(chain_height, Archive::read_record)
+    }
+
+    /// Returns whether this node holds every executed block, and all that is derived from them.
+    pub fn has_complete_history(&self) -> bool {
+        self.completeness.is_complete() && (self.config.has_derived_data)()
+    }
+
     /// Reads a record of an executed block, and has a corrupt one fetched again.
     fn read_executed<T>(
         &self,
@@ -213,7 +223,7 @@ impl Node {
         if record.is_none() {
             tracing::warn!(chain_height, "an archived record is corrupt; fetching it from a peer");
             self.archive.remove(chain_height)?;
-            self.backfill_requests.notify_one();
+            self.completeness.request_repair();
         }
         Ok(record)
     }

@@ -84,6 +84,7 @@ async fn start_node(
     });
     spawn_task(context.child("probe"), &node, |_, node| sync::run_probe(node));
     spawn_task(context.child("backfill"), &node, |_, node| sync::run_backfill(node));
+    spawn_task(context.child("scrub"), &node, |_, node| sync::run_scrub(node));
     Ok(node)
 }
 

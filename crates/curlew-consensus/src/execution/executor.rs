@@ -75,7 +75,7 @@ pub async fn run_executor(
         executor.restore_snapshot(snapshot.height, &snapshot.payload)?;
     }
     executor.replay_archive().await?;
-    executor.node.backfill_requests.notify_one();
+    executor.node.completeness.resume_repair();
     loop {
         executor.advance_to_tip().await?;
     }
@@ -132,10 +132,10 @@ impl<M: StateMachine> Executor<M> {
         };
         let Some((height, payload)) = snapshot else { return Ok(false) };
         tracing::info!(height, "installing a snapshot from peers");
-        node.metrics.is_archive_complete.set(0);
+        node.completeness.suspend_repair();
         self.restore_snapshot(height, &payload)?;
         node.metrics.installed_snapshots.inc();
-        node.backfill_requests.notify_one();
+        node.completeness.resume_repair();
         self.writer.write_snapshot(&node, height, payload).await?;
         Ok(true)
     }

@@ -102,8 +102,7 @@ impl Membership {
             return;
         };
         // The current nodes may all leave, so the approving quorum must hold the history.
-        let own_approval =
-            resharing.create_approval().filter(|_| node.metrics.is_archive_complete.get() == 1);
+        let own_approval = resharing.create_approval().filter(|_| node.has_complete_history());
         own_approval.iter().for_each(|approval| node.senders.approvals.broadcast(approval));
         let approvals: Vec<_> = node.approvals.lock().values().cloned().collect();
         let message = resharing.create_message(approvals.into_iter().chain(own_approval));

@@ -17,7 +17,7 @@ use zstd::bulk::Compressor;
 
 use super::log::{Location, Log};
 use super::{ignore_missing, open_or_create, sync_parent};
-use crate::block::Block;
+use crate::block::{Block, HashedBlock};
 use crate::codec;
 
 const INDEX_ENTRY_BYTES: u64 = 16;
@@ -60,6 +60,14 @@ impl Commit {
 pub struct Record {
     pub block: Block,
     pub commit: Option<Commit>,
+}
+
+impl Record {
+    /// Returns the size of the entries and the result.
+    pub fn count_payload_bytes(&self) -> usize {
+        let certification = self.commit.as_ref().and_then(|commit| commit.certification.as_ref());
+        self.block.count_entry_bytes() + certification.map_or(0, |it| it.result.len())
+    }
 }
 
 pub struct Archive {
@@ -150,17 +158,32 @@ impl Archive {
         Ok(commit.filter(|commit| commit.height == height))
     }
 
+    /// Returns `None` unless `height` has an intact commit and the block that the commit names.
+    pub fn read_record(&self, height: u64) -> io::Result<Option<(Block, Commit)>> {
+        let Some(commit) = self.read_commit(height)? else { return Ok(None) };
+        let block = self.read_block(height)?.map(HashedBlock::new);
+        Ok(block.filter(|it| it.digest == commit.block_digest).map(|it| (it.block, commit)))
+    }
+
     /// Marks `height` as missing.
     pub fn remove(&self, height: u64) -> io::Result<()> {
-        self.write_index_entry(height, Default::default())
+        match self.contains(height)? {
+            true => self.write_index_entry(height, Default::default()),
+            false => Ok(()),
+        }
     }
 
     pub fn contains(&self, height: u64) -> io::Result<bool> {
         Ok(self.read_index_entry(height)? != [Location::default(); 2])
     }
 
-    /// Returns the highest height in `1..end_height` that is not indexed.
+    /// Returns the highest height in `1..end_height` that is not indexed, or whose segment is
+    /// absent or truncated.
     pub fn find_missing_height(&self, mut end_height: u64) -> io::Result<Option<u64>> {
+        let extent = self.log.read_extent()?;
+        let is_missing = |entry: &[u8; INDEX_ENTRY_BYTES as usize]| {
+            !entry.as_chunks().0.iter().all(|&bytes| extent.contains(Location::from_bytes(bytes)))
+        };
         while end_height > 1 {
             let start_height = end_height.saturating_sub(SCAN_ENTRY_COUNT).max(1);
             let mut entries =
@@ -171,7 +194,7 @@ impl Archive {
             {
                 return Ok(Some(end_height - 1));
             }
-            if let Some(index) = entries.iter().rposition(|entry| entry.iter().all(|&b| b == 0)) {
+            if let Some(index) = entries.iter().rposition(is_missing) {
                 return Ok(Some(start_height + index as u64));
             }
             end_height = start_height;
@@ -242,5 +265,8 @@ mod tests {
         assert_eq!(archive.read_commit(20).unwrap(), Some(create_history(20).1));
         assert_eq!(archive.read_block(19).unwrap(), None);
         assert_eq!(archive.read_block(u64::MAX).unwrap(), None);
+        assert_eq!(archive.read_record(20).unwrap(), None, "the commit names another block");
+        std::fs::remove_file(directory.path().join("000000000001")).unwrap();
+        assert_eq!(archive.find_missing_height(10).unwrap(), Some(9));
     }
 }

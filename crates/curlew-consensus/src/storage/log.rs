@@ -3,6 +3,7 @@
 //! Each process start opens a new segment, so a torn tail is never appended to or truncated, and a
 //! location never refers to two different records.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -33,6 +34,16 @@ impl Location {
     pub fn from_bytes(bytes: [u8; 8]) -> Self {
         let value = u64::from_le_bytes(bytes);
         Self { segment: (value >> 32) as u32, offset: value as u32 }
+    }
+}
+
+/// The length of each segment file, by its number.
+pub struct Extent(BTreeMap<u64, u64>);
+
+impl Extent {
+    pub fn contains(&self, location: Location) -> bool {
+        let length = self.0.get(&location.segment.into());
+        length.is_some_and(|&length| u64::from(location.offset) < length)
     }
 }
 
@@ -80,6 +91,13 @@ impl Log {
         self.writer.lock().end
     }
 
+    pub fn read_extent(&self) -> io::Result<Extent> {
+        let read_length =
+            |number| Ok((number, get_numbered_path(&self.directory, number).metadata()?.len()));
+        let lengths = list_numbered_files(&self.directory)?.into_iter().map(read_length);
+        lengths.collect::<io::Result<_>>().map(Extent)
+    }
+
     pub fn append(&self, payload: &[u8]) -> io::Result<Location> {
         let frame = encode_frame(payload)?;
         let mut writer = self.writer.lock();
@@ -109,6 +127,9 @@ impl Log {
 
     /// Returns `None` if the record is absent or fails its checksum.
     pub fn read(&self, location: Location) -> io::Result<Option<Vec<u8>>> {
+        if location == Location::default() {
+            return Ok(None);
+        }
         let path = get_numbered_path(&self.directory, location.segment.into());
         match ignore_missing(File::open(path))? {
             Some(file) => read_frame(&file, location.offset),

@@ -1,76 +1,161 @@
 //! Fills the gaps that a snapshot or a corrupt record leaves in the archive, newest first.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use curlew_crypto::Digest;
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
 
-use super::{MAX_RESPONSE_ITEMS, Request, Response};
+use super::{MAX_HISTORY_REQUESTS, MAX_RESPONSE_ITEMS, Request, Response, TARGET_RESPONSE_BYTES};
 use crate::ConsensusError;
 use crate::block::{Block, HashedBlock};
 use crate::node::Node;
-use crate::storage::{Commit, run_blocking};
+use crate::storage::{Commit, Record, run_blocking};
 
 /// A gap that no peer can fill is retried after the others.
-const GAP_TIMEOUT: Duration = Duration::from_secs(5);
+const GAP_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Longer than a response takes on a slow link, which a second copy would slow further.
+const HEDGE_DELAY: Duration = Duration::from_millis(750);
+/// A longer run of missing heights is filled as several gaps.
+const MAX_GAP_LENGTH: u64 = 1 << 16;
+/// How much longer than the fastest one a request may take. Consensus waits in the same queues.
+const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(50);
 
+/// Consecutive heights whose records are missing or corrupt.
 struct Gap {
-    height: u64,
-    lowest_height: u64,
-    /// The digest of the commit at `height`, or `None` while the next commit is missing too.
+    heights: Range<u64>,
+    /// The digest of the highest missing commit, or `None` until a later block is executed.
     commit_digest: Option<Digest>,
+}
+
+/// How many requests to keep in flight, and for how many heights each.
+struct Window {
+    request_count: usize,
+    range_length: u64,
+    min_latency: Duration,
+}
+
+impl Window {
+    fn new() -> Self {
+        let range_length = MAX_RESPONSE_ITEMS as u64;
+        Self { request_count: 1, range_length, min_latency: Duration::MAX }
+    }
+
+    fn handle_response(&mut self, latency: Duration, records: &[Record]) {
+        self.min_latency = self.min_latency.min(latency);
+        self.request_count = match latency - self.min_latency <= MAX_QUEUEING_DELAY {
+            true => (self.request_count + 1).min(MAX_HISTORY_REQUESTS),
+            false => self.request_count.div_ceil(2),
+        };
+        let byte_count: usize = records.iter().map(Record::count_payload_bytes).sum();
+        let record_count = TARGET_RESPONSE_BYTES * records.len() / byte_count.max(1);
+        self.range_length = record_count.clamp(1, MAX_RESPONSE_ITEMS) as u64;
+    }
 }
 
 pub async fn run_backfill(node: Arc<Node>) -> Result<(), ConsensusError> {
     loop {
-        node.backfill_requests.notified().await;
+        node.completeness.start_repair().await;
         let (mut end_height, mut is_complete) = (node.chain.get_executed_height() + 1, true);
         loop {
             let task_node = node.clone();
             let Some(gap) = run_blocking(move || find_gap(&task_node, end_height)).await? else {
                 break;
             };
-            match fill_gap(&node, &gap).await? {
-                Some(lowest_height) => end_height = lowest_height,
-                None => (end_height, is_complete) = (gap.lowest_height, false),
-            }
+            end_height = gap.heights.start;
+            is_complete &= fill_gap(&node, gap).await?;
         }
-        node.metrics.is_archive_complete.set(is_complete.into());
-        if !is_complete {
+        if is_complete {
+            node.completeness.finish_repair();
+        } else {
             tokio::time::sleep(RETRY_DELAY).await;
-            node.backfill_requests.notify_one();
+            node.completeness.request_repair();
         }
     }
 }
 
+/// Returns the gap around the highest missing height below `end_height`. Corruption seldom ends at
+/// the one record that was read, so the gap extends to the next intact record on either side.
 fn find_gap(node: &Node, end_height: u64) -> io::Result<Option<Gap>> {
     let Some(height) = node.archive.find_missing_height(end_height)? else { return Ok(None) };
-    node.metrics.is_archive_complete.set(0);
-    let mut lowest_height = height;
-    while lowest_height > 1
-        && height - lowest_height < MAX_RESPONSE_ITEMS as u64
-        && !node.archive.contains(lowest_height - 1)?
-    {
-        lowest_height -= 1;
+    let read_or_remove = |height| match node.archive.read_record(height)? {
+        Some((_, commit)) => Ok(Some(commit)),
+        None => node.archive.remove(height).map(|()| None),
+    };
+    let (mut heights, mut commit_digest) = (height..height + 1, None);
+    while commit_digest.is_none() && heights.end <= node.chain.get_executed_height() {
+        commit_digest = read_or_remove(heights.end)?.map(|commit| commit.previous);
+        heights.end += u64::from(commit_digest.is_none());
     }
-    let commit_digest = node.read_commit(height + 1)?.map(|commit| commit.previous);
-    Ok(Some(Gap { height, lowest_height, commit_digest }))
+    // At the limit, the removed height below the gap starts the next one.
+    while heights.start > 1
+        && read_or_remove(heights.start - 1)?.is_none()
+        && height - heights.start < MAX_GAP_LENGTH
+    {
+        heights.start -= 1;
+    }
+    Ok(Some(Gap { heights, commit_digest }))
 }
 
-/// Fills the top of `gap` and returns the lowest height that was filled.
-async fn fill_gap(node: &Arc<Node>, gap: &Gap) -> io::Result<Option<u64>> {
-    let Some(commit_digest) = gap.commit_digest else { return Ok(None) };
-    let started_at = Instant::now();
-    let request = Request::History { height: gap.height, lowest_height: gap.lowest_height };
-    let fetch = node.fetch(request, |response| verify_history(response, commit_digest));
-    let Ok(history) = tokio::time::timeout(GAP_TIMEOUT, fetch).await else { return Ok(None) };
-    let (lowest_height, node) = (gap.height + 1 - history.len() as u64, node.clone());
-    run_blocking(move || node.archive.insert_history(&history)).await?;
-    // Working half of the time leaves the disk and the peer to consensus.
-    tokio::time::sleep(started_at.elapsed()).await;
-    Ok(Some(lowest_height))
+/// Fills `gap` from the top, and returns whether the peers had all of it.
+///
+/// Only the range above it authenticates a range. Ranges are requested ahead of that, and whatever
+/// such a response lacks or falsifies is requested again with the digest at hand.
+async fn fill_gap(node: &Arc<Node>, gap: Gap) -> io::Result<bool> {
+    let Gap { heights: mut unrequested, commit_digest: Some(mut commit_digest) } = gap else {
+        return Ok(false);
+    };
+    tracing::info!(chain_heights = ?unrequested, "fetching archive records from peers");
+    let (mut window, mut requests) = (Window::new(), FuturesOrdered::new());
+    loop {
+        while requests.len() < window.request_count && !unrequested.is_empty() {
+            let start = unrequested.end.saturating_sub(window.range_length).max(unrequested.start);
+            let range = start..std::mem::replace(&mut unrequested.end, start);
+            requests.push_back(async move {
+                let started_at = Instant::now();
+                let records = fetch_range(node, &range, |response| match response {
+                    Response::Records(records) if !records.is_empty() => Some(records),
+                    _ => None,
+                });
+                (records.await, started_at.elapsed(), range)
+            });
+        }
+        let Some((records, latency, mut range)) = requests.next().await else { return Ok(true) };
+        let Some(records) = records else { return Ok(false) };
+        window.handle_response(latency, &records);
+        let verify = move || Ok(verify_history(Response::Records(records), commit_digest));
+        let mut prefetched = run_blocking(verify).await?;
+        while !range.is_empty() {
+            let history = match prefetched.take() {
+                Some(history) => Some(history),
+                None => fetch_range(node, &range, |it| verify_history(it, commit_digest)).await,
+            };
+            let Some(mut history) = history else { return Ok(false) };
+            history.retain(|(_, commit)| range.contains(&commit.height));
+            let (_, lowest) = history.last().expect("the first commit is the highest of `range`");
+            (range.end, commit_digest) = (lowest.height, lowest.previous);
+            let node = node.clone();
+            run_blocking(move || node.archive.insert_history(&history)).await?;
+        }
+    }
+}
+
+async fn fetch_range<T>(
+    node: &Node,
+    range: &Range<u64>,
+    validate: impl Fn(Response) -> Option<T>,
+) -> Option<T> {
+    let request = Request::History { height: range.end - 1, lowest_height: range.start };
+    let fetch = node.fetch_with_hedge_delay(request, HEDGE_DELAY, validate);
+    let output = tokio::time::timeout(GAP_TIMEOUT, fetch).await.ok();
+    if output.is_none() {
+        tracing::warn!(chain_heights = ?range, "no peer has sent the missing archive records");
+    }
+    output
 }
 
 /// Returns the records of `response` if their commits are a hash chain from `commit_digest`.
@@ -91,7 +176,19 @@ fn verify_history(response: Response, mut commit_digest: Digest) -> Option<Vec<(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::storage::{Certification, Record};
+    use crate::storage::Certification;
+
+    #[test]
+    fn window_grows_at_any_distance_and_shrinks_with_queueing() {
+        let entries = vec![vec![0; TARGET_RESPONSE_BYTES / 10].into()];
+        let block = Block { entries, ..Block::create_genesis(Digest([0; 32])) };
+        let (mut window, records) = (Window::new(), [Record { block, commit: None }]);
+        let round_trip = Duration::from_millis(300);
+        (0..10).for_each(|_| window.handle_response(round_trip, &records));
+        assert_eq!((window.request_count, window.range_length), (MAX_HISTORY_REQUESTS, 10));
+        window.handle_response(round_trip + 2 * MAX_QUEUEING_DELAY, &records);
+        assert_eq!(window.request_count, MAX_HISTORY_REQUESTS / 2);
+    }
 
     #[test]
     fn history_with_a_changed_block_or_result_is_rejected() {

@@ -80,6 +80,16 @@ impl Node {
 
     /// Asks one peer after another, without end, until `validate` accepts a response.
     pub async fn fetch<T>(&self, request: Request, validate: impl Fn(Response) -> Option<T>) -> T {
+        self.fetch_with_hedge_delay(request, HEDGE_DELAY, validate).await
+    }
+
+    /// Like [`Self::fetch`], and gives each peer `hedge_delay` before it asks the next as well.
+    pub async fn fetch_with_hedge_delay<T>(
+        &self,
+        request: Request,
+        hedge_delay: Duration,
+        validate: impl Fn(Response) -> Option<T>,
+    ) -> T {
         let mut requests = FuturesUnordered::new();
         let first_peer = self.client.preferred_peer.load(Ordering::Relaxed);
         for attempt in 0.. {
@@ -92,7 +102,7 @@ impl Node {
             let response = self.send_request(peers[peer].clone(), request.clone());
             requests.push(async move { (peer, response.await) });
             // A refusal leads straight to the next peer only in the first pass over them.
-            let mut hedge = std::pin::pin!(tokio::time::sleep(HEDGE_DELAY));
+            let mut hedge = std::pin::pin!(tokio::time::sleep(hedge_delay));
             loop {
                 tokio::select! {
                     Some((responder, response)) = requests.next() => {

@@ -3,7 +3,9 @@
 mod backfill;
 mod blocks;
 mod client;
+mod completeness;
 mod probe;
+mod scrub;
 mod server;
 mod snapshot;
 
@@ -11,9 +13,11 @@ pub use backfill::run_backfill;
 pub use blocks::obtain_block;
 use bytes::Bytes;
 pub use client::{Client, receive_responses};
+pub use completeness::Completeness;
 use curlew_beacon::BeaconSignature;
 use curlew_crypto::Digest;
 pub use probe::{Reports, run_probe};
+pub use scrub::run_scrub;
 use serde::{Deserialize, Serialize};
 pub use server::serve_requests;
 pub use snapshot::download_snapshot;
@@ -23,6 +27,8 @@ use crate::handover::Handover;
 use crate::ordering::PeerStatus;
 use crate::storage::{Record, SnapshotInfo};
 
+/// The most requests that backfill has in flight.
+const MAX_HISTORY_REQUESTS: usize = 6;
 const MAX_RESPONSE_ITEMS: usize = 128;
 /// A response stops growing at this size.
 const TARGET_RESPONSE_BYTES: usize = 1 << 20;

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use curlew_crypto::Digest;
 use tokio::sync::Semaphore;
 
-use super::{Envelope, MAX_RESPONSE_ITEMS, Request, Response, TARGET_RESPONSE_BYTES};
+use super::{
+    Envelope, MAX_HISTORY_REQUESTS, MAX_RESPONSE_ITEMS, Request, Response, TARGET_RESPONSE_BYTES,
+};
 use crate::ConsensusError;
 use crate::block::HashedBlock;
 use crate::network::{PeerKey, Receiver};
@@ -15,7 +17,7 @@ use crate::node::Node;
 use crate::storage::Record;
 
 /// Further requests from the same peer are dropped.
-const MAX_CONCURRENT_REQUESTS: usize = 4;
+const MAX_CONCURRENT_REQUESTS: usize = MAX_HISTORY_REQUESTS + 2;
 
 pub async fn serve_requests(
     node: Arc<Node>,
@@ -67,7 +69,7 @@ fn create_response(node: &Node, peer: &PeerKey, request: Request) -> io::Result<
             })?
         }
         Request::History { mut height, lowest_height } => collect_records(lowest_height, || {
-            let pair = node.read_block(height)?.zip(node.read_commit(height)?);
+            let pair = node.read_record(height)?;
             height = height.saturating_sub(1);
             Ok(pair.map(|(block, commit)| Record { block, commit: Some(commit) }))
         })?,
@@ -99,9 +101,7 @@ fn collect_records(
         && byte_count < TARGET_RESPONSE_BYTES
         && let Some(record) = read_next()?
     {
-        let certification = record.commit.as_ref().and_then(|commit| commit.certification.as_ref());
-        byte_count +=
-            record.block.count_entry_bytes() + certification.map_or(0, |c| c.result.len());
+        byte_count += record.count_payload_bytes();
         let is_last = record.block.header.height <= lowest_height;
         records.push(record);
         if is_last {

@@ -19,6 +19,7 @@ pub fn list_trials() -> Vec<Trial> {
         lost_disk_never_votes_in_a_view_that_it_may_have_voted_in,
         old_disk_is_detected_after_every_node_restarts,
         torn_and_corrupt_files_are_repaired,
+        corrupt_run_that_nobody_reads_is_repaired_as_one_gap,
         data_directory_of_another_node_is_refused,
         ; ignored:
         certified_blocks_survive_power_loss_of_every_node,
@@ -127,6 +128,32 @@ fn torn_and_corrupt_files_are_repaired() {
     cluster.kill([3]);
     cluster.commit_entries(0, 3);
     cluster.assert_no_equivocation();
+}
+
+fn corrupt_run_that_nobody_reads_is_repaired_as_one_gap() {
+    let mut cluster = create_snapshotting_cluster();
+    cluster.specifications.iter_mut().for_each(|node| node.min_block_interval_ms = 1);
+    let mut cluster = start_all(cluster);
+    // The run needs several responses.
+    cluster.entry_bytes = 200_000;
+    cluster.commit_entries(0, 100);
+    cluster.assert_complete_history([0]);
+    cluster.kill([0]);
+    let log_length = cluster.read_log(0).len();
+    let path = cluster.get_data_directory(0).join("archive/000000000001");
+    let length = path.metadata().unwrap().len();
+    open_for_writing(&path).write_all_at(&vec![0xa5; length as usize / 2], length / 8).unwrap();
+
+    cluster.start([0]);
+    let count_log_lines =
+        |cluster: &Cluster, text| cluster.read_log(0)[log_length..].matches(text).count();
+    cluster.wait_until("the scrub has found and repaired a record", |cluster| {
+        count_log_lines(cluster, "record is corrupt") > 0
+            && count_log_lines(cluster, "fetching archive records") > 0
+            && cluster.get_status(0).is_archive_complete
+    });
+    cluster.kill(1..4);
+    assert!(cluster.history.len() <= cluster.read_history(0, 1));
 }
 
 fn data_directory_of_another_node_is_refused() {
