@@ -5,9 +5,9 @@
 
 mod certified;
 
-use curlew_crypto::Digest;
 use curlew_crypto::bounded::{deserialize_bounded, deserialize_nested};
 use curlew_crypto::merkle::MerkleTree;
+use curlew_crypto::{COMMITTEE_SIZE, Digest};
 use curlew_rules::MemberId;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -17,6 +17,7 @@ use crate::custody::CustodyEvent;
 use crate::entry::{SessionOpening, TransactionRecord};
 use crate::genesis::MAX_AUDITOR_COUNT;
 use crate::roster::RosterId;
+use crate::substitution::SeatMap;
 use crate::{AuditorId, IndexSet, Outcomes};
 
 /// The most events and missing holders in one result. A follower decodes a result before it can
@@ -100,12 +101,18 @@ impl Batch {
 
     /// Whether `records` are the transactions of this batch.
     pub fn matches_records(&self, records: &[TransactionRecord]) -> bool {
-        TransactionRecord::build_tree(records).root() == self.commitment_root
-            && TransactionRecord::hash_tags(records) == self.tags_digest
+        self.verify_records(records).is_some()
+    }
+
+    /// Returns the tree of the commitments if `records` are the transactions of this batch.
+    pub(crate) fn verify_records(&self, records: &[TransactionRecord]) -> Option<MerkleTree> {
+        let tree = TransactionRecord::build_tree(records);
+        let has_tags = TransactionRecord::hash_tags(records) == self.tags_digest;
+        (has_tags && tree.root() == self.commitment_root).then_some(tree)
     }
 }
 
-/// Transactions that 6 holders have acknowledged under one proof root.
+/// Transactions whose seats were verified under one proof root, at least 6 of them by their holders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Acceptance {
@@ -162,6 +169,14 @@ pub enum Event {
     },
     /// Something happened to stored shares.
     Custody(Box<CustodyEvent>),
+    /// Transactions have had exactly 6 acknowledgements since an earlier block, and need a
+    /// [substitute](crate::substitution) for the seventh seat.
+    LateSeats {
+        /// The batch.
+        batch: u64,
+        /// The seat that each of those transactions lacks.
+        seats: SeatMap,
+    },
 }
 
 impl Event {
@@ -197,6 +212,7 @@ pub struct BlockResult {
 fn deserialize_events<'de, D: Deserializer<'de>>(source: D) -> Result<Vec<Event>, D::Error> {
     deserialize_nested(source, MAX_RESULT_ITEM_COUNT, |event| match event {
         Event::Closed { missing, .. } => missing.len(),
+        Event::LateSeats { .. } => COMMITTEE_SIZE,
         _ => 0,
     })
 }

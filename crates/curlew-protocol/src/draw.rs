@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::genesis::MAX_FIRM_COUNT;
 use crate::roster::Status;
+use crate::substitution::MIN_SUBSTITUTION_FIRM_COUNT;
 use crate::{AuditorId, Network};
 
 const DRAW_BATCH_SIZE: usize = 64;
@@ -47,6 +48,8 @@ impl Committee {
 pub struct Draw {
     beacon: Digest,
     candidates_by_firm: Vec<Vec<AuditorId>>,
+    /// The firms with an active auditor, suspended or not.
+    firm_count: usize,
 }
 
 impl Draw {
@@ -59,17 +62,20 @@ impl Draw {
             if suspended.binary_search(&id).is_ok() { ineligible } else { eligible }.push(id);
         }
         firms.retain(|(eligible, ineligible)| !eligible.is_empty() || !ineligible.is_empty());
+        let firm_count = firms.len();
         // A committee always has 7 firms: wholly suspended ones fill in when too few remain.
         let eligible_firm_count = firms.iter().filter(|firm| !firm.0.is_empty()).count();
-        let mut substitutes = eligible_firm_count..COMMITTEE_SIZE;
+        let mut vacancies = eligible_firm_count..COMMITTEE_SIZE;
         let candidates_by_firm = firms.into_iter().filter_map(|(eligible, ineligible)| {
-            if eligible.is_empty() {
-                substitutes.next().map(|_| ineligible)
-            } else {
-                Some(eligible)
-            }
+            if eligible.is_empty() { vacancies.next().map(|_| ineligible) } else { Some(eligible) }
         });
-        Self { beacon, candidates_by_firm: candidates_by_firm.collect() }
+        Self { beacon, candidates_by_firm: candidates_by_firm.collect(), firm_count }
+    }
+
+    /// Whether a transaction needs all 7 seats verified. Suspensions do not change that, or
+    /// accomplices could lower the requirement by staying silent.
+    pub(crate) fn requires_seven_verifiers(&self) -> bool {
+        self.firm_count >= MIN_SUBSTITUTION_FIRM_COUNT
     }
 
     /// Returns the committee of the transaction at `position`.

@@ -10,6 +10,7 @@ use crate::block::PolicyId;
 use crate::custody::day::CutOffAttestation;
 use crate::custody::{Approval, DiskReport, Post};
 use crate::report::Report;
+use crate::substitution::SubstituteReport;
 use crate::{FirmId, IndexSet, Network, NodeId, codec};
 
 /// The most transactions in one submission.
@@ -147,6 +148,8 @@ pub enum EntryBody {
     CutOff(CutOffAttestation),
     /// From an auditor.
     DiskReport(DiskReport),
+    /// From an auditor.
+    SubstituteReport(SubstituteReport),
 }
 
 impl EntryBody {
@@ -158,6 +161,7 @@ impl EntryBody {
             Self::Report(report) => NodeId::Auditor(report.auditor),
             Self::PolicyProposal(proposal) => NodeId::Operator(proposal.firm),
             Self::DiskReport(report) => NodeId::Auditor(report.auditor),
+            Self::SubstituteReport(report) => NodeId::Auditor(report.auditor),
             Self::Post(post) => NodeId::Auditor(post.auditor),
             Self::Approval(approval) => NodeId::Operator(approval.firm),
             Self::CutOff(attestation) => NodeId::Ledger(attestation.firm),
@@ -172,6 +176,7 @@ impl EntryBody {
     fn compute_digest(&self, network: &Network) -> Digest {
         match self {
             Self::Report(report) => report.compute_digest(network),
+            Self::SubstituteReport(report) => report.compute_digest(network),
             _ => codec::hash("entry", &(network.id(), self)),
         }
     }

@@ -319,6 +319,12 @@ impl Follower {
         self.last_block_ms.is_some_and(|block_ms| self.is_synchronized(block_ms))
     }
 
+    /// Whether blocks were skipped before one that [`Self::poll_block`] has yet to return.
+    pub(crate) fn has_queued_gap(&self) -> bool {
+        // Nothing is skipped while a block is queued, so only the first can follow a gap.
+        self.queue.front().is_some_and(|next| next.follows_gap)
+    }
+
     pub(crate) fn is_lagging(&self) -> bool {
         self.backlog_count > Subscription::MAX_REPLAY_COUNT
     }

@@ -27,6 +27,7 @@ mod pacing;
 pub mod report;
 pub mod roster;
 mod roster_tracker;
+pub mod substitution;
 
 pub use certificate::{Certificate, CertificateError};
 pub use draw::{Committee, Draw};
@@ -34,5 +35,5 @@ pub use genesis::{AuditorId, FirmId, Genesis};
 pub use index_set::{IndexSet, MAX_BATCH_SIZE, Outcomes};
 pub use network::{Network, NodeId};
 
-/// The number of holders whose acknowledgements make a transaction accepted.
+/// The number of holders whose acknowledgements an accepted transaction needs.
 pub const ACCEPTANCE_QUORUM: usize = 6;

@@ -16,6 +16,7 @@ use crate::evidence::Evidence;
 use crate::genesis::MAX_AUDITOR_COUNT;
 use crate::report::SignedVote;
 use crate::roster::RosterChanges;
+use crate::substitution::SeatMap;
 use crate::{AuditorId, Committee, FirmId, IndexSet, Network, NodeId, codec};
 
 /// A message, borrowing its bulk data from the frame that it was decoded from.
@@ -56,6 +57,8 @@ pub enum Message<'a> {
     },
     /// From a gateway to an auditor: its shares of one batch.
     Deal(#[serde(borrow)] Deal<'a>),
+    /// From a gateway to a substitute: the shares of one batch for the named seats.
+    SubstituteDeal(SeatMap, #[serde(borrow)] Deal<'a>),
     /// From a gateway to an auditor that may be cut off from the ledger: an acceptance.
     Acceptance(Box<CertifiedEvent>),
     /// Between auditors: answers of the sender's firm for accepted transactions of the recipient.

@@ -181,7 +181,10 @@ impl Simulation {
         let machine = node.machine.as_mut().expect("only a running process gets input");
         match input {
             Input::Connection(peer, is_connected) => machine.handle_connection(peer, is_connected),
-            Input::Frame(peer, frame) => machine.handle_frame(now_ms, peer, &frame),
+            Input::Frame(peer, frame) => {
+                node.filter.iter().for_each(|filter| filter.observe_frame(&frame));
+                machine.handle_frame(now_ms, peer, &frame);
+            }
             Input::DiskSynced => {
                 for (batch, command) in node.unsynced_commands.drain(..) {
                     if matches!(command, StoreCommand::Put(_)) {

@@ -77,7 +77,10 @@ async fn drive_auditor(
                     match event {
                         Event::Connected(peer) => auditor.handle_connection(peer, true),
                         Event::Disconnected(peer) => auditor.handle_connection(peer, false),
-                        Event::Message(peer, frame) => auditor.handle_frame(clock.now_ms(), peer, &frame),
+                        Event::Message(peer, frame) => {
+                            hooks.observe_frame(&frame);
+                            auditor.handle_frame(clock.now_ms(), peer, &frame);
+                        }
                     }
                 }
             }
@@ -136,6 +139,11 @@ fn describe_status(auditor: &Auditor, now_ms: u64) -> NodeStatus {
             "verified_shares",
             "Shares that passed verification",
             statistics.verified_share_count,
+        ),
+        Sample::counter(
+            "attested_shares",
+            "Shares that passed verification as a substitute for a late holder",
+            statistics.attested_share_count,
         ),
         Sample::counter(
             "evaluations",

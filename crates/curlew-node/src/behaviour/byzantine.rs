@@ -87,6 +87,12 @@ impl Hooks {
         Ok(hooks)
     }
 
+    pub(crate) fn observe_frame(&self, frame: &Bytes) {
+        if let Fault::Auditor(faulty) = &*self.fault.borrow() {
+            faulty.observe_frame(frame);
+        }
+    }
+
     pub(crate) fn filter_frames(&self, frames: Vec<(NodeId, Bytes)>) -> Vec<(NodeId, Bytes)> {
         match &*self.fault.borrow() {
             Fault::Auditor(faulty) => faulty.filter_frames(frames),

@@ -19,6 +19,8 @@ impl Hooks {
         Ok(Self(identity.clone()))
     }
 
+    pub(crate) fn observe_frame(&self, _frame: &Bytes) {}
+
     pub(crate) fn filter_frames(&self, frames: Vec<(NodeId, Bytes)>) -> Vec<(NodeId, Bytes)> {
         frames
     }

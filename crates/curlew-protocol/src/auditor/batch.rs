@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use super::shares::{BlockContext, ShareSet};
+use super::substitute::Substitution;
 use crate::block::{Acceptance, Batch};
 use crate::pacing::{Now, Timeout};
 use crate::report::{Acknowledgement, Vote};
+use crate::substitution::Attestation;
 use crate::{AuditorId, IndexSet, Outcomes};
 
 /// The delay before the first retransmission; it doubles up to [`MAX_RETRY_INTERVAL_MS`].
@@ -14,8 +16,11 @@ const MAX_RETRY_INTERVAL_MS: u64 = 4000;
 
 #[derive(Default)]
 pub(super) struct TrackedBatch {
-    /// Present until the one deal that the auditor considers has arrived.
-    pub(super) expected: Option<(Batch, Arc<BlockContext>)>,
+    /// What deals are verified with, from the ordering until the batch closes.
+    pub(super) ordering: Option<(Batch, Arc<BlockContext>)>,
+    /// Whether the one deal that the auditor considers as a holder has arrived.
+    pub(super) has_deal: bool,
+    pub(super) substitution: Substitution,
     pub(super) shares: Option<ShareSet>,
     pub(super) is_durable: bool,
     pub(super) acceptance: Option<Acceptance>,
@@ -33,12 +38,8 @@ pub(super) struct TrackedBatch {
 }
 
 impl TrackedBatch {
-    pub(super) fn await_deal(batch: Batch, context: Arc<BlockContext>) -> Self {
-        Self { expected: Some((batch, context)), ..Self::default() }
-    }
-
     pub(super) fn recover(shares: ShareSet) -> Self {
-        Self { shares: Some(shares), is_durable: true, ..Self::default() }
+        Self { shares: Some(shares), has_deal: true, is_durable: true, ..Self::default() }
     }
 
     /// The held transactions that were accepted under the proof root that this auditor verified.
@@ -88,9 +89,17 @@ impl TrackedBatch {
         self.vote_retry.interval_ms > MIN_RETRY_INTERVAL_MS
     }
 
-    /// Returns whether it is time to send the acknowledgement again.
+    /// Returns the attestation of the shares verified as a substitute, while the ledger needs it.
+    pub(super) fn get_attestation(&self) -> Option<&Attestation> {
+        let accepted = self.acceptance.map(|acceptance| acceptance.indices).unwrap_or_default();
+        let attestation = self.substitution.attestation.as_ref();
+        attestation.filter(|it| !self.is_closed && !(it.seats.indices() - accepted).is_empty())
+    }
+
+    /// Returns whether it is time to send the acknowledgement and the attestation again.
     pub(super) fn start_acknowledgement_retry(&mut self, now: Now) -> bool {
-        self.shares.is_some() && !self.is_closed && self.acknowledgement_retry.poll_expiry(now)
+        let has_verified = self.shares.is_some() || self.get_attestation().is_some();
+        has_verified && !self.is_closed && self.acknowledgement_retry.poll_expiry(now)
     }
 
     /// Returns whether it is time to ask for missing answers and to vote again. This timer starts at

@@ -6,9 +6,9 @@ use curlew_crypto::COMMITTEE_SIZE;
 use curlew_rules::MemberId;
 use tracing::warn;
 
-use super::shares::ShareSet;
-use super::{Auditor, StoreCommand};
-use crate::block::Event;
+use super::shares::{DealError, ShareSet};
+use super::{Auditor, AuditorStatistics, StoreCommand};
+use crate::block::{Batch, Event};
 use crate::message::Deal;
 use crate::{Network, NodeId};
 
@@ -93,25 +93,42 @@ impl Auditor {
     }
 
     pub(super) fn handle_deal(&mut self, now_ms: u64, member: MemberId, deal: &Deal<'_>) {
-        let Some(tracked) = self.batches.get_mut(&deal.batch) else { return };
-        // One deal per batch: an auditor never holds or acknowledges two proofs of one commitment.
-        let Some((batch, context)) = tracked.expected.take_if(|(batch, _)| batch.member == member)
-        else {
+        // The batch's closing or its verdicts may be among the skipped blocks.
+        let is_followed = !self.follower.has_queued_gap();
+        let Some(tracked) = self.batches.get_mut(&deal.batch).filter(|_| is_followed) else {
             return;
         };
-        match ShareSet::verify(self.id, &context, &batch, deal) {
-            Ok(shares) => {
-                self.statistics.verified_share_count += shares.header.indices.len() as u64;
-                self.unstored.add_record(now_ms, deal.batch, shares.to_open_record());
-                tracked.shares = Some(shares);
-                self.answers_due.extend(tracked.acceptance.map(|_| deal.batch));
-                self.update_skip_limit();
-            }
+        let Some((batch, context)) = &tracked.ordering else { return };
+        // One deal per batch: an auditor never holds or acknowledges two proofs of one commitment.
+        if batch.member != member || std::mem::replace(&mut tracked.has_deal, true) {
+            return;
+        }
+        let result = ShareSet::verify(context, batch, deal, |_, drawn| drawn.find_seat(self.id));
+        if let Some(shares) = self.statistics.count_deal(&self.network, batch, result) {
+            self.unstored.add_record(now_ms, deal.batch, shares.to_open_record());
+            tracked.shares = Some(shares);
+            self.answers_due.extend(tracked.acceptance.map(|_| deal.batch));
+            self.update_skip_limit();
+        }
+    }
+}
+
+impl AuditorStatistics {
+    /// Counts the `result` of verifying a deal of `batch`, and returns its shares if they are valid.
+    pub(super) fn count_deal(
+        &mut self,
+        network: &Network,
+        batch: &Batch,
+        result: Result<ShareSet, DealError>,
+    ) -> Option<ShareSet> {
+        match &result {
+            Ok(shares) => self.verified_share_count += shares.header.indices.len() as u64,
             Err(error) => {
-                *self.statistics.invalid_deal_counts.entry(member).or_default() += 1;
-                let member = self.network.get_name(NodeId::Gateway(member));
-                warn!(member, batch = deal.batch, %error, "dropped an invalid deal");
+                *self.invalid_deal_counts.entry(batch.member).or_default() += 1;
+                let member = network.get_name(NodeId::Gateway(batch.member));
+                warn!(member, batch = batch.first_position, %error, "dropped an invalid deal");
             }
         }
+        result.ok()
     }
 }

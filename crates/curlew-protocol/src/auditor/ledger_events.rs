@@ -45,9 +45,8 @@ impl Auditor {
                             challenge: OnceLock::new(),
                         })
                     });
-                    (self.batches.entry(batch.first_position)).or_insert_with(|| {
-                        TrackedBatch::await_deal(batch.clone(), context.clone()).into()
-                    });
+                    let tracked = self.batches.entry(batch.first_position).or_default();
+                    tracked.ordering = Some((batch.clone(), context.clone()));
                     self.schedule.is_progress_due = true;
                 }
                 Event::Closed { batch, missing, .. } => self.close_batch(*batch, missing),
@@ -101,7 +100,7 @@ impl Auditor {
     /// Erases the shares of refused transactions.
     fn close_batch(&mut self, batch: u64, missing: &[(AuditorId, IndexSet)]) {
         let Some(tracked) = self.batches.get_mut(&batch) else { return };
-        (tracked.is_closed, tracked.missing) = (true, missing.to_vec());
+        (tracked.is_closed, tracked.missing, tracked.ordering) = (true, missing.to_vec(), None);
         let accepted = tracked.get_accepted();
         match &mut tracked.shares {
             Some(shares) if !accepted.is_empty() => {
@@ -117,13 +116,19 @@ impl Auditor {
         }
     }
 
+    /// Archives the shares of the transactions that the auditor saw accepted at the batch's closing,
+    /// and whose verdicts it saw. The skip limit ensures that it holds no others.
     fn settle_batch(&mut self, batch: u64) {
-        // The skip limit ensures that `close_batch` has run, so only accepted shares remain.
-        if let Some(TrackedBatch { shares: Some(shares), missing, verdicts, .. }) =
-            self.batches.remove(&batch).map(|tracked| *tracked)
+        if let Some(TrackedBatch {
+            shares: Some(mut shares), is_closed, missing, verdicts, ..
+        }) = self.batches.remove(&batch).map(|tracked| *tracked)
         {
-            let record = shares.to_archive_record(missing, verdicts);
-            self.store_commands.push((batch, StoreCommand::Archive(record)));
+            shares.retain(verdicts.indices());
+            let command = match is_closed && !shares.header.indices.is_empty() {
+                true => StoreCommand::Archive(shares.to_archive_record(missing, verdicts)),
+                false => StoreCommand::Remove,
+            };
+            self.store_commands.push((batch, command));
         }
     }
 }

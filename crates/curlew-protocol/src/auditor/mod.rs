@@ -16,6 +16,7 @@ mod relay;
 mod reports;
 mod schedule;
 mod shares;
+mod substitute;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -60,6 +61,8 @@ pub enum StoreCommand {
 pub struct AuditorStatistics {
     /// Shares that passed verification.
     pub verified_share_count: u64,
+    /// Those among them that the auditor verified as a substitute.
+    pub attested_share_count: u64,
     /// Transactions whose outcome was computed from 4 answers.
     pub evaluated_count: u64,
     /// Deals that failed verification, by member.
@@ -191,11 +194,16 @@ impl Auditor {
                 self.follower.handle_message(now_ms, firm, message, &mut self.outbox);
                 self.apply_blocks(now_ms);
             }
-            (NodeId::Gateway(member), Message::Deal(deal)) if deal.height > self.height => {
+            (NodeId::Gateway(member), Message::Deal(deal) | Message::SubstituteDeal(_, deal))
+                if deal.height > self.height =>
+            {
                 self.queue_early_deal(member, deal.height, frame.clone());
             }
             (NodeId::Gateway(member), Message::Deal(deal)) => {
                 self.handle_deal(now_ms, member, &deal)
+            }
+            (NodeId::Gateway(member), Message::SubstituteDeal(seats, deal)) => {
+                self.handle_substitute_deal(member, &seats, &deal);
             }
             (NodeId::Gateway(member), Message::Acceptance(event)) => {
                 self.handle_relayed_event(member, &event);
@@ -263,6 +271,9 @@ impl Auditor {
         self.send_answers(now_ms);
         self.flush_relay(now_ms);
         self.send_disk_report(now_ms);
+        if let Some(batches) = self.schedule.poll_attestations(now) {
+            self.send_attestations(now_ms, &batches);
+        }
         let is_evaluating =
             |batch| self.batches.get(&batch).is_some_and(|it| !it.get_unevaluated().is_empty());
         let is_progress_due = self.schedule.is_progress_due;
@@ -279,6 +290,7 @@ impl Auditor {
             unanswered_batches.extend(is_vote_due.then_some(batch));
             if tracked.start_acknowledgement_retry(now) || is_vote_due {
                 self.schedule.pending.retried.insert(batch);
+                self.schedule.attested.extend(tracked.get_attestation().map(|_| batch));
             }
         }
         self.request_answers(&unanswered_batches);
@@ -289,6 +301,7 @@ impl Auditor {
         let report_ms = self.schedule.get_due_time(self.follower.get_block_time());
         let due_times = [
             report_ms,
+            self.schedule.get_attestation_time(self.follower.get_block_time()),
             self.follower.poll_block_timeout(),
             self.relay.get_due_time(),
             self.get_store_time(),

@@ -25,6 +25,9 @@ pub(super) struct DueReport {
 #[derive(Default)]
 pub(super) struct ReportSchedule {
     pub(super) pending: DueReport,
+    /// The batches whose attestations are due. They are an entry of their own.
+    pub(super) attested: BTreeSet<u64>,
+    last_attestation_ms: u64,
     /// Whether the ledger expects a sign of life.
     pub(super) is_progress_due: bool,
     /// When the pending votes stop waiting for further evaluations.
@@ -71,6 +74,19 @@ impl ReportSchedule {
         }
         (self.is_progress_due, self.last_report_ms) = (false, now_ms);
         Some(report)
+    }
+
+    /// Returns the batches to attest if their entry is due.
+    pub(super) fn poll_attestations(&mut self, now: Now) -> Option<BTreeSet<u64>> {
+        self.get_attestation_time(now.block_time_ms).filter(|&due_ms| now.time_ms >= due_ms)?;
+        self.last_attestation_ms = now.time_ms;
+        Some(std::mem::take(&mut self.attested))
+    }
+
+    /// Returns when [`Self::poll_attestations`] yields batches without further input.
+    pub(super) fn get_attestation_time(&self, block_time_ms: u64) -> Option<u64> {
+        self.attested.first()?;
+        Some(self.get_next_report_time(block_time_ms, self.last_attestation_ms))
     }
 
     /// Returns when [`Self::poll_report`] yields a report without further input.

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use curlew_crypto::{Digest, Keystore, merkle};
+use curlew_crypto::{Digest, Keystore, Seat, merkle};
 use curlew_proof::{
     AnswerError, Evaluation, HolderChallenge, HolderPolicy, Holding, ShareError, Statement,
     verify_share,
@@ -138,12 +138,13 @@ pub(super) struct ShareSet {
 }
 
 impl ShareSet {
-    /// Checks the draw, every share and its proof, and that the commitments are those of `batch`.
+    /// Checks every share and its proof, and that the commitments are those of `batch`. `find_seat`
+    /// gives the seat to verify for a transaction's index and committee.
     pub(super) fn verify(
-        auditor: AuditorId,
         context: &BlockContext,
         batch: &Batch,
         deal: &Deal<'_>,
+        find_seat: impl Fn(usize, &Committee) -> Option<Seat>,
     ) -> Result<Self, DealError> {
         let challenge = (context.challenge)
             .get_or_init(|| HolderChallenge::new(&context.holder_policy, &context.beacon));
@@ -155,7 +156,7 @@ impl ShareSet {
             let (index, terms) = (usize::from(dealt.index), dealt.terms);
             let position = batch.first_position + index as u64;
             let committee = context.draw.get_committee(position);
-            let seat = committee.find_seat(auditor).ok_or(DealError::NoSeat(position))?;
+            let seat = find_seat(index, &committee).ok_or(DealError::NoSeat(position))?;
             let statement = Statement { position, member: batch.member, terms };
             let verified = verify_share(challenge, &statement, seat, dealt.bytes)
                 .map_err(|error| DealError::Share(position, error))?;

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use curlew_crypto::Keystore;
 use curlew_rules::{MemberId, Outcome};
 
+use super::collusion::{self, ACCOMPLICE_FIRMS, AccompliceOutput};
 use crate::auditor::StoreCommand;
 use crate::entry::{Entry, EntryBody};
 use crate::message::{Answer, Message};
@@ -23,10 +24,12 @@ pub enum AuditorBehaviour {
     EquivocatingVotes,
     /// Acknowledges shares and then erases them, so it never answers or votes.
     DiscardedShares,
-    /// Reports progress, answers and votes, but acknowledges nothing.
+    /// Reports progress, answers and votes, but acknowledges and attests nothing.
     WithheldAcknowledgements,
     /// Sends nothing to auditors and gateways with an odd index, and no votes to the ledger.
     SelectiveSilence,
+    /// Signs whatever a member with [`ForgedPass`](super::MemberBehaviour::ForgedPass) asks for.
+    Accomplice,
 }
 
 /// Rewrites the output of an [`Auditor`](crate::auditor::Auditor).
@@ -34,6 +37,7 @@ pub struct FaultyAuditor {
     network: Arc<Network>,
     keystore: Arc<dyn Keystore>,
     behaviour: AuditorBehaviour,
+    accomplice: collusion::Accomplice,
 }
 
 impl FaultyAuditor {
@@ -43,13 +47,33 @@ impl FaultyAuditor {
         keystore: Arc<dyn Keystore>,
         behaviour: AuditorBehaviour,
     ) -> Self {
-        Self { network, keystore, behaviour }
+        Self { network, keystore, behaviour, accomplice: collusion::Accomplice::default() }
+    }
+
+    /// Sees a frame that the auditor receives.
+    pub fn observe_frame(&self, frame: &Bytes) {
+        if self.behaviour == AuditorBehaviour::Accomplice {
+            self.accomplice.observe_frame(frame);
+        }
     }
 
     /// Returns the frames to send instead of the output of `poll_frames`.
     pub fn filter_frames(&self, frames: Vec<(NodeId, Bytes)>) -> Vec<(NodeId, Bytes)> {
         let rewrite = |(recipient, frame)| Some((recipient, self.rewrite_frame(recipient, frame)?));
-        frames.into_iter().filter_map(rewrite).collect()
+        frames.into_iter().filter_map(rewrite).chain(self.poll_accomplice_frames()).collect()
+    }
+
+    fn poll_accomplice_frames(&self) -> Vec<(NodeId, Bytes)> {
+        let Some(NodeId::Auditor(id)) = self.network.find_node(self.keystore.public_key()) else {
+            return Vec::new();
+        };
+        let AccompliceOutput { entries, mut frames } = self.accomplice.poll_output(id);
+        for body in entries {
+            let entry = codec::encode(&body.sign(&self.network, &*self.keystore));
+            let frame = Message::Entry(&entry).to_frame();
+            frames.extend(ACCOMPLICE_FIRMS.map(|firm| (NodeId::Ledger(firm), frame.clone())));
+        }
+        frames
     }
 
     /// Returns the commands to run instead of the output of `poll_store_commands`.
@@ -109,12 +133,15 @@ impl FaultyAuditor {
             (WrongVotes | EquivocatingVotes, Message::Votes(votes)) => {
                 Some(Message::Votes(self.rewrite_direct_votes(&votes)?).to_frame())
             }
-            (_, Message::Entry(entry)) => {
-                let EntryBody::Report(report) = codec::decode::<Entry>(entry).ok()?.body else {
-                    return Some(frame.clone());
-                };
-                Some(Message::Entry(&codec::encode(&self.rewrite_report(report))).to_frame())
-            }
+            (_, Message::Entry(entry)) => match codec::decode::<Entry>(entry).ok()?.body {
+                EntryBody::Report(report) => {
+                    Some(Message::Entry(&codec::encode(&self.rewrite_report(report))).to_frame())
+                }
+                EntryBody::SubstituteReport(_) if self.behaviour == WithheldAcknowledgements => {
+                    None
+                }
+                _ => Some(frame.clone()),
+            },
             _ => Some(frame.clone()),
         }
     }
@@ -136,7 +163,7 @@ impl FaultyAuditor {
         use AuditorBehaviour::*;
         let votes = &mut report.votes;
         match self.behaviour {
-            WrongAnswers => {}
+            WrongAnswers | Accomplice => {}
             WrongVotes => *votes = votes.iter().map(falsify_vote).collect(),
             EquivocatingVotes => {
                 *votes = votes.iter().flat_map(|vote| [falsify_vote(vote), *vote]).collect();

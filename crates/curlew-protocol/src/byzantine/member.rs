@@ -7,6 +7,7 @@ use curlew_proof::byzantine::{Fault, commit_with_fault, prove_twice};
 use curlew_proof::repair_tag::TaggedVector;
 use curlew_proof::{BlockChallenge, CompiledPolicy};
 
+use super::collusion::deal_forgeries;
 use crate::gateway::jobs::{Committed, Dealt, Output};
 use crate::gateway::{CommitJob, DealJob, Job, JobOutput};
 use crate::{AuditorId, Network};
@@ -34,6 +35,9 @@ pub enum MemberBehaviour {
     WrongAuthenticators(TaggedVector),
     /// Authenticates each flow correctly, but under a key of its own.
     MixedGroupKeys,
+    /// Discards every draw that lacks one of [`ACCOMPLICE_FIRMS`](super::ACCOMPLICE_FIRMS), and
+    /// forges a pass for the others.
+    ForgedPass,
 }
 
 /// Runs the jobs of a [`Gateway`](crate::gateway::Gateway). It can be shared between threads.
@@ -56,6 +60,9 @@ impl FaultyMember {
     pub fn run_job(&self, job: Job, network: &Network, keystore: &dyn Keystore) -> JobOutput {
         JobOutput(match job {
             Job::Commit(job) => Output::Committed(self.run_commit_job(job, network, keystore)),
+            Job::Deal(job) if self.behaviour == MemberBehaviour::ForgedPass => {
+                Output::Dealt(deal_forgeries(job, network))
+            }
             Job::Deal(job) => Output::Dealt(self.run_deal_job(job)),
         })
     }

@@ -5,6 +5,7 @@
 //! [`FaultyMember::run_job`].
 
 mod auditor;
+mod collusion;
 mod job;
 mod member;
 
@@ -12,6 +13,7 @@ use std::fmt;
 use std::str::FromStr;
 
 pub use auditor::{AuditorBehaviour, FaultyAuditor};
+pub use collusion::ACCOMPLICE_FIRMS;
 pub use job::{FaultyCustodian, JobLie};
 pub use member::{FaultyMember, MemberBehaviour};
 
@@ -25,7 +27,13 @@ pub enum Behaviour {
 }
 
 impl Behaviour {
-    /// Every behaviour with its name.
+    /// The two parts of a forgery, which exceeds the bound of a network with fewer than 10 firms.
+    const FORGERY: [(&str, Self); 2] = [
+        ("accomplice", Self::Auditor(AuditorBehaviour::Accomplice)),
+        ("forged-pass", Self::Member(MemberBehaviour::ForgedPass)),
+    ];
+
+    /// Every behaviour that a node can follow alone, with its name.
     pub const ALL: [(&str, Self); 13] = [
         ("wrong-answers", Self::Auditor(AuditorBehaviour::WrongAnswers)),
         ("wrong-votes", Self::Auditor(AuditorBehaviour::WrongVotes)),
@@ -52,14 +60,15 @@ impl FromStr for Behaviour {
     type Err = UnknownBehaviour;
 
     fn from_str(text: &str) -> Result<Self, UnknownBehaviour> {
-        let found = Self::ALL.into_iter().find(|&(name, _)| name == text);
+        let found = Self::ALL.into_iter().chain(Self::FORGERY).find(|&(name, _)| name == text);
         found.map(|(_, behaviour)| behaviour).ok_or_else(|| UnknownBehaviour(text.to_owned()))
     }
 }
 
 impl fmt::Display for Behaviour {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let found = Self::ALL.into_iter().find(|(_, behaviour)| behaviour == self);
+        let found =
+            Self::ALL.into_iter().chain(Self::FORGERY).find(|(_, behaviour)| behaviour == self);
         formatter.write_str(found.expect("ALL lists every behaviour").0)
     }
 }

@@ -6,21 +6,28 @@ use curlew_rules::PublicTerms;
 
 use crate::codec;
 use crate::message::{Deal, Message};
+use crate::substitution::SeatMap;
 
 /// A [`DealtShare`](crate::message::DealtShare) with the length of its bytes instead of them.
 pub(super) type ShareHeader = (u16, PublicTerms, usize);
 
 /// Returns the frame of the deal for `batch` at `height`. `write_share` appends the bytes of the
 /// share with a given index in `headers`. `siblings` are those of the commitments and of the proofs.
+/// With `substituted`, the deal is for a substitute of those seats.
 pub(super) fn encode_deal(
     height: u64,
     batch: u64,
+    substituted: Option<SeatMap>,
     headers: &[ShareHeader],
     write_share: impl Fn(usize, &mut Vec<u8>),
     siblings: &[Vec<Digest>; 2],
 ) -> Bytes {
     let (shares, commitment_siblings, proof_siblings) = Default::default();
-    let empty = Message::Deal(Deal { height, batch, shares, commitment_siblings, proof_siblings });
+    let deal = Deal { height, batch, shares, commitment_siblings, proof_siblings };
+    let empty = match substituted {
+        Some(seats) => Message::SubstituteDeal(seats, deal),
+        None => Message::Deal(deal),
+    };
     let header_length = postcard::experimental::serialized_size(&(&empty, headers, siblings));
     let share_length: usize = headers.iter().map(|&(.., length)| length).sum();
     let capacity = header_length.unwrap_or_default() + share_length;
@@ -60,7 +67,7 @@ mod tests {
                 shares.iter().map(|share| (share.index, terms, share.bytes.len())).collect();
             let siblings = [vec![Digest([1; 32]); share_count], vec![Digest([2; 32]); 3]];
             let write_share = |index: usize, frame: &mut Vec<u8>| frame.extend(&contents[index]);
-            let actual = encode_deal(1 << 40, 7, &headers, write_share, &siblings);
+            let actual = encode_deal(1 << 40, 7, None, &headers, write_share, &siblings);
             let [commitment_siblings, proof_siblings] = siblings;
             let deal =
                 Deal { height: 1 << 40, batch: 7, shares, commitment_siblings, proof_siblings };

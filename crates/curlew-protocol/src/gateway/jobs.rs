@@ -7,13 +7,11 @@ use std::thread;
 
 use bytes::Bytes;
 use curlew_crypto::merkle::MerkleTree;
-use curlew_crypto::{Digest, Keystore, Seat, Secret};
-use curlew_proof::{
-    BlockChallenge, CommitError, CommittedPayment, CompiledPolicy, Dealing, share_length,
-};
+use curlew_crypto::{Digest, Keystore, Secret};
+use curlew_proof::{BlockChallenge, CommitError, CommittedPayment, CompiledPolicy, Dealing};
 use curlew_rules::Payment;
 
-use super::deal_frame::encode_deal;
+use super::dealer::{Dealer, group_seats_by_holder};
 use super::tags::{SessionId, TaggedPayment, derive_group_key};
 use crate::entry::{EntryBody, Submission, Tag, TransactionRecord};
 use crate::{AuditorId, Committee, Draw, Network, codec};
@@ -128,12 +126,13 @@ pub struct DealJob {
     pub(crate) batch_count: usize,
     pub(crate) policy: Arc<CompiledPolicy>,
     pub(crate) records: Vec<TransactionRecord>,
+    pub(crate) commitment_tree: MerkleTree,
     pub(crate) payments: Vec<CommittedPayment>,
 }
 
 pub(crate) struct Dealt {
     pub(crate) batch: u64,
-    pub(crate) proof_root: Digest,
+    pub(crate) dealer: Box<Dealer>,
     pub(crate) committees: Vec<Committee>,
     pub(crate) frames: Vec<(AuditorId, Bytes)>,
 }
@@ -149,38 +148,15 @@ impl DealJob {
     }
 
     /// Encodes each holder's deal from the `dealings` of the batch's transactions.
-    pub(crate) fn encode_deals(&self, dealings: impl IntoIterator<Item = Dealing>) -> Dealt {
-        let &Self { height, batch, ref records, .. } = self;
-        let dealings: Vec<_> = dealings.into_iter().collect();
-        let positions = (batch..).take(dealings.len());
+    pub(crate) fn encode_deals(&self, dealings: Vec<Dealing>) -> Dealt {
+        let positions = (self.batch..).take(dealings.len());
         let committees: Vec<_> = positions.map(|at| self.draw.get_committee(at)).collect();
-        let mut seats_by_holder = BTreeMap::<_, Vec<_>>::new();
-        for (index, committee) in committees.iter().enumerate() {
-            for (seat, holder) in committee.seats() {
-                seats_by_holder.entry(holder).or_default().push((index, seat));
-            }
-        }
-        let commitment_tree = TransactionRecord::build_tree(records);
-        let proof_tree = MerkleTree::new(dealings.iter().map(Dealing::proof_leaf).collect());
-        let encode_frame = |(holder, seats): (AuditorId, Vec<(usize, Seat)>)| {
-            let headers = seats.iter().map(|&(index, seat)| {
-                let terms = records[index].terms;
-                (index as u16, terms, share_length(&self.policy, terms.size_class, seat))
-            });
-            let write_share = |share_index: usize, frame: &mut Vec<u8>| {
-                let (index, seat) = seats[share_index];
-                dealings[index].write_share(seat, frame);
-            };
-            let siblings = [&commitment_tree, &proof_tree]
-                .map(|tree| tree.prove(seats.iter().map(|&(index, _)| index)));
-            (
-                holder,
-                encode_deal(height, batch, &headers.collect::<Vec<_>>(), write_share, &siblings),
-            )
-        };
-        let holders = seats_by_holder.into_iter().collect();
+        let dealer = Box::new(Dealer::new(self, dealings));
+        let holders = group_seats_by_holder(&committees).into_iter().collect();
+        let encode_frame =
+            |(holder, seats): (AuditorId, Vec<_>)| (holder, dealer.encode_holder_deal(&seats));
         let frames = map_in_parallel(holders, self.count_threads(), encode_frame);
-        Dealt { batch, frames, proof_root: proof_tree.root(), committees }
+        Dealt { batch: self.batch, frames, dealer, committees }
     }
 
     fn count_threads(&self) -> usize {

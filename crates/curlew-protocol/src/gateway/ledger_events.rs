@@ -2,6 +2,7 @@
 
 use super::jobs::{DealJob, Job};
 use super::own_batch::{EventReference, OwnBatch};
+use super::substitutes::Candidates;
 use super::{Gateway, GatewayError, Session, SessionId};
 use crate::block::{Batch, CertifiedBlock, Event};
 use crate::entry::SessionOpening;
@@ -39,6 +40,11 @@ impl Gateway {
                     let calendar = &mut self.payments.calendar;
                     self.register.apply_custody_event(calendar, &block, event_index, event)?;
                 }
+                Event::LateSeats { batch, seats } => {
+                    if let Some(own_batch) = self.own_batches.get_mut(batch) {
+                        own_batch.add_late_seats(now_ms, &self.network, seats);
+                    }
+                }
                 Event::Settled { batch } => drop(self.own_batches.remove(batch)),
                 _ => {}
             }
@@ -71,10 +77,24 @@ impl Gateway {
         }
         self.suspended.clone_from(&header.suspended);
         self.register.checkpoint.height = header.height;
+        self.send_substitute_deals(now);
         // Only verdicts from votes wait. A delayed acceptance or refusal could reach a client after
         // a lookup has shown it a later state.
         self.publication_due_ms = 0;
         Ok(self.register.write_changes()?)
+    }
+
+    /// An attestation counts only in a block, so each block is the time to try further substitutes.
+    fn send_substitute_deals(&mut self, now: Now) {
+        let candidates = Candidates {
+            network: &self.network,
+            connected: &self.connected_auditors,
+            suspended: &self.suspended,
+            rotation: now.height as usize,
+        };
+        for batch in self.own_batches.values_mut() {
+            batch.send_substitute_deals(now.time_ms, &candidates, &mut self.outbox);
+        }
     }
 
     fn count_own_batches(&self, block: &CertifiedBlock) -> usize {
@@ -107,6 +127,9 @@ impl Gateway {
     ) -> Result<(), GatewayError> {
         let ordered = self.payments.pipeline.take_ordered(batch).zip(self.follower.policy());
         let ((records, payments), policy) = ordered.ok_or(GatewayError::Superseded)?;
+        // A copy of this process, resumed from a memory snapshot, has the same session and sequence
+        // numbers. Dealing its batch would report other payments as accepted.
+        let commitment_tree = batch.verify_records(&records).ok_or(GatewayError::Superseded)?;
         self.register.add_own_batch(batch, &records);
         let own_batch = OwnBatch::new(records.clone(), policy.id.version, ordering, now);
         self.own_batches.insert(batch.first_position, own_batch);
@@ -119,6 +142,7 @@ impl Gateway {
             batch_count: self.count_own_batches(block),
             policy: policy.compiled.clone(),
             records,
+            commitment_tree,
             payments,
         }));
         Ok(())

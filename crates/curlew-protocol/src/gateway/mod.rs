@@ -9,6 +9,7 @@ pub mod activity;
 pub mod day_reports;
 mod days;
 mod deal_frame;
+pub(crate) mod dealer;
 pub mod holders;
 pub mod index;
 pub(crate) mod jobs;
@@ -22,12 +23,13 @@ mod reaudits;
 mod register;
 pub mod replay;
 mod statements;
+mod substitutes;
 pub mod summary;
 mod tags;
 mod votes;
 mod window;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -105,6 +107,7 @@ pub struct Gateway {
     activity: Activity,
     vote_queue: VoteQueue,
     suspended: Vec<AuditorId>,
+    connected_auditors: BTreeSet<AuditorId>,
     payments: Payments,
     /// The unsettled batches of this session, by first position.
     own_batches: BTreeMap<u64, OwnBatch>,
@@ -142,6 +145,7 @@ impl Gateway {
             activity: Activity::default(),
             vote_queue: VoteQueue::default(),
             suspended: Vec::new(),
+            connected_auditors: BTreeSet::new(),
             payments,
             own_batches: BTreeMap::new(),
             published_updates: Vec::new(),
@@ -222,10 +226,12 @@ impl Gateway {
                 self.follower.handle_connection(firm, is_connected, &mut self.outbox)
             }
             NodeId::Auditor(auditor) if is_connected => {
+                self.connected_auditors.insert(auditor);
                 self.own_batches
                     .values()
                     .for_each(|batch| batch.resend_deal(auditor, &mut self.outbox));
             }
+            NodeId::Auditor(auditor) => drop(self.connected_auditors.remove(&auditor)),
             _ => {}
         }
     }

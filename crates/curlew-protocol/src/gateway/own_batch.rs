@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use curlew_crypto::Digest;
 
+use super::dealer::{Dealer, group_seats_by_holder};
 use super::jobs::Dealt;
+use super::substitutes::{Candidates, Substitutes};
 use crate::block::{CertifiedBlock, CertifiedEvent};
 use crate::certificate::Inclusion;
 use crate::entry::TransactionRecord;
@@ -14,7 +15,8 @@ use crate::evidence::Evidence;
 use crate::message::{Message, Outbox};
 use crate::pacing::Now;
 use crate::report::{SignedVote, Tally, Vote};
-use crate::{AuditorId, Committee, IndexSet, NodeId, Outcomes};
+use crate::substitution::SeatMap;
+use crate::{AuditorId, Committee, IndexSet, Network, NodeId, Outcomes};
 
 /// How long an accepted transaction may lack its verdict before the gateway tells the holders of
 /// the acceptance itself, and how often it repeats that.
@@ -62,8 +64,9 @@ pub(super) struct OwnBatch {
     /// Known once the deal job has finished.
     proof_root: Option<Digest>,
     committees: Vec<Committee>,
-    /// Kept while a transaction is undecided, for holders that reconnect.
-    deals: Vec<(AuditorId, Bytes)>,
+    /// Kept while a transaction is undecided, for substitutes and for holders that reconnect.
+    dealer: Option<Box<Dealer>>,
+    substitutes: Substitutes,
     votes: Vec<SignedVote>,
     /// The count of `votes`, with the ledger's verdicts. Votes can arrive before the acceptance does.
     pub(super) count: VoteCount,
@@ -86,7 +89,8 @@ impl OwnBatch {
             acceptance: None,
             proof_root: None,
             committees: Vec::new(),
-            deals: Vec::new(),
+            dealer: None,
+            substitutes: Substitutes::default(),
             votes: Vec::new(),
             count: VoteCount { tallies, verdicts: Outcomes::default() },
             relay_due_ms: None,
@@ -94,16 +98,38 @@ impl OwnBatch {
     }
 
     pub(super) fn send_deals(&mut self, dealt: Dealt, outbox: &mut Outbox) {
-        (self.proof_root, self.committees) = (Some(dealt.proof_root), dealt.committees);
-        self.deals = dealt.frames;
-        for (holder, frame) in &self.deals {
-            outbox.send_frame(NodeId::Auditor(*holder), frame.clone());
+        (self.proof_root, self.committees) = (Some(dealt.dealer.proof_root()), dealt.committees);
+        self.dealer = Some(dealt.dealer);
+        for (holder, frame) in dealt.frames {
+            outbox.send_frame(NodeId::Auditor(holder), frame);
         }
     }
 
     pub(super) fn resend_deal(&self, auditor: AuditorId, outbox: &mut Outbox) {
-        for (_, frame) in self.deals.iter().filter(|(holder, _)| *holder == auditor) {
-            outbox.send_frame(NodeId::Auditor(auditor), frame.clone());
+        if let Some(dealer) = &self.dealer
+            && let Some(seats) = group_seats_by_holder(&self.committees).get(&auditor)
+        {
+            outbox.send_frame(NodeId::Auditor(auditor), dealer.encode_holder_deal(seats));
+        }
+    }
+
+    pub(super) fn add_late_seats(&mut self, now_ms: u64, network: &Network, seats: &SeatMap) {
+        let age_ms = now_ms - self.ordered_at.time_ms;
+        self.substitutes.add_late_seats(network, &self.committees, seats, age_ms);
+    }
+
+    /// Deals the late seats that have no substitute, or whose substitutes have timed out.
+    pub(super) fn send_substitute_deals(
+        &mut self,
+        now_ms: u64,
+        candidates: &Candidates<'_>,
+        outbox: &mut Outbox,
+    ) {
+        let Some(dealer) = &self.dealer else { return };
+        let accepted = self.acceptance.as_ref().map(|&(_, accepted)| accepted).unwrap_or_default();
+        let deals = self.substitutes.poll_deals(now_ms, candidates, &self.committees, accepted);
+        for (substitute, seats) in deals {
+            outbox.send_frame(NodeId::Auditor(substitute), dealer.encode_substitute_deal(&seats));
         }
     }
 
@@ -115,7 +141,7 @@ impl OwnBatch {
     }
 
     pub(super) fn discard_deals(&mut self) {
-        self.deals = Vec::new();
+        (self.dealer, self.substitutes) = Default::default();
     }
 
     /// Whether `vote` is on this batch's proofs and policy, and on a transaction without a verdict.

@@ -98,7 +98,9 @@ impl Register {
                 *self.checkpoint.summary.false_vote_counts.entry(auditor).or_default() += 1;
                 return Ok(None);
             }
-            Event::SessionOpened(_) | Event::Custody(_) => return Ok(None),
+            Event::SessionOpened(_) | Event::Custody(_) | Event::LateSeats { .. } => {
+                return Ok(None);
+            }
         };
         let record = self.modify_batch(batch)?;
         if record.heights.last() != Some(&header.height) {

@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use curlew_crypto::{COMMITTEE_SIZE, Digest};
+use curlew_crypto::{COMMITTEE_SIZE, Digest, Seat};
 use curlew_rules::MemberId;
 use serde::{Deserialize, Serialize};
 
 use super::Instant;
 use crate::block::Acceptance;
 use crate::report::{Acknowledgement, SeatSet, Tally, Vote};
-use crate::{ACCEPTANCE_QUORUM, AuditorId, Committee, Draw, IndexSet, Outcomes};
+use crate::substitution::{Attestation, SeatMap, is_outside_committee};
+use crate::{ACCEPTANCE_QUORUM, AuditorId, Committee, Draw, IndexSet, Network, Outcomes};
 
 /// The acknowledgements that name one proof root.
 #[derive(Serialize, Deserialize)]
@@ -18,7 +19,25 @@ struct Candidate {
     /// Each auditor backs one candidate, which bounds their number.
     backers: BTreeSet<AuditorId>,
     seats: Vec<SeatSet>,
-    accepted: IndexSet,
+    /// The transactions with at least 6 acknowledgements.
+    stored: IndexSet,
+}
+
+impl Candidate {
+    /// Returns the one seat that the stored transaction `index` lacks, if it lacks one.
+    fn find_missing_seat(&self, index: usize) -> Option<Seat> {
+        Seat::ALL.into_iter().find(|&seat| !self.seats[index].contains(seat))
+    }
+}
+
+/// The progress of the seventh verifiers.
+#[derive(Default, Serialize, Deserialize)]
+struct Verification {
+    /// The transactions that are not accepted before all 7 of their seats are verified.
+    incomplete: IndexSet,
+    /// The transactions that were stored and incomplete at the end of the previous block.
+    previously_waiting: IndexSet,
+    announced: IndexSet,
 }
 
 /// A batch from its ordering until it is settled.
@@ -32,17 +51,18 @@ pub(super) struct OpenBatch {
     barred: IndexSet,
     policy_version: u64,
     committees: Vec<Committee>,
-    /// Once a candidate has an accepted transaction, it is the only one.
+    /// Once a candidate has a stored transaction, it is the only one.
     candidates: Vec<Candidate>,
     is_closed: bool,
     tallies: Vec<Tally>,
     pub(super) verdicts: Outcomes,
     false_voters: BTreeSet<AuditorId>,
-    // The remaining fields track what events have not yet announced.
+    // The next 4 fields track what events have not yet announced.
     announced_accepted_count: usize,
     announced_verdicts: IndexSet,
     has_new_vote: bool,
     new_false_voters: Vec<AuditorId>,
+    verification: Verification,
 }
 
 /// What the end of a batch's acknowledgements shows.
@@ -81,17 +101,38 @@ impl OpenBatch {
             announced_verdicts: IndexSet::default(),
             has_new_vote: false,
             new_false_voters: Vec::new(),
+            verification: Verification::default(),
         }
     }
 
     pub(super) fn draw_committees(&mut self, draw: &Draw, first_position: u64) {
         let positions = (first_position..).take(self.size);
         self.committees = positions.map(|position| draw.get_committee(position)).collect();
+        if draw.requires_seven_verifiers() {
+            self.verification.incomplete = (0..self.size).collect();
+        }
     }
 
     pub(super) fn acceptance(&self) -> Option<Acceptance> {
-        let candidate = self.candidates.first().filter(|first| !first.accepted.is_empty())?;
-        Some(Acceptance { proof_root: candidate.proof_root, indices: candidate.accepted })
+        let (proof_root, indices) = (self.get_chosen_candidate()?.proof_root, self.get_accepted());
+        (!indices.is_empty()).then_some(Acceptance { proof_root, indices })
+    }
+
+    fn get_chosen_candidate(&self) -> Option<&Candidate> {
+        self.candidates.first().filter(|first| !first.stored.is_empty())
+    }
+
+    fn get_stored(&self) -> IndexSet {
+        self.get_chosen_candidate().map(|chosen| chosen.stored).unwrap_or_default()
+    }
+
+    fn get_accepted(&self) -> IndexSet {
+        self.get_stored() - self.verification.incomplete
+    }
+
+    /// The transactions that lack only their seventh verifier.
+    pub(super) fn get_waiting(&self) -> IndexSet {
+        self.get_stored() & self.verification.incomplete
     }
 
     pub(super) fn apply_acknowledgement(
@@ -102,20 +143,21 @@ impl OpenBatch {
         let backs_other_root =
             |other: &Candidate| other.proof_root != proof_root && other.backers.contains(&auditor);
         if self.is_closed
-            || self.acceptance().is_some_and(|acceptance| acceptance.proof_root != proof_root)
+            || self.get_chosen_candidate().is_some_and(|chosen| chosen.proof_root != proof_root)
             || self.candidates.iter().any(backs_other_root)
         {
             return;
         }
         let known = self.candidates.iter().position(|known| known.proof_root == proof_root);
         let candidate_index = known.unwrap_or_else(|| {
-            let (backers, accepted) = Default::default();
+            let (backers, stored) = Default::default();
             let seats = vec![SeatSet::default(); self.size];
-            self.candidates.push(Candidate { proof_root, backers, seats, accepted });
+            self.candidates.push(Candidate { proof_root, backers, seats, stored });
             self.candidates.len() - 1
         });
         let candidate = &mut self.candidates[candidate_index];
         candidate.backers.insert(auditor);
+        let mut complete = IndexSet::default();
         for index in (indices - self.barred).iter() {
             let Some(seat) = self.committees.get(index).and_then(|drawn| drawn.find_seat(auditor))
             else {
@@ -123,12 +165,45 @@ impl OpenBatch {
             };
             candidate.seats[index].insert(seat);
             if candidate.seats[index].len() >= ACCEPTANCE_QUORUM {
-                candidate.accepted.insert(index);
+                candidate.stored.insert(index);
+            }
+            if candidate.seats[index].len() == COMMITTEE_SIZE {
+                complete.insert(index);
             }
         }
-        if !candidate.accepted.is_empty() {
+        if !candidate.stored.is_empty() {
             self.candidates.retain(|candidate| candidate.proof_root == proof_root);
         }
+        self.verification.incomplete = self.verification.incomplete - complete;
+    }
+
+    /// Counts `attestation` for the transactions whose 6 acknowledgements it completes to 7 distinct
+    /// seats, verified by 7 distinct firms under one proof root.
+    pub(super) fn apply_attestation(
+        &mut self,
+        network: &Network,
+        substitute: AuditorId,
+        Attestation { proof_root, seats, .. }: &Attestation,
+    ) {
+        let chosen = self.get_chosen_candidate();
+        let chosen = chosen.filter(|chosen| chosen.proof_root == *proof_root && !self.is_closed);
+        let Some((chosen, firm)) = chosen.zip(network.get_firm(substitute)) else { return };
+        let complete = (self.get_waiting() & seats.indices()).iter().filter(|&index| {
+            seats.get(index) == chosen.find_missing_seat(index)
+                && is_outside_committee(network, &self.committees[index], firm)
+        });
+        self.verification.incomplete = self.verification.incomplete - complete.collect();
+    }
+
+    /// Returns the seventh seats that have become late. Call it once for each block. The holders of
+    /// a healthy network often acknowledge in two consecutive blocks, so a seat is late in the second.
+    pub(super) fn take_late_seats(&mut self) -> Option<SeatMap> {
+        let waiting = self.get_waiting();
+        let Verification { previously_waiting, announced, .. } = &mut self.verification;
+        let late = (std::mem::replace(previously_waiting, waiting) & waiting) - *announced;
+        *announced |= late;
+        let chosen = self.get_chosen_candidate().filter(|_| !late.is_empty())?;
+        late.iter().map(|index| Some((index, chosen.find_missing_seat(index)?))).collect()
     }
 
     pub(super) fn apply_vote(&mut self, auditor: AuditorId, vote: &Vote) {
@@ -168,17 +243,16 @@ impl OpenBatch {
     }
 
     pub(super) fn is_settled(&self) -> bool {
-        let accepted = self.acceptance().map(|acceptance| acceptance.indices).unwrap_or_default();
-        self.is_closed && accepted == self.verdicts.indices()
+        self.is_closed && self.get_accepted() == self.verdicts.indices()
     }
 
-    /// Whether a transaction is neither accepted nor refused.
-    pub(super) fn has_undecided_transaction(&self) -> bool {
-        !self.is_closed && self.acceptance().map_or(0, |known| known.indices.len()) < self.size
+    /// Whether a transaction is not refused and has fewer than 6 acknowledgements.
+    pub(super) fn has_unstored_transaction(&self) -> bool {
+        !self.is_closed && self.get_stored().len() < self.size
     }
 
     /// Returns the holder of each seat that lacks an acknowledgement, and whether the seat's
-    /// transaction is accepted.
+    /// transaction has the other 6.
     pub(super) fn list_missing_holders(&self) -> impl Iterator<Item = (AuditorId, bool)> {
         let best = self.find_best_candidate();
         self.committees.iter().enumerate().flat_map(move |(index, committee)| {
@@ -195,7 +269,7 @@ impl OpenBatch {
     /// Stops counting acknowledgements, which refuses every transaction that is not accepted.
     pub(super) fn close(&mut self, is_suspended: impl Fn(AuditorId) -> bool) -> Closing {
         self.is_closed = true;
-        let best = self.find_best_candidate();
+        let (best, accepted) = (self.find_best_candidate(), self.get_accepted());
         let mut closing = Closing::default();
         let mut missing = BTreeMap::<AuditorId, IndexSet>::new();
         for (index, committee) in self.committees.iter().enumerate() {
@@ -203,14 +277,14 @@ impl OpenBatch {
             let absent = committee.seats().filter(|&(seat, _)| !seats.contains(seat));
             if seats.len() == COMMITTEE_SIZE {
                 continue;
-            } else if seats.len() >= ACCEPTANCE_QUORUM {
+            } else if accepted.contains(index) {
                 absent.for_each(|(_, auditor)| missing.entry(auditor).or_default().insert(index));
             } else {
                 let excused_count = absent.filter(|&(_, auditor)| is_suspended(auditor)).count();
                 closing.refused_count += 1;
-                closing.abandoned_count += usize::from(
-                    seats.len() + excused_count < ACCEPTANCE_QUORUM && !self.barred.contains(index),
-                );
+                let is_excused =
+                    excused_count > 0 && seats.len() + excused_count >= ACCEPTANCE_QUORUM;
+                closing.abandoned_count += usize::from(!is_excused && !self.barred.contains(index));
             }
         }
         let backers = best.iter().flat_map(|candidate| &candidate.backers);

@@ -42,12 +42,12 @@ impl State {
 
     /// Returns the overdue batches with an undecided transaction whose missing holders have all left
     /// the draw as absent. Silence alone is not enough: a follower that changes its ledger nodes is
-    /// silent too, and acknowledges in time.
+    /// silent too, and acknowledges in time. A batch that waits for a substitute stays open.
     fn list_stranded_batches(&mut self, network: &Network, overdue_ms: u64) -> Vec<u64> {
         let overdue: Vec<_> = self.list_older_batches(network, overdue_ms).collect();
         let Self { batches, suspensions, now, .. } = self;
         let mut undecided = overdue.clone();
-        undecided.retain(|first_position| batches[first_position].has_undecided_transaction());
+        undecided.retain(|first_position| batches[first_position].has_unstored_transaction());
         if undecided.is_empty() {
             return undecided;
         }
@@ -57,8 +57,8 @@ impl State {
             if batch.acceptance_delay_ms.is_none_or(|delay_ms| age_ms < DELAY_FACTOR * delay_ms) {
                 continue;
             }
-            // Only an accepted transaction shows that the member has dealt.
-            for (auditor, _) in batch.list_missing_holders().filter(|&(_, accepted)| accepted) {
+            // Only a stored transaction shows that the member has dealt.
+            for (auditor, _) in batch.list_missing_holders().filter(|&(_, is_stored)| is_stored) {
                 unserved_members.entry(auditor).or_default().insert(batch.member);
             }
         }
@@ -67,8 +67,9 @@ impl State {
         }
         undecided.retain(|first_position| {
             let batch = &batches[first_position];
-            (batch.list_missing_holders())
-                .all(|(auditor, _)| suspensions.is_absent_after(auditor, batch.ordered_at))
+            batch.get_waiting().is_empty()
+                && (batch.list_missing_holders())
+                    .all(|(auditor, _)| suspensions.is_absent_after(auditor, batch.ordered_at))
         });
         undecided
     }

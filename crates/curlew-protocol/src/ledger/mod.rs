@@ -33,6 +33,7 @@ use crate::custody::{Custody, CustodyEntries, MainPath, Status, UnsettledBatch};
 use crate::entry::{Entry, EntryBody, Submission, TransactionRecord};
 use crate::report::Report;
 use crate::roster::RosterChanges;
+use crate::substitution::SubstituteReport;
 use crate::{AuditorId, Draw, MAX_BATCH_SIZE, Network};
 
 /// The most batches that expire in one block; the others follow. With the next limit, it keeps a
@@ -163,6 +164,9 @@ impl Ledger {
                     submissions.push((entry_index, submission))
                 }
                 Some(EntryBody::Report(report)) => self.apply_report(&report, &mut reported),
+                Some(EntryBody::SubstituteReport(report)) => {
+                    self.apply_attestations(&report, &mut reported);
+                }
                 Some(EntryBody::PolicyProposal(proposal)) => {
                     self.state.governance.apply_proposal(&self.network, self.state.now, proposal);
                 }
@@ -266,6 +270,15 @@ impl Ledger {
         }
     }
 
+    fn apply_attestations(&mut self, report: &SubstituteReport, reported: &mut ReportedBatches) {
+        for attestation in &report.attestations {
+            if let Some(batch) = self.state.batches.get_mut(&attestation.batch) {
+                batch.apply_attestation(&self.network, report.auditor, attestation);
+                reported.batches.insert(attestation.batch);
+            }
+        }
+    }
+
     /// Closes and settles the batches that are due, and emits the changes of `changed_batches`.
     fn advance_batches(&mut self, mut changed_batches: BTreeSet<u64>, events: &mut Vec<Event>) {
         let expired_batches = self.state.expire_batches(&self.network);
@@ -318,6 +331,9 @@ impl Ledger {
                 events.push(Event::Settled { batch: first_position });
             }
         }
+        events.extend(unclosed.iter().filter_map(|&batch| {
+            Some(Event::LateSeats { batch, seats: batches.get_mut(&batch)?.take_late_seats()? })
+        }));
     }
 
     /// Joins each member's admissible submissions into batches, and returns whether there are any.

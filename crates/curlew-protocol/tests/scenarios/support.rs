@@ -6,7 +6,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use curlew_api::{PaymentState, Wait};
 use curlew_protocol::block::Event;
-use curlew_protocol::entry::EntryBody;
+use curlew_protocol::entry::{Entry, EntryBody};
 use curlew_protocol::message::Message;
 use curlew_protocol::report::{Report, SignedVote, Vote};
 use curlew_protocol::{AuditorId, Network, NodeId, Outcomes, codec};
@@ -82,6 +82,11 @@ pub fn capture_frames(
         is_delivered || !is_match
     });
     frames
+}
+
+pub fn decode_entry(frame: &Bytes) -> Option<EntryBody> {
+    let Ok(Message::Entry(entry)) = codec::decode(frame) else { return None };
+    Some(codec::decode::<Entry>(entry).ok()?.body)
 }
 
 pub fn deliver_all_frames(simulation: &mut Simulation) {
