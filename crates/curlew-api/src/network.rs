@@ -41,7 +41,7 @@ pub struct PolicySummary {
     pub limit_row_count: usize,
     /// The number of screening keys on the sanctions list.
     pub sanctions_key_count: usize,
-    /// The fewest screening keys that a transaction carries: 2, 6 or 12.
+    /// The fewest screening keys that a transaction carries: 2, 6, 8, 12, 24 or 48.
     pub minimum_size_class: usize,
 }
 

@@ -29,6 +29,8 @@ pub(crate) struct RowChallenges {
     pub entry_weights: Vec<Extension>,
     /// `entry_weights[j] * j`.
     pub indexed_entry_weights: Vec<Extension>,
+    /// The powers of beta, which combine the equations of all pairs of keys.
+    pub pair_weights: Vec<Extension>,
     /// The powers of chi, which combine a whole share into its consistency value.
     pub consistency_weights: Vec<Extension>,
 }
@@ -41,7 +43,7 @@ impl RowChallenges {
             let digest = Hasher::new("proof/challenge").chain(seed).chain(label).finish();
             compute_powers(Extension::from_digest(&digest), count)
         };
-        let largest_layout = policy.get_layout(SizeClass::Twelve);
+        let largest_layout = policy.get_layout(SizeClass::LARGEST);
         let point_powers = derive_powers("rho", policy.policy().largest_bucket_size() + 2);
         let entry_weights = derive_powers("beta", policy.policy().member_count().max(RADIX));
         Self {
@@ -53,6 +55,7 @@ impl RowChallenges {
                 .map(|(&weight, index)| weight * Element::new(index))
                 .collect(),
             entry_weights,
+            pair_weights: derive_powers("beta", largest_layout.pair_slopes.len() / 2),
             consistency_weights: derive_powers("chi", largest_layout.word_count() / 2),
             policy,
         }

@@ -10,8 +10,8 @@ use curlew_rules::{MAX_MEMBER_COUNT, MAX_SCREENING_KEY_COUNT, MemberId, PublicTe
 
 use crate::challenge::RowChallenges;
 use crate::layout::{
-    BIT_COUNT, DIGIT_COUNT, LIMB_BITS, Layout, ONE_HOT_LENGTH, RADIX, ROUND_COUNT, get_pair_count,
-    list_pairs, split_limbs,
+    BIT_COUNT, DIGIT_COUNT, LIMB_BITS, Layout, ONE_HOT_LENGTH, RADIX, ROUND_COUNT, list_pairs,
+    split_limbs,
 };
 
 pub(crate) const MAX_ROW_COUNT: usize = get_row_count(MAX_SCREENING_KEY_COUNT);
@@ -21,9 +21,9 @@ const _: () = assert!(MAX_ROW_COUNT <= 1 << ROUND_COUNT);
 pub(crate) static ONES: [Element; MAX_MEMBER_COUNT] = [Element::ONE; MAX_MEMBER_COUNT];
 
 /// The first rows are `bit * (bit - 1) = 0`, one for each word of [`Layout::bits`]. Each key has a
-/// lookup, its digits, its bucket and a product.
+/// lookup, its digits, its bucket, a product and a part of the pair equation.
 pub(crate) const fn get_row_count(key_count: usize) -> usize {
-    BIT_COUNT + 9 + key_count * (DIGIT_COUNT + 3) + get_pair_count(key_count)
+    BIT_COUNT + 8 + key_count * (DIGIT_COUNT + 4)
 }
 
 /// One value for each screening key.
@@ -105,6 +105,7 @@ impl<'a> Circuit<'a> {
                 let rows = &mut Rows { columns, row_count: 0 };
                 self.write_lookup_rows(words, lookup_scales, rows);
                 self.write_bucket_rows(words, rows);
+                self.write_pair_rows(words, rows);
                 self.write_remainder_rows(words, rows);
                 self.write_amount_rows(words, rows);
                 debug_assert_eq!(BIT_COUNT + rows.row_count, get_row_count(self.layout.key_count));
@@ -148,21 +149,43 @@ impl<'a> Circuit<'a> {
         }
     }
 
+    /// The lookups fix only the sum of the remainders of keys with one fingerprint. The equations
+    /// `(f - f') * slope = value - value'` give such keys one bucket and one remainder.
+    ///
+    /// A row for each pair would not fit in the hypercube. The equations are combined with powers of
+    /// beta and grouped by fingerprint. Each row is scaled to the weight of the last, so only the
+    /// weighted sum of these rows holds, and not each row.
+    #[inline(always)]
+    fn write_pair_rows(&self, words: &[Element], rows: &mut Rows) {
+        let Self { challenges, layout, .. } = self;
+        let (keys, remainders) = (layout.get_keys(words), &words[layout.remainders.clone()]);
+        let get_value = |index: usize| Extension::new(remainders[index], keys[index][0]);
+        let slopes = Extension::from_words(&words[layout.pair_slopes.clone()]);
+        let mut factors: KeyValues = keys.iter().map(|_| Extension::ZERO).collect();
+        let mut output = Extension::ZERO;
+        let pairs = list_pairs(keys.len()).zip(slopes).zip(&challenges.pair_weights);
+        for (([first, second], &slope), &weight) in pairs {
+            let weighted_slope = weight * slope;
+            factors[first] += weighted_slope;
+            factors[second] = factors[second] - weighted_slope;
+            output += weight * (get_value(first) - get_value(second));
+        }
+        // The factors sum to zero, so subtracting the last fingerprint saves its row.
+        let row_count = keys.len() - 1;
+        for index in 0..row_count {
+            let distance = row_count - 1 - index;
+            rows.push(
+                keys[index][1] - keys[row_count][1],
+                factors[index] * challenges.row_weights[distance],
+                if distance == 0 { output } else { Extension::ZERO },
+            );
+        }
+    }
+
     #[inline(always)]
     fn write_remainder_rows(&self, words: &[Element], rows: &mut Rows) {
         let layout = self.layout;
-        let (keys, remainders) = (layout.get_keys(words), &words[layout.remainders.clone()]);
-        // The lookups fix only the sum of the remainders of keys with one fingerprint. These rows
-        // give such keys one bucket and one remainder.
-        let slopes = Extension::from_words(&words[layout.pair_slopes.clone()]);
-        for ([first, second], &slope) in list_pairs(keys.len()).zip(slopes) {
-            let get_value = |index: usize| Extension::new(remainders[index], keys[index][0]);
-            rows.push(
-                keys[first][1] - keys[second][1],
-                slope,
-                get_value(first) - get_value(second),
-            );
-        }
+        let remainders = &words[layout.remainders.clone()];
         let mut product = remainders[0];
         let next_products = &words[layout.remainder_products.clone()];
         for (&remainder, &next_product) in remainders[1..].iter().zip(next_products) {

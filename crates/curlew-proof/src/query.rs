@@ -76,7 +76,9 @@ impl Query {
         let scalars = [*lookup_scale, *mask_weight, self.left_claim];
         let mut elements = QueryElements::new();
         for part in [&scalars[..], point, &self.hint, &self.digit_products] {
-            elements.try_extend_from_slice(part).expect("the capacity is that of 12 keys");
+            elements
+                .try_extend_from_slice(part)
+                .expect("the capacity is that of the largest class");
         }
         elements
     }

@@ -3,17 +3,21 @@
 
 use arrayvec::ArrayVec;
 use curlew_crypto::{BlockHasher, COMMITTEE_SIZE, Digest, Extension, HashDomain, THRESHOLD};
+use curlew_rules::MAX_SCREENING_KEY_COUNT;
 
 use crate::challenge::RowChallenges;
 use crate::layout::{CLAIMED_DIGIT_COUNT, ROUND_COUNT};
 use crate::query::{ProofChallenges, Query};
 use crate::repair_tag::ShortHash;
 
-/// Holds the query of 12 keys with the answer hashes.
-type Input = ArrayVec<u8, 768>;
+const MAX_QUERY_BYTES: usize =
+    Query::get_element_count(MAX_SCREENING_KEY_COUNT) * size_of::<Extension>();
+
+/// Holds the largest query with two digests, the answer hashes and the position.
+type Input = ArrayVec<u8, { MAX_QUERY_BYTES + 256 }>;
 
 fn append(input: &mut Input, bytes: &[u8]) {
-    input.try_extend_from_slice(bytes).expect("the capacity is that of 12 keys");
+    input.try_extend_from_slice(bytes).expect("the capacity is that of the largest class");
 }
 
 fn append_elements(input: &mut Input, elements: &[Extension]) {

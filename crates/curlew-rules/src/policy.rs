@@ -265,8 +265,7 @@ impl Policy {
     pub fn get_public_terms(&self, payment: &Payment) -> Result<PublicTerms, PaymentError> {
         self.get_payment_limit(payment)?;
         let key_count = payment.screening_keys.len().max(self.minimum_size_class.key_count());
-        let size_class = (SizeClass::ALL.into_iter())
-            .find(|size_class| size_class.key_count() >= key_count)
+        let size_class = SizeClass::find_smallest(key_count)
             .expect("the largest size class holds every payment");
         let Payment { kind, currency, settlement_date, .. } = *payment;
         Ok(PublicTerms { kind, currency, settlement_date, size_class })

@@ -13,7 +13,7 @@ pub(crate) const FINGERPRINT_MODULUS: u64 = (1 << 61) - 1;
 pub const BUCKET_COUNT: usize = 4096;
 
 /// The most screening keys that one payment can carry.
-pub const MAX_SCREENING_KEY_COUNT: usize = 12;
+pub const MAX_SCREENING_KEY_COUNT: usize = 48;
 
 /// The hash of one normalized identifier or name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

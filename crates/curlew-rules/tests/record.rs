@@ -67,10 +67,10 @@ fn errors_name_the_field_and_no_value() {
 }
 
 #[test]
-fn twelve_distinct_keys_fit_and_thirteen_do_not() {
+fn forty_eight_distinct_keys_fit_and_forty_nine_do_not() {
     let mut record = build_record();
-    record.other_identifiers = (0..30).map(|index| format!("AGENT{}", index % 10)).collect();
-    assert_eq!(convert_record(&record).screening_keys.len(), 12);
+    record.other_identifiers = (0..100).map(|index| format!("AGENT{}", index % 46)).collect();
+    assert_eq!(convert_record(&record).screening_keys.len(), 48);
     record.other_names.push("One More".into());
     assert_eq!(record.validate().err().unwrap().fault(), PaymentFault::TooManyParties);
 }

@@ -14,7 +14,7 @@ use super::stream::{Readers, Writers, add_elements, decode_elements};
 use crate::auditor_set::AuditorSet;
 use crate::job::Job;
 
-/// The most elements in a row: 12 screening keys and 256 members take 273.
+/// The most elements in a row: 48 screening keys and 256 members take 309.
 const MAX_ROW_LENGTH: usize = 512;
 
 /// From an old holder: its [`OldValues`], or the index of a dealer whose mask it lacks.

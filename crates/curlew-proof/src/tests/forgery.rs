@@ -50,8 +50,15 @@ fn count_violated_rows(
     for (output, [bucket, _]) in outputs.iter_mut().zip(layout.get_keys(words)) {
         *output = *output - table[bucket.value() as usize % table.len()];
     }
+    let get_error = |row: usize| left[row] * right[row] - outputs[row];
+    let weights = circuit.get_row_weights().iter().enumerate();
+    let mut errors: Vec<_> = weights.map(|(row, &weight)| weight * get_error(row)).collect();
+    // The rows of the pair equation count as one.
+    let pair_start = layout.key_count * (crate::layout::DIGIT_COUNT + 2);
+    let pair_error = errors.drain(pair_start..pair_start + layout.key_count - 1).sum();
+    errors.push(pair_error);
     words[layout.bits.clone()].iter().filter(|bit| bit.value() > 1).count()
-        + (0..MAX_ROW_COUNT).filter(|&row| left[row] * right[row] != outputs[row]).count()
+        + errors.iter().filter(|&&error| error != Extension::ZERO).count()
 }
 
 /// Asserts that a forgery violates exactly one row, and is ill-formed.
@@ -182,7 +189,8 @@ fn lookup_outside_the_records_bucket_violates_exactly_one_row() {
 #[test]
 fn remainder_moved_between_copies_of_a_listed_key_is_ill_formed() {
     let mut network = Network::new(40, 5_000);
-    for (key_count, pair) in [(2, [0, 1]), (6, [1, 4]), (12, [0, 11])] {
+    for (key_count, pair) in [(2, [0, 1]), (6, [1, 4]), (12, [0, 11]), (48, [0, 1]), (48, [46, 47])]
+    {
         let (mut payment, key) = (network.draw_payment(key_count), network.draw_listed_key());
         pair.iter().for_each(|&index| payment.screening_keys[index] = key);
         check_forgery(&mut network, &payment, |layout, words| {

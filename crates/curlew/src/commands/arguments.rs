@@ -189,7 +189,7 @@ pub fn parse_count(minimum: usize, maximum: usize) -> RangedU64ValueParser<usize
 
 /// Parses the key count of a size class.
 pub fn parse_size_class() -> impl TypedValueParser<Value = SizeClass> {
-    PossibleValuesParser::new(["2", "6", "12"]).map(|text| {
+    PossibleValuesParser::new(["2", "6", "8", "12", "24", "48"]).map(|text| {
         let mut classes = SizeClass::ALL.into_iter();
         classes.find(|class| class.key_count().to_string() == text).expect("each value is a class")
     })
