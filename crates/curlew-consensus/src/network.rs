@@ -1,15 +1,23 @@
 //! Authenticated, encrypted connections between ledger nodes.
 
+mod budget;
+mod channel;
+mod ingress;
+#[cfg(test)]
+mod tests;
+
 use std::marker::PhantomData;
-use std::num::NonZeroU32;
 use std::time::Duration;
 
+use bytes::Bytes;
 use commonware_cryptography::{ChaCha20Poly1305, Signer as _, ed25519};
 use commonware_p2p::authenticated::lookup;
 use commonware_p2p::utils::mux::{MuxHandle, Muxer, SubReceiver, SubSender};
 use commonware_p2p::{Receiver as _, Recipients, Sender as _};
+use commonware_runtime::telemetry::metrics::MetricsExt as _;
 use commonware_runtime::tokio::Context;
 use commonware_runtime::{Quota, Supervisor as _};
+use commonware_stream::Upgrader;
 use commonware_stream::cups::{self, Cups};
 use commonware_stream::sake::{self, Sake};
 use commonware_utils::{NZU32, NZUsize};
@@ -17,6 +25,9 @@ use curlew_crypto::Digest;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use self::budget::Budgets;
+use self::channel::{Channel, MAX_CONTROL_MESSAGE_BYTES, MAX_MESSAGE_BYTES};
+use self::ingress::{ChargingUpgrader, CopyingReceiver};
 use crate::block::Block;
 use crate::committee::derive_private_key;
 use crate::connections::{Connections, MAX_TRACKED_NODE_COUNT};
@@ -24,10 +35,7 @@ use crate::context::{NetworkContext, PacedClock};
 use crate::execution::{Approval, SignatureShare};
 use crate::ordering::Forward;
 use crate::sync::{Envelope, Request, Response};
-use crate::{Config, ConsensusError, codec};
-
-/// Holds the largest block together with the largest result.
-const MAX_MESSAGE_BYTES: u32 = 17 << 20;
+use crate::{Config, ConsensusError, MAX_NODE_COUNT, codec};
 
 /// Admits any two clocks, such as one that was reset to 1970.
 const MAX_CLOCK_SKEW: Duration = Duration::from_hours(1000 * 365 * 24);
@@ -35,34 +43,44 @@ const MAX_CLOCK_SKEW: Duration = Duration::from_hours(1000 * 365 * 24);
 /// A consensus key, which identifies the other end of a connection.
 pub type PeerKey = ed25519::PublicKey;
 pub type EpochSender = SubSender<RawSender>;
-type EpochChannel = (EpochSender, SubReceiver<PeerKey>);
+type EpochChannel = (EpochSender, CopyingReceiver<SubReceiver<PeerKey>>);
 type RawSender = lookup::Sender<PeerKey, NetworkContext>;
 type RawReceiver = lookup::Receiver<PeerKey>;
 
 /// Sends messages of one type. Delivery is best effort and never blocks.
 pub struct Sender<M> {
     inner: RawSender,
-    is_priority: bool,
+    channel: Channel,
+    budgets: Budgets,
     message_type: PhantomData<fn(M)>,
 }
 
 impl<M: Serialize> Sender<M> {
     pub fn send(&self, peer: &PeerKey, message: &M) {
-        self.transmit(Recipients::One(peer.clone()), message);
+        self.send_to_each(std::slice::from_ref(peer), message);
     }
 
-    /// Sends `message` to every other connected node.
-    pub fn broadcast(&self, message: &M) {
-        self.transmit(Recipients::All, message);
-    }
-
-    fn transmit(&self, recipients: Recipients<PeerKey>, message: &M) {
-        let encoding = codec::encode(message);
-        if encoding.len() > MAX_MESSAGE_BYTES as usize {
-            tracing::error!(byte_count = encoding.len(), "dropped an oversized ledger message");
-            return;
+    /// Skips each of `peers` that has left its budget of earlier messages unread.
+    pub fn send_to_each(&self, peers: &[PeerKey], message: &M) {
+        let encoding = Bytes::from(codec::encode(message));
+        for peer in peers {
+            if let Some(buffer) = self.budgets.charge_buffer(peer, self.channel, encoding.clone()) {
+                self.transmit(Recipients::One(peer.clone()), buffer);
+            }
         }
-        self.inner.clone().send(recipients, encoding, self.is_priority);
+    }
+
+    /// Sends a control message to every other connected node. For one so small, the library's
+    /// limit on the number of queued messages is budget enough.
+    pub fn broadcast(&self, message: &M) {
+        let encoding = codec::encode(message);
+        assert!(encoding.len() <= MAX_CONTROL_MESSAGE_BYTES, "use send_to_each for this message");
+        self.transmit(Recipients::All, encoding.into());
+    }
+
+    fn transmit(&self, recipients: Recipients<PeerKey>, buffer: Bytes) {
+        let is_priority = self.channel.get_limits().message_bytes == MAX_CONTROL_MESSAGE_BYTES;
+        self.inner.clone().send(recipients, buffer, is_priority);
     }
 }
 
@@ -124,12 +142,15 @@ pub struct EpochChannels {
 impl SimplexChannels {
     /// Starts to queue the messages of `epoch`.
     pub async fn open_epoch(&mut self, epoch: u64) -> Result<EpochChannels, ConsensusError> {
-        let to_error = |_| ConsensusError::TaskStopped("network");
+        let open = async |muxer: &mut MuxHandle<RawSender>| match muxer.register(epoch).await {
+            Ok((sender, receiver)) => Ok((sender, CopyingReceiver(receiver))),
+            Err(_) => Err(ConsensusError::TaskStopped("network")),
+        };
         Ok(EpochChannels {
             epoch,
-            votes: self.votes.register(epoch).await.map_err(to_error)?,
-            certificates: self.certificates.register(epoch).await.map_err(to_error)?,
-            resolver: self.resolver.register(epoch).await.map_err(to_error)?,
+            votes: open(&mut self.votes).await?,
+            certificates: open(&mut self.certificates).await?,
+            resolver: open(&mut self.resolver).await?,
             blocker: self.blocker.clone(),
         })
     }
@@ -144,55 +165,40 @@ pub fn start_network(
     std::net::TcpListener::bind(config.listen_address)
         .map_err(|source| ConsensusError::Listen { address: config.listen_address, source })?;
     let private_key = derive_private_key(&*config.keystore);
-    let handshake = Sake {
-        signer: private_key.clone(),
-        // Both sides confirm fresh session keys, so wall-clock skew need not break connections.
-        synchrony_bound: MAX_CLOCK_SKEW,
-        max_handshake_age: MAX_CLOCK_SKEW,
-        version: sake::Version::V1,
-    };
-    let mut network_config = lookup::Config::local(
-        Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
-        &Digest::compute("consensus/network/1", config.network_id).0,
-        config.listen_address,
-        NZUsize!(MAX_TRACKED_NODE_COUNT),
-        MAX_MESSAGE_BYTES,
-        NZUsize!(256),
-    );
-    network_config.bypass_ip_check = true;
-    network_config.tracked_peer_sets = NZUsize!(1);
-    network_config.dial_frequency = Duration::from_millis(40);
-    network_config.dial_timeout = Duration::from_secs(5);
-    network_config.peer_connection_cooldown = Duration::from_millis(250);
-    network_config.allowed_handshake_rate_per_ip = Quota::per_second(NZU32!(128));
-    network_config.ping_frequency = Duration::from_secs(2);
-    network_config.block_duration = Duration::from_secs(10);
+    let [inbound_budgets, outbound_budgets] = [
+        context.counter("dropped_inbound", "Messages from a peer that exceeded its budget"),
+        context.counter("dropped_outbound", "Messages for a peer that exceeded its budget"),
+    ]
+    .map(Budgets::new);
+    let inner = create_upgrader(private_key.clone());
+    let network_config =
+        configure_network(config, ChargingUpgrader { inner, budgets: inbound_budgets });
     let mux_context = context.child("mux");
     let context = NetworkContext { inner: context, clock: PacedClock::new(), storage: () };
     let (mut network, oracle) = lookup::Network::new(context, network_config);
 
-    // The burst size also bounds each channel's receive queue.
-    let mut register = |channel, burst_size: u32| {
-        let burst_size = NonZeroU32::new(burst_size).expect("burst_size is positive");
-        network.register(channel, Quota::per_second(NZU32!(1000)).allow_burst(burst_size))
+    let mut register = |channel: Channel| {
+        let burst_size = channel.get_limits().queued_message_count;
+        let quota = Quota::per_second(NZU32!(1000)).allow_burst(burst_size);
+        (channel, network.register(channel as u64, quota))
     };
-    let start_muxer = |label, (sender, receiver)| {
+    let start_muxer = |label, (_, (sender, receiver))| {
         let (muxer, handle) = Muxer::new(mux_context.child(label), sender, receiver);
         muxer.start();
         handle
     };
     let simplex = SimplexChannels {
-        votes: start_muxer("votes", register(0, 128)),
-        certificates: start_muxer("certificates", register(1, 128)),
-        resolver: start_muxer("resolver", register(2, 64)),
+        votes: start_muxer("votes", register(Channel::Votes)),
+        certificates: start_muxer("certificates", register(Channel::Certificates)),
+        resolver: start_muxer("resolver", register(Channel::Resolver)),
         blocker: oracle.clone(),
     };
-    let blocks = wrap_channel(register(3, 8), false);
-    let forwards = wrap_channel(register(4, 32), false);
-    let shares = wrap_channel(register(5, 128), true);
-    let requests = wrap_channel(register(6, 32), true);
-    let responses = wrap_channel(register(7, 8), false);
-    let approvals = wrap_channel(register(8, 8), true);
+    let blocks = wrap_channel(register(Channel::Blocks), &outbound_budgets);
+    let forwards = wrap_channel(register(Channel::Forwards), &outbound_budgets);
+    let shares = wrap_channel(register(Channel::Shares), &outbound_budgets);
+    let requests = wrap_channel(register(Channel::Requests), &outbound_budgets);
+    let responses = wrap_channel(register(Channel::Responses), &outbound_budgets);
+    let approvals = wrap_channel(register(Channel::Approvals), &outbound_budgets);
     network.start();
     let senders = Senders {
         blocks: blocks.0,
@@ -218,12 +224,54 @@ pub fn start_network(
     ))
 }
 
+fn create_upgrader(signer: ed25519::PrivateKey) -> impl Upgrader<PublicKey = PeerKey> {
+    let handshake = Sake {
+        signer,
+        // Both sides confirm fresh session keys, so wall-clock skew need not break connections.
+        synchrony_bound: MAX_CLOCK_SKEW,
+        max_handshake_age: MAX_CLOCK_SKEW,
+        version: sake::Version::V1,
+    };
+    Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1)
+}
+
+/// The library's recommended settings are for an open network of many nodes. Each departure from
+/// them follows from a closed one in which every node's vote is needed within a second.
+fn configure_network<U: Upgrader>(config: &Config, upgrader: U) -> lookup::Config<U> {
+    let recommended = lookup::Config::recommended(
+        upgrader,
+        &Digest::compute("consensus/network/2", config.network_id).0,
+        config.listen_address,
+        NZUsize!(MAX_TRACKED_NODE_COUNT),
+        MAX_MESSAGE_BYTES as u32,
+        NZUsize!(256),
+    );
+    lookup::Config {
+        allow_private_ips: true,
+        // Peers are admitted by key. Behind NAT or a DNS name, their source address is unknown.
+        bypass_ip_check: true,
+        // All nodes may share one address. Within the handshake timeout, one address then occupies
+        // at most 112 of the 512 handshake slots, and one subnet 384.
+        allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(16))
+            .allow_burst(NZU32!(MAX_NODE_COUNT as u32)),
+        // `Connections` merges the epochs into one set, and a node outside it is disconnected.
+        tracked_peer_sets: NZUsize!(1),
+        dial_frequency: Duration::from_millis(40),
+        dial_timeout: Duration::from_secs(5),
+        peer_connection_cooldown: Duration::from_millis(250),
+        ping_frequency: Duration::from_secs(2),
+        // A blocked node counts as one of the f faults, also after its operator has repaired it.
+        block_duration: Duration::from_secs(10),
+        ..recommended
+    }
+}
+
 fn wrap_channel<M>(
-    (sender, receiver): (RawSender, RawReceiver),
-    is_priority: bool,
+    (channel, (sender, receiver)): (Channel, (RawSender, RawReceiver)),
+    budgets: &Budgets,
 ) -> (Sender<M>, Receiver<M>) {
     (
-        Sender { inner: sender, is_priority, message_type: PhantomData },
+        Sender { inner: sender, channel, budgets: budgets.clone(), message_type: PhantomData },
         Receiver { inner: receiver, message_type: PhantomData },
     )
 }

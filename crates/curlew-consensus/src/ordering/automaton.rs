@@ -105,7 +105,7 @@ async fn propose_block(adapter: Adapter, context: Context) -> Option<sha256::Dig
     #[cfg(feature = "byzantine")]
     crate::byzantine::equivocate(&node, &committee, &context, &block.block);
     // Sending before Simplex journals its vote overlaps the transfer with that sync.
-    node.senders.blocks.broadcast(&block.block);
+    node.senders.blocks.send_to_each(&node.connections.list_keys(), &block.block);
     let candidate = node.chain.insert(Candidate::new(block));
     node.proposal.send_replace(candidate.get_cached_body());
     tokio::spawn(persist_block(node, candidate.clone()));

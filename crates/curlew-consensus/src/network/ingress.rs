@@ -1,0 +1,117 @@
+//! Where the charge for a received message starts, and where it ends for Simplex.
+
+use std::num::NonZeroUsize;
+
+use bytes::Bytes;
+use commonware_runtime::{Clock, IoBuf, IoBufs, Sink, Stream};
+use commonware_stream::{Receiver, Upgrader};
+use rand_core::CryptoRng;
+
+use super::PeerKey;
+use super::budget::Budgets;
+use super::channel::Channel;
+
+/// The frames of `commonware_p2p::authenticated::lookup`. The channel's number follows the prefix
+/// of a data frame. With any other encoding no message would pass, so none escapes its budget.
+const DATA_PREFIX: u8 = 0;
+const PING_PREFIX: u8 = 1;
+
+/// Establishes connections whose frames are charged as soon as they are decrypted.
+#[derive(Clone)]
+pub struct ChargingUpgrader<U> {
+    pub inner: U,
+    pub budgets: Budgets,
+}
+
+pub struct ChargingReceiver<R> {
+    inner: R,
+    peer: PeerKey,
+    budgets: Budgets,
+}
+
+impl<U: Upgrader<PublicKey = PeerKey>> Upgrader for ChargingUpgrader<U> {
+    const MAX_SIZE: u32 = U::MAX_SIZE;
+
+    type PublicKey = PeerKey;
+    type Error = U::Error;
+    type Sender<I: Stream, O: Sink> = U::Sender<I, O>;
+    type Receiver<I: Stream, O: Sink> = ChargingReceiver<U::Receiver<I, O>>;
+
+    fn public_key(&self) -> PeerKey {
+        self.inner.public_key()
+    }
+
+    async fn dial<C: Clock + CryptoRng, I: Stream, O: Sink>(
+        self,
+        context: C,
+        namespace: &[u8],
+        max_bytes: u32,
+        peer: PeerKey,
+        stream: I,
+        sink: O,
+    ) -> Result<(Self::Sender<I, O>, Self::Receiver<I, O>), U::Error> {
+        let (sender, inner) =
+            self.inner.dial(context, namespace, max_bytes, peer.clone(), stream, sink).await?;
+        Ok((sender, ChargingReceiver { inner, peer, budgets: self.budgets }))
+    }
+
+    async fn listen<C: Clock + CryptoRng, I: Stream, O: Sink, B, F>(
+        self,
+        context: C,
+        namespace: &[u8],
+        max_bytes: u32,
+        bouncer: B,
+        stream: I,
+        sink: O,
+    ) -> Result<(PeerKey, Self::Sender<I, O>, Self::Receiver<I, O>), U::Error>
+    where
+        B: FnOnce(PeerKey) -> F + Send,
+        F: Future<Output = bool> + Send,
+    {
+        let (peer, sender, inner) =
+            self.inner.listen(context, namespace, max_bytes, bouncer, stream, sink).await?;
+        Ok((peer.clone(), sender, ChargingReceiver { inner, peer, budgets: self.budgets }))
+    }
+}
+
+impl<R: Receiver> Receiver for ChargingReceiver<R> {
+    type Error = R::Error;
+
+    /// Drops what exceeds a budget. Waiting for space would stall the peer's other channels.
+    async fn recv(&mut self) -> Result<IoBufs, R::Error> {
+        loop {
+            let frame = Bytes::from(self.inner.recv().await?.coalesce());
+            let channel = match *frame {
+                [PING_PREFIX] => return Ok(frame.into()),
+                // An empty message would be queued without its buffer, and so without a charge.
+                [DATA_PREFIX, number, _length, _, ..] => Channel::ALL.get(usize::from(number)),
+                _ => None,
+            };
+            // The library closes the connection when it cannot decode a frame.
+            let Some(&channel) = channel else { return Ok(IoBufs::default()) };
+            if let Some(frame) = self.budgets.charge_buffer(&self.peer, channel, frame) {
+                return Ok(frame.into());
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+/// Hands Simplex a copy of each message. Simplex keeps slices of the votes of every view since the
+/// last finalization, and their charges would in the end shut out the votes for the next one.
+#[derive(Debug)]
+pub struct CopyingReceiver<R>(pub R);
+
+impl<R: commonware_p2p::Receiver> commonware_p2p::Receiver for CopyingReceiver<R> {
+    type Error = R::Error;
+    type PublicKey = R::PublicKey;
+
+    async fn recv(&mut self) -> Result<(R::PublicKey, IoBuf), R::Error> {
+        let (peer, message) = self.0.recv().await?;
+        Ok((peer, IoBuf::copy_from_slice(message.as_ref())))
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        self.0.capacity()
+    }
+}
