@@ -14,6 +14,7 @@ pub mod operator;
 mod poll_interval;
 mod process;
 pub mod session;
+mod upgrade;
 
 pub use auditor::run_auditor;
 pub use curlew_consensus::derive_consensus_key;

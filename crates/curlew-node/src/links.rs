@@ -20,8 +20,18 @@ pub(crate) async fn start_endpoint(
     listen_address: Option<SocketAddr>,
     registry: &mut Registry,
 ) -> anyhow::Result<(Endpoint<NodeId>, Events<NodeId>)> {
-    let Identity { network, node, keystore } = identity;
-    let peers = list_peers(network, *node);
+    let peers = list_peers(&identity.network, identity.node);
+    start_endpoint_with_peers(identity, listen_address, peers, registry).await
+}
+
+/// Starts a transport of `identity` with only `peers`.
+pub(crate) async fn start_endpoint_with_peers(
+    identity: &Identity,
+    listen_address: Option<SocketAddr>,
+    peers: Vec<Peer<NodeId>>,
+    registry: &mut Registry,
+) -> anyhow::Result<(Endpoint<NodeId>, Events<NodeId>)> {
+    let Identity { network, keystore, .. } = identity;
     let config =
         Config { keystore: keystore.clone(), network_id: network.id(), listen_address, peers };
     let describe = || format!("cannot start the transport on {listen_address:?}");

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::config::NodeConfig;
 use crate::membership::{load_network, load_roster, store_roster, wait_for_admission};
+use crate::upgrade::{DATA_VERSION, pass_barrier};
 
 /// A member of a network, with its keys.
 #[derive(Clone)]
@@ -64,9 +65,21 @@ impl Identity {
         anyhow::anyhow!("key_file holds the key of {}, expected {expected_role}", self.get_name())
     }
 
-    /// Creates `directory` for this node, or checks that an existing one is this node's.
+    /// Creates `directory` for this node, or checks that an existing one is this node's. If it is of
+    /// the previous release, waits until the ledger is upgraded. The caller may then migrate it.
     pub(crate) fn claim_data_directory(&self, directory: &Path) -> anyhow::Result<()> {
-        let owner = format!("curlew-data-1 {} {}", self.network.id(), self.get_name());
+        self.claim_data_directory_with(directory, || pass_barrier(self, None))
+    }
+
+    /// Like [`Self::claim_data_directory`], with `prepare_upgrade` in place of the wait.
+    pub(crate) fn claim_data_directory_with(
+        &self,
+        directory: &Path,
+        prepare_upgrade: impl FnOnce() -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let [previous_owner, owner] = [DATA_VERSION - 1, DATA_VERSION].map(|version| {
+            format!("curlew-data-{version} {} {}", self.network.id(), self.get_name())
+        });
         let path = directory.join("owner");
         let claim = || {
             let content = match fs::read(&path) {
@@ -74,6 +87,11 @@ impl Identity {
                 result => result?,
             };
             match decode_marker(&content) {
+                Some(actual) if actual == previous_owner => {
+                    prepare_upgrade()?;
+                    // From here on, the previous release refuses the directory.
+                    write_durably(&path, encode_marker(&owner).as_bytes())?;
+                }
                 Some(actual) => {
                     ensure!(actual == owner, "it is marked `{actual}`, expected `{owner}`")
                 }

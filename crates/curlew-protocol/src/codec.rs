@@ -20,6 +20,11 @@ pub enum DecodeError {
         /// The record's first byte.
         actual: Option<u8>,
     },
+    /// A record of an earlier release holds work in progress.
+    #[error(
+        "it has an unsettled batch, or an unfinished checkpoint, day close, resharing or re-audit"
+    )]
+    NotIdle,
 }
 
 /// Encodes `value`.
@@ -47,6 +52,25 @@ pub fn decode_prefix<'a, T: Deserialize<'a>>(
     Ok(postcard::take_from_bytes(bytes)?)
 }
 
+/// Work in progress in the layout of an earlier release. It never decodes, so an `Option` of it must
+/// be `None`, and a `Vec` of it, which also stands for a set or a map, must be empty.
+pub(crate) enum Unfinished {}
+
+impl<'de> Deserialize<'de> for Unfinished {
+    fn deserialize<D: serde::Deserializer<'de>>(_: D) -> Result<Self, D::Error> {
+        Err(serde::de::Error::custom(DecodeError::NotIdle))
+    }
+}
+
+/// Like [`decode`], for an intact record whose layout has [`Unfinished`] fields.
+pub(crate) fn decode_idle<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    decode(bytes).map_err(|error| match error {
+        // postcard discards the message of a custom error.
+        DecodeError::Malformed(postcard::Error::SerdeDeCustom) => DecodeError::NotIdle,
+        error => error,
+    })
+}
+
 /// Hashes the encoding of `value` in `domain`.
 pub fn hash<T: Serialize + ?Sized>(domain: &'static str, value: &T) -> Digest {
     Digest::compute(domain, append(value, Vec::with_capacity(256)))
@@ -69,15 +93,21 @@ pub trait Stored<'a>: Serialize + Deserialize<'a> {
         0
     }
 
-    /// Decodes the output of [`Self::to_stored`].
+    /// Decodes and converts the `record` that follows an earlier `version` byte. Returns `None` if
+    /// this release does not read that version.
+    fn from_earlier_version(_version: u8, _record: &'a [u8]) -> Option<Result<Self, DecodeError>> {
+        None
+    }
+
+    /// Decodes the output of [`Self::to_stored`] in this or an earlier release.
     fn from_stored(bytes: &'a [u8]) -> Result<Self, DecodeError> {
-        match bytes.split_first() {
-            Some((&version, record)) if version == Self::FORMAT_VERSION => decode(record),
-            _ => Err(DecodeError::Version {
-                expected: Self::FORMAT_VERSION,
-                actual: bytes.first().copied(),
-            }),
-        }
+        let decoded = match bytes.split_first() {
+            Some((&version, record)) if version == Self::FORMAT_VERSION => Some(decode(record)),
+            Some((&version, record)) => Self::from_earlier_version(version, record),
+            None => None,
+        };
+        let actual = bytes.first().copied();
+        decoded.unwrap_or(Err(DecodeError::Version { expected: Self::FORMAT_VERSION, actual }))
     }
 }
 

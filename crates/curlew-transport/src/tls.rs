@@ -27,7 +27,7 @@ use crate::error::{ConnectionError, run_with_timeout};
 use crate::frame::HEARTBEAT;
 use crate::socket::Socket;
 
-const WIRE_VERSION: u32 = 1;
+const WIRE_VERSION: u32 = 2;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The DER encoding of an Ed25519 SubjectPublicKeyInfo up to the key (RFC 8410, section 4).

@@ -14,5 +14,6 @@ pub use executor::run_executor;
 pub use key_generation::BeaconSetup;
 pub use membership::receive_approvals;
 pub use resharing::Approval;
+pub use snapshots::Snapshot;
 #[cfg(feature = "fuzzing")]
-pub use {key_generation::Contribution, resharing::ResharingMessage, snapshots::Snapshot};
+pub use {key_generation::Contribution, resharing::ResharingMessage};

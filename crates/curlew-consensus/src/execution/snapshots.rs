@@ -30,9 +30,9 @@ pub struct Position {
 #[derive(Serialize, Deserialize)]
 pub struct Snapshot {
     pub(super) position: Position,
-    pub(super) setup: BeaconSetup,
+    pub setup: BeaconSetup,
     pub(super) membership: MembershipState,
-    pub(super) state: Bytes,
+    pub state: Bytes,
 }
 
 /// Writes snapshots and syncs the archive in the background.

@@ -95,6 +95,18 @@ impl Archive {
         Ok(Self { log, index, compression })
     }
 
+    /// Passes each record from `start` on, a block or a commit, to `visit` without a write.
+    pub fn scan<E: From<io::Error>>(
+        directory: &Path,
+        start: Location,
+        mut visit: impl FnMut(Option<Block>, Option<Commit>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        Log::scan(directory, start, |_, payload| {
+            visit(decode_block(payload), decode_commit(payload))
+        })
+        .map(drop)
+    }
+
     pub fn get_end(&self) -> Location {
         self.log.get_end()
     }

@@ -67,24 +67,36 @@ impl Log {
         mut visit: impl FnMut(Location, &[u8]),
     ) -> io::Result<Self> {
         create_directory(&directory)?;
-        let mut last_segment = scan_start.segment;
-        for number in list_numbered_files(&directory)? {
-            let Some(segment) = u32::try_from(number).ok().filter(|&s| s >= scan_start.segment)
-            else {
+        let last_segment = Self::scan(&directory, scan_start, |location, payload| {
+            visit(location, payload);
+            io::Result::Ok(())
+        })?;
+        let writer = create_segment(&directory, last_segment + 1)?;
+        Ok(Self { directory, synced_end: Mutex::new(writer.end), writer: Mutex::new(writer) })
+    }
+
+    /// Passes every intact record from `start` on to `visit`, and returns the last segment.
+    pub fn scan<E: From<io::Error>>(
+        directory: &std::path::Path,
+        start: Location,
+        mut visit: impl FnMut(Location, &[u8]) -> Result<(), E>,
+    ) -> Result<u32, E> {
+        let mut last_segment = start.segment;
+        for number in list_numbered_files(directory)? {
+            let Some(segment) = u32::try_from(number).ok().filter(|&s| s >= start.segment) else {
                 continue;
             };
             last_segment = segment;
-            let file = File::open(get_numbered_path(&directory, number))?;
+            let file = File::open(get_numbered_path(directory, number))?;
             // The previous process may have been killed before it synced these records.
             file.sync_data()?;
-            let mut location = Location { segment, offset: 0 }.max(scan_start);
+            let mut location = Location { segment, offset: 0 }.max(start);
             while let Some(payload) = read_frame(&file, location.offset)? {
-                visit(location, &payload);
+                visit(location, &payload)?;
                 location.offset += FRAME_HEADER_BYTES + payload.len() as u32;
             }
         }
-        let writer = create_segment(&directory, last_segment + 1)?;
-        Ok(Self { directory, synced_end: Mutex::new(writer.end), writer: Mutex::new(writer) })
+        Ok(last_segment)
     }
 
     pub fn get_end(&self) -> Location {

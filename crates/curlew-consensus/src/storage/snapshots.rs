@@ -6,7 +6,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use curlew_crypto::{Digest, Hasher};
 use parking_lot::Mutex;
@@ -57,23 +57,25 @@ impl SnapshotStore {
         create_directory(&directory)?;
         let (mut snapshots, mut latest) = (Vec::new(), None);
         for height in list_numbered_files(&directory)? {
-            let path = get_numbered_path(&directory, height);
-            let mut payload = fs::read(&path)?;
-            let header: Vec<u8> = payload.drain(..HEADER_BYTES.min(payload.len())).collect();
-            let info = SnapshotInfo::compute(height, &payload);
-            match header.split_first_chunk() {
-                Some((&location, checksum)) if info.compute_checksum(location).0 == checksum => {
+            match read_snapshot(&directory, height)? {
+                Some((info, snapshot)) => {
                     snapshots.push(info);
-                    let scan_start = Location::from_bytes(location);
-                    latest = Some(StoredSnapshot { height, scan_start, payload });
+                    latest = Some(snapshot);
                 }
-                _ => {
+                None => {
                     tracing::warn!(height, "removing a corrupt snapshot");
-                    fs::remove_file(path)?;
+                    fs::remove_file(get_numbered_path(&directory, height))?;
                 }
             }
         }
         Ok((Self { directory, snapshots: Mutex::new(snapshots) }, latest))
+    }
+
+    /// Returns the intact snapshots in `directory`, oldest first, without a write.
+    pub fn read_all(directory: &Path) -> io::Result<Vec<StoredSnapshot>> {
+        let heights = list_numbered_files(directory)?.into_iter();
+        let files = heights.filter_map(|height| read_snapshot(directory, height).transpose());
+        files.map(|file| Ok(file?.1)).collect()
     }
 
     pub fn list(&self) -> Vec<SnapshotInfo> {
@@ -114,6 +116,19 @@ impl SnapshotStore {
             .and_then(|file| file.read_exact_at(&mut chunk, HEADER_BYTES as u64 + offset));
         Ok(ignore_missing(outcome)?.map(|()| chunk))
     }
+}
+
+/// Returns `None` if the file is corrupt.
+fn read_snapshot(
+    directory: &Path,
+    height: u64,
+) -> io::Result<Option<(SnapshotInfo, StoredSnapshot)>> {
+    let mut payload = fs::read(get_numbered_path(directory, height))?;
+    let header: Vec<u8> = payload.drain(..HEADER_BYTES.min(payload.len())).collect();
+    let info = SnapshotInfo::compute(height, &payload);
+    let Some((&location, checksum)) = header.split_first_chunk() else { return Ok(None) };
+    let snapshot = StoredSnapshot { height, scan_start: Location::from_bytes(location), payload };
+    Ok((info.compute_checksum(location).0 == checksum).then_some((info, snapshot)))
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@ mod load;
 mod peers;
 mod policies;
 mod server;
+mod upgrade;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,7 +48,8 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
         return Err(identity.create_role_error("a ledger node"));
     };
     let directory = &config.node.data_directory;
-    identity.claim_data_directory(directory)?;
+    identity
+        .claim_data_directory_with(directory, || upgrade::prepare_upgrade(&config, &identity))?;
     info!(name = identity.get_name(), "starting");
     let mut consensus_config = configure_consensus(&config, &identity, firm);
     consensus_config.min_block_interval = Duration::from_millis(config.block_interval_ms);

@@ -18,6 +18,7 @@ pub mod reshare;
 mod retention;
 mod round;
 mod schedule;
+pub(crate) mod version_1;
 
 use std::ops::Range;
 

@@ -1,5 +1,7 @@
 //! The periodic work of the ledger.
 
+pub(super) mod version_1;
+
 use curlew_rules::SettlementDate;
 use serde::{Deserialize, Serialize};
 

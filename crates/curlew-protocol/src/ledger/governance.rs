@@ -1,5 +1,7 @@
 //! Policy versions: uploads, approvals and activation by a quorum of firms.
 
+pub(super) mod version_1;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;

@@ -1,5 +1,7 @@
 //! Which submissions of a member the ledger admits: its session, sequence numbers and throttle.
 
+pub(super) mod version_1;
+
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};

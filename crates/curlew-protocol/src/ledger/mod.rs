@@ -11,6 +11,8 @@ mod governance;
 mod member;
 mod membership;
 mod suspension;
+mod upgrade;
+mod version_1;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,6 +29,7 @@ use self::governance::Governance;
 pub use self::governance::{MAX_DAILY_LIMIT_CHANGE_COUNT, create_policy_entries};
 use self::member::MemberState;
 use self::suspension::Suspensions;
+pub use self::upgrade::IdleError;
 use crate::block::{Batch, BatchPart, BlockResult, Event, Header, PolicyId};
 use crate::codec::{DecodeError, Stored};
 use crate::custody::{Custody, CustodyEntries, MainPath, Status, UnsettledBatch};
@@ -81,7 +84,12 @@ struct State {
 }
 
 impl Stored<'_> for State {
-    const FORMAT_VERSION: u8 = 1;
+    const FORMAT_VERSION: u8 = 2;
+
+    fn from_earlier_version(version: u8, record: &[u8]) -> Option<Result<Self, DecodeError>> {
+        (version == 1)
+            .then(|| crate::codec::decode_idle::<version_1::State>(record).map(Self::from))
+    }
 }
 
 impl State {

@@ -9,6 +9,7 @@ mod message;
 mod plan;
 mod recovery;
 mod report;
+pub(super) mod version_1;
 mod windows;
 
 use std::ops::Range;

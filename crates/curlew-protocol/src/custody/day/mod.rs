@@ -6,6 +6,7 @@ mod group;
 mod planning;
 #[cfg(test)]
 mod tests;
+pub(super) mod version_1;
 
 use std::collections::{BTreeMap, BTreeSet};
 

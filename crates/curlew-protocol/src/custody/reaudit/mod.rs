@@ -6,6 +6,7 @@ mod blame;
 mod certificate;
 mod message;
 mod task;
+pub(super) mod version_1;
 mod vote;
 
 use std::collections::BTreeMap;

@@ -1,5 +1,7 @@
 //! All requests for one rule under one policy version, which are worked off in pieces.
 
+pub(super) mod version_1;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 

@@ -12,6 +12,7 @@ mod planning;
 mod retry;
 mod summary;
 mod suspects;
+pub(super) mod version_1;
 mod window;
 
 use std::collections::{BTreeMap, VecDeque};

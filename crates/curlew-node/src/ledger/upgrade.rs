@@ -1,0 +1,65 @@
+//! Checks, without a write, that the previous release left the ledger idle.
+
+#[cfg(test)]
+mod tests;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use curlew_consensus::{OrderedBlock, StoredBlock, StoredState};
+use curlew_protocol::Network;
+use curlew_protocol::ledger::{BlockInput, Ledger};
+
+use crate::config::LedgerConfig;
+use crate::process::Identity;
+use crate::upgrade::pass_barrier;
+
+/// Returns when this node and a quorum have found their data idle.
+pub(super) fn prepare_upgrade(config: &LedgerConfig, identity: &Identity) -> anyhow::Result<()> {
+    check_idle_ledger(&identity.network, &config.node.data_directory.join("consensus"))?;
+    pass_barrier(identity, Some(config.listen_address))
+}
+
+/// Fails unless this release can continue from the consensus data in `directory`.
+fn check_idle_ledger(network: &Arc<Network>, directory: &Path) -> anyhow::Result<()> {
+    let check = || {
+        let state = StoredState::read_all(directory)?.pop().context("there is no snapshot")?;
+        replay_idle_blocks(network, directory, &state, |_, _| ())
+    };
+    check().context(
+        "cannot upgrade, because the ledger was not idle; the data is unchanged. Start the previous \
+         release, submit and approve nothing, and stop it 5 minutes after its last job has ended",
+    )
+}
+
+/// Executes the blocks after `state` as a start would, and passes each height and state to `visit`.
+fn replay_idle_blocks(
+    network: &Arc<Network>,
+    directory: &Path,
+    state: &StoredState,
+    mut visit: impl FnMut(u64, &Ledger),
+) -> anyhow::Result<()> {
+    let mut ledger = Ledger::new(network.clone());
+    let describe_snapshot = || format!("the last snapshot is that of block {}", state.height);
+    ledger.restore_snapshot(&state.snapshot).with_context(describe_snapshot)?;
+    ledger.check_idle().with_context(describe_snapshot)?;
+    let mut next_height = state.height + 1;
+    let replay_block = |StoredBlock { block, outcome }| {
+        let OrderedBlock { height, epoch, proposer, elapsed_ms, ref entries } = block;
+        let input = BlockInput { height, proposer, elapsed_ms, entries };
+        ledger.check_idle_entries(input)?;
+        let Some(outcome) = outcome.filter(|_| height == next_height) else { return Ok(()) };
+        next_height += 1;
+        ledger.enter_epoch(epoch);
+        let result = ledger.execute_idle(input)?;
+        ensure!(
+            result.compute_digest() == outcome.digest,
+            "block {height} has another result under the rules of this release"
+        );
+        ledger.apply_beacon(outcome.beacon);
+        visit(height, &ledger);
+        Ok(())
+    };
+    state.visit_blocks(directory, state.height + 1, replay_block).with_context(describe_snapshot)
+}

@@ -1,0 +1,135 @@
+//! Pins the formats of release 0.1.0 with its fixtures. No node runs.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use curlew_protocol::Certificate;
+use curlew_protocol::block::BlockResult;
+use curlew_protocol::codec::{self, Stored};
+use curlew_protocol::custody::checkpoint::DailyCertificate;
+use curlew_protocol::custody::reaudit::ReauditCertificate;
+use curlew_protocol::entry::Entry;
+use curlew_rules::Policy;
+use serde::de::DeserializeOwned;
+use tempfile::TempDir;
+
+use super::*;
+use crate::membership::load_roster;
+
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/0.1.0");
+
+/// The data of one ledger node.
+struct Fixture {
+    _root: TempDir,
+    data_directory: PathBuf,
+    consensus_directory: PathBuf,
+    network: Arc<Network>,
+    states: Vec<StoredState>,
+}
+
+impl Fixture {
+    fn extract(cluster: &str) -> Self {
+        let (root, path) =
+            (tempfile::tempdir().unwrap(), format!("{cluster}/nodes/f01-ledger/data"));
+        let archive = format!("{FIXTURE_DIRECTORY}/clusters.tar.xz");
+        let status = Command::new("tar").args(["-xf", &archive, &path]).current_dir(&root).status();
+        assert!(status.unwrap().success());
+        let data_directory = root.path().join(path);
+        let consensus_directory = data_directory.join("consensus");
+        let genesis_network = Network::new(read_json("genesis.json")).unwrap();
+        let network = Arc::new(load_roster(&genesis_network, &data_directory));
+        assert!(network.roster_id().version > 0, "the stored roster is unreadable");
+        let states = StoredState::read_all(&consensus_directory).unwrap();
+        Self { _root: root, data_directory, consensus_directory, network, states }
+    }
+}
+
+fn read_json<T: DeserializeOwned>(name: &str) -> T {
+    serde_json::from_slice(&fs::read(format!("{FIXTURE_DIRECTORY}/{name}")).unwrap()).expect(name)
+}
+
+#[test]
+fn every_archived_entry_result_and_policy_keeps_its_encoding_and_signature() {
+    let fixture = Fixture::extract("idle");
+    let (mut network, mut block_count) = (fixture.network.to_genesis_version(), 0);
+    let check_block = |StoredBlock { block, outcome }| {
+        let (height, Some(outcome)) = (block.height, outcome) else { return Ok(()) };
+        for bytes in &block.entries {
+            let entry: Entry = codec::decode(bytes).with_context(|| format!("block {height}"))?;
+            assert_eq!(codec::encode(&entry), *bytes, "{entry:?}");
+            assert!(entry.verify(&network).is_ok(), "{entry:?}");
+        }
+        let result = BlockResult::from_stored(&outcome.result)
+            .with_context(|| format!("result {height}"))?;
+        assert_eq!(result.compute_digest(), outcome.digest, "{result:?}");
+        // The chain of commits hashes these bytes, also for the blocks that a start replays.
+        assert_eq!(result.to_stored(), outcome.result, "{result:?}");
+        if result.header.roster != network.roster_id() {
+            network = fixture.network.to_version(result.header.roster.version).unwrap();
+            assert_eq!(network.roster_id(), result.header.roster);
+        }
+        if let Some(id) = result.header.policy {
+            let content =
+                fs::read(fixture.data_directory.join(format!("policies/{}", id.version)))?;
+            assert_eq!(Policy::decode(&content)?.digest(), id.digest);
+        }
+        block_count += 1;
+        anyhow::Ok(())
+    };
+    let state = fixture.states.last().unwrap();
+    state.visit_blocks(&fixture.consensus_directory, 1, check_block).unwrap();
+    assert!(block_count > state.height);
+}
+
+#[test]
+fn nodes_that_migrate_different_snapshots_get_the_same_results_and_states() {
+    let Fixture { network, consensus_directory, states, .. } = &Fixture::extract("idle");
+    let replay_from = |state| {
+        let mut snapshots = Vec::new();
+        let record_state = |height, ledger: &Ledger| snapshots.push((height, ledger.to_snapshot()));
+        replay_idle_blocks(network, consensus_directory, state, record_state).unwrap();
+        snapshots
+    };
+    let [earlier, later] = states.last_chunk().unwrap().each_ref().map(replay_from);
+    assert!(earlier.ends_with(&later), "a conversion depends on the snapshot's height or time");
+
+    let (_, snapshot) = later.last().unwrap();
+    let mut restarted = Ledger::new(network.clone());
+    restarted.restore_snapshot(snapshot).unwrap();
+    assert!(restarted.to_snapshot() == *snapshot);
+}
+
+#[test]
+fn ledger_with_work_after_its_last_snapshot_is_refused() {
+    let check_cluster = |name| {
+        let fixture = Fixture::extract(name);
+        check_idle_ledger(&fixture.network, &fixture.consensus_directory)
+    };
+    check_cluster("idle").unwrap();
+    assert!(check_cluster("busy").unwrap_err().to_string().contains("not idle"));
+}
+
+#[test]
+fn certificates_of_every_kind_verify() {
+    let genesis = read_json("genesis.json");
+    for name in ["first-epoch", "missing-seat", "second-policy"] {
+        read_json::<Certificate>(&format!("certificates/{name}.json"))
+            .verify(&genesis)
+            .expect(name);
+    }
+    for name in ["closed-day", "open-day"] {
+        read_json::<DailyCertificate>(&format!("certificates/{name}.json"))
+            .verify(&genesis)
+            .expect(name);
+    }
+    read_json::<ReauditCertificate>("certificates/reaudit.json").verify(&genesis).unwrap();
+}
+
+#[test]
+fn advices_decode() {
+    for name in ["closed-day", "missing-seat"] {
+        let advice: curlew_api::Advice = read_json(&format!("advices/{name}.json"));
+        assert!(curlew_proof::Opening::from_bytes(&advice.opening).is_some(), "{name}");
+    }
+}

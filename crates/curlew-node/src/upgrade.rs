@@ -1,0 +1,73 @@
+//! The barrier that a node passes before it writes to the data of the previous release.
+//!
+//! Only the ledger knows whether the network is idle. Each ledger node checks its own data, and then
+//! waits until a quorum of ledger nodes has done so. Other nodes wait for those. If no quorum
+//! passes, no data directory has changed, and the previous release can be started again.
+//!
+//! Releases have different wire versions, so an authenticated connection is the whole message.
+//!
+//! After the barrier, each store migrates its own files when it opens them. It goes by their format
+//! versions and replaces them atomically, so that a start after a crash resumes the migration.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use anyhow::bail;
+use curlew_protocol::NodeId;
+use curlew_transport::{Event, Peer};
+use prometheus_client::registry::Registry;
+use tracing::info;
+
+use crate::links::{list_ledger_peers, start_endpoint_with_peers};
+use crate::process::{Identity, wait_for_shutdown};
+
+/// The version in a data directory's `owner` file. It rises in each release that changes a format.
+pub(crate) const DATA_VERSION: u32 = 2;
+
+/// Blocks until the network has moved to this release. Only a ledger node has a `listen_address`.
+pub(crate) fn pass_barrier(
+    identity: &Identity,
+    listen_address: Option<SocketAddr>,
+) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(wait_for_ledger_nodes(identity, listen_address))
+}
+
+async fn wait_for_ledger_nodes(
+    identity: &Identity,
+    listen_address: Option<SocketAddr>,
+) -> anyhow::Result<()> {
+    // A waiting ledger node admits only ledger nodes. One honest ledger node that admits any other
+    // node has therefore seen the quorum.
+    let required_count = match identity.node {
+        NodeId::Ledger(_) => identity.network.firm_quorum() - 1,
+        _ => identity.network.max_faulty_firm_count() + 1,
+    };
+    let mut peers = list_ledger_peers(&identity.network);
+    peers.retain(|peer| peer.id != identity.node);
+    // Both ledger nodes of a pair dial, because one that has passed the barrier only listens.
+    let inbound_peers = peers.iter().map(|peer| Peer { dial_address: None, ..peer.clone() });
+    let registry = &mut Registry::default();
+    let (_listener, mut inbound_events) =
+        start_endpoint_with_peers(identity, listen_address, inbound_peers.collect(), registry)
+            .await?;
+    let (_dialer, mut outbound_events) =
+        start_endpoint_with_peers(identity, None, peers, registry).await?;
+    info!(required_count, "the data is of the previous release; waiting for upgraded ledger nodes");
+    let mut upgraded_nodes = BTreeSet::new();
+    let mut shutdown = std::pin::pin!(wait_for_shutdown());
+    while upgraded_nodes.len() < required_count {
+        let event = tokio::select! {
+            event = inbound_events.recv() => event,
+            event = outbound_events.recv() => event,
+            result = &mut shutdown => {
+                result?;
+                bail!("the node was stopped before its upgrade; the data is unchanged");
+            }
+        };
+        if let Some(Event::Connected(node)) = event {
+            upgraded_nodes.insert(node);
+        }
+    }
+    Ok(())
+}

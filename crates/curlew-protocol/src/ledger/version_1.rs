@@ -1,0 +1,54 @@
+//! Reads a version 1 snapshot, which release 0.1.0 wrote.
+//!
+//! Each part of the state has a module `version_1` with its fields in that release and their
+//! conversion. A field has the current type as long as that type's encoding is unchanged; before
+//! changing the type, copy it into the module. Only an idle state is read, so work in progress is
+//! [`Unfinished`], and its types change freely.
+//!
+//! Nodes can start from different snapshots, so a conversion must commute with the execution of idle
+//! blocks. It must not record the snapshot's height or time.
+
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
+
+use super::clock::{Clock, Instant};
+use super::governance::version_1::Governance;
+use super::member::version_1::MemberState;
+use super::suspension::Suspensions;
+use crate::codec::Unfinished;
+use crate::custody::version_1::Custody;
+use crate::roster::RosterChanges;
+
+#[derive(Deserialize)]
+pub(super) struct State {
+    now: Instant,
+    clock: Clock,
+    next_position: u64,
+    proposals: BTreeMap<u16, Instant>,
+    members: Vec<MemberState>,
+    _batches: Vec<Unfinished>,
+    _unclosed: Vec<Unfinished>,
+    governance: Governance,
+    suspensions: Suspensions,
+    roster_changes: RosterChanges,
+    custody: Custody,
+}
+
+impl From<State> for super::State {
+    fn from(old: State) -> Self {
+        Self {
+            now: old.now,
+            clock: old.clock,
+            next_position: old.next_position,
+            proposals: old.proposals,
+            members: old.members.into_iter().map(Into::into).collect(),
+            batches: Default::default(),
+            unclosed: Default::default(),
+            governance: old.governance.into(),
+            suspensions: old.suspensions,
+            roster_changes: old.roster_changes,
+            custody: old.custody.into(),
+        }
+    }
+}
