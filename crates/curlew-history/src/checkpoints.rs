@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use curlew_api::{DailyVerdicts, DayStatus, Verdict};
-use curlew_protocol::custody::checkpoint::{DailyCertificate, DailyVerdict};
+use curlew_protocol::custody::checkpoint::{DailyCertificate, DailyVerdict, RuleMarks};
 use curlew_protocol::custody::day::Group;
 use curlew_rules::SettlementDate;
 
@@ -91,13 +91,12 @@ impl Merger<'_> {
                 continue;
             };
             let group = Group { date, currency: row.currency, member };
-            let (conservation, is_unverified) = (to_bit(row.daily_conservation), row.unverified);
             let verdict = DailyVerdict {
                 group,
                 exposure,
-                conservation,
-                is_unverified,
-                is_unauthenticated: row.unauthenticated,
+                conservation: to_bit(row.daily_conservation),
+                unverified: RuleMarks::new(row.unverified, None),
+                unauthenticated: RuleMarks::new(row.unauthenticated, None),
             };
             self.add_verdict(row.checkpoint, row.last_position, row.policy_version, verdict);
             groups.push(group);
@@ -110,8 +109,12 @@ impl Merger<'_> {
         number: u64,
         last_position: u64,
         policy_version: u64,
-        verdict: DailyVerdict,
+        mut verdict: DailyVerdict,
     ) {
+        // A certificate names the marked rule, and a row's flag stands for either rule.
+        for marks in [&mut verdict.unverified, &mut verdict.unauthenticated] {
+            *marks = RuleMarks::new(marks.is_set(), None);
+        }
         let checkpoint = (self.checkpoints.entry(number)).or_insert_with(|| Checkpoint {
             last_position,
             policy_version,

@@ -71,7 +71,7 @@ fn list_errors(
             false => Some((evaluator.evaluate_exposure(policy, date, (member, currency)), None)),
         };
         if expected != Some((verdict.exposure, verdict.conservation))
-            && facts.is_guaranteed(verdict.is_unverified)
+            && facts.is_guaranteed(verdict.unverified.is_set())
         {
             errors.push(format!("has {verdict:?}, expected {expected:?}"));
         }

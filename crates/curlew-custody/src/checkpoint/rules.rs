@@ -1,6 +1,7 @@
 //! The daily rules on a committee's shares of the verified totals. Only the verdicts are opened.
 
 use std::collections::BTreeSet;
+use std::iter::repeat_n;
 
 use curlew_crypto::{Element, Extension};
 use curlew_mpc::{
@@ -8,7 +9,7 @@ use curlew_mpc::{
     evaluate_integer_equalities,
 };
 use curlew_protocol::custody::checkpoint::{
-    DailyOutcomes, FinalCheck, Predecessor, StatementId, SubjectOutcome,
+    DailyOutcomes, FinalCheck, Predecessor, RuleOutcome, StatementId, SubjectOutcome,
 };
 use curlew_protocol::custody::day::Group;
 use curlew_rules::{BALANCE_DIGIT_WEIGHTS, MemberId, Policy};
@@ -53,26 +54,29 @@ impl<'a> Totals<'a> {
         conservations: Vec<bool>,
     ) -> DailyOutcomes {
         let plan = self.layout.plan;
-        let mut exposures = exposures.into_iter();
-        let create_intraday = |(&group, exposure)| {
-            let slot = self.layout.find_payment_slot(group);
-            SubjectOutcome {
-                exposure,
-                conservation: false,
-                is_unverified: slot.is_some_and(|slot| self.is_unverified[slot]),
-                is_unauthenticated: slot.is_some_and(|slot| !self.is_authenticated(slot)),
-            }
-        };
-        let intraday: Vec<_> =
-            plan.intraday.iter().zip(&mut exposures).map(create_intraday).collect();
-        let finals = plan.finals.iter().zip(conservations).zip(exposures);
-        let finals = finals.map(|((check, conservation), exposure)| SubjectOutcome {
-            exposure,
-            conservation,
-            is_unverified: self.has_unverified_input(check),
-            is_unauthenticated: self.has_unauthenticated_input(check),
+        let exposures = plan.list_subjects().zip(exposures).map(|(group, is_pass)| {
+            self.create_outcome(is_pass, self.layout.find_payment_slot(group))
         });
-        intraday.into_iter().chain(finals).collect()
+        let conservations = plan.finals.iter().zip(conservations).map(|(check, is_pass)| {
+            let mut outcome = self.create_outcome(is_pass, self.list_conservation_slots(check));
+            outcome.is_unverified |= check.predecessor == Predecessor::Forgotten;
+            outcome
+        });
+        let conservations =
+            repeat_n(RuleOutcome::default(), plan.intraday.len()).chain(conservations);
+        (exposures.zip(conservations))
+            .map(|(exposure, conservation)| SubjectOutcome { exposure, conservation })
+            .collect()
+    }
+
+    /// Returns the outcome of a rule, with the marks of the `slots` that it reads.
+    fn create_outcome(&self, is_pass: bool, slots: impl IntoIterator<Item = usize>) -> RuleOutcome {
+        let mut outcome = RuleOutcome { is_pass, ..RuleOutcome::default() };
+        for slot in slots {
+            outcome.is_unverified |= self.is_unverified[slot];
+            outcome.is_unauthenticated |= !self.is_authenticated(slot);
+        }
+        outcome
     }
 
     /// Returns whether each subject with final verdicts passes `daily_conservation`.
@@ -127,7 +131,7 @@ impl<'a> Totals<'a> {
     /// fail every member. An error there is harmless: these integers are zero for a correct statement,
     /// so the verdict then tells liars only whether their own error is zero.
     fn list_differences(&self, check: &FinalCheck) -> Option<Vec<Digits>> {
-        if self.has_unauthenticated_input(check) {
+        if !self.list_conservation_slots(check).all(|slot| self.is_authenticated(slot)) {
             return None;
         }
         let group = check.group;
@@ -168,23 +172,9 @@ impl<'a> Totals<'a> {
         !self.unauthenticated_slots.contains(&slot)
     }
 
-    /// Only the member's own payments and statements count.
-    fn has_unauthenticated_input(&self, check: &FinalCheck) -> bool {
-        let payments = self.layout.find_payment_slot(check.group);
-        !self
-            .layout
-            .list_statement_slots(check)
-            .chain(payments)
-            .all(|slot| self.is_authenticated(slot))
-    }
-
-    /// Any payment in the currency could have been to the member, so all of them are inputs.
-    fn has_unverified_input(&self, check: &FinalCheck) -> bool {
-        let statements = self.layout.list_statement_slots(check);
-        check.predecessor == Predecessor::Forgotten
-            || statements
-                .chain(self.list_sender_slots(check.group))
-                .any(|slot| self.is_unverified[slot])
+    /// Only the member's own payments and statements mark its `daily_conservation`.
+    fn list_conservation_slots(&self, check: &FinalCheck) -> impl Iterator<Item = usize> {
+        self.layout.list_statement_slots(check).chain(self.layout.find_payment_slot(check.group))
     }
 
     /// The slots of all members' payments in the currency and on the date of `group`.

@@ -107,7 +107,7 @@ impl Oracle {
 
     /// Returns the liars' estimate of the margin, if they take `key` for the group's.
     fn search_margin(&mut self, key: Element) -> u64 {
-        search_bound(SEARCH_BIT_COUNT, |amount| self.query(amount, key).outcome.exposure)
+        search_bound(SEARCH_BIT_COUNT, |amount| self.query(amount, key).outcome.exposure.is_pass)
     }
 }
 
@@ -120,7 +120,7 @@ fn three_firms_find_a_total_only_with_the_key_of_its_group() {
             let view = oracle.observations.take();
             assert_eq!(oracle.search_margin(oracle.group_key), margin);
             let evaluated = oracle.observations.take()[0];
-            assert!(view.iter().all(|it| it.outcome.is_unauthenticated));
+            assert!(view.iter().all(|it| it.outcome.exposure.is_unauthenticated));
             assert!(
                 view.iter().all(|it| it.last_round < evaluated.last_round),
                 "no comparison runs"
@@ -142,7 +142,7 @@ fn get_group(member: u8) -> Group {
 }
 
 fn summarize(verdict: DailyVerdict) -> (bool, Option<bool>, bool) {
-    (verdict.exposure, verdict.conservation, verdict.is_unauthenticated)
+    (verdict.exposure, verdict.conservation, verdict.unauthenticated.is_set())
 }
 
 #[test]
@@ -166,7 +166,7 @@ fn member_with_wrong_authenticators_fails_alone_and_delays_nothing() {
         assert_eq!(Vec::from_iter(finals), expected, "{behaviour:?}");
         assert_eq!(harness.list_attempts().len(), 2);
         let certificate = harness.simulation.create_daily_certificate(2, GROUP).unwrap();
-        assert!(certificate.claims.unauthenticated);
+        assert!(certificate.claims.unauthenticated.is_set());
     }
 }
 

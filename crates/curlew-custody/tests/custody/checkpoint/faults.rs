@@ -96,7 +96,7 @@ fn losing_a_whole_committee_strands_nothing() {
     harness.simulation.begin_fault(Fault::Crash(nodes, DiskState::Empty));
     let verdict = harness.close_day(DATE)[&GROUP];
     assert_eq!((verdict.exposure, verdict.conservation), (false, Some(true)));
-    assert!(!verdict.is_unverified);
+    assert!(!verdict.unverified.is_set());
 }
 
 /// Allows for the 10 minutes after which totals move from 4 running holders.
@@ -116,7 +116,7 @@ fn totals_with_four_running_holders_move_as_unverified_only_after_ten_minutes() 
     crash_auditors(&mut harness.simulation, &common[..3]);
     let start_ms = harness.simulation.now_ms();
     let verdict = close_day_after_repairs(&mut harness);
-    assert_eq!((verdict.exposure, verdict.is_unverified), (false, true));
+    assert_eq!((verdict.exposure, verdict.unverified.is_set()), (false, true));
     assert!(harness.simulation.now_ms() - start_ms > 600_000);
 }
 
@@ -131,7 +131,7 @@ fn wrong_repair_tag_of_a_member_holds_up_no_day_for_good() {
     }
     crash_auditors(&mut harness.simulation, &holders[..3]);
     let verdict = close_day_after_repairs(&mut harness);
-    assert_eq!((verdict.exposure, verdict.is_unverified), (false, true));
+    assert_eq!((verdict.exposure, verdict.unverified.is_set()), (false, true));
 }
 
 #[test]
@@ -141,7 +141,7 @@ fn day_closes_with_four_running_holders_and_no_declared_loss() {
     let holders = Vec::from_iter(harness.simulation.list_rows()[&position].iter().map(|it| it.0));
     crash_auditors(&mut harness.simulation, &holders[..3]);
     let verdict = harness.close_day(DATE)[&GROUP];
-    assert_eq!((verdict.exposure, verdict.is_unverified), (false, false));
+    assert_eq!((verdict.exposure, verdict.unverified.is_set()), (false, false));
 }
 
 #[test]
@@ -188,7 +188,7 @@ fn totals_survive_a_refresh() {
     harness.wait_until(|harness| get_generation(harness) > generation);
     let verdict = harness.close_day(DATE)[&GROUP];
     assert_eq!(
-        (verdict.exposure, verdict.conservation, verdict.is_unverified),
+        (verdict.exposure, verdict.conservation, verdict.unverified.is_set()),
         (true, Some(true), false)
     );
 }

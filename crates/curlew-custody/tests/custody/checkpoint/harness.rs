@@ -332,7 +332,7 @@ impl Harness {
             } else {
                 (self.evaluator.evaluate_exposure(policy, date, (member, currency)), None)
             };
-            if verdict.is_unauthenticated {
+            if verdict.unauthenticated.is_set() {
                 assert!(self.unauthenticated_members.contains(&member), "{verdict:?}");
             } else {
                 assert_eq!((verdict.exposure, verdict.conservation), outcome, "{verdict:?}");

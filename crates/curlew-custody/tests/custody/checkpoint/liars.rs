@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use curlew_crypto::{Element, Extension, Seat, packing};
 use curlew_protocol::custody::checkpoint::{
-    CheckpointPost, DailyOutcomes, Failure, Shortfall, SubjectOutcome,
+    CheckpointPost, DailyOutcomes, Failure, RuleOutcome, Shortfall, SubjectOutcome,
 };
 use curlew_protocol::custody::{Motion, PostBody};
 use curlew_protocol::message::JobFragment;
@@ -214,7 +214,8 @@ fn false_vote_and_false_shortfall_cost_no_attempt() {
                     *shortfall = Shortfall { in_totals: true, in_flows: true }
                 }
                 CheckpointPost::Vote { outcomes, .. } => {
-                    let flipped = outcomes.iter().map(|it| SubjectOutcome { exposure: true, ..it });
+                    let exposure = RuleOutcome { is_pass: true, ..RuleOutcome::default() };
+                    let flipped = outcomes.iter().map(|it| SubjectOutcome { exposure, ..it });
                     *outcomes = DailyOutcomes::from_iter(flipped);
                     has_voted.set(true);
                 }

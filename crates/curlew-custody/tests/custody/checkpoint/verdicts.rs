@@ -4,6 +4,7 @@ use curlew_protocol::CertificateError;
 use curlew_protocol::byzantine::MemberBehaviour;
 use curlew_protocol::certificate::FinalVerdict;
 use curlew_protocol::custody::TOTALS_START;
+use curlew_protocol::custody::checkpoint::RuleMarks;
 use curlew_protocol::custody::day::Group;
 use curlew_rules::{Currency, MAX_AMOUNT, MAX_BALANCE, MemberId, Outcome};
 use curlew_sim::Config;
@@ -97,24 +98,32 @@ fn periodic_checkpoints_evaluate_changed_groups_and_then_stop() {
 }
 
 #[test]
-fn unverified_row_marks_the_verdicts_that_depend_on_it() {
+fn unverified_row_marks_only_the_rules_of_its_member_that_read_it() {
     let mut harness = Harness::start(create_config(4, 7));
     let dollars = Group { currency: Currency(*b"USD"), ..GROUP };
     harness.set_policy(create_policy(3, &[EUR, dollars.currency], DAILY_LIMIT));
     let other = Group { member: MemberId(1), ..GROUP };
     let positions = harness.pay([(GROUP, 1, 5), (other, 2, 5), (dollars, 1, 5)]);
-    for auditor in harness.simulation.fixture().network.auditors() {
-        harness
-            .simulation
-            .get_vault(auditor)
-            .edit_row(positions[0], |row| row.info.is_unverified = true);
-    }
+    let mark_row = |harness: &Harness, position| {
+        for auditor in harness.simulation.fixture().network.auditors() {
+            let vault = harness.simulation.get_vault(auditor);
+            vault.edit_row(position, |row| row.info.is_unverified = true);
+        }
+    };
+    mark_row(&harness, positions[0]);
     let report = harness.run_checkpoint();
-    let marked = report.verdicts.iter().filter(|verdict| verdict.is_unverified);
+    let marked = report.verdicts.iter().filter(|verdict| verdict.unverified.is_set());
     assert!(marked.map(|verdict| verdict.group).eq([GROUP]));
+    harness.state_balances(&[harness.create_statement(other, 0)]);
+    harness.run_for(1000);
+    mark_row(&harness, harness.simulation.get_status().positions.end - 1);
     harness.run_checkpoint();
     for (group, verdict) in harness.close_day(DATE) {
-        assert_eq!(verdict.is_unverified, group.currency == EUR, "{group:?}");
+        let expected = RuleMarks::new(group == GROUP, Some([GROUP, other].contains(&group)));
+        assert_eq!(verdict.unverified, expected, "{group:?}");
+        let checkpoint = harness.reports.last().unwrap().checkpoint;
+        let certificate = harness.simulation.create_daily_certificate(checkpoint, group).unwrap();
+        assert_eq!(certificate.claims.unverified, expected, "{group:?}");
     }
 }
 

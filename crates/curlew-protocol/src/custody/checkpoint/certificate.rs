@@ -5,7 +5,7 @@ use curlew_crypto::{Digest, THRESHOLD};
 use curlew_rules::{Currency, SettlementDate};
 use serde::{Deserialize, Serialize};
 
-use super::{CheckpointEvent, Completion, Selection};
+use super::{CheckpointEvent, Completion, RuleMarks, Selection};
 use crate::block::{CertifiedEvent, Event};
 use crate::certificate::{CERTIFICATE_VERSION, FinalVerdict, verify_claims, verify_roster};
 use crate::custody::day::Group;
@@ -37,10 +37,10 @@ pub struct DailyClaims {
     /// Whether the balance statement agrees with the payments and with the previous closing
     /// balance. It is present exactly when the day is closed.
     pub daily_conservation: Option<FinalVerdict>,
-    /// [`super::DailyVerdict::is_unverified`].
-    pub unverified: bool,
-    /// [`super::DailyVerdict::is_unauthenticated`].
-    pub unauthenticated: bool,
+    /// [`super::DailyVerdict::unverified`].
+    pub unverified: RuleMarks,
+    /// [`super::DailyVerdict::unauthenticated`].
+    pub unauthenticated: RuleMarks,
     /// The names of the checkpoint's committee, by seat.
     pub committee: Vec<String>,
     /// The names of the committee members that signed the verdicts.
@@ -156,8 +156,8 @@ impl DailyProof {
             policy_version: report.policy_version,
             daily_exposure: verdict.exposure.into(),
             daily_conservation: verdict.conservation.map(FinalVerdict::from),
-            unverified: verdict.is_unverified,
-            unauthenticated: verdict.is_unauthenticated,
+            unverified: verdict.unverified,
+            unauthenticated: verdict.unauthenticated,
             committee: committee.seats().map(|(_, auditor)| get_name(auditor)).collect(),
             signers: completion.votes.iter().map(|vote| get_name(vote.auditor)).collect(),
         })

@@ -4,9 +4,12 @@ use std::ops::Range;
 
 use curlew_crypto::bounded::deserialize_bounded;
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Signature};
+use curlew_rules::SettlementDate;
 use serde::{Deserialize, Serialize};
 
-use super::{DailyOutcomes, Plan};
+use super::{DailyOutcomes, Plan, Predecessor, StatementId};
+use crate::block::PolicyId;
+use crate::custody::day::{Group, PartPositions};
 use crate::custody::{DiskCounter, Losses, TOTALS_START};
 use crate::genesis::{MAX_AUDITOR_COUNT, MAX_FIRM_COUNT};
 use crate::{AuditorId, Committee, Draw, FirmId, Network};
@@ -41,6 +44,19 @@ pub struct Start {
     pub scan_duration_ms: u64,
 }
 
+/// A [`Start`] of format version 1. Nodes only decode and hash it, as a part of its block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StartV1 {
+    plan_header: (u64, Range<u64>, PolicyId, Option<SettlementDate>),
+    payments: (Vec<Group>, Vec<u64>),
+    statements: Vec<(StatementId, PartPositions)>,
+    intraday: Vec<Group>,
+    finals: Vec<(Group, Option<u16>, Predecessor)>,
+    inputs: (Range<u64>, Range<u64>, u64),
+    losses: Losses,
+    parameters: [u64; 3],
+}
+
 /// Who takes part in an attempt. The beacon of this event's block draws the committee.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -63,8 +79,8 @@ impl Selection {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "snake_case")]
 pub enum CheckpointEvent {
-    /// Auditors answer with [`CheckpointPost::Ready`].
-    Started(Box<Start>),
+    /// [`Self::Started`] in the blocks of format version 1.
+    StartedV1(Box<StartV1>),
     /// The participants deal their sums and answer with [`CheckpointPost::Dealt`].
     Selected(Selection),
     /// The committee collects the dealings and answers with [`CheckpointPost::Frozen`].
@@ -72,6 +88,8 @@ pub enum CheckpointEvent {
     /// The beacon of this event's block is the challenge. The participants deal their runs, and the
     /// committee answers with [`CheckpointPost::Vote`].
     Challenged,
+    /// Auditors answer with [`CheckpointPost::Ready`].
+    Started(Box<Start>),
 }
 
 /// Whether an auditor holds rows that have fewer than 6 participating holders.

@@ -5,6 +5,7 @@
 mod attempt;
 mod blame;
 mod certificate;
+mod marks;
 mod message;
 mod plan;
 mod recovery;
@@ -21,12 +22,13 @@ use serde::{Deserialize, Serialize};
 use self::attempt::{Attempt, Ending, ROW_COUNT_PER_MS};
 use self::blame::Blame;
 pub use self::certificate::{DailyCertificate, DailyClaims, DailyProof};
+pub use self::marks::{DailyRule, RuleMarks};
 pub use self::message::{
-    CheckpointEvent, CheckpointPost, Failure, Inputs, Selection, Shortfall, Start,
+    CheckpointEvent, CheckpointPost, Failure, Inputs, Selection, Shortfall, Start, StartV1,
 };
 pub use self::plan::{FinalCheck, Plan, Predecessor, StatementId};
 pub use self::report::{
-    Completion, DailyOutcomes, DailyReport, DailyVerdict, DailyVote, SubjectOutcome,
+    Completion, DailyOutcomes, DailyReport, DailyVerdict, DailyVote, RuleOutcome, SubjectOutcome,
 };
 use self::windows::{Boundary, Windows};
 use super::day::Days;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use curlew_rules::SettlementDate;
 use serde::{Deserialize, Serialize};
 
-use super::{DailyOutcomes, DailyReport, DailyVerdict};
+use super::{DailyOutcomes, DailyReport, DailyVerdict, RuleMarks, RuleOutcome, SubjectOutcome};
 use crate::block::PolicyId;
 use crate::custody::day::{Group, PartPositions};
 
@@ -52,6 +52,8 @@ pub struct Plan {
     pub policy: PolicyId,
     /// The date that gets its final verdicts.
     pub closed_date: Option<SettlementDate>,
+    /// The date whose totals are fixed. All its payments are below the end of `positions`.
+    pub fixed_date: Option<SettlementDate>,
     /// The groups with payments. Each has a total for every counterparty.
     pub payments: Vec<Group>,
     /// For each of those groups, the number of payments in its totals.
@@ -81,12 +83,17 @@ impl Plan {
     pub fn create_report(&self, outcomes: &DailyOutcomes) -> Option<DailyReport> {
         let verdicts = self.list_subjects().zip(outcomes.iter()).map(|(group, outcome)| {
             let is_final = Some(group.date) == self.closed_date;
+            let SubjectOutcome { exposure, conservation } = outcome;
+            let conservation = is_final.then_some(conservation);
+            let get_marks = |is_marked: fn(RuleOutcome) -> bool| {
+                RuleMarks::new(is_marked(exposure), conservation.map(is_marked))
+            };
             DailyVerdict {
                 group,
-                exposure: outcome.exposure,
-                conservation: is_final.then_some(outcome.conservation),
-                is_unverified: outcome.is_unverified,
-                is_unauthenticated: outcome.is_unauthenticated,
+                exposure: exposure.is_pass,
+                conservation: conservation.map(|rule| rule.is_pass),
+                unverified: get_marks(|rule| rule.is_unverified),
+                unauthenticated: get_marks(|rule| rule.is_unauthenticated),
             }
         });
         (outcomes.iter().len() == self.intraday.len() + self.finals.len()).then(|| DailyReport {

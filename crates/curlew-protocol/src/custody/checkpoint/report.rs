@@ -7,21 +7,42 @@ use curlew_crypto::{Digest, InvalidSignature, Signature};
 use curlew_rules::SettlementDate;
 use serde::{Deserialize, Serialize};
 
+use super::RuleMarks;
 use crate::custody::JobId;
 use crate::custody::day::Group;
 use crate::{AuditorId, Network, NodeId, codec};
 
-/// What a committee opens about one subject; `true` is a pass.
+/// What a committee opens about one rule of one subject.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RuleOutcome {
+    /// The verdict.
+    pub is_pass: bool,
+    /// [`DailyVerdict::unverified`].
+    pub is_unverified: bool,
+    /// [`DailyVerdict::unauthenticated`].
+    pub is_unauthenticated: bool,
+}
+
+impl RuleOutcome {
+    fn from_bits(bits: u8) -> Self {
+        let [is_pass, is_unverified, is_unauthenticated] = [1, 2, 4].map(|mask| bits & mask != 0);
+        Self { is_pass, is_unverified, is_unauthenticated }
+    }
+
+    fn to_bits(self) -> u8 {
+        u8::from(self.is_pass)
+            | u8::from(self.is_unverified) << 1
+            | u8::from(self.is_unauthenticated) << 2
+    }
+}
+
+/// What a committee opens about one subject.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SubjectOutcome {
-    /// The `daily_exposure` verdict.
-    pub exposure: bool,
-    /// The `daily_conservation` verdict; `false` for an intraday subject.
-    pub conservation: bool,
-    /// [`DailyVerdict::is_unverified`].
-    pub is_unverified: bool,
-    /// [`DailyVerdict::is_unauthenticated`].
-    pub is_unauthenticated: bool,
+    /// Of `daily_exposure`.
+    pub exposure: RuleOutcome,
+    /// Of `daily_conservation`; the default for an intraday subject.
+    pub conservation: RuleOutcome,
 }
 
 /// The outcomes of a plan's subjects, one byte each.
@@ -32,22 +53,17 @@ impl DailyOutcomes {
     /// The outcomes, in the order of the subjects.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = SubjectOutcome> {
         self.0.iter().map(|&bits| {
-            let [exposure, conservation, is_unverified, is_unauthenticated] =
-                [1, 2, 4, 8].map(|mask| bits & mask != 0);
-            SubjectOutcome { exposure, conservation, is_unverified, is_unauthenticated }
+            let [exposure, conservation] = [bits, bits >> 4].map(RuleOutcome::from_bits);
+            SubjectOutcome { exposure, conservation }
         })
     }
 }
 
 impl FromIterator<SubjectOutcome> for DailyOutcomes {
     fn from_iter<I: IntoIterator<Item = SubjectOutcome>>(outcomes: I) -> Self {
-        let encode =
-            |SubjectOutcome { exposure, conservation, is_unverified, is_unauthenticated }| {
-                u8::from(exposure)
-                    | u8::from(conservation) << 1
-                    | u8::from(is_unverified) << 2
-                    | u8::from(is_unauthenticated) << 3
-            };
+        let encode = |SubjectOutcome { exposure, conservation }| {
+            exposure.to_bits() | conservation.to_bits() << 4
+        };
         Self(outcomes.into_iter().map(encode).collect())
     }
 }
@@ -63,13 +79,14 @@ pub struct DailyVerdict {
     /// Whether the balance statement agrees with the payments and with the previous closing
     /// balance. It is present exactly when the verdicts are final.
     pub conservation: Option<bool>,
-    /// Whether an input was reshared from 4 holders without a check, or the previous closing
-    /// balance was no longer held.
-    pub is_unverified: bool,
-    /// Whether the member's totals or statements do not match their authenticators, so that the rules
-    /// that read them fail without an evaluation. The member has cheated, or auditors have changed
-    /// them.
-    pub is_unauthenticated: bool,
+    /// The rules that read an input of the member that was reshared from 4 holders without a check,
+    /// or whose previous closing balance was no longer held.
+    #[serde(rename = "is_unverified")]
+    pub unverified: RuleMarks,
+    /// The rules that fail without an evaluation, because totals or statements of the member do not
+    /// match their authenticators. The member has cheated, or auditors have changed them.
+    #[serde(rename = "is_unauthenticated")]
+    pub unauthenticated: RuleMarks,
 }
 
 /// The verdicts of one checkpoint.

@@ -58,6 +58,7 @@ impl Days {
             positions,
             policy,
             closed_date,
+            fixed_date: None,
             payments,
             payment_counts,
             statements,
