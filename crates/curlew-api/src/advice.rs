@@ -3,17 +3,17 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::PaymentRecord;
+use crate::{PaymentRecord, Verdicts};
 
 /// The current format version of [`Advice`].
-pub const ADVICE_VERSION: u32 = 1;
+pub const ADVICE_VERSION: u32 = 2;
 
-/// A payment and the opening of its commitment. It reveals the payment, so only the sending and
-/// the receiving member may hold it.
+/// A payment, the opening of its commitment and its certificate. It reveals the payment, so only
+/// the sending and the receiving member may hold it.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Advice {
-    /// The format version, 1.
+    /// The format version, 2. Version 1 has no certificate.
     pub version: u32,
     /// The ledger position of the accepted transaction.
     pub position: u64,
@@ -23,6 +23,10 @@ pub struct Advice {
     #[serde(with = "hex")]
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{896}$")]
     pub opening: Vec<u8>,
+    /// The transaction's certificate.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub certificate: Option<serde_json::Value>,
 }
 
 /// The confirmation that an advice opens an accepted commitment and was not presented before.
@@ -32,4 +36,10 @@ pub struct AdviceReceipt {
     pub position: u64,
     /// The sending member.
     pub member: String,
+    /// The policy that the rules were evaluated under.
+    pub policy_version: u64,
+    /// The final verdicts, which equal the gateway's own evaluation of the payment. A valid advice
+    /// can have a `fail`.
+    #[serde(flatten)]
+    pub verdicts: Verdicts,
 }

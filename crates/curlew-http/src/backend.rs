@@ -8,7 +8,7 @@ use curlew_api::{
     ReauditRule, ReauditSummary, Status, TimeRange, TransactionHolders,
 };
 use curlew_rules::{
-    Account, BalanceStatement, MemberId, Payment, PaymentError, Policy, SettlementDate,
+    Account, BalanceStatement, MemberId, Outcome, Payment, PaymentError, Policy, SettlementDate,
 };
 use tokio::sync::{mpsc, watch};
 
@@ -19,6 +19,26 @@ pub struct NewPayment {
     pub payment_id: String,
     /// The content.
     pub payment: Payment,
+}
+
+/// The parts of an advice that tie its payment to the ledger.
+pub struct AdviceProof {
+    /// The position of the transaction.
+    pub position: u64,
+    /// The opening of its commitment.
+    pub opening: Vec<u8>,
+    /// Its certificate; `None` in an advice of version 1.
+    pub certificate: Option<serde_json::Value>,
+}
+
+/// The result of a valid advice.
+pub struct VerifiedAdvice {
+    /// Whether this is the first valid presentation of the position.
+    pub is_new: bool,
+    /// The policy that the transaction was audited under.
+    pub policy_version: u64,
+    /// Its verdicts.
+    pub outcome: Outcome,
 }
 
 /// The progress of the payments of one request.
@@ -72,6 +92,9 @@ pub enum BackendError {
     /// An advice does not open the commitment at its position (422).
     #[error("{0}")]
     Mismatch(String),
+    /// The verdict of an advice's transaction is not that of its payment (422).
+    #[error("{0}")]
+    VerdictMismatch(String),
     /// The gateway failed (500).
     #[error("{0}")]
     Internal(String),
@@ -175,24 +198,23 @@ pub trait GatewayBackend: Send + Sync + 'static {
         query: ReauditCertificateQuery,
     ) -> impl Future<Output = Result<Option<serde_json::Value>, BackendError>> + Send;
 
-    /// Returns the position of an accepted payment and the opening of its commitment.
+    /// Returns what the advice of an accepted payment adds to it.
     ///
-    /// Fails with `NotFound`, `NotAccepted`, `Conflict` or `Unavailable`.
+    /// Fails with `NotFound`, `NotAccepted`, `VerdictPending`, `Conflict` or `Unavailable`.
     fn create_advice(
         &self,
         payment: NewPayment,
-    ) -> impl Future<Output = Result<(u64, Vec<u8>), BackendError>> + Send;
+    ) -> impl Future<Output = Result<AdviceProof, BackendError>> + Send;
 
-    /// Checks that `payment`, whose counterparty is this member, and `opening` open the commitment
-    /// at `position`. Returns whether this is the first valid presentation of `position`.
+    /// Checks that `payment`, whose counterparty is this member, is the transaction that `proof`
+    /// names, and that its verdicts are right. No other party learns the position.
     ///
-    /// Fails with `Mismatch`, `NotAccepted` or `Unavailable`.
+    /// Fails with `Mismatch`, `VerdictMismatch`, `NotAccepted`, `VerdictPending` or `Unavailable`.
     fn verify_advice(
         &self,
-        position: u64,
         payment: Payment,
-        opening: Vec<u8>,
-    ) -> impl Future<Output = Result<bool, BackendError>> + Send;
+        proof: AdviceProof,
+    ) -> impl Future<Output = Result<VerifiedAdvice, BackendError>> + Send;
 
     /// Returns the gateway's view of the network.
     fn get_status(&self) -> impl Future<Output = Result<Status, BackendError>> + Send;

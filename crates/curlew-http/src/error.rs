@@ -87,6 +87,7 @@ impl From<BackendError> for ApiError {
             BackendError::NotAccepted => describe(ProblemKind::NotAccepted),
             BackendError::VerdictPending => describe(ProblemKind::VerdictPending),
             BackendError::Mismatch(_) => describe(ProblemKind::AdviceMismatch),
+            BackendError::VerdictMismatch(_) => describe(ProblemKind::VerdictMismatch),
             BackendError::Internal(_) => {
                 tracing::error!(%error, "request failed");
                 describe(ProblemKind::Other)

@@ -23,7 +23,9 @@ mod viewer_token;
 mod web_page;
 mod wire;
 
-pub use backend::{BackendError, GatewayBackend, NewPayment, Submission};
+pub use backend::{
+    AdviceProof, BackendError, GatewayBackend, NewPayment, Submission, VerifiedAdvice,
+};
 pub use config::{ApiConfig, Limits};
 pub use connection::Server;
 pub use credentials::{generate_token, hash_token};

@@ -188,7 +188,7 @@ impl LedgerSession {
         .await
     }
 
-    /// Returns the verified certificate of `position` in `batch`, whose verdict is on the ledger.
+    /// Returns the final certificate of `position` in `batch`, whose verdict is on the ledger.
     pub(crate) async fn get_certificate(
         &mut self,
         batch: &BatchRecord,
@@ -205,8 +205,8 @@ impl LedgerSession {
                 evidence.merge(self.request(&Message::GetEvidence(request), accept).await);
             }
             match evidence.assemble(self.network(), self.beacon_key(), position) {
-                Some(certificate) => return certificate,
-                None => self.request_index += 1,
+                Some(certificate) if !certificate.claims.provisional => return certificate,
+                _ => self.request_index += 1,
             }
         }
     }

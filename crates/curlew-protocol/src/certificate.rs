@@ -1,14 +1,19 @@
 //! The verdict certificate, which anyone can verify offline with the genesis alone.
+//!
+//! An auditor's key verifies its votes for ever, so 4 keys of one committee, taken one at a time
+//! after their retirement, could sign another verdict. A final certificate therefore also shows the
+//! one verdict that the ledger recorded. A certificate without it is provisional.
 
+pub mod advice;
 mod checks;
 mod error;
 
 use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Seat, THRESHOLD, merkle};
-use curlew_proof::{CompiledPolicy, Opening};
-use curlew_rules::{Outcome, Payment, PublicTerms, TransactionKind};
+use curlew_rules::{Outcome, PublicTerms, TransactionKind};
 use serde::{Deserialize, Serialize};
 
+use self::checks::{check_claims, check_version};
 pub(crate) use self::checks::{verify_claims, verify_roster};
 pub use self::error::CertificateError;
 use crate::block::{Batch, CertifiedEvent, Event, PolicyId};
@@ -16,7 +21,10 @@ use crate::report::{SeatSet, SignedVote};
 use crate::roster::RosterChanges;
 use crate::{ACCEPTANCE_QUORUM, Committee, Draw, Genesis, Network, NodeId, entry};
 
-/// The format version of certificates.
+/// The format version of a transaction's certificate. Version 1 has no [`Proof::recording`].
+pub const TRANSACTION_CERTIFICATE_VERSION: u32 = 2;
+
+/// The format version of daily and re-audit certificates.
 pub const CERTIFICATE_VERSION: u32 = 1;
 
 /// The result of one rule. Unlike [`curlew_api::Verdict`] it has no pending value, so a certificate
@@ -60,6 +68,24 @@ pub struct Claims {
     pub signers: Vec<String>,
     /// The number of holders that the certificate shows to have stored their shares: 6 or 7.
     pub acknowledgement_count: usize,
+    /// Whether the verdicts rest on the holders' keys alone, without the ledger's record of them.
+    /// Version 1 lacks this field, and is always provisional.
+    #[serde(default = "is_provisional_by_default")]
+    pub provisional: bool,
+}
+
+fn is_provisional_by_default() -> bool {
+    true
+}
+
+impl Event {
+    /// Returns the verdict that this event records for transaction `index` of `batch`.
+    pub(crate) fn get_verdict(&self, batch: u64, index: usize) -> Option<Outcome> {
+        match self {
+            Self::Voted { batch: voted, verdicts } if *voted == batch => verdicts.get(index),
+            _ => None,
+        }
+    }
 }
 
 /// Shows that the ledger ordered a commitment at a position.
@@ -109,19 +135,6 @@ impl OrderedTransaction<'_> {
 }
 
 impl Inclusion {
-    /// Whether `payment` and the `opening` of its advice give this commitment under the `policy`
-    /// that it was ordered with. All 7 share hashes are recomputed from one sharing, so a match
-    /// shows that the holders have shares of exactly this payment.
-    pub fn is_opened_by(
-        &self,
-        policy: &CompiledPolicy,
-        payment: &Payment,
-        opening: &Opening,
-    ) -> bool {
-        matches!(&self.ordering.event, Event::Ordered(batch) if batch.member == payment.member)
-            && opening.compute_commitment(policy, payment) == Ok((self.terms, self.commitment))
-    }
-
     /// Checks that the commitment is at `position`, and repeats the committee draw. `network` is at
     /// the roster of the ordering block, or at a later one.
     pub fn verify(
@@ -163,13 +176,16 @@ pub struct Proof {
     pub acceptance: CertifiedEvent,
     /// The matching votes of at least 4 holders.
     pub votes: Vec<SignedVote>,
+    /// The `Voted` event in which the ledger recorded the verdicts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recording: Option<CertifiedEvent>,
 }
 
 /// The verdicts of one transaction with their proof.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Certificate {
-    /// [`CERTIFICATE_VERSION`].
+    /// [`TRANSACTION_CERTIFICATE_VERSION`].
     pub version: u32,
     /// What the certificate states.
     pub claims: Claims,
@@ -179,9 +195,15 @@ pub struct Certificate {
 
 impl Certificate {
     /// Checks ledger finality, the draw, acceptance and the holders' signatures, and that together
-    /// they prove exactly [`Self::claims`].
+    /// they prove exactly [`Self::claims`]. The caller decides what [`Claims::provisional`] means
+    /// for it.
     pub fn verify(&self, genesis: &Genesis) -> Result<&Claims, CertificateError> {
-        verify_claims(self.version, &self.claims, genesis, |network| {
+        let is_version_1 = self.version == 1 && self.proof.recording.is_none();
+        check_version(
+            self.version,
+            if is_version_1 { 1 } else { TRANSACTION_CERTIFICATE_VERSION },
+        )?;
+        check_claims(&self.claims, genesis, |network| {
             self.proof.derive_claims(network, self.claims.position)
         })
     }
@@ -209,6 +231,12 @@ impl Proof {
             })
             .ok_or(CertificateError::NotAccepted(position))?;
         let outcome = self.verify_votes(network, &transaction, acceptance.proof_root)?;
+        if let Some(recording) = &self.recording {
+            recording.verify(&verifier)?;
+            if recording.event.get_verdict(batch.first_position, index) != Some(outcome) {
+                return Err(CertificateError::NotRecorded(position));
+            }
+        }
         let [well_formed, counterparty_limit, sanctions] =
             outcome.to_bits().map(FinalVerdict::from);
         let has_every_holder = matches!(&self.acceptance.event, Event::Closed { missing, .. }
@@ -229,6 +257,7 @@ impl Proof {
             } else {
                 ACCEPTANCE_QUORUM
             },
+            provisional: self.recording.is_none(),
         })
     }
 

@@ -7,7 +7,7 @@ use curlew_rules::MemberId;
 use serde::{Deserialize, Serialize};
 
 use crate::block::{Batch, BlockResult, CertifiedBlock, CertifiedEvent, Event};
-use crate::certificate::{CERTIFICATE_VERSION, Certificate, Inclusion, Proof};
+use crate::certificate::{Certificate, Inclusion, Proof, TRANSACTION_CERTIFICATE_VERSION};
 use crate::entry::{Entry, EntryBody, TransactionRecord};
 use crate::report::{SignedVote, Tally, Vote};
 use crate::roster::RosterChanges;
@@ -22,6 +22,8 @@ pub struct Evidence {
     pub acceptance: Option<CertifiedEvent>,
     /// Votes that cover the transaction, false ones included.
     pub votes: Vec<SignedVote>,
+    /// The event that recorded the verdict.
+    pub recording: Option<CertifiedEvent>,
 }
 
 impl Inclusion {
@@ -51,7 +53,7 @@ pub fn extract_member_records(
 }
 
 /// Returns the records of `batch` from the `entries` of the block that ordered it.
-fn extract_records(batch: &Batch, entries: &[Bytes]) -> Option<Vec<TransactionRecord>> {
+pub(crate) fn extract_records(batch: &Batch, entries: &[Bytes]) -> Option<Vec<TransactionRecord>> {
     let mut records = Vec::with_capacity(batch.size());
     for part in &batch.parts {
         let entry: Entry = codec::decode(entries.get(part.entry_index as usize)?).ok()?;
@@ -83,6 +85,9 @@ impl Evidence {
                 }
                 Event::Voted { batch: voted, .. } if *voted == batch => {
                     self.add_votes(network, batch, index, entries);
+                    if event.get_verdict(batch, index).is_some() {
+                        self.recording = Some(block.prove_event(event_index));
+                    }
                 }
                 _ if event.get_acceptance().is_some_and(|(accepted_batch, acceptance)| {
                     accepted_batch == batch && acceptance.indices.contains(index)
@@ -112,6 +117,7 @@ impl Evidence {
         self.inclusion = later.inclusion.or(self.inclusion.take());
         self.acceptance = later.acceptance.or(self.acceptance.take());
         self.votes.extend(later.votes);
+        self.recording = later.recording.or(self.recording.take());
     }
 
     /// Returns a verified certificate for `position`, or `None` if the parts do not make one.
@@ -140,9 +146,15 @@ impl Evidence {
         let roster_version = inclusion.ordering.header.roster.version as usize;
         let roster_changes =
             RosterChanges(network.roster_changes().get(..roster_version)?.to_vec());
-        let proof =
-            Proof { beacon_key: beacon_key.clone(), roster_changes, inclusion, acceptance, votes };
+        let proof = Proof {
+            beacon_key: beacon_key.clone(),
+            roster_changes,
+            inclusion,
+            acceptance,
+            votes,
+            recording: self.recording.clone(),
+        };
         let claims = proof.derive_claims(network, position).ok()?;
-        Some(Certificate { version: CERTIFICATE_VERSION, claims, proof })
+        Some(Certificate { version: TRANSACTION_CERTIFICATE_VERSION, claims, proof })
     }
 }

@@ -9,6 +9,7 @@ use curlew_rules::{MemberId, PublicTerms};
 use serde::{Deserialize, Serialize};
 
 use crate::block::{CertifiedEvent, MAX_RESULT_ITEM_COUNT, SignedResult};
+use crate::certificate::advice::BlockLeaves;
 use crate::custody::reaudit::{SignedVerdicts, VoteRequest};
 use crate::custody::{JobId, Status};
 use crate::entry::TransactionRecord;
@@ -133,9 +134,25 @@ pub enum Message<'a> {
         #[serde(deserialize_with = "deserialize_bounded::<MAX_BLOCK_COUNT, _, _>")]
         Vec<SignedResult>,
     ),
+    /// From a gateway to a ledger node: asks for the leaves of all that some blocks ordered.
+    GetLeaves {
+        /// Repeated in the reply.
+        request_id: u64,
+        /// The blocks, in ascending order.
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_BLOCK_COUNT, _, _>")]
+        heights: Vec<u64>,
+    },
+    /// From a ledger node: the reply to [`Self::GetLeaves`].
+    Leaves {
+        /// The request.
+        request_id: u64,
+        /// A prefix of the requested blocks.
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_BLOCK_COUNT, _, _>")]
+        blocks: Vec<BlockLeaves>,
+    },
 }
 
-/// The most blocks in [`Message::Blocks`] and [`Message::CustodyBlocks`].
+/// The most blocks in one message.
 pub const MAX_BLOCK_COUNT: usize = 64;
 
 /// The most batches in [`Message::GetAnswers`]. The reply then has at most 3 MiB.

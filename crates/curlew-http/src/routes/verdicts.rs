@@ -93,6 +93,9 @@ pub(crate) async fn stream_verdicts<B: GatewayBackend>(
 }
 
 /// Get a verdict certificate
+///
+/// While the ledger is stalled, the sender's gateway serves a certificate whose
+/// `claims.provisional` is true. It lacks the ledger's record of the verdict; request it again later.
 #[utoipa::path(get, path = "/v1/certificates/{position}", tag = "verdicts",
     params(("position" = u64, Path, description = "The ledger position of the transaction")),
     responses(

@@ -25,12 +25,18 @@ async fn advice_needs_accepted_payment_and_verifies_once() {
         // The backend's opening does not cover the counterparty, so the server rejects this one.
         (Advice { payment: build_payment("a"), ..advice.clone() }, ProblemKind::AdviceMismatch),
         (Advice { position: 1, ..advice.clone() }, ProblemKind::NotAccepted),
-        (Advice { version: 2, ..advice.clone() }, ProblemKind::MalformedRequest),
+        (Advice { version: 3, ..advice.clone() }, ProblemKind::MalformedRequest),
+        (Advice { version: 1, ..advice.clone() }, ProblemKind::MalformedRequest),
+        (Advice { certificate: None, ..advice.clone() }, ProblemKind::MalformedRequest),
     ] {
         assert_eq!(expect_problem(client.verify_advice(&invalid).await).kind, expected);
     }
     let receipt = client.verify_advice(&advice).await.unwrap();
-    assert_eq!(receipt, AdviceReceipt { position: 0, member: "m01".into() });
+    let (member, verdicts) = ("m01".into(), Some(curlew_rules::Outcome::PASS).into());
+    assert_eq!(
+        receipt,
+        AdviceReceipt { position: 0, member, policy_version: POLICY_VERSION, verdicts }
+    );
     let problem = expect_problem(client.verify_advice(&advice).await);
     assert_eq!((problem.kind, problem.status), (ProblemKind::AdviceReplayed, 409));
 }

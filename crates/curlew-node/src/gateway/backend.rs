@@ -8,12 +8,11 @@ use curlew_api::{
     DayReport, DayStatus, ExposurePage, Overview, ReauditCertificateQuery, ReauditPage,
     ReauditRule, ReauditSummary, TimeRange, TransactionHolders,
 };
-use curlew_beacon::BeaconKeyCertificate;
+use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
 use curlew_http::{
-    BackendError, GatewayBackend, NewPayment, Page, PaymentState, Status, Submission,
+    AdviceProof, BackendError, GatewayBackend, NewPayment, Page, PaymentState, Status, Submission,
+    VerifiedAdvice,
 };
-use curlew_proof::{CompiledPolicy, Opening};
-use curlew_protocol::certificate::Inclusion;
 use curlew_protocol::custody::checkpoint::DailyCertificate;
 use curlew_protocol::custody::day::Group;
 use curlew_protocol::evidence::Evidence;
@@ -26,11 +25,13 @@ use curlew_rules::{Account, BalanceStatement, MemberId, Payment, Policy, Settlem
 use tokio::sync::watch;
 
 use super::advice_log::AdviceLog;
+use super::commitment_copy::CommitmentCopy;
 use super::driver::{Driver, DriverHandle};
 use super::holders::{count_holders, get_holders};
 use super::ledger_queries::LedgerQueries;
 use super::overview::OverviewCaches;
-use super::reaudits;
+use super::policy_archive::PolicyArchive;
+use super::{advices, certificates, reaudits};
 use crate::process::Identity;
 
 const NO_LEDGER_REASON: &str = "no ledger node has been reached";
@@ -44,6 +45,8 @@ pub(super) struct Backend {
     pub(super) ledger: Arc<LedgerQueries>,
     pub(super) overview_caches: OverviewCaches,
     pub(super) advices: Arc<AdviceLog>,
+    pub(super) policies: Arc<PolicyArchive>,
+    pub(super) commitments: Arc<CommitmentCopy>,
 }
 
 pub(super) fn create_unavailable_error(reason: &str) -> BackendError {
@@ -59,7 +62,7 @@ fn convert_rejection(rejection: Rejection) -> BackendError {
     }
 }
 
-async fn run_blocking<T: Send + 'static>(
+pub(super) async fn run_blocking<T: Send + 'static>(
     function: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> Result<T, BackendError> {
     let result = tokio::task::spawn_blocking(function).await.map_err(io::Error::from).flatten();
@@ -69,29 +72,6 @@ async fn run_blocking<T: Send + 'static>(
 }
 
 impl Backend {
-    /// Returns the policy and the verified commitment of the accepted transaction at `position`.
-    async fn fetch_inclusion(
-        &self,
-        position: u64,
-    ) -> Result<(Arc<CompiledPolicy>, Inclusion), BackendError> {
-        let (_, beacon_key) = self.collect_local_evidence(position).await?;
-        let (batch, index) =
-            self.find_accepted(position).await?.ok_or(BackendError::NotAccepted)?;
-        let verify = |evidence: Evidence| {
-            let network = &self.driver.get_network();
-            let (inclusion, verifier) =
-                (evidence.inclusion?, network.verify_beacon_key(&beacon_key).ok()?);
-            Some((inclusion.verify(network, &verifier, position).ok()?.policy, inclusion))
-        };
-        let create_error =
-            || create_unavailable_error("no ledger node supplied the commitment and its policy");
-        let ordering =
-            self.ledger.fetch_evidence(batch.first_position, index, &batch.heights[..1], verify);
-        let (policy, inclusion) = ordering.await.ok_or_else(create_error)?;
-        let policy = self.ledger.fetch_policy(policy).await.ok_or_else(create_error)?;
-        Ok((policy.compiled.clone(), inclusion))
-    }
-
     pub(super) async fn call_driver<T: Send + 'static>(
         &self,
         function: impl FnOnce(&mut Driver) -> Result<T, GatewayError> + Send + 'static,
@@ -133,12 +113,20 @@ impl Backend {
         state.await?.ok_or_else(|| create_unavailable_error(NO_LEDGER_REASON))
     }
 
-    fn tag_payment(&self, NewPayment { payment_id, payment }: NewPayment) -> TaggedPayment {
+    pub(super) async fn get_beacon_verifier(&self) -> Result<BeaconVerifier, BackendError> {
+        let (network, beacon_key) = self.get_beacon_key().await?;
+        Ok(network.verify_beacon_key(&beacon_key).expect("the follower verified the beacon key"))
+    }
+
+    pub(super) fn tag_payment(
+        &self,
+        NewPayment { payment_id, payment }: NewPayment,
+    ) -> TaggedPayment {
         TaggedPayment::new(&self.identity.network, &*self.identity.keystore, &payment_id, payment)
     }
 
     /// Returns the batch of an accepted payment and its index there.
-    async fn find_accepted(
+    pub(super) async fn find_accepted(
         &self,
         position: u64,
     ) -> Result<Option<(BatchRecord, usize)>, BackendError> {
@@ -153,7 +141,7 @@ impl Backend {
     }
 
     /// Returns what the gateway holds in memory about `position`, and the beacon key.
-    async fn collect_local_evidence(
+    pub(super) async fn collect_local_evidence(
         &self,
         position: u64,
     ) -> Result<(Evidence, BeaconKeyCertificate), BackendError> {
@@ -229,25 +217,7 @@ impl GatewayBackend for Backend {
     }
 
     async fn get_certificate(&self, position: u64) -> Result<serde_json::Value, BackendError> {
-        let (local, beacon_key) = self.collect_local_evidence(position).await?;
-        let (batch, index) = self.find_accepted(position).await?.ok_or(BackendError::NotFound)?;
-        // Votes in memory can be ahead of the index, and no later read may show less.
-        batch.verdicts.get(index).ok_or(BackendError::VerdictPending)?;
-        let assemble = |mut evidence: Evidence| {
-            evidence.merge(local.clone());
-            evidence.assemble(&self.driver.get_network(), &beacon_key, position)
-        };
-        let certificate = match assemble(Evidence::default()) {
-            Some(certificate) => certificate,
-            None => {
-                (self.ledger.fetch_evidence(batch.first_position, index, &batch.heights, assemble))
-                    .await
-                    .ok_or_else(|| {
-                        create_unavailable_error("no ledger node supplied the signatures")
-                    })?
-            }
-        };
-        Ok(serde_json::json!(certificate))
+        Ok(serde_json::json!(certificates::get_certificate(self, position).await?))
     }
 
     async fn get_day_report(
@@ -314,37 +284,16 @@ impl GatewayBackend for Backend {
         reaudits::get_certificate(self, query).await
     }
 
-    async fn create_advice(&self, payment: NewPayment) -> Result<(u64, Vec<u8>), BackendError> {
-        let state = self.get_payment(payment.payment_id.clone()).await?;
-        let PaymentState::Accepted { position, .. } = state.ok_or(BackendError::NotFound)? else {
-            return Err(BackendError::NotAccepted);
-        };
-        let tagged = self.tag_payment(payment);
-        let row = self.read_index(move |index| index.get_payment(tagged.id_tag)).await?;
-        let row = (row.filter(|row| row.content_tag == tagged.content_tag))
-            .ok_or(BackendError::Conflict { index: 0 })?;
-        let (policy, _) = self.fetch_inclusion(position).await?;
-        let Identity { network, keystore, .. } = &self.identity;
-        let opening =
-            (tagged.create_opening(network, &**keystore, &policy, row.session, row.sequence))
-                .map_err(|_| BackendError::Conflict { index: 0 })?;
-        Ok((position, opening.to_bytes().into()))
+    async fn create_advice(&self, payment: NewPayment) -> Result<AdviceProof, BackendError> {
+        advices::create_advice(self, payment).await
     }
 
     async fn verify_advice(
         &self,
-        position: u64,
         payment: Payment,
-        opening: Vec<u8>,
-    ) -> Result<bool, BackendError> {
-        let (policy, inclusion) = self.fetch_inclusion(position).await?;
-        let is_opened = |opening| inclusion.is_opened_by(&policy, &payment, &opening);
-        if !Opening::from_bytes(&opening).is_some_and(is_opened) {
-            let reason = format!("the payment does not open the commitment at position {position}");
-            return Err(BackendError::Mismatch(reason));
-        }
-        let advices = self.advices.clone();
-        run_blocking(move || advices.insert(position)).await
+        proof: AdviceProof,
+    ) -> Result<VerifiedAdvice, BackendError> {
+        advices::verify_advice(self, payment, proof).await
     }
 
     async fn get_status(&self) -> Result<Status, BackendError> {

@@ -182,6 +182,7 @@ impl Driver {
                 let Ok(message) = codec::decode(&frame) else { return Ok(()) };
                 let reply_key = match message {
                     Message::Evidence { request_id, .. }
+                    | Message::Leaves { request_id, .. }
                     | Message::ReauditVotes { request_id, .. } => {
                         Some(ReplyKey::Evidence { request_id })
                     }

@@ -1,37 +1,38 @@
-//! Fetches certificate parts and old policies from ledger nodes, trusting none of them.
+//! Fetches certificate parts, policies and commitments from ledger nodes, trusting none of them.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use curlew_beacon::BeaconVerifier;
+use curlew_crypto::Digest;
 use curlew_protocol::block::{CertifiedEvent, PolicyId};
 use curlew_protocol::custody::Status;
 use curlew_protocol::custody::reaudit::{Recorded, SignedVerdicts, VoteRequest};
 use curlew_protocol::evidence::Evidence;
-use curlew_protocol::follower::LoadedPolicy;
 use curlew_protocol::message::{EvidenceRequest, Message};
 use curlew_protocol::{NodeId, codec};
 use curlew_transport::Endpoint;
-use tokio::sync::{Mutex, oneshot};
+use tokio::sync::oneshot;
 
 use super::driver::{DriverHandle, ReplyKey};
+use super::policy_archive::ArchivedPolicy;
 
 /// How long a ledger node may take before the next is asked.
 const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(1);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-const POLICY_TIMEOUT: Duration = Duration::from_secs(5);
+const BULK_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct LedgerQueries {
     driver: DriverHandle,
     endpoint: Endpoint<NodeId>,
     next_request_id: AtomicU64,
-    last_policy: Mutex<Option<LoadedPolicy>>,
 }
 
 impl LedgerQueries {
     pub(super) fn new(driver: DriverHandle, endpoint: Endpoint<NodeId>) -> Self {
-        let (next_request_id, last_policy) = Default::default();
-        Self { driver, endpoint, next_request_id, last_policy }
+        Self { driver, endpoint, next_request_id: AtomicU64::default() }
     }
 
     /// Asks one node after another what the blocks at `heights` hold about transaction `index` of
@@ -89,21 +90,53 @@ impl LedgerQueries {
     }
 
     /// Returns the policy that `id` names, which may be an old one.
-    pub(super) async fn fetch_policy(&self, id: PolicyId) -> Option<LoadedPolicy> {
-        let mut cached = self.last_policy.lock().await;
-        let mut nodes = self.list_nodes();
-        while cached.as_ref().is_none_or(|policy| policy.id != id) {
-            let version = id.version;
-            let (key, frame) =
-                (ReplyKey::Policy { version }, Message::GetPolicy { version }.to_frame());
-            let reply = self.request_reply((nodes.next()?, key), frame, POLICY_TIMEOUT).await;
-            let load_policy = move || match codec::decode(&reply?) {
-                Ok(Message::Policy { content, .. }) => LoadedPolicy::load(id, content),
-                _ => None,
-            };
-            *cached = tokio::task::spawn_blocking(load_policy).await.ok()?;
+    pub(super) async fn fetch_policy(&self, id: PolicyId) -> Option<ArchivedPolicy> {
+        let version = id.version;
+        let request = (ReplyKey::Policy { version }, Message::GetPolicy { version }.to_frame());
+        self.fetch_bulk(request, move |message| {
+            let Message::Policy { content, .. } = message else { return None };
+            let archived = ArchivedPolicy { id, content: Bytes::copy_from_slice(content) };
+            archived.decode_policy().map(|_| archived)
+        })
+        .await
+    }
+
+    /// Returns the verified leaves from `first_position` on, of a prefix of the blocks at `heights`.
+    pub(super) async fn fetch_leaves(
+        &self,
+        verifier: Arc<BeaconVerifier>,
+        first_position: u64,
+        heights: &[u64],
+    ) -> Option<Vec<Digest>> {
+        let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
+        let frame = Message::GetLeaves { request_id, heights: heights.to_vec() }.to_frame();
+        self.fetch_bulk((ReplyKey::Evidence { request_id }, frame), move |message| {
+            let Message::Leaves { blocks, .. } = message else { return None };
+            let mut leaves = Vec::new();
+            for block in blocks {
+                leaves.extend(block.verify(&verifier, first_position + leaves.len() as u64)?);
+            }
+            (!leaves.is_empty()).then_some(leaves)
+        })
+        .await
+    }
+
+    /// Sends the request to one node after another, until `verify` accepts a reply on a blocking
+    /// thread.
+    async fn fetch_bulk<T: Send + 'static>(
+        &self,
+        (key, frame): (ReplyKey, Bytes),
+        verify: impl Fn(Message<'_>) -> Option<T> + Clone + Send + 'static,
+    ) -> Option<T> {
+        for node in self.list_nodes() {
+            let reply = self.request_reply((node, key), frame.clone(), BULK_TIMEOUT).await;
+            let verify = verify.clone();
+            let verify_reply = move || verify(codec::decode(&reply?).ok()?);
+            if let Some(verified) = tokio::task::spawn_blocking(verify_reply).await.ok()? {
+                return Some(verified);
+            }
         }
-        cached.clone()
+        None
     }
 
     /// Returns the first status of at least `min_height`, and its sender. It cannot be verified.

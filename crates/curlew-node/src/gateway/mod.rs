@@ -1,13 +1,17 @@
 //! The gateway process.
 
 mod advice_log;
+mod advices;
 mod backend;
 mod background_cache;
+mod certificates;
+mod commitment_copy;
 mod driver;
 pub(crate) mod holders;
 mod index_store;
 mod ledger_queries;
 mod overview;
+mod policy_archive;
 mod reaudits;
 mod tag_key;
 mod waiters;
@@ -31,6 +35,7 @@ use self::backend::Backend;
 use self::driver::Driver;
 use self::index_store::IndexStore;
 use self::ledger_queries::LedgerQueries;
+use self::policy_archive::PolicyArchive;
 use self::tag_key::attach_tag_key;
 use crate::behaviour::Hooks;
 use crate::config::GatewayConfig;
@@ -104,10 +109,15 @@ async fn serve_gateway(
         ledger: Arc::new(LedgerQueries::new(handle.clone(), endpoint)),
         overview_caches: Default::default(),
         advices: Arc::new(AdviceLog::open(&config.node.data_directory.join("advices"))?),
+        policies: Arc::new(PolicyArchive::new(config.node.data_directory.join("policies"))),
+        commitments: Arc::default(),
         identity,
         driver: handle,
         index,
     };
+    let commitments_path = config.node.data_directory.join("commitments");
+    tokio::spawn(commitment_copy::maintain_copy(backend.clone(), commitments_path));
+    tokio::spawn(policy_archive::maintain_archive(backend.clone()));
     let api_config = ApiConfig {
         listen_address: config.api_listen_address,
         certificate_file: config.tls_certificate_file,

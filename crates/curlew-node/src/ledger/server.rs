@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_consensus::Handle;
-use curlew_protocol::block::{BlockResult, CertifiedBlock};
+use curlew_protocol::block::{BlockResult, CertifiedBlock, SignedResult};
+use curlew_protocol::certificate::advice::BlockLeaves;
 use curlew_protocol::codec::{self, Stored};
 use curlew_protocol::confirmation::{hash_block, is_confirmer};
 use curlew_protocol::custody::Status;
@@ -25,6 +26,8 @@ use crate::process::Clock;
 
 /// The most requests of one peer in progress; further ones are dropped.
 const MAX_REQUEST_COUNT: usize = 32;
+/// A reply with this many bytes of blocks and leaves gets no further block.
+const MAX_LEAF_BYTES: usize = 1 << 20;
 /// What one peer may submit in a second. An entry is charged at least [`MIN_ENTRY_COST`] bytes for
 /// its signature check. An operator's budget covers the largest policy.
 const ENTRY_BYTES_PER_SECOND: usize = 8 << 20;
@@ -157,6 +160,9 @@ impl Server {
             Ok(Message::GetReauditVotes(request)) => {
                 self.spawn_reply(peer, state, self.clone().collect_reaudit_votes(request));
             }
+            Ok(Message::GetLeaves { request_id, heights }) => {
+                self.spawn_reply(peer, state, self.clone().collect_leaves(request_id, heights));
+            }
             Ok(Message::GetStatus) => {
                 let status = Box::new(self.status.borrow().clone());
                 let _ = self.endpoint.send(peer, Message::Status(status).to_frame());
@@ -233,6 +239,27 @@ impl Server {
             votes.truncate(VoteRequest::MAX_VOTE_COUNT);
         }
         Some(Message::ReauditVotes { request_id: request.request_id, votes }.to_frame())
+    }
+
+    /// Ends the reply at the first block that this node lacks, or after [`MAX_LEAF_BYTES`].
+    async fn collect_leaves(self, request_id: u64, heights: Vec<u64>) -> Option<Bytes> {
+        let (mut blocks, mut byte_count) = (Vec::new(), 0);
+        for height in heights {
+            let Some(block) = self.load_leaves(height).await else { break };
+            byte_count += block.block.result.len() + size_of_val(&block.leaves[..]);
+            blocks.push(block);
+            if byte_count >= MAX_LEAF_BYTES {
+                break;
+            }
+        }
+        Some(Message::Leaves { request_id, blocks }.to_frame())
+    }
+
+    async fn load_leaves(&self, height: u64) -> Option<BlockLeaves> {
+        let certified = self.consensus.get_result(height).await?;
+        let block = SignedResult { result: certified.result, signature: certified.signature };
+        let entries = self.consensus.get_block(height).await?.entries;
+        tokio::task::spawn_blocking(move || BlockLeaves::extract(block, &entries)).await.ok()?
     }
 
     async fn load_block(&self, height: u64) -> Option<(CertifiedBlock, Vec<Bytes>)> {

@@ -12,9 +12,20 @@ pub(crate) fn verify_claims<'a, Claims: PartialEq>(
     genesis: &Genesis,
     derive_claims: impl FnOnce(&Network) -> Result<Claims, CertificateError>,
 ) -> Result<&'a Claims, CertificateError> {
-    if version != CERTIFICATE_VERSION {
-        return Err(CertificateError::Version(version));
-    }
+    check_version(version, CERTIFICATE_VERSION)?;
+    check_claims(claims, genesis, derive_claims)
+}
+
+pub(super) fn check_version(actual: u32, expected: u32) -> Result<(), CertificateError> {
+    (actual == expected).then_some(()).ok_or(CertificateError::Version { expected, actual })
+}
+
+/// Returns `claims` if `derive_claims` proves exactly them from `genesis`.
+pub(super) fn check_claims<'a, Claims: PartialEq>(
+    claims: &'a Claims,
+    genesis: &Genesis,
+    derive_claims: impl FnOnce(&Network) -> Result<Claims, CertificateError>,
+) -> Result<&'a Claims, CertificateError> {
     let proven = derive_claims(&Network::new(genesis.clone())?)?;
     (proven == *claims).then_some(claims).ok_or(CertificateError::ClaimsMismatch)
 }

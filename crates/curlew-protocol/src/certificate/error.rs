@@ -3,7 +3,6 @@
 use curlew_beacon::BeaconError;
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
 
-use super::CERTIFICATE_VERSION;
 use crate::AuditorId;
 use crate::block::UncertifiedError;
 use crate::genesis::GenesisError;
@@ -12,8 +11,13 @@ use crate::genesis::GenesisError;
 #[derive(Debug, thiserror::Error)]
 pub enum CertificateError {
     /// The certificate is of another release.
-    #[error("certificate version is {0}, expected {CERTIFICATE_VERSION}")]
-    Version(u32),
+    #[error("certificate version is {actual}, expected {expected}")]
+    Version {
+        /// The version that has the certificate's parts.
+        expected: u32,
+        /// The version that the certificate states.
+        actual: u32,
+    },
     /// The genesis is invalid.
     #[error(transparent)]
     Genesis(#[from] GenesisError),
@@ -32,6 +36,9 @@ pub enum CertificateError {
     /// The acceptance event is of something else.
     #[error("position {0} is not shown to be accepted")]
     NotAccepted(u64),
+    /// The ledger's event is of something else, or has another verdict than the votes.
+    #[error("the ledger is not shown to have recorded the signed verdicts for position {0}")]
+    NotRecorded(u64),
     /// The transaction has no verdicts of its own to certify.
     #[error("position {0} holds a part of a balance statement, expected a payment")]
     NotPayment(u64),

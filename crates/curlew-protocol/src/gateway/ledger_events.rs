@@ -63,6 +63,9 @@ impl Gateway {
                     let accepted_count = (change.indices & acceptance.indices).len();
                     self.payments.pipeline.record_delay(accepted_count, own_batch.ordered_at, now);
                 }
+                if let Event::Voted { verdicts, .. } = event {
+                    own_batch.add_recording(reference(), verdicts.indices());
+                }
                 if change.record.is_closed {
                     own_batch.discard_deals();
                 }

@@ -68,6 +68,8 @@ pub(super) struct OwnBatch {
     dealer: Option<Box<Dealer>>,
     substitutes: Substitutes,
     votes: Vec<SignedVote>,
+    /// The events that recorded verdicts, with their transactions.
+    recordings: Vec<(EventReference, IndexSet)>,
     /// The count of `votes`, with the ledger's verdicts. Votes can arrive before the acceptance does.
     pub(super) count: VoteCount,
     relay_due_ms: Option<u64>,
@@ -92,6 +94,7 @@ impl OwnBatch {
             dealer: None,
             substitutes: Substitutes::default(),
             votes: Vec::new(),
+            recordings: Vec::new(),
             count: VoteCount { tallies, verdicts: Outcomes::default() },
             relay_due_ms: None,
         }
@@ -190,12 +193,18 @@ impl OwnBatch {
         }
     }
 
+    pub(super) fn add_recording(&mut self, event: EventReference, recorded: IndexSet) {
+        self.recordings.extend((!recorded.is_empty()).then_some((event, recorded)));
+    }
+
     pub(super) fn collect_evidence(&self, index: usize) -> Evidence {
         let votes = self.votes.iter().filter(|signed| signed.vote.outcomes.get(index).is_some());
+        let recording = self.recordings.iter().find(|(_, recorded)| recorded.contains(index));
         Evidence {
             inclusion: Some(Inclusion::new(self.ordering.prove(), &self.records, index)),
             acceptance: self.acceptance.as_ref().map(|(event, _)| event.prove()),
             votes: votes.cloned().collect(),
+            recording: recording.map(|(event, _)| event.prove()),
         }
     }
 }

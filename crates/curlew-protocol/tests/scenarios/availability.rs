@@ -111,6 +111,6 @@ fn assert_certified_without_ledger(mut simulation: Simulation, payment: usize) {
     let position = wait_for_state(&mut simulation, payment, Wait::Verdict).get_position().unwrap();
     assert!(simulation.batches()[&position].verdicts.indices().is_empty());
     let certificate = simulation.request_certificate(MEMBER, position).unwrap();
-    assert!(certificate.verify(simulation.fixture().network.genesis()).is_ok());
+    assert!(certificate.verify(simulation.fixture().network.genesis()).unwrap().provisional);
     assert_clean(simulation);
 }

@@ -6,11 +6,13 @@ use std::thread;
 use curlew_api::Wait;
 use curlew_beacon::KeyAttestation;
 use curlew_proof::{CompiledPolicy, OPENING_LENGTH, Opening};
-use curlew_protocol::block::Event;
+use curlew_protocol::block::{Event, SignedResult};
 use curlew_protocol::byzantine::MemberBehaviour;
+use curlew_protocol::certificate::advice::{AdviceError, AdvisedTransaction, BlockLeaves};
+use curlew_protocol::codec::Stored;
 use curlew_protocol::gateway::SessionId;
 use curlew_protocol::{Certificate, CertificateError};
-use curlew_rules::{Currency, Payment, SettlementDate};
+use curlew_rules::{Currency, Outcome, Payment, SettlementDate};
 use curlew_sim::{Config, Simulation};
 use serde_json::Value;
 
@@ -49,6 +51,35 @@ fn valid_signature_from_outside_the_committee_does_not_count() {
     certificate.proof.votes[3] = signed;
     let error = certificate.verify(network.genesis()).unwrap_err();
     assert!(matches!(error, CertificateError::SignerOutsideCommittee(id) if id == outsider));
+}
+
+#[test]
+fn keys_of_4_holders_cannot_forge_a_final_certificate_in_any_version() {
+    let (simulation, genuine) = create_certificate();
+    let (network, position) = (&simulation.fixture().network, genuine.claims.position);
+    assert!(!genuine.claims.provisional);
+    let mut forged = genuine.clone();
+    for signed in &mut forged.proof.votes {
+        let mut vote = signed.vote;
+        vote.outcomes = Default::default();
+        vote.outcomes.insert((position - vote.batch) as usize, Outcome::IllFormed);
+        *signed = sign_vote(&simulation, network, signed.auditor, vote).1;
+    }
+    for recording in [genuine.proof.recording.unwrap(), genuine.proof.acceptance] {
+        forged.proof.recording = Some(recording);
+        let error = forged.proof.derive_claims(network, position).unwrap_err();
+        assert!(matches!(error, CertificateError::NotRecorded(_)), "{error}");
+    }
+
+    forged.proof.recording = None;
+    forged.claims = forged.proof.derive_claims(network, position).unwrap();
+    assert_ne!(forged.claims.well_formed, genuine.claims.well_formed);
+    for version in [1, 2] {
+        let mut forged = Certificate { version, ..forged.clone() };
+        assert!(forged.verify(network.genesis()).unwrap().provisional);
+        forged.claims.provisional = false;
+        assert!(matches!(forged.verify(network.genesis()), Err(CertificateError::ClaimsMismatch)));
+    }
 }
 
 #[test]
@@ -91,7 +122,8 @@ fn list_alterations(value: &Value, pointer: &str) -> Vec<(String, Value)> {
             _ => format!("{}{}", &text[..text.len() - 1], if text.ends_with('1') { 2 } else { 1 })
                 .into(),
         },
-        Value::Bool(_) | Value::Null => panic!("{pointer} has an unexpected type"),
+        Value::Bool(boolean) => (!boolean).into(),
+        Value::Null => panic!("{pointer} has an unexpected type"),
     };
     vec![(pointer.to_owned(), altered)]
 }
@@ -119,14 +151,24 @@ fn every_altered_leaf_invalidates_the_certificate() {
     });
 }
 
-/// Returns whether a payment and an opening open the commitment of the accepted `payment`, with that
-/// payment and its true opening.
-fn prepare_advice(
-    simulation: &mut Simulation,
-    payment: usize,
-) -> (impl Fn(&Payment, &Opening) -> bool + use<>, Payment, Opening) {
+/// What the receiver of an accepted payment has.
+struct ReceivedAdvice {
+    transaction: AdvisedTransaction,
+    policy: CompiledPolicy,
+    payment: Payment,
+    opening: Opening,
+}
+
+impl ReceivedAdvice {
+    fn is_opened_by(&self, payment: &Payment, opening: &Opening) -> bool {
+        self.transaction.check_opening(&self.policy, payment, opening).is_ok()
+    }
+}
+
+fn prepare_advice(simulation: &mut Simulation, payment: usize) -> ReceivedAdvice {
     let position = wait_for_state(simulation, payment, Wait::Verdict).get_position().unwrap();
-    let inclusion = simulation.request_certificate(MEMBER, position).unwrap().proof.inclusion;
+    let certificate = simulation.request_certificate(MEMBER, position).unwrap();
+    let transaction = AdvisedTransaction::from_certificate(&certificate);
     let policy = CompiledPolicy::new(Arc::new(simulation.policies()[0].clone()));
     let (batch, tagged) = (&simulation.batches()[&position].batch, simulation.get_payment(payment));
     let keystore = simulation.fixture().get_keystore(GATEWAY);
@@ -141,16 +183,16 @@ fn prepare_advice(
     let (network, sequence) = (&simulation.fixture().network, batch.parts[0].sequence);
     let opening =
         tagged.create_opening(network, &*keystore, &policy, session.unwrap(), sequence).unwrap();
-    let is_opened =
-        move |payment: &_, opening: &_| inclusion.is_opened_by(&policy, payment, opening);
-    (is_opened, tagged.payment.clone(), opening)
+    ReceivedAdvice { transaction, policy, payment: tagged.payment.clone(), opening }
 }
 
 #[test]
 fn advice_opens_only_the_committed_payment() {
     let mut simulation = start_simulation(Config::new(0, 7));
     let index = submit_payment(&mut simulation, MEMBER);
-    let (is_opened, payment, opening) = prepare_advice(&mut simulation, index);
+    let advice = prepare_advice(&mut simulation, index);
+    let (payment, opening) = (advice.payment.clone(), advice.opening.clone());
+    let is_opened = |payment: &_, opening: &_| advice.is_opened_by(payment, opening);
     assert!(is_opened(&payment, &opening));
     for index in (0..OPENING_LENGTH).step_by(32) {
         let mut bytes = opening.to_bytes();
@@ -179,6 +221,54 @@ fn advice_fails_if_one_share_is_off_the_cubic() {
     let index = simulation.submit_payments(MEMBER, 1, usize::MAX)[0];
     let is_accepted = |it: &Simulation| it.get_state(index).unwrap().get_position().is_some();
     assert!(simulation.run_until(TIMEOUT_MS, is_accepted));
-    let (is_opened, payment, opening) = prepare_advice(&mut simulation, index);
-    assert!(!is_opened(&payment, &opening));
+    let advice = prepare_advice(&mut simulation, index);
+    assert!(!advice.is_opened_by(&advice.payment, &advice.opening));
+}
+
+#[test]
+fn advice_is_valid_only_with_the_verdict_of_a_plaintext_evaluation() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    let index = submit_payment(&mut simulation, MEMBER);
+    let ReceivedAdvice { transaction, policy, payment, .. } =
+        prepare_advice(&mut simulation, index);
+    let (position, genuine) =
+        (transaction.position, simulation.get_state(index).unwrap().get_outcome());
+    let check = |verdict| transaction.check_verdict(&policy, &payment, verdict);
+    assert_eq!(check(Outcome::IllFormed), Err(AdviceError::IllFormed(position)));
+    for (counterparty_limit, sanctions) in
+        [(true, true), (true, false), (false, true), (false, false)]
+    {
+        let verdict = Outcome::WellFormed { counterparty_limit, sanctions };
+        let error = AdviceError::FalseVerdict { position, policy_version: 1 };
+        assert_eq!(check(verdict), if Some(verdict) == genuine { Ok(()) } else { Err(error) });
+    }
+}
+
+#[test]
+fn leaves_of_a_block_verify_only_unaltered_and_at_their_positions() {
+    let (simulation, certificate) = create_certificate();
+    let verifier = simulation.network().verify_beacon_key(&certificate.proof.beacon_key).unwrap();
+    let ordering = &certificate.proof.inclusion.ordering;
+    let block = &simulation.blocks()[ordering.header.height as usize - 1];
+    let result = block.certified.result.to_stored().into();
+    let signed = SignedResult { result, signature: ordering.signature };
+    let genuine = BlockLeaves::extract(signed, &block.entries).unwrap();
+    let AdvisedTransaction { position, leaf, .. } =
+        AdvisedTransaction::from_certificate(&certificate);
+    assert_eq!(genuine.verify(&verifier, position).unwrap()[0], leaf);
+    assert_eq!(
+        [0, ordering.header.next_position].map(|at| genuine.verify(&verifier, at)),
+        [None; 2]
+    );
+    let alterations: [fn(&mut BlockLeaves); 4] = [
+        |block| block.leaves.swap(0, 1),
+        |block| block.leaves.truncate(2),
+        |block| block.leaves.push(block.leaves[0]),
+        |block| block.block.signature.0[9] ^= 1,
+    ];
+    for (index, alter) in alterations.into_iter().enumerate() {
+        let mut altered = genuine.clone();
+        alter(&mut altered);
+        assert_eq!(altered.verify(&verifier, position), None, "alteration {index}");
+    }
 }

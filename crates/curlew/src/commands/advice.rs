@@ -4,18 +4,21 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use curlew_client::api::Advice;
+use curlew_client::api::{Advice, Verdicts};
 use curlew_rules::PaymentRecord;
 
 use super::arguments::{PaymentFileArguments, TargetArguments};
 use super::read_document;
 use crate::output::{Format, RowWriter, print_object};
 
+const RECEIPT_COLUMNS: &[&str] =
+    &["position", "member", "valid", "well_formed", "counterparty_limit", "sanctions"];
+
 #[derive(Subcommand)]
 pub enum AdviceCommand {
     /// As the sender, print the advice of an accepted payment
     Create(CreateArguments),
-    /// As the receiver, check that an advice opens an accepted commitment and is not a replay
+    /// As the receiver, check an advice against the ledger, once, and print its verdicts
     Verify(VerifyArguments),
 }
 
@@ -61,11 +64,15 @@ pub async fn run_advice_command(
             let describe = || format!("advice {} is not confirmed", file.display());
             let receipt = client.verify_advice(&advice).await.with_context(describe)?;
             let format = output.unwrap_or(Format::Table);
-            let mut writer = RowWriter::open_stdout(format, &["position", "member", "valid"])?;
+            let mut writer = RowWriter::open_stdout(format, RECEIPT_COLUMNS)?;
+            let Verdicts { well_formed, counterparty_limit, sanctions } = receipt.verdicts;
             writer.write_row(&[
                 receipt.position.into(),
                 receipt.member.as_str().into(),
                 true.into(),
+                well_formed.into(),
+                counterparty_limit.into(),
+                sanctions.into(),
             ])?;
             Ok(writer.finish()?)
         }

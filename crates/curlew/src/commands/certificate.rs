@@ -8,6 +8,7 @@ use clap::Args;
 use curlew_client::api::{ProblemKind, ReauditCertificateQuery, ReauditRule, VerdictQuery};
 use curlew_node::config::load_genesis;
 use curlew_node::ledger_reader::LedgerReader;
+use curlew_protocol::certificate::Claims;
 use curlew_protocol::custody::checkpoint::DailyCertificate;
 use curlew_protocol::custody::reaudit::ReauditCertificate;
 use curlew_protocol::{Certificate, CertificateError};
@@ -45,6 +46,9 @@ pub struct VerifyArguments {
     /// The genesis of the network, from a source that you trust
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
+    /// Fail if the certificate is provisional
+    #[arg(long)]
+    require_final: bool,
 }
 
 #[derive(Serialize)]
@@ -61,6 +65,7 @@ pub async fn run_export(arguments: ExportArguments, format: Format) -> anyhow::R
             Source::Gateways(gateways) => fetch_certificate(&gateways, position).await?,
             Source::Ledger(reader) => assemble_certificate(*reader, position).await?,
         };
+        warn_if_provisional(&certificate.claims);
         return Ok(print_object(format, &certificate)?);
     };
     let query = ReauditCertificateQuery { rule, policy_version, position };
@@ -132,7 +137,27 @@ pub fn run_verify(arguments: &VerifyArguments, format: Format) -> anyhow::Result
         return print_verification(path, format, certificate.verify(&genesis));
     }
     let certificate: Certificate = parse_document(&text, path, "certificate")?;
-    print_verification(path, format, certificate.verify(&genesis))
+    let result = certificate.verify(&genesis);
+    if let Ok(claims) = result {
+        ensure!(!(claims.provisional && arguments.require_final), describe_provisional(claims));
+        warn_if_provisional(claims);
+    }
+    print_verification(path, format, result)
+}
+
+fn describe_provisional(claims: &Claims) -> String {
+    format!(
+        "the certificate is provisional: it lacks the ledger's record of the verdict, so 4 retired \
+         auditor keys could have forged it; `curlew certificate {}` exports the final one once the \
+         ledger has the verdict",
+        claims.position
+    )
+}
+
+fn warn_if_provisional(claims: &Claims) {
+    if claims.provisional {
+        print_notice!("warning: {}", describe_provisional(claims));
+    }
 }
 
 fn print_verification(

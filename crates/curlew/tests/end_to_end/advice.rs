@@ -2,7 +2,19 @@
 
 use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{Execution, RULES, TestCluster, wait_until};
+
+/// Two certificates of one transaction can have different signers.
+pub fn assert_same_advice(actual: &Value, expected: &Value) {
+    for field in ["version", "position", "payment", "opening"] {
+        assert_eq!(actual[field], expected[field], "{field}");
+    }
+}
+
+pub fn run_advice_verify(cluster: &TestCluster, advice: &Value) -> Execution {
+    cluster.write_file("advice.json", advice.to_string());
+    cluster.run_command("advice verify advice.json")
+}
 
 #[test]
 fn advice_opens_only_its_own_payment_and_only_once() {
@@ -21,12 +33,8 @@ fn advice_opens_only_its_own_payment_and_only_once() {
         });
     }
 
-    let verify_advice = |advice: &Value| {
-        cluster.write_file("advice.json", advice.to_string());
-        cluster.run_command("advice verify advice.json")
-    };
+    let verify_advice = |advice: &Value| run_advice_verify(&cluster, advice);
     for (pointer, alteration) in [
-        ("/position", results[1]["position"].clone()),
         ("/opening", json!("11".repeat(32))),
         ("/opening", json!("11".repeat(448))),
         ("/payment/member", json!("m03")),
@@ -41,11 +49,83 @@ fn advice_opens_only_its_own_payment_and_only_once() {
         *altered.pointer_mut(pointer).unwrap() = alteration;
         verify_advice(&altered).expect_error(&["does not open"]);
     }
+    let other = cluster.run_command("advice create p.csv --payment-id b").expect_json();
+    for (fields, expected) in [
+        (&["position"][..], "certificate is invalid"),
+        (&["certificate"], "certificate is invalid"),
+        (&["position", "certificate"], "does not open"),
+    ] {
+        let mut altered = advice.clone();
+        fields.iter().for_each(|field| altered[field] = other[field].clone());
+        verify_advice(&altered).expect_error(&[expected]);
+    }
+    // Payment `b` with its own opening and commitment, at the position of `a`.
+    let mut forged = advice.clone();
+    for pointer in ["/opening", "/certificate/proof/inclusion/commitment"] {
+        *forged.pointer_mut(pointer).unwrap() = other.pointer(pointer).unwrap().clone();
+    }
+    verify_advice(&forged).expect_error(&["not shown to be ordered"]);
     let receipt = verify_advice(&advice).expect_json();
-    assert_eq!(receipt, json!([{"position": advice["position"], "member": "m01", "valid": true}]));
+    let expected = json!([{
+        "position": advice["position"], "member": "m01", "valid": true,
+        "well_formed": "pass", "counterparty_limit": "pass", "sanctions": "pass",
+    }]);
+    assert_eq!(receipt, expected);
 
     cluster.run_command("cluster stop m01 m02").expect_success();
     cluster.run_command("cluster start m01 m02").expect_success();
-    assert_eq!(cluster.run_command("advice create p.csv --payment-id a").expect_json(), advice);
-    verify_advice(&advice).expect_error(&["409"]);
+    let repeated = cluster.run_command("advice create p.csv --payment-id a").expect_json();
+    assert_same_advice(&repeated, &advice);
+    for advice in [advice, repeated] {
+        verify_advice(&advice).expect_error(&["409", "is valid but was presented before"]);
+    }
+}
+
+#[test]
+fn advice_of_either_version_verifies_while_no_ledger_node_runs() {
+    let cluster = TestCluster::start(1);
+    let send_payment = |id: &str, amount: &str| {
+        cluster.write_payments("p.csv", &[format!("{id},m01,m02,D1,C1,{amount},EUR,2027-01-08")]);
+        cluster.run_command("submit p.csv").expect_success();
+        let advice = cluster.run_command("advice create p.csv").expect_json();
+        assert_eq!(advice["certificate"]["claims"]["position"], advice["position"]);
+        advice
+    };
+    let convert_to_version_1 = |mut advice: Value| {
+        advice["version"] = json!(1);
+        advice.as_object_mut().unwrap().remove("certificate");
+        advice
+    };
+    let expect_verdicts = |advice: &Value, expected: [&str; 3]| {
+        let receipt = &run_advice_verify(&cluster, advice).expect_rows()[0];
+        assert_eq!(RULES.map(|rule| &receipt[rule]), expected);
+    };
+    let above_limit = send_payment("a", "9000000.00");
+    let first = convert_to_version_1(send_payment("b", "5.00"));
+    cluster.write_file("sanctions.txt", "C1\n");
+    cluster.run_command("policy set --sanctions sanctions.txt").expect_success();
+    let listed = send_payment("c", "5.00");
+    let second = convert_to_version_1(send_payment("d", "5.00"));
+
+    // With an empty disk, the receiver starts without the first policy, as after an upgrade.
+    cluster.run_command("cluster stop m02").expect_success();
+    let directory = cluster.get_path("cluster/nodes/m02/data");
+    std::fs::remove_dir_all(&directory).unwrap();
+    cluster.run_command("cluster start m02").expect_success();
+    wait_until("the receiver has both policies, unasked", || {
+        ["policies/1", "policies/2"].iter().all(|name| directory.join(name).exists()).then_some(())
+    });
+    expect_verdicts(&first, ["pass"; 3]);
+    let recent = convert_to_version_1(send_payment("e", "5.00"));
+    run_advice_verify(&cluster, &recent).expect_error(&["version 1, expected 2"]);
+
+    let firms = cluster.open_cluster().genesis().firms.clone();
+    let nodes: Vec<_> = firms.iter().map(|firm| format!("{}-ledger", firm.name)).collect();
+    cluster.run_command(&format!("cluster stop m01 {}", nodes.join(" "))).expect_success();
+    expect_verdicts(&above_limit, ["pass", "fail", "pass"]);
+    expect_verdicts(&listed, ["pass", "pass", "fail"]);
+    let mut altered = second.clone();
+    altered["position"] = listed["position"].clone();
+    run_advice_verify(&cluster, &altered).expect_error(&["does not open"]);
+    expect_verdicts(&second, ["pass", "pass", "fail"]);
 }

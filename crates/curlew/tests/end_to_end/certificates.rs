@@ -74,7 +74,17 @@ fn certificate_verifies_offline_and_every_alteration_is_rejected() {
         let claims = run_verify(&cluster, document).expect_json();
         assert_eq!(RULES.map(|rule| &claims[rule]), ["pass", "fail", "pass"]);
         assert_eq!((&claims["position"], &claims["member"]), (position, &json!("m01")));
+        assert_eq!(claims["provisional"], false);
     }
+
+    let strict_arguments = "verify certificate.json --genesis cluster/genesis.json --require-final";
+    cluster.run_offline(strict_arguments).expect_success();
+    let mut version_1 = certificate.clone();
+    version_1["version"] = json!(1);
+    version_1["claims"].as_object_mut().unwrap().remove("provisional");
+    version_1["proof"].as_object_mut().unwrap().remove("recording");
+    assert_eq!(run_verify(&cluster, &version_1).expect_json()["provisional"], true);
+    cluster.run_offline(strict_arguments).expect_error(&["provisional"]);
 
     let mut three_signatures = certificate.clone();
     for pointer in ["/proof/votes", "/claims/signers"] {

@@ -7,6 +7,7 @@ use curlew_crypto::SoftwareKeystore;
 use curlew_protocol::custody::TOTALS_START;
 use serde_json::{Value, json};
 
+use crate::advice::assert_same_advice;
 use crate::harness::{Execution, TestCluster, select_columns, wait_until};
 
 pub const PAYMENT_COUNT: usize = 60;
@@ -146,7 +147,7 @@ fn rotated_gateway_key_keeps_idempotency_advices_and_daily_totals() {
     cluster.run_command("gateway rotate-key m01").expect_success();
     cluster.run_command("firm rotate-operator-key f01").expect_success();
     assert_eq!(cluster.run_command("submit p.csv --wait").expect_rows()[0]["position"], position);
-    assert_eq!(cluster.run_command("advice create p.csv").expect_json(), advice);
+    assert_same_advice(&cluster.run_command("advice create p.csv").expect_json(), &advice);
     verify_certificate(&cluster, &submit_payments(&cluster, 1)).expect_success();
     let arguments = "policy show --config cluster/operators/f01.toml --output json";
     assert_eq!(cluster.run_offline(arguments).expect_json()["version"], 1);

@@ -10,8 +10,8 @@ use curlew_api::{
 };
 use curlew_crypto::Hasher;
 use curlew_http::{
-    BackendError, GatewayBackend, ListedTransaction, NewPayment, Page, PaymentState, Status,
-    Submission,
+    AdviceProof, BackendError, GatewayBackend, ListedTransaction, NewPayment, Page, PaymentState,
+    Status, Submission, VerifiedAdvice,
 };
 use curlew_rules::{
     Account, BalanceStatement, Currency, MemberId, Outcome, Payment, Policy, SettlementDate,
@@ -340,7 +340,7 @@ impl GatewayBackend for TestBackend {
         Ok((query.rule == ReauditRule::Sanctions).then(|| json!({"position": query.position})))
     }
 
-    async fn create_advice(&self, new: NewPayment) -> Result<(u64, Vec<u8>), BackendError> {
+    async fn create_advice(&self, new: NewPayment) -> Result<AdviceProof, BackendError> {
         let state = self.lock_state();
         let index = state.indices_by_id.get(&new.payment_id).ok_or(BackendError::NotFound)?;
         let entry = &state.entries[*index];
@@ -348,21 +348,22 @@ impl GatewayBackend for TestBackend {
             return Err(BackendError::Conflict { index: 0 });
         }
         let position = entry.state.get_position().ok_or(BackendError::NotAccepted)?;
-        Ok((position, compute_opening(position, &new.payment)))
+        let certificate = Some(json!({"position": position}));
+        Ok(AdviceProof { position, opening: compute_opening(position, &new.payment), certificate })
     }
 
     async fn verify_advice(
         &self,
-        position: u64,
         payment: Payment,
-        opening: Vec<u8>,
-    ) -> Result<bool, BackendError> {
+        AdviceProof { position, opening, .. }: AdviceProof,
+    ) -> Result<VerifiedAdvice, BackendError> {
         let mut state = self.lock_state();
         state.get_transaction(position).ok_or(BackendError::NotAccepted)?;
         if opening != compute_opening(position, &payment) {
             return Err(BackendError::Mismatch("the commitment differs".into()));
         }
-        Ok(state.presented_positions.insert(position))
+        let is_new = state.presented_positions.insert(position);
+        Ok(VerifiedAdvice { is_new, policy_version: POLICY_VERSION, outcome: Outcome::PASS })
     }
 
     async fn get_status(&self) -> Result<Status, BackendError> {

@@ -1,0 +1,123 @@
+//! Creates and verifies advices.
+//!
+//! A transaction's sender is public, so any other member that asks about its position is its
+//! receiver. Verification therefore reads only the advice and what the gateway holds in any case.
+
+use std::time::Duration;
+
+use curlew_http::{AdviceProof, VerifiedAdvice};
+use curlew_http::{BackendError, GatewayBackend, NewPayment, PaymentState};
+use curlew_proof::Opening;
+use curlew_protocol::Certificate;
+use curlew_protocol::certificate::advice::{AdviceError, AdvisedTransaction};
+use curlew_protocol::gateway::index::BatchRecord;
+use curlew_rules::{Outcome, Payment};
+use tokio::time::{Instant, timeout_at};
+
+use super::backend::{Backend, run_blocking};
+use super::certificates::get_certificate;
+
+/// How long a request waits for the verdict, the policy or the commitment that it needs.
+pub(super) const ADVICE_TIMEOUT: Duration = Duration::from_secs(8);
+
+pub(super) async fn create_advice(
+    backend: &Backend,
+    payment: NewPayment,
+) -> Result<AdviceProof, BackendError> {
+    let state = backend.get_payment(payment.payment_id.clone()).await?;
+    let PaymentState::Accepted { position, .. } = state.ok_or(BackendError::NotFound)? else {
+        return Err(BackendError::NotAccepted);
+    };
+    let tagged = backend.tag_payment(payment);
+    let row = backend.read_index(move |index| index.get_payment(tagged.id_tag)).await?;
+    let row = (row.filter(|row| row.content_tag == tagged.content_tag))
+        .ok_or(BackendError::Conflict { index: 0 })?;
+    wait_for_verdict(backend, position).await?;
+    let certificate = get_certificate(backend, position).await?;
+    let policy = backend.policies.load_policy(certificate.claims.policy_version).await?;
+    let crate::process::Identity { network, keystore, .. } = &backend.identity;
+    let opening = (tagged.create_opening(network, &**keystore, &policy, row.session, row.sequence))
+        .map_err(|_| BackendError::Conflict { index: 0 })?;
+    let certificate = Some(serde_json::json!(certificate));
+    Ok(AdviceProof { position, opening: opening.to_bytes().to_vec(), certificate })
+}
+
+pub(super) async fn verify_advice(
+    backend: &Backend,
+    payment: Payment,
+    AdviceProof { position, opening, certificate }: AdviceProof,
+) -> Result<VerifiedAdvice, BackendError> {
+    let certified = match certificate {
+        Some(certificate) => Some(verify_certificate(backend, position, certificate).await?),
+        None => None,
+    };
+    // The verdict is the one in the gateway's own copy of the ledger, so it is final even if the
+    // certificate is provisional.
+    let (batch, outcome) = wait_for_verdict(backend, position).await?;
+    let transaction = match certified {
+        Some(transaction) => transaction,
+        None => {
+            let leaf = backend.commitments.read_leaf(&batch, position).await?;
+            let BatchRecord { member, policy_version, .. } = batch;
+            AdvisedTransaction { position, member, policy_version, leaf }
+        }
+    };
+    let policy = backend.policies.load_policy(transaction.policy_version).await?;
+    (Opening::from_bytes(&opening).ok_or(AdviceError::NotOpened(position)))
+        .and_then(|opening| transaction.check_opening(&policy, &payment, &opening))
+        .map_err(|error| BackendError::Mismatch(error.to_string()))?;
+    (transaction.check_verdict(&policy, &payment, outcome))
+        .map_err(|error| BackendError::VerdictMismatch(error.to_string()))?;
+    let advices = backend.advices.clone();
+    Ok(VerifiedAdvice {
+        is_new: run_blocking(move || advices.insert(position)).await?,
+        policy_version: transaction.policy_version,
+        outcome,
+    })
+}
+
+async fn verify_certificate(
+    backend: &Backend,
+    position: u64,
+    document: serde_json::Value,
+) -> Result<AdvisedTransaction, BackendError> {
+    let (network, beacon_key) = backend.get_beacon_key().await?;
+    let verify = move || {
+        // The parser's message could repeat a value of the request.
+        let certificate: Certificate = serde_json::from_value(document)
+            .map_err(|_| "it is not the certificate of a transaction".to_owned())?;
+        // Retired ledger keys of the genesis can attest another beacon key.
+        if certificate.proof.beacon_key.key != beacon_key.key {
+            return Err("its beacon key is not the ledger's".to_owned());
+        }
+        let actual = certificate.verify(network.genesis()).map_err(|it| it.to_string())?.position;
+        if actual != position {
+            return Err(format!("its position is {actual}, expected {position}"));
+        }
+        Ok(AdvisedTransaction::from_certificate(&certificate))
+    };
+    run_blocking(move || Ok(verify())).await?.map_err(|reason| {
+        BackendError::Mismatch(format!("the advice's certificate is invalid: {reason}"))
+    })
+}
+
+/// Returns the batch and the verdict of `position` once the index has them.
+async fn wait_for_verdict(
+    backend: &Backend,
+    position: u64,
+) -> Result<(BatchRecord, Outcome), BackendError> {
+    let (mut changes, deadline) = (backend.watch_changes(), Instant::now() + ADVICE_TIMEOUT);
+    loop {
+        let error = match backend.find_accepted(position).await? {
+            Some((batch, index)) => match batch.verdicts.get(index) {
+                Some(outcome) => return Ok((batch, outcome)),
+                None => BackendError::VerdictPending,
+            },
+            None => BackendError::NotAccepted,
+        };
+        let change = timeout_at(deadline, changes.changed()).await;
+        if !matches!(change, Ok(Ok(()))) || Instant::now() >= deadline {
+            return Err(error);
+        }
+    }
+}

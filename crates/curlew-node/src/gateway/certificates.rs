@@ -1,0 +1,47 @@
+//! Assembles the certificate of a transaction from the gateway's memory or from the ledger.
+
+use std::time::Duration;
+
+use curlew_http::{BackendError, GatewayBackend};
+use curlew_protocol::Certificate;
+use curlew_protocol::evidence::Evidence;
+use tokio::time::{Instant, timeout_at};
+
+use super::backend::{Backend, create_unavailable_error};
+
+/// How long a request waits for the ledger to record a verdict that the holders have signed.
+pub(super) const RECORDING_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Returns the final certificate of `position`. It returns a provisional one only if this process
+/// has the holders' votes, and the ledger has not recorded them within [`RECORDING_TIMEOUT`].
+pub(super) async fn get_certificate(
+    backend: &Backend,
+    position: u64,
+) -> Result<Certificate, BackendError> {
+    let (mut changes, deadline) = (backend.watch_changes(), Instant::now() + RECORDING_TIMEOUT);
+    loop {
+        let (local, beacon_key) = backend.collect_local_evidence(position).await?;
+        let (batch, index) =
+            backend.find_accepted(position).await?.ok_or(BackendError::NotFound)?;
+        // Votes in memory can be ahead of the index, and no later read may show less.
+        batch.verdicts.get(index).ok_or(BackendError::VerdictPending)?;
+        let is_unrecorded = local.inclusion.is_some() && local.recording.is_none();
+        if is_unrecorded && Instant::now() < deadline {
+            let _ = timeout_at(deadline, changes.changed()).await;
+            continue;
+        }
+        let assemble = |mut evidence: Evidence| {
+            evidence.merge(local.clone());
+            // A ledger node that omits the recording must not make the certificate provisional.
+            (evidence.assemble(&backend.driver.get_network(), &beacon_key, position))
+                .filter(|certificate| is_unrecorded || !certificate.claims.provisional)
+        };
+        if let Some(certificate) = assemble(Evidence::default()) {
+            return Ok(certificate);
+        }
+        let fetched =
+            backend.ledger.fetch_evidence(batch.first_position, index, &batch.heights, assemble);
+        return (fetched.await)
+            .ok_or_else(|| create_unavailable_error("no ledger node supplied the signatures"));
+    }
+}

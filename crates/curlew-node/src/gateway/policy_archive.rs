@@ -1,0 +1,194 @@
+//! Every policy that a transaction was ordered with, one file for each version.
+//!
+//! The gateway downloads them whether or not an advice needs them, and an advice never causes a
+//! download, so no request shows when a received payment was ordered.
+
+use std::collections::VecDeque;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+use bytes::Bytes;
+use curlew_http::BackendError;
+use curlew_proof::CompiledPolicy;
+use curlew_protocol::block::PolicyId;
+use curlew_protocol::codec::Stored;
+use curlew_protocol::evidence::Evidence;
+use curlew_protocol::gateway::index::{BatchRecord, Index};
+use curlew_rules::Policy;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, timeout_at};
+use tracing::warn;
+
+use super::advices::ADVICE_TIMEOUT;
+use super::backend::{Backend, create_unavailable_error, run_blocking};
+use crate::process::write_durably;
+
+/// Around a change of the policy, advices alternate between two versions.
+const CACHE_CAPACITY: usize = 2;
+/// The delay after the first failed pass. It doubles up to [`SCRUB_INTERVAL`].
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How often every file is checked.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ArchivedPolicy {
+    pub(super) id: PolicyId,
+    pub(super) content: Bytes,
+}
+
+impl Stored<'_> for ArchivedPolicy {
+    const FORMAT_VERSION: u8 = 1;
+}
+
+impl ArchivedPolicy {
+    /// Returns the policy if `content` has the digest in `id`.
+    pub(super) fn decode_policy(&self) -> Option<Policy> {
+        Policy::decode(&self.content).ok().filter(|policy| policy.digest() == self.id.digest)
+    }
+}
+
+pub(super) struct PolicyArchive {
+    directory: PathBuf,
+    cache: Mutex<VecDeque<(u64, Arc<CompiledPolicy>)>>,
+    /// Changes after a file is written.
+    writes: watch::Sender<()>,
+}
+
+impl PolicyArchive {
+    pub(super) fn new(directory: PathBuf) -> Self {
+        Self { directory, cache: Mutex::default(), writes: watch::Sender::new(()) }
+    }
+
+    /// Returns policy `version` from memory or from its file, waiting for a download in progress.
+    pub(super) async fn load_policy(
+        &self,
+        version: u64,
+    ) -> Result<Arc<CompiledPolicy>, BackendError> {
+        let (mut writes, deadline) = (self.writes.subscribe(), Instant::now() + ADVICE_TIMEOUT);
+        loop {
+            if let Some(policy) = self.compile_policy(version).await? {
+                return Ok(policy);
+            }
+            if timeout_at(deadline, writes.changed()).await.is_err() {
+                return Err(BackendError::Unavailable(format!(
+                    "the gateway has no intact copy of policy version {version}; it downloads \
+                     missing policies when it starts and every hour"
+                )));
+            }
+        }
+    }
+
+    async fn compile_policy(
+        &self,
+        version: u64,
+    ) -> Result<Option<Arc<CompiledPolicy>>, BackendError> {
+        let mut cache = self.cache.lock().await;
+        if let Some((_, policy)) = cache.iter().find(|(cached, _)| *cached == version) {
+            return Ok(Some(policy.clone()));
+        }
+        let path = self.get_path(version);
+        let compile = |policy| Arc::new(CompiledPolicy::new(Arc::new(policy)));
+        let policy = run_blocking(move || Ok(read_policy(&path, version).map(compile))).await?;
+        Ok(policy.inspect(|policy| {
+            cache.push_front((version, policy.clone()));
+            cache.truncate(CACHE_CAPACITY);
+        }))
+    }
+
+    fn get_path(&self, version: u64) -> PathBuf {
+        self.directory.join(version.to_string())
+    }
+}
+
+/// Returns `None` if the file is missing, unreadable or damaged.
+fn read_policy(path: &Path, version: u64) -> Option<Policy> {
+    let archived = ArchivedPolicy::from_stored(&fs::read(path).ok()?).ok()?;
+    archived.decode_policy().filter(|_| archived.id.version == version)
+}
+
+/// Keeps the archive complete until the gateway stops.
+pub(super) async fn maintain_archive(backend: Backend) -> Option<()> {
+    let mut readiness = backend.driver.readiness.clone();
+    let (mut unchecked_versions, mut next_version) = (Vec::new(), 1);
+    let (mut scrub_time, mut retry_delay) = (Instant::now() + SCRUB_INTERVAL, MIN_RETRY_DELAY);
+    loop {
+        let (version, policy) = readiness.wait_for(Result::is_ok).await.ok()?.clone().ok()?;
+        let current = PolicyId { version, digest: policy.digest() };
+        if Instant::now() >= scrub_time {
+            scrub_time = Instant::now() + SCRUB_INTERVAL;
+            unchecked_versions = (1..next_version).collect();
+        }
+        if version >= next_version {
+            unchecked_versions.extend(next_version..=version);
+            (next_version, retry_delay) = (version + 1, MIN_RETRY_DELAY);
+        }
+        for version in std::mem::take(&mut unchecked_versions).into_iter().rev() {
+            if let Err(error) = archive_policy(&backend, version, current).await {
+                warn!(version, %error, "cannot archive a policy");
+                unchecked_versions.insert(0, version);
+            }
+        }
+        let mut due_time = scrub_time;
+        if !unchecked_versions.is_empty() {
+            due_time = due_time.min(Instant::now() + retry_delay);
+            retry_delay = SCRUB_INTERVAL.min(2 * retry_delay);
+        }
+        let _ = timeout_at(due_time, readiness.changed()).await;
+    }
+}
+
+/// Downloads policy `version`, unless its file is intact or no transaction can have it.
+async fn archive_policy(
+    backend: &Backend,
+    version: u64,
+    current: PolicyId,
+) -> Result<(), BackendError> {
+    let path = backend.policies.get_path(version);
+    if run_blocking(move || Ok(read_policy(&path, version).is_some())).await? {
+        return Ok(());
+    }
+    let id = if version == current.version {
+        current
+    } else {
+        let batch = backend.read_index(move |index| find_batch(index, version)).await?;
+        let Some(batch) = batch else { return Ok(()) };
+        fetch_policy_id(backend, &batch).await?
+    };
+    let archived = (backend.ledger.fetch_policy(id).await)
+        .ok_or_else(|| create_unavailable_error("no ledger node supplied the policy"))?;
+    let path = backend.policies.get_path(version);
+    run_blocking(move || write_durably(&path, &archived.to_stored())).await?;
+    backend.policies.writes.send_replace(());
+    Ok(())
+}
+
+/// Returns a batch that was ordered with policy `version`. Versions ascend with positions.
+fn find_batch(index: &Index, version: u64) -> io::Result<Option<BatchRecord>> {
+    let mut positions = 0..u64::MAX;
+    while !positions.is_empty() {
+        let middle = positions.start.midpoint(positions.end);
+        match index.scan_batches(middle).next().transpose()? {
+            Some(batch) if batch.policy_version == version => return Ok(Some(batch)),
+            Some(batch) if batch.policy_version < version => {
+                positions.start = batch.positions().end
+            }
+            _ => positions.end = middle,
+        }
+    }
+    Ok(None)
+}
+
+/// Returns the certified digest of the policy that `batch` was ordered with.
+async fn fetch_policy_id(backend: &Backend, batch: &BatchRecord) -> Result<PolicyId, BackendError> {
+    let verifier = backend.get_beacon_verifier().await?;
+    let verify = |evidence: Evidence| {
+        let ordering = evidence.inclusion?.ordering;
+        ordering.verify(&verifier).ok()?;
+        ordering.header.policy.filter(|policy| policy.version == batch.policy_version)
+    };
+    (backend.ledger.fetch_evidence(batch.first_position, 0, &batch.heights[..1], verify).await)
+        .ok_or_else(|| create_unavailable_error("no ledger node supplied the policy's digest"))
+}
