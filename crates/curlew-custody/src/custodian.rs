@@ -60,6 +60,7 @@ pub struct Custodian {
     request_due_ms: u64,
     request_count: usize,
     output_sink: Option<OutputSink>,
+    totals_server: checkpoint::TotalsServer,
 }
 
 /// Returns the task that `event` starts, if it starts one.
@@ -123,6 +124,7 @@ impl Custodian {
             request_due_ms: 0,
             request_count: auditor.0.into(),
             output_sink: None,
+            totals_server: checkpoint::TotalsServer::default(),
             auditor,
             network,
             keystore,
@@ -156,6 +158,11 @@ impl Custodian {
                 let counters = &mut self.shared.borrow_mut().disk_counters;
                 counters.insert(job, counter);
                 counters.retain(|job, _| self.tasks.contains_key(job));
+            }
+            CustodyInput::TotalsRequest(member) => {
+                let reply = self.totals_server.handle_request(now_ms, &*self.vault, member)?;
+                self.shared.borrow_mut().outputs.extend(reply);
+                return Ok(());
             }
             CustodyInput::Fragment(sender, fragment) => {
                 let is_awaited =

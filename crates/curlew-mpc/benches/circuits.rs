@@ -7,8 +7,8 @@ use curlew_crypto::{COMMITTEE_SIZE, Element, Extension};
 use curlew_mpc::testing::{MemoryExchange, derive_randomness, run_parties};
 use curlew_mpc::{
     AuthenticatedSum, INTEGER_LIMB_COUNT, Lanes, LimitInput, LimitTable, ScreeningList, Session,
-    evaluate_exposure, evaluate_integer_equalities, evaluate_limit, evaluate_sanctions,
-    verify_authenticators,
+    create_authenticators, evaluate_exposure, evaluate_integer_equalities, evaluate_limit,
+    evaluate_sanctions, verify_authenticators,
 };
 use curlew_rules::ScreeningKey;
 use rand::SeedableRng;
@@ -97,6 +97,11 @@ fn main() {
             results.iter().all(|result| result.is_ok_and(|matches| !matches.contains(&false)))
         });
     }
+    // A member has an entry from each group, and one for each receiver of its own groups.
+    let words = vec![Element::ZERO; 2 * GROUP_COUNT * (2 * MEMBER_COUNT - 1) / MEMBER_COUNT];
+    measure("new authenticators, 40 member vectors", COMMITTEE_SIZE, 1, async |session| {
+        create_authenticators(session, &[&words[..]; MEMBER_COUNT]).await.is_ok()
+    });
     measure("daily_exposure, 280 groups of 40", COMMITTEE_SIZE, 1, async |session| {
         let totals = vec![Extension::ZERO; GROUP_COUNT * MEMBER_COUNT];
         let results =

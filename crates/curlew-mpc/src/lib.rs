@@ -22,7 +22,9 @@ mod share;
 pub mod testing;
 mod wide;
 
-pub use circuits::authenticators::{AuthenticatedSum, verify_authenticators};
+pub use circuits::authenticators::{
+    AuthenticatedSum, create_authenticators, verify_authenticators,
+};
 pub use circuits::daily::{
     INTEGER_LIMB_COUNT, LIMB_BIT_COUNT, evaluate_exposure, evaluate_integer_equalities,
 };

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::{CertifiedEvent, MAX_RESULT_ITEM_COUNT, SignedResult};
 use crate::certificate::advice::BlockLeaves;
+use crate::custody::checkpoint::TotalsShare;
 use crate::custody::reaudit::{SignedVerdicts, VoteRequest};
 use crate::custody::{JobId, Status};
 use crate::entry::TransactionRecord;
@@ -112,6 +113,10 @@ pub enum Message<'a> {
     Status(Box<Status>),
     /// Between auditors: a part of a job's message.
     JobFragment(JobFragment),
+    /// From a gateway to an auditor: asks for its shares of all that member's vectors of totals.
+    GetTotals,
+    /// From an auditor: the reply to [`Self::GetTotals`], unverified.
+    Totals(Vec<TotalsShare>),
     /// To a ledger node: asks for the votes on a re-audit verdict.
     GetReauditVotes(VoteRequest),
     /// From a ledger node: the reply to [`Self::GetReauditVotes`], unverified.

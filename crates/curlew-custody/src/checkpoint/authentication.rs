@@ -14,25 +14,25 @@ use super::layout::Layout;
 /// own. Their members have cheated, or 3 firms have lied.
 pub(super) async fn find_unauthenticated_slots<E: Exchange>(
     session: &mut Session<E>,
-    layout: Layout<'_>,
+    layout: &Layout<'_>,
     shares: &[Extension],
 ) -> Result<BTreeSet<usize>, Abort> {
     let plan = layout.plan;
     let payment_slots = plan.list_subjects().filter_map(|group| layout.find_payment_slot(group));
-    let statement_slots = plan.finals.iter().flat_map(|check| layout.list_statement_slots(check));
+    let final_slots = plan.finals.iter().flat_map(|check| layout.list_conservation_slots(check));
     let (mut slots, mut sums) = (Vec::new(), Vec::new());
-    for slot in payment_slots.chain(statement_slots) {
+    for slot in BTreeSet::from_iter(payment_slots.chain(final_slots)) {
         for (totals, authenticator) in layout.list_vectors(shares, slot) {
             let (words, vector_count) = (Extension::as_words(totals), layout.get_flow_count(slot));
             sums.push(AuthenticatedSum { words, authenticator, vector_count });
             slots.push(slot);
         }
     }
-    if sums.is_empty() {
+    let Some(max_word_count) = sums.iter().map(|sum| sum.words.len()).max() else {
         return Ok(BTreeSet::new());
-    }
+    };
     let sums = Lanes::from_single(sums);
-    let results = verify_authenticators(session, &sums, 2 * layout.member_count).await;
+    let results = verify_authenticators(session, &sums, max_word_count).await;
     let failures = slots.into_iter().zip(results.get_lane(0)?).filter(|(_, matches)| !**matches);
     Ok(failures.map(|(slot, _)| slot).collect())
 }

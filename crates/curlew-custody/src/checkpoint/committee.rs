@@ -8,7 +8,9 @@ use bytes::Bytes;
 use curlew_crypto::vector::{add_scaled, dot};
 use curlew_crypto::{COMMITTEE_SIZE, Element, Extension, Seat};
 use curlew_mpc::Session;
-use curlew_protocol::custody::checkpoint::{CheckpointPost, DailyOutcomes, Failure, Start};
+use curlew_protocol::custody::checkpoint::{
+    CheckpointPost, DailyOutcomes, Failure, MEMBER_VECTOR_CURRENCY, Start,
+};
 use curlew_protocol::custody::day::Group;
 use curlew_protocol::{AuditorId, Committee};
 use curlew_rules::{Outcome, PublicTerms, SizeClass, StatementPart, TransactionKind};
@@ -17,10 +19,11 @@ use futures::future::join;
 use super::claims::{Claim, has_claims_for_all_rows};
 use super::dealing::{Words, create_zeros, read_sums, read_words};
 use super::layout::{Layout, REPAIR_LENGTH};
+use super::member_vectors::tag_member_vectors;
 use super::quorums::Quorums;
 use super::rules::Totals;
 use super::verification::{Contribution, Fault, check_degrees, check_runs};
-use super::{FIRST_CONSERVATION_ROUND, FIRST_MPC_ROUND, RUN_ROUND, SUM_ROUND};
+use super::{FIRST_MPC_ROUND, FIRST_PARALLEL_ROUND, RUN_ROUND, SUM_ROUND};
 use crate::exchange::JobExchange;
 use crate::job::Job;
 use crate::pacing::Pacer;
@@ -30,7 +33,7 @@ pub(super) struct Member<'a> {
     pub(super) job: &'a Job,
     pub(super) pacer: Pacer<'a>,
     pub(super) start: &'a Start,
-    pub(super) layout: Layout<'a>,
+    pub(super) layout: &'a Layout<'a>,
     pub(super) quorums: &'a Quorums,
     pub(super) participants: &'a [AuditorId],
     pub(super) committee: Committee,
@@ -81,11 +84,11 @@ impl Member<'_> {
             Err(failure) => return Ok(CheckpointPost::Abort(failure)),
         };
         drop(sums.messages);
-        let (totals, outcomes) = match self.compute(&contributions, &sums.words).await {
+        let (rows, outcomes) = match self.compute(&contributions, &sums.words).await {
             Ok(result) => result,
             Err(failure) => return Ok(CheckpointPost::Abort(failure)),
         };
-        let disk_counter = self.job.stage_rows(self.create_rows(&totals)).await?;
+        let disk_counter = self.job.stage_rows(rows).await?;
         let report =
             self.start.plan.create_report(&outcomes).expect("every subject has an outcome");
         let digest = report.compute_digest(&self.job.network, self.job.id);
@@ -114,7 +117,7 @@ impl Member<'_> {
         &'a self,
         contributions: &BTreeMap<AuditorId, Contribution>,
         words: &'a [Element],
-    ) -> Result<(Totals<'a>, DailyOutcomes), Failure> {
+    ) -> Result<(Vec<Row>, DailyOutcomes), Failure> {
         let (job, shares) = (self.job, Extension::from_words(words));
         let policy = job.get_policy(self.start.plan.policy).await;
         let mut seats = self.committee.seats();
@@ -139,19 +142,21 @@ impl Member<'_> {
             }
             let totals = Totals::check(&mut session, self.layout, shares).await?;
             // On slow links the time of a day close is its number of rounds, so the rules run at once.
-            let conservations = async {
-                if self.start.plan.finals.is_empty() {
-                    return Ok(Vec::new());
+            let day_results = async {
+                let plan = &self.start.plan;
+                if plan.finals.is_empty() && plan.tagged_totals.is_none() {
+                    return (Ok(Vec::new()), Ok(Vec::new()));
                 }
-                let mut session = start_session(FIRST_CONSERVATION_ROUND).await;
-                let results = totals.evaluate_conservations(&mut session).await;
+                let mut session = start_session(FIRST_PARALLEL_ROUND).await;
+                let vectors = tag_member_vectors(&mut session, &totals).await;
+                let conservations = totals.evaluate_conservations(&mut session).await;
                 silent.extend(session.get_silent_peers());
-                results
+                (vectors, conservations)
             };
-            let (exposures, conservations) =
-                join(totals.evaluate_exposures(&mut session, &policy), conservations).await;
+            let (exposures, (vectors, conservations)) =
+                join(totals.evaluate_exposures(&mut session, &policy), day_results).await;
             let outcomes = totals.create_outcomes(exposures?, conservations?);
-            Ok((totals, outcomes))
+            Ok((self.create_rows(&totals, &vectors?), outcomes))
         };
         let result = result.await;
         silent.extend(session.get_silent_peers());
@@ -162,36 +167,52 @@ impl Member<'_> {
     }
 
     /// Returns a row for each total that a later checkpoint can need.
-    fn create_rows(&self, totals: &Totals<'_>) -> Vec<Row> {
+    fn create_rows(&self, totals: &Totals<'_>, tagged_vectors: &[Words]) -> Vec<Row> {
         let plan = &self.start.plan;
-        let payments = plan.payments.iter().map(|&group| (group, TransactionKind::Payment));
+        let payments = plan.payments.iter().map(|&group| {
+            (Some(group.date) != plan.closed_date).then_some((group, TransactionKind::Payment))
+        });
         let statements = plan.statements.iter().map(|(id, _)| {
             let part = StatementPart::OpeningLow;
             (id.group, TransactionKind::Statement { revision: id.revision, part })
         });
-        let kept = (1..).zip(payments.chain(statements)).filter(|&(_, (group, kind))| {
-            kind != TransactionKind::Payment || Some(group.date) != plan.closed_date
+        let vectors = plan.list_member_vectors().map(|(fixed, member)| {
+            let group = Group { date: fixed.date, currency: MEMBER_VECTOR_CURRENCY, member };
+            (group, TransactionKind::Payment)
         });
-        let create_row = |(position, (slot, (group, kind)))| {
-            let Group { date: settlement_date, currency, member } = group;
-            let info = RowInfo {
-                position,
-                member,
-                terms: PublicTerms { kind, currency, settlement_date, size_class: SizeClass::Two },
-                policy_version: plan.policy.version,
-                outcome: Outcome::PASS,
-                generation: self.generation,
-                committee: self.committee,
-                holders: Seat::ALL.into_iter().collect(),
-                repair_key_hashes: Default::default(),
-                tag_state: TagState::Spent,
-                is_reshared: false,
-                is_unverified: totals.is_unverified[slot],
+        let slots = (1..self.layout.slot_count()).map(|slot| {
+            (self.layout.get_elements(totals.shares, slot), totals.is_unverified[slot])
+        });
+        let contents =
+            slots.chain(tagged_vectors.iter().map(|words| (Extension::from_words(words), false)));
+        let subjects = payments.chain(statements.chain(vectors).map(Some));
+        let kept =
+            subjects.zip(contents).filter_map(|(subject, content)| Some((subject?, content)));
+        let create_row =
+            |(position, ((group, kind), (shares, is_unverified))): (_, (_, (&[_], _)))| {
+                let Group { date: settlement_date, currency, member } = group;
+                let info = RowInfo {
+                    position,
+                    member,
+                    terms: PublicTerms {
+                        kind,
+                        currency,
+                        settlement_date,
+                        size_class: SizeClass::Two,
+                    },
+                    policy_version: plan.policy.version,
+                    outcome: Outcome::PASS,
+                    generation: self.generation,
+                    committee: self.committee,
+                    holders: Seat::ALL.into_iter().collect(),
+                    repair_key_hashes: Default::default(),
+                    tag_state: TagState::Spent,
+                    is_reshared: false,
+                    is_unverified,
+                };
+                let flow = [shares, &[Extension::ZERO; REPAIR_LENGTH]].concat();
+                Row { info, record: Vec::new(), flow }
             };
-            let shares = self.layout.get_elements(totals.shares, slot);
-            let flow = [shares, &[Extension::ZERO; REPAIR_LENGTH]].concat();
-            Row { info, record: Vec::new(), flow }
-        };
         (self.start.first_total..).zip(kept).map(create_row).collect()
     }
 }

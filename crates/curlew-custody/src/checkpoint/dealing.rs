@@ -53,7 +53,7 @@ pub(super) fn read_words(seat: Seat, body: &[u8], element_count: usize) -> Optio
 /// Shares the slots of `sums` that `is_used` marks; the others are zero. Which rows an auditor holds
 /// is public, so the marks reveal nothing.
 pub(super) fn deal_sums(
-    layout: Layout<'_>,
+    layout: &Layout<'_>,
     sums: &[Extension],
     is_used: &[bool],
     seeds: [Secret; THRESHOLD - 1],
@@ -68,7 +68,7 @@ pub(super) fn deal_sums(
 /// Decodes a `message` of [`deal_sums`] to `seat`, and calls `visit` with the first index and the
 /// shares of each used slot. Returns `None`, without any call, if the message is malformed.
 pub(super) fn read_sums(
-    layout: Layout<'_>,
+    layout: &Layout<'_>,
     seat: Seat,
     message: &[u8],
     mut visit: impl FnMut(usize, &[Extension]),

@@ -24,7 +24,7 @@ pub(super) struct Sums {
 }
 
 /// Returns the weight of each element of the vector in a run, from the `beacon` after the freeze.
-pub(super) fn derive_challenges(layout: Layout<'_>, beacon: Digest) -> Vec<Extension> {
+pub(super) fn derive_challenges(layout: &Layout<'_>, beacon: Digest) -> Vec<Extension> {
     let challenge = Extension::from_digest(&Digest::compute("checkpoint/challenge", beacon));
     challenge.powers().skip(1).take(layout.element_count()).collect()
 }
@@ -33,7 +33,7 @@ pub(super) struct Folder<'a> {
     pub(super) vault: &'a dyn Vault,
     pub(super) pacer: Pacer<'a>,
     pub(super) start: &'a Start,
-    pub(super) layout: Layout<'a>,
+    pub(super) layout: &'a Layout<'a>,
     pub(super) quorums: &'a Quorums,
 }
 

@@ -1,15 +1,18 @@
 //! Where each total lies in the one vector that a checkpoint computes, and what a row adds to it.
 //!
 //! The vector is a sequence of *slots*: the number of folded rows, the totals of each group with
-//! payments by counterparty, then the four parts of each statement. A group's totals and each part are
-//! followed by their authenticator. The last element of every slot but the first counts its
-//! unverified rows.
+//! payments by counterparty, the four parts of each statement, then each copied member vector. A group's
+//! totals, each part and each member vector are followed by their authenticator. The last element of
+//! every slot but the first counts its unverified rows.
 
+use std::iter::repeat_n;
 use std::ops::Range;
 
 use curlew_crypto::{Element, Extension};
 use curlew_protocol::custody::TOTALS_START;
-use curlew_protocol::custody::checkpoint::{FinalCheck, Plan, Predecessor, Start, StatementId};
+use curlew_protocol::custody::checkpoint::{
+    FinalCheck, FixedTotals, MEMBER_VECTOR_CURRENCY, Plan, Predecessor, Start, StatementId,
+};
 use curlew_protocol::custody::day::Group;
 use curlew_rules::{StatementPart, TransactionKind};
 
@@ -29,21 +32,29 @@ pub(super) const REPAIR_LENGTH: usize = VECTOR_TRAILER_LENGTH - 1;
 /// What one part of a statement adds to [`ROW_COUNT_SLOT`].
 const ONE_PART: Extension = Extension::new(Element::ZERO, Element::ONE);
 
-#[derive(Clone, Copy)]
 pub(super) struct Layout<'a> {
     pub(super) plan: &'a Plan,
     pub(super) member_count: usize,
     /// The first transaction that the input totals do not include.
     flow_start: u64,
+    /// The index of the first element of each slot, then the number of elements.
+    offsets: Vec<usize>,
 }
 
 impl<'a> Layout<'a> {
     pub(super) fn new(start: &'a Start, member_count: usize) -> Self {
-        Self { plan: &start.plan, member_count, flow_start: start.inputs.flows.start }
+        let plan = &start.plan;
+        let vectors = plan.list_member_vectors().take(plan.copied_totals.len() * member_count);
+        let lengths = (repeat_n(member_count + 1, plan.payments.len()))
+            .chain(repeat_n(PART_COUNT * PART_LENGTH, plan.statements.len()))
+            .chain(vectors.map(|(fixed, member)| fixed.count_elements(member)));
+        let mut offsets = vec![0, 1];
+        lengths.for_each(|length| offsets.push(offsets[offsets.len() - 1] + length + 1));
+        Self { plan, member_count, flow_start: start.inputs.flows.start, offsets }
     }
 
     pub(super) fn slot_count(&self) -> usize {
-        1 + self.plan.payments.len() + self.plan.statements.len()
+        self.offsets.len() - 1
     }
 
     /// The number of elements in the vector.
@@ -66,17 +77,18 @@ impl<'a> Layout<'a> {
         &vector[self.get_offset(slot)..][..self.member_count]
     }
 
-    /// Returns the totals of a payment `slot` in `vector`, or each part of a statement, with their
-    /// authenticator.
+    /// Returns the totals of a payment `slot` in `vector`, each part of a statement, or a member
+    /// vector, with their authenticator.
     pub(super) fn list_vectors<'v>(
         &self,
         vector: &'v [Extension],
         slot: usize,
     ) -> impl Iterator<Item = (&'v [Extension], Extension)> + use<'v> {
-        let is_statement = slot > self.plan.payments.len();
-        let length = if is_statement { PART_LENGTH } else { self.member_count + 1 };
-        let chunks = self.get_elements(vector, slot).chunks(length);
-        chunks.map(move |chunk| (&chunk[..length - 1], chunk[length - 1]))
+        let is_statement =
+            (1 + self.plan.payments.len()..self.get_first_member_slot()).contains(&slot);
+        let elements = self.get_elements(vector, slot);
+        let length = if is_statement { PART_LENGTH } else { elements.len() };
+        elements.chunks(length).map(move |chunk| (&chunk[..length - 1], chunk[length - 1]))
     }
 
     /// Returns the number of flows whose sum each of [`Self::list_vectors`] is.
@@ -109,17 +121,28 @@ impl<'a> Layout<'a> {
         Some(1 + self.plan.payments.len() + index)
     }
 
-    /// Returns the slots of the statements that `check` reads: its own, and the previous one.
-    pub(super) fn list_statement_slots(
-        self,
+    /// Returns the description and the slot of the member vector that has the entries of `group`.
+    pub(super) fn find_member_slot(&self, group: Group) -> Option<(&FixedTotals, usize)> {
+        let mut dates = self.plan.copied_totals.iter().enumerate();
+        let (index, fixed) = dates.find(|(_, fixed)| fixed.date == group.date)?;
+        let first_slot = self.get_first_member_slot() + index * self.member_count;
+        Some((fixed, first_slot + usize::from(group.member.0)))
+    }
+
+    /// Returns the slots that the `daily_conservation` of `check` reads: its statement, the previous one
+    /// and its member vector.
+    pub(super) fn list_conservation_slots(
+        &self,
         check: &FinalCheck,
-    ) -> impl Iterator<Item = usize> + use<'a> {
+    ) -> impl Iterator<Item = usize> {
         let own = check.revision.map(|revision| StatementId { group: check.group, revision });
         let previous = match check.predecessor {
             Predecessor::Statement(previous) => Some(previous),
             Predecessor::None | Predecessor::Forgotten => None,
         };
-        own.into_iter().chain(previous).filter_map(move |id| self.find_statement_slot(id))
+        let statements =
+            own.into_iter().chain(previous).filter_map(|id| self.find_statement_slot(id));
+        statements.chain(self.find_member_slot(check.group).map(|(_, slot)| slot))
     }
 
     /// Calls `add` with each run of shares that the well-formed `row` adds to the vector and with the
@@ -132,14 +155,20 @@ impl<'a> Layout<'a> {
         let (info, is_total) = (&row.info, row.info.position >= TOTALS_START);
         let group = Group::new(info.member, info.terms);
         let is_statement = info.terms.kind != TransactionKind::Payment;
-        let length =
-            if is_total && is_statement { PART_COUNT * PART_LENGTH } else { self.member_count + 1 };
+        let is_member_vector = is_total && group.currency == MEMBER_VECTOR_CURRENCY;
+        let member_slot = is_member_vector.then(|| Some(self.find_member_slot(group)?.1));
+        let length = match member_slot {
+            Some(Some(slot)) => self.get_range(slot).len() - 1,
+            Some(None) => row.flow.len().saturating_sub(REPAIR_LENGTH),
+            None if is_total && is_statement => PART_COUNT * PART_LENGTH,
+            None => self.member_count + 1,
+        };
         // A row without its flow is not counted, so the checkpoint fails and repairs it.
         let flow = row.flow.get(..length).filter(|_| row.flow.len() == length + REPAIR_LENGTH)?;
         add(self.get_offset(ROW_COUNT_SLOT), &[Extension::ONE]);
         let slot = match info.terms.kind {
             TransactionKind::Payment => {
-                let slot = self.find_payment_slot(group)?;
+                let slot = member_slot.unwrap_or_else(|| self.find_payment_slot(group))?;
                 add(self.get_offset(slot), flow);
                 slot
             }
@@ -172,10 +201,11 @@ impl<'a> Layout<'a> {
         Some(slot)
     }
 
+    fn get_first_member_slot(&self) -> usize {
+        1 + self.plan.payments.len() + self.plan.statements.len()
+    }
+
     fn get_offset(&self, slot: usize) -> usize {
-        let Some(index) = slot.checked_sub(1) else { return 0 };
-        let payment_count = index.min(self.plan.payments.len());
-        1 + payment_count * (self.member_count + 2)
-            + (index - payment_count) * (PART_COUNT * PART_LENGTH + 1)
+        self.offsets[slot]
     }
 }

@@ -10,6 +10,7 @@ mod committee;
 mod dealing;
 mod fold;
 mod layout;
+mod member_vectors;
 mod quorums;
 mod rules;
 mod verification;
@@ -25,6 +26,7 @@ use self::committee::Member;
 use self::dealing::{create_zeros, deal_sums, deal_words};
 use self::fold::{Folder, derive_challenges};
 use self::layout::Layout;
+pub(crate) use self::member_vectors::TotalsServer;
 use self::quorums::Quorums;
 use crate::job::{Job, JobEvent};
 use crate::pacing::Pacer;
@@ -33,7 +35,7 @@ use crate::vault::Change;
 const SUM_ROUND: u32 = 0;
 const RUN_ROUND: u32 = 1;
 const FIRST_MPC_ROUND: u32 = 2;
-const FIRST_CONSERVATION_ROUND: u32 = 1 << 31;
+const FIRST_PARALLEL_ROUND: u32 = 1 << 31;
 
 /// Returns what a stored checkpoint changes in every vault.
 pub(crate) fn get_changes(completion: &Completion) -> Vec<Change> {
@@ -62,7 +64,7 @@ pub(crate) async fn run_job(job: Job, start: Start) -> io::Result<()> {
         return Ok(());
     }
     let committee = selection.draw_committee(&job.network, beacon);
-    let layout = Layout::new(&start, job.network.genesis().members.len());
+    let layout = &Layout::new(&start, job.network.genesis().members.len());
     let start = &start;
     let quorums = &Quorums::new(&job.network, job.auditor, participants, &start.losses);
     let pacer = Pacer::new(&job, start.scan_duration_ms);

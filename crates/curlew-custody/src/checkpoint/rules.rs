@@ -12,7 +12,7 @@ use curlew_protocol::custody::checkpoint::{
     DailyOutcomes, FinalCheck, Predecessor, RuleOutcome, StatementId, SubjectOutcome,
 };
 use curlew_protocol::custody::day::Group;
-use curlew_rules::{BALANCE_DIGIT_WEIGHTS, MemberId, Policy};
+use curlew_rules::{BALANCE_DIGIT_WEIGHTS, Policy};
 
 use super::authentication::find_unauthenticated_slots;
 use super::layout::Layout;
@@ -22,7 +22,7 @@ type Digits = [Element; INTEGER_LIMB_COUNT];
 
 /// One committee member's shares of the vector.
 pub(super) struct Totals<'a> {
-    pub(super) layout: Layout<'a>,
+    pub(super) layout: &'a Layout<'a>,
     pub(super) shares: &'a [Extension],
     /// By slot, whether one of its rows is unverified.
     pub(super) is_unverified: Vec<bool>,
@@ -35,7 +35,7 @@ impl<'a> Totals<'a> {
     /// authenticators.
     pub(super) async fn check<E: Exchange>(
         session: &mut Session<E>,
-        layout: Layout<'a>,
+        layout: &'a Layout<'a>,
         shares: &'a [Extension],
     ) -> Result<Self, Abort> {
         let counts =
@@ -57,16 +57,24 @@ impl<'a> Totals<'a> {
         let exposures = plan.list_subjects().zip(exposures).map(|(group, is_pass)| {
             self.create_outcome(is_pass, self.layout.find_payment_slot(group))
         });
-        let conservations = plan.finals.iter().zip(conservations).map(|(check, is_pass)| {
-            let mut outcome = self.create_outcome(is_pass, self.list_conservation_slots(check));
-            outcome.is_unverified |= check.predecessor == Predecessor::Forgotten;
-            outcome
-        });
+        let conservations = (plan.finals.iter().zip(conservations))
+            .map(|(check, is_pass)| self.create_conservation_outcome(check, is_pass));
         let conservations =
             repeat_n(RuleOutcome::default(), plan.intraday.len()).chain(conservations);
         (exposures.zip(conservations))
             .map(|(exposure, conservation)| SubjectOutcome { exposure, conservation })
             .collect()
+    }
+
+    fn create_conservation_outcome(&self, check: &FinalCheck, is_pass: bool) -> RuleOutcome {
+        // The member vector was computed from the member's payments, so it has their marks.
+        let payments = self.layout.find_payment_slot(check.group);
+        let slots = self.layout.list_conservation_slots(check).chain(payments);
+        let mut outcome = self.create_outcome(is_pass, slots);
+        outcome.is_unverified |= check.predecessor == Predecessor::Forgotten;
+        outcome.is_unauthenticated |= (self.layout.find_member_slot(check.group))
+            .is_some_and(|(fixed, _)| fixed.is_left_out(check.group));
+        outcome
     }
 
     /// Returns the outcome of a rule, with the marks of the `slots` that it reads.
@@ -125,25 +133,16 @@ impl<'a> Totals<'a> {
     }
 
     /// Returns the integers that must be zero for `daily_conservation`, if there is a statement and
-    /// the member's own inputs are authenticated.
-    ///
-    /// What it has received counts whatever the senders' authenticators, or one cheating sender would
-    /// fail every member. An error there is harmless: these integers are zero for a correct statement,
-    /// so the verdict then tells liars only whether their own error is zero.
+    /// all inputs are authenticated. Liars can change none of them, so every attempt at the close gives
+    /// the same verdict or none, and they cannot test guesses of a discrepancy.
     fn list_differences(&self, check: &FinalCheck) -> Option<Vec<Digits>> {
-        if !self.list_conservation_slots(check).all(|slot| self.is_authenticated(slot)) {
+        if self.create_conservation_outcome(check, false).is_unauthenticated {
             return None;
         }
         let group = check.group;
         let [opening, closing] =
             self.get_balances(StatementId { group, revision: check.revision? })?;
-        let get_totals = |slot| self.layout.get_totals(self.shares, slot);
-        let index = usize::from(group.member.0);
-        let received: Extension =
-            self.list_sender_slots(group).map(|slot| get_totals(slot)[index]).sum();
-        let sent =
-            self.layout.find_payment_slot(group).map_or(&[][..], get_totals).iter().copied().sum();
-        let Extension { real, imaginary } = received - sent;
+        let Extension { real, imaginary } = self.compute_net_inflow(group);
         let inflow = [real, imaginary, Element::ZERO, Element::ZERO];
         let mut differences = vec![subtract(subtract(closing, opening), inflow)];
         if let Predecessor::Statement(previous) = check.predecessor {
@@ -168,19 +167,30 @@ impl<'a> Totals<'a> {
         }))
     }
 
-    fn is_authenticated(&self, slot: usize) -> bool {
+    pub(super) fn is_authenticated(&self, slot: usize) -> bool {
         !self.unauthenticated_slots.contains(&slot)
     }
 
-    /// Only the member's own payments and statements mark its `daily_conservation`.
-    fn list_conservation_slots(&self, check: &FinalCheck) -> impl Iterator<Item = usize> {
-        self.layout.list_statement_slots(check).chain(self.layout.find_payment_slot(check.group))
-    }
-
-    /// The slots of all members' payments in the currency and on the date of `group`.
-    fn list_sender_slots(&self, group: Group) -> impl Iterator<Item = usize> {
-        let members = (0..=u8::MAX).map(MemberId).take(self.layout.member_count);
-        members.filter_map(move |member| self.layout.find_payment_slot(Group { member, ..group }))
+    /// Returns what the member of `group` has received minus what it has sent, by its member vector. A
+    /// date without payments has no vectors.
+    fn compute_net_inflow(&self, group: Group) -> Extension {
+        let Some((fixed, slot)) = self.layout.find_member_slot(group) else {
+            let senders = (1..).zip(&self.layout.plan.payments);
+            let senders = senders.filter(|(_, it)| Group { member: it.member, ..group } == **it);
+            let get_totals = |slot| self.layout.get_totals(self.shares, slot);
+            let index = usize::from(group.member.0);
+            let sent = self.layout.find_payment_slot(group).map_or(&[][..], get_totals);
+            return senders.map(|(slot, _)| get_totals(slot)[index]).sum::<Extension>()
+                - sent.iter().copied().sum();
+        };
+        let entries =
+            fixed.list_entries(group.member).zip(self.layout.get_elements(self.shares, slot));
+        let get_weight = |member| Element::from(member == group.member);
+        (entries.filter(|((sender, _), _)| sender.currency == group.currency))
+            .map(|((sender, receiver), &total)| {
+                total * (get_weight(receiver) - get_weight(sender.member))
+            })
+            .sum()
     }
 }
 

@@ -1,4 +1,4 @@
-//! The check of a dealer's authenticators, which shows any additive change to a shared vector.
+//! The creation and the check of authenticators, which show any additive change to a shared vector.
 //!
 //! The tag is the algebraic manipulation detection code of Cramer, Dodis, Fehr, Padró and Wichs
 //! (EUROCRYPT 2008). The key is never opened, so a failed check can be repeated, and whoever changed
@@ -7,7 +7,7 @@
 use bytemuck::Zeroable;
 use curlew_crypto::{Element, Extension};
 
-use crate::{Exchange, Lanes, Opened, Session, Share};
+use crate::{Abort, Exchange, Lanes, Opened, Session, Share};
 
 /// One seat's shares of the sum of vectors that their dealer authenticated under one key.
 #[derive(Clone, Copy)]
@@ -53,6 +53,39 @@ pub async fn verify_authenticators<E: Exchange>(
     sums: &Lanes<AuthenticatedSum<'_>>,
     max_word_count: usize,
 ) -> Opened<bool> {
+    let differences = compute_tag_differences(session, sums, max_word_count).await;
+    session.test_zero(&differences, &differences.map(|_| 1)).await
+}
+
+/// Returns the shares of an authenticator for each of `vectors`, under a fresh secret key, in a session
+/// with one lane. The honest seats' shares of every word must lie on a cubic. Nothing is opened.
+pub async fn create_authenticators<E: Exchange>(
+    session: &mut Session<E>,
+    vectors: &[&[Element]],
+) -> Result<Vec<Extension>, Abort> {
+    let keys = session.generate_random(|_| vectors.len()).await;
+    let sums = vectors.iter().zip(keys.items()).map(|(&words, &key)| AuthenticatedSum {
+        words,
+        authenticator: Extension::new(key, Element::ZERO),
+        vector_count: 1,
+    });
+    let max_word_count = vectors.iter().map(|words| words.len()).max().unwrap_or(0);
+    let tags =
+        compute_tag_differences(session, &Lanes::from_single(sums.collect()), max_word_count).await;
+    // An unchecked error in a power of the key would be multiplied by a word, and the tag would then
+    // match exactly if that word is zero.
+    session.verify().await;
+    let pairs = keys.items().iter().zip(tags.items());
+    let authenticators = pairs.map(|(&key, tag)| Extension::new(key, tag.value())).collect();
+    session.get_abort(0).map_or(Ok(authenticators), Err)
+}
+
+/// Returns for each of `sums` the right tag under its key minus the tag that it has.
+async fn compute_tag_differences<E: Exchange>(
+    session: &mut Session<E>,
+    sums: &Lanes<AuthenticatedSum<'_>>,
+    max_word_count: usize,
+) -> Lanes<Share> {
     assert!(sums.items().iter().all(|sum| sum.words.len() <= max_word_count), "word count");
     let max_degree = max_word_count + 2;
     let block_length = max_degree.isqrt() + 1;
@@ -78,5 +111,5 @@ pub async fn verify_authenticators<E: Exchange>(
             output.extend(sums.iter().map(get_value).map(|value| value.unwrap_or(Share::zeroed())));
         });
     }
-    session.test_zero(&values, &values.map(|_| 1)).await
+    values
 }

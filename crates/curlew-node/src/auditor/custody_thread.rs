@@ -46,6 +46,7 @@ fn get_cost(input: &CustodyInput) -> usize {
         + match input {
             CustodyInput::Fragment(_, fragment) => fragment.bytes.len(),
             CustodyInput::Policy { content, .. } => content.len(),
+            CustodyInput::TotalsRequest(_) => 0,
             CustodyInput::FetchedBlocks(results) => {
                 results.iter().map(|signed| signed.result.len()).sum()
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_beacon::BeaconVerifier;
-use curlew_rules::Policy;
+use curlew_rules::{MemberId, Policy};
 
 use super::Auditor;
 use crate::block::{CertifiedBlock, PolicyId, SignedResult};
@@ -44,6 +44,8 @@ pub enum CustodyInput {
     },
     /// A part of another auditor's message.
     Fragment(AuditorId, JobFragment),
+    /// The gateway of this member asks for the member's totals.
+    TotalsRequest(MemberId),
     /// The auditors that are now disconnected.
     Unreachable(BTreeSet<AuditorId>),
     /// The connection to this auditor ended, so it may have restarted and left its jobs.

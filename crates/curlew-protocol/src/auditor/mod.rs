@@ -183,6 +183,9 @@ impl Auditor {
             (NodeId::Ledger(_), Message::CustodyBlocks(results)) => {
                 self.custody.inputs.push(CustodyInput::FetchedBlocks(results));
             }
+            (NodeId::Gateway(member), Message::GetTotals) => {
+                self.custody.inputs.push(CustodyInput::TotalsRequest(member));
+            }
             (NodeId::Auditor(sender), Message::JobFragment(fragment)) => {
                 self.custody.inputs.push(CustodyInput::Fragment(sender, fragment));
             }

@@ -27,7 +27,7 @@ use curlew_rules::{MemberId, PublicTerms};
 use serde::{Deserialize, Serialize};
 
 use self::checkpoint::{
-    CheckpointEvent, CheckpointPost, CheckpointStatus, Checkpoints, Completion,
+    CheckpointEvent, CheckpointPost, CheckpointStatus, Checkpoints, Completion, FixedTotals,
 };
 pub(crate) use self::context::{Context, MainPath, UnsettledBatch};
 use self::day::{CutOffAttestation, DayEvent, Days};
@@ -113,6 +113,8 @@ pub enum CustodyEvent {
     Reaudited(Box<Recorded>),
     /// A re-audit was requested, or one of its jobs ended. It follows that job's verdicts.
     ReauditAdvanced(Box<ReauditStatus>),
+    /// From now on, the auditors hold the member vectors of exactly these dates.
+    TotalsHeld(Vec<FixedTotals>),
 }
 
 impl CustodyEvent {

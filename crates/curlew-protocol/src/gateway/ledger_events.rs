@@ -37,6 +37,7 @@ impl Gateway {
                     }
                 },
                 Event::Custody(event) => {
+                    self.totals.apply_event(event);
                     let calendar = &mut self.payments.calendar;
                     self.register.apply_custody_event(calendar, &block, event_index, event)?;
                 }

@@ -26,6 +26,7 @@ mod statements;
 mod substitutes;
 pub mod summary;
 mod tags;
+mod totals;
 mod votes;
 mod window;
 
@@ -52,6 +53,8 @@ use self::register::Register;
 pub use self::statements::AdmittedStatements;
 use self::summary::Summary;
 pub use self::tags::{SessionId, TaggedPayment, derive_id_tag};
+pub use self::totals::TotalsError;
+use self::totals::TotalsFetcher;
 use self::votes::VoteQueue;
 use crate::entry::{EntryBody, SessionOpening, Tag};
 use crate::evidence::Evidence;
@@ -106,6 +109,7 @@ pub struct Gateway {
     register: Register,
     activity: Activity,
     vote_queue: VoteQueue,
+    totals: TotalsFetcher,
     suspended: Vec<AuditorId>,
     connected_auditors: BTreeSet<AuditorId>,
     payments: Payments,
@@ -131,6 +135,7 @@ impl Gateway {
         let payments = Payments { calendar: index.get_calendar()?, ..Payments::default() };
         let register = Register::open(index)?;
         let mut outbox = Outbox::default();
+        let totals = TotalsFetcher::open(member, register.index())?;
         let next_height = register.checkpoint.height + 1;
         let mut follower = Follower::new(network.clone(), member.0.into(), next_height);
         follower.set_records_member(Some(member), &mut outbox);
@@ -144,6 +149,7 @@ impl Gateway {
             register,
             activity: Activity::default(),
             vote_queue: VoteQueue::default(),
+            totals,
             suspended: Vec::new(),
             connected_auditors: BTreeSet::new(),
             payments,
@@ -226,6 +232,7 @@ impl Gateway {
                 self.follower.handle_connection(firm, is_connected, &mut self.outbox)
             }
             NodeId::Auditor(auditor) if is_connected => {
+                self.totals.send_request(auditor, &mut self.outbox);
                 self.connected_auditors.insert(auditor);
                 self.own_batches
                     .values()
@@ -248,6 +255,9 @@ impl Gateway {
             (NodeId::Ledger(firm), message) => {
                 self.follower.handle_message(now_ms, firm, message, &mut self.outbox);
                 self.apply_blocks(now_ms)?;
+            }
+            (NodeId::Auditor(auditor), Message::Totals(shares)) => {
+                self.totals.handle_reply(&self.network, auditor, &shares);
             }
             (NodeId::Auditor(auditor), Message::Votes(votes)) => {
                 self.queue_votes(now_ms, auditor, votes);
@@ -291,6 +301,7 @@ impl Gateway {
         if now_ms >= self.tick_due_ms {
             self.tick_due_ms = now_ms + TICK_INTERVAL_MS;
             self.follower.handle_timeout(now_ms, &mut self.outbox);
+            self.totals.send_requests(now_ms, &self.network, &mut self.outbox);
             for entry in self.payments.pipeline.poll_resubmissions(now) {
                 self.follower.resubmit_entry(now_ms, entry, &mut self.outbox);
             }

@@ -147,6 +147,7 @@ impl Register {
     ) -> io::Result<()> {
         let rows = &mut self.unwritten_rows;
         rows.extend(days::apply_event(&self.index, calendar, block, event_index, event)?);
+        rows.extend(super::totals::build_row(event));
         rows.extend(reaudits::build_row(block, event_index, event));
         rows.extend(holders::build_rows(&block.result.header, event_index, event));
         Ok(())

@@ -5,6 +5,7 @@
 mod attempt;
 mod blame;
 mod certificate;
+mod fixed_totals;
 mod marks;
 mod message;
 mod plan;
@@ -22,6 +23,8 @@ use serde::{Deserialize, Serialize};
 use self::attempt::{Attempt, Ending, ROW_COUNT_PER_MS};
 use self::blame::Blame;
 pub use self::certificate::{DailyCertificate, DailyClaims, DailyProof};
+use self::fixed_totals::HeldTotals;
+pub use self::fixed_totals::{FixedTotals, MEMBER_VECTOR_CURRENCY, Sender, TotalsShare};
 pub use self::marks::{DailyRule, RuleMarks};
 pub use self::message::{
     CheckpointEvent, CheckpointPost, Failure, Inputs, Selection, Shortfall, Start, StartV1,
@@ -109,6 +112,7 @@ pub(crate) struct Checkpoints {
     stored_ms: Option<u64>,
     task: Option<Task>,
     blame: Blame,
+    held_totals: HeldTotals,
 }
 
 impl Default for Checkpoints {
@@ -125,6 +129,7 @@ impl Default for Checkpoints {
             stored_ms: None,
             task: None,
             blame: Blame::default(),
+            held_totals: HeldTotals::default(),
         }
     }
 }
@@ -253,11 +258,19 @@ impl Checkpoints {
                 true => 0,
                 false => compute_scan_duration_ms(inputs.row_count, task.attempt_count),
             };
+            let (member_count, first_total) =
+                (context.network.genesis().members.len(), self.latest.totals.end);
+            self.held_totals.prepare_attempt(
+                &mut task.plan,
+                member_count,
+                first_total,
+                task.uses_fallback,
+            );
             let start = Start {
                 plan: task.plan.clone(),
                 inputs,
                 losses: resharing.losses.clone(),
-                first_total: self.latest.totals.end,
+                first_total,
                 receive_timeout_ms,
                 scan_duration_ms,
             };
@@ -293,6 +306,7 @@ impl Checkpoints {
         let shortfall = match ending {
             Ending::Stored { report, votes, missing } => {
                 let totals = self.store(context, &task, resharing);
+                let has_other_dates = self.held_totals.finish_plan(&mut task.plan, &report);
                 if missing.is_some() && !totals.is_empty() {
                     resharing.record_missing_seats(totals.clone());
                 }
@@ -307,6 +321,9 @@ impl Checkpoints {
                     kept_totals_start: resharing.totals.start,
                     kept_flow_start: resharing.flow_start,
                 })));
+                if has_other_dates {
+                    context.emit(CustodyEvent::TotalsHeld(self.held_totals.list_fixed()));
+                }
                 return context.end_job(job);
             }
             Ending::Shortfall(shortfall) => Some(shortfall),

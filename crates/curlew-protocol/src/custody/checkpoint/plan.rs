@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
-use curlew_rules::SettlementDate;
+use curlew_rules::{MemberId, SettlementDate};
 use serde::{Deserialize, Serialize};
 
-use super::{DailyOutcomes, DailyReport, DailyVerdict, RuleMarks, RuleOutcome, SubjectOutcome};
+use super::{
+    DailyOutcomes, DailyReport, DailyVerdict, FixedTotals, RuleMarks, RuleOutcome, SubjectOutcome,
+};
 use crate::block::PolicyId;
 use crate::custody::day::{Group, PartPositions};
 
@@ -64,6 +66,10 @@ pub struct Plan {
     pub intraday: Vec<Group>,
     /// The groups that get final verdicts.
     pub finals: Vec<FinalCheck>,
+    /// The member vectors to take over from the input totals.
+    pub copied_totals: Vec<FixedTotals>,
+    /// The member vectors to compute: those of `fixed_date`, unless the input totals have them.
+    pub tagged_totals: Option<FixedTotals>,
 }
 
 impl Plan {
@@ -73,10 +79,16 @@ impl Plan {
     }
 
     /// The number of rows that the checkpoint stores: one for each group with payments that stays
-    /// open, then one for each statement.
+    /// open, then one for each statement and for each member vector.
     pub fn count_stored_rows(&self) -> u64 {
         let open = self.payments.iter().filter(|group| Some(group.date) != self.closed_date);
-        (open.count() + self.statements.len()) as u64
+        (open.count() + self.statements.len() + self.list_member_vectors().count()) as u64
+    }
+
+    /// The dates and owners of the member vectors: the copied ones, then the tagged ones.
+    pub fn list_member_vectors(&self) -> impl Iterator<Item = (&FixedTotals, MemberId)> {
+        let dates = self.copied_totals.iter().chain(&self.tagged_totals);
+        dates.flat_map(|fixed| fixed.list_members().map(move |member| (fixed, member)))
     }
 
     /// Pairs the subjects with `outcomes`, or returns `None` if their numbers differ.

@@ -4,6 +4,7 @@ use serde::Deserialize;
 
 use super::Base;
 use super::blame::Blame;
+use super::fixed_totals::HeldTotals;
 use super::windows::Windows;
 use crate::codec::Unfinished;
 
@@ -32,6 +33,7 @@ impl From<Checkpoints> for super::Checkpoints {
             stored_ms: old.stored_ms,
             task: None,
             blame: old.blame,
+            held_totals: HeldTotals::default(),
         }
     }
 }

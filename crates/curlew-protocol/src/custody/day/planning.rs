@@ -64,6 +64,8 @@ impl Days {
             statements,
             intraday,
             finals,
+            copied_totals: Vec::new(),
+            tagged_totals: None,
         }
     }
 

@@ -1,0 +1,225 @@
+//! Fetches the member's own totals from the auditors, and keeps them in memory.
+//!
+//! Nothing that the gateway sends depends on an amount or on a request of the member. It asks for every
+//! vector that the ledger lists, and stops when 4 shares give one whose authenticator matches. Liars know
+//! in advance whether their shares do, so they learn nothing from that.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use curlew_crypto::sharing::compute_lagrange_weights;
+use curlew_crypto::vector::add_scaled;
+use curlew_crypto::{Element, Extension, Seat, THRESHOLD, packing};
+use curlew_proof::authenticator::create_authenticator;
+use curlew_rules::{MemberId, MemberTotals, SettlementDate};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use super::Gateway;
+use super::index::{Index, Row, Table};
+use crate::codec::Stored;
+use crate::custody::CustodyEvent;
+use crate::custody::checkpoint::{FixedTotals, TotalsShare};
+use crate::message::{Message, Outbox};
+use crate::{AuditorId, Committee, FirmId, Network, NodeId};
+
+/// The first delay before a request is repeated; it then doubles.
+const MIN_REQUEST_INTERVAL_MS: u64 = 2 * TotalsShare::MIN_REPLY_INTERVAL_MS;
+const MAX_REQUEST_INTERVAL_MS: u64 = 16_000;
+/// An auditor can hold a vector in the latest totals and in those that they were computed from.
+const MAX_SHARE_COUNT: usize = 2;
+/// The high limb of a total has the weight 2^24.
+const LIMB_BIT_COUNT: u32 = 24;
+/// The key of [`HeldDates`] in [`Table::Days`]. It is shorter than every other, and sorts first.
+const HELD_DATES_KEY: &[u8] = &[0];
+
+/// The latest [`CustodyEvent::TotalsHeld`]. It is public.
+#[derive(Default, Serialize, Deserialize)]
+struct HeldDates(Vec<FixedTotals>);
+
+impl Stored<'_> for HeldDates {
+    const FORMAT_VERSION: u8 = 2;
+}
+
+/// Returns the row of the index that `event` changes, if it changes one.
+pub(super) fn build_row(event: &CustodyEvent) -> Option<Row> {
+    let CustodyEvent::TotalsHeld(dates) = event else { return None };
+    Some((Table::Days, HELD_DATES_KEY.to_vec(), HeldDates(dates.clone()).to_stored()))
+}
+
+/// Why a gateway has no totals of a date.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TotalsError {
+    /// The date is before its cut-off, or its checkpoints are running.
+    #[error("the totals of this date are not fixed yet; that follows its cut-off")]
+    NotFixed,
+    /// Fewer than 4 holders have sent right shares so far.
+    #[error("the gateway is fetching the totals from the auditors")]
+    Fetching,
+    /// The date is closed, and the ledger lists no vectors of it.
+    #[error("the auditors hold no totals of this closed date: it had no payments, or is too old")]
+    NotHeld,
+}
+
+/// One holder's share of a member vector.
+struct Share {
+    /// The position, generation and committee of the row. Only shares that agree in it are combined.
+    sharing: (u64, u64, Committee),
+    auditor: AuditorId,
+    firm: FirmId,
+    seat: Seat,
+    words: Zeroizing<Vec<Element>>,
+}
+
+enum Progress {
+    Fetching(Vec<Share>),
+    Decoded(MemberTotals),
+}
+
+/// The member's totals of the dates that the auditors hold.
+pub(super) struct TotalsFetcher {
+    member: MemberId,
+    dates: BTreeMap<SettlementDate, (FixedTotals, Progress)>,
+    request_due_ms: u64,
+    request_interval_ms: u64,
+}
+
+impl TotalsFetcher {
+    /// Starts to fetch the dates that `index` lists.
+    pub(super) fn open(member: MemberId, index: &Index) -> io::Result<Self> {
+        let HeldDates(held) = index.get_row(Table::Days, HELD_DATES_KEY)?.unwrap_or_default();
+        let dates = BTreeMap::new();
+        let mut fetcher = Self { member, dates, request_due_ms: 0, request_interval_ms: 0 };
+        fetcher.set_dates(&held);
+        Ok(fetcher)
+    }
+
+    pub(super) fn apply_event(&mut self, event: &CustodyEvent) {
+        if let CustodyEvent::TotalsHeld(held) = event {
+            self.set_dates(held);
+        }
+    }
+
+    fn set_dates(&mut self, held: &[FixedTotals]) {
+        self.dates.retain(|&date, _| held.iter().any(|fixed| fixed.date == date));
+        for fixed in held {
+            let entry = self.dates.entry(fixed.date);
+            entry.or_insert_with(|| (fixed.clone(), Progress::Fetching(Vec::new())));
+        }
+        (self.request_due_ms, self.request_interval_ms) = (0, MIN_REQUEST_INTERVAL_MS);
+    }
+
+    /// Asks every auditor if a vector is missing, since resharing can have moved it to any of them.
+    pub(super) fn send_requests(&mut self, now_ms: u64, network: &Network, outbox: &mut Outbox) {
+        if now_ms >= self.request_due_ms {
+            self.request_due_ms = now_ms + self.request_interval_ms;
+            self.request_interval_ms = MAX_REQUEST_INTERVAL_MS.min(2 * self.request_interval_ms);
+            network.auditors().for_each(|auditor| self.send_request(auditor, outbox));
+        }
+    }
+
+    /// Asks `auditor` if a vector is missing.
+    pub(super) fn send_request(&self, auditor: AuditorId, outbox: &mut Outbox) {
+        if self.dates.values().any(|(_, progress)| matches!(progress, Progress::Fetching(_))) {
+            outbox.send(NodeId::Auditor(auditor), &Message::GetTotals);
+        }
+    }
+
+    /// Replaces the shares of `auditor` by `reply`, and decodes the vectors that they complete.
+    pub(super) fn handle_reply(
+        &mut self,
+        network: &Network,
+        auditor: AuditorId,
+        reply: &[TotalsShare],
+    ) {
+        for (fixed, progress) in self.dates.values_mut() {
+            let Progress::Fetching(shares) = progress else { continue };
+            shares.retain(|share| share.auditor != auditor);
+            let new_shares: Vec<_> = (reply.iter())
+                .filter(|share| share.date == fixed.date && share.position >= fixed.first_position)
+                .take(MAX_SHARE_COUNT)
+                .filter_map(|it| {
+                    read_share(network, auditor, it, fixed.count_elements(self.member))
+                })
+                .collect();
+            match new_shares.iter().find_map(|share| decode_vector(share, shares)) {
+                Some(words) => {
+                    *progress = Progress::Decoded(read_totals(fixed, self.member, &words))
+                }
+                None => shares.extend(new_shares),
+            }
+        }
+    }
+}
+
+impl Gateway {
+    /// Returns the member's totals of `date`. It sends nothing.
+    pub fn get_totals(&self, date: SettlementDate) -> Result<MemberTotals, TotalsError> {
+        match self.totals.dates.get(&date) {
+            Some((_, Progress::Fetching(_))) => Err(TotalsError::Fetching),
+            Some((_, Progress::Decoded(totals))) => Ok(totals.clone()),
+            None => Err(TotalsError::NotFixed),
+        }
+    }
+}
+
+/// Returns `None` unless `auditor` has a seat in `share`, which must have `element_count` elements.
+fn read_share(
+    network: &Network,
+    auditor: AuditorId,
+    share: &TotalsShare,
+    element_count: usize,
+) -> Option<Share> {
+    let (firm, seat) = (network.get_firm(auditor)?, share.committee.find_seat(auditor)?);
+    let mut words = Zeroizing::new(vec![Element::ZERO; 2 * element_count]);
+    packing::unpack(&share.words, &mut words).ok()?;
+    let sharing = (share.position, share.generation, share.committee);
+    Some(Share { sharing, auditor, firm, seat, words })
+}
+
+/// Returns the vector that `new` gives with some 3 of the `known` shares, if its authenticator matches.
+///
+/// Neither the number of agreeing shares nor the range of a value may decide. Three liars can make 6
+/// shares agree on a total minus a threshold, and would see from the reaction whether that is negative.
+/// The 4 shares are of 4 firms, so an honest holder vouches for the seats.
+fn decode_vector(new: &Share, known: &[Share]) -> Option<Zeroizing<Vec<Element>>> {
+    let others = known.iter().filter(|share| share.sharing == new.sharing);
+    (others.array_combinations().map(|[first, second, third]| [first, second, third, new]))
+        .filter(|shares| shares.iter().map(|share| share.firm).all_unique())
+        .map(interpolate_shares)
+        .find(|words| {
+            words.split_last_chunk().is_some_and(|(entries, &[key, tag])| {
+                create_authenticator(entries, key).imaginary == tag
+            })
+        })
+}
+
+fn interpolate_shares(shares: [&Share; THRESHOLD]) -> Zeroizing<Vec<Element>> {
+    let mut words = Zeroizing::new(vec![Element::ZERO; shares[0].words.len()]);
+    for (share, weight) in shares.iter().zip(compute_lagrange_weights(shares.map(|it| it.seat))) {
+        let elements = Extension::from_words(&share.words);
+        add_scaled(Extension::from_words_mut(&mut words), elements, weight.into());
+    }
+    words
+}
+
+/// Reads the entries at the start of `words`. Every value of a word is valid.
+fn read_totals(fixed: &FixedTotals, member: MemberId, words: &[Element]) -> MemberTotals {
+    let mut totals = MemberTotals::default();
+    for ((sender, receiver), entry) in fixed.list_entries(member).zip(Extension::from_words(words))
+    {
+        let [low, high] = [entry.real, entry.imaginary].map(|limb| u128::from(limb.value()));
+        let amount = low + (high << LIMB_BIT_COUNT);
+        let counterparties = (totals.currencies.entry(sender.currency))
+            .or_insert_with(|| vec![Default::default(); fixed.member_count]);
+        if sender.member == member {
+            counterparties[usize::from(receiver.0)].sent = amount;
+        }
+        if receiver == member {
+            counterparties[usize::from(sender.member.0)].received = amount;
+            totals.left_out.extend(sender.is_left_out.then_some((sender.member, sender.currency)));
+        }
+    }
+    totals
+}

@@ -1,0 +1,40 @@
+//! What one member has sent and received on one settlement date.
+
+use std::collections::BTreeMap;
+
+use crate::{Account, BalanceStatement, Currency};
+
+/// A member's totals with one counterparty, in minor units.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct CounterpartyTotal {
+    /// The sum of the payments to the counterparty.
+    pub sent: u128,
+    /// The sum of the payments from it.
+    pub received: u128,
+}
+
+/// One member's audited totals of a date. Only that member may see them.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct MemberTotals {
+    /// For each currency of the date's payments, the totals by the counterparty's index.
+    pub currencies: BTreeMap<Currency, Vec<CounterpartyTotal>>,
+    /// The senders whose payments in a currency count as zero, since their totals did not match
+    /// their authenticators. This list is public.
+    pub left_out: Vec<Account>,
+}
+
+impl MemberTotals {
+    /// Returns what the member has received in `currency` minus what it has sent.
+    pub fn compute_net_inflow(&self, currency: Currency) -> i128 {
+        let totals = self.currencies.get(&currency).into_iter().flatten();
+        totals.map(|total| total.received.cast_signed() - total.sent.cast_signed()).sum()
+    }
+
+    /// Returns by how much the closing balance of `statement` exceeds its opening balance plus the net
+    /// inflow. `daily_conservation` fails unless that is zero.
+    pub fn compute_discrepancy(&self, statement: &BalanceStatement) -> i128 {
+        statement.closing_balance
+            - statement.opening_balance
+            - self.compute_net_inflow(statement.currency)
+    }
+}
