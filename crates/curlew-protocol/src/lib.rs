@@ -24,6 +24,7 @@ pub mod ledger;
 pub mod message;
 mod network;
 mod pacing;
+pub mod policy_upload;
 pub mod report;
 pub mod roster;
 mod roster_tracker;

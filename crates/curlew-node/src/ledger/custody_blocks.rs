@@ -21,7 +21,7 @@ pub(super) struct CustodyBlocks {
     links: Arc<Mutex<BTreeMap<u64, u64>>>,
 }
 
-async fn read_result(consensus: &Handle, height: u64) -> Option<BlockResult> {
+pub(super) async fn read_result(consensus: &Handle, height: u64) -> Option<BlockResult> {
     BlockResult::from_stored(&consensus.get_result(height).await?.result).ok()
 }
 

@@ -5,6 +5,7 @@ mod cut_off;
 mod load;
 mod peers;
 mod policies;
+mod policy_history;
 mod server;
 mod upgrade;
 
@@ -21,13 +22,14 @@ use curlew_protocol::ledger::{BlockInput, Ledger};
 use curlew_protocol::{Network, NodeId};
 use prometheus_client::registry::Registry;
 use tokio::sync::watch;
-use tracing::{error, info};
+use tracing::info;
 
 use self::custody_blocks::CustodyBlocks;
 use self::cut_off::attest_cut_offs;
 use self::load::LoadEstimate;
 use self::peers::{configure_consensus, find_next_peers};
 use self::policies::PolicyFiles;
+use self::policy_history::PolicyHistory;
 use self::server::Server;
 use crate::behaviour::Hooks;
 use crate::config::LedgerConfig;
@@ -54,7 +56,9 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
     let mut consensus_config = configure_consensus(&config, &identity, firm);
     consensus_config.min_block_interval = Duration::from_millis(config.block_interval_ms);
     Hooks::start(&identity, directory)?.configure_consensus(&mut consensus_config);
-    let policies = PolicyFiles(directory.join("policies"));
+    let policies = PolicyFiles::new(directory.join("policies"));
+    let derived_data = policies.clone();
+    consensus_config.has_derived_data = Arc::new(move || derived_data.is_complete());
     let ledger = Ledger::new(identity.network.clone());
     let (network_sender, network) = watch::channel(ledger.network().clone());
     let (status_sender, status) = watch::channel(ledger.get_status());
@@ -63,7 +67,6 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
         status: status_sender,
         network: network_sender,
         policies: policies.clone(),
-        written_policy_version: 0,
         load: LoadEstimate::new(config.block_interval_growth_ms),
     };
     curlew_consensus::run(consensus_config, replica, |consensus| async move {
@@ -79,6 +82,8 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
         tokio::spawn(roster.follow_ledger(network.clone()));
         let Identity { network: genesis, keystore, .. } = identity;
         tokio::spawn(attest_cut_offs(firm, genesis, keystore, status.clone(), consensus.clone()));
+        let history = PolicyHistory { consensus: consensus.clone(), network: network.clone() };
+        tokio::spawn(policies.clone().run_repair(history));
         let custody_blocks = CustodyBlocks::default();
         tokio::spawn(
             Server { firm, network, consensus, endpoint, policies, status, custody_blocks }
@@ -99,6 +104,9 @@ async fn report_status(consensus: Handle, mut monitor: Monitor) {
             _ if status.is_behind => {
                 Err("the node is behind the other ledger nodes, or cannot reach them")
             }
+            _ if !status.is_archive_complete => {
+                Err("the node has yet to restore past blocks or policies")
+            }
             _ => Ok(()),
         };
         let samples = vec![Sample::from_height(status.height)];
@@ -113,12 +121,16 @@ struct Replica {
     status: watch::Sender<Status>,
     network: watch::Sender<Arc<Network>>,
     policies: PolicyFiles,
-    written_policy_version: u64,
     load: LoadEstimate,
 }
 
 impl Replica {
-    fn publish_network(&self) {
+    /// Makes the roster and the policy in force available to the server.
+    fn publish_state(&self) {
+        // The file precedes the block's certificate, so a follower that sees the block finds it.
+        if let Some((policy, content)) = self.ledger.policy() {
+            self.policies.set_latest_policy(policy, content);
+        }
         if self.network.borrow().roster_id() != self.ledger.network().roster_id() {
             self.network.send_replace(self.ledger.network().clone());
         }
@@ -136,16 +148,7 @@ impl StateMachine for Replica {
         self.ledger.enter_epoch(epoch);
         let result = self.ledger.execute(BlockInput { height, proposer, elapsed_ms, entries });
         self.load.record_block(elapsed_ms, &result.events);
-        self.publish_network();
-        // The file precedes the block's certificate, so a follower that sees the block finds it.
-        if let Some((policy, content)) = self.ledger.policy()
-            && policy.version != self.written_policy_version
-        {
-            match self.policies.write_policy(policy.version, content) {
-                Ok(()) => self.written_policy_version = policy.version,
-                Err(error) => error!(%error, version = policy.version, "cannot write the policy"),
-            }
-        }
+        self.publish_state();
         Execution {
             digest: result.compute_digest(),
             result: result.to_stored().into(),
@@ -172,7 +175,7 @@ impl StateMachine for Replica {
 
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), RestoreError> {
         self.ledger.restore_snapshot(snapshot)?;
-        self.publish_network();
+        self.publish_state();
         Ok(())
     }
 }

@@ -1,25 +1,147 @@
-//! The content of every policy version that this node has seen in force, one file each.
+//! The content of every policy version, one file each.
 //!
-//! A file holds `Policy::encode`, which has its own format version. Readers check it against the
-//! digest on the ledger, so a node that lacks a file, or has a damaged one, only costs them a retry.
+//! The files are derived data. The archive has each policy's digest in the headers, and its
+//! content in the entries that uploaded it. A file that is missing or fails that digest is
+//! rebuilt from those entries, so whatever restores the archive restores the policies too.
+//!
+//! A file holds `Policy::encode`, which has its own format version.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
+use curlew_crypto::Digest;
+use curlew_protocol::block::PolicyId;
+use curlew_rules::Policy;
+use parking_lot::Mutex;
+use tokio::task::spawn_blocking;
+use tokio::time::Instant;
+use tracing::{error, info, warn};
+
+use super::policy_history::{PolicyHistory, RecoveryError};
 use crate::process::write_durably;
 
+const REPAIR_INTERVAL: Duration = Duration::from_millis(100);
+/// Every file is checked this often, besides at the start and whenever it is served.
+const SCRUB_INTERVAL: Duration = Duration::from_hours(1);
+
+#[derive(Default)]
+struct State {
+    /// The version in force, or 0.
+    latest_version: u64,
+    /// The versions whose files matched the ledger when they were last read or written. A version
+    /// that no header names has neither a digest nor a file.
+    digests: BTreeMap<u64, Option<Digest>>,
+}
+
 #[derive(Clone)]
-pub(super) struct PolicyFiles(pub(super) PathBuf);
+pub(super) struct PolicyFiles {
+    directory: PathBuf,
+    state: Arc<Mutex<State>>,
+}
 
 impl PolicyFiles {
-    pub(super) fn write_policy(&self, version: u64, content: &[u8]) -> io::Result<()> {
-        if self.read_policy(version).is_ok_and(|stored| stored == content) {
-            return Ok(());
-        }
-        write_durably(&self.0.join(version.to_string()), content)
+    pub(super) fn new(directory: PathBuf) -> Self {
+        Self { directory, state: Arc::default() }
     }
 
-    pub(super) fn read_policy(&self, version: u64) -> io::Result<Vec<u8>> {
-        std::fs::read(self.0.join(version.to_string()))
+    /// Whether every version up to the one in force has a verified file.
+    pub(super) fn is_complete(&self) -> bool {
+        let state = self.state.lock();
+        state.digests.len() as u64 == state.latest_version
+    }
+
+    /// Records that `policy` is in force, and stores it if it is new. Blocking.
+    pub(super) fn set_latest_policy(&self, policy: PolicyId, content: &[u8]) {
+        if self.state.lock().latest_version < policy.version {
+            let is_stored = self.write_policy(policy.version, content);
+            let mut state = self.state.lock();
+            state.latest_version = policy.version;
+            state.digests.extend(is_stored.then_some((policy.version, Some(policy.digest))));
+        }
+    }
+
+    /// Returns the verified content of `version`, or `None` until it is repaired. Blocking.
+    pub(super) fn read_policy(&self, version: u64) -> Option<Vec<u8>> {
+        let digest = self.state.lock().digests.get(&version).copied()??;
+        let content = self.read_file(PolicyId { version, digest });
+        if content.is_none() && self.state.lock().digests.remove(&version).is_some() {
+            warn!(version, "a policy file is missing or corrupt");
+        }
+        content
+    }
+
+    /// Keeps the files complete, without end.
+    pub(super) async fn run_repair(self, history: PolicyHistory) {
+        loop {
+            let scrub_at = Instant::now() + SCRUB_INTERVAL;
+            // Another attempt before the next scrub would fail in the same way.
+            let mut failed_versions = BTreeSet::new();
+            while Instant::now() < scrub_at {
+                for version in &self.list_missing_versions() - &failed_versions {
+                    match self.repair_policy(&history, version).await {
+                        Ok(()) | Err(RecoveryError::BlockUnavailable) => {}
+                        Err(error) => {
+                            error!(version, %error, "cannot restore the policy");
+                            failed_versions.insert(version);
+                        }
+                    }
+                }
+                tokio::time::sleep(REPAIR_INTERVAL).await;
+            }
+            let latest_version = self.state.lock().latest_version;
+            for version in 1..=latest_version {
+                let files = self.clone();
+                drop(spawn_blocking(move || files.read_policy(version)).await);
+            }
+        }
+    }
+
+    fn list_missing_versions(&self) -> BTreeSet<u64> {
+        let state = self.state.lock();
+        (1..=state.latest_version).filter(|version| !state.digests.contains_key(version)).collect()
+    }
+
+    async fn repair_policy(
+        &self,
+        history: &PolicyHistory,
+        version: u64,
+    ) -> Result<(), RecoveryError> {
+        let Some((height, policy)) = history.find_activation(version).await? else {
+            self.state.lock().digests.insert(version, None);
+            return Ok(());
+        };
+        let files = self.clone();
+        if !matches!(spawn_blocking(move || files.read_file(policy)).await, Ok(Some(_))) {
+            let (files, content) = (self.clone(), history.recover_content(height, policy).await?);
+            if !matches!(
+                spawn_blocking(move || files.write_policy(version, &content)).await,
+                Ok(true)
+            ) {
+                return Err(RecoveryError::WriteFailed);
+            }
+            info!(version, "restored a policy from the archive");
+        }
+        self.state.lock().digests.insert(version, Some(policy.digest));
+        Ok(())
+    }
+
+    fn read_file(&self, policy: PolicyId) -> Option<Vec<u8>> {
+        let content = std::fs::read(self.get_path(policy.version)).ok()?;
+        (Policy::compute_digest(&content) == policy.digest).then_some(content)
+    }
+
+    /// Returns whether the file of `version` now holds `content`.
+    fn write_policy(&self, version: u64, content: &[u8]) -> bool {
+        let path = self.get_path(version);
+        let log_error = |error: &io::Error| error!(%error, version, "cannot write the policy");
+        std::fs::read(&path).is_ok_and(|stored| stored == content)
+            || write_durably(&path, content).inspect_err(log_error).is_ok()
+    }
+
+    fn get_path(&self, version: u64) -> PathBuf {
+        self.directory.join(version.to_string())
     }
 }

@@ -130,14 +130,19 @@ impl Governance {
     }
 }
 
+impl PolicyChunk {
+    pub(crate) fn is_within_limits(&self) -> bool {
+        self.index < self.chunk_count
+            && usize::from(self.chunk_count) <= MAX_POLICY_BYTES.div_ceil(POLICY_CHUNK_BYTES)
+            && self.bytes.len() <= POLICY_CHUNK_BYTES
+    }
+}
+
 impl Approval {
     fn add_chunk(&mut self, network: &Network, chunk: PolicyChunk) {
         let Upload::Partial(chunks) = &mut self.upload else { return };
         let chunk_count = usize::from(chunk.chunk_count);
-        if chunk.index >= chunk.chunk_count
-            || chunk_count > MAX_POLICY_BYTES.div_ceil(POLICY_CHUNK_BYTES)
-            || chunk.bytes.len() > POLICY_CHUNK_BYTES
-        {
+        if !chunk.is_within_limits() {
             return;
         }
         chunks.insert(chunk.index, chunk.bytes);

@@ -12,6 +12,7 @@ mod hostile_peers;
 mod late_deals;
 mod ledger;
 mod membership;
+mod policy_recovery;
 mod relay;
 mod restarts;
 mod roster;

@@ -7,6 +7,7 @@ mod cluster;
 mod days;
 mod demo;
 mod deployment;
+mod disk_renewal;
 mod firms;
 #[path = "../harness/mod.rs"]
 mod harness;

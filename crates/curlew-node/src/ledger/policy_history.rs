@@ -1,0 +1,116 @@
+//! Reads past policies out of the archive's headers and entries.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use curlew_consensus::Handle;
+use curlew_protocol::Network;
+use curlew_protocol::block::{Header, PolicyId};
+use curlew_protocol::follower::FIRST_HEIGHT;
+use curlew_protocol::policy_upload::{ChunkLocation, UploadSearch, decode_chunk};
+use curlew_rules::Policy;
+use tokio::sync::watch;
+
+use super::custody_blocks::read_result;
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum RecoveryError {
+    #[error("a block has yet to be backfilled")]
+    BlockUnavailable,
+    #[error("no upload at heights {lowest_height} to {height} has the policy's digest")]
+    UploadNotFound { lowest_height: u64, height: u64 },
+    #[error("the file cannot be written")]
+    WriteFailed,
+}
+
+pub(super) struct PolicyHistory {
+    pub(super) consensus: Handle,
+    /// The network at the roster of the last executed block.
+    pub(super) network: watch::Receiver<Arc<Network>>,
+}
+
+impl PolicyHistory {
+    /// Returns the first height whose header names `version`, and the policy's id. Returns `None`
+    /// for a version that was replaced within its first block: nothing refers to it.
+    pub(super) async fn find_activation(
+        &self,
+        version: u64,
+    ) -> Result<Option<(u64, PolicyId)>, RecoveryError> {
+        let height = self.find_first_height(version).await?;
+        let policy = self.read_header(height).await?.policy;
+        Ok(policy.filter(|policy| policy.version == version).map(|policy| (height, policy)))
+    }
+
+    /// Returns the verified content of `policy`, which came into force at `height`.
+    pub(super) async fn recover_content(
+        &self,
+        height: u64,
+        policy: PolicyId,
+    ) -> Result<Vec<u8>, RecoveryError> {
+        // The ledger takes uploads only for the version after the one in force.
+        let lowest_height = self.find_first_height(policy.version - 1).await?;
+        let mut search = UploadSearch::new(policy);
+        for height in (lowest_height..=height).rev() {
+            let entries = self.read_entries(height).await?;
+            if !entries.iter().any(|entry| search.is_relevant(entry)) {
+                continue;
+            }
+            let network = self.read_network_before(height).await?;
+            for locations in search.prepend_block(&network, height, &entries) {
+                let content = self.join_chunks(&locations).await?;
+                if Policy::compute_digest(&content) == policy.digest {
+                    return Ok(content);
+                }
+            }
+        }
+        Err(RecoveryError::UploadNotFound { lowest_height, height })
+    }
+
+    /// Bisects the headers for the first that has at least `version`. Versions never decrease.
+    async fn find_first_height(&self, version: u64) -> Result<u64, RecoveryError> {
+        let mut heights = FIRST_HEIGHT..*self.consensus.watch_height().borrow() + 1;
+        while !heights.is_empty() {
+            let middle = heights.start.midpoint(heights.end);
+            match self.read_header(middle).await?.policy.map_or(0, |it| it.version) >= version {
+                true => heights.end = middle,
+                false => heights.start = middle + 1,
+            }
+        }
+        // The block that puts `version` in force may be executed and not yet certified.
+        let found_version =
+            self.read_header(heights.start).await?.policy.map_or(0, |it| it.version);
+        (found_version >= version).then_some(heights.start).ok_or(RecoveryError::BlockUnavailable)
+    }
+
+    async fn join_chunks(&self, locations: &[ChunkLocation]) -> Result<Vec<u8>, RecoveryError> {
+        let mut content = Vec::new();
+        for group in locations.chunk_by(|left, right| left.height == right.height) {
+            let entries = self.read_entries(group[0].height).await?;
+            for (_, chunk) in
+                group.iter().filter_map(|it| decode_chunk(entries.get(it.entry_index)?))
+            {
+                content.extend_from_slice(&chunk.bytes);
+            }
+        }
+        Ok(content)
+    }
+
+    /// Returns the network under which the ledger authenticated the entries at `height`.
+    async fn read_network_before(&self, height: u64) -> Result<Network, RecoveryError> {
+        let version = match height {
+            FIRST_HEIGHT => 0,
+            _ => self.read_header(height - 1).await?.roster.version,
+        };
+        self.network.borrow().to_version(version).ok_or(RecoveryError::BlockUnavailable)
+    }
+
+    async fn read_header(&self, height: u64) -> Result<Header, RecoveryError> {
+        let result = read_result(&self.consensus, height).await;
+        result.map(|result| result.header).ok_or(RecoveryError::BlockUnavailable)
+    }
+
+    async fn read_entries(&self, height: u64) -> Result<Vec<Bytes>, RecoveryError> {
+        let block = self.consensus.get_block(height).await;
+        block.map(|block| block.entries).ok_or(RecoveryError::BlockUnavailable)
+    }
+}
