@@ -9,9 +9,13 @@ use tokio::sync::Mutex;
 static CLUSTER_LOCK: Mutex<()> = Mutex::const_new(());
 
 async fn expect_clean_run(selection: &str, auditors_per_firm: usize) {
+    expect_clean_run_with_firms(selection, 8, auditors_per_firm).await;
+}
+
+async fn expect_clean_run_with_firms(selection: &str, firm_count: usize, auditors_per_firm: usize) {
     let _lock = CLUSTER_LOCK.lock().await;
     let options = RunOptions {
-        topology: Topology { firm_count: 8, auditors_per_firm, member_count: 3 },
+        topology: Topology { firm_count, auditors_per_firm, member_count: 3 },
         rate: 50.0,
         seed: 1,
         executable: env!("CARGO_BIN_EXE_curlew-faults").into(),
@@ -43,4 +47,10 @@ async fn destroyed_firm_is_repaired_to_seven_holders() {
 #[tokio::test]
 async fn promises_hold_with_a_lost_firm_and_with_colluding_liars() {
     expect_clean_run("firm-loss,collusion/equivocating-votes", 2).await;
+}
+
+#[cfg(feature = "byzantine")]
+#[tokio::test]
+async fn member_and_three_firms_of_liars_forge_no_pass() {
+    expect_clean_run_with_firms("verifiers/withholder,verifiers/forged-pass", 10, 1).await;
 }

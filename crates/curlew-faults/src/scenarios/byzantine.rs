@@ -38,7 +38,7 @@ pub const COLLUSIONS: [(&str, &str); 3] = [
 ];
 
 /// The most liars on one committee that the network tolerates.
-const LIAR_COUNT: usize = 3;
+pub const LIAR_COUNT: usize = 3;
 
 pub async fn run_liar(testbed: &mut Testbed, firm_index: usize, lie: &str) -> anyhow::Result<()> {
     const INVALID_ANSWERS: &str = "curlew_invalid_answers_total";
@@ -102,12 +102,12 @@ pub async fn run_faulty_ledger(testbed: &mut Testbed, behaviour: &str) -> anyhow
     testbed.stop_behaviour(faulty).await
 }
 
-fn get_cheater(testbed: &Testbed) -> Node {
+pub fn get_cheater(testbed: &Testbed) -> Node {
     testbed.list_nodes(Role::Gateway).swap_remove(CHEATER_INDEX)
 }
 
 /// Expects service for the honest members, and that the ledger decides transactions of the cheater.
-async fn observe_cheater(testbed: &mut Testbed, cheat: &str) -> anyhow::Result<()> {
+pub async fn observe_cheater(testbed: &mut Testbed, cheat: &str) -> anyhow::Result<()> {
     let cheater = &[get_cheater(testbed)];
     let read_decisions = async || {
         let accepted_count = read_counter(cheater, "curlew_accepted_transactions_total").await?;

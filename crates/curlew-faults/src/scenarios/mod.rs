@@ -6,6 +6,7 @@ mod daily;
 mod outages;
 mod reaudit;
 mod recovery;
+mod verifiers;
 
 use std::time::Duration;
 
@@ -22,7 +23,7 @@ pub(crate) const BASELINE_DURATION: Duration = Duration::from_secs(2);
 
 /// The groups whose variants each need a new cluster, because the ledger remembers their liars,
 /// roster changes and closed dates.
-const ISOLATED_GROUPS: [&str; 3] = ["churn", "daily", "reaudit"];
+const ISOLATED_GROUPS: [&str; 4] = ["churn", "daily", "reaudit", "verifiers"];
 
 #[derive(Clone, Copy, Debug)]
 enum Kind {
@@ -35,6 +36,9 @@ enum Kind {
     LyingAuditor(usize, &'static str),
     Collusion(usize, &'static str, &'static str),
     CheatingMember(&'static str),
+    ForgedPass,
+    Withholder,
+    SlowFirm,
     FaultyLedger(&'static str),
     Recovery(usize, Role, NodeFault),
     DestroyedFirm,
@@ -76,6 +80,9 @@ impl Scenario {
         for cheat in byzantine::MEMBER_BEHAVIOURS {
             add(format!("cheating-member/{cheat}"), Kind::CheatingMember(cheat));
         }
+        add("verifiers/forged-pass".into(), Kind::ForgedPass);
+        add("verifiers/withholder".into(), Kind::Withholder);
+        add("verifiers/slow-firm".into(), Kind::SlowFirm);
         for behaviour in byzantine::LEDGER_BEHAVIOURS {
             add(format!("faulty-ledger/{behaviour}"), Kind::FaultyLedger(behaviour));
         }
@@ -141,6 +148,7 @@ impl Scenario {
                 self.kind,
                 Kind::FirmLoss
                     | Kind::LyingAuditor(..)
+                    | Kind::Withholder
                     | Kind::FaultyLedger(_)
                     | Kind::FourHolders
                     | Kind::ResharingLiar(_)
@@ -151,7 +159,7 @@ impl Scenario {
     }
 
     pub(crate) fn has_cheater(&self) -> bool {
-        matches!(self.kind, Kind::Collusion(..) | Kind::CheatingMember(_))
+        matches!(self.kind, Kind::Collusion(..) | Kind::CheatingMember(_) | Kind::ForgedPass)
     }
 
     pub(crate) async fn run(&self, testbed: &mut Testbed) -> anyhow::Result<()> {
@@ -167,6 +175,9 @@ impl Scenario {
                 byzantine::run_collusion(testbed, index, lie, cheat).await
             }
             Kind::CheatingMember(cheat) => byzantine::run_cheater(testbed, cheat).await,
+            Kind::ForgedPass => verifiers::run_forged_pass(testbed).await,
+            Kind::Withholder => verifiers::run_withholder(testbed).await,
+            Kind::SlowFirm => verifiers::run_slow_firm(testbed).await,
             Kind::FaultyLedger(behaviour) => byzantine::run_faulty_ledger(testbed, behaviour).await,
             Kind::Recovery(index, role, fault) => {
                 recovery::run_recovery(testbed, index, role, fault).await
