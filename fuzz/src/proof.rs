@@ -75,6 +75,10 @@ pub fn check_holding(input: &[u8]) -> Option<()> {
     let (answer, stored) = input.split_first_chunk::<ANSWER_LENGTH>()?;
     let result = Evaluation::new(&HOLDINGS[0]).add_answer(Seat::ALL[1], answer);
     assert_eq!(result.is_ok(), *answer == HOLDINGS[1].answer());
+    // Version 1 lacks this bit. It is read, and never written.
+    if stored.first()? & 1 << 3 == 0 {
+        return Holding::read(&mut &stored[..]).ok().map(|it| drop(it.retained().expand_words()));
+    }
     let retained = check_round_trip(stored, |mut bytes| {
         let share = RetainedShare::read(&mut bytes).ok()?;
         share.expand_words();

@@ -19,9 +19,9 @@ pub struct Advice {
     pub position: u64,
     /// The payment as it was submitted.
     pub payment: PaymentRecord,
-    /// The opening of the commitment, as 896 hexadecimal digits.
+    /// The opening of the commitment, as 898 hexadecimal digits, or 896 for a payment of release 0.1.0.
     #[serde(with = "hex")]
-    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{896}$")]
+    #[schema(value_type = String, pattern = "^([0-9a-fA-F]{2}){448,449}$")]
     pub opening: Vec<u8>,
     /// The transaction's certificate.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -10,9 +10,8 @@ use curlew_protocol::AuditorId;
 use curlew_protocol::custody::{JobId, PositionSet};
 
 pub use self::memory::MemoryVault;
-pub use curlew_proof::VECTOR_TRAILER_LENGTH;
-
-pub use self::row::{Row, RowInfo, TagState, read_settled_rows};
+pub(crate) use self::row::MAX_RECORD_WORD_COUNT;
+pub use self::row::{Row, RowInfo, read_settled_rows};
 
 /// A durable change. Applying one again, even after later ones, has no further effect.
 #[derive(Clone, Debug)]
@@ -35,13 +34,6 @@ pub enum Change {
     },
     /// Erases the rows that the job staged, if it did not commit.
     Discard(JobId),
-    /// Raises the `tag_state` of the current and staged rows at `positions` to at least `state`.
-    RaiseTagState {
-        /// The positions.
-        positions: PositionSet,
-        /// The least state.
-        state: TagState,
-    },
     /// Erases the flows of all rows below this position, those stored or activated later included.
     /// The position is below `TOTALS_START`, so totals are not affected.
     DropFlows(u64),
@@ -73,8 +65,7 @@ pub trait Vault: Send + Sync {
     fn insert_batch(&self, batch: u64, record: &[u8]) -> io::Result<()>;
 
     /// Calls `visit` on each current row in `range` that `select` accepts, by ascending position.
-    /// A corrupt row is skipped. The repair key hashes are stored with their columns: they are zero
-    /// for `select`, and for a column that is not read.
+    /// A corrupt row is skipped.
     fn scan(
         &self,
         range: Range<u64>,

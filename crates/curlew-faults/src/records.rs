@@ -10,7 +10,7 @@ use std::ops::Range;
 use anyhow::{Context, ensure};
 use curlew::cluster::{LocalCluster, Node, Role};
 use curlew_crypto::{Digest, Element, Extension, Seat, THRESHOLD, sharing};
-use curlew_custody::vault::{RowInfo, VECTOR_TRAILER_LENGTH};
+use curlew_custody::vault::RowInfo;
 use curlew_protocol::custody::TOTALS_START;
 use curlew_protocol::{AuditorId, codec};
 use curlew_rules::{Payment, ScreeningKey};
@@ -88,11 +88,10 @@ impl StoredRecord {
         let pairs = [[payment.amount, payment.counterparty.0.into()]].into_iter().chain(keys);
         let expected = pairs
             .map(|[real, imaginary]| Extension::new(Element::new(real), Element::new(imaginary)));
-        let stored =
-            self.record.as_ref().and_then(|it| it.split_last_chunk::<VECTOR_TRAILER_LENGTH>());
+        let stored = self.record.as_ref().and_then(|it| it.split_last());
         (member, terms.currency, terms.settlement_date)
             == (payment.member, payment.currency, payment.settlement_date)
-            && stored.is_some_and(|(record, _)| record.iter().copied().eq(expected))
+            && stored.is_some_and(|(_, record)| record.iter().copied().eq(expected))
     }
 }
 

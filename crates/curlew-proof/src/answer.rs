@@ -4,7 +4,9 @@ use curlew_crypto::sharing::evaluate_at_seat;
 use curlew_crypto::{COMMITTEE_SIZE, Extension, HashDomain, Seat, THRESHOLD};
 
 use crate::codec::{DecodeError, read_array, read_extensions, write_extensions};
-use crate::repair_tag::{ShortHash, truncate_digest};
+
+/// A truncated hash. It resists second preimages, which is all that its use requires.
+pub(crate) type ShortHash = [u8; 16];
 
 /// The number of bytes in an encoded answer.
 pub const ANSWER_LENGTH: usize = 32;
@@ -22,7 +24,8 @@ impl Answer {
     pub fn hash(&self, consistency_value: Extension) -> ShortHash {
         static DOMAIN: HashDomain = HashDomain::new("proof/answer");
         let parts = [&self.to_bytes()[..], &consistency_value.to_bytes()];
-        truncate_digest(DOMAIN.create_hasher().absorb_parts(parts).digest())
+        let digest = DOMAIN.create_hasher().absorb_parts(parts).digest();
+        *digest.0.first_chunk().expect("a digest is longer than a short hash")
     }
 
     pub fn to_bytes(self) -> [u8; ANSWER_LENGTH] {

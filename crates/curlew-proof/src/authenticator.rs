@@ -4,7 +4,38 @@
 //! (EUROCRYPT 2008). For a vector of d words, errors in the vector, the key and the tag that were
 //! chosen without the key go undetected for at most d + 1 of the 2^61 - 1 keys.
 
+pub(crate) mod rows;
+
+use std::borrow::Cow;
+
 use curlew_crypto::{Element, Extension};
+use curlew_rules::TransactionKind;
+
+/// A vector that has an authenticator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TaggedVector {
+    /// Amount, counterparty and screening keys.
+    Record,
+    /// The amount at the counterparty's index.
+    Flow,
+}
+
+impl TaggedVector {
+    /// Both vectors, in the order in which they are stored.
+    pub const ALL: [Self; 2] = [Self::Record, Self::Flow];
+}
+
+/// Returns the words that the authenticator of `flow` covers, or their shares. For a part of a
+/// statement that is the sum of the entries, because a checkpoint keeps nothing else.
+pub fn get_tagged_flow(kind: TransactionKind, flow: &[Element]) -> Cow<'_, [Element]> {
+    match kind {
+        TransactionKind::Payment => flow.into(),
+        TransactionKind::Statement { .. } => {
+            let sum: Extension = Extension::from_words(flow).iter().copied().sum();
+            vec![sum.real, sum.imaginary].into()
+        }
+    }
+}
 
 /// Returns `key` as the real word and the tag of `words` as the imaginary word.
 ///

@@ -6,14 +6,14 @@ use curlew_crypto::{COMMITTEE_SIZE, Element, Extension, Seat, Secret};
 use curlew_rules::Payment;
 
 pub use self::forged_pass::prove_forged_pass;
+use crate::authenticator::TaggedVector;
 use crate::commitment::{SeatShare, commit_altered};
 use crate::dealing::Alterations;
 use crate::layout::Layout;
-use crate::repair_tag::TaggedVector;
 use crate::witness::write_derived_words;
 use crate::{BlockChallenge, CommitError, CommittedPayment, CompiledPolicy, Dealing};
 
-/// A deviation from [`commit`](crate::commit). With the first 4, every share verifies and the
+/// A deviation from [`commit`](crate::commit). With the first 5, every share verifies and the
 /// outcome is `IllFormed`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -26,7 +26,7 @@ pub enum Fault {
     /// Claims that every key's bucket polynomial has the remainder 1, which no quotient satisfies,
     /// and derives the sanctions outcome from that. It has no effect if those buckets are empty.
     WrongQuotient,
-    /// Adds 1 to the tag in this vector's authenticator, which does not change the outcome.
+    /// Adds 1 to the tag in this vector's authenticator.
     WrongAuthenticator(TaggedVector),
     /// Commits to shares off the cubic for these seats. They reject their shares with
     /// [`ShareError::Inconsistent`](crate::ShareError::Inconsistent); the others are unaffected.
@@ -43,13 +43,14 @@ pub fn commit_with_fault(
     group_key: &Secret,
     fault: &Fault,
 ) -> Result<CommittedPayment, CommitError> {
+    let layout = policy.get_layout(policy.policy().get_public_terms(payment)?.size_class);
     commit_altered(
         policy,
         payment,
         seed,
         group_key,
         |layout, words| alter_words(fault, layout, words),
-        |shares| alter_shares(fault, shares),
+        |shares| alter_shares(fault, layout, shares),
     )
 }
 
@@ -99,20 +100,20 @@ fn alter_words(fault: &Fault, layout: &Layout, words: &mut [Element]) {
             write_derived_words(layout, words);
         }
         Fault::WrongAuthenticator(vector) => {
-            words[layout.get_trailer(*vector).start + 1] += Element::ONE;
+            words[layout.authenticators.start + 2 * *vector as usize + 1] += Element::ONE;
         }
         Fault::InconsistentShares(_) | Fault::InconsistentHiddenShares(_) => {}
     }
 }
 
-fn alter_shares(fault: &Fault, shares: &mut [SeatShare; COMMITTEE_SIZE]) {
+fn alter_shares(fault: &Fault, layout: &Layout, shares: &mut [SeatShare; COMMITTEE_SIZE]) {
     let (Fault::InconsistentShares(seats) | Fault::InconsistentHiddenShares(seats)) = fault else {
         return;
     };
     for seat in seats {
         let share = &mut shares[seat.index()];
         let start = match fault {
-            Fault::InconsistentHiddenShares(_) => share.split_bytes(*seat).0.len(),
+            Fault::InconsistentHiddenShares(_) => share.split_bytes(layout, *seat).0.len(),
             _ => 0,
         };
         match share.bytes.get_mut(start) {

@@ -7,6 +7,7 @@ use curlew_crypto::{BlockHasher, Digest, Element, Extension, Hasher, Secret, exp
 use curlew_rules::{BUCKET_COUNT, SizeClass};
 
 use crate::CompiledPolicy;
+use crate::authenticator::rows::MAX_COEFFICIENT_COUNT;
 use crate::circuit::MAX_ROW_COUNT;
 use crate::layout::{RADIX, ROUND_COUNT};
 use crate::point::{Basis, fold_runs};
@@ -25,7 +26,8 @@ pub(crate) struct RowChallenges {
     pub point_powers: Vec<Extension>,
     /// The powers of alpha, which combine the rows.
     pub row_weights: Vec<Extension>,
-    /// The powers of beta, which combine the entries of a vector that must be one-hot.
+    /// The powers of beta, which combine the entries of a vector that must be one-hot, and the
+    /// steps of a polynomial's evaluation.
     pub entry_weights: Vec<Extension>,
     /// `entry_weights[j] * j`.
     pub indexed_entry_weights: Vec<Extension>,
@@ -45,7 +47,8 @@ impl RowChallenges {
         };
         let largest_layout = policy.get_layout(SizeClass::LARGEST);
         let point_powers = derive_powers("rho", policy.policy().largest_bucket_size() + 2);
-        let entry_weights = derive_powers("beta", policy.policy().member_count().max(RADIX));
+        let entry_weights =
+            derive_powers("beta", policy.policy().member_count().max(MAX_COEFFICIENT_COUNT));
         Self {
             hasher: Transcript::start_block(&seed),
             point: point_powers[1],

@@ -6,23 +6,29 @@
 use arrayvec::ArrayVec;
 use curlew_crypto::vector::{dot, dot_short, dot_words, run_with_bmi2};
 use curlew_crypto::{Element, Extension};
-use curlew_rules::{MAX_MEMBER_COUNT, MAX_SCREENING_KEY_COUNT, MemberId, PublicTerms};
+use curlew_rules::{
+    MAX_MEMBER_COUNT, MAX_SCREENING_KEY_COUNT, MemberId, PublicTerms, TransactionKind,
+};
 
+use crate::authenticator::rows::{RowVisitor, visit_rows};
 use crate::challenge::RowChallenges;
 use crate::layout::{
     BIT_COUNT, DIGIT_COUNT, LIMB_BITS, Layout, ONE_HOT_LENGTH, RADIX, ROUND_COUNT, list_pairs,
     split_limbs,
 };
 
-pub(crate) const MAX_ROW_COUNT: usize = get_row_count(MAX_SCREENING_KEY_COUNT);
+/// The tags take 5 rows, and up to 2 for each further bit of the degree of the flow's tag.
+const MAX_TAG_ROW_COUNT: usize = 5 + 2 * (2 * MAX_MEMBER_COUNT + 2).ilog2() as usize;
+pub(crate) const MAX_ROW_COUNT: usize =
+    get_rule_row_count(MAX_SCREENING_KEY_COUNT) + MAX_TAG_ROW_COUNT;
 const _: () = assert!(MAX_ROW_COUNT <= 1 << ROUND_COUNT);
 
 /// The weights of a plain sum.
 pub(crate) static ONES: [Element; MAX_MEMBER_COUNT] = [Element::ONE; MAX_MEMBER_COUNT];
 
 /// The first rows are `bit * (bit - 1) = 0`, one for each word of [`Layout::bits`]. Each key has a
-/// lookup, its digits, its bucket, a product and a part of the pair equation.
-pub(crate) const fn get_row_count(key_count: usize) -> usize {
+/// lookup, its digits, its bucket, a product and a part of the pair equation. The tags' rows follow.
+pub(crate) const fn get_rule_row_count(key_count: usize) -> usize {
     BIT_COUNT + 8 + key_count * (DIGIT_COUNT + 4)
 }
 
@@ -56,10 +62,38 @@ impl Rows<'_> {
     }
 }
 
+/// Writes the rows of the authenticators' tags.
+struct TagRows<'a, 'b> {
+    rows: &'a mut Rows<'b>,
+    intermediates: std::slice::Iter<'a, Element>,
+    /// The powers of beta, which combine the equations of one row.
+    weights: &'a [Extension],
+}
+
+impl RowVisitor for TagRows<'_, '_> {
+    #[inline(always)]
+    fn visit_word(&mut self, _: Element) -> Element {
+        *self.intermediates.next().expect("the layout has counted the words")
+    }
+
+    #[inline(always)]
+    fn visit_row(&mut self, point: Element, factors: &[Element], products: &[Element]) {
+        match (factors, products) {
+            (&[factor], &[product]) => self.rows.push(point, factor, product),
+            _ => self.rows.push(
+                point,
+                dot_words(factors, self.weights),
+                dot_words(products, self.weights),
+            ),
+        }
+    }
+}
+
 /// The public inputs of the rows.
 pub(crate) struct Circuit<'a> {
     pub challenges: &'a RowChallenges,
     pub layout: &'a Layout,
+    kind: TransactionKind,
     /// The limbs of the sender's limits, indexed by counterparty.
     limits: Vec<Extension>,
 }
@@ -74,7 +108,12 @@ impl<'a> Circuit<'a> {
         let policy = &challenges.policy;
         let limits = policy.policy().get_applicable_limits(terms.kind, member, terms.currency)?;
         let limits = limits.iter().copied().map(split_limbs).collect();
-        Some(Self { challenges, layout: policy.get_layout(terms.size_class), limits })
+        Some(Self {
+            challenges,
+            layout: policy.get_layout(terms.size_class),
+            kind: terms.kind,
+            limits,
+        })
     }
 
     /// The weights of the rows that follow the bit rows.
@@ -108,7 +147,11 @@ impl<'a> Circuit<'a> {
                 self.write_pair_rows(words, rows);
                 self.write_remainder_rows(words, rows);
                 self.write_amount_rows(words, rows);
-                debug_assert_eq!(BIT_COUNT + rows.row_count, get_row_count(self.layout.key_count));
+                debug_assert_eq!(
+                    BIT_COUNT + rows.row_count,
+                    get_rule_row_count(self.layout.key_count)
+                );
+                self.write_tag_rows(words, rows);
             },
         );
     }
@@ -199,7 +242,7 @@ impl<'a> Circuit<'a> {
 
     #[inline(always)]
     fn write_amount_rows(&self, words: &[Element], rows: &mut Rows) {
-        let Self { challenges, layout, limits } = self;
+        let Self { challenges, layout, limits, .. } = self;
         let retained = &layout.retained;
         let [amount, counterparty] = [0, 1].map(|index| words[retained.record.start + index]);
         let bits = words[layout.bits.clone()].as_chunks();
@@ -232,6 +275,15 @@ impl<'a> Circuit<'a> {
         );
         let sign = is_within_limit + is_within_limit - Element::ONE;
         rows.push(sign, signed_distance, distance + Element::ONE);
+    }
+
+    #[inline(always)]
+    fn write_tag_rows(&self, words: &[Element], rows: &mut Rows) {
+        let Self { challenges, layout, kind, .. } = *self;
+        let intermediates = words[layout.tag_intermediates.clone()].iter();
+        let visitor = &mut TagRows { rows, intermediates, weights: &challenges.entry_weights };
+        visit_rows(visitor, &layout.retained, kind, words, layout.get_authenticators(words));
+        (BIT_COUNT + rows.row_count..layout.row_count).for_each(|_| rows.push_zero(Element::ZERO));
     }
 }
 

@@ -11,13 +11,12 @@ use curlew_rules::{
 };
 use zeroize::Zeroizing;
 
+use crate::answer::ShortHash;
 use crate::hidden::{
-    HIDDEN_SECTION, KEY_WORD_COUNT, SeatRandomness, create_key, hash_hidden_share,
-    write_authenticators, write_repair_tags,
+    KEY_WORD_COUNT, SeatRandomness, create_key, hash_hidden_share, write_authenticators,
 };
-use crate::layout::{Layout, Section};
+use crate::layout::{Layout, Section, is_seeded};
 use crate::opening::SeatOpening;
-use crate::repair_tag::ShortHash;
 use crate::share_tree::{ShareTree, compute_commitment, hash_share, hash_with_public_inputs};
 use crate::witness::{pad_keys, write_witness};
 use crate::{CompiledPolicy, Opening};
@@ -47,15 +46,8 @@ pub(crate) struct SeatShare {
 
 impl SeatShare {
     /// Returns the bytes of the witness section and of the hidden section.
-    pub fn split_bytes(&self, seat: Seat) -> (&[u8], &[u8]) {
-        self.bytes.split_at(self.bytes.len() - HIDDEN_SECTION.get_byte_count(seat))
-    }
-
-    fn create_opening(&self, seat: Seat, randomness: &SeatRandomness) -> SeatOpening {
-        SeatOpening {
-            witness_key: randomness.get_witness_key(),
-            hidden_digest: hash_hidden_share(&self.key, self.split_bytes(seat).1),
-        }
+    pub fn split_bytes(&self, layout: &Layout, seat: Seat) -> (&[u8], &[u8]) {
+        self.bytes.split_at(layout.get_witness_section().get_byte_count(seat))
     }
 }
 
@@ -70,6 +62,7 @@ pub struct CommittedPayment {
     pub(crate) generator_keys: [Secret; THRESHOLD - 1],
     pub(crate) shares: [SeatShare; COMMITTEE_SIZE],
     pub(crate) answer_salts: Zeroizing<[ShortHash; COMMITTEE_SIZE]>,
+    pub(crate) hidden_digests: [Digest; COMMITTEE_SIZE],
     pub(crate) share_tree: ShareTree,
     pub(crate) commitment: Digest,
 }
@@ -89,8 +82,7 @@ pub fn commit(
     commit_altered(policy, payment, seed, group_key, |_, _| (), |_| ())
 }
 
-/// [`commit`], with hooks that change the vector before its repair tags are computed, and the
-/// shares before hashing.
+/// [`commit`], with hooks that change the vector before it is shared, and the shares before hashing.
 pub(crate) fn commit_altered(
     policy: &CompiledPolicy,
     payment: &Payment,
@@ -103,27 +95,26 @@ pub(crate) fn commit_altered(
     let layout = policy.get_layout(terms.size_class);
     let policy_digest = policy.policy().digest();
 
-    // A key for each seat, the two repair keys, and the key of the record's authenticator.
-    let mut randomness = Zeroizing::new([Element::ZERO; COMMITTEE_SIZE * KEY_WORD_COUNT + 6]);
-    expand_key(&derive_root_key(&policy_digest, payment, &terms, seed), &mut randomness[..]);
-    let (key_words, other_words) = randomness.split_at(COMMITTEE_SIZE * KEY_WORD_COUNT);
-    let other_keys = Extension::from_words(other_words);
-    let flow_key = Extension::from_digest(&Digest(*group_key.expose())).real;
-    write_authenticators(layout, terms.kind, [other_keys[2].real, flow_key], &mut words);
+    let randomness = DealerRandomness::new(&policy_digest, payment, &terms, seed);
+    write_authenticators(layout, terms.kind, randomness.get_tag_keys(group_key), &mut words);
     alter_words(layout, &mut words);
-    write_repair_tags(layout, [other_keys[0], other_keys[1]], &mut words);
 
-    let seat_keys = std::array::from_fn(|index| create_key(&key_words[index * KEY_WORD_COUNT..]));
+    let seat_keys = randomness.create_seat_keys();
     let generator_keys = std::array::from_fn(|index| seat_keys[index].clone());
     let mut shares = share_vector(layout, seat_keys, &mut words);
     alter_shares(&mut shares);
 
     let mut answer_salts = Zeroizing::new([ShortHash::default(); COMMITTEE_SIZE]);
+    let mut hidden_digests = [Digest([0; 32]); COMMITTEE_SIZE];
     let share_tree = ShareTree::new(Seat::ALL.map(|seat| {
         let share = &shares[seat.index()];
         let randomness = SeatRandomness::new(&share.key);
         answer_salts[seat.index()] = randomness.get_answer_salt();
-        hash_share(&share.create_opening(seat, &randomness), share.split_bytes(seat).0)
+        let (witness_bytes, hidden_bytes) = share.split_bytes(layout, seat);
+        let hidden_digest = hash_hidden_share(&share.key, hidden_bytes);
+        hidden_digests[seat.index()] = hidden_digest;
+        let witness_key = randomness.get_witness_key();
+        hash_share(&SeatOpening { witness_key, hidden_digest }, witness_bytes)
     }));
     let member = payment.member;
     let commitment = compute_commitment(&policy_digest, member, &terms, &share_tree.root());
@@ -135,6 +126,7 @@ pub(crate) fn commit_altered(
         generator_keys,
         shares,
         answer_salts,
+        hidden_digests,
         share_tree,
         commitment,
     })
@@ -153,14 +145,43 @@ impl CommittedPayment {
 
     /// Returns the opening of the commitment, for the receiving member.
     pub fn create_opening(&self) -> Opening {
-        Opening(Seat::ALL.map(|seat| {
-            let share = &self.shares[seat.index()];
-            share.create_opening(seat, &SeatRandomness::new(&share.key))
+        Opening::new(std::array::from_fn(|index| SeatOpening {
+            witness_key: SeatRandomness::new(&self.shares[index].key).get_witness_key(),
+            hidden_digest: self.hidden_digests[index],
         }))
     }
 }
 
-/// Returns the terms of `payment` and its vector, whose masks and hidden words are zero.
+/// The expansion of a payment's root key: a key for each seat, then 3 extension elements.
+pub(crate) struct DealerRandomness(Zeroizing<[Element; COMMITTEE_SIZE * KEY_WORD_COUNT + 6]>);
+
+impl DealerRandomness {
+    pub fn new(
+        policy_digest: &Digest,
+        payment: &Payment,
+        terms: &PublicTerms,
+        seed: &Secret,
+    ) -> Self {
+        let mut words = Zeroizing::new([Element::ZERO; _]);
+        expand_key(&derive_root_key(policy_digest, payment, terms, seed), &mut words[..]);
+        Self(words)
+    }
+
+    pub fn create_seat_keys(&self) -> [Secret; COMMITTEE_SIZE] {
+        std::array::from_fn(|index| create_key(&self.0[index * KEY_WORD_COUNT..]))
+    }
+
+    pub fn get_other_keys(&self) -> &[Extension] {
+        Extension::from_words(&self.0[COMMITTEE_SIZE * KEY_WORD_COUNT..])
+    }
+
+    /// Returns the keys of the authenticators of the record and of the flow.
+    pub fn get_tag_keys(&self, group_key: &Secret) -> [Element; 2] {
+        [self.get_other_keys()[2].real, Extension::from_digest(&Digest(*group_key.expose())).real]
+    }
+}
+
+/// Returns the terms of `payment` and its vector, whose hidden words are zero.
 pub(crate) fn encode_payment(
     policy: &CompiledPolicy,
     payment: &Payment,
@@ -210,20 +231,22 @@ fn share_vector(
     let randomness: [_; THRESHOLD] =
         std::array::from_fn(|index| SeatRandomness::new(&seat_keys[index]));
     let witness_keys = randomness.each_ref().map(SeatRandomness::get_witness_key);
-    let mut bytes = share_witness(layout, &witness_keys, words);
-    let expand = |seat: Seat, output: &mut [Element]| {
-        let start = HIDDEN_SECTION.get_explicit_word_count(seat);
-        output.copy_from_slice(&randomness[seat.index()].hidden_words()[start..]);
+    let mut bytes = share_witness(layout, layout.get_witness_section(), &witness_keys, words);
+    let expand = |seat: Seat, output: &mut [Element]| match is_seeded(seat) {
+        true => randomness[seat.index()].expand_hidden_section(output),
+        false => randomness[seat.index()].expand_hidden_words(output),
     };
-    share_section(HIDDEN_SECTION, &mut words[layout.hidden.clone()], expand, &mut bytes);
+    let hidden = &mut words[layout.hidden.clone()];
+    share_section(layout.get_hidden_section(), hidden, expand, &mut bytes);
     let mut bytes = bytes.into_iter();
     seat_keys.map(|key| SeatShare { key, bytes: bytes.next().expect("bytes for each seat") })
 }
 
-/// Draws the masks of `words` from the `witness_keys` of the first 4 seats, and returns each seat's
-/// explicit bytes of the words that are not hidden.
+/// Returns each seat's explicit bytes of the first `section` of `words`, which the `witness_keys` of
+/// the first 4 seats share.
 pub(crate) fn share_witness(
     layout: &Layout,
+    section: Section,
     witness_keys: &[Secret],
     words: &mut [Element],
 ) -> [Vec<u8>; COMMITTEE_SIZE] {
@@ -231,14 +254,13 @@ pub(crate) fn share_witness(
         expand_key(&witness_keys[seat.index()], output);
     };
     let mut bytes = Seat::ALL.map(|seat| Vec::with_capacity(layout.get_byte_count(seat)));
-    let section = layout.get_witness_section();
-    share_section(section, &mut words[..layout.hidden.start], expand, &mut bytes);
+    share_section(section, &mut words[..section.word_count], expand, &mut bytes);
     bytes
 }
 
 /// Draws the random `words` of `section` and appends each seat's explicit words to its `bytes`.
 /// `expand` writes the pseudorandom words of one of the first 4 seats.
-fn share_section(
+pub(crate) fn share_section(
     section: Section,
     words: &mut [Element],
     expand: impl Fn(Seat, &mut [Element]),

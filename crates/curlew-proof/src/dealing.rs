@@ -5,7 +5,7 @@ use curlew_crypto::sharing::evaluate_at_seat;
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Extension, Seat, THRESHOLD};
 use curlew_rules::SizeClass;
 
-use crate::answer::{Answer, AnswerCheck};
+use crate::answer::{Answer, AnswerCheck, ShortHash};
 use crate::circuit::Circuit;
 use crate::codec::write_extensions;
 use crate::commitment::SeatShare;
@@ -13,7 +13,6 @@ use crate::hidden::SeatRandomness;
 use crate::layout::{RADIX, get_message_count, is_seeded};
 use crate::prover::{MessageWriter, compute_quotient_values, send_messages};
 use crate::query::{AnswerWeights, Messages, Query, compute_consistency_value};
-use crate::repair_tag::{ShortHash, TaggedVector, hash_key};
 use crate::share_tree::{ShareTree, get_path_length};
 use crate::transcript::{LeafHasher, Transcript};
 use crate::{BlockChallenge, CommittedPayment, CompiledPolicy};
@@ -25,7 +24,6 @@ pub struct Dealing {
     /// The query for the seats 1 to 3, then the messages, the claims and the hint for the others.
     proof_bytes: Vec<u8>,
     query_length: usize,
-    repair_key_hashes: [ShortHash; 2],
     answer_check: AnswerCheck,
     leaf: Digest,
 }
@@ -42,7 +40,7 @@ pub fn share_length(policy: &CompiledPolicy, size_class: SizeClass, seat: Seat) 
         + layout.get_byte_count(seat)
         + proof_length
         + get_packed_length(2 * THRESHOLD)
-        + size_of::<ShortHash>() * (2 + COMMITTEE_SIZE - 1)
+        + size_of::<ShortHash>() * (COMMITTEE_SIZE - 1)
 }
 
 /// Hooks with which a cheating dealer changes its proof. An honest one changes nothing.
@@ -81,10 +79,6 @@ impl CommittedPayment {
         let (layout, table) = (circuit.layout, &challenge.bucket_values);
         let words = &mut self.words[..];
         let mut consistency_values = [compute_consistency_value(circuit, words); THRESHOLD];
-        let repair_key_hashes = TaggedVector::ALL.map(|vector| {
-            let trailer = Extension::from_words(&words[layout.get_trailer(vector)]);
-            hash_key(position, vector, trailer[1])
-        });
 
         let mut quotient_values = compute_quotient_values(circuit, table, words);
         alterations.alter_quotient_values(&mut quotient_values);
@@ -105,7 +99,7 @@ impl CommittedPayment {
         let mut weights = AnswerWeights::new(circuit, &query, &basis);
         let mut answers = [weights.evaluate(words) - weights.combine_claims(claims); THRESHOLD];
         for (key, point) in self.generator_keys.iter().zip(1..) {
-            SeatRandomness::new(key).expand_share(words);
+            SeatRandomness::new(key).expand_share(layout, words);
             answers[point] = weights.evaluate(words);
             consistency_values[point] = compute_consistency_value(circuit, words);
         }
@@ -133,9 +127,8 @@ impl CommittedPayment {
             share_tree: self.share_tree,
             proof_bytes,
             query_length,
-            repair_key_hashes,
             answer_check: AnswerCheck { hashes, answer_weight, cubic },
-            leaf: leaf_hasher.finish(&cubic, &repair_key_hashes),
+            leaf: leaf_hasher.finish(&cubic),
         }
     }
 }
@@ -156,7 +149,6 @@ impl Dealing {
         }
         let (query, messages) = self.proof_bytes.split_at(self.query_length);
         output.extend_from_slice(if is_seeded(seat) { query } else { messages });
-        output.extend_from_slice(self.repair_key_hashes.as_flattened());
         self.answer_check.write_for_seat(seat, output);
     }
 }

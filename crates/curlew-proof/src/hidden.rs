@@ -1,42 +1,34 @@
 //! The hidden words: the end of the vector, which the opening of a commitment does not reveal.
 //!
 //! The receiving member gets the opening and may collude with 3 holders, so whatever protects the
-//! sender's other payments must be shared with other randomness. That includes the blinding: the
-//! published consistency value is linear in the vector, and would otherwise give the group's key.
-
-use std::ops::Range;
+//! sender's other payments must be shared with other randomness. That includes the masks and the
+//! blinding: the proof's public values depend on the authenticators, and would give the group's key.
 
 use curlew_crypto::{Digest, Element, Extension, HashDomain, Secret, expand_key};
 use curlew_rules::TransactionKind;
 use zeroize::Zeroizing;
 
-use crate::authenticator::create_authenticator;
-use crate::layout::{Layout, Section};
-use crate::repair_tag::{ShortHash, TaggedVector, compute_repair_tag};
+use crate::answer::ShortHash;
+use crate::authenticator::rows::visit_rows;
+use crate::authenticator::{TaggedVector, create_authenticator, get_tagged_flow};
+use crate::layout::Layout;
 
-/// The number of elements that follow a record or a flow: its authenticator, its repair key and
-/// its repair tag.
-pub const VECTOR_TRAILER_LENGTH: usize = 3;
-pub(crate) const TRAILER_WORD_COUNT: usize = 2 * VECTOR_TRAILER_LENGTH;
-
-/// The record's trailer, the flow's trailer, then the blinding.
-pub(crate) const HIDDEN_SECTION: Section =
-    Section { random_start: 2 * TRAILER_WORD_COUNT, word_count: 2 * TRAILER_WORD_COUNT + 2 };
+/// An authenticator's key and tag.
+pub(crate) const AUTHENTICATOR_WORD_COUNT: usize = 2;
+/// The words of a seat key's expansion between its witness key and its salt. Stored keys stand for
+/// shares of the authenticators, so their indices among these words never change.
+pub(crate) const FIXED_WORD_COUNT: usize = 14;
+const AUTHENTICATOR_STARTS: [usize; 2] = [0, 6];
+const HIDDEN_KEY_START: usize = 2;
 
 pub(crate) const KEY_WORD_COUNT: usize = 4;
-const SALT_START: usize = KEY_WORD_COUNT + HIDDEN_SECTION.word_count;
+const SALT_START: usize = KEY_WORD_COUNT + FIXED_WORD_COUNT;
 
 /// Returns the key that consists of the first pseudorandom `words`.
 pub(crate) fn create_key(words: &[Element]) -> Secret {
     let words: [_; KEY_WORD_COUNT] =
         std::array::from_fn(|index| words[index].value().to_le_bytes());
     Secret::from(<[u8; 32]>::try_from(words.as_flattened()).expect("4 words of 8 bytes"))
-}
-
-/// Returns the indices of the trailer of `vector` among the hidden words.
-pub(crate) fn get_trailer_range(vector: TaggedVector) -> Range<usize> {
-    let start = vector as usize * TRAILER_WORD_COUNT;
-    start..start + TRAILER_WORD_COUNT
 }
 
 /// The expansion of a seat's key.
@@ -59,16 +51,35 @@ impl SeatRandomness {
         Extension::from_words(&self.0[SALT_START..])[0].to_bytes()
     }
 
-    /// The seat's shares of the hidden words that it does not receive explicitly, at their indices.
-    pub fn hidden_words(&self) -> &[Element] {
+    pub fn get_fixed_words(&self) -> &[Element] {
         &self.0[KEY_WORD_COUNT..SALT_START]
     }
 
+    /// Returns a seeded seat's share of the authenticator of `vector`.
+    pub fn get_authenticator(&self, vector: TaggedVector) -> &[Element] {
+        &self.get_fixed_words()[AUTHENTICATOR_STARTS[vector as usize]..][..AUTHENTICATOR_WORD_COUNT]
+    }
+
+    /// Writes the seat's pseudorandom shares of the hidden words after the authenticators.
+    pub fn expand_hidden_words(&self, words: &mut [Element]) {
+        expand_key(&create_key(&self.get_fixed_words()[HIDDEN_KEY_START..]), words);
+    }
+
+    /// Writes a seeded seat's shares of all hidden words.
+    pub fn expand_hidden_section(&self, words: &mut [Element]) {
+        let (authenticators, others) = words.split_at_mut(2 * AUTHENTICATOR_WORD_COUNT);
+        let outputs = authenticators.chunks_exact_mut(AUTHENTICATOR_WORD_COUNT);
+        for (output, vector) in outputs.zip(TaggedVector::ALL) {
+            output.copy_from_slice(self.get_authenticator(vector));
+        }
+        self.expand_hidden_words(others);
+    }
+
     /// Writes the whole share of a seeded seat to `words`.
-    pub fn expand_share(&self, words: &mut [Element]) {
-        let (opened, hidden) = words.split_at_mut(words.len() - HIDDEN_SECTION.word_count);
-        expand_key(&self.get_witness_key(), opened);
-        hidden.copy_from_slice(self.hidden_words());
+    pub fn expand_share(&self, layout: &Layout, words: &mut [Element]) {
+        let (witness, hidden) = words.split_at_mut(layout.hidden.start);
+        expand_key(&self.get_witness_key(), witness);
+        self.expand_hidden_section(hidden);
     }
 }
 
@@ -78,39 +89,22 @@ pub(crate) fn hash_hidden_share(seat_key: &Secret, explicit_bytes: &[u8]) -> Dig
     DOMAIN.create_hasher().absorb_parts([seat_key.expose()]).absorb(explicit_bytes).digest()
 }
 
-/// Writes the authenticators of the record and of the flow in `words` under their `keys`.
+/// Writes the authenticators of the record and of the flow in `words` under their keys, and the
+/// words that prove their tags.
 pub(crate) fn write_authenticators(
     layout: &Layout,
     kind: TransactionKind,
     [record_key, flow_key]: [Element; 2],
     words: &mut [Element],
 ) {
-    let flow = &words[layout.retained.flow.clone()];
+    let (words, intermediates) = words.split_at_mut(layout.tag_intermediates.start);
+    let retained = &layout.retained;
     let authenticators = [
-        create_authenticator(&words[layout.retained.record.clone()], record_key),
-        match kind {
-            TransactionKind::Payment => create_authenticator(flow, flow_key),
-            // A checkpoint keeps only the sum of the entries of a statement's part.
-            TransactionKind::Statement { .. } => {
-                let sum = Extension::from_words(flow).iter().copied().sum();
-                create_authenticator(Extension::as_words(&[sum]), flow_key)
-            }
-        },
+        create_authenticator(&words[retained.record.clone()], record_key),
+        create_authenticator(&get_tagged_flow(kind, &words[retained.flow.clone()]), flow_key),
     ];
-    for (vector, authenticator) in TaggedVector::ALL.into_iter().zip(authenticators) {
-        Extension::from_words_mut(&mut words[layout.get_trailer(vector)])[0] = authenticator;
-    }
-}
-
-/// Writes the repair `keys` of the record and of the flow in `words`, and their tags.
-pub(crate) fn write_repair_tags(layout: &Layout, keys: [Extension; 2], words: &mut [Element]) {
-    for (vector, key) in TaggedVector::ALL.into_iter().zip(keys) {
-        let elements = Extension::from_words(&words[layout.retained.get_vector(vector)]);
-        let authenticator = Extension::from_words(&words[layout.get_trailer(vector)])[0];
-        let tag = compute_repair_tag(elements, authenticator, key);
-        Extension::from_words_mut(&mut words[layout.get_trailer(vector)])[1..]
-            .copy_from_slice(&[key, tag]);
-    }
+    words[layout.authenticators.clone()].copy_from_slice(Extension::as_words(&authenticators));
+    visit_rows(&mut intermediates.iter_mut(), retained, kind, words, &authenticators);
 }
 
 #[cfg(test)]
@@ -122,7 +116,8 @@ mod tests {
     #[test]
     fn hidden_digest_depends_on_each_byte_of_the_key_and_of_the_share() {
         for seat in Seat::ALL {
-            let length = size_of::<Digest>() + HIDDEN_SECTION.get_byte_count(seat);
+            let length = size_of::<Digest>()
+                + Layout::new(2, 40, 0).get_hidden_section().get_byte_count(seat);
             let compute_digest = |changed_index: Option<usize>| {
                 let bytes =
                     Vec::from_iter((0..length).map(|at| u8::from(Some(at) == changed_index)));

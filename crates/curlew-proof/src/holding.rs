@@ -5,9 +5,8 @@ use std::fmt;
 use curlew_crypto::packing::{self, PackingError};
 use curlew_crypto::{COMMITTEE_SIZE, Extension, Seat, THRESHOLD};
 
-use crate::answer::{Answer, AnswerCheck};
+use crate::answer::{Answer, AnswerCheck, ShortHash};
 use crate::codec::{DecodeError, read_array, read_slice};
-use crate::repair_tag::ShortHash;
 use crate::{ANSWER_LENGTH, RetainedShare};
 
 /// A verified share without its witness: enough to reach the verdict after a restart.

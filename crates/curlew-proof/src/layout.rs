@@ -8,8 +8,10 @@ use curlew_crypto::packing::get_packed_length;
 use curlew_crypto::{Element, Extension, Seat, THRESHOLD};
 use curlew_rules::{BUCKET_COUNT, MAX_AMOUNT};
 
-use crate::hidden::{HIDDEN_SECTION, get_trailer_range};
-use crate::repair_tag::TaggedVector;
+use crate::authenticator::TaggedVector;
+use crate::authenticator::rows::ProofSize;
+use crate::circuit::get_rule_row_count;
+use crate::hidden::AUTHENTICATOR_WORD_COUNT;
 
 /// The bits in each of the two limbs of an amount or a limit.
 pub(crate) const LIMB_BITS: usize = MAX_AMOUNT.count_ones() as usize / 2;
@@ -91,7 +93,7 @@ impl Section {
     }
 }
 
-/// The word ranges that outlive the verdict, as their trailers among the hidden words do.
+/// The word ranges that outlive the verdict, as their authenticators among the hidden words do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct RetainedLayout {
     /// Amount, counterparty, then the bucket and fingerprint of each screening key.
@@ -115,6 +117,7 @@ impl RetainedLayout {
 #[derive(Clone, Debug)]
 pub(crate) struct Layout {
     pub key_count: usize,
+    pub row_count: usize,
     pub retained: RetainedLayout,
     /// Whether the amount is within the limit, and whether no key is listed.
     pub outcome: Range<usize>,
@@ -139,10 +142,14 @@ pub(crate) struct Layout {
     /// The coefficients of the sum, over the keys, of the bucket's polynomial divided by
     /// X - fingerprint.
     pub quotient: Range<usize>,
+    /// The authenticators of the record and of the flow.
+    pub authenticators: Range<usize>,
+    /// The intermediate values in the computation of their tags.
+    pub tag_intermediates: Range<usize>,
     /// One random extension element per message, then one per claim. Adding a masked message to
     /// the shares of its mask gives shares of the message.
     pub masks: Range<usize>,
-    /// The words of [`HIDDEN_SECTION`]. No row reads them.
+    /// The words from the authenticators on. The last element is the blinding.
     pub hidden: Range<usize>,
 }
 
@@ -150,8 +157,10 @@ impl Layout {
     pub fn new(key_count: usize, member_count: usize, largest_bucket_size: usize) -> Self {
         let retained = RetainedLayout::new(key_count, member_count);
         let mut cursor = Cursor(retained.flow.end);
-        Self {
+        let tag_proof = ProofSize::new(&retained);
+        let mut layout = Self {
             key_count,
+            row_count: get_rule_row_count(key_count) + tag_proof.row_count,
             retained,
             outcome: cursor.take(2),
             limit: cursor.take(2),
@@ -163,11 +172,15 @@ impl Layout {
             remainders: cursor.take(key_count),
             remainder_products: cursor.take(key_count - 1),
             one_hots: cursor.take(key_count * DIGIT_COUNT * ONE_HOT_LENGTH),
-            // The masks start at an even index.
+            // The authenticators and the masks start at even indices.
             quotient: cursor.take(largest_bucket_size + (cursor.0 + largest_bucket_size) % 2),
+            authenticators: cursor.take(2 * AUTHENTICATOR_WORD_COUNT),
+            tag_intermediates: cursor.take(tag_proof.word_count.next_multiple_of(2)),
             masks: cursor.take(2 * (get_message_count(key_count) + get_claim_count(key_count))),
-            hidden: cursor.take(HIDDEN_SECTION.word_count),
-        }
+            hidden: cursor.take(2),
+        };
+        layout.hidden.start = layout.authenticators.start;
+        layout
     }
 
     pub fn word_count(&self) -> usize {
@@ -176,17 +189,24 @@ impl Layout {
 
     /// The words before the hidden ones.
     pub fn get_witness_section(&self) -> Section {
-        Section { random_start: self.masks.start, word_count: self.hidden.start }
+        Section { random_start: self.hidden.start, word_count: self.hidden.start }
+    }
+
+    pub fn get_hidden_section(&self) -> Section {
+        Section {
+            random_start: self.masks.start - self.hidden.start,
+            word_count: self.hidden.len(),
+        }
     }
 
     /// The packed length of the words that `seat` receives of both sections.
     pub fn get_byte_count(&self, seat: Seat) -> usize {
-        self.get_witness_section().get_byte_count(seat) + HIDDEN_SECTION.get_byte_count(seat)
+        self.get_witness_section().get_byte_count(seat)
+            + self.get_hidden_section().get_byte_count(seat)
     }
 
-    pub fn get_trailer(&self, vector: TaggedVector) -> Range<usize> {
-        let Range { start, end } = get_trailer_range(vector);
-        self.hidden.start + start..self.hidden.start + end
+    pub fn get_authenticators<'a>(&self, words: &'a [Element]) -> &'a [Extension] {
+        Extension::from_words(&words[self.authenticators.clone()])
     }
 
     pub fn get_one_hot(&self, key_index: usize, digit_index: usize) -> Range<usize> {

@@ -33,7 +33,6 @@ mod point;
 mod policy;
 mod prover;
 mod query;
-pub mod repair_tag;
 mod retained;
 mod share_tree;
 #[cfg(test)]
@@ -48,9 +47,8 @@ pub use codec::DecodeError;
 pub use commitment::{CommitError, CommittedPayment, commit};
 pub use dealing::{Dealing, share_length};
 pub use evaluation::{AnswerError, Evaluation};
-pub use hidden::VECTOR_TRAILER_LENGTH;
 pub use holding::Holding;
-pub use opening::{OPENING_LENGTH, Opening};
+pub use opening::{OPENING_LENGTH, Opening, find_opening};
 pub use policy::CompiledPolicy;
 pub use retained::{RetainedShare, ShareContent, ShareWords, expand_seeded_share};
 pub use verifier::{ShareError, Statement, VerifiedShare, verify_share};

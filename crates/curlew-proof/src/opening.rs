@@ -1,14 +1,24 @@
 //! The opening of a commitment, with which the receiving member checks its payment.
 
+mod version_1;
+
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Secret};
 use curlew_rules::{Payment, PublicTerms};
 
-use crate::commitment::{encode_payment, share_witness};
+use crate::commitment::{DealerRandomness, encode_payment, share_witness};
 use crate::share_tree::{ShareTree, compute_commitment, hash_share};
-use crate::{CommitError, CompiledPolicy};
+use crate::{CommitError, CompiledPolicy, commit};
 
 /// The number of bytes in an encoded [`Opening`].
-pub const OPENING_LENGTH: usize = COMMITTEE_SIZE * 2 * size_of::<Digest>();
+pub const OPENING_LENGTH: usize = SEATS_LENGTH + 1;
+const SEATS_LENGTH: usize = COMMITTEE_SIZE * 2 * size_of::<Digest>();
+
+/// The format of a sharing. An opening of version 1 has no version byte.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Version {
+    One = 1,
+    Two = 2,
+}
 
 /// What the hash of one seat's share depends on, besides the payment.
 #[derive(Clone, Debug)]
@@ -18,25 +28,62 @@ pub(crate) struct SeatOpening {
 }
 
 /// With the payment, it determines every share of the record, the flow and the witness. It reveals
-/// nothing about the authenticators and the repair keys.
+/// nothing about the authenticators.
 #[derive(Clone, Debug)]
-pub struct Opening(pub(crate) [SeatOpening; COMMITTEE_SIZE]);
+pub struct Opening {
+    pub(crate) seats: [SeatOpening; COMMITTEE_SIZE],
+    version: Version,
+}
+
+/// Returns the opening that [`commit`] gives for the other arguments, or that of version 1 if it opens
+/// `commitment`.
+pub fn find_opening(
+    policy: &CompiledPolicy,
+    payment: &Payment,
+    seed: &Secret,
+    group_key: &Secret,
+    commitment: &Digest,
+) -> Result<Opening, CommitError> {
+    let committed = commit(policy, payment, seed, group_key)?;
+    if committed.commitment == *commitment {
+        return Ok(committed.create_opening());
+    }
+    let layout = policy.get_layout(committed.terms.size_class);
+    let randomness =
+        DealerRandomness::new(&committed.policy_digest, payment, &committed.terms, seed);
+    let seats = version_1::create_seat_openings(layout, &committed.words, &randomness);
+    let opening = Opening { seats, version: Version::One };
+    let is_version_1 = opening.compute_commitment(policy, payment)?.1 == *commitment;
+    Ok(if is_version_1 { opening } else { committed.create_opening() })
+}
 
 impl Opening {
-    /// Returns each seat's witness key, followed by the digest of its hidden share.
-    pub fn to_bytes(&self) -> [u8; OPENING_LENGTH] {
-        let seats =
-            self.0.each_ref().map(|seat| [*seat.witness_key.expose(), seat.hidden_digest.0]);
-        seats.as_flattened().as_flattened().try_into().expect("64 bytes for each seat")
+    pub(crate) fn new(seats: [SeatOpening; COMMITTEE_SIZE]) -> Self {
+        Self { seats, version: Version::Two }
     }
 
-    /// Reads [`Self::to_bytes`]. Returns `None` if `bytes` has another length.
+    /// Returns each seat's witness key and the digest of its hidden share, then the version.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let fields =
+            self.seats.iter().flat_map(|seat| [*seat.witness_key.expose(), seat.hidden_digest.0]);
+        let version = (self.version != Version::One).then_some(self.version as u8);
+        fields.flatten().chain(version).collect()
+    }
+
+    /// Reads [`Self::to_bytes`]. Returns `None` if `bytes` has another length or version.
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        let fields = <&[u8; OPENING_LENGTH]>::try_from(bytes).ok()?.as_chunks().0;
-        Some(Self(std::array::from_fn(|index| SeatOpening {
+        let (fields, suffix) = bytes.split_at_checked(SEATS_LENGTH)?;
+        let version = match *suffix {
+            [] => Version::One,
+            [version] if version == Version::Two as u8 => Version::Two,
+            _ => return None,
+        };
+        let fields = fields.as_chunks().0;
+        let seats = std::array::from_fn(|index| SeatOpening {
             witness_key: Secret::from(fields[2 * index]),
             hidden_digest: Digest(fields[2 * index + 1]),
-        })))
+        });
+        Some(Self { seats, version })
     }
 
     /// Returns the terms and the commitment that `payment` has with this opening. All 7 shares of
@@ -47,9 +94,15 @@ impl Opening {
         payment: &Payment,
     ) -> Result<(PublicTerms, Digest), CommitError> {
         let (terms, mut words) = encode_payment(policy, payment)?;
-        let witness_keys = self.0.each_ref().map(|seat| seat.witness_key.clone());
-        let shares = share_witness(policy.get_layout(terms.size_class), &witness_keys, &mut words);
-        let share_hashes = std::array::from_fn(|index| hash_share(&self.0[index], &shares[index]));
+        let witness_keys = self.seats.each_ref().map(|seat| seat.witness_key.clone());
+        let layout = policy.get_layout(terms.size_class);
+        let section = match self.version {
+            Version::One => version_1::get_witness_section(layout),
+            Version::Two => layout.get_witness_section(),
+        };
+        let shares = share_witness(layout, section, &witness_keys, &mut words);
+        let share_hashes =
+            std::array::from_fn(|index| hash_share(&self.seats[index], &shares[index]));
         let share_root = ShareTree::new(share_hashes).root();
         let policy_digest = policy.policy().digest();
         Ok((terms, compute_commitment(&policy_digest, payment.member, &terms, &share_root)))

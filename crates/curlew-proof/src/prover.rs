@@ -6,7 +6,7 @@ use curlew_crypto::vector::{add_scaled, dot, multiply};
 use curlew_crypto::{Element, Extension};
 use curlew_rules::{BUCKET_COUNT, MAX_SCREENING_KEY_COUNT};
 
-use crate::circuit::{Circuit, KeyValues, get_row_count};
+use crate::circuit::{Circuit, KeyValues};
 use crate::layout::{BIT_COUNT, CLAIMED_DIGIT_COUNT, DIGIT_BITS, RADIX, ROUND_COUNT, get_digit};
 use crate::point::{Basis, RUN_LENGTH, expand_digit, expand_run, fold_runs};
 use crate::query::{Messages, ProofChallenges};
@@ -129,7 +129,7 @@ struct Sumcheck {
 impl Sumcheck {
     fn new(circuit: &Circuit, words: &[Element], lookup_scale: Extension) -> Self {
         let layout = circuit.layout;
-        let row_count = get_row_count(layout.key_count);
+        let row_count = layout.row_count;
         let [mut left, mut right] = [Element::ZERO, Element::ONE].map(|offset| {
             let mut factors = Vec::with_capacity(row_count);
             let bits = words[layout.bits.clone()].iter();

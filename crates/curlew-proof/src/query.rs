@@ -8,7 +8,7 @@ use curlew_crypto::vector::{dot, dot_short, run_with_bmi2};
 use curlew_crypto::{Digest, Element, Extension};
 use curlew_rules::MAX_SCREENING_KEY_COUNT;
 
-use crate::circuit::{Circuit, KeyValues, ONES, get_row_count};
+use crate::circuit::{Circuit, KeyValues, ONES};
 use crate::layout::{
     BIT_COUNT, CLAIMED_DIGIT_COUNT, DIGIT_COUNT, RADIX, ROUND_COUNT, get_claim_count,
     get_message_count,
@@ -173,7 +173,7 @@ impl<'a> AnswerWeights<'a> {
             lookup_scales,
             left_weights,
             right_weights,
-            rows: vec![Extension::ZERO; 3 * (get_row_count(key_count) - BIT_COUNT)],
+            rows: vec![Extension::ZERO; 3 * (circuit.layout.row_count - BIT_COUNT)],
             digit_weights,
             table_weights,
             claim_weights,
@@ -190,7 +190,7 @@ impl<'a> AnswerWeights<'a> {
     /// Applies the weights to `words`, in which the messages have replaced their masks.
     pub fn evaluate(&mut self, words: &[Element]) -> Extension {
         let (circuit, layout) = (self.circuit, self.circuit.layout);
-        let mut columns = self.rows.chunks_exact_mut(get_row_count(layout.key_count) - BIT_COUNT);
+        let mut columns = self.rows.chunks_exact_mut(layout.row_count - BIT_COUNT);
         let [left, right, output] = [(); 3].map(|()| columns.next().expect("3 columns"));
         circuit.write_rows(words, &self.lookup_scales, [left, right, output]);
         let bits = &words[layout.bits.clone()];

@@ -1,4 +1,4 @@
-//! The part of a share that outlives the verdict: the record, the flow and their trailers.
+//! The part of a share that outlives the verdict: the record, the flow and their authenticators.
 
 use std::fmt;
 
@@ -6,10 +6,17 @@ use curlew_crypto::{Element, Extension, Seat, Secret, expand_key, packing};
 use curlew_rules::SizeClass;
 use zeroize::Zeroizing;
 
+use crate::authenticator::TaggedVector;
 use crate::codec::{DecodeError, read_array, read_slice, read_words};
-use crate::hidden::{SeatRandomness, TRAILER_WORD_COUNT, get_trailer_range};
+use crate::hidden::{AUTHENTICATOR_WORD_COUNT, SeatRandomness};
 use crate::layout::{Layout, RetainedLayout, is_seeded};
-use crate::repair_tag::{ShortHash, TaggedVector};
+
+/// The bit of an encoding's first byte that version 1 lacks.
+const VERSION_2_FLAG: u8 = 1 << 3;
+/// Version 1 has two hashes after its header, and a repair key and tag after each authenticator.
+/// A reader skips them.
+const VERSION_1_HASH_BYTES: usize = 32;
+const VERSION_1_REPAIR_WORD_COUNT: usize = 4;
 
 /// One seat's share of a record and a flow, as dealt.
 #[derive(Clone)]
@@ -17,7 +24,6 @@ pub struct RetainedShare {
     seat: Seat,
     size_class: SizeClass,
     member_count: usize,
-    repair_key_hashes: [ShortHash; 2],
     content: ShareContent,
 }
 
@@ -31,10 +37,11 @@ pub enum ShareContent {
 }
 
 /// Expands the `key` of one of the seats 1 to 3 to its shares of a `record` of `record_word_count`
-/// words and of a `flow`. Each includes its trailer, and is skipped if it is empty.
+/// words and of a `flow`. Each includes its authenticator, and is skipped if it is empty.
 ///
 /// # Panics
-/// If `record` or `flow` is neither empty nor longer than a trailer, or `record` has another length.
+/// If `record` or `flow` is neither empty nor longer than an authenticator, or `record` has another
+/// length.
 pub fn expand_seeded_share(
     key: &Secret,
     record_word_count: usize,
@@ -42,16 +49,16 @@ pub fn expand_seeded_share(
     flow: &mut [Element],
 ) {
     let randomness = SeatRandomness::new(key);
-    let flow_start = record_word_count - TRAILER_WORD_COUNT;
-    let word_count = flow_start + flow.len().saturating_sub(TRAILER_WORD_COUNT);
+    let flow_start = record_word_count - AUTHENTICATOR_WORD_COUNT;
+    let word_count = flow_start + flow.len().saturating_sub(AUTHENTICATOR_WORD_COUNT);
     let mut words = Zeroizing::new(vec![Element::ZERO; word_count]);
     expand_key(&randomness.get_witness_key(), &mut words);
     let vectors = [(record, &words[..flow_start]), (flow, &words[flow_start..])];
     for (vector, (output, words)) in TaggedVector::ALL.into_iter().zip(vectors) {
         if !output.is_empty() {
-            let (output, trailer) = output.split_at_mut(words.len());
+            let (output, authenticator) = output.split_at_mut(words.len());
             output.copy_from_slice(words);
-            trailer.copy_from_slice(&randomness.hidden_words()[get_trailer_range(vector)]);
+            authenticator.copy_from_slice(randomness.get_authenticator(vector));
         }
     }
 }
@@ -64,18 +71,18 @@ impl RetainedShare {
         layout: &Layout,
         key: &Secret,
         words: &[Element],
-        repair_key_hashes: [ShortHash; 2],
     ) -> Self {
         let content = if is_seeded(seat) {
             ShareContent::Key(key.clone())
         } else {
             let parts = TaggedVector::ALL.map(|vector| {
-                [&words[layout.retained.get_vector(vector)], &words[layout.get_trailer(vector)]]
+                let authenticator = &layout.get_authenticators(words)[vector as usize..][..1];
+                [&words[layout.retained.get_vector(vector)], Extension::as_words(authenticator)]
             });
             ShareContent::Words(parts.as_flattened().concat())
         };
         let member_count = layout.retained.flow.len() / 2;
-        Self { seat, size_class, member_count, repair_key_hashes, content }
+        Self { seat, size_class, member_count, content }
     }
 
     /// The seat, which is the evaluation point of the words.
@@ -88,17 +95,12 @@ impl RetainedShare {
         self.size_class
     }
 
-    /// The hash that the dealer published for the repair key of `vector`.
-    pub fn get_repair_key_hash(&self, vector: TaggedVector) -> ShortHash {
-        self.repair_key_hashes[vector as usize]
-    }
-
-    /// The words, or their key. They are the record and then the flow, each followed by its trailer.
+    /// The words, or their key. The record and then the flow are each followed by an authenticator.
     pub fn content(&self) -> &ShareContent {
         &self.content
     }
 
-    /// Returns the number of words of the record and of the flow, with their trailers.
+    /// Returns the number of words of the record and of the flow, with their authenticators.
     pub fn get_word_counts(&self) -> [usize; 2] {
         get_word_counts(self.size_class, self.member_count)
     }
@@ -121,8 +123,10 @@ impl RetainedShare {
     /// Appends the encoding, which is self-delimiting.
     pub fn write(&self, output: &mut Vec<u8>) {
         let last_member = u8::try_from(self.member_count - 1).expect("at most 256 members");
-        output.extend([(self.size_class as u8) << 4 | u8::from(self.seat), last_member]);
-        output.extend_from_slice(self.repair_key_hashes.as_flattened());
+        output.extend([
+            (self.size_class as u8) << 4 | VERSION_2_FLAG | u8::from(self.seat),
+            last_member,
+        ]);
         match &self.content {
             ShareContent::Key(key) => output.extend_from_slice(key.expose()),
             ShareContent::Words(words) => packing::pack(words, output),
@@ -133,45 +137,70 @@ impl RetainedShare {
     /// words, and `None` if it has a key.
     pub fn skip<'a>(input: &mut &'a [u8]) -> Result<Option<&'a [u8]>, DecodeError> {
         let start = *input;
-        let (seat, size_class, member_count) = read_header(input)?;
-        let word_count = get_word_counts(size_class, member_count).iter().sum();
-        let content_length = if is_seeded(seat) {
+        let header = Header::read(input)?;
+        let content_length = if is_seeded(header.seat) {
             size_of::<Secret>()
         } else {
-            packing::get_packed_length(word_count)
+            packing::get_packed_length(header.count_encoded_words())
         };
-        read_slice(input, size_of::<[ShortHash; 2]>() + content_length)?;
-        Ok((!is_seeded(seat)).then(|| &start[..start.len() - input.len()]))
+        read_slice(input, content_length)?;
+        Ok((!is_seeded(header.seat)).then(|| &start[..start.len() - input.len()]))
     }
 
     /// Reads [`Self::write`] from the start of `input` and advances `input` past it.
     pub fn read(input: &mut &[u8]) -> Result<Self, DecodeError> {
-        let (seat, size_class, member_count) = read_header(input)?;
-        let repair_key_hashes = [read_array(input)?, read_array(input)?];
+        let header @ Header { seat, size_class, member_count, skipped_word_count } =
+            Header::read(input)?;
         let content = if is_seeded(seat) {
             ShareContent::Key(Secret::from(read_array(input)?))
         } else {
-            let word_count = get_word_counts(size_class, member_count).iter().sum();
-            let mut words = vec![Element::ZERO; word_count];
+            let [record_count, flow_count] = get_word_counts(size_class, member_count);
+            let mut words = vec![Element::ZERO; header.count_encoded_words()];
             read_words(input, &mut words)?;
+            words.drain(record_count..record_count + skipped_word_count);
+            words.truncate(record_count + flow_count);
             ShareContent::Words(words)
         };
-        Ok(Self { seat, size_class, member_count, repair_key_hashes, content })
+        Ok(Self { seat, size_class, member_count, content })
     }
 }
 
-/// Returns the seat, the size class and the number of members.
-fn read_header(input: &mut &[u8]) -> Result<(Seat, SizeClass, usize), DecodeError> {
-    let [header, last_member] = read_array(input)?;
-    match (Seat::try_from(header & 0xf), SizeClass::ALL.get(usize::from(header >> 4))) {
-        (Ok(seat), Some(&size_class)) => Ok((seat, size_class, usize::from(last_member) + 1)),
-        _ => Err(DecodeError::InvalidHeader(header)),
+/// What precedes the content in an encoding.
+#[derive(Clone, Copy)]
+struct Header {
+    seat: Seat,
+    size_class: SizeClass,
+    member_count: usize,
+    /// The number of unused words after each authenticator.
+    skipped_word_count: usize,
+}
+
+impl Header {
+    fn read(input: &mut &[u8]) -> Result<Self, DecodeError> {
+        let [header, last_member] = read_array(input)?;
+        let (Ok(seat), Some(&size_class)) =
+            (Seat::try_from(header % VERSION_2_FLAG), SizeClass::ALL.get(usize::from(header >> 4)))
+        else {
+            return Err(DecodeError::InvalidHeader(header));
+        };
+        let mut skipped_word_count = 0;
+        if header & VERSION_2_FLAG == 0 {
+            read_slice(input, VERSION_1_HASH_BYTES)?;
+            skipped_word_count = VERSION_1_REPAIR_WORD_COUNT;
+        }
+        let member_count = usize::from(last_member) + 1;
+        Ok(Self { seat, size_class, member_count, skipped_word_count })
+    }
+
+    fn count_encoded_words(self) -> usize {
+        let [record_count, flow_count] = get_word_counts(self.size_class, self.member_count);
+        record_count + flow_count + 2 * self.skipped_word_count
     }
 }
 
 fn get_word_counts(size_class: SizeClass, member_count: usize) -> [usize; 2] {
     let layout = RetainedLayout::new(size_class.key_count(), member_count);
-    [layout.record, layout.flow].map(|range| range.len() + TRAILER_WORD_COUNT)
+    [layout.record, layout.flow].map(|range| range.len() + AUTHENTICATOR_WORD_COUNT)
 }
 
 impl fmt::Debug for RetainedShare {
@@ -192,16 +221,18 @@ pub struct ShareWords {
 impl ShareWords {
     /// The amount, the counterparty, then the bucket and fingerprint of each screening key.
     pub fn record(&self) -> &[Element] {
-        &self.words[..self.flow_start - TRAILER_WORD_COUNT]
+        &self.words[..self.flow_start - AUTHENTICATOR_WORD_COUNT]
     }
 
     /// One entry per member. The counterparty's has the low 24 bits of the amount as its real
     /// word and the high 24 bits as its imaginary word; the others are zero.
     pub fn flow(&self) -> &[Extension] {
-        Extension::from_words(&self.words[self.flow_start..self.words.len() - TRAILER_WORD_COUNT])
+        Extension::from_words(
+            &self.words[self.flow_start..self.words.len() - AUTHENTICATOR_WORD_COUNT],
+        )
     }
 
-    /// The elements of `vector`, followed by its authenticator, its repair key and its repair tag.
+    /// The elements of `vector`, followed by its authenticator.
     pub fn get_vector(&self, vector: TaggedVector) -> &[Extension] {
         let vectors: [_; 2] = self.words.split_at(self.flow_start).into();
         Extension::from_words(vectors[vector as usize])

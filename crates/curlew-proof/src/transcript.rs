@@ -5,10 +5,10 @@ use arrayvec::ArrayVec;
 use curlew_crypto::{BlockHasher, COMMITTEE_SIZE, Digest, Extension, HashDomain, THRESHOLD};
 use curlew_rules::MAX_SCREENING_KEY_COUNT;
 
+use crate::answer::ShortHash;
 use crate::challenge::RowChallenges;
 use crate::layout::{CLAIMED_DIGIT_COUNT, ROUND_COUNT};
 use crate::query::{ProofChallenges, Query};
-use crate::repair_tag::ShortHash;
 
 const MAX_QUERY_BYTES: usize =
     Query::get_element_count(MAX_SCREENING_KEY_COUNT) * size_of::<Extension>();
@@ -94,12 +94,7 @@ impl LeafHasher {
     }
 
     /// Returns the proof leaf.
-    pub fn finish(
-        self,
-        check_cubic: &[Extension; THRESHOLD],
-        repair_key_hashes: &[ShortHash; 2],
-    ) -> Digest {
-        let hasher = self.0.absorb(check_cubic.map(Extension::to_bytes).as_flattened());
-        hasher.absorb_parts([repair_key_hashes.as_flattened()]).digest()
+    pub fn finish(self, check_cubic: &[Extension; THRESHOLD]) -> Digest {
+        self.0.absorb(check_cubic.map(Extension::to_bytes).as_flattened()).digest()
     }
 }

@@ -1,19 +1,18 @@
 //! A holder's verification of its share.
 
 use curlew_crypto::sharing::get_secret_weight;
-use curlew_crypto::{Digest, Element, Extension, Seat, Secret, expand_key};
+use curlew_crypto::{Digest, Element, Extension, Seat, Secret};
 use curlew_rules::{Currency, MemberId, PublicTerms, SizeClass};
 
-use crate::answer::{Answer, AnswerCheck};
+use crate::answer::{Answer, AnswerCheck, ShortHash};
 use crate::challenge::RowChallenges;
 use crate::circuit::Circuit;
 use crate::codec::{DecodeError, read_array, read_extension_list, read_extensions, read_words};
-use crate::hidden::{HIDDEN_SECTION, SeatRandomness, hash_hidden_share};
+use crate::hidden::{SeatRandomness, hash_hidden_share};
 use crate::layout::{Layout, RADIX, get_message_count, is_seeded};
 use crate::opening::SeatOpening;
 use crate::point::Basis;
 use crate::query::{AnswerWeights, Messages, Query, QueryElements, compute_consistency_value};
-use crate::repair_tag::ShortHash;
 use crate::share_tree::{compute_commitment, hash_share, read_root};
 use crate::transcript::{LeafHasher, Transcript};
 use crate::{HolderChallenge, Holding, RetainedShare, share_length};
@@ -110,7 +109,6 @@ pub fn verify_share(
         answer_messages(input, challenge, circuit, transcript, seat, &mut words)?
     };
     let answer = Answer { value, salt };
-    let repair_key_hashes = [read_array(input)?, read_array(input)?];
     let mut answer_check = AnswerCheck::read_for_seat(seat, input)?;
     answer_check.hashes[seat.index()] = answer.hash(consistency_value);
     let leaf_hasher = LeafHasher::new(&commitment, position, &query, &answer_check.hashes);
@@ -119,9 +117,8 @@ pub fn verify_share(
         return Err(ShareError::Inconsistent);
     }
 
-    let proof_leaf = leaf_hasher.finish(&answer_check.cubic, &repair_key_hashes);
-    let retained =
-        RetainedShare::new(seat, terms.size_class, layout, &key, &words, repair_key_hashes);
+    let proof_leaf = leaf_hasher.finish(&answer_check.cubic);
+    let retained = RetainedShare::new(seat, terms.size_class, layout, &key, &words);
     Ok(VerifiedShare {
         commitment,
         proof_leaf,
@@ -201,16 +198,18 @@ pub(crate) fn read_share(
 ) -> Result<(Digest, ShortHash), DecodeError> {
     let randomness = SeatRandomness::new(key);
     let witness_key = randomness.get_witness_key();
-    let (witness, hidden) = words.split_at_mut(layout.hidden.start);
-    let (explicit, expanded) =
-        witness.split_at_mut(layout.get_witness_section().get_explicit_word_count(seat));
-    let explicit_bytes = read_words(input, explicit)?;
-    if !expanded.is_empty() {
-        expand_key(&witness_key, expanded);
-    }
-    hidden.copy_from_slice(randomness.hidden_words());
-    let hidden_bytes =
-        read_words(input, &mut hidden[..HIDDEN_SECTION.get_explicit_word_count(seat)])?;
+    let (explicit_bytes, hidden_bytes) = if is_seeded(seat) {
+        randomness.expand_share(layout, words);
+        Default::default()
+    } else {
+        let (witness, hidden) = words.split_at_mut(layout.hidden.start);
+        let (explicit, expanded) =
+            hidden.split_at_mut(layout.get_hidden_section().get_explicit_word_count(seat));
+        if !expanded.is_empty() {
+            randomness.expand_hidden_words(expanded);
+        }
+        (read_words(input, witness)?, read_words(input, explicit)?)
+    };
     let hidden_digest = hash_hidden_share(key, hidden_bytes);
     let share_hash = hash_share(&SeatOpening { witness_key, hidden_digest }, explicit_bytes);
     Ok((share_hash, randomness.get_answer_salt()))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use common::{CURRENCY, create_group_key, encode_share};
 use curlew_crypto::{Digest, Seat, Secret};
-use curlew_proof::{BlockChallenge, CompiledPolicy, commit};
+use curlew_proof::{BlockChallenge, CompiledPolicy, Opening, commit, find_opening};
 use curlew_rules::{
     LimitRow, MemberId, Payment, Policy, ScreeningKey, SettlementDate, SizeClass, TransactionKind,
 };
@@ -34,15 +34,29 @@ fn commitment_leaf_and_shares_are_stable() {
     };
     let committed = commit(&policy, &payment, &Secret::from([1; 32]), &create_group_key()).unwrap();
     let commitment = committed.commitment();
+    let mut commitment_of_version_1 = Digest([0; 32]);
+    let text = "f34f09f378b52e95c5c4076f59c5d40f2de2486406f80290ffa029d116c6f7d4";
+    for (index, byte) in commitment_of_version_1.0.iter_mut().enumerate() {
+        *byte = u8::from_str_radix(&text[2 * index..][..2], 16).unwrap();
+    }
+    let find = |commitment| {
+        find_opening(&policy, &payment, &Secret::from([1; 32]), &create_group_key(), &commitment)
+            .unwrap()
+    };
+    for (expected, length) in [(commitment_of_version_1, 448), (commitment, 449)] {
+        let bytes = find(expected).to_bytes();
+        let opened = Opening::from_bytes(&bytes).unwrap().compute_commitment(&policy, &payment);
+        assert_eq!((bytes.len(), opened), (length, Ok((committed.terms(), expected))));
+    }
     let dealing = committed.prove(&BlockChallenge::new(policy, &Digest([2; 32])), 3);
     let shares =
         Digest::compute("test/shares", Seat::ALL.map(|seat| encode_share(&dealing, seat)).concat());
     assert_eq!(
         [commitment, dealing.proof_leaf(), shares].map(|digest| digest.to_string()),
         [
-            "f34f09f378b52e95c5c4076f59c5d40f2de2486406f80290ffa029d116c6f7d4",
-            "4fa79a5ccfb02a45b35d8d446043e75911e44edc036b6cd125b41690bbd36fb7",
-            "2667f72c40f6b08b76973118184101c80da3ed553ac91d255a5962f402ba5d54"
+            "c55aa0209a928a47e3498869c5e917e3df621eaa1fcd61fa668c44adc7811b3f",
+            "0c9540e74a2b36255270087f416f9d0d5e2a579e6269748db18371921b1d52e1",
+            "8cc001173a702625073d6773fe1ac409c74b160c1e9f9ddef45784353a7c154a"
         ]
     );
 }

@@ -1,4 +1,4 @@
-//! Holdings and retained shares: their encodings, their words and their trailers.
+//! Holdings and retained shares: their encodings, their words and their authenticators.
 
 mod common;
 
@@ -6,9 +6,8 @@ use std::sync::LazyLock;
 
 use common::{Network, POSITION, decide_in_every_quorum, encode_share, list_subsets};
 use curlew_crypto::sharing::compute_lagrange_weights;
-use curlew_crypto::{Element, Extension, Seat};
-use curlew_proof::authenticator::create_authenticator;
-use curlew_proof::repair_tag::{TaggedVector, compute_repair_tag, hash_key};
+use curlew_crypto::{Element, Extension, Seat, packing};
+use curlew_proof::authenticator::{TaggedVector, create_authenticator};
 use curlew_proof::{
     DecodeError, Evaluation, Holding, RetainedShare, ShareContent, ShareWords, Statement,
     share_length, verify_share,
@@ -84,25 +83,23 @@ fn any_four_retained_shares_determine_the_record_the_flow_and_their_tags() {
             let secrets: Vec<_> = (0..shares[0].get_vector(vector).len())
                 .map(|index| interpolate(&shares, seats, |share| share.get_vector(vector)[index]))
                 .collect();
-            let (elements, &[authenticator, key, tag]) = secrets.split_last_chunk().unwrap();
+            let (&authenticator, elements) = secrets.split_last().unwrap();
             let words = Extension::as_words(elements);
             assert_eq!(create_authenticator(words, authenticator.real), authenticator);
-            let hash = retained[seats[0].index()].get_repair_key_hash(vector);
-            assert_eq!(hash_key(POSITION, vector, key), hash);
-            assert_eq!(compute_repair_tag(elements, authenticator, key), tag);
         }
     }
 }
 
 #[test]
-fn error_in_any_word_changes_the_tag_by_an_amount_that_depends_on_the_key() {
-    let keys = [3, 4].map(|word| Extension::new(Element::new(1 << 40), Element::new(word)));
-    for index in 0..28 {
-        let mut error = [Element::ZERO; 28];
-        error[index] = Element::ONE;
-        let (&authenticator, elements) = Extension::from_words(&error).split_last().unwrap();
-        let [first, second] = keys.map(|key| compute_repair_tag(elements, authenticator, key));
-        assert_ne!(first, second);
+fn share_of_version_1_is_read_without_its_repair_keys_and_tags() {
+    // Seat 4 with 2 keys and 1 member: two hashes, then 6 and 2 words, each with 6 more.
+    let mut bytes = [&[4, 0][..], &[0xaa; 32]].concat();
+    packing::pack(&Vec::from_iter((0..20).map(Element::new)), &mut bytes);
+    assert_eq!(RetainedShare::skip(&mut &bytes[..]), Ok(Some(&bytes[..])));
+    let words = RetainedShare::read(&mut &bytes[..]).unwrap().expand_words();
+    for (vector, expected) in TaggedVector::ALL.into_iter().zip([0..8, 12..16]) {
+        let actual = Extension::as_words(words.get_vector(vector));
+        assert_eq!(actual, Vec::from_iter(expected.map(Element::new)));
     }
 }
 
@@ -148,6 +145,8 @@ proptest! {
     ) {
         let mut bytes = FIXTURE.2[seat_index].1.clone();
         bytes.iter_mut().skip(start).zip(patch).for_each(|(byte, value)| *byte = value);
+        // Nothing writes version 1, which lacks this bit.
+        bytes[0] |= 1 << 3;
         let mut input = &bytes[..];
         if let Ok(holding) = Holding::read(&mut input) {
             let mut encoded = Vec::new();

@@ -7,9 +7,10 @@ use curlew_custody::vault::{Row, read_settled_rows};
 use curlew_history::{Event as HistoryEvent, PROMISED_HOLDER_COUNT, PROMISED_THRESHOLD};
 use curlew_protocol::custody::checkpoint::Completion;
 use curlew_protocol::custody::day::DayEvent;
-use curlew_protocol::custody::reshare::{Commit, ReshareEvent};
+use curlew_protocol::custody::reshare::{Commit, ReshareEvent, Urgency};
 use curlew_protocol::custody::{CustodyEvent, JobId, TOTALS_START};
 use curlew_protocol::{AuditorId, Draw, NodeId};
+use curlew_rules::Outcome;
 
 use crate::{Invariant, Simulation, reconstruct};
 
@@ -28,7 +29,8 @@ pub(crate) struct Generations {
     moved: BTreeMap<u64, Generation>,
     /// The honest shares of the first generation of each row, as its record and then its flow.
     first_shares: BTreeMap<u64, BTreeMap<Seat, Vec<Extension>>>,
-    spent_keys: BTreeSet<u64>,
+    /// By generation, the highest urgency of its plans.
+    urgencies: BTreeMap<u64, Urgency>,
     /// The rows that have moved from fewer than 4 honest holders. A liar could strand them until then.
     pub rescued: BTreeSet<u64>,
     /// The flows below this position are erased.
@@ -98,9 +100,8 @@ impl Simulation {
                 }
                 CustodyEvent::Reshare(_, ReshareEvent::Planned(plan)) => {
                     self.generations.omitted.extend(&plan.ambiguous);
-                }
-                CustodyEvent::Reshare(_, ReshareEvent::KeysSpent { positions, .. }) => {
-                    self.generations.spent_keys.extend(positions.iter());
+                    let urgency = self.generations.urgencies.entry(height).or_default();
+                    *urgency = plan.urgency.max(*urgency);
                 }
                 CustodyEvent::Reshare(_, ReshareEvent::Committed(commit)) => {
                     self.check_commit(commit)
@@ -177,7 +178,7 @@ impl Simulation {
                 self.generations.rescued.insert(position);
             }
             if unverified.contains(&position) {
-                self.check_unverified_row(position, &previous);
+                self.check_unverified_row(position, &previous, commit.generation);
             }
             let seats = draw.get_committee(position).seats().map(|(_, auditor)| auditor);
             let generation = Generation {
@@ -247,8 +248,8 @@ impl Simulation {
     }
 
     /// A row moves without a check only from 4 holders, or from the 5 that are present after an
-    /// eviction or an omission, and only if it has no unspent keys.
-    fn check_unverified_row(&mut self, position: u64, previous: &Generation) {
+    /// eviction or an omission, and only if its tags are not proved or the plan at `height` forces it.
+    fn check_unverified_row(&mut self, position: u64, previous: &Generation, height: u64) {
         let Generations { evicted, omitted, .. } = &self.generations;
         let is_left_out = |id: &AuditorId| evicted.contains(id) || omitted.contains(id);
         let has_eviction = previous.holders.iter().any(is_left_out);
@@ -267,10 +268,21 @@ impl Simulation {
                 && self.is_honest_in_jobs(id)
         });
         let holder_count = holder_count.count();
-        let has_keys = position < TOTALS_START && !self.generations.spent_keys.contains(&position);
-        if holder_count > PROMISED_THRESHOLD + usize::from(has_eviction) || has_keys {
+        let is_well_formed =
+            self.truth.batches.range(..=position).next_back().is_some_and(|(_, it)| {
+                let outcome = it.batch.find_index(position).map(|index| it.verdicts.get(index));
+                outcome.is_some_and(|outcome| outcome != Some(Outcome::IllFormed))
+            });
+        let urgency = self.generations.urgencies[&height];
+        let needs_tags = is_well_formed && !previous.is_unverified && urgency < Urgency::AssumeLoss;
+        // A checkpoint's repair does not wait for the absent holders of an ill-formed transaction.
+        let needs_holders =
+            is_well_formed || position >= TOTALS_START || urgency == Urgency::Normal;
+        if needs_holders && holder_count > PROMISED_THRESHOLD + usize::from(has_eviction)
+            || needs_tags
+        {
             let description = format!(
-                "position {position} is unverified with {holder_count} holders; unspent keys: {has_keys}"
+                "position {position} is unverified with {holder_count} holders; needs its tags: {needs_tags}"
             );
             self.report_violation(Invariant::JustifiedBlame, description);
         }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Element, Extension, Secret, expand_key, packing};
-use curlew_custody::vault::{Columns, Row, RowInfo, VECTOR_TRAILER_LENGTH, Vault};
+use curlew_custody::vault::{Columns, Row, RowInfo, Vault};
 use curlew_proof::{Holding, RetainedShare};
 use curlew_protocol::auditor::{ShareSetHeader, StoredShares};
 use curlew_protocol::codec::Stored;
@@ -67,13 +67,12 @@ pub fn generate_archive_record(
         };
         let committee = generate_committee(rng);
         let seat = u8::from(committee.find_seat(OWNER).expect("the owner has a seat"));
-        shares.extend([(size_class as u8) << 4 | seat, member_count - 1]);
-        shares.extend(rng.random::<[u8; 32]>());
+        shares.extend([(size_class as u8) << 4 | 1 << 3 | seat, member_count - 1]);
         if seat <= 3 {
             shares.extend(rng.random::<[u8; 32]>());
         } else {
             let length = 1 + size_class.key_count() + usize::from(member_count);
-            let vector = generate_vector(rng, length + 2 * VECTOR_TRAILER_LENGTH);
+            let vector = generate_vector(rng, length + 2);
             packing::pack(Extension::as_words(&vector), &mut shares);
         }
         transactions.push((terms, committee));

@@ -18,7 +18,7 @@ use futures::future::join;
 
 use super::claims::{Claim, has_claims_for_all_rows};
 use super::dealing::{Words, create_zeros, read_sums, read_words};
-use super::layout::{Layout, REPAIR_LENGTH};
+use super::layout::Layout;
 use super::member_vectors::tag_member_vectors;
 use super::quorums::Quorums;
 use super::rules::Totals;
@@ -27,7 +27,7 @@ use super::{FIRST_MPC_ROUND, FIRST_PARALLEL_ROUND, RUN_ROUND, SUM_ROUND};
 use crate::exchange::JobExchange;
 use crate::job::Job;
 use crate::pacing::Pacer;
-use crate::vault::{Row, RowInfo, TagState};
+use crate::vault::{Row, RowInfo};
 
 pub(super) struct Member<'a> {
     pub(super) job: &'a Job,
@@ -205,13 +205,11 @@ impl Member<'_> {
                     generation: self.generation,
                     committee: self.committee,
                     holders: Seat::ALL.into_iter().collect(),
-                    repair_key_hashes: Default::default(),
-                    tag_state: TagState::Spent,
                     is_reshared: false,
                     is_unverified,
                 };
-                let flow = [shares, &[Extension::ZERO; REPAIR_LENGTH]].concat();
-                Row { info, record: Vec::new(), flow }
+
+                Row { info, record: Vec::new(), flow: shares.to_vec() }
             };
         (self.start.first_total..).zip(kept).map(create_row).collect()
     }

@@ -16,7 +16,7 @@ use curlew_protocol::custody::checkpoint::{
 use curlew_protocol::custody::day::Group;
 use curlew_rules::{StatementPart, TransactionKind};
 
-use crate::vault::{Row, VECTOR_TRAILER_LENGTH};
+use crate::vault::Row;
 
 /// The slot with the number of folded rows as its real word, and that of statement parts as its
 /// imaginary word. A constant is its own share at every seat.
@@ -25,9 +25,6 @@ pub(super) const ROW_COUNT_SLOT: usize = 0;
 const PART_COUNT: usize = StatementPart::ALL.len();
 /// A part of a statement is its limbs and their authenticator.
 const PART_LENGTH: usize = 2;
-
-/// The repair key and tag at the end of a flow, which no checkpoint adds up.
-pub(super) const REPAIR_LENGTH: usize = VECTOR_TRAILER_LENGTH - 1;
 
 /// What one part of a statement adds to [`ROW_COUNT_SLOT`].
 const ONE_PART: Extension = Extension::new(Element::ZERO, Element::ONE);
@@ -159,12 +156,12 @@ impl<'a> Layout<'a> {
         let member_slot = is_member_vector.then(|| Some(self.find_member_slot(group)?.1));
         let length = match member_slot {
             Some(Some(slot)) => self.get_range(slot).len() - 1,
-            Some(None) => row.flow.len().saturating_sub(REPAIR_LENGTH),
+            Some(None) => row.flow.len(),
             None if is_total && is_statement => PART_COUNT * PART_LENGTH,
             None => self.member_count + 1,
         };
         // A row without its flow is not counted, so the checkpoint fails and repairs it.
-        let flow = row.flow.get(..length).filter(|_| row.flow.len() == length + REPAIR_LENGTH)?;
+        let flow = Some(&row.flow[..]).filter(|flow| flow.len() == length)?;
         add(self.get_offset(ROW_COUNT_SLOT), &[Extension::ONE]);
         let slot = match info.terms.kind {
             TransactionKind::Payment => {

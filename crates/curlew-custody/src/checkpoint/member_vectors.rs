@@ -12,7 +12,6 @@ use curlew_protocol::message::Message;
 use curlew_rules::MemberId;
 
 use super::dealing::{Words, create_zeros};
-use super::layout::REPAIR_LENGTH;
 use super::rules::Totals;
 use crate::CustodianOutput;
 use crate::vault::{Columns, RowInfo, Vault};
@@ -75,9 +74,8 @@ impl TotalsServer {
             |info: &RowInfo| info.member == member && info.terms.currency == MEMBER_VECTOR_CURRENCY;
         vault.scan(TOTALS_START..u64::MAX, Columns::Flow, &mut is_own, &mut |row| {
             let RowInfo { position, generation, committee, terms, .. } = row.info;
-            let elements = &row.flow[..row.flow.len().saturating_sub(REPAIR_LENGTH)];
             let mut words = Vec::new();
-            packing::pack(Extension::as_words(elements), &mut words);
+            packing::pack(Extension::as_words(&row.flow), &mut words);
             let date = terms.settlement_date;
             shares.push(TotalsShare { date, position, generation, committee, words: words.into() });
         })?;

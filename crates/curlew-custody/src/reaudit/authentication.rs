@@ -9,16 +9,13 @@ use std::collections::BTreeMap;
 use curlew_crypto::Extension;
 use curlew_mpc::{Abort, AuthenticatedSum, Lanes, Session, verify_authenticators};
 use curlew_protocol::AuditorId;
-use curlew_rules::MAX_SCREENING_KEY_COUNT;
 
 use crate::exchange::JobExchange;
 use crate::job::Job;
-use crate::vault::Row;
+use crate::vault::{MAX_RECORD_WORD_COUNT, Row};
 
 /// What the check costs, in multiplications of the sanctions circuit.
 pub(super) const AUTHENTICATION_COST: usize = 12;
-
-const MAX_RECORD_WORD_COUNT: usize = 2 + 2 * MAX_SCREENING_KEY_COUNT;
 
 /// Returns by position whether each reshared one of `rows` matches its authenticator, and the silent
 /// peers. An auditor without such a row takes the same rounds, which keeps its deadlines in step.

@@ -142,8 +142,8 @@ impl<'a> Assignment<'a> {
         claim.is_some_and(|claim| claim.binary_search(&position).is_err())
     }
 
-    /// Whether a row's holders are down to 4 for good. Its one-time repair keys are not spent on a
-    /// holder that is only away, unless the plan is urgent.
+    /// Whether a row's holders are down to 4 for good. It waits for a fifth that is only away, unless
+    /// the plan is urgent, because the member can give a liar the keys of the tags.
     pub(super) fn has_only_four_holders(&self, info: &RowInfo) -> bool {
         let holders = info.get_live_seats(&self.selector.losses);
         let is_gone = |auditor| {
@@ -161,12 +161,9 @@ impl<'a> Assignment<'a> {
     }
 
     /// Returns a planned `row` with its holders, if this auditor is one of at least 4.
-    pub(super) fn assign_old_row(&self, mut row: Row) -> Option<(OldRow, Seats)> {
+    pub(super) fn assign_old_row(&self, row: Row) -> Option<(OldRow, Seats)> {
         let (holders, dealers) = self.find_dealers(&row.info)?;
         holders.iter().find(|&&(_, holder)| holder == self.auditor)?;
-        if row.flow.is_empty() {
-            row.info.repair_key_hashes[1] = Default::default();
-        }
         let new_committee = self.draw.get_committee(row.info.position);
         Some((OldRow { row, dealers, new_committee }, holders))
     }

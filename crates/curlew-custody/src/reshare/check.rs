@@ -2,8 +2,8 @@
 
 use arrayvec::ArrayVec;
 use curlew_crypto::{COMMITTEE_SIZE, Extension, Seat, THRESHOLD};
-use curlew_protocol::custody::PositionSet;
 use curlew_protocol::custody::reshare::{Stored, Urgency};
+use curlew_protocol::custody::{PositionSet, TOTALS_START};
 use curlew_protocol::{ACCEPTANCE_QUORUM, AuditorId, Committee};
 use curlew_rules::Outcome;
 
@@ -17,7 +17,7 @@ use super::values::{
 use crate::auditor_set::AuditorSet;
 use crate::cubic::{Fit, Points};
 use crate::job::Job;
-use crate::vault::{Row, RowInfo, TagState};
+use crate::vault::{Row, RowInfo};
 
 /// What an old holder sent for a row.
 pub(super) enum OldEntry {
@@ -47,14 +47,14 @@ struct Checker<'a> {
     evidence: Evidence,
 }
 
-/// How far the values show that a row is unchanged.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Assurance {
-    Checked,
-    /// Any 4 old values fit a cubic, and so do those of 3 honest holders and of 2 liars that had a
-    /// fourth evicted. Only the repair tags can tell.
-    NeedsTags,
-    Unverified,
+/// What remains to be shown after the check of the values. Any 4 old values fit a cubic, and so do
+/// those of 3 honest holders and of 2 liars that had a fourth evicted.
+#[derive(Clone, Copy, Default)]
+struct Assurance {
+    /// Whether the new holders check the row's tags.
+    needs_tags: bool,
+    /// Whether the row moves even if no such check passes. It is then marked as unverified.
+    is_forced: bool,
 }
 
 /// Returns the rows that pass, and the acknowledgement to post once they are durable.
@@ -92,8 +92,8 @@ pub(super) async fn check_rows(
             failed.push(position);
             continue;
         };
-        tagged.extend((assurance == Assurance::NeedsTags).then_some(position));
-        unverified.extend((assurance == Assurance::Unverified).then_some(position));
+        tagged.extend(assurance.needs_tags.then_some(position));
+        unverified.extend(assurance.is_forced.then_some(position));
         let (generation, holders) = (assignment.generation, Seat::ALL.into_iter().collect());
         let flow = elements.split_off(description.record_length.into());
         rows.push(Row {
@@ -152,29 +152,25 @@ impl Checker<'_> {
     }
 
     fn get_assurance(&self, row: &NewRow, old_holder_count: usize) -> Option<Assurance> {
-        let info = &row.description.info;
+        let (info, urgency) = (&row.description.info, self.assignment.plan.urgency);
+        // The tag of a total depends on its member's use of one key, which no proof covers. The next
+        // checkpoint tests it, and clears the mark.
+        let needs_tags = info.position < TOTALS_START;
         if old_holder_count == THRESHOLD {
-            let is_urgent = match self.assignment.plan.urgency {
-                Urgency::Normal => false,
-                Urgency::SpendKeys => info.tag_state == TagState::Unspent,
-                Urgency::AssumeLoss => true,
-            };
-            (is_urgent || self.assignment.has_only_four_holders(info)).then_some(())?;
+            let min_urgency = if needs_tags { Urgency::CheckTags } else { Urgency::AssumeLoss };
+            (urgency >= min_urgency || self.assignment.has_only_four_holders(info)).then_some(())?;
         } else if old_holder_count >= ACCEPTANCE_QUORUM
             || !self.assignment.has_ambiguous_eviction(info)
         {
-            return Some(Assurance::Checked);
+            return Some(Assurance::default());
         }
-        match info.tag_state {
-            TagState::Unspent => Some(Assurance::NeedsTags),
-            TagState::Spent => Some(Assurance::Unverified),
-            // The member of an ill-formed transaction has cheated, so it can be the liar.
-            TagState::Failed if info.outcome == Outcome::IllFormed => Some(Assurance::Unverified),
-            // The member or one of these holders lies. The row waits for another holder, but must
-            // not let a cheating member hold up every checkpoint.
-            TagState::Failed => (self.assignment.plan.urgency == Urgency::AssumeLoss)
-                .then_some(Assurance::Unverified),
-        }
+        // If a proved tag fails, a holder lies, and the row waits for another one.
+        let has_proved_tags =
+            needs_tags && info.outcome != Outcome::IllFormed && !info.is_unverified;
+        Some(Assurance {
+            needs_tags,
+            is_forced: !has_proved_tags || urgency == Urgency::AssumeLoss,
+        })
     }
 
     fn read_old_entries(&mut self, row: &NewRow, holders: &Seats) -> OldEntries {

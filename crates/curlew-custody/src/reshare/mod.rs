@@ -25,36 +25,28 @@ use self::dealing::Inputs;
 use self::values::Challenge;
 use crate::auditor_set::AuditorSet;
 use crate::job::{Job, JobEvent};
-use crate::vault::{Change, Columns, RowInfo, TagState};
+use crate::vault::{Change, Columns, RowInfo};
 
 const DEALING_ROUND: u32 = 0;
 const CHECK_ROUND: u32 = 1;
-const KEY_ROUND: u32 = 2;
-const TAG_ROUND: u32 = 3;
+const FIRST_TAG_ROUND: u32 = 2;
 
 /// Returns what `event` changes in the vault.
 pub(crate) fn get_changes(job: JobId, event: &ReshareEvent) -> Vec<Change> {
     match event {
-        ReshareEvent::KeysSpent { positions, .. } => {
-            vec![Change::RaiseTagState { positions: positions.clone(), state: TagState::Spent }]
-        }
         ReshareEvent::Committed(commit) => {
             let (unverified_count, failed_tag_count) =
                 (commit.unverified.len(), commit.failed_tags.len());
             if unverified_count + failed_tag_count > 0 {
-                error!(%job, unverified_count, failed_tag_count, "transactions with only 4 holders could not be verified");
+                error!(%job, unverified_count, failed_tag_count, "transactions with too few holders could not be verified");
             }
-            let change = Change::Commit {
+            vec![Change::Commit {
                 job,
                 generation: commit.generation,
                 positions: commit.positions.clone(),
                 missing: commit.missing.clone(),
                 unverified: commit.unverified.clone(),
-            };
-            let positions = commit.failed_tags.clone();
-            let failure = (!positions.is_empty())
-                .then_some(Change::RaiseTagState { positions, state: TagState::Failed });
-            [change].into_iter().chain(failure).collect()
+            }]
         }
         _ => Vec::new(),
     }
@@ -96,7 +88,7 @@ pub(crate) async fn run_job(job: Job, start: Start) -> io::Result<()> {
     let received = values::send_values(&job, &assignment, &challenge, inputs, old_rows, new_seats);
     let (rows, mut stored) =
         check::check_rows(&job, &assignment, &challenge, received, evidence).await;
-    let tagged_rows: Vec<_> = {
+    let mut tagged_rows: Vec<_> = {
         let mut is_tagged = stored.tagged.to_cursor();
         rows.iter().filter(|row| is_tagged(row.info.position)).cloned().collect()
     };
@@ -106,11 +98,11 @@ pub(crate) async fn run_job(job: Job, start: Start) -> io::Result<()> {
     post(ResharePost::Stored(Box::new(stored)));
 
     let JobEvent { event, .. } = job.next_event().await;
-    if let CustodyEvent::Reshare(_, ReshareEvent::KeysSpent { positions, participants }) = event {
-        post(ResharePost::TagsChecked(
-            tags::check_tags(&job, tagged_rows, &positions, &participants, plan.receive_timeout_ms)
-                .await,
-        ));
+    if let CustodyEvent::Reshare(_, ReshareEvent::TagCheckStarted { positions, .. }) = event {
+        let mut is_listed = positions.to_cursor();
+        tagged_rows.retain(|row| is_listed(row.info.position));
+        let results = tags::check_tags(&job, &tagged_rows, plan.receive_timeout_ms).await;
+        post(ResharePost::TagsChecked(results));
     }
     Ok(())
 }

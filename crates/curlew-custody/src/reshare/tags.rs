@@ -1,112 +1,57 @@
-//! The check of rows that came from only 4 holders, with their one-time repair keys.
+//! The check of rows whose old holders were too few to exclude a change.
+//!
+//! The new holders test the tags of a row's authenticators by multi-party computation, before the
+//! commit. The keys stay secret, so a row can be checked in any number of moves. The member has proved
+//! the tags, so a mismatch is the fault of a holder.
 
-use std::collections::BTreeSet;
-
-use arrayvec::ArrayVec;
 use curlew_crypto::Extension;
-use curlew_proof::repair_tag::{TaggedVector, compute_repair_tag, hash_key};
-use curlew_protocol::custody::PositionSet;
+use curlew_mpc::{AuthenticatedSum, Lanes, Session, verify_authenticators};
+use curlew_proof::authenticator::get_tagged_flow;
 use curlew_protocol::custody::reshare::TagResults;
-use curlew_protocol::{ACCEPTANCE_QUORUM, AuditorId};
 
-use super::stream::{Readers, Writers, decode_elements};
-use super::{KEY_ROUND, TAG_ROUND};
-use crate::cubic::{Fit, Points};
+use super::FIRST_TAG_ROUND;
+use crate::exchange::JobExchange;
 use crate::job::Job;
-use crate::vault::{Row, VECTOR_TRAILER_LENGTH};
+use crate::vault::{MAX_RECORD_WORD_COUNT, Row};
 
-/// One value for the record, and one for the flow if the row has it.
-type Values = ArrayVec<Extension, 2>;
+/// What each round adds to the timeout of the whole computation.
+const ROUND_ALLOWANCE_MS: u64 = 250;
 
-/// A tagged vector of a row: its kind, its elements and its trailer.
-fn list_vectors(
-    row: &Row,
-) -> impl Iterator<Item = (TaggedVector, &[Extension], [Extension; VECTOR_TRAILER_LENGTH])> {
-    TaggedVector::ALL.into_iter().zip([&row.record, &row.flow]).filter_map(|(kind, vector)| {
-        let (elements, &trailer) = vector.split_last_chunk()?;
-        Some((kind, elements, trailer))
-    })
-}
-
-/// Checks those of this auditor's `rows` whose keys the ledger has marked as `spent`.
-pub(super) async fn check_tags(
-    job: &Job,
-    mut rows: Vec<Row>,
-    spent: &PositionSet,
-    participants: &[AuditorId],
-    timeout_ms: u64,
-) -> TagResults {
-    let mut is_spent = spent.to_cursor();
-    rows.retain(|row| is_spent(row.info.position));
-    let key_shares =
-        rows.iter().map(|row| list_vectors(row).map(|(_, _, [_, key, _])| key).collect());
-    let keys =
-        open_values(job, KEY_ROUND, &rows, key_shares.collect(), participants, timeout_ms).await;
-
-    // With a key that a dealer has shifted, the difference below would reveal the record.
-    let mut failed = Vec::new();
-    let compute_differences = |(row, keys): (&Row, Values)| {
-        let position = row.info.position;
-        let differences = list_vectors(row).zip(&keys).map(|((kind, elements, trailer), &key)| {
-            let [authenticator, _, tag] = trailer;
-            (hash_key(position, kind, key) == row.info.repair_key_hashes[kind as usize])
-                .then(|| tag - compute_repair_tag(elements, authenticator, key))
+/// Checks `rows`. All 7 holders of each must check it, in ascending order of position.
+pub(super) async fn check_tags(job: &Job, rows: &[Row], timeout_ms: u64) -> TagResults {
+    let mut exchange = JobExchange::with_total_timeout(job, timeout_ms, ROUND_ALLOWANCE_MS);
+    exchange.skip_to_round(FIRST_TAG_ROUND);
+    let committees: Vec<_> = rows.iter().map(|row| row.info.committee.auditors()).collect();
+    let mut session = Session::start(exchange, job.auditor, &committees, &job.generate_secret())
+        .await
+        .expect("a committee has 7 auditors, and this one has a seat");
+    let vectors = Vec::from_iter(rows.iter().map(|row| {
+        let [record, flow] = [&row.record, &row.flow].map(|vector| {
+            let (&authenticator, elements) = vector.split_last()?;
+            Some((Extension::as_words(elements), authenticator))
         });
-        differences.collect::<Option<Values>>().unwrap_or_else(|| {
-            failed.push(position);
-            Values::new()
+        let kind = row.info.terms.kind;
+        [
+            record.map(|(words, authenticator)| (words.into(), authenticator)),
+            flow.map(|(words, authenticator)| (get_tagged_flow(kind, words), authenticator)),
+        ]
+    }));
+    let sums: Lanes<_> = (vectors.iter())
+        .map(|vectors| {
+            vectors.iter().flatten().map(|&(ref words, authenticator)| AuthenticatedSum {
+                words,
+                authenticator,
+                vector_count: 1,
+            })
         })
+        .collect();
+    let max_word_count = MAX_RECORD_WORD_COUNT.max(2 * job.network.genesis().members.len());
+    let results = verify_authenticators(&mut session, &sums, max_word_count).await;
+    let list_positions = |expected: bool| {
+        let rows = rows.iter().zip(results.iter()).filter(|(_, result)| {
+            result.is_ok_and(|matches| matches.iter().all(|&matches| matches) == expected)
+        });
+        rows.map(|(row, _)| row.info.position).collect()
     };
-    let shares = rows.iter().zip(keys).map(compute_differences).collect();
-    let differences = open_values(job, TAG_ROUND, &rows, shares, participants, timeout_ms).await;
-
-    let mut passed = Vec::new();
-    for (row, differences) in rows.iter().zip(differences).filter(|(_, values)| !values.is_empty())
-    {
-        let is_unchanged = differences.iter().all(|&difference| difference == Extension::ZERO);
-        if is_unchanged { &mut passed } else { &mut failed }.push(row.info.position);
-    }
-    TagResults { passed: passed.into_iter().collect(), failed: failed.into_iter().collect() }
-}
-
-/// Opens the values of each row among its new holders. A row with no shares, or whose shares are not
-/// those of at least 6 holders on one cubic, gets no values.
-async fn open_values(
-    job: &Job,
-    round: u32,
-    rows: &[Row],
-    shares: Vec<Values>,
-    participants: &[AuditorId],
-    timeout_ms: u64,
-) -> Vec<Values> {
-    let list_holders = |row: &Row| {
-        row.info.committee.seats().filter(|(_, id)| participants.binary_search(id).is_ok())
-    };
-    let (mut writers, mut peers) = (Writers::new([], [0]), BTreeSet::new());
-    for (row, shares) in rows.iter().zip(&shares) {
-        for (_, holder) in list_holders(row) {
-            writers.push(holder, 0, row.info.position, &[], shares);
-            peers.insert(holder);
-        }
-    }
-    writers.send(job, round);
-    let messages = job.receive_messages(round, peers, timeout_ms).await;
-    let mut readers = Readers::<1>::new(&messages);
-    let open_row = |(row, own_shares): (&Row, Values)| {
-        let mut read_shares = |holder| {
-            let mut shares = own_shares.clone();
-            decode_elements(readers.find(holder, 0, row.info.position)?, &mut shares)
-                .map(|()| shares)
-        };
-        let received: Vec<_> = list_holders(row)
-            .filter_map(|(seat, holder)| Some((seat, read_shares(holder)?)))
-            .collect();
-        let open = |index: usize| {
-            let points: Points =
-                received.iter().map(|(seat, shares)| (*seat, Some(shares[index]))).collect();
-            Fit::new(&points).get_secret(points.len()).filter(|_| points.len() >= ACCEPTANCE_QUORUM)
-        };
-        (0..own_shares.len()).map(open).collect::<Option<Values>>().unwrap_or_default()
-    };
-    rows.iter().zip(shares).map(open_row).collect()
+    TagResults { passed: list_positions(true), failed: list_positions(false) }
 }

@@ -59,7 +59,7 @@ impl MemoryVault {
 
 fn drop_flow(row: &mut Row, flow_start: u64) {
     if row.info.position < flow_start {
-        (row.flow, row.info.repair_key_hashes[1]) = Default::default();
+        row.flow = Vec::new();
     }
 }
 
@@ -104,15 +104,6 @@ impl State {
                 }
             }
             Change::Discard(job) => drop(self.staged.remove(job)),
-            Change::RaiseTagState { positions, state } => {
-                for rows in self.staged.values_mut().chain([&mut self.current]) {
-                    for position in positions.iter() {
-                        let raise =
-                            |row: &mut Row| row.info.tag_state = row.info.tag_state.max(*state);
-                        rows.entry(position).and_modify(raise);
-                    }
-                }
-            }
             Change::DropFlows(position) => {
                 self.flow_start = self.flow_start.max(*position);
                 let rows = self.current.values_mut().chain(&mut self.superseded);
@@ -146,20 +137,14 @@ impl Vault for MemoryVault {
     ) -> io::Result<()> {
         let state = self.state.lock();
         for Row { info, record, flow } in state.current.range(range).map(|(_, row)| row) {
-            let info_without_hashes = RowInfo { repair_key_hashes: Default::default(), ..*info };
-            if !select(&info_without_hashes) {
-                continue;
+            if select(info) {
+                let copy_unless = |skipped, vector: &Vec<_>| match columns == skipped {
+                    true => Vec::new(),
+                    false => vector.clone(),
+                };
+                let record = copy_unless(Columns::Flow, record);
+                visit(Row { info: *info, record, flow: copy_unless(Columns::Record, flow) });
             }
-            let mut row = Row { info: info_without_hashes, record: Vec::new(), flow: Vec::new() };
-            if columns != Columns::Flow {
-                (row.record, row.info.repair_key_hashes[0]) =
-                    (record.clone(), info.repair_key_hashes[0]);
-            }
-            if columns != Columns::Record {
-                (row.flow, row.info.repair_key_hashes[1]) =
-                    (flow.clone(), info.repair_key_hashes[1]);
-            }
-            visit(row);
         }
         Ok(())
     }

@@ -4,26 +4,17 @@ use std::io;
 
 use curlew_crypto::{Extension, Seat};
 use curlew_proof::RetainedShare;
-use curlew_proof::repair_tag::{ShortHash, TaggedVector};
+use curlew_proof::authenticator::TaggedVector;
 use curlew_protocol::auditor::StoredShares;
 use curlew_protocol::codec::Stored;
 use curlew_protocol::custody::Losses;
 use curlew_protocol::report::SeatSet;
 use curlew_protocol::{AuditorId, Committee};
-use curlew_rules::{MemberId, Outcome, PublicTerms};
+use curlew_rules::{MAX_SCREENING_KEY_COUNT, MemberId, Outcome, PublicTerms};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
-/// Whether a row's one-time repair keys can still check a resharing from 4 holders.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum TagState {
-    /// The keys are secret.
-    Unspent,
-    /// The keys may have been opened, or the row has none.
-    Spent,
-    /// The keys were opened, and a tag did not match.
-    Failed,
-}
+pub(crate) const MAX_RECORD_WORD_COUNT: usize = 2 + 2 * MAX_SCREENING_KEY_COUNT;
 
 /// The public part of a row. It is equal for all honest holders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -44,14 +35,9 @@ pub struct RowInfo {
     pub committee: Committee,
     /// The seats that acknowledged their shares.
     pub holders: SeatSet,
-    /// The hashes of the repair keys of the record and of the flow. The second is zero once the
-    /// flow is dropped.
-    pub repair_key_hashes: [ShortHash; 2],
-    /// The state of both repair keys.
-    pub tag_state: TagState,
     /// Whether the row has ever been reshared, which could have changed it if 3 firms lied.
     pub is_reshared: bool,
-    /// Whether the row was reshared from 4 holders without a check.
+    /// Whether the row has moved without a check that shows it unchanged.
     pub is_unverified: bool,
 }
 
@@ -72,10 +58,10 @@ impl RowInfo {
 pub struct Row {
     /// The public part.
     pub info: RowInfo,
-    /// Amount and counterparty, each screening key's bucket and fingerprint, and the trailer.
+    /// Amount and counterparty, each screening key's bucket and fingerprint, and the authenticator.
     /// Totals have no record.
     pub record: Vec<Extension>,
-    /// One entry per member, and the trailer. It is empty once the flow is dropped.
+    /// One entry per member, and the authenticator. It is empty once the flow is dropped.
     pub flow: Vec<Extension>,
 }
 
@@ -113,8 +99,6 @@ pub fn read_settled_rows(batch: u64, record: &[u8]) -> io::Result<Vec<(RowInfo, 
             generation: header.height,
             committee,
             holders: holders.map(|(seat, _)| seat).collect(),
-            repair_key_hashes: TaggedVector::ALL.map(|vector| share.get_repair_key_hash(vector)),
-            tag_state: TagState::Unspent,
             is_reshared: false,
             is_unverified: false,
         };

@@ -36,10 +36,17 @@ pub(super) async fn create_advice(
     let certificate = get_certificate(backend, position).await?;
     let policy = backend.policies.load_policy(certificate.claims.policy_version).await?;
     let crate::process::Identity { network, keystore, .. } = &backend.identity;
-    let opening = (tagged.create_opening(network, &**keystore, &policy, row.session, row.sequence))
-        .map_err(|_| BackendError::Conflict { index: 0 })?;
+    let opening = (tagged.create_opening(
+        network,
+        &**keystore,
+        &policy,
+        row.session,
+        row.sequence,
+        &certificate.proof.inclusion.commitment,
+    ))
+    .map_err(|_| BackendError::Conflict { index: 0 })?;
     let certificate = Some(serde_json::json!(certificate));
-    Ok(AdviceProof { position, opening: opening.to_bytes().to_vec(), certificate })
+    Ok(AdviceProof { position, opening: opening.to_bytes(), certificate })
 }
 
 pub(super) async fn verify_advice(

@@ -80,7 +80,7 @@ fn leaf_binds_each_element_of_the_query_apart_from_the_answers() {
         let mut query = Query::from_elements(Digest([0; 32]), &elements).unwrap();
         index.into_iter().for_each(|index| WrongQuery(index).alter_query(&mut query));
         let hasher = LeafHasher::new(&Digest([0; 32]), POSITION, &query, &Default::default());
-        (hasher.get_answer_weight(), hasher.finish(&Default::default(), &Default::default()))
+        (hasher.get_answer_weight(), hasher.finish(&Default::default()))
     };
     for index in 0..=elements.len() {
         let [changed, original] = [Some(index), None].map(compute_leaf);

@@ -1,17 +1,36 @@
 //! False witnesses. Each forgery is consistent except for the rule that it names.
 
 use curlew_crypto::{Element, Extension};
-use curlew_rules::{MAX_AMOUNT, MemberId, Outcome, Payment, ScreeningKey};
+use curlew_rules::{MAX_AMOUNT, MemberId, Outcome, Payment, ScreeningKey, TransactionKind};
 
 use super::common::{CURRENCY, Network, POSITION, create_group_key, decide_in_every_quorum};
 use crate::circuit::{Circuit, MAX_ROW_COUNT};
 use crate::commitment::commit_altered;
 use crate::dealing::Alterations;
+use crate::hidden::write_authenticators;
 use crate::layout::{LIMB_BITS, Layout, RADIX};
 use crate::prover::compute_quotient_values;
 use crate::witness::{write_comparison, write_derived_words};
 
+/// Follows `forge` with correct authenticators, so that their rows do not detect it.
+fn authenticate_forgery(
+    forge: impl FnOnce(&Layout, &mut [Element]),
+) -> impl FnOnce(&Layout, &mut [Element]) {
+    |layout, words| {
+        forge(layout, words);
+        write_authenticators(layout, TransactionKind::Payment, [5, 7].map(Element::new), words);
+    }
+}
+
 fn decide_forgery(
+    network: &mut Network,
+    payment: &Payment,
+    forge: impl FnOnce(&Layout, &mut [Element]),
+) -> Outcome {
+    decide_altered(network, payment, authenticate_forgery(forge))
+}
+
+pub(super) fn decide_altered(
     network: &mut Network,
     payment: &Payment,
     forge: impl FnOnce(&Layout, &mut [Element]),
@@ -39,7 +58,7 @@ fn count_violated_rows(
     let circuit = Circuit::new(&network.block.rows, payment.member, &committed.terms).unwrap();
     let (layout, table, words) =
         (circuit.layout, &network.block.bucket_values, &mut committed.words);
-    forge(layout, words);
+    authenticate_forgery(forge)(layout, words);
     let values = compute_quotient_values(&circuit, table, words);
     let values = Extension::as_words(&values);
     words[layout.masks.start..][..values.len()].copy_from_slice(values);
@@ -94,7 +113,7 @@ fn change_to_any_word_of_the_witness_is_ill_formed() {
     for key_count in [2, 6] {
         let payment = network.draw_payment(key_count);
         let size_class = network.get_statement(&payment).terms.size_class;
-        for index in 0..network.policy.get_layout(size_class).masks.start {
+        for index in 0..network.policy.get_layout(size_class).hidden.start {
             let forge = |_: &Layout, words: &mut [Element]| words[index] += Element::ONE;
             assert_ne!(count_violated_rows(&mut network, &payment, forge), 0, "word {index}");
             let outcome = decide_forgery(&mut network, &payment, forge);
@@ -238,10 +257,10 @@ fn quotient_value_that_cancels_under_the_row_weights_is_ill_formed() {
     let mut network = Network::new(40, 5_000);
     let (mut payment, seed) = (network.draw_payment(2), network.draw_seed());
     payment.screening_keys[1] = network.draw_listed_key();
-    let forge = |layout: &Layout, words: &mut [Element]| {
+    let forge = authenticate_forgery(|layout, words| {
         words[layout.remainders.start + 1] = Element::ONE;
         write_derived_words(layout, words);
-    };
+    });
     let committed =
         commit_altered(&network.policy, &payment, &seed, &create_group_key(), forge, |_| ())
             .unwrap();

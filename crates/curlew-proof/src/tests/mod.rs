@@ -5,3 +5,4 @@ mod common;
 mod false_proof;
 mod forgery;
 mod privacy;
+mod tags;

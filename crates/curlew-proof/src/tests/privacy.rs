@@ -7,6 +7,7 @@ use curlew_crypto::{Digest, Element, Extension, Seat, Secret, packing};
 use curlew_rules::{MemberId, Payment};
 
 use super::common::{CURRENCY, Network, create_group_key, list_subsets};
+use crate::CommittedPayment;
 use crate::answer::Answer;
 use crate::circuit::Circuit;
 use crate::commitment::{encode_payment, share_witness};
@@ -15,12 +16,10 @@ use crate::layout::{Layout, get_digit, get_message_count};
 use crate::opening::SeatOpening;
 use crate::prover::{MessageWriter, compute_quotient_values, send_messages};
 use crate::query::compute_consistency_value;
-use crate::repair_tag::TaggedVector;
 use crate::share_tree::hash_share;
 use crate::transcript::Transcript;
 use crate::verifier::read_share;
 use crate::witness::write_witness;
-use crate::{CommittedPayment, Opening};
 
 fn expand_share(layout: &Layout, committed: &CommittedPayment, seat: Seat) -> Vec<Element> {
     let share = &committed.shares[seat.index()];
@@ -78,7 +77,7 @@ fn three_holders_confirm_a_guess_only_without_the_share_salt() {
         let mut guess = vec![Element::ZERO; layout.word_count()];
         let guessed_payment = Payment { amount, ..payment.clone() };
         write_witness(&network.policy, layout, &guessed_payment, limit, &mut guess);
-        let mut words = vec![Element::ZERO; layout.masks.start];
+        let mut words = vec![Element::ZERO; layout.hidden.start];
         extrapolate([&guess, &first, &second, &third], &mut words);
         let mut bytes = Vec::new();
         packing::pack(&words, &mut bytes);
@@ -88,8 +87,8 @@ fn three_holders_confirm_a_guess_only_without_the_share_salt() {
         (490..510).find(|&amount| hash_share(salt, &predict_fourth_share(amount)) == published)
     };
 
-    let fourth = committed.shares[3].split_bytes(Seat::ALL[3]).0;
-    let Opening(salts) = committed.create_opening();
+    let fourth = committed.shares[3].split_bytes(layout, Seat::ALL[3]).0;
+    let salts = committed.create_opening().seats;
     let no_salt = SeatOpening { witness_key: [0; 32].into(), hidden_digest: Digest([0; 32]) };
     assert_eq!(find_amount(hash_share(&no_salt, fourth), &no_salt), Some(500));
     // Seat 5 receives the hash of seat 4 as its first sibling.
@@ -150,7 +149,8 @@ fn opening_and_three_shares_reveal_no_hidden_word() {
     assert_eq!(opening.compute_commitment(&network.policy, &payment), expected);
 
     let mut known = encode_payment(&network.policy, &payment).unwrap().1;
-    share_witness(layout, &opening.0.each_ref().map(|seat| seat.witness_key.clone()), &mut known);
+    let keys = opening.seats.each_ref().map(|seat| seat.witness_key.clone());
+    share_witness(layout, layout.get_witness_section(), &keys, &mut known);
     assert_eq!(known[..layout.hidden.start], committed.words[..layout.hidden.start]);
     let mut derivable: HashSet<_> = known.iter().map(|word| word.value()).collect();
     for field in opening.to_bytes().as_chunks().0 {
@@ -161,13 +161,15 @@ fn opening_and_three_shares_reveal_no_hidden_word() {
     for seat in Seat::ALL {
         let share = expand_share(layout, &committed, seat);
         let is_derivable = |word: &Element| derivable.contains(&word.value());
-        assert!(!share[layout.hidden.clone()].iter().any(is_derivable), "seat {seat:?}");
+        for range in [&layout.hidden, &layout.tag_intermediates, &layout.masks] {
+            assert!(!share[range.clone()].iter().any(is_derivable), "seat {seat:?}");
+        }
     }
 
     // U at 0 is linear in the group's key, and another blinding explains any other key.
     let circuit = Circuit::new(&network.block.rows, payment.member, &committed.terms).unwrap();
     let mut other = committed.words.clone();
-    other[layout.get_trailer(TaggedVector::Flow).start] += Element::ONE;
+    other[layout.authenticators.end - 2] += Element::ONE;
     let [actual, changed] =
         [&committed.words, &other].map(|words| compute_consistency_value(&circuit, words));
     assert_ne!(actual, changed);

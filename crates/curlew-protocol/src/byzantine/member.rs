@@ -3,8 +3,8 @@
 use std::sync::{Arc, OnceLock};
 
 use curlew_crypto::{Digest, Keystore, Seat, Secret};
+use curlew_proof::authenticator::TaggedVector;
 use curlew_proof::byzantine::{Fault, commit_with_fault, prove_twice};
-use curlew_proof::repair_tag::TaggedVector;
 use curlew_proof::{BlockChallenge, CompiledPolicy};
 
 use super::collusion::deal_forgeries;

@@ -95,6 +95,15 @@ impl PositionSet {
             .take_while(move |&position| position < end)
     }
 
+    /// Returns the positions that are not in `other`.
+    pub(crate) fn subtract(&self, other: &Self) -> Self {
+        if other.is_empty() {
+            return self.clone();
+        }
+        let mut is_in_other = other.to_cursor();
+        self.iter().filter(|&position| !is_in_other(position)).collect()
+    }
+
     /// Returns a membership test for positions that are asked in ascending order.
     pub fn to_cursor(&self) -> impl FnMut(u64) -> bool + '_ {
         let mut positions = self.iter().peekable();

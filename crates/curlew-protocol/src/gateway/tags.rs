@@ -1,7 +1,7 @@
 //! The values that a gateway derives from a payment with its keystore, so that it stores none.
 
-use curlew_crypto::{Keystore, Secret};
-use curlew_proof::{CommitError, CompiledPolicy, Opening, commit};
+use curlew_crypto::{Digest, Keystore, Secret};
+use curlew_proof::{CommitError, CompiledPolicy, Opening, find_opening};
 use curlew_rules::Payment;
 use serde::{Deserialize, Serialize};
 
@@ -84,7 +84,7 @@ impl TaggedPayment {
     }
 
     /// Returns the opening of the attempt in submission `sequence` of `session`, which was ordered
-    /// under `policy`.
+    /// under `policy` with `commitment`.
     pub fn create_opening(
         &self,
         network: &Network,
@@ -92,10 +92,11 @@ impl TaggedPayment {
         policy: &CompiledPolicy,
         session: SessionId,
         sequence: u64,
+        commitment: &Digest,
     ) -> Result<Opening, CommitError> {
         let seed = self.derive_seed(keystore, session, sequence);
         let group_key = derive_group_key(network, keystore, self.get_group());
-        Ok(commit(policy, &self.payment, &seed, &group_key)?.create_opening())
+        find_opening(policy, &self.payment, &seed, &group_key, commitment)
     }
 
     pub(super) fn get_group(&self) -> Group {

@@ -181,8 +181,16 @@ fn prepare_advice(simulation: &mut Simulation, payment: usize) -> ReceivedAdvice
         _ => None,
     });
     let (network, sequence) = (&simulation.fixture().network, batch.parts[0].sequence);
-    let opening =
-        tagged.create_opening(network, &*keystore, &policy, session.unwrap(), sequence).unwrap();
+    let opening = tagged
+        .create_opening(
+            network,
+            &*keystore,
+            &policy,
+            session.unwrap(),
+            sequence,
+            &simulation.batches()[&position].records[0].commitment,
+        )
+        .unwrap();
     ReceivedAdvice { transaction, policy, payment: tagged.payment.clone(), opening }
 }
 
@@ -197,7 +205,10 @@ fn advice_opens_only_the_committed_payment() {
     for index in (0..OPENING_LENGTH).step_by(32) {
         let mut bytes = opening.to_bytes();
         bytes[index] ^= 1;
-        assert!(!is_opened(&payment, &Opening::from_bytes(&bytes).unwrap()), "byte {index}");
+        assert!(
+            !Opening::from_bytes(&bytes).is_some_and(|it| is_opened(&payment, &it)),
+            "byte {index}"
+        );
     }
     let alterations: [fn(&mut Payment); 6] = [
         |payment| payment.amount -= 1,

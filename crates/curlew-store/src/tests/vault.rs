@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::PathBuf;
 
-use curlew_custody::vault::{Change, Columns, TagState, Vault};
+use curlew_custody::vault::{Change, Columns, Vault};
 use curlew_protocol::custody::{JobId, PositionSet};
 use curlew_rules::SizeClass;
 use rand::rngs::StdRng;
@@ -162,15 +162,12 @@ fn later_format_version_of_a_manifest_is_refused_and_not_erased() {
 #[test]
 fn late_insertion_receives_the_changes_that_it_missed() {
     let disk = SimulatedDisk::default();
-    let spend =
-        Change::RaiseTagState { positions: [11, 12].into_iter().collect(), state: TagState::Spent };
-    let changes = [create_move([10, 11]), spend, Change::Erase(14..20)];
+    let changes = [create_move([10, 11]), Change::Erase(14..20)];
     open_vault(&disk, [10].into()).unwrap().apply(1, &changes).unwrap();
     let vault = open_vault(&disk, [10].into()).unwrap();
     insert_rows(&vault, 10..16);
-    let rows =
-        scan_rows(&vault, 0..u64::MAX).into_iter().map(|row| (row.0.position, row.0.tag_state));
-    assert_eq!(Vec::from_iter(rows), [(12, TagState::Spent), (13, TagState::Unspent)]);
+    let rows = scan_rows(&vault, 0..u64::MAX).into_iter().map(|row| row.0.position);
+    assert_eq!(Vec::from_iter(rows), [12, 13]);
 }
 
 #[test]

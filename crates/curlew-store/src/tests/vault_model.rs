@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use curlew_custody::vault::{Change, Columns, MemoryVault, Row, RowInfo, TagState, Vault};
+use curlew_custody::vault::{Change, Columns, MemoryVault, Row, RowInfo, Vault};
 use curlew_protocol::AuditorId;
 use curlew_protocol::custody::{JobId, PositionSet, TOTALS_START};
 use curlew_rules::SizeClass;
@@ -119,11 +119,7 @@ impl Driver {
                 let missing = missing.into();
                 Change::Commit { job: JobId(job), generation: job, positions, missing, unverified }
             }
-            6 => Change::Discard(JobId(self.jobs.pop_first().map_or(0, |job| job.0))),
-            7 => {
-                let state = [TagState::Spent, TagState::Failed][self.rng.random_range(0..2)];
-                Change::RaiseTagState { positions: self.sample_positions(range), state }
-            }
+            6 | 7 => Change::Discard(JobId(self.jobs.pop_first().map_or(0, |job| job.0))),
             8..11 => {
                 self.flow_start = self.flow_start.max(range.end + 10);
                 Change::DropFlows(range.end + 10)
@@ -249,8 +245,8 @@ impl Driver {
         let mut actual: Vec<_> = rows.into_iter().map(|(_, row)| row).collect();
         let mut expected: Vec<_> = self.model.list_all_rows().iter().map(to_plain_row).collect();
         // The disk vault also drops the flows of staged rows at once.
-        for (info, _, flow) in expected.iter_mut().filter(|row| row.0.position < self.flow_start) {
-            (*flow, info.repair_key_hashes[1]) = Default::default();
+        for (_, _, flow) in expected.iter_mut().filter(|row| row.0.position < self.flow_start) {
+            flow.clear();
         }
         for rows in [&mut actual, &mut expected] {
             rows.sort_by_key(|row: &PlainRow| (row.0.position, row.0.generation));

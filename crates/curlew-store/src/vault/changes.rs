@@ -4,9 +4,9 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use curlew_custody::vault::{Change, RowInfo, TagState};
+use curlew_custody::vault::Change;
 use curlew_protocol::AuditorId;
-use curlew_protocol::custody::{JobId, PositionSet};
+use curlew_protocol::custody::JobId;
 
 use super::chunk::{Chunk, RowEdit};
 use super::partition::Update;
@@ -35,13 +35,8 @@ impl Writer {
     pub(super) fn insert_rows(&mut self, mut rows: Vec<StoredRow>) -> Result<()> {
         rows.sort_by_cached_key(StoredRow::position);
         rows.dedup_by_key(|row| row.position());
-        rows.retain_mut(|row| match self.root.deferred_changes.get(&row.position()) {
-            Some(&DeferredChange::RaiseTagState(state)) => {
-                row.entry.info.tag_state = state;
-                true
-            }
-            change => change.is_none(),
-        });
+        let changes = &self.root.deferred_changes;
+        rows.retain(|row| changes.get(&row.position()) != Some(&DeferredChange::Erase));
         for (index, mut rows) in self.split_by_partition(rows) {
             self.create_partition(index)?;
             self.update_partition(index, |update| {
@@ -98,11 +93,7 @@ impl Writer {
                 };
                 commit.missing.sort_unstable();
                 self.commit_job(&commit)?;
-                self.defer_change(
-                    open_positions,
-                    create_cursor(&commit.positions),
-                    DeferredChange::Erase,
-                );
+                self.defer_erasure(open_positions, create_cursor(&commit.positions));
             }
             Change::Discard(job) => {
                 for index in self.root.staged_partitions.get(job).cloned().unwrap_or_default() {
@@ -113,30 +104,20 @@ impl Writer {
                 }
                 self.root.staged_partitions.remove(job);
             }
-            Change::RaiseTagState { positions, state } => {
-                self.raise_tag_state(positions, *state)?;
-                let change = DeferredChange::RaiseTagState(*state);
-                self.defer_change(open_positions, positions.to_cursor(), change);
-            }
             Change::DropFlows(position) => self.drop_flows(*position)?,
             Change::Erase(range) => {
                 self.erase_range(range)?;
-                self.defer_change(open_positions, |at| range.contains(&at), DeferredChange::Erase);
+                self.defer_erasure(open_positions, |at| range.contains(&at));
             }
         }
         Ok(())
     }
 
-    fn defer_change(
-        &mut self,
-        open_positions: &[u64],
-        mut is_affected: impl FnMut(u64) -> bool,
-        change: DeferredChange,
-    ) {
-        for &position in open_positions.iter().filter(|&&position| is_affected(position)) {
-            let deferred = self.root.deferred_changes.entry(position).or_insert(change);
-            *deferred = change.max(*deferred);
-        }
+    fn defer_erasure(&mut self, open_positions: &[u64], mut is_erased: impl FnMut(u64) -> bool) {
+        let erased = open_positions.iter().filter(|&&position| is_erased(position));
+        self.root
+            .deferred_changes
+            .extend(erased.map(|&position| (position, DeferredChange::Erase)));
     }
 
     fn commit_job(&mut self, commit: &Commit) -> Result<()> {
@@ -148,19 +129,6 @@ impl Writer {
         }
         self.root.staged_partitions.remove(&commit.job);
         Ok(())
-    }
-
-    fn raise_tag_state(&mut self, positions: &PositionSet, tag_state: TagState) -> Result<()> {
-        let positions: Vec<_> = positions.iter().collect();
-        let raise = |entry: &Entry| {
-            if entry.is_superseded || entry.info.tag_state >= tag_state {
-                return RowEdit::Keep;
-            }
-            RowEdit::Replace(Entry { info: RowInfo { tag_state, ..entry.info }, ..*entry }.into())
-        };
-        self.list_partitions(&positions).into_iter().try_for_each(|index| {
-            self.update_partition(index, |update| edit_rows_at(update, &positions, |_| true, raise))
-        })
     }
 
     fn drop_flows(&mut self, end: u64) -> Result<()> {

@@ -3,6 +3,8 @@
 //! The fields that differ between most rows are numbers, each stored as its excess over the chunk's
 //! minimum in as few bits as the chunk needs. The other fields are an index into a dictionary.
 
+mod version_1;
+
 use curlew_crypto::COMMITTEE_SIZE;
 use curlew_custody::vault::RowInfo;
 use curlew_protocol::{AuditorId, codec};
@@ -26,11 +28,13 @@ const FIELD_COUNT: usize = FIRST_SEAT_FIELD + COMMITTEE_SIZE;
 /// Every 8-byte read of a row's fields is within this many bytes from the row's start.
 const WINDOW_BYTES: usize = MAX_FIELD_OFFSET + 1 + size_of::<u64>();
 const MAX_FIELD_OFFSET: usize = 63;
+/// The format version. Version 1 starts with its number of classes instead, which is not zero.
+const VERSION_PREFIX: [u8; 2] = [0, 2];
 
 #[derive(Serialize, Deserialize)]
-struct Header {
+struct Header<Class = Entry> {
     /// Entries with the position of the chunk's first row, and zero in the other numeric fields.
-    classes: Vec<Entry>,
+    classes: Vec<Class>,
     minima: Numbers,
     widths: [u8; FIELD_COUNT],
 }
@@ -70,7 +74,7 @@ pub(super) fn encode_entries<'a>(entries: impl Iterator<Item = &'a Entry>) -> Ve
         let excess = list_field(field).max().unwrap_or(0) - minima[field];
         (u32::BITS - excess.leading_zeros()) as u8
     });
-    let mut bytes = codec::encode(&Header { classes, minima, widths });
+    let mut bytes = codec::append(&Header { classes, minima, widths }, VERSION_PREFIX.to_vec());
     let (mut pending, mut pending_bits) = (0u128, 0);
     for numbers in &rows {
         for ((number, minimum), width) in numbers.iter().zip(minima).zip(widths) {
@@ -106,8 +110,9 @@ pub(super) struct EntryReader {
 impl EntryReader {
     /// Opens a cursor before the first of `row_count` rows.
     pub(super) fn new(mut bytes: Vec<u8>, row_count: usize) -> Result<Self, ReadError> {
-        let (header, rest): (Header, _) =
-            postcard::take_from_bytes(&bytes).map_err(|_| ReadError::Corrupt)?;
+        let (header, rest): (Header, _) = (bytes.strip_prefix(&VERSION_PREFIX))
+            .map_or_else(|| version_1::read_header(&bytes), postcard::take_from_bytes)
+            .map_err(|_| ReadError::Corrupt)?;
         let position = header.classes.first().ok_or(ReadError::Corrupt)?.info.position;
         let mut row_bits = 0;
         let field_offsets = header.widths.map(|width| {

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use curlew_custody::vault::TagState;
 use curlew_protocol::custody::{JobId, TOTALS_START};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -18,10 +17,11 @@ const ROOT_NAME: &str = "root";
 /// Above every partition's identifier.
 const ROOT_IDENTIFIER: u64 = u64::MAX;
 
-/// A change that a row receives if it is inserted late or again. A greater one includes a lesser.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// A change that a row receives if it is inserted late or again.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum DeferredChange {
-    RaiseTagState(TagState),
+    /// Only format version 1 wrote this, and it has no effect.
+    RepairKeyState(u8),
     Erase,
 }
 

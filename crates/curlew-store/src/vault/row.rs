@@ -1,12 +1,11 @@
 //! The stored form of a row's secret part.
 //!
-//! A record or a flow is stored as the hash of its repair key and its packed words. The words of a
-//! *seeded* row are the expansion of a key, which is stored in place of the record's words. The
-//! flow of an *attached* row is a [`Reference`] to the whole share in the intake log's files.
+//! A record or a flow is stored as its packed words. The words of a *seeded* row are the expansion
+//! of a key, which is stored in place of the record's words. The flow of an *attached* row is a
+//! [`Reference`] to the whole share in the intake log's files.
 
 use curlew_crypto::{Element, Extension, Secret, packing};
 use curlew_custody::vault::{Columns, Row, RowInfo};
-use curlew_proof::repair_tag::{ShortHash, TaggedVector};
 use curlew_proof::{RetainedShare, ShareContent, expand_seeded_share};
 use serde::{Deserialize, Serialize};
 
@@ -14,15 +13,19 @@ use crate::attachment::Reference;
 use crate::error::ReadError;
 use crate::secret_bytes::SecretBytes;
 
-const HASH_BYTES: usize = size_of::<ShortHash>();
+/// In format version 1 a hash precedes each vector, and a repair key and tag end it. A reader skips
+/// them.
+const VERSION_1_HASH_BYTES: usize = 16;
+const VERSION_1_REPAIR_LENGTH: usize = 2;
 const SEED_BYTES: usize = 32;
 
 /// The lengths of a row's vectors, in extension elements.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Shape {
-    record_length: u32,
-    flow_length: u32,
+    pub(super) record_length: u32,
+    pub(super) flow_length: u32,
     pub(super) encoding: Encoding,
+    pub(super) is_version_1: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -33,20 +36,31 @@ pub(super) enum Encoding {
 }
 
 impl Shape {
+    fn get_prefix_bytes(self) -> usize {
+        usize::from(self.is_version_1) * VERSION_1_HASH_BYTES
+    }
+
+    /// Returns the lengths of the record and of the flow in a [`Row`].
+    fn get_row_lengths(self) -> [usize; 2] {
+        let skipped_length = usize::from(self.is_version_1) * VERSION_1_REPAIR_LENGTH;
+        [self.record_length, self.flow_length]
+            .map(|length| (length as usize).saturating_sub(skipped_length))
+    }
+
+    /// A record or a flow without bytes counts as erased, so one that needs none has a zero byte.
     pub(super) fn get_record_bytes(self) -> usize {
-        HASH_BYTES
-            + if self.encoding == Encoding::Seeded {
-                SEED_BYTES
-            } else {
-                get_packed_bytes(self.record_length)
-            }
+        let content_bytes = match self.encoding {
+            Encoding::Seeded => SEED_BYTES,
+            _ => get_packed_bytes(self.record_length),
+        };
+        (self.get_prefix_bytes() + content_bytes).max(1)
     }
 
     pub(super) fn get_flow_bytes(self) -> usize {
         match self.encoding {
             _ if self.flow_length == 0 => 0,
-            Encoding::Words => HASH_BYTES + get_packed_bytes(self.flow_length),
-            Encoding::Seeded => HASH_BYTES,
+            Encoding::Words => self.get_prefix_bytes() + get_packed_bytes(self.flow_length),
+            Encoding::Seeded => self.get_prefix_bytes().max(1),
             Encoding::Attached => Reference::ENCODED_BYTES,
         }
     }
@@ -56,7 +70,7 @@ fn get_packed_bytes(length: u32) -> usize {
     packing::get_packed_length(2 * length as usize)
 }
 
-/// The public part of a stored row. The hashes in `info` are zero.
+/// The public part of a stored row.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Entry {
     pub(super) info: RowInfo,
@@ -83,14 +97,15 @@ impl StoredRow {
                 Self::from_words(info, words.split_at(word_counts[0]).into())
             }
             (ShareContent::Words(words), Some(reference)) => {
-                let mut row = Self::from_hashes(info, word_counts, Encoding::Attached);
+                let mut row = Self::allocate(info, word_counts, Encoding::Attached);
                 packing::pack(&words[..word_counts[0]], &mut row.record);
                 reference.write(&mut row.flow);
                 row
             }
             (ShareContent::Key(seed), _) => {
-                let mut row = Self::from_hashes(info, word_counts, Encoding::Seeded);
+                let mut row = Self::allocate(info, word_counts, Encoding::Seeded);
                 row.record.extend(seed.expose());
+                row.flow.push(0);
                 row
             }
         }
@@ -104,8 +119,9 @@ impl StoredRow {
     }
 
     fn from_words(info: RowInfo, [record, flow]: [&[Element]; 2]) -> Self {
-        let mut row = Self::from_hashes(info, [record.len(), flow.len()], Encoding::Words);
+        let mut row = Self::allocate(info, [record.len(), flow.len()], Encoding::Words);
         packing::pack(record, &mut row.record);
+        row.record.resize(row.entry.shape.get_record_bytes(), 0);
         if !flow.is_empty() {
             packing::pack(flow, &mut row.flow);
         }
@@ -113,16 +129,11 @@ impl StoredRow {
     }
 
     /// Returns a row that lacks its words or its seed.
-    fn from_hashes(mut info: RowInfo, word_counts: [usize; 2], encoding: Encoding) -> Self {
+    fn allocate(info: RowInfo, word_counts: [usize; 2], encoding: Encoding) -> Self {
         let [record_length, flow_length] = word_counts.map(|count| count as u32 / 2);
-        let shape = Shape { record_length, flow_length, encoding };
-        let [mut record, mut flow] = [shape.get_record_bytes(), shape.get_flow_bytes()]
+        let shape = Shape { record_length, flow_length, encoding, is_version_1: false };
+        let [record, flow] = [shape.get_record_bytes(), shape.get_flow_bytes()]
             .map(|length| SecretBytes(Vec::with_capacity(length)));
-        let [record_hash, flow_hash] = std::mem::take(&mut info.repair_key_hashes);
-        record.extend(record_hash);
-        if flow_length > 0 && encoding != Encoding::Attached {
-            flow.extend(flow_hash);
-        }
         Self { entry: Entry { info, is_superseded: false, shape }, record, flow }
     }
 
@@ -143,13 +154,10 @@ pub(super) fn decode_attached_row(
 ) -> Result<Row, ReadError> {
     let share = RetainedShare::read(&mut attachment).map_err(|_| ReadError::Corrupt)?;
     let ShareContent::Words(words) = share.content() else { return Err(ReadError::Corrupt) };
-    let (mut record, flow) = words.split_at(share.get_word_counts()[0]);
-    let mut repair_key_hashes = TaggedVector::ALL.map(|vector| share.get_repair_key_hash(vector));
-    if columns == Columns::Flow {
-        (record, repair_key_hashes[0]) = Default::default();
-    }
+    let (record, flow) = words.split_at(share.get_word_counts()[0]);
+    let record = if columns == Columns::Flow { &[] } else { record };
     let [record, flow] = [record, flow].map(|words| Extension::from_words(words).to_vec());
-    Ok(Row { info: RowInfo { repair_key_hashes, ..entry.info }, record, flow })
+    Ok(Row { info: entry.info, record, flow })
 }
 
 /// Decodes `columns` of a row. `flow` is empty if it is dropped or not in `columns`, and `record`
@@ -160,27 +168,30 @@ pub(super) fn decode_row(
     record: &[u8],
     flow: &[u8],
 ) -> Result<Row, ReadError> {
-    let Shape { record_length, flow_length, encoding } = entry.shape;
-    let (record_length, has_record) = (record_length as usize, columns != Columns::Flow);
-    let flow_length = if flow.is_empty() { 0 } else { flow_length as usize };
-    let (record_hash, record) = record.split_first_chunk().unwrap_or((&[0; HASH_BYTES], &[]));
-    let (flow_hash, flow) = flow.split_first_chunk().unwrap_or((&[0; HASH_BYTES], &[]));
-    let repair_key_hashes = [if has_record { *record_hash } else { [0; HASH_BYTES] }, *flow_hash];
-    let mut row = Row {
-        info: RowInfo { repair_key_hashes, ..entry.info },
-        record: vec![Extension::ZERO; if has_record { record_length } else { 0 }],
-        flow: vec![Extension::ZERO; flow_length],
+    let shape = entry.shape;
+    let lengths = shape.get_row_lengths();
+    let is_read = [columns != Columns::Flow, !flow.is_empty()];
+    let [record, flow] =
+        [record, flow].map(|bytes| bytes.get(shape.get_prefix_bytes()..).unwrap_or_default());
+    let allocate_row = |lengths: [usize; 2]| {
+        let [record, flow] =
+            [0, 1].map(|index| vec![Extension::ZERO; usize::from(is_read[index]) * lengths[index]]);
+        Row { info: entry.info, record, flow }
     };
-    let vectors = [&mut row.record, &mut row.flow].map(|vector| Extension::as_words_mut(vector));
-    if encoding == Encoding::Seeded {
+    if shape.encoding == Encoding::Seeded {
         let seed = Secret::from(*record.first_chunk().ok_or(ReadError::Corrupt)?);
-        let [record, flow] = vectors;
-        expand_seeded_share(&seed, 2 * record_length, record, flow);
-    } else {
-        for (words, bytes) in vectors.into_iter().zip([record, flow]) {
-            if !words.is_empty() {
-                packing::unpack(bytes, words).map_err(|_| ReadError::Corrupt)?;
-            }
+        let mut row = allocate_row(lengths);
+        let [record, flow] = [&mut row.record, &mut row.flow].map(|it| Extension::as_words_mut(it));
+        expand_seeded_share(&seed, 2 * lengths[0], record, flow);
+        return Ok(row);
+    }
+    let mut row = allocate_row([shape.record_length, shape.flow_length].map(|it| it as usize));
+    let vectors = [(&mut row.record, record), (&mut row.flow, flow)];
+    for ((vector, bytes), length) in vectors.into_iter().zip(lengths) {
+        if !vector.is_empty() {
+            packing::unpack(bytes, Extension::as_words_mut(vector))
+                .map_err(|_| ReadError::Corrupt)?;
+            vector.truncate(length);
         }
     }
     Ok(row)

@@ -5,7 +5,6 @@ use std::rc::Rc;
 
 use curlew_crypto::{Element, Extension};
 use curlew_proof::authenticator::create_authenticator;
-use curlew_proof::repair_tag::TaggedVector;
 use curlew_protocol::byzantine::MemberBehaviour;
 use curlew_protocol::custody::checkpoint::{CheckpointPost, DailyVerdict, Failure, SubjectOutcome};
 use curlew_protocol::custody::day::Group;
@@ -146,28 +145,25 @@ fn summarize(verdict: DailyVerdict) -> (bool, Option<bool>, bool) {
 }
 
 #[test]
-fn member_with_wrong_authenticators_fails_alone_and_delays_nothing() {
-    let wrong_tags = MemberBehaviour::WrongAuthenticators(TaggedVector::Flow);
-    for behaviour in [wrong_tags, MemberBehaviour::MixedGroupKeys] {
-        let faulty_members = [(GROUP.member, behaviour)].into();
-        let mut harness = Harness::start(Config { faulty_members, ..create_config(1, 7) });
-        harness.unauthenticated_members = vec![GROUP.member];
-        harness.pay([(GROUP, 1, 5), (GROUP, 2, 6), (get_group(1), 0, 7), (get_group(2), 1, 8)]);
-        let intraday = harness.run_checkpoint().verdicts.into_iter().map(summarize);
-        assert!(intraday.eq([(false, None, true), (true, None, false), (true, None, false)]));
+fn member_with_mixed_group_keys_fails_alone_and_delays_nothing() {
+    let faulty_members = [(GROUP.member, MemberBehaviour::MixedGroupKeys)].into();
+    let mut harness = Harness::start(Config { faulty_members, ..create_config(1, 7) });
+    harness.unauthenticated_members = vec![GROUP.member];
+    harness.pay([(GROUP, 1, 5), (GROUP, 2, 6), (get_group(1), 0, 7), (get_group(2), 1, 8)]);
+    let intraday = harness.run_checkpoint().verdicts.into_iter().map(summarize);
+    assert!(intraday.eq([(false, None, true), (true, None, false), (true, None, false)]));
 
-        let mut statements = [0, 1, 2].map(|member| harness.create_statement(get_group(member), 0));
-        // A receiver's wrong statement still fails, and its right one passes.
-        statements[2].closing_balance += 1;
-        harness.state_balances(&statements);
-        let finals = harness.close_day(DATE).into_values().map(summarize);
-        let expected =
-            [(false, Some(false), true), (true, Some(true), false), (true, Some(false), false)];
-        assert_eq!(Vec::from_iter(finals), expected, "{behaviour:?}");
-        assert_eq!(harness.list_attempts().len(), 2);
-        let certificate = harness.simulation.create_daily_certificate(2, GROUP).unwrap();
-        assert!(certificate.claims.unauthenticated.is_set());
-    }
+    let mut statements = [0, 1, 2].map(|member| harness.create_statement(get_group(member), 0));
+    // A receiver's wrong statement still fails, and its right one passes.
+    statements[2].closing_balance += 1;
+    harness.state_balances(&statements);
+    let finals = harness.close_day(DATE).into_values().map(summarize);
+    let expected =
+        [(false, Some(false), true), (true, Some(true), false), (true, Some(false), false)];
+    assert_eq!(Vec::from_iter(finals), expected);
+    assert_eq!(harness.list_attempts().len(), 2);
+    let certificate = harness.simulation.create_daily_certificate(2, GROUP).unwrap();
+    assert!(certificate.claims.unauthenticated.is_set());
 }
 
 /// Adds 1 to element `index` of the latest totals of the statement of `group`, as 3 liars can.

@@ -107,7 +107,7 @@ fn close_day_after_repairs(harness: &mut Harness) -> DailyVerdict {
 }
 
 #[test]
-fn totals_with_four_running_holders_move_as_unverified_only_after_ten_minutes() {
+fn totals_with_four_running_holders_move_only_after_ten_minutes() {
     let mut harness = Harness::start(create_config(8, 10));
     harness.pay([(GROUP, 1, DAILY_LIMIT + 1)]);
     (0..2).for_each(|_| drop(harness.run_checkpoint()));
@@ -116,19 +116,20 @@ fn totals_with_four_running_holders_move_as_unverified_only_after_ten_minutes() 
     crash_auditors(&mut harness.simulation, &common[..3]);
     let start_ms = harness.simulation.now_ms();
     let verdict = close_day_after_repairs(&mut harness);
-    assert_eq!((verdict.exposure, verdict.unverified.is_set()), (false, true));
+    assert_eq!((verdict.exposure, verdict.unverified.is_set()), (false, false));
     assert!(harness.simulation.now_ms() - start_ms > 600_000);
 }
 
 #[test]
-fn wrong_repair_tag_of_a_member_holds_up_no_day_for_good() {
+fn liar_among_four_running_holders_holds_up_no_day_for_good() {
     let mut harness = Harness::start(create_config(9, 10));
     let position = harness.pay([(GROUP, 1, DAILY_LIMIT + 1)])[0];
     let holders = Vec::from_iter(harness.simulation.list_rows()[&position].iter().map(|it| it.0));
-    for &holder in &holders {
-        let vault = harness.simulation.get_vault(holder);
-        vault.edit_row(position, |row| *row.record.last_mut().unwrap() += Extension::ONE);
-    }
+    harness
+        .simulation
+        .get_vault(holders[6])
+        .edit_row(position, |row| row.flow[1] += Extension::ONE);
+    harness.unauthenticated_members = vec![GROUP.member];
     crash_auditors(&mut harness.simulation, &holders[..3]);
     let verdict = close_day_after_repairs(&mut harness);
     assert_eq!((verdict.exposure, verdict.unverified.is_set()), (false, true));

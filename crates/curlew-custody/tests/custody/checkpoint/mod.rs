@@ -6,6 +6,7 @@ mod dealings;
 mod faults;
 mod harness;
 mod liars;
+mod moved_inputs;
 mod omissions;
 mod progress;
 mod verdicts;

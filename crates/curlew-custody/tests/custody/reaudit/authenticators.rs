@@ -6,8 +6,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use curlew_crypto::{Element, Extension, Seat};
-use curlew_custody::vault::VECTOR_TRAILER_LENGTH;
-use curlew_proof::repair_tag::TaggedVector;
+use curlew_proof::authenticator::TaggedVector;
 use curlew_protocol::AuditorId;
 use curlew_protocol::byzantine::MemberBehaviour;
 use curlew_rules::MemberId;
@@ -59,7 +58,7 @@ impl Oracle {
             .iter()
             .map(|(id, row)| (row.info.committee.find_seat(*id).unwrap(), &row.record[..]));
         let record = reconstruct(&Vec::from_iter(shares));
-        record[record.len() - VECTOR_TRAILER_LENGTH].real
+        record[record.len() - 1].real
     }
 
     /// With an honest holder down, the liars move the record to another cubic through the 3 other
@@ -79,7 +78,7 @@ impl Oracle {
                 .map(|it| Element::ONE - to_point(seat) * to_point(it.0).invert());
             let share = step * factors.product::<Element>();
             simulation.get_vault(liar).edit_row(1, |row| {
-                let index = row.record.len() - VECTOR_TRAILER_LENGTH;
+                let index = row.record.len() - 1;
                 row.record[0].real += share;
                 row.record[index] += Extension::new(Element::ZERO, share * key);
             });
@@ -127,11 +126,29 @@ fn three_firms_find_a_reshared_amount_only_with_the_key_of_its_record() {
 }
 
 #[test]
+fn payment_with_a_wrong_authenticator_gets_no_well_formed_verdict() {
+    for vector in TaggedVector::ALL {
+        let faulty_members = [(MemberId(0), MemberBehaviour::WrongAuthenticators(vector))].into();
+        let simulation = start_with_payments(Config { faulty_members, ..Config::new(20, 8) }, 20);
+        let verdicts = simulation.batches().values().flat_map(|batch| batch.verdicts.iter());
+        let outcomes = Vec::from_iter(verdicts.map(|(_, outcome)| outcome));
+        assert_eq!(outcomes, [Outcome::IllFormed; 20], "{vector:?}");
+    }
+}
+
+/// No proof covers the authenticator of a record that was dealt in format version 1.
+#[test]
 fn wrong_authenticator_fails_only_its_own_record_and_only_once_it_is_reshared() {
     const CHEATER: MemberId = MemberId(0);
-    let behaviour = MemberBehaviour::WrongAuthenticators(TaggedVector::Record);
-    let faulty_members = [(CHEATER, behaviour)].into();
-    let mut simulation = start_with_new_policy(Config { faulty_members, ..Config::new(20, 8) });
+    let mut simulation = start_with_new_policy(Config::new(20, 8));
+    let rows = simulation.list_rows().into_values().flatten();
+    for (auditor, row) in
+        rows.filter(|(_, row)| row.info.member == CHEATER && !row.record.is_empty())
+    {
+        simulation.get_vault(auditor).edit_row(row.info.position, |row| {
+            row.record.last_mut().unwrap().imaginary += Element::ONE;
+        });
+    }
     assert_reaudit_is_exact(&mut simulation, Rule::Sanctions, PAYMENT_COUNT);
 
     simulation.approve_motion(&Motion::Refresh);

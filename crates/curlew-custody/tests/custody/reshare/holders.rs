@@ -75,9 +75,8 @@ fn lost_disk_counts_until_it_is_repaired() {
 
 #[test]
 fn unverified_mark_outlasts_later_resharing() {
-    let mut network = Network::start(3, 1);
+    let mut network = Network::from_config(create_ill_formed_config(3), 1);
     let holders = network.list_holders();
-    network.edit_messages(|message| message.round != TAG_ROUND);
     empty_disks(&mut network.simulation, &holders[..3]);
     assert!(network.wait_for_campaigns(TIMEOUT_MS));
     network.refresh();

@@ -9,5 +9,5 @@ mod ledger_nodes;
 mod lifecycle;
 mod masks;
 mod progress;
-mod repair_tags;
 mod support;
+mod tags;

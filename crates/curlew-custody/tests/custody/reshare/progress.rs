@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_crypto::{Element, Extension};
-use curlew_custody::vault::{Change, TagState, Vault};
+use curlew_custody::vault::{Change, Vault};
 use curlew_protocol::custody::reshare::{ReshareEvent, ResharePost};
 use curlew_protocol::custody::{CustodyEvent, DiskFinding, DiskReport, PostBody};
 use curlew_protocol::entry::EntryBody;
@@ -218,6 +218,5 @@ fn rows_that_cannot_move_starve_no_other_repair() {
     network.simulation.run_for(3000);
     assert!(!network.wait_for_campaigns(TIMEOUT_MS));
     assert_eq!(count_movable(&network), 0);
-    let mut rows = network.simulation.list_rows().into_values().flatten();
-    assert!(rows.all(|(_, row)| row.info.tag_state != TagState::Failed));
+    assert!(network.list_commits().iter().all(|commit| commit.failed_tags.is_empty()));
 }

@@ -6,6 +6,8 @@ use std::rc::Rc;
 
 use curlew_crypto::{Extension, Seat};
 use curlew_custody::vault::{Change, Row, Vault};
+use curlew_proof::authenticator::TaggedVector;
+use curlew_protocol::byzantine::MemberBehaviour;
 use curlew_protocol::custody::reshare::{
     CampaignStatus, Commit, Purpose, ReshareEvent, ResharePost,
 };
@@ -14,13 +16,13 @@ use curlew_protocol::custody::{
 };
 use curlew_protocol::message::JobFragment;
 use curlew_protocol::{AuditorId, codec};
+use curlew_rules::MemberId;
 use curlew_sim::{Config, Simulation, reconstruct};
 
 use crate::support::{TIMEOUT_MS, crash_auditors, run_until, start_with_payments};
 
 pub const DEALING_ROUND: u32 = 0;
 pub const CHECK_ROUND: u32 = 1;
-pub const TAG_ROUND: u32 = 3;
 
 /// Streams of the dealing round.
 pub const DESCRIPTIONS: usize = 0;
@@ -53,6 +55,12 @@ pub struct Network {
 pub fn create_config(seed: u64) -> Config {
     let schedule = Schedule { checkpoint_interval_ms: u64::MAX / 2, ..Schedule::default() };
     Config { schedule, ..Config::new(seed, 12) }
+}
+
+/// Like [`create_config`], with a member whose records do not match their tags.
+pub fn create_ill_formed_config(seed: u64) -> Config {
+    let behaviour = MemberBehaviour::WrongAuthenticators(TaggedVector::Record);
+    Config { faulty_members: [(MemberId(0), behaviour)].into(), ..create_config(seed) }
 }
 
 pub fn is_acknowledgement(post: &Post) -> bool {
@@ -163,10 +171,13 @@ impl Network {
         }
     }
 
-    /// Passes each later message through `edit`, and sends it if that returns true.
+    /// Passes each later message of the first two rounds through `edit`, and sends it if that returns true.
     pub fn edit_messages(&mut self, mut edit: impl FnMut(&mut JobMessage) -> bool + 'static) {
         self.simulation.set_fragment_filter(
             move |sender, recipient, fragment: &mut JobFragment| {
+                if fragment.round > CHECK_ROUND {
+                    return true;
+                }
                 let (job, round, streams) =
                     (fragment.job, fragment.round, decode_streams(&fragment.bytes));
                 let mut message = JobMessage { sender, recipient, job, round, streams };

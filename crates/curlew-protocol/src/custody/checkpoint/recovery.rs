@@ -7,7 +7,7 @@ use crate::{ACCEPTANCE_QUORUM, AuditorId};
 
 /// How long a checkpoint waits for a repair before it tries again with whoever is then available.
 const REPAIR_TIMEOUT_MS: u64 = 60_000;
-/// After this many such timeouts, a row without repair keys moves from 4 holders as unverified.
+/// After this many such timeouts, totals and rows with failing tags move from 4 holders as unverified.
 const MAX_EXPIRED_REPAIR_COUNT: u32 = 10;
 
 impl Checkpoints {
@@ -21,7 +21,7 @@ impl Checkpoints {
         resharing: &mut Resharing,
     ) {
         task.shortfall_count += 1;
-        // Totals have no repair tag, so recomputing them is safer than resharing them from 4
+        // No move checks a total's tag, so recomputing them is safer than resharing them from 4
         // holders. Later attempts alternate, since either base can be beyond repair.
         let switches_base = shortfall.in_totals && task.shortfall_count % 2 == 1;
         task.uses_fallback ^= switches_base;
@@ -31,7 +31,7 @@ impl Checkpoints {
         if !ranges.is_empty() {
             let is_absent = |auditor: &AuditorId| participants.binary_search(auditor).is_err();
             let urgency = match task.expired_repair_count {
-                ..MAX_EXPIRED_REPAIR_COUNT => Urgency::SpendKeys,
+                ..MAX_EXPIRED_REPAIR_COUNT => Urgency::CheckTags,
                 _ => Urgency::AssumeLoss,
             };
             let scope = Scope {

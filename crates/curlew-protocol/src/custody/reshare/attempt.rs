@@ -165,15 +165,18 @@ impl Attempt {
                 let reports: Vec<_> = stored.iter().map(|(&id, post)| (id, &post.blame)).collect();
                 self.evidence.reports = suspects.record_blame(context, start_height, &reports);
                 let tagged = self.list_reported(context, &stored, |post| &post.tagged);
-                // A key is spent only on a row that can still be committed.
-                let (tagged, _) = self.count_holders(context, &stored, &tagged, &BTreeSet::new());
-                if tagged.is_empty() {
+                let (held, missing) = self.count_holders(context, &stored, &tagged);
+                let incomplete =
+                    BTreeSet::from_iter(missing.iter().flat_map(|(_, set)| set.iter()));
+                let positions: PositionSet =
+                    held.iter().filter(|position| !incomplete.contains(position)).collect();
+                if positions.is_empty() {
                     return Some(self.commit(context, &stored, &tagged, &BTreeMap::new()));
                 }
                 let participants: Vec<_> = stored.keys().copied().collect();
                 let round = Round::open(now, self.job, participants.iter().copied())
                     .extend_straggler_timeout(2 * timeout_ms);
-                let event = ReshareEvent::KeysSpent { positions: tagged.clone(), participants };
+                let event = ReshareEvent::TagCheckStarted { positions, participants };
                 (event, Step::CheckingTags { stored, tagged, round })
             }
             Step::CheckingTags { stored, tagged, round } if round.is_closed(context) => {
@@ -210,20 +213,18 @@ impl Attempt {
     }
 
     /// Returns the `positions` that have at least 6 new holders, and the missing seventh holders.
-    /// `rejections` are further pairs of a position and an auditor that does not hold it.
     fn count_holders(
         &self,
         context: &Context<'_>,
         stored: &BTreeMap<AuditorId, Stored>,
         positions: &PositionSet,
-        rejections: &BTreeSet<(u64, AuditorId)>,
     ) -> (PositionSet, Vec<(AuditorId, PositionSet)>) {
         let Assignment { excluded, beacon, .. } = &self.assignment;
         let has_stored_all = |auditor| {
             excluded.binary_search(&auditor).is_ok()
                 || stored.get(&auditor).is_some_and(|post| post.failed.is_empty())
         };
-        if rejections.is_empty() && context.network.auditors().all(has_stored_all) {
+        if context.network.auditors().all(has_stored_all) {
             return (positions.clone(), Vec::new());
         }
         let draw = Draw::new(context.network, beacon.expect(PLAN_HAS_BEACON), excluded);
@@ -235,7 +236,6 @@ impl Attempt {
             let absent: Vec<_> = seats
                 .filter(|&auditor| {
                     failures.get_mut(&auditor).is_none_or(|has_failed| has_failed(position))
-                        || rejections.contains(&(position, auditor))
                 })
                 .collect();
             if COMMITTEE_SIZE - absent.len() >= ACCEPTANCE_QUORUM {
@@ -260,23 +260,12 @@ impl Attempt {
     ) -> Progress {
         let Assignment { positions, excluded, generation, beacon, .. } = &self.assignment;
         let beacon = beacon.expect(PLAN_HAS_BEACON);
-        let draw = Draw::new(context.network, beacon, excluded);
-        let mut passes: BTreeMap<_, _> =
-            tag_results.iter().map(|(&id, post)| (id, post.passed.to_cursor())).collect();
-        let seats = tagged.iter().flat_map(|position| {
-            draw.get_committee(position).seats().map(move |(_, auditor)| (position, auditor))
-        });
-        let rejections = seats
-            .filter(|(position, auditor)| {
-                passes.get_mut(auditor).is_none_or(|has_passed| !has_passed(*position))
-            })
-            .collect();
-        let (positions, missing) = self.count_holders(context, stored, positions, &rejections);
-        let unverified = self.list_reported(context, stored, |post| &post.unverified);
-        let unverified: PositionSet = {
-            let mut is_committed = positions.to_cursor();
-            unverified.iter().filter(|&position| is_committed(position)).collect()
-        };
+        let passed = self.list_reported(context, tag_results, |post| &post.passed);
+        let forced = self.list_reported(context, stored, |post| &post.unverified).subtract(&passed);
+        let rejected = tagged.subtract(&passed).subtract(&forced);
+        let (positions, missing) =
+            self.count_holders(context, stored, &positions.subtract(&rejected));
+        let unverified = forced.subtract(&forced.subtract(&positions));
         let failed_tags = self.list_reported(context, tag_results, |post| &post.failed);
         let progress = Progress {
             unverified_count: unverified.len() as u64,

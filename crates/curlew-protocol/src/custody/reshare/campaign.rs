@@ -57,9 +57,9 @@ pub struct CampaignStatus {
     pub exception_count: u64,
     /// The transactions that fewer than 4 firms claimed, so that they cannot move.
     pub stranded_count: u64,
-    /// The transactions that moved from 4 holders without a check.
+    /// The transactions that moved without a check that shows them unchanged.
     pub unverified_count: u64,
-    /// The transactions whose repair tag showed that one of their 4 holders lies.
+    /// The most transactions in one job whose tags showed that a holder lies.
     pub failed_tag_count: u64,
     /// The ledger time of the start.
     pub start_time_ms: u64,
@@ -332,7 +332,8 @@ impl Campaign {
         let status = &mut self.status;
         status.moved_count += progress.moved_count;
         status.unverified_count += progress.unverified_count;
-        status.failed_tag_count += progress.failed_tag_count;
+        // Each retry checks the same rows again.
+        status.failed_tag_count = status.failed_tag_count.max(progress.failed_tag_count);
         // The last pass covers all rows of the earlier ones, which therefore give up soon.
         let is_last_pass = piece.max_holder_count == self.scope.max_holder_count;
         let exception_count = if is_last_pass { progress.exception_count } else { 0 };

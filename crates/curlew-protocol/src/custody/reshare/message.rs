@@ -74,9 +74,9 @@ pub enum Urgency {
     /// The row waits.
     #[default]
     Normal,
-    /// It moves if it has unspent repair keys to check it with.
-    SpendKeys,
-    /// It moves as if the other holders were lost, even if its repair tags have failed.
+    /// It moves if it is a transaction and its tags match.
+    CheckTags,
+    /// It moves as if the other holders were lost, even if its tags do not match.
     AssumeLoss,
 }
 
@@ -94,9 +94,9 @@ pub struct Commit {
     pub positions: PositionSet,
     /// Those with only 6, by the auditor that is missing.
     pub missing: Vec<(AuditorId, PositionSet)>,
-    /// Those that moved from 4 holders without a check. Their previous shares are kept.
+    /// Those that moved without a check that shows them unchanged. Their previous shares are kept.
     pub unverified: PositionSet,
-    /// Positions that did not move because their repair tags showed a change.
+    /// Positions whose tags did not match.
     pub failed_tags: PositionSet,
 }
 
@@ -114,9 +114,9 @@ pub enum ReshareEvent {
         /// The auditors whose inputs were frozen before the beacon, in ascending order.
         participants: Vec<AuditorId>,
     },
-    /// The new holders open the repair keys and answer with [`ResharePost::TagsChecked`].
-    KeysSpent {
-        /// The rows that came from only 4 holders.
+    /// The new holders check the authenticators' tags and answer with [`ResharePost::TagsChecked`].
+    TagCheckStarted {
+        /// The rows that need the check, and that all 7 new holders have stored.
         positions: PositionSet,
         /// The auditors that stored their rows, in ascending order.
         participants: Vec<AuditorId>,
@@ -157,9 +157,9 @@ impl Blame {
 pub struct Stored {
     /// The positions drawn for this auditor that failed its check. All others are durable.
     pub failed: PositionSet,
-    /// The stored rows that came from only 4 holders and await the check of their repair tags.
+    /// The stored rows that came from too few holders, and await the check of their tags.
     pub tagged: PositionSet,
-    /// The stored rows that came from only 4 holders and have no unspent repair keys.
+    /// The stored rows that came from too few holders, and move even if no such check passes.
     pub unverified: PositionSet,
     /// The cause of the failures.
     pub blame: Blame,
@@ -167,12 +167,12 @@ pub struct Stored {
     pub disk_counter: DiskCounter,
 }
 
-/// A new holder's result of checking repair tags. An inconclusive row is in neither set.
+/// A new holder's result of checking tags. An inconclusive row is in neither set.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TagResults {
     /// The rows that are unchanged.
     pub passed: PositionSet,
-    /// The rows whose key or tag does not match.
+    /// The rows with a tag that does not match.
     pub failed: PositionSet,
 }
 
@@ -185,6 +185,6 @@ pub enum ResharePost {
     Frozen,
     /// The auditor has checked and stored its new rows.
     Stored(Box<Stored>),
-    /// The auditor has checked the repair tags.
+    /// The auditor has checked the tags.
     TagsChecked(TagResults),
 }

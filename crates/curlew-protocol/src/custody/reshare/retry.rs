@@ -12,7 +12,7 @@ use crate::FirmId;
 use crate::custody::round::compute_retry_delay_ms;
 
 const MIN_RECEIVE_TIMEOUT_MS: u64 = 4000;
-/// The strikes at which a firm is omitted. An omission can spend repair keys, so it follows the
+/// The strikes at which a firm is omitted. An omission weakens the check of values, so it follows the
 /// attempts in which the evidence can lead to an eviction.
 const OMISSION_STRIKE_COUNT: u32 = 3;
 /// The consecutive attempts without a moved row after which a piece yields to other work.

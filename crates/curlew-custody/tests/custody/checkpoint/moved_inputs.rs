@@ -1,0 +1,145 @@
+//! Daily verdicts whose inputs a lying auditor forces through resharing, alone or with a member.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use curlew_crypto::Extension;
+use curlew_proof::authenticator::TaggedVector;
+use curlew_protocol::byzantine::MemberBehaviour;
+use curlew_protocol::custody::checkpoint::{CheckpointPost, DailyVerdict};
+use curlew_protocol::custody::day::Group;
+use curlew_protocol::custody::{PostBody, TOTALS_START};
+use curlew_protocol::message::Message;
+use curlew_protocol::{AuditorId, NodeId, codec};
+use curlew_rules::MemberId;
+use curlew_sim::{Config, JobBehaviour, JobLiar};
+
+use super::harness::*;
+use super::progress::list_seeds;
+
+const LIAR: AuditorId = AuditorId(4);
+const CHEATER: MemberId = MemberId(2);
+
+fn get_group(member: u8) -> Group {
+    Group { member: MemberId(member), ..GROUP }
+}
+
+fn skip_roll_calls(harness: &mut Harness) {
+    harness.simulation.set_post_filter(|post| {
+        post.auditor != LIAR || post.body != PostBody::Checkpoint(CheckpointPost::Ready)
+    });
+}
+
+/// Closes the day, and asserts the breach of [`GROUP`] and that only `cheater` ever has a mark.
+#[track_caller]
+fn assert_unmarked_close(mut harness: Harness, cheater: Option<MemberId>, case: &str) {
+    assert!(!harness.close_day(DATE)[&GROUP].exposure, "{case}");
+    let verdicts = harness.reports.iter().flat_map(|report| &report.verdicts);
+    for verdict in verdicts.filter(|verdict| Some(verdict.group.member) != cheater) {
+        assert!(
+            !verdict.unverified.is_set() && !verdict.unauthenticated.is_set(),
+            "{case}: {verdict:?}"
+        );
+    }
+}
+
+/// Runs checkpoints until the totals of the last `count` have 6 holders that include [`LIAR`]. It
+/// changes one bit of its last message to one committee member, which then aborts alone.
+fn remove_seats_of_totals(harness: &mut Harness, count: usize) {
+    let (is_armed, mut last_round) = (Rc::new(Cell::new(false)), 0);
+    let (trigger, attempts) = (is_armed.clone(), harness.attempts.clone());
+    harness.simulation.set_fragment_filter(move |sender, _, fragment| {
+        if attempts.borrow().contains_key(&fragment.job) {
+            last_round = fragment.round.max(last_round);
+            if (sender, fragment.round) == (LIAR, last_round) && trigger.replace(false) {
+                let mut bytes = fragment.bytes.to_vec();
+                let index = bytes.len() - 4;
+                bytes[index] ^= 1;
+                fragment.bytes = bytes.into();
+            }
+        }
+        true
+    });
+    let mut consecutive_count = 0;
+    while consecutive_count < count {
+        let report_count = harness.reports.len();
+        assert!(report_count < 50, "no committee member aborts");
+        harness.pay([(GROUP, 1, DAILY_LIMIT), (get_group(1), 2, 5), (get_group(2), 0, 5)]);
+        harness.wait_until(|harness| harness.reports.len() > report_count);
+        harness.run_for(200);
+        let (_, holders) = harness.simulation.list_rows().pop_last().unwrap();
+        let has_missing_seat = holders.len() == 6 && holders.iter().any(|it| it.0 == LIAR);
+        consecutive_count = if has_missing_seat { consecutive_count + 1 } else { 0 };
+        is_armed.set(consecutive_count < count);
+    }
+}
+
+#[test]
+fn liar_among_six_holders_of_the_totals_marks_no_verdict() {
+    // Two checkpoints within the delay of a missing-seat repair leave no complete fallback either.
+    for (checkpoint_count, interval_ms) in [(1, 25_000), (2, 2000)] {
+        for seed in list_seeds() {
+            let mut config = Config::new(seed, 12);
+            config.schedule.checkpoint_interval_ms = interval_ms;
+            let mut harness = Harness::start(config);
+            remove_seats_of_totals(&mut harness, checkpoint_count);
+            let vault = harness.simulation.get_vault(LIAR);
+            for row in vault.list_all_rows().iter().filter(|row| row.info.position >= TOTALS_START)
+            {
+                vault.edit_row(row.info.position, |row| row.flow[0] += Extension::ONE);
+            }
+            skip_roll_calls(&mut harness);
+            let has_unverified_move = |harness: &Harness| {
+                harness.simulation.get_status().campaigns.iter().any(|it| it.unverified_count > 0)
+            };
+            let (start_ms, report_count) = (harness.simulation.now_ms(), harness.reports.len());
+            harness.pay([(GROUP, 1, 1)]);
+            harness.wait_until(|harness| harness.reports.len() > report_count);
+            let case = format!("{checkpoint_count} checkpoints, seed {seed}");
+            assert!(harness.simulation.now_ms() - start_ms < 30_000, "{case}");
+            assert!(has_unverified_move(&harness), "{case}");
+            assert_unmarked_close(harness, None, &case);
+        }
+    }
+}
+
+/// [`LIAR`] skips roll calls, so that every row of which it is one of 6 holders must move.
+fn assert_breach_shows_in_time(seed: u64, liar: JobLiar, behaviour: Option<MemberBehaviour>) {
+    let mut config = Config { job_liars: [(LIAR, liar)].into(), ..Config::new(seed, 12) };
+    config.faulty_members.extend(behaviour.map(|behaviour| (CHEATER, behaviour)));
+    let mut harness = Harness::start(config);
+    harness.unauthenticated_members = vec![CHEATER];
+    skip_roll_calls(&mut harness);
+    harness.simulation.set_frame_filter(|sender, recipient, frame| {
+        (sender, recipient) != (NodeId::Gateway(CHEATER), NodeId::Auditor(AuditorId(0)))
+            || !matches!(codec::decode(frame), Ok(Message::Deal(_)))
+    });
+    let start_ms = harness.simulation.now_ms();
+    harness.pay_total(DAILY_LIMIT + 1);
+    harness.pay((0..16).map(|_| (get_group(CHEATER.0), 1, 1)));
+    let is_breach = |verdict: &DailyVerdict| verdict.group == GROUP && !verdict.exposure;
+    harness.wait_until(|it| it.reports.iter().flat_map(|report| &report.verdicts).any(is_breach));
+    let (duration_ms, case) =
+        (harness.simulation.now_ms() - start_ms, format!("{liar:?}, {behaviour:?}, seed {seed}"));
+    assert!(duration_ms < 60_000, "{case}: {duration_ms} ms of virtual time");
+    assert_unmarked_close(harness, behaviour.and(Some(CHEATER)), &case);
+}
+
+#[test]
+fn liar_among_six_holders_of_payments_delays_no_breach_and_marks_no_verdict() {
+    for behaviour in JobBehaviour::ALL {
+        for seed in list_seeds() {
+            let probability = [1.0, 0.3][seed as usize % 2];
+            assert_breach_shows_in_time(seed, JobLiar { behaviour, probability }, None);
+        }
+    }
+}
+
+#[test]
+fn member_and_liar_delay_no_other_breach_and_mark_no_other_verdict() {
+    let liar = JobLiar { behaviour: JobBehaviour::CorruptedRows, probability: 1.0 };
+    let wrong_tags = TaggedVector::ALL.map(MemberBehaviour::WrongAuthenticators);
+    for behaviour in wrong_tags.into_iter().chain([MemberBehaviour::MixedGroupKeys]) {
+        list_seeds().for_each(|seed| assert_breach_shows_in_time(seed, liar, Some(behaviour)));
+    }
+}
