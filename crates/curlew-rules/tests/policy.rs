@@ -53,12 +53,16 @@ fn limit_is_inclusive_and_any_listed_party_fails() {
 
 #[test]
 fn size_class_is_the_smallest_allowed_one_that_fits() {
-    use SizeClass::{Six, Twelve, Two};
+    use SizeClass::{Eight, FortyEight, Six, Twelve, TwentyFour, Two};
     for (minimum, other_count, expected) in [
         (Two, 0, Two),
         (Two, 1, Six),
         (Two, 4, Six),
-        (Two, 5, Twelve),
+        (Two, 5, Eight),
+        (Two, 7, Twelve),
+        (Two, 11, TwentyFour),
+        (Two, 23, FortyEight),
+        (Twelve, 5, Twelve),
         (Six, 0, Six),
         (Six, 10, Twelve),
     ] {
