@@ -1,0 +1,245 @@
+//! The store's write buffer, reads and flushes.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
+use std::ops::Bound;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use curlew_crypto::Digest;
+use parking_lot::{Condvar, Mutex};
+use quick_cache::OptionsBuilder;
+use quick_cache::sync::Cache;
+use smallvec::SmallVec;
+
+use crate::Entry;
+use crate::error::{Corruption, add_path, as_corruption};
+use crate::filter::hash_key;
+use crate::footer::Version;
+use crate::merge::merge_entries;
+use crate::recovery::{lock_directory, recover_runs};
+use crate::run::{Cursor, PageCache, PageWeighter, Run};
+use crate::writer::write_run;
+
+const PAGE_CACHE_BYTES: u64 = 64 << 20;
+const PREFETCH_CACHE_CAPACITY: usize = 1 << 16;
+/// A buffer of this size is flushed before its interval ends.
+pub(crate) const FLUSH_BYTES: usize = 4 << 20;
+/// See [`Store::is_buffer_full`].
+const MAX_BUFFER_BYTES: usize = 8 * FLUSH_BYTES;
+
+/// A table, followed by a key of that table.
+type Key = SmallVec<[u8; 24]>;
+
+/// Unflushed entries by table. A write copies a table that a scan refers to.
+type Buffer = BTreeMap<u8, Arc<BTreeMap<Key, Bytes>>>;
+
+/// Its lock is never held during I/O.
+#[derive(Default)]
+pub(crate) struct State {
+    /// Oldest first.
+    pub(crate) runs: Arc<Vec<Arc<Run>>>,
+    /// The entries of the flush in progress, or of one that failed.
+    flushing: Buffer,
+    buffer: Buffer,
+    pub(crate) buffer_bytes: usize,
+    /// The first failure of a merge, or corruption that a read found.
+    pub(crate) failure: Option<io::Error>,
+}
+
+impl State {
+    /// Returns the unflushed entries of `table`, oldest first.
+    fn list_buffers(
+        &self,
+        table: u8,
+    ) -> impl DoubleEndedIterator<Item = &Arc<BTreeMap<Key, Bytes>>> {
+        [&self.flushing, &self.buffer].into_iter().filter_map(move |buffer| buffer.get(&table))
+    }
+}
+
+/// Up to 256 tables of ordered keys, which any thread can read and write.
+pub struct Store {
+    pub(crate) directories: Vec<PathBuf>,
+    pub(crate) state: Mutex<State>,
+    /// Wakes the maintenance.
+    pub(crate) state_changed: Condvar,
+    pub(crate) is_stopping: std::sync::atomic::AtomicBool,
+    /// The durable version, or `None` after a failed flush. It is locked throughout a flush.
+    version: Mutex<Option<Version>>,
+    pages: PageCache,
+    /// The value or absence of a key in the runs, with the flush count at which it was read.
+    prefetched: Cache<Key, (u64, Option<Bytes>)>,
+    _directory_locks: Vec<File>,
+}
+
+impl Store {
+    /// Opens the longest prefix of the flushes that `directories` hold together, and completes each
+    /// directory's copy of it. Runs that were written under another `origin` do not count.
+    ///
+    /// It also returns the files that are corrupt or follow a gap, for the caller to remove or
+    /// rename. A loss of the latest runs from every directory leaves no such file.
+    pub fn open(directories: Vec<PathBuf>, origin: Digest) -> io::Result<(Self, Vec<PathBuf>)> {
+        let locks = directories.iter().map(|path| lock_directory(path).map_err(add_path(path)));
+        let _directory_locks = locks.collect::<Result<_, _>>()?;
+        let origin = Version { flush_count: 0, digest: origin };
+        let (runs, unusable_paths) = recover_runs(&directories, origin)?;
+        let version = runs.last().map_or(origin, |run| run.footer.end);
+        let runs = Arc::new(runs.into_iter().map(Arc::new).collect());
+        // A prefetched entry is read once, so it must survive in the cache's queue of new entries.
+        let prefetch_options = OptionsBuilder::new()
+            .estimated_items_capacity(PREFETCH_CACHE_CAPACITY)
+            .weight_capacity(PREFETCH_CACHE_CAPACITY as u64)
+            .hot_allocation(0.1)
+            .build()
+            .expect("the cache options are valid");
+        let (weighter, hasher, lifecycle) = Default::default();
+        let store = Self {
+            directories,
+            state: Mutex::new(State { runs, ..State::default() }),
+            state_changed: Condvar::new(),
+            is_stopping: false.into(),
+            version: Mutex::new(Some(version)),
+            pages: Cache::with_weighter(1 << 14, PAGE_CACHE_BYTES, PageWeighter),
+            prefetched: Cache::with_options(prefetch_options, weighter, hasher, lifecycle),
+            _directory_locks,
+        };
+        Ok((store, unusable_paths))
+    }
+
+    /// Returns the value of `key` in `table`.
+    pub fn get(&self, table: u8, key: &[u8]) -> io::Result<Option<Bytes>> {
+        let key = build_key(table, key);
+        let state = self.state.lock();
+        if let Some(value) = state.list_buffers(table).rev().find_map(|buffer| buffer.get(&key)) {
+            return Ok(Some(value.clone()));
+        }
+        let runs = state.runs.clone();
+        drop(state);
+        self.search_runs(&runs, &key, self.prefetched.get(&key).unwrap_or_default())
+    }
+
+    /// Searches the runs for `key` now, so that a [`Self::get`] soon afterwards searches only what
+    /// was written in between.
+    pub fn prefetch(&self, table: u8, key: &[u8]) -> io::Result<()> {
+        let (key, runs) = (build_key(table, key), self.state.lock().runs.clone());
+        let flush_count = runs.last().map_or(0, |run| run.footer.end.flush_count);
+        let value = self.search_runs(&runs, &key, (0, None))?;
+        self.prefetched.insert(key, (flush_count, value));
+        Ok(())
+    }
+
+    /// Returns the values of `table` from `first_key` on, in ascending order of key and without
+    /// later writes. It ends after an error.
+    pub fn scan<'a>(
+        &'a self,
+        table: u8,
+        first_key: &[u8],
+    ) -> impl Iterator<Item = io::Result<Bytes>> + use<'a> {
+        type Source<'a> = Box<dyn Iterator<Item = io::Result<Entry>> + 'a>;
+        let first_key = build_key(table, first_key);
+        let state = self.state.lock();
+        let runs = state.runs.iter().map(|run| -> Source {
+            Box::new(Cursor::new(run.clone(), Some(&self.pages), first_key.to_vec().into()))
+        });
+        let buffers = (state.list_buffers(table))
+            .map(|buffer| -> Source { Box::new(scan_buffer(buffer.clone(), first_key.clone())) });
+        let sources: Vec<_> = runs.chain(buffers).collect();
+        merge_entries(sources.into_iter()).map_while(move |entry| match entry {
+            Ok((key, value)) => (key[0] == table).then_some(Ok(value)),
+            Err(error) => Some(Err(self.report_corruption(error))),
+        })
+    }
+
+    /// Atomically inserts `rows` of a table, a key and a value. It performs no I/O.
+    pub fn write(&self, rows: impl IntoIterator<Item = (u8, Vec<u8>, Vec<u8>)>) {
+        let mut state = self.state.lock();
+        for (table, key, value) in rows {
+            state.buffer_bytes += key.len() + value.len();
+            let entries = Arc::make_mut(state.buffer.entry(table).or_default());
+            if let Some(replaced) = entries.insert(build_key(table, &key), value.into()) {
+                state.buffer_bytes -= key.len() + replaced.len();
+            }
+        }
+        if state.buffer_bytes >= FLUSH_BYTES {
+            self.state_changed.notify_one();
+        }
+    }
+
+    /// Whether flushes have fallen so far behind that the caller must defer its writes.
+    pub fn is_buffer_full(&self) -> bool {
+        self.state.lock().buffer_bytes >= MAX_BUFFER_BYTES
+    }
+
+    /// Makes every earlier write durable in every directory. Concurrent callers share a flush.
+    pub fn flush(&self) -> io::Result<()> {
+        let mut version = self.version.lock();
+        let start = version.ok_or_else(|| io::Error::other("an earlier flush failed"))?;
+        let mut state = self.state.lock();
+        if state.buffer.is_empty() {
+            return Ok(());
+        }
+        let buffer = std::mem::take(&mut state.buffer);
+        (state.flushing, state.buffer_bytes, *version) = (buffer.clone(), 0, None);
+        drop(state);
+        let entries = buffer.values().flat_map(|entries| entries.iter()).map(convert_entry);
+        let run = write_run(&self.directories, start, None, entries)?;
+        *version = Some(run.footer.end);
+        let mut state = self.state.lock();
+        Arc::make_mut(&mut state.runs).push(Arc::new(run));
+        state.flushing.clear();
+        self.state_changed.notify_one();
+        Ok(())
+    }
+
+    /// Returns the value of `key` in `runs`, given that it was `known_value` at `known_flush_count`.
+    fn search_runs(
+        &self,
+        runs: &[Arc<Run>],
+        key: &[u8],
+        (known_flush_count, known_value): (u64, Option<Bytes>),
+    ) -> io::Result<Option<Bytes>> {
+        let key_hash = hash_key(key);
+        let is_later = |run: &&Arc<Run>| run.footer.end.flush_count > known_flush_count;
+        for run in runs.iter().rev().take_while(is_later) {
+            match run.get_value(&self.pages, key, key_hash) {
+                Ok(None) => {}
+                result => return result.map_err(|error| self.report_corruption(error)),
+            }
+        }
+        Ok(known_value)
+    }
+
+    /// Ends the maintenance if `error` is corruption, and returns `error`.
+    fn report_corruption(&self, error: io::Error) -> io::Error {
+        if let Some(Corruption { path, offset }) = as_corruption(&error) {
+            let copy = Corruption { path: path.clone(), offset: *offset };
+            self.state.lock().failure.get_or_insert(copy.into());
+            self.state_changed.notify_one();
+        }
+        error
+    }
+}
+
+fn build_key(table: u8, key: &[u8]) -> Key {
+    let mut prefixed = Key::from_slice(&[table]);
+    prefixed.extend_from_slice(key);
+    prefixed
+}
+
+fn convert_entry((key, value): (&Key, &Bytes)) -> io::Result<Entry> {
+    Ok((Bytes::copy_from_slice(key), value.clone()))
+}
+
+fn scan_buffer(
+    entries: Arc<BTreeMap<Key, Bytes>>,
+    first_key: Key,
+) -> impl Iterator<Item = io::Result<Entry>> {
+    let mut start = Bound::Included(first_key);
+    std::iter::from_fn(move || {
+        let entry = entries.range::<Key, _>((start.as_ref(), Bound::Unbounded)).next()?;
+        start = Bound::Excluded(entry.0.clone());
+        Some(convert_entry(entry))
+    })
+}

@@ -1,0 +1,5 @@
+//! Tests of the store against a model, on real files.
+
+mod corruption;
+mod model;
+mod operations;
