@@ -38,6 +38,7 @@ problem_kinds! {
     NotAccepted = ("/problems/not-accepted", 409, "The transaction is not accepted"),
     VerdictPending = ("/problems/verdict-pending", 409, "The verdict is pending"),
     AdviceReplayed = ("/problems/advice-replayed", 409, "The advice was presented before"),
+    AdviceLogIncomplete = ("/problems/advice-log-incomplete", 409, "The advice may be a replay"),
     DayClosed = ("/problems/day-closed", 409, "The settlement date is closed"),
     TooLarge = ("/problems/too-large", 413, "The request is too large"),
     UnsupportedMediaType = ("/problems/unsupported-media-type", 415, "The body is not JSON"),

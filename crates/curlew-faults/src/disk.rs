@@ -9,9 +9,6 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 
-/// The one file that no node can restore. A gateway does not start if its header is damaged.
-const ADVICE_FILE_NAME: &str = "advices";
-
 /// A file counts as being written if it changed this shortly before the newest one.
 const RECENT_WRITE_INTERVAL: Duration = Duration::from_secs(1);
 const TORN_BYTES: u64 = 37;
@@ -74,9 +71,7 @@ pub fn corrupt_files(directory: &Path, max_count: usize) -> anyhow::Result<usize
 fn list_data_files(directory: &Path) -> anyhow::Result<Vec<(PathBuf, u64)>> {
     let mut files = Vec::new();
     for path in list_files(directory)? {
-        if let Some(last_index) = fs::read(&path)?.iter().rposition(|&byte| byte != 0)
-            && !path.ends_with(ADVICE_FILE_NAME)
-        {
+        if let Some(last_index) = fs::read(&path)?.iter().rposition(|&byte| byte != 0) {
             files.push((path, last_index as u64 + 1));
         }
     }
@@ -144,14 +139,12 @@ mod tests {
     #[test]
     fn damage_lands_in_the_content_of_a_preallocated_file() {
         let directory = tempfile::tempdir().unwrap();
-        let [journal, advices] = ["journal", "advices"].map(|name| directory.path().join(name));
+        let journal = directory.path().join("journal");
         fs::write(&journal, [[1; 100], [0; 100]].concat()).unwrap();
-        fs::write(&advices, [1; 300]).unwrap();
         assert_eq!(corrupt_files(directory.path(), 1).unwrap(), 1);
         assert_eq!(tear_files(directory.path()).unwrap(), 1);
         let mut expected = vec![1; 100 - TORN_BYTES as usize];
         expected[50] = !1;
         assert_eq!(fs::read(journal).unwrap(), expected);
-        assert_eq!(fs::read(advices).unwrap(), [1; 300]);
     }
 }

@@ -2,7 +2,7 @@
 
 use curlew_rules::Outcome;
 
-use crate::facts::{Facts, Interval, Observation};
+use crate::facts::{Facts, Observation};
 use crate::{PROMISED_THRESHOLD, Promise, Report};
 
 pub(crate) fn check_agreement(facts: &Facts<'_>, report: &mut Report) {
@@ -18,12 +18,8 @@ pub(crate) fn check_agreement(facts: &Facts<'_>, report: &mut Report) {
             let description = format!("position {position} is {reference:?} and {conflict:?}");
             report.add_violation(Promise::NoConflict, description);
         }
-        // A gateway that restarts reads its verdicts from the ledger again.
         let is_regression = |earlier: &Observation<'_>, later: &Observation<'_>| {
-            let between = Interval { start_ms: earlier.time.start_ms, end_ms: later.time.end_ms };
-            earlier.gateway == later.gateway
-                && earlier.time.precedes(later.time)
-                && !facts.has_restarted(later.gateway, between)
+            earlier.gateway == later.gateway && earlier.time.precedes(later.time)
         };
         let mut pending = observations.iter().filter(|seen| seen.outcome.is_none());
         if let Some(later) = pending.find(|later| decided().any(|seen| is_regression(seen, later)))

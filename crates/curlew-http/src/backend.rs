@@ -95,6 +95,12 @@ pub enum BackendError {
     /// The verdict of an advice's transaction is not that of its payment (422).
     #[error("{0}")]
     VerdictMismatch(String),
+    /// The gateway cannot tell whether a valid advice is a replay (409).
+    #[error(
+        "the advice is valid, but the gateway has lost its log of the advices that it accepted at \
+         that time; restore it with `curlew gateway restore-advices`"
+    )]
+    AdviceLogIncomplete,
     /// The gateway failed (500).
     #[error("{0}")]
     Internal(String),

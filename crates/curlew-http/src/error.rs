@@ -88,6 +88,7 @@ impl From<BackendError> for ApiError {
             BackendError::VerdictPending => describe(ProblemKind::VerdictPending),
             BackendError::Mismatch(_) => describe(ProblemKind::AdviceMismatch),
             BackendError::VerdictMismatch(_) => describe(ProblemKind::VerdictMismatch),
+            BackendError::AdviceLogIncomplete => describe(ProblemKind::AdviceLogIncomplete),
             BackendError::Internal(_) => {
                 tracing::error!(%error, "request failed");
                 describe(ProblemKind::Other)

@@ -66,8 +66,8 @@ pub struct Store {
     /// Wakes the maintenance.
     pub(crate) state_changed: Condvar,
     pub(crate) is_stopping: std::sync::atomic::AtomicBool,
-    /// The durable version, or `None` after a failed flush. It is locked throughout a flush.
-    version: Mutex<Option<Version>>,
+    /// The durable version, or the error of a failed flush. It is locked throughout a flush.
+    version: Mutex<Result<Version, String>>,
     pages: PageCache,
     /// The value or absence of a key in the runs, with the flush count at which it was read.
     prefetched: Cache<Key, (u64, Option<Bytes>)>,
@@ -100,7 +100,7 @@ impl Store {
             state: Mutex::new(State { runs, ..State::default() }),
             state_changed: Condvar::new(),
             is_stopping: false.into(),
-            version: Mutex::new(Some(version)),
+            version: Mutex::new(Ok(version)),
             pages: Cache::with_weighter(1 << 14, PAGE_CACHE_BYTES, PageWeighter),
             prefetched: Cache::with_options(prefetch_options, weighter, hasher, lifecycle),
             _directory_locks,
@@ -175,17 +175,18 @@ impl Store {
     /// Makes every earlier write durable in every directory. Concurrent callers share a flush.
     pub fn flush(&self) -> io::Result<()> {
         let mut version = self.version.lock();
-        let start = version.ok_or_else(|| io::Error::other("an earlier flush failed"))?;
+        let start = version.clone().map_err(io::Error::other)?;
         let mut state = self.state.lock();
         if state.buffer.is_empty() {
             return Ok(());
         }
         let buffer = std::mem::take(&mut state.buffer);
-        (state.flushing, state.buffer_bytes, *version) = (buffer.clone(), 0, None);
+        (state.flushing, state.buffer_bytes) = (buffer.clone(), 0);
         drop(state);
         let entries = buffer.values().flat_map(|entries| entries.iter()).map(convert_entry);
-        let run = write_run(&self.directories, start, None, entries)?;
-        *version = Some(run.footer.end);
+        let result = write_run(&self.directories, start, None, entries);
+        *version = result.as_ref().map(|run| run.footer.end).map_err(io::Error::to_string);
+        let run = result?;
         let mut state = self.state.lock();
         Arc::make_mut(&mut state.runs).push(Arc::new(run));
         state.flushing.clear();

@@ -70,6 +70,10 @@ pub struct GatewayConfig {
     /// derive from it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tag_key_file: Option<PathBuf>,
+    /// The second copy of the accepted advices, which belongs on another disk. The default is
+    /// `advice-mirror` in `data_directory`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub advice_mirror_directory: Option<PathBuf>,
     /// The threads for HTTP, the links and the state machine. One uses the least CPU, but limits
     /// the member to about 20,000 payments a second on a saturated machine.
     #[serde(default = "get_default_thread_count")]
@@ -146,6 +150,7 @@ impl ConfigFile for GatewayConfig {
         let mut paths = self.node.paths_mut();
         paths.extend([&mut self.tls_certificate_file, &mut self.tls_key_file]);
         paths.extend(&mut self.tag_key_file);
+        paths.extend(&mut self.advice_mirror_directory);
         paths
     }
 }

@@ -158,17 +158,18 @@ impl Simulation {
             Some(PaymentState::Pending) if self.config.has_bug(PlantedBug::EarlyRefusal) => {
                 Some(Some(PaymentState::Refused(RefusalReason::TooFewAuditors)))
             }
-            Some(PaymentState::Accepted { .. }) => Some(state),
-            _ => (gateway.has_complete_index() || self.config.has_bug(PlantedBug::EarlyLookup))
-                .then_some(state),
+            _ => (gateway.get_recovery().check_own_state(state).is_ok()
+                || self.config.has_bug(PlantedBug::EarlyLookup))
+            .then_some(state),
         }
     }
 
     /// Answers a request for a listing, which ends before the first undecided position.
     pub(crate) fn read_page(&self, member: MemberId, from: u64) -> Option<VerdictPage> {
-        self.get_gateway(member)?;
+        let recovery = self.get_gateway(member)?.get_recovery();
         let page =
             read_page(&self.get_index(member), from, usize::MAX).expect("the index is valid");
+        let page = recovery.truncate_page(page, from).ok()?;
         let omits_pending = self.config.has_bug(PlantedBug::OmittedPending);
         let lists_passes = member.0 == 0 && self.config.has_bug(PlantedBug::FalseListing);
         let listed =

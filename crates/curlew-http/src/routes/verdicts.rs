@@ -46,7 +46,10 @@ pub(crate) async fn list_verdicts<B: GatewayBackend>(
     let (mut transactions, mut next) = (Vec::new(), query.from);
     for _ in 0..MAX_SCANNED_PAGE_COUNT {
         let call = gateway.backend.list_transactions(next, scan_length);
-        let page = gateway.await_backend(call).await?;
+        let page = match gateway.await_backend(call).await {
+            Err(BackendError::Unavailable(_)) if next > query.from => break,
+            result => result?,
+        };
         let is_last = page.next <= next;
         next = next.max(page.next);
         transactions.extend(page.transactions.into_iter().filter(|entry| filter.matches(entry)));

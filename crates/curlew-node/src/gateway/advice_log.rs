@@ -1,58 +1,236 @@
-//! The positions whose advice this member has accepted: a sparse file with one bit per position.
+//! The positions whose advice this member has accepted.
+//!
+//! The ledger must not learn them, so nothing rebuilds them. The log has two copies, which repair
+//! each other. It also records the nonce of each session before that session opens, so a session on
+//! the ledger that the log lacks proves that both copies were lost or replaced with older ones. The
+//! log then accepts no position that was ordered before the loss, until the member restores it.
 
-use std::fs::{File, OpenOptions};
-use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
-use std::sync::Mutex;
+use std::fs::{self, File};
+use std::io::{self, BufReader, Read};
+use std::path::{Path, PathBuf};
 
-use crate::process::write_durably;
+use curlew_crypto::{Digest, Secret};
+use curlew_lsm::Store;
+use curlew_protocol::codec::Stored;
+use curlew_protocol::entry::Tag;
+use curlew_protocol::gateway::index::SessionRow;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::SetOnce;
+use tracing::error;
 
-/// The file's first bytes; the digit is the format version.
-const HEADER: &[u8; 16] = b"curlew-advice-1\n";
+/// One row, the [`Coverage`].
+const COVERAGE_TABLE: u8 = 0;
+/// An empty value for each nonce.
+const NONCE_TABLE: u8 = 1;
+/// A bitmap for each range of [`BITMAP_BITS`] positions that has an accepted one.
+const BITMAP_TABLE: u8 = 2;
+const BITMAP_BITS: u64 = 2048;
 
-pub(super) struct AdviceLog(Mutex<File>);
+/// Starts every nonce, which tells the sessions of this format from those of version 1.
+const NONCE_PREFIX: &[u8] = b"log2";
+/// Version 1 is this header and then one bit for each position.
+const VERSION_1_HEADER: &[u8] = b"curlew-advice-1\n";
+
+/// What the log is known to hold.
+#[derive(Default, Serialize, Deserialize)]
+struct Coverage {
+    /// The number of the latest session that the log was compared with.
+    verified_session: u64,
+    /// Acceptances below this position may be missing.
+    first_complete_position: u64,
+    /// Whether a file was lost from both copies since that comparison.
+    has_lost_file: bool,
+}
+
+impl Stored<'_> for Coverage {
+    const FORMAT_VERSION: u8 = 2;
+}
+
+/// Whether a position was accepted before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Presentation {
+    First,
+    Repeated,
+    /// The log has lost acceptances, and this may be one of them.
+    Unknown,
+}
+
+pub(super) struct AdviceLog {
+    pub(super) store: Store,
+    version_1_path: PathBuf,
+    has_imported_version_1: bool,
+    /// Set by [`Self::verify_sessions`].
+    first_complete_position: SetOnce<u64>,
+    /// Serializes the updates of bitmaps.
+    bitmap_lock: Mutex<()>,
+}
 
 impl AdviceLog {
-    pub(super) fn open(path: &Path) -> anyhow::Result<Self> {
-        if !path.try_exists()? {
-            write_durably(path, HEADER)?;
+    /// Opens both copies, and imports the log of version 1 if there is one.
+    pub(super) fn open(
+        data_directory: &Path,
+        mirror_directory: Option<PathBuf>,
+        origin: Digest,
+    ) -> io::Result<Self> {
+        let directories = vec![
+            data_directory.join("accepted-advices"),
+            mirror_directory.unwrap_or_else(|| data_directory.join("advice-mirror")),
+        ];
+        let (store, unusable_paths) = Store::open(directories, origin)?;
+        let mut log = Self {
+            store,
+            version_1_path: data_directory.join("advices"),
+            has_imported_version_1: false,
+            first_complete_position: SetOnce::new(),
+            bitmap_lock: Mutex::new(()),
+        };
+        if !unusable_paths.is_empty() {
+            log.store_coverage(&Coverage { has_lost_file: true, ..log.get_coverage()? })?;
         }
-        let file = OpenOptions::new().read(true).write(true).open(path)?;
-        let mut header = [0; HEADER.len()];
-        let is_valid = file.read_exact_at(&mut header, 0).is_ok() && header == *HEADER;
-        anyhow::ensure!(is_valid, "{} is not an advice log of format version 1", path.display());
-        Ok(Self(Mutex::new(file)))
+        for path in unusable_paths {
+            error!(?path, "no copy of this part of the advice log is usable");
+            fs::rename(&path, path.with_extension("lost"))?;
+        }
+        log.has_imported_version_1 = log.import_version_1()?;
+        Ok(log)
     }
 
-    /// Durably marks `position`, and returns whether it was unmarked.
-    pub(super) fn insert(&self, position: u64) -> io::Result<bool> {
-        let (offset, mask) = (HEADER.len() as u64 + position / 8, 1 << (position % 8));
-        let file = self.0.lock().expect("no holder of the lock panics");
-        // Past the end of the file nothing is read, and the byte stays 0.
-        let mut byte = [0];
-        file.read_at(&mut byte, offset)?;
-        if byte[0] & mask != 0 {
+    /// Returns a random nonce for the next session, after recording it durably.
+    pub(super) fn create_nonce(&self) -> io::Result<Tag> {
+        let mut nonce = Tag::from_secret(&Secret::generate());
+        nonce.0[..NONCE_PREFIX.len()].copy_from_slice(NONCE_PREFIX);
+        self.store.write([(NONCE_TABLE, nonce.0.to_vec(), Vec::new())]);
+        self.store.flush().map(|()| nonce)
+    }
+
+    /// Compares the log with the member's sessions on the ledger. `scan_sessions` returns those
+    /// from a number on, of which the last is this process's.
+    pub(super) fn verify_sessions<I: Iterator<Item = io::Result<SessionRow>>>(
+        &self,
+        scan_sessions: impl FnOnce(u64) -> I,
+    ) -> io::Result<()> {
+        let coverage = self.get_coverage()?;
+        let (mut is_complete, mut own_session) = (!coverage.has_lost_file, None);
+        for session in scan_sessions(coverage.verified_session + 1) {
+            let nonce = own_session.insert(session?).id.nonce.0;
+            is_complete &= if nonce.starts_with(NONCE_PREFIX) {
+                self.store.get(NONCE_TABLE, &nonce)?.is_some()
+            } else {
+                self.has_imported_version_1
+            };
+        }
+        let own_session = own_session.ok_or_else(|| {
+            let number = coverage.verified_session;
+            io::Error::other(format!("the advice log has session {number}, which the ledger lacks"))
+        })?;
+        let first_complete_position =
+            if is_complete { coverage.first_complete_position } else { own_session.first_position };
+        let verified_session = own_session.id.number;
+        self.store_coverage(&Coverage {
+            verified_session,
+            first_complete_position,
+            has_lost_file: false,
+        })?;
+        if self.has_imported_version_1 {
+            fs::remove_file(&self.version_1_path)?;
+        }
+        if first_complete_position > 1 {
+            error!(
+                "the log of accepted advices is incomplete; advices below position \
+                 {first_complete_position} are refused until `curlew gateway restore-advices` is run"
+            );
+        }
+        self.first_complete_position.set(first_complete_position).map_err(io::Error::other)
+    }
+
+    /// Completes after [`Self::verify_sessions`].
+    pub(super) async fn wait_until_verified(&self) {
+        self.first_complete_position.wait().await;
+    }
+
+    /// Durably marks `position`, unless the result is [`Presentation::Unknown`], as it is for every
+    /// unmarked position before [`Self::verify_sessions`].
+    pub(super) fn insert(&self, position: u64) -> io::Result<Presentation> {
+        let is_covered = self.first_complete_position.get().is_some_and(|&first| position >= first);
+        let presentation = self.mark_position(position, is_covered)?;
+        self.store.flush().map(|()| presentation)
+    }
+
+    /// Marks `positions`, which are all that the member has accepted, and ends the refusals.
+    pub(super) fn restore_positions(
+        &self,
+        positions: impl Iterator<Item = anyhow::Result<u64>>,
+    ) -> anyhow::Result<()> {
+        let coverage = self.get_coverage()?;
+        anyhow::ensure!(
+            coverage.first_complete_position > 0,
+            "the gateway has found no loss of accepted advices; start it, and restore them only if \
+             it then reports one"
+        );
+        for position in positions {
+            self.import_position(position?)?;
+        }
+        Ok(self.store_coverage(&Coverage {
+            first_complete_position: 0,
+            has_lost_file: false,
+            ..coverage
+        })?)
+    }
+
+    fn mark_position(&self, position: u64, is_covered: bool) -> io::Result<Presentation> {
+        let key = (position / BITMAP_BITS).to_be_bytes();
+        let (index, mask) = ((position % BITMAP_BITS / 8) as usize, 1 << (position % 8));
+        let _guard = self.bitmap_lock.lock();
+        let stored = self.store.get(BITMAP_TABLE, &key)?;
+        let mut bitmap = stored.map_or_else(|| vec![0; BITMAP_BITS as usize / 8], Vec::from);
+        if bitmap[index] & mask != 0 {
+            return Ok(Presentation::Repeated);
+        } else if !is_covered {
+            return Ok(Presentation::Unknown);
+        }
+        bitmap[index] |= mask;
+        self.store.write([(BITMAP_TABLE, key.to_vec(), bitmap)]);
+        Ok(Presentation::First)
+    }
+
+    fn import_position(&self, position: u64) -> io::Result<()> {
+        self.mark_position(position, true)?;
+        if self.store.is_buffer_full() { self.store.flush() } else { Ok(()) }
+    }
+
+    /// Returns whether there is a log of version 1 with an intact header.
+    fn import_version_1(&self) -> io::Result<bool> {
+        if !self.version_1_path.try_exists()? {
             return Ok(false);
         }
-        file.write_all_at(&[byte[0] | mask], offset)?;
-        file.sync_data()?;
+        let mut bytes = BufReader::new(File::open(&self.version_1_path)?).bytes();
+        let header = bytes.by_ref().take(VERSION_1_HEADER.len()).collect::<io::Result<Vec<_>>>()?;
+        if header != VERSION_1_HEADER {
+            error!(path = ?self.version_1_path, "the file is not an advice log of format version 1");
+            return Ok(false);
+        }
+        for (offset, byte) in (0..).zip(bytes) {
+            let byte = byte?;
+            for bit in (0..8).filter(|bit| byte >> bit & 1 == 1) {
+                self.import_position(8 * offset + bit)?;
+            }
+        }
         Ok(true)
+    }
+
+    fn get_coverage(&self) -> io::Result<Coverage> {
+        let Some(stored) = self.store.get(COVERAGE_TABLE, &[])? else {
+            return Ok(Coverage::default());
+        };
+        Coverage::from_stored(&stored).map_err(io::Error::other)
+    }
+
+    fn store_coverage(&self, coverage: &Coverage) -> io::Result<()> {
+        self.store.write([(COVERAGE_TABLE, Vec::new(), coverage.to_stored())]);
+        self.store.flush()
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn each_position_is_new_once_across_restarts() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("advices");
-        let positions = [9, 8, 3_000_000_000, 1];
-        for is_new in [true, false] {
-            let log = AdviceLog::open(&path).unwrap();
-            assert_eq!(positions.map(|position| log.insert(position).unwrap()), [is_new; 4]);
-        }
-    }
-}
+mod tests;

@@ -14,6 +14,7 @@ use curlew_protocol::gateway::index::BatchRecord;
 use curlew_rules::{Outcome, Payment};
 use tokio::time::{Instant, timeout_at};
 
+use super::advice_log::Presentation;
 use super::backend::{Backend, run_blocking};
 use super::certificates::get_certificate;
 
@@ -76,8 +77,13 @@ pub(super) async fn verify_advice(
     (transaction.check_verdict(&policy, &payment, outcome))
         .map_err(|error| BackendError::VerdictMismatch(error.to_string()))?;
     let advices = backend.advices.clone();
+    advices.wait_until_verified().await;
+    let presentation = run_blocking(move || advices.insert(position)).await?;
+    if presentation == Presentation::Unknown {
+        return Err(BackendError::AdviceLogIncomplete);
+    }
     Ok(VerifiedAdvice {
-        is_new: run_blocking(move || advices.insert(position)).await?,
+        is_new: presentation == Presentation::First,
         policy_version: transaction.policy_version,
         outcome,
     })

@@ -18,7 +18,8 @@ use curlew_protocol::custody::day::Group;
 use curlew_protocol::evidence::Evidence;
 use curlew_protocol::gateway::day_reports;
 use curlew_protocol::gateway::index::{BatchRecord, Index};
-use curlew_protocol::gateway::listing::{read_page, take_final_prefix};
+use curlew_protocol::gateway::listing::read_page;
+pub(super) use curlew_protocol::gateway::recovery::INCOMPLETE_INDEX_REASON;
 use curlew_protocol::gateway::{GatewayError, Rejection, TaggedPayment, derive_id_tag};
 use curlew_protocol::{CertificateError, Network, NodeId};
 use curlew_rules::{Account, BalanceStatement, MemberId, Payment, Policy, SettlementDate};
@@ -35,7 +36,6 @@ use super::{advices, certificates, reaudits};
 use crate::process::Identity;
 
 const NO_LEDGER_REASON: &str = "no ledger node has been reached";
-pub(super) const INCOMPLETE_INDEX_REASON: &str = "the gateway is rebuilding its index";
 
 #[derive(Clone)]
 pub(super) struct Backend {
@@ -67,6 +67,9 @@ pub(super) async fn run_blocking<T: Send + 'static>(
 ) -> Result<T, BackendError> {
     let result = tokio::task::spawn_blocking(function).await.map_err(io::Error::from).flatten();
     result.map_err(|error| {
+        if curlew_lsm::is_corruption(&error) {
+            return create_unavailable_error("the gateway has found a corrupt file and restarts");
+        }
         BackendError::Internal(format!("cannot access the gateway's disk: {error}"))
     })
 }
@@ -130,13 +133,21 @@ impl Backend {
         &self,
         position: u64,
     ) -> Result<Option<(BatchRecord, usize)>, BackendError> {
+        let (recovery, readiness) = (self.driver.get_recovery(), self.get_policy());
         let batch = self.read_index(move |index| index.get_batch(position)).await?;
         let located = batch.map(|batch| ((position - batch.first_position) as usize, batch));
         match located.filter(|(index, batch)| (batch.accepted - batch.statements).contains(*index))
         {
-            Some((index, batch)) => Ok(Some((batch, index))),
+            Some((index, batch)) => {
+                if batch.verdicts.get(index).is_none() {
+                    recovery
+                        .check_pending_verdict(batch.member, position)
+                        .map_err(create_unavailable_error)?;
+                }
+                Ok(Some((batch, index)))
+            }
             // Only a gateway that has followed the ledger to its end can deny an acceptance.
-            None => self.get_policy().map(|_| None),
+            None => readiness.map(|_| None),
         }
     }
 
@@ -168,6 +179,8 @@ impl GatewayBackend for Backend {
     async fn submit_payments(&self, payments: Vec<NewPayment>) -> Result<Submission, BackendError> {
         let payments: Vec<_> = payments.into_iter().map(|new| self.tag_payment(new)).collect();
         let id_tags: Vec<_> = payments.iter().map(|payment| payment.id_tag).collect();
+        let prefetch = move |index: &Index| index.prefetch_payments(&id_tags).map(|()| id_tags);
+        let id_tags = self.read_index(prefetch).await?;
         let submission = self.call_driver(move |Driver { gateway, clock, waiters, .. }| {
             Ok(gateway.submit_payments(clock.now_ms(), payments)?.map(|states| Submission {
                 updates: waiters.add_request(&id_tags, &states),
@@ -192,28 +205,18 @@ impl GatewayBackend for Backend {
 
     async fn get_payment(&self, payment_id: String) -> Result<Option<PaymentState>, BackendError> {
         let id_tag = derive_id_tag(&self.identity.network, &*self.identity.keystore, &payment_id);
+        self.read_index(move |index| index.prefetch_payments(&[id_tag])).await?;
         let lookup = self.call_driver(move |Driver { gateway, .. }| {
-            Ok((
-                gateway.find_payment(id_tag)?.map(|(_, state)| state),
-                gateway.has_complete_index(),
-            ))
+            let state = gateway.find_payment(id_tag)?.map(|(_, state)| state);
+            Ok(gateway.get_recovery().check_own_state(state).map(|()| state))
         });
-        match lookup.await? {
-            (state @ Some(PaymentState::Accepted { outcome: Some(_), .. }), _) | (state, true) => {
-                Ok(state)
-            }
-            _ => Err(create_unavailable_error(INCOMPLETE_INDEX_REASON)),
-        }
+        lookup.await?.map_err(create_unavailable_error)
     }
 
     async fn list_transactions(&self, from: u64, limit: usize) -> Result<Page, BackendError> {
-        let has_complete_index = *self.driver.has_complete_index.borrow();
+        let recovery = self.driver.get_recovery();
         let page = self.read_index(move |index| read_page(index, from, limit)).await?;
-        if has_complete_index {
-            return Ok(page);
-        }
-        take_final_prefix(page, from)
-            .ok_or_else(|| create_unavailable_error(INCOMPLETE_INDEX_REASON))
+        recovery.truncate_page(page, from).map_err(create_unavailable_error)
     }
 
     async fn get_certificate(&self, position: u64) -> Result<serde_json::Value, BackendError> {
@@ -328,6 +331,7 @@ impl GatewayBackend for Backend {
             auditor.ok_or_else(|| BackendError::Mismatch(format!("no auditor is named {name}")))
         });
         let lost = lost.collect::<Result<BTreeSet<_>, _>>()?;
+        self.driver.get_recovery().check_absence().map_err(create_unavailable_error)?;
         let mut counts = BTreeMap::new();
         self.read_index(move |index| {
             count_holders(index, &network, &lost, 0..u64::MAX, &mut counts).map(|()| counts)
@@ -337,6 +341,7 @@ impl GatewayBackend for Backend {
 
     async fn get_holders(&self, position: u64) -> Result<TransactionHolders, BackendError> {
         let network = self.driver.get_network();
+        self.driver.get_recovery().check_absence().map_err(create_unavailable_error)?;
         let holders = self.read_index(move |index| get_holders(index, &network, position));
         holders.await?.ok_or(BackendError::NotFound)
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use curlew_protocol::gateway::recovery::Recovery;
 use curlew_protocol::gateway::{Gateway, GatewayError, Job, JobOutput};
 use curlew_protocol::message::Message;
 use curlew_protocol::{Network, NodeId, codec};
@@ -60,6 +61,7 @@ pub(super) struct Driver {
     calls: mpsc::Receiver<Call>,
     readiness: watch::Sender<Readiness>,
     has_complete_index: watch::Sender<bool>,
+    recovery: watch::Sender<Recovery>,
     changes: watch::Sender<u64>,
     jobs: JoinSet<JobOutput>,
 }
@@ -71,6 +73,7 @@ pub(super) struct DriverHandle {
     pub(super) readiness: watch::Receiver<Readiness>,
     /// Turns true once, when the index has all that the ledger recorded before this process started.
     pub(super) has_complete_index: watch::Receiver<bool>,
+    recovery: watch::Receiver<Recovery>,
     /// Changes after the index does.
     pub(super) changes: watch::Receiver<u64>,
 }
@@ -79,6 +82,11 @@ impl DriverHandle {
     /// Returns the network at the latest roster that the gateway knows of.
     pub(super) fn get_network(&self) -> Arc<Network> {
         self.network.borrow().clone()
+    }
+
+    /// Returns the limits on an answer from a later read of the index.
+    pub(super) fn get_recovery(&self) -> Recovery {
+        *self.recovery.borrow()
     }
 
     /// Runs `function` on the driver's task. Returns `None` if the gateway is stopping.
@@ -113,13 +121,15 @@ impl Driver {
             calls,
             readiness: watch::Sender::new(Err("the gateway is starting")),
             has_complete_index: watch::Sender::new(false),
+            recovery: watch::Sender::default(),
             changes: watch::Sender::new(0),
             jobs: JoinSet::new(),
         };
         let (readiness, changes) = (driver.readiness.subscribe(), driver.changes.subscribe());
         let has_complete_index = driver.has_complete_index.subscribe();
+        let recovery = driver.recovery.subscribe();
         let (calls, network) = (call_sender, driver.roster.subscribe());
-        (driver, DriverHandle { calls, network, readiness, has_complete_index, changes })
+        (driver, DriverHandle { calls, network, readiness, has_complete_index, recovery, changes })
     }
 
     pub(super) async fn run(
@@ -218,6 +228,7 @@ impl Driver {
         self.start_jobs();
         send_frames(&self.endpoint, self.gateway.poll_frames());
         if !*self.has_complete_index.borrow() && self.gateway.has_complete_index() {
+            self.recovery.send_replace(self.gateway.get_recovery());
             self.has_complete_index.send_replace(true);
         }
         let updates = self.gateway.poll_updates();

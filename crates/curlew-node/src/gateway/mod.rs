@@ -13,29 +13,28 @@ mod ledger_queries;
 mod overview;
 mod policy_archive;
 mod reaudits;
+mod storage;
 mod tag_key;
 mod waiters;
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 
-use curlew_crypto::Secret;
 use curlew_http::{ApiConfig, HttpMetrics, Limits};
 use curlew_protocol::NodeId;
-use curlew_protocol::entry::Tag;
-use curlew_protocol::gateway::index::Index;
-use curlew_protocol::gateway::{Gateway, GatewayError};
+use curlew_protocol::gateway::Gateway;
 use curlew_rules::MemberId;
 use prometheus_client::registry::Registry;
 use tokio::runtime::{Builder, Runtime};
-use tracing::{info, warn};
+use tracing::info;
 
-use self::advice_log::AdviceLog;
 use self::backend::Backend;
 use self::driver::Driver;
-use self::index_store::IndexStore;
 use self::ledger_queries::LedgerQueries;
 use self::policy_archive::PolicyArchive;
+pub use self::storage::restore_advices;
+use self::storage::{Storage, run_with_storage};
 use self::tag_key::attach_tag_key;
 use crate::behaviour::Hooks;
 use crate::config::GatewayConfig;
@@ -56,19 +55,18 @@ pub fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     };
     let identity = attach_tag_key(identity, member, config.tag_key_file.as_deref())?;
     identity.claim_data_directory(&config.node.data_directory)?;
-    let index_directory = config.node.data_directory.join("index");
-    let store = Arc::new(IndexStore::open(&index_directory)?);
-    let (runtime, poll_interval) = build_runtime(config.thread_count.get().into())?;
-    let result = runtime.block_on(serve_gateway(config, identity, member, store, poll_interval));
-    drop(runtime);
-    if let Some(GatewayError::Index(error)) =
-        result.as_ref().err().and_then(|error| error.downcast_ref())
-        && error.kind() == io::ErrorKind::InvalidData
-    {
-        warn!("the index is damaged; the next start rebuilds it from the ledger");
-        std::fs::remove_dir_all(index_directory)?;
-    }
-    result
+    // It outlives each runtime, so that a signal during a restart is not lost.
+    let mut shutdown = pin!(wait_for_shutdown());
+    run_with_storage(&config, &identity, member, |storage| {
+        let (runtime, poll_interval) = build_runtime(config.thread_count.get().into())?;
+        let serve = serve_gateway(config.clone(), identity.clone(), member, storage, poll_interval);
+        runtime.block_on(async {
+            tokio::select! {
+                result = serve => result,
+                result = &mut shutdown => result,
+            }
+        })
+    })
 }
 
 /// Several workers wake each other for most messages, which costs up to a sixth of a gateway's CPU.
@@ -86,12 +84,11 @@ async fn serve_gateway(
     config: GatewayConfig,
     identity: Identity,
     member: MemberId,
-    store: Arc<IndexStore>,
+    storage: Storage,
     poll_interval: Option<PollInterval>,
 ) -> anyhow::Result<()> {
-    let index = Index::new(store.clone());
+    let Storage { index, advices, nonce, .. } = storage.clone();
     let Identity { network, keystore, .. } = identity.clone();
-    let nonce = Tag::from_secret(&Secret::generate());
     let gateway = Gateway::new(network.clone(), member, keystore, index.clone(), nonce)?;
     info!(name = identity.get_name(), height = gateway.height(), "starting");
 
@@ -105,10 +102,11 @@ async fn serve_gateway(
     // Rotating an API token revokes the viewer tokens that it may have created.
     let token_digests: Vec<_> = config.token_digests.iter().flat_map(|digest| digest.0).collect();
     let viewer_secret = identity.keystore.derive_secret("gateway/viewer-token", &token_digests);
+    let has_complete_index = handle.has_complete_index.clone();
     let backend = Backend {
         ledger: Arc::new(LedgerQueries::new(handle.clone(), endpoint)),
         overview_caches: Default::default(),
-        advices: Arc::new(AdviceLog::open(&config.node.data_directory.join("advices"))?),
+        advices,
         policies: Arc::new(PolicyArchive::new(config.node.data_directory.join("policies"))),
         commitments: Arc::default(),
         identity,
@@ -134,9 +132,6 @@ async fn serve_gateway(
             .await?;
     tokio::select! {
         result = tokio::spawn(driver.run(events, monitor, poll_interval)) => Ok(result??),
-        error = tokio::spawn(store.clone().flush_periodically()) => {
-            Err(GatewayError::Index(error?).into())
-        }
-        result = wait_for_shutdown() => result.and_then(|()| Ok(store.flush()?)),
+        result = storage.supervise_stores(has_complete_index) => result,
     }
 }

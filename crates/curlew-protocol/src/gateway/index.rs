@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::SessionId;
 use super::summary::Summary;
 use crate::codec::Stored;
-use crate::entry::Tag;
+use crate::entry::{SessionOpening, Tag};
 use crate::{AuditorId, IndexSet, Outcomes};
 
 /// A key space of the index.
@@ -37,6 +37,8 @@ pub enum Table {
     Moves,
     /// The losses and damage of auditors, in ledger order.
     Losses,
+    /// The sessions, by member and number.
+    Sessions,
 }
 
 const CHECKPOINT_KEY: &[u8] = b"checkpoint";
@@ -49,22 +51,34 @@ pub trait KeyValueStore: Send + Sync {
     /// Returns the value of `key`.
     fn get(&self, table: Table, key: &[u8]) -> io::Result<Option<Vec<u8>>>;
 
-    /// Returns the values of the keys from `first_key` on, in ascending order of key. It need not
-    /// support [`Table::Payments`].
+    /// Performs the I/O of a [`Self::get`] that follows soon.
+    fn prefetch(&self, _table: Table, _key: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Returns the values of the keys from `first_key` on, in ascending order of key.
     fn scan(
         &self,
         table: Table,
         first_key: &[u8],
     ) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_>;
 
-    /// Inserts `rows` atomically. A crash may lose the latest calls, but none before one it keeps.
+    /// Inserts `rows` atomically, without I/O. A crash or corruption may lose the latest calls, but
+    /// none before one that it keeps, and a read never misses a row of a call that is kept.
     fn write(&self, rows: Vec<Row>) -> io::Result<()>;
+
+    /// Whether so many rows wait for the disk that further writes must be deferred.
+    fn is_buffer_full(&self) -> bool {
+        false
+    }
 }
 
 /// How far the index has followed the ledger.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Checkpoint {
     pub(super) height: u64,
+    /// The beacon of the block at `height`.
+    pub(super) beacon: Option<Digest>,
     /// The member's latest session.
     pub(super) session: Option<SessionId>,
     /// The member's batches that are not closed, with their sessions.
@@ -73,7 +87,34 @@ pub(super) struct Checkpoint {
 }
 
 impl Stored<'_> for Checkpoint {
-    const FORMAT_VERSION: u8 = 1;
+    const FORMAT_VERSION: u8 = 2;
+}
+
+/// A session that the ledger has opened.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SessionRow {
+    /// The member of the gateway.
+    pub member: MemberId,
+    /// The number and the nonce.
+    pub id: SessionId,
+    /// The first position after the block of the opening.
+    pub first_position: u64,
+}
+
+impl Stored<'_> for SessionRow {
+    const FORMAT_VERSION: u8 = 2;
+}
+
+impl SessionRow {
+    pub(super) fn build_row(opening: SessionOpening, first_position: u64) -> Row {
+        let SessionOpening { member, session: number, nonce } = opening;
+        let row = Self { member, id: SessionId { number, nonce }, first_position };
+        (Table::Sessions, Self::build_key(member, number), row.to_stored())
+    }
+
+    fn build_key(member: MemberId, number: u64) -> Vec<u8> {
+        [&[member.0][..], &number.to_be_bytes()].concat()
+    }
 }
 
 /// The latest ordered attempt of one payment.
@@ -141,6 +182,8 @@ pub struct BatchRecord {
     pub heights: Vec<u64>,
     /// The parts of balance statements, which no listing shows.
     pub statements: IndexSet,
+    /// The transactions that the ledger never accepts. The last reason that has one applies to it.
+    pub barred: Vec<(RefusalReason, IndexSet)>,
     /// The accepted transactions.
     pub accepted: IndexSet,
     /// Whether the others are refused.
@@ -152,7 +195,7 @@ pub struct BatchRecord {
 }
 
 impl Stored<'_> for BatchRecord {
-    const FORMAT_VERSION: u8 = 1;
+    const FORMAT_VERSION: u8 = 2;
 }
 
 impl BatchRecord {
@@ -168,7 +211,8 @@ impl BatchRecord {
             let (policy_version, outcome) = (self.policy_version, self.verdicts.get(index));
             PaymentState::Accepted { position, policy_version, outcome }
         } else if self.is_closed {
-            PaymentState::Refused(RefusalReason::TooFewAuditors)
+            let barred = self.barred.iter().rfind(|(_, indices)| indices.contains(index));
+            PaymentState::Refused(barred.map_or(RefusalReason::TooFewAuditors, |barred| barred.0))
         } else {
             PaymentState::Pending
         }
@@ -210,6 +254,32 @@ impl Index {
     /// Returns the latest ordered attempt of the payment with `id_tag`.
     pub fn get_payment(&self, id_tag: Tag) -> io::Result<Option<PaymentRow>> {
         self.get_row(Table::Payments, &id_tag.0)
+    }
+
+    /// Performs the I/O of the gateway's lookups of the payments with `id_tags`, so that its state
+    /// machine does not wait for the disk.
+    pub fn prefetch_payments(&self, id_tags: &[Tag]) -> io::Result<()> {
+        let mut prefetched_positions = 0..0;
+        for &id_tag in id_tags {
+            self.0.prefetch(Table::Payments, &id_tag.0)?;
+            if let Some(row) = self.get_payment(id_tag)?
+                && !prefetched_positions.contains(&row.position)
+                && let Some(batch) = self.get_batch(row.position)?
+            {
+                prefetched_positions = batch.positions();
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the sessions of `member` from `first_number` on.
+    pub fn scan_sessions(
+        &self,
+        member: MemberId,
+        first_number: u64,
+    ) -> impl Iterator<Item = io::Result<SessionRow>> {
+        self.scan_rows::<SessionRow>(Table::Sessions, &SessionRow::build_key(member, first_number))
+            .take_while(move |row| !row.as_ref().is_ok_and(|row| row.member != member))
     }
 
     /// Returns the batch that contains `position`.
@@ -255,6 +325,10 @@ impl Index {
         first_key: &[u8],
     ) -> impl Iterator<Item = io::Result<T>> + use<'s, T> {
         self.0.scan(table, first_key).map(|value| parse_value(value?))
+    }
+
+    pub(super) fn is_buffer_full(&self) -> bool {
+        self.0.is_buffer_full()
     }
 
     pub(super) fn write(&self, rows: Vec<Row>) -> io::Result<()> {

@@ -20,6 +20,7 @@ mod own_batch;
 mod payments;
 mod pipeline;
 mod reaudits;
+pub mod recovery;
 mod register;
 pub mod replay;
 mod statements;
@@ -58,7 +59,7 @@ use self::totals::TotalsFetcher;
 use self::votes::VoteQueue;
 use crate::entry::{EntryBody, SessionOpening, Tag};
 use crate::evidence::Evidence;
-use crate::follower::{Follower, LoadedPolicy};
+use crate::follower::{FIRST_HEIGHT, Follower, LoadedPolicy};
 use crate::message::{Message, Outbox};
 use crate::{AuditorId, Network, NodeId, codec};
 
@@ -76,6 +77,15 @@ pub enum GatewayError {
     /// The index cannot be read or written.
     #[error("cannot access the gateway's index")]
     Index(#[from] io::Error),
+    /// The index was built from another ledger with the same genesis.
+    #[error(
+        "block {height} of the ledger is not the one that the gateway's index was built from, so \
+         the ledger has lost its history or data_directory belongs to another ledger"
+    )]
+    ForeignIndex {
+        /// The height of the index's checkpoint.
+        height: u64,
+    },
     /// Another process uses the member's key.
     #[error("another gateway with this member's key is running")]
     Superseded,
@@ -105,6 +115,8 @@ pub struct Gateway {
     keystore: Arc<dyn Keystore>,
     nonce: Tag,
     session: Session,
+    /// The first position after the block that opened `session`.
+    session_first_position: Option<u64>,
     follower: Follower,
     register: Register,
     activity: Activity,
@@ -136,7 +148,8 @@ impl Gateway {
         let register = Register::open(index)?;
         let mut outbox = Outbox::default();
         let totals = TotalsFetcher::open(member, register.index())?;
-        let next_height = register.checkpoint.height + 1;
+        // The block of the checkpoint is fetched again, to check the index against it.
+        let next_height = register.checkpoint.height.max(FIRST_HEIGHT);
         let mut follower = Follower::new(network.clone(), member.0.into(), next_height);
         follower.set_records_member(Some(member), &mut outbox);
         Ok(Self {
@@ -145,6 +158,7 @@ impl Gateway {
             keystore,
             nonce,
             session: Session::Opening { due_ms: 0 },
+            session_first_position: None,
             follower,
             register,
             activity: Activity::default(),
@@ -356,13 +370,6 @@ impl Gateway {
     /// Removes and returns the new states of submitted payments, by id tag.
     pub fn poll_updates(&mut self) -> Vec<(Tag, PaymentState)> {
         std::mem::take(&mut self.published_updates)
-    }
-
-    fn apply_blocks(&mut self, now_ms: u64) -> Result<(), GatewayError> {
-        while let Some(block) = self.follower.poll_block() {
-            self.apply_block(now_ms, block)?;
-        }
-        Ok(())
     }
 
     fn find_own_batch(&self, position: u64) -> Option<(&OwnBatch, usize)> {

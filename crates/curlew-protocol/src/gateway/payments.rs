@@ -1,6 +1,7 @@
 //! The admission of a member's payments, the lookup of their states, and the changes to publish.
 
 use curlew_api::{PaymentState, RefusalReason};
+use curlew_rules::TransactionKind;
 use foldhash::{HashMap, HashMapExt};
 
 use super::days::Calendar;
@@ -9,7 +10,7 @@ use super::pipeline::{MAX_PENDING_COUNT, Pipeline};
 use super::register::Change;
 use super::tags::TaggedPayment;
 use super::{Gateway, GatewayError, GatewayStatistics};
-use crate::entry::Tag;
+use crate::entry::{Tag, TransactionRecord};
 
 /// The reason that none of a request's payments is admitted.
 #[derive(Debug, PartialEq, Eq)]
@@ -29,8 +30,6 @@ pub enum Rejection {
 pub(super) struct Payments {
     pub(super) pipeline: Pipeline,
     pub(super) calendar: Calendar,
-    /// Accepted payments without a verdict that a client has asked about, by position.
-    pub(super) watched: HashMap<u64, Tag>,
     pub(super) updates: Vec<(Tag, PaymentState)>,
     pub(super) statistics: GatewayStatistics,
 }
@@ -42,13 +41,11 @@ impl Payments {
         Change { record, indices }: Change<'_>,
         own_batch: Option<&OwnBatch>,
     ) {
+        let Some(own_batch) = own_batch else { return };
         for index in indices.iter() {
-            let position = record.first_position + index as u64;
-            let id_tag = own_batch.map(|batch| batch.records[index].id_tag);
-            let Some(id_tag) = id_tag.or_else(|| self.watched.remove(&position)) else { continue };
-            let state = record.get_state(position);
-            let date = own_batch.map(|batch| batch.records[index].terms.settlement_date);
-            let state = date.map_or(state, |date| self.calendar.explain_refusal(state, date));
+            let TransactionRecord { id_tag, terms, .. } = own_batch.records[index];
+            let state = record.get_state(record.first_position + index as u64);
+            let state = self.calendar.explain_refusal(state, terms.settlement_date);
             match state {
                 PaymentState::Accepted { outcome: None, .. } => {
                     self.statistics.accepted_count += 1;
@@ -84,6 +81,7 @@ impl Gateway {
         if let Err(reason) = self.check_readiness(now_ms) {
             return Ok(Err(Rejection::NotReady(reason)));
         }
+        let recovery = self.get_recovery();
         let mut states = Vec::with_capacity(payments.len());
         let mut new_contents = HashMap::with_capacity(payments.len());
         for (index, payment) in payments.iter().enumerate() {
@@ -107,27 +105,26 @@ impl Gateway {
             if content_tag != payment.content_tag {
                 return Ok(Err(Rejection::Conflict(index)));
             }
+            if payment.payment.kind == TransactionKind::Payment
+                && let Err(reason) = recovery.check_own_state(Some(state))
+            {
+                return Ok(Err(Rejection::NotReady(reason)));
+            }
             if self.pending_count() + new_contents.len() > MAX_PENDING_COUNT {
                 return Ok(Err(Rejection::Overloaded));
             }
             states.push(state);
         }
         for (payment, &state) in payments.into_iter().zip(&states) {
-            if let PaymentState::Accepted { position, outcome: None, .. } = state {
-                if self.find_own_batch(position).is_none() {
-                    self.payments.watched.insert(position, payment.id_tag);
-                }
-            } else if state == PaymentState::Pending
-                && new_contents.remove(&payment.id_tag).is_some()
-            {
+            if state == PaymentState::Pending && new_contents.remove(&payment.id_tag).is_some() {
                 self.payments.pipeline.add_payment(payment);
             }
         }
         Ok(Ok(states))
     }
 
-    /// Returns the content tag and the state of the payment with `id_tag`. Until
-    /// [`Self::has_complete_index`], only an accepted state is conclusive.
+    /// Returns the content tag and the state of the payment with `id_tag`. It may be served only
+    /// if [`Self::get_recovery`] allows that.
     pub fn find_payment(&self, id_tag: Tag) -> Result<Option<(Tag, PaymentState)>, GatewayError> {
         if let Some(content_tag) = self.payments.pipeline.get_content_tag(id_tag) {
             return Ok(Some((content_tag, PaymentState::Pending)));

@@ -4,10 +4,10 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use curlew_api::PaymentState;
+use curlew_api::{PaymentState, RefusalReason};
 
 use super::days::{self, Calendar};
-use super::index::{BatchRecord, Checkpoint, Index, PaymentRow, RevisionRow, Row};
+use super::index::{BatchRecord, Checkpoint, Index, PaymentRow, RevisionRow, Row, SessionRow};
 use super::{holders, reaudits};
 use crate::block::{Batch, CertifiedBlock, Event};
 use crate::custody::CustodyEvent;
@@ -98,7 +98,11 @@ impl Register {
                 *self.checkpoint.summary.false_vote_counts.entry(auditor).or_default() += 1;
                 return Ok(None);
             }
-            Event::SessionOpened(_) | Event::Custody(_) | Event::LateSeats { .. } => {
+            Event::SessionOpened(opening) => {
+                self.unwritten_rows.push(SessionRow::build_row(opening, header.next_position));
+                return Ok(None);
+            }
+            Event::Custody(_) | Event::LateSeats { .. } => {
                 return Ok(None);
             }
         };
@@ -198,6 +202,9 @@ fn create_record(block: &CertifiedBlock, batch: &Batch) -> BatchRecord {
         suspended: header.suspended.clone(),
         heights: Vec::new(),
         statements: batch.statements,
+        barred: Vec::from_iter(
+            (!batch.barred.is_empty()).then_some((RefusalReason::DayClosed, batch.barred)),
+        ),
         accepted: IndexSet::default(),
         is_closed: false,
         missing: Vec::new(),

@@ -8,6 +8,7 @@ mod deal_groups;
 mod draw;
 mod feeds;
 mod firms;
+mod gateway_recovery;
 mod hostile_peers;
 mod late_deals;
 mod ledger;

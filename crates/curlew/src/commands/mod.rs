@@ -1,6 +1,7 @@
 //! The commands, their dispatch and the exit status.
 
 mod advice;
+mod advice_restoration;
 mod arguments;
 mod auditor;
 mod bench;
@@ -76,7 +77,7 @@ enum Command {
     /// Run a ledger node
     #[command(subcommand)]
     Ledger(NodeCommand),
-    /// Run a member's gateway, or rotate its key
+    /// Run a member's gateway, rotate its key, or restore its accepted advices
     #[command(subcommand)]
     Gateway(GatewayCommand),
     /// Change an audit firm's membership or keys
@@ -139,6 +140,9 @@ pub fn run_command_line() -> ExitCode {
         Command::Auditor(AuditorCommand::Node(command)) => node::run_node(Role::Auditor, command),
         Command::Ledger(command) => node::run_node(Role::Ledger, command),
         Command::Gateway(GatewayCommand::Node(command)) => node::run_node(Role::Gateway, command),
+        Command::Gateway(GatewayCommand::RestoreAdvices(arguments)) => {
+            advice_restoration::run_restoration(arguments)
+        }
         command => run_in_runtime(run_client_command(command, output)),
     };
     match result {
@@ -209,7 +213,7 @@ async fn run_client_command(command: Command, output: Option<Format>) -> anyhow:
         Command::Status(arguments) => custody::run_status(arguments, table).await,
         Command::Auditor(AuditorCommand::Node(_))
         | Command::Ledger(_)
-        | Command::Gateway(GatewayCommand::Node(_)) => {
+        | Command::Gateway(GatewayCommand::Node(_) | GatewayCommand::RestoreAdvices(_)) => {
             unreachable!("nodes create their own runtime")
         }
     }

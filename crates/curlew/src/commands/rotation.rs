@@ -19,6 +19,8 @@ pub enum GatewayCommand {
     Node(NodeCommand),
     /// Replace the key with which a member's gateway signs and connects
     RotateKey(RotationArguments),
+    /// Complete the log of accepted advices of a stopped gateway that has reported its loss
+    RestoreAdvices(super::advice_restoration::RestoreArguments),
 }
 
 #[derive(Args)]

@@ -9,6 +9,7 @@ mod demo;
 mod deployment;
 mod disk_renewal;
 mod firms;
+mod gateway_files;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod idempotency;

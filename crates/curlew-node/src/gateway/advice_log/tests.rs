@@ -1,0 +1,175 @@
+use std::collections::BTreeMap;
+
+use curlew_protocol::gateway::SessionId;
+use curlew_rules::MemberId;
+use tempfile::TempDir;
+
+use super::Presentation::{First, Repeated, Unknown};
+use super::*;
+
+type Files = BTreeMap<PathBuf, Vec<u8>>;
+
+/// A data directory, and the member's sessions on the ledger. Session `n` opens before position
+/// `100 * n`.
+struct Fixture {
+    directory: TempDir,
+    sessions: Vec<SessionRow>,
+}
+
+impl Fixture {
+    fn create() -> Self {
+        Self { directory: tempfile::tempdir().unwrap(), sessions: Vec::new() }
+    }
+
+    fn open_log(&self) -> io::Result<AdviceLog> {
+        AdviceLog::open(self.directory.path(), None, Digest([0; 32]))
+    }
+
+    fn open_session(&mut self, nonce: Tag) {
+        let number = self.sessions.len() as u64 + 1;
+        let (member, id) = (MemberId(0), SessionId { number, nonce });
+        self.sessions.push(SessionRow { member, id, first_position: 100 * number });
+    }
+
+    fn start_log(&mut self) -> io::Result<AdviceLog> {
+        let log = self.open_log()?;
+        self.open_session(log.create_nonce()?);
+        log.verify_sessions(|first| self.sessions[first as usize - 1..].iter().copied().map(Ok))?;
+        Ok(log)
+    }
+
+    /// Presents `positions` in a new session, which restarts after corruption as a gateway does.
+    fn run_session<const N: usize>(&mut self, positions: [u64; N]) -> [Presentation; N] {
+        let mut results = Vec::new();
+        while let Err(error) = self.start_log().and_then(|mut log| {
+            while let Some(&position) = positions.get(results.len()) {
+                results.push(log.insert(position)?);
+            }
+            log.store.compact()
+        }) {
+            assert!(curlew_lsm::is_corruption(&error), "{error}");
+        }
+        results.try_into().unwrap()
+    }
+
+    fn read_files(&self) -> Files {
+        let list_paths = |path: &Path| path.read_dir().unwrap().map(|entry| entry.unwrap().path());
+        let paths = list_paths(self.directory.path()).flat_map(|copy| list_paths(&copy));
+        paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+    }
+
+    fn replace_files(&self, files: &Files) {
+        self.read_files().keys().for_each(|path| fs::remove_file(path).unwrap());
+        files.iter().for_each(|(path, content)| fs::write(path, content).unwrap());
+    }
+
+    /// Writes a log of version 1 that has position 9.
+    fn write_version_1(&self) -> PathBuf {
+        let path = self.directory.path().join("advices");
+        fs::write(&path, [VERSION_1_HEADER, &[0, 2]].concat()).unwrap();
+        path
+    }
+}
+
+#[test]
+fn each_position_is_new_once_across_restarts() {
+    let mut fixture = Fixture::create();
+    for expected in [First, Repeated] {
+        assert_eq!(fixture.run_session([9, 8, 3_000_000_000, 1]), [expected; 4]);
+    }
+}
+
+#[test]
+fn concurrent_presentations_have_one_first() {
+    let mut fixture = Fixture::create();
+    let log = fixture.start_log().unwrap();
+    let count_first = || (0..20).filter(|&position| log.insert(position).unwrap() == First).count();
+    let counts = std::thread::scope(|scope| {
+        [(); 4].map(|()| scope.spawn(count_first)).map(|thread| thread.join().unwrap())
+    });
+    assert_eq!(counts.iter().sum::<usize>(), 20);
+}
+
+#[test]
+fn fault_in_one_copy_loses_nothing_and_in_both_accepts_nothing_twice() {
+    let mut fixture = Fixture::create();
+    assert_eq!(fixture.run_session([1, 2, 3]), [First; 3]);
+    assert_eq!(fixture.start_log().unwrap().insert(4).unwrap(), First);
+    drop(fixture.start_log());
+    let (files, sessions) = (fixture.read_files(), fixture.sessions.clone());
+    for (path, content) in &files {
+        let flip_bit = |offset: usize| {
+            Some([&content[..offset], &[content[offset] ^ 1], &content[offset + 1..]].concat())
+        };
+        let removals = [None, Some(Vec::new()), Some(content[..content.len() / 2].to_vec())];
+        for faulty in removals.into_iter().chain([0, 20, content.len() - 1].map(flip_bit)) {
+            for copy_count in [1, 2] {
+                let is_faulty = |other: &PathBuf| {
+                    other == path || copy_count == 2 && other.file_name() == path.file_name()
+                };
+                let faulty_files = files.clone().into_iter().filter_map(|(path, content)| {
+                    Some((path.clone(), if is_faulty(&path) { faulty.clone()? } else { content }))
+                });
+                fixture.replace_files(&faulty_files.collect());
+                fixture.sessions.clone_from(&sessions);
+                let [known @ .., old, new] = fixture.run_session([1, 2, 3, 4, 5, 10_000]);
+                assert!(!known.contains(&First) && new == First, "{path:?}: {known:?}, {new:?}");
+                if copy_count == 1 {
+                    assert_eq!((known, old), ([Repeated; 4], First), "{path:?}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn lost_or_older_log_refuses_earlier_positions_until_it_is_restored() {
+    for is_lost in [false, true] {
+        let mut fixture = Fixture::create();
+        fixture.run_session([1]);
+        let older_files = if is_lost { Files::new() } else { fixture.read_files() };
+        fixture.run_session([2]);
+        let restore = |fixture: &Fixture| {
+            fixture.open_log().unwrap().restore_positions([1, 2].into_iter().map(Ok))
+        };
+        assert!(restore(&fixture).unwrap_err().to_string().contains("no loss"));
+        fixture.replace_files(&older_files);
+        // A crash before the comparison must not hide the loss.
+        let nonce = fixture.open_log().unwrap().create_nonce().unwrap();
+        fixture.open_session(nonce);
+        assert_eq!(fixture.run_session([2, 399, 400]), [Unknown, Unknown, First]);
+        assert_eq!(fixture.run_session([2, 400, 401]), [Unknown, Repeated, First]);
+        restore(&fixture).unwrap();
+        assert_eq!(fixture.run_session([1, 2, 399, 400]), [Repeated, Repeated, First, Repeated]);
+    }
+}
+
+#[test]
+fn start_that_crashes_before_or_after_its_session_opens_is_no_loss() {
+    let mut fixture = Fixture::create();
+    let nonces = [(); 2].map(|()| fixture.open_log().unwrap().create_nonce().unwrap());
+    fixture.open_session(nonces[0]);
+    assert_eq!(fixture.run_session([1]), [First]);
+}
+
+#[test]
+fn version_1_is_imported_across_a_crash_and_covers_only_its_own_sessions() {
+    let mut fixture = Fixture::create();
+    fixture.open_session(Tag([7; 16]));
+    let path = fixture.write_version_1();
+    fixture.open_log().unwrap().create_nonce().unwrap();
+    assert!(path.exists());
+    assert_eq!(fixture.run_session([8, 9]), [First, Repeated]);
+    assert!(!path.exists());
+    assert_eq!(fixture.run_session([7, 9]), [First, Repeated]);
+    fixture.replace_files(&Files::new());
+    fixture.write_version_1();
+    assert_eq!(fixture.run_session([8, 9]), [Unknown, Repeated]);
+}
+
+#[test]
+fn missing_log_of_version_1_is_a_loss() {
+    let mut fixture = Fixture::create();
+    fixture.open_session(Tag([7; 16]));
+    assert_eq!(fixture.run_session([9, 200]), [Unknown, First]);
+}

@@ -1,0 +1,144 @@
+//! The gateway's two stores: their opening, their maintenance threads, and the restart after a read
+//! finds corruption.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use curlew_crypto::Digest;
+use curlew_protocol::entry::Tag;
+use curlew_protocol::gateway::index::Index;
+use curlew_protocol::{NodeId, codec};
+use curlew_rules::MemberId;
+use tokio::sync::{Notify, watch};
+use tracing::warn;
+
+use super::advice_log::AdviceLog;
+use super::index_store::IndexStore;
+use crate::config::GatewayConfig;
+use crate::process::Identity;
+
+/// After a kill, the gateway applies the blocks of this long again.
+const FLUSH_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The stores of one session.
+#[derive(Clone)]
+pub(super) struct Storage {
+    pub(super) index: Index,
+    pub(super) advices: Arc<AdviceLog>,
+    /// The nonce of the session's opening, which `advices` has recorded.
+    pub(super) nonce: Tag,
+    member: MemberId,
+    maintenance_ended: Arc<Notify>,
+}
+
+impl Storage {
+    /// Checks the advice log against the ledger once the index is complete, and then waits until a
+    /// store fails.
+    pub(super) async fn supervise_stores(
+        self,
+        mut has_complete_index: watch::Receiver<bool>,
+    ) -> anyhow::Result<()> {
+        let maintenance_ended = self.maintenance_ended.clone();
+        let complete_start = async {
+            if has_complete_index.wait_for(|&is_complete| is_complete).await.is_ok() {
+                tokio::task::spawn_blocking(move || {
+                    self.advices
+                        .verify_sessions(|first| self.index.scan_sessions(self.member, first))
+                })
+                .await??;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            result = complete_start => result,
+            () = maintenance_ended.notified() => Err(anyhow!("a store has failed")),
+        }
+    }
+}
+
+/// Opens the stores and calls `serve`. If a file turns out to be corrupt, it does both again.
+pub(super) fn run_with_storage(
+    config: &GatewayConfig,
+    identity: &Identity,
+    member: MemberId,
+    mut serve: impl FnMut(Storage) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let mut is_shut_down = false;
+    loop {
+        let serve = |storage| serve(storage).inspect(|()| is_shut_down = true);
+        match run_session(config, identity, member, serve) {
+            Err(error) if !is_shut_down && is_corruption(&error) => {
+                warn!(error = format!("{error:#}"), "restarting without the corrupt file");
+            }
+            result => return result,
+        }
+    }
+}
+
+/// Adds `positions` to the accepted advices of a stopped gateway, and declares its log complete.
+pub fn restore_advices(
+    config: &GatewayConfig,
+    positions: impl Iterator<Item = anyhow::Result<u64>>,
+) -> anyhow::Result<()> {
+    let identity = Identity::load_or_join(&config.node)?.context("interrupted")?;
+    let NodeId::Gateway(_) = identity.node else {
+        return Err(identity.create_role_error("a member's gateway"));
+    };
+    open_advice_log(config, &identity)?.restore_positions(positions)
+}
+
+fn is_corruption(error: &anyhow::Error) -> bool {
+    error.chain().filter_map(|cause| cause.downcast_ref()).any(curlew_lsm::is_corruption)
+}
+
+fn run_session(
+    config: &GatewayConfig,
+    identity: &Identity,
+    member: MemberId,
+    serve: impl FnOnce(Storage) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let origin = derive_origin("gateway/index", identity);
+    let index_store = IndexStore::open(&config.node.data_directory.join("index"), origin);
+    let index_store = Arc::new(index_store.context("cannot open the index")?);
+    let advices = Arc::new(open_advice_log(config, identity)?);
+    let storage = Storage {
+        index: Index::new(index_store.clone()),
+        nonce: advices.create_nonce().context("cannot write the log of accepted advices")?,
+        advices,
+        member,
+        maintenance_ended: Arc::default(),
+    };
+    let stores = [&index_store.0, &storage.advices.store];
+    thread::scope(|scope| {
+        let threads = stores.map(|store| {
+            scope.spawn(|| {
+                let result = store.run_maintenance(FLUSH_INTERVAL);
+                storage.maintenance_ended.notify_one();
+                result
+            })
+        });
+        let result = {
+            // A panic in `serve` must end the threads too, or the scope would never return.
+            let _guard =
+                scopeguard::guard((), |()| stores.iter().for_each(|it| it.stop_maintenance()));
+            serve(storage.clone())
+        };
+        for thread in threads {
+            thread.join().expect("the maintenance does not panic")?;
+        }
+        result
+    })
+}
+
+fn open_advice_log(config: &GatewayConfig, identity: &Identity) -> anyhow::Result<AdviceLog> {
+    let origin = derive_origin("gateway/advices", identity);
+    AdviceLog::open(&config.node.data_directory, config.advice_mirror_directory.clone(), origin)
+        .context("cannot open the log of accepted advices")
+}
+
+/// Binds a store to its purpose, its network and its member.
+fn derive_origin(domain: &'static str, identity: &Identity) -> Digest {
+    codec::hash(domain, &(identity.network.id(), identity.get_name()))
+}
