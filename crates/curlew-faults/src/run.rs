@@ -67,7 +67,7 @@ impl fmt::Display for RunReport {
 }
 
 /// Stops the nodes of the cluster in a directory, including those that have joined or left.
-struct ClusterGuard(PathBuf);
+pub struct ClusterGuard(pub PathBuf);
 
 impl Drop for ClusterGuard {
     fn drop(&mut self) {

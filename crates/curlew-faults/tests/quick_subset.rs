@@ -1,5 +1,8 @@
 //! A quick subset of the scenarios, on small clusters.
 
+#[cfg(feature = "byzantine")]
+mod advices;
+
 use curlew::cluster::Topology;
 use curlew_faults::run::{RunOptions, run_scenarios};
 use curlew_faults::scenarios::Scenario;
