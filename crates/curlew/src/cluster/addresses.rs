@@ -6,9 +6,17 @@ use curlew_client::ClientConfig;
 use curlew_node::config::{AuditorConfig, GatewayConfig, LedgerConfig};
 use curlew_protocol::Network;
 
+use super::LocalCluster;
 use super::files::{read_toml, update_toml, write_json};
 use super::layout::{Layout, Role};
 use super::ports::PortReservation;
+
+impl LocalCluster {
+    /// Moves a stopped cluster to other free ports, such as a copy that must not reach its original.
+    pub fn move_to_free_ports(self) -> anyhow::Result<PortReservation> {
+        assign_addresses(&self.layout, &self.network)
+    }
+}
 
 /// Moves every node to free ports, and writes the genesis with the new addresses. The network id
 /// does not depend on addresses, so the nodes' data stays valid.

@@ -101,13 +101,23 @@ fn nodes_that_migrate_different_snapshots_get_the_same_results_and_states() {
 }
 
 #[test]
-fn ledger_with_work_after_its_last_snapshot_is_refused() {
-    let check_cluster = |name| {
-        let fixture = Fixture::extract(name);
-        check_idle_ledger(&fixture.network, &fixture.consensus_directory)
-    };
-    check_cluster("idle").unwrap();
-    assert!(check_cluster("busy").unwrap_err().to_string().contains("not idle"));
+fn ledger_with_work_in_or_after_its_last_snapshot_is_refused() {
+    for (cluster, reason) in [("busy", "has a payment"), ("stalled", "unfinished checkpoint")] {
+        let fixture = Fixture::extract(cluster);
+        let error = check_idle_ledger(&fixture.network, &fixture.consensus_directory).unwrap_err();
+        assert!(format!("{error:#}").contains(reason), "{error:#}");
+    }
+}
+
+#[test]
+fn idle_ledger_is_refused_only_without_a_snapshot() {
+    let Fixture { network, consensus_directory, .. } = &Fixture::extract("idle");
+    for file in fs::read_dir(consensus_directory.join("snapshots")).unwrap() {
+        check_idle_ledger(network, consensus_directory).unwrap();
+        fs::write(file.unwrap().path(), "corrupt").unwrap();
+    }
+    let error = check_idle_ledger(network, consensus_directory).unwrap_err();
+    assert!(format!("{error:#}").contains("no snapshot"), "{error:#}");
 }
 
 #[test]
