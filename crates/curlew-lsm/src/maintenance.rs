@@ -41,6 +41,15 @@ impl Store {
         self.state_changed.notify_one();
     }
 
+    /// Verifies and repairs every copy of every run, so that corruption in one copy does not stay
+    /// unnoticed until the other is lost. [`Self::stop_maintenance`] ends it early.
+    pub fn scrub(&self) -> io::Result<()> {
+        let runs = self.state.lock().runs.clone();
+        let is_cancelled = || self.is_stopping.load(Ordering::Relaxed);
+        let result = runs.iter().try_for_each(|run| run.verify_pages(is_cancelled));
+        result.map_err(|error| self.report_corruption(error))
+    }
+
     /// Performs the merges that are due on the caller's thread.
     pub fn compact(&mut self) -> io::Result<()> {
         while let Some(inputs) = select_inputs(&self.state.get_mut().runs, &Merges::new()) {

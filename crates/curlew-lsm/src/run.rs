@@ -75,6 +75,19 @@ impl Run {
         }
     }
 
+    /// Reads every page and filter of every copy, until `is_cancelled` holds.
+    pub(crate) fn verify_pages(&self, is_cancelled: impl Fn() -> bool) -> io::Result<()> {
+        let mut subtrees = vec![self.footer.root];
+        while let Some(subtree) = subtrees.pop().filter(|_| !is_cancelled()) {
+            subtree.filter.map(|filter| self.read_page(filter)).transpose()?;
+            let page = Page(self.read_page(subtree.page)?);
+            if !subtree.is_leaf {
+                subtrees.extend((0..page.len()).rev().map(|index| page.get_subtree(index)));
+            }
+        }
+        Ok(())
+    }
+
     /// Deletes the files. Reads in progress continue on their descriptors.
     pub(crate) fn remove_files(&self) -> io::Result<()> {
         self.update_paths(|path| fs::remove_file(path))

@@ -213,7 +213,7 @@ impl Store {
     }
 
     /// Ends the maintenance if `error` is corruption, and returns `error`.
-    fn report_corruption(&self, error: io::Error) -> io::Error {
+    pub(crate) fn report_corruption(&self, error: io::Error) -> io::Error {
         if let Some(Corruption { path, offset }) = as_corruption(&error) {
             let copy = Corruption { path: path.clone(), offset: *offset };
             self.state.lock().failure.get_or_insert(copy.into());

@@ -157,6 +157,20 @@ fn any_fault_in_any_file_of_one_copy_loses_nothing() {
 }
 
 #[test]
+fn scrubbed_copy_survives_the_loss_of_the_other() {
+    sweep_faults(2, |fixture, path, context| {
+        open_store(&fixture.directories).scrub().unwrap();
+        let other = fixture.directories.iter().find(|directory| !path.starts_with(directory));
+        fs::remove_dir_all(other.unwrap()).unwrap();
+        assert_eq!(
+            fixture.recover_store(context),
+            (fixture.prefixes.len() - 1, false),
+            "{context}"
+        );
+    });
+}
+
+#[test]
 fn each_copy_can_be_lost_in_turn() {
     let fixture = Fixture::create(2, &mut ChaCha8Rng::seed_from_u64(0));
     for directory in &fixture.directories {

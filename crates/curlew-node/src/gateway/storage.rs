@@ -2,6 +2,7 @@
 //! finds corruption.
 
 use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ use crate::process::Identity;
 
 /// After a kill, the gateway applies the blocks of this long again.
 const FLUSH_INTERVAL: Duration = Duration::from_secs(2);
+/// How often the copies of the advice log are read in full.
+const SCRUB_INTERVAL: Duration = Duration::from_hours(24);
 
 /// The stores of one session.
 #[derive(Clone)]
@@ -120,6 +123,8 @@ fn run_session(
             })
         });
         let result = {
+            let (_stop_sender, stop_receiver) = mpsc::channel();
+            scope.spawn(|| scrub_periodically(&storage.advices, stop_receiver));
             // A panic in `serve` must end the threads too, or the scope would never return.
             let _guard =
                 scopeguard::guard((), |()| stores.iter().for_each(|it| it.stop_maintenance()));
@@ -130,6 +135,18 @@ fn run_session(
         }
         result
     })
+}
+
+/// Returns when the sender of `stop_receiver` is dropped.
+fn scrub_periodically(advices: &AdviceLog, stop_receiver: mpsc::Receiver<()>) {
+    loop {
+        if let Err(error) = advices.store.scrub() {
+            warn!(%error, "cannot verify the log of accepted advices");
+        }
+        if stop_receiver.recv_timeout(SCRUB_INTERVAL) != Err(RecvTimeoutError::Timeout) {
+            return;
+        }
+    }
 }
 
 fn open_advice_log(config: &GatewayConfig, identity: &Identity) -> anyhow::Result<AdviceLog> {

@@ -34,6 +34,13 @@ fn read_files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     list_files(path).into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect()
 }
 
+fn replace_files(directory: &Path, files: &BTreeMap<PathBuf, Vec<u8>>) {
+    list_files(directory).into_iter().for_each(|path| fs::remove_file(path).unwrap());
+    for (path, content) in files {
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, content)).unwrap();
+    }
+}
+
 /// A cluster whose member `m01` has sent payments and has accepted the advice `first`.
 struct Fixture {
     cluster: TestCluster,
@@ -108,6 +115,21 @@ fn fault_in_any_file_changes_no_answer() {
 }
 
 #[test]
+fn loss_of_any_file_of_an_older_index_changes_no_answer() {
+    let fixture = Fixture::start();
+    let (directory, mut files) = (fixture.gateway.data_directory().join("index"), BTreeMap::new());
+    // Each stop flushes, and these flushes lead to a merge.
+    (0..6).for_each(|_| fixture.restart_gateway(|| files = read_files(&directory)));
+    for path in files.keys() {
+        fixture.restart_gateway(|| {
+            println!("deleting {}", path.display());
+            replace_files(&directory, &files);
+            fs::remove_file(path).unwrap();
+        });
+    }
+}
+
+#[test]
 fn exhausted_file_descriptors_delete_nothing() {
     let fixture = Fixture::start();
     fixture.restart_gateway(|| {
@@ -130,14 +152,7 @@ fn advices_survive_the_loss_of_one_copy_and_fail_closed_after_that_of_both() {
         [fixture.gateway.data_directory(), fixture.gateway.directory.join("advice-mirror")];
     let mut backups = Vec::new();
     fixture.restart_gateway(|| backups.extend(directories.iter().map(|it| read_files(it))));
-    let restore_backup = |index: usize| {
-        fs::remove_dir_all(&directories[index]).unwrap();
-        for (path, content) in &backups[index] {
-            fs::create_dir_all(path.parent().unwrap())
-                .and_then(|()| fs::write(path, content))
-                .unwrap();
-        }
-    };
+    let restore_backup = |index: usize| replace_files(&directories[index], &backups[index]);
     fixture.verify_advice("second").expect_success();
     for index in 0..2 {
         fixture.restart_gateway(|| restore_backup(index));

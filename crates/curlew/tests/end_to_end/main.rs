@@ -18,5 +18,6 @@ mod offline;
 mod operator_reads;
 mod privacy;
 mod reaudit;
+mod refusals;
 mod statements;
 mod verdicts;
