@@ -1,8 +1,7 @@
 //! The interface to a node's private keys, and its software implementation.
 
-use std::fs::{File, OpenOptions};
+use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use aws_lc_rs::hmac;
@@ -96,11 +95,14 @@ impl SoftwareKeystore {
     pub fn create(path: &Path) -> Result<Self, KeystoreError> {
         let seed = Secret::generate();
         let write_seed = || {
-            let mut file =
-                OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+            let absolute_path = std::path::absolute(path)?;
+            let directory = absolute_path.parent().unwrap_or(path);
+            // The file has mode 0600, and gets its name only when it is complete.
+            let mut file = tempfile::NamedTempFile::new_in(directory)?;
             writeln!(file, "{KEY_FILE_PREFIX}{}", *Zeroizing::new(hex::encode(seed.expose())))?;
-            file.sync_all()?;
-            File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
+            file.as_file().sync_all()?;
+            file.persist_noclobber(path)?;
+            File::open(directory)?.sync_all()
         };
         write_seed().map_err(|source| KeystoreError::Io { path: path.into(), source })?;
         Ok(Self::from_seed(&seed))

@@ -4,14 +4,14 @@
 
 use anyhow::{Context, bail, ensure};
 use curlew_client::api::CampaignSummary;
-use curlew_crypto::PublicKey;
+use curlew_crypto::{Keystore, PublicKey};
 use curlew_protocol::custody::reshare::{CampaignStatus, Purpose};
 use curlew_protocol::roster::{RosterChange, Status};
 use curlew_protocol::{FirmId, Network, NodeId};
 use serde::Serialize;
 
 use crate::campaigns::follow_campaigns;
-use crate::cluster::{NewFirm, Role, stop_nodes};
+use crate::cluster::{LocalCluster, Operation, Role};
 use crate::deployment::PublicPart;
 use crate::membership::{POLL_INTERVAL, start_nodes, wait_for_reports};
 use crate::operators::Operators;
@@ -44,21 +44,25 @@ pub async fn add_firm(
     part: Option<PublicPart>,
     wait: bool,
 ) -> anyhow::Result<FirmReport> {
-    let (part, _reservation, lock) = match (part, &mut operators.cluster) {
-        (Some(part), _) => (part, None, None),
+    let (part, mut operation) = match (part, &mut operators.cluster) {
+        (Some(part), _) => (part, None),
         (None, cluster) => {
             let cluster = cluster.as_mut().context("no public part was given")?;
-            let NewFirm { part, reservation, lock } = cluster.provision_firm().await?;
-            (part, Some(reservation), Some(lock))
+            let (part, operation) =
+                cluster.begin_operation("firm add", LocalCluster::provision_firm).await?;
+            (part, Some(operation))
         }
     };
     let PublicPart::Firm { identity, auditors } = part else {
         bail!("{} is a member, expected a firm", part.get_name());
     };
     let network = operators.network();
-    let admitted = network.firm_records().find(|(_, record, _)| **record == identity);
+    let admitted = network.roster_changes().iter().find_map(|change| match change {
+        RosterChange::AddFirm(firm, record) if *record == identity => Some(*firm),
+        _ => None,
+    });
     let next_index = u8::try_from(network.firm_records().len()).context("no firm id is free")?;
-    let firm = admitted.map_or(FirmId(next_index), |(firm, ..)| firm);
+    let firm = admitted.unwrap_or(FirmId(next_index));
     let joiners: Vec<_> = auditors.into_iter().map(|part| part.into_auditor(firm)).collect();
     let name = identity.name.clone();
     if admitted.is_none() {
@@ -66,14 +70,18 @@ pub async fn add_firm(
         let changes = [RosterChange::AddFirm(firm, identity)].into_iter().chain(additions);
         operators.change_roster(changes.collect()).await?;
     }
-    if let Some(lock) = lock {
-        drop(lock);
-        start_nodes(operators, &[&name]).await?;
+    if let Some(operation) = &mut operation {
+        operation.release_cluster_lock();
+        if operators.network().is_current(NodeId::Ledger(firm)) {
+            start_nodes(operators, &[&name]).await?;
+        }
     }
     if wait {
         wait_for_reports(operators, &joiners).await?;
     }
-    create_report(operators, firm, wait).await
+    let report = create_report(operators, firm, wait).await?;
+    operation.map(Operation::finish).transpose()?;
+    Ok(report)
 }
 
 /// Drains the auditors of `firm`. The ledger then drops its ledger node and retires it.
@@ -129,17 +137,17 @@ pub async fn rotate_local_keys(
         down_count <= max_count,
         "{down_count} ledger nodes would be down, expected at most {max_count}"
     );
-    let (ledger_keys, install_ledger_keys) = cluster.create_ledger_keys(&name)?;
-    let (operator_key, install_operator_key) = cluster.create_operator_key(&name)?;
-    approve_keys(operators, firm, FirmKeys { ledger_keys, operator_key: Some(operator_key) })
-        .await?;
-    install_operator_key()?;
-    // Until then the ledger may need the votes of the previous key.
-    wait_for_epoch(operators).await;
-    stop_nodes(std::slice::from_ref(&node))?;
-    install_ledger_keys()?;
+    let keystore = cluster.stage_node_key(&node)?;
+    let ledger_keys = [keystore.public_key(), curlew_node::derive_consensus_key(&keystore)];
+    if operators.network().get_public_key(NodeId::Ledger(firm)) != Some(ledger_keys[0]) {
+        let operator_key = Some(cluster.stage_operator_key(&name)?.public_key());
+        approve_keys(operators, firm, FirmKeys { ledger_keys, operator_key }).await?;
+    }
+    // Until the epoch starts, the ledger may need the votes of the previous key.
+    let report = create_report(operators, firm, true).await?;
+    operators.cluster.iter().try_for_each(|cluster| cluster.install_operator_key(&name))?;
     start_nodes(operators, &[&node.name]).await?;
-    create_report(operators, firm, false).await
+    Ok(report)
 }
 
 /// Sets the addresses of the ledger node of `firm`.

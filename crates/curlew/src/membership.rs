@@ -15,6 +15,7 @@ use curlew_protocol::{AuditorId, FirmId, Network, NodeId};
 use serde::Serialize;
 
 use crate::campaigns::follow_campaigns;
+use crate::cluster::{LocalCluster, Operation};
 use crate::deployment::PublicAuditor;
 use crate::operators::{Operators, Refusal};
 use crate::progress;
@@ -23,6 +24,8 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What a command does to the auditors.
 pub struct MembershipChange {
+    /// The arguments that identify the command, so that a local cluster can resume it.
+    pub command: String,
     /// The firm of each auditor that joins.
     pub joining_firms: Vec<FirmId>,
     /// The public parts of those auditors. Without them, a local cluster creates the auditors.
@@ -49,33 +52,40 @@ pub async fn change_membership(
     operators: &mut Operators,
     change: MembershipChange,
 ) -> anyhow::Result<MembershipReport> {
-    let MembershipChange { joining_firms, parts, leavers, departure, wait } = change;
-    let mut local_auditors = None;
-    let joiners = match &mut operators.cluster {
-        Some(cluster) if parts.is_empty() && !joining_firms.is_empty() => {
-            let created = cluster.provision_auditors(&joining_firms).await?;
-            local_auditors.insert(created).auditors.clone()
+    let MembershipChange { command, joining_firms, parts, leavers, departure, wait } = change;
+    let (motion, mut operation) = match &mut operators.cluster {
+        Some(cluster) => {
+            let create_plan = |cluster: &LocalCluster| {
+                let (joiners, reservation) = cluster.provision_auditors(&joining_firms)?;
+                Ok((AuditorChange { joiners, leavers, departure }, reservation))
+            };
+            let (plan, operation) = cluster.begin_operation(&command, create_plan).await?;
+            // A second run may add `--lost` or `--force`.
+            (AuditorChange { departure, ..plan }, Some(operation))
         }
-        _ => parts
-            .into_iter()
-            .zip(joining_firms)
-            .map(|(part, firm)| part.into_auditor(firm))
-            .collect(),
+        None => {
+            let joiners =
+                parts.into_iter().zip(joining_firms).map(|(part, firm)| part.into_auditor(firm));
+            (AuditorChange { joiners: joiners.collect(), leavers, departure }, None)
+        }
     };
-    let motion = AuditorChange { joiners: joiners.clone(), leavers: leavers.clone(), departure };
-    if !has_happened(operators.network(), &motion) {
-        operators.check_changes(&motion.list_roster_changes(operators.network()))?;
-        if let Err(error) = operators.approve_motion(Motion::ChangeAuditors(motion)).await {
-            // After a timeout the motion may still pass, and then needs the keys.
-            if let Some(created) = local_auditors.filter(|_| error.is::<Refusal>()) {
-                created.remove_files()?;
-            }
-            return Err(error);
+    let AuditorChange { joiners, leavers, .. } = motion.clone();
+    if let Err(error) = approve_change(operators, motion).await {
+        // After a timeout the motion may still pass, and then needs the plan and the keys.
+        if error.is::<Refusal>()
+            && let Some((operation, cluster)) = operation.zip(operators.cluster.as_ref())
+        {
+            operation.finish()?;
+            cluster.remove_refused_auditors(&joiners)?;
         }
+        return Err(error);
     }
-    if let Some(mut created) = local_auditors {
-        created.release_lock();
-        start_nodes(operators, &Vec::from_iter(joiners.iter().map(|it| &it.name))).await?;
+    if let Some(operation) = &mut operation {
+        operation.release_cluster_lock();
+        // Another command may have retired one of them since an interruption.
+        let current =
+            joiners.iter().filter(|it| operators.network().find_node(it.public_key).is_some());
+        start_nodes(operators, &Vec::from_iter(current.map(|it| &it.name))).await?;
     }
     if wait {
         wait_for_reports(operators, &joiners).await?;
@@ -94,6 +104,7 @@ pub async fn change_membership(
         cluster.wait_for_roster(network.roster_id().version).await?;
         cluster.stop_retired_nodes()?;
     }
+    operation.map(Operation::finish).transpose()?;
     Ok(MembershipReport {
         roster_version: network.roster_id().version,
         added: joiners.into_iter().map(|auditor| auditor.name).collect(),
@@ -102,8 +113,31 @@ pub async fn change_membership(
     })
 }
 
+async fn approve_change(
+    operators: &mut Operators,
+    mut change: AuditorChange,
+) -> anyhow::Result<()> {
+    if has_happened(operators.network(), &change) {
+        return Ok(());
+    }
+    change.joiners.retain(|joiner| !has_joined(operators.network(), joiner));
+    operators.check_changes(&change.list_roster_changes(operators.network()))?;
+    match operators.approve_motion(Motion::ChangeAuditors(change.clone())).await {
+        // The approvals of an interrupted run may have passed the motion just before these did.
+        Err(_) if has_happened(operators.network(), &change) => Ok(()),
+        outcome => outcome.map(drop),
+    }
+}
+
+/// The address is left out, because it can have moved since.
+fn has_joined(network: &Network, joiner: &Auditor) -> bool {
+    network.auditor_records().any(|(_, auditor, _)| {
+        (&auditor.name, auditor.firm, auditor.public_key)
+            == (&joiner.name, joiner.firm, joiner.public_key)
+    })
+}
+
 fn has_happened(network: &Network, change: &AuditorChange) -> bool {
-    let has_joined = |joiner| network.auditor_records().any(|(_, auditor, _)| auditor == joiner);
     let is_drain = change.departure == Departure::Drain;
     let has_left = |&auditor: &AuditorId| match network.get_status(NodeId::Auditor(auditor)) {
         Some(Status::Retired) => true,
@@ -111,7 +145,8 @@ fn has_happened(network: &Network, change: &AuditorChange) -> bool {
         // The ledger drains it once its replacement reports.
         _ => is_drain && !change.joiners.is_empty(),
     };
-    change.joiners.iter().all(has_joined) && change.leavers.iter().all(has_left)
+    change.joiners.iter().all(|joiner| has_joined(network, joiner))
+        && change.leavers.iter().all(has_left)
 }
 
 /// Starts the nodes of a local cluster that `names` select.
@@ -131,7 +166,9 @@ pub async fn wait_for_reports(
     let _spinner = progress::create_spinner("waiting for the new auditors to report");
     for joiner in joiners {
         let auditor = operators.find_auditor(&joiner.name)?;
-        while operators.session.ledger.header().suspended.contains(&auditor) {
+        while operators.session.ledger.header().suspended.contains(&auditor)
+            && operators.network().is_current(NodeId::Auditor(auditor))
+        {
             operators.session.ledger.follow_ledger(POLL_INTERVAL).await;
         }
     }

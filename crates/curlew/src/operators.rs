@@ -44,12 +44,16 @@ impl Operators {
     }
 
     /// Connects with the key of every firm of `cluster`.
-    pub async fn from_cluster(cluster: LocalCluster, timeout: Duration) -> anyhow::Result<Self> {
+    pub async fn from_cluster(
+        mut cluster: LocalCluster,
+        timeout: Duration,
+    ) -> anyhow::Result<Self> {
         ensure!(
             cluster.has_ledger_quorum()?,
             "too few ledger nodes run; `curlew cluster up` starts them"
         );
         let operators = Self::connect(&cluster.load_operators()?, timeout).await?;
+        cluster.wait_for_roster(operators.network().roster_id().version).await?;
         Ok(Self { cluster: Some(cluster), ..operators })
     }
 
@@ -126,7 +130,21 @@ impl Operators {
     /// Approves `changes` as one motion.
     pub async fn change_roster(&mut self, changes: Vec<RosterChange>) -> anyhow::Result<()> {
         self.check_changes(&changes)?;
-        self.approve_motion(Motion::ChangeRoster(RosterChanges(changes))).await.map(drop)
+        let known_count = self.network().roster_changes().len();
+        let outcome =
+            self.approve_motion(Motion::ChangeRoster(RosterChanges(changes.clone()))).await;
+        // The approvals of an interrupted run may have passed the motion just before these did.
+        let applied = &self.network().roster_changes()[known_count..];
+        match outcome {
+            Err(_) if changes.iter().all(|change| applied.contains(change)) => Ok(()),
+            outcome => outcome.map(drop),
+        }
+    }
+
+    /// Whether `command` may have made its change before this run: through the approvals of other
+    /// firms, or on a local cluster through an interrupted run.
+    pub fn may_be_repeating(&self, command: &str) -> anyhow::Result<bool> {
+        self.cluster.as_ref().map_or(Ok(true), |cluster| cluster.has_operation(command))
     }
 
     /// Returns a ledger node's summary of its state.

@@ -12,6 +12,11 @@ pub fn write_file(path: &Path, content: &str) -> anyhow::Result<()> {
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
+/// Deletes the file at `path`.
+pub fn remove_file(path: &Path) -> anyhow::Result<()> {
+    std::fs::remove_file(path).with_context(|| format!("cannot delete {}", path.display()))
+}
+
 /// Writes `config` to `path` as TOML.
 pub fn write_toml(path: &Path, config: &impl Serialize) -> anyhow::Result<()> {
     write_file(path, &toml::to_string(config)?)

@@ -67,11 +67,20 @@ impl Node {
 
     /// Reads the address of the node's monitoring endpoints from its configuration.
     pub fn read_monitoring_address(&self) -> anyhow::Result<SocketAddr> {
+        Ok(self.read_common_config()?.monitoring_address)
+    }
+
+    /// Reads the path of the node's key from its configuration.
+    pub(super) fn read_key_file(&self) -> anyhow::Result<PathBuf> {
+        Ok(self.directory.join(self.read_common_config()?.key_file))
+    }
+
+    fn read_common_config(&self) -> anyhow::Result<NodeConfig> {
         #[derive(Deserialize)]
         struct CommonConfig {
             node: NodeConfig,
         }
-        Ok(read_toml::<CommonConfig>(&self.config_file())?.node.monitoring_address)
+        Ok(read_toml::<CommonConfig>(&self.config_file())?.node)
     }
 
     /// Identifies the node's process.
@@ -108,6 +117,11 @@ impl Layout {
     /// Exists once the ledger has a policy.
     pub(super) fn policy_marker_file(&self) -> PathBuf {
         self.0.join("policy.initialized")
+    }
+
+    /// Holds the plans of unfinished commands.
+    pub(super) fn operations_directory(&self) -> PathBuf {
+        self.0.join("operations")
     }
 
     /// Locked by the commands that create files or start processes.
@@ -148,8 +162,12 @@ impl Layout {
         ledgers.chain(auditors).chain(gateways).collect()
     }
 
+    pub(super) fn node_directory(&self, name: &str) -> PathBuf {
+        self.0.join("nodes").join(name)
+    }
+
     fn describe_node(&self, name: String, role: Role, firm: Option<&str>) -> Node {
-        let directory = self.0.join("nodes").join(&name);
+        let directory = self.node_directory(&name);
         Node { name, role, firm: firm.map(Into::into), directory }
     }
 }

@@ -4,8 +4,10 @@ mod addresses;
 mod affinity;
 pub(crate) mod files;
 mod firms;
+mod keys;
 mod layout;
 pub mod monitoring;
+mod operations;
 mod ports;
 mod process;
 mod provision;
@@ -19,17 +21,16 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use curlew_node::config::{ConfigFile, OperatorConfig, load_genesis};
+use curlew_node::config::load_genesis;
 use curlew_protocol::roster::Status;
 use curlew_protocol::{Genesis, Network};
 use curlew_rules::MemberDirectory;
 
-pub use self::firms::NewFirm;
 pub use self::layout::{Layout, Node, Role};
+pub use self::operations::Operation;
 pub use self::ports::PortReservation;
 pub use self::process::PidFile;
 pub use self::provision::Topology;
-pub use self::roster::NewAuditors;
 pub use self::startup::NodeGuard;
 pub use self::status::{ClusterStatus, Health, NodeStatus};
 
@@ -132,13 +133,6 @@ impl LocalCluster {
     /// misbehaves on purpose. The executable takes the arguments `ROLE run --config FILE`.
     pub fn set_executable(&mut self, name: &str, executable: impl Into<PathBuf>) {
         self.executables.insert(name.into(), executable.into());
-    }
-
-    /// Loads the credentials of every firm's operator.
-    pub fn load_operators(&self) -> anyhow::Result<Vec<OperatorConfig>> {
-        let firms = self.network.firms().filter_map(|firm| self.network.get_firm_record(firm));
-        let files = firms.map(|firm| self.layout.operator_config_file(&firm.name));
-        files.map(|file| OperatorConfig::load(&file)).collect()
     }
 
     /// Returns the nodes of `role` that have no process.

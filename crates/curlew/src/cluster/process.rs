@@ -5,7 +5,8 @@
 //! which is correct after a crash, a reboot and pid reuse.
 
 use std::fs::{File, TryLockError};
-use std::io::{self, Write};
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -24,16 +25,24 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub struct PidFile(pub PathBuf);
 
 impl PidFile {
+    /// Returns a command for `executable` whose process writes its own pid to the file first.
+    /// Otherwise a caller that is killed during the spawn leaves a process that nothing can find.
+    pub fn create_command(executable: &Path) -> Command {
+        let mut command = Command::new("/bin/sh");
+        command.args(["-c", r#"echo $$ >&0 && exec "$0" "$@""#]).arg(executable);
+        command
+    }
+
     /// Starts `command` in its own process group, with its output appended to `log_file`. The
     /// caller has checked that no process holds the file, and excludes concurrent callers.
     pub fn spawn_process(&self, mut command: Command, log_file: &Path) -> io::Result<()> {
-        let mut file = File::create(&self.0)?;
+        let file = File::create(&self.0)?;
         // This waits only for the momentary shared locks of `read_pid`.
         file.lock()?;
         let log = File::options().create(true).append(true).open(log_file)?;
         command.stdin(file.try_clone()?).stdout(log.try_clone()?).stderr(log).process_group(0);
         let mut child = command.spawn()?;
-        if let Err(error) = file.write_all(format!("{}\n", child.id()).as_bytes()) {
+        if let Err(error) = file.write_all_at(format!("{}\n", child.id()).as_bytes(), 0) {
             child.kill()?;
             child.wait()?;
             return Err(error);
@@ -50,7 +59,7 @@ impl PidFile {
             Err(error) => Err(error),
             Ok(file) => match file.try_lock_shared() {
                 Ok(()) => Ok(None),
-                // The file is empty between `lock` and `write_all` in `spawn_process`.
+                // The file is empty between `lock` and `write_all_at` in `spawn_process`.
                 Err(TryLockError::WouldBlock) => Ok(io::read_to_string(file)?.trim().parse().ok()),
                 Err(TryLockError::Error(error)) => Err(error),
             },
@@ -96,7 +105,7 @@ mod tests {
 
     fn spawn_sleep(directory: &Path) -> PidFile {
         let pid_file = PidFile(directory.join("pid"));
-        let mut command = Command::new("sleep");
+        let mut command = PidFile::create_command("sleep".as_ref());
         command.arg("600");
         pid_file.spawn_process(command, &directory.join("log")).unwrap();
         pid_file
@@ -111,6 +120,16 @@ mod tests {
         stop_processes(std::slice::from_ref(&pid_file)).unwrap();
         assert!(pid.is_some());
         assert_eq!(pid_file.read_pid().unwrap(), None);
+    }
+
+    #[test]
+    fn process_is_found_although_its_parent_wrote_no_pid() {
+        let directory = tempfile::tempdir().unwrap();
+        let pid_file = PidFile(directory.path().join("pid"));
+        let mut command = PidFile::create_command("true".as_ref());
+        let mut child = command.stdin(File::create(&pid_file.0).unwrap()).spawn().unwrap();
+        child.wait().unwrap();
+        assert_eq!(std::fs::read_to_string(&pid_file.0).unwrap(), format!("{}\n", child.id()));
     }
 
     #[test]

@@ -1,46 +1,21 @@
-//! The nodes and keys that a local cluster gains after its genesis.
+//! The nodes that a local cluster gains after its genesis.
 
-use std::fs::File;
-use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use curlew_crypto::{Keystore, PublicKey};
-use curlew_node::config::{AuditorConfig, GatewayConfig, OperatorConfig};
+use curlew_node::config::AuditorConfig;
 use curlew_node::membership::load_roster;
+use curlew_protocol::custody::AuditorChange;
 use curlew_protocol::genesis::Auditor;
 use curlew_protocol::roster::{RosterChange, Status};
 use curlew_protocol::{FirmId, Network};
 
-use super::files::{read_toml, update_toml};
-use super::{Layout, LocalCluster, POLL_INTERVAL, PortReservation, Role, lock_cluster};
-use crate::deployment::{Endpoint, open_keystore, provision_auditor};
+use super::files::read_toml;
+use super::{Layout, LocalCluster, POLL_INTERVAL, PortReservation, Role};
+use crate::deployment::{Endpoint, provision_auditor};
 
 /// The longest wait for a ledger node to write a roster that is in force.
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// Auditors that have keys and a configuration, and are not yet in the roster.
-pub struct NewAuditors {
-    /// What the roster needs of each.
-    pub auditors: Vec<Auditor>,
-    directories: Vec<PathBuf>,
-    /// Keeps other clusters from their ports until they run.
-    _reservation: PortReservation,
-    /// Keeps other commands from their names until they are admitted.
-    lock: Option<File>,
-}
-
-impl NewAuditors {
-    /// Lets other commands, and [`LocalCluster::start_nodes`], lock the cluster again.
-    pub fn release_lock(&mut self) {
-        self.lock = None;
-    }
-
-    /// Deletes the keys and configurations, after the ledger has refused the auditors.
-    pub fn remove_files(self) -> std::io::Result<()> {
-        self.directories.iter().try_for_each(std::fs::remove_dir_all)
-    }
-}
 
 /// Returns `network` at the latest roster that one of the cluster's ledger nodes has stored.
 pub(super) fn load_latest_roster(layout: &Layout, network: Network) -> Network {
@@ -71,25 +46,34 @@ impl LocalCluster {
 
     /// Creates the files of one new auditor for each of `firms`, under the firm's next free names.
     /// The keys of an attempt that was not admitted are reused.
-    pub async fn provision_auditors(&mut self, firms: &[FirmId]) -> anyhow::Result<NewAuditors> {
-        let lock = Some(lock_cluster(&self.layout).await?);
-        self.wait_for_roster(0).await?;
+    pub fn provision_auditors(
+        &self,
+        firms: &[FirmId],
+    ) -> anyhow::Result<(Vec<Auditor>, PortReservation)> {
+        let plans = self.list_plans::<AuditorChange>()?;
         let reservation = PortReservation::allocate(2 * firms.len())?;
         let endpoints: Vec<_> =
             reservation.list_addresses().map(Endpoint::from_listen_address).collect();
-        let (mut auditors, mut directories) = (Vec::<Auditor>::new(), Vec::new());
+        let mut auditors = Vec::<Auditor>::new();
         for (&firm, endpoints) in firms.iter().zip(endpoints.as_chunks().0) {
             let firm_name = &self.network.get_firm_record(firm).context("unknown firm")?.name;
             let is_free = |name: &String| {
+                let planned = plans.iter().flat_map(|plan| &plan.joiners);
                 self.network.find_auditor(name).is_none()
-                    && auditors.iter().all(|auditor| auditor.name != *name)
+                    && planned.chain(&auditors).all(|auditor| auditor.name != *name)
             };
             let name = (1..).map(|number| format!("{firm_name}-a{number}")).find(is_free);
             let node = self.layout.describe_auditor(&name.expect("names are endless"), firm_name);
-            directories.push(node.directory.clone());
             auditors.push(provision_auditor(node, endpoints, &None)?.into_auditor(firm));
         }
-        Ok(NewAuditors { auditors, directories, _reservation: reservation, lock })
+        Ok((auditors, reservation))
+    }
+
+    /// Deletes the keys and configurations of those of `auditors` that the roster does not have.
+    pub fn remove_refused_auditors(&self, auditors: &[Auditor]) -> std::io::Result<()> {
+        let mut refused =
+            auditors.iter().filter(|it| self.network.find_auditor(&it.name).is_none());
+        refused.try_for_each(|it| std::fs::remove_dir_all(self.layout.node_directory(&it.name)))
     }
 
     /// Returns the changes that give each node the address in its configuration. The addresses
@@ -109,40 +93,5 @@ impl LocalCluster {
             }
         }
         Ok(changes)
-    }
-
-    /// Creates a key for the gateway of `member`, and returns it with the function that makes the
-    /// gateway's configuration use it.
-    pub fn create_gateway_key(
-        &self,
-        member: &str,
-    ) -> anyhow::Result<(PublicKey, impl FnOnce() -> anyhow::Result<()> + use<>)> {
-        let config_file = self.get_node(member)?.config_file();
-        let key_file = format!("node-{}.key", self.network.roster_id().version + 1);
-        let public_key = open_keystore(&config_file.with_file_name(&key_file))?.public_key();
-        let install = move || {
-            update_toml(&config_file, |config: &mut GatewayConfig| {
-                let previous = std::mem::replace(&mut config.node.key_file, key_file.into());
-                config.tag_key_file.get_or_insert(previous);
-            })
-        };
-        Ok((public_key, install))
-    }
-
-    /// Creates a key for the operator of `firm`, and returns it with the function that makes the
-    /// operator's configuration use it.
-    pub fn create_operator_key(
-        &self,
-        firm: &str,
-    ) -> anyhow::Result<(PublicKey, impl FnOnce() -> anyhow::Result<()> + use<>)> {
-        let config_file = self.layout.operator_config_file(firm);
-        let key_file = format!("{firm}.{}.key", self.network.roster_id().version + 1);
-        let public_key = open_keystore(&config_file.with_file_name(&key_file))?.public_key();
-        let install = move || {
-            update_toml(&config_file, |config: &mut OperatorConfig| {
-                config.key_file = key_file.into();
-            })
-        };
-        Ok((public_key, install))
     }
 }

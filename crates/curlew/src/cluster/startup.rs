@@ -1,7 +1,6 @@
 //! Starts nodes and waits for them. A start that fails or is cancelled stops what it started.
 
 use std::io::{Read, Seek, SeekFrom};
-use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail};
@@ -12,7 +11,8 @@ use super::affinity::spawn_pinned;
 use super::files::write_file;
 use super::monitoring::{self, Probe};
 use super::{
-    LocalCluster, Node, POLL_INTERVAL, Role, filter_stopped_nodes, lock_cluster, stop_nodes,
+    LocalCluster, Node, POLL_INTERVAL, PidFile, Role, filter_stopped_nodes, lock_cluster,
+    stop_nodes,
 };
 use crate::operators::Operators;
 use crate::policy::{PolicyUpdate, change_policy};
@@ -97,6 +97,7 @@ impl LocalCluster {
         become_ready: impl Future<Output = anyhow::Result<T>>,
     ) -> anyhow::Result<T> {
         let lock = lock_cluster(&self.layout).await?;
+        nodes.iter().try_for_each(|node| self.install_node_key(node))?;
         let _reservation = match filter_stopped_nodes(&self.nodes)?.len() == self.nodes.len() {
             true => Some(reserve_addresses(&self.layout, &self.network)?),
             false => None,
@@ -116,10 +117,10 @@ impl LocalCluster {
     }
 
     fn spawn_node(&self, node: &Node) -> std::io::Result<()> {
-        let mut command = match self.executables.get(&node.name) {
-            Some(executable) => Command::new(std::path::absolute(executable)?),
-            None => Command::new(std::env::current_exe()?),
-        };
+        let mut command = PidFile::create_command(&match self.executables.get(&node.name) {
+            Some(executable) => executable.canonicalize()?,
+            None => std::env::current_exe()?,
+        });
         command.args([node.role.as_str(), "run", "--config"]).arg(node.config_file());
         command.current_dir(&node.directory);
         // Memory that the allocator returns to the kernel between bursts is soon faulted in again.

@@ -104,6 +104,7 @@ pub async fn run_roster_command(command: RosterCommand, format: Format) -> anyho
             let parts = read_auditor_parts(part.part.as_slice())?;
             let mut operators = common.operators.connect_operators().await?;
             let change = MembershipChange {
+                command: format!("auditor add --firm {firm}"),
                 joining_firms: vec![operators.find_firm(&firm)?],
                 parts,
                 leavers: Vec::new(),
@@ -140,8 +141,10 @@ async fn run_departure(
     let auditor = operators.find_auditor(&name)?;
     let firm = operators.network().get_firm(auditor).context("the auditor has no firm")?;
     let is_current = operators.network().is_current(NodeId::Auditor(auditor));
-    ensure!(is_current || operators.cluster.is_none(), "{name} is already retired");
+    let command = format!("auditor {} {name}", if parts.is_some() { "replace" } else { "remove" });
+    ensure!(is_current || operators.may_be_repeating(&command)?, "{name} is already retired");
     let change = MembershipChange {
+        command,
         joining_firms: parts.iter().map(|_| firm).collect(),
         parts: parts.unwrap_or_default(),
         leavers: vec![auditor],

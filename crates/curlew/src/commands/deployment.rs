@@ -4,7 +4,7 @@ use std::io::Write;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand, value_parser};
 use curlew_crypto::{Keystore, SoftwareKeystore};
 use curlew_node::config::load_genesis;
@@ -134,10 +134,17 @@ pub fn run_init_command(command: InitCommand) -> anyhow::Result<()> {
         }
         InitCommand::Auditor { party, address } => {
             let (layout, interfaces, data_root) = party.resolve_paths()?;
-            let firm = read_public_part(&layout.public_part_file())?;
-            let node = layout.describe_auditor(&party.name, firm.get_name());
+            let PublicPart::Firm { identity, auditors } =
+                read_public_part(&layout.public_part_file())?
+            else {
+                bail!("{} is a member's directory, expected a firm's", layout.0.display());
+            };
+            let node = layout.describe_auditor(&party.name, &identity.name);
             let part_file = node.directory.join("public.json");
-            ensure_absent(&[node.config_file()])?;
+            // The public part is written last. The nodes of `init firm` share that of their firm.
+            let is_initial = auditors.iter().any(|it| it.name == node.name)
+                || layout.describe_ledger(&identity.name).name == node.name;
+            ensure_absent(&[if is_initial { node.config_file() } else { part_file.clone() }])?;
             let endpoints = interfaces.create_endpoints(&address)?;
             publish_part(&part_file, &provision_auditor(node, &endpoints, &data_root)?)
         }

@@ -176,14 +176,16 @@ async fn run_declare_lost(arguments: LossArguments, format: Format) -> anyhow::R
         .collect();
     let current = members.iter().filter(|(.., status)| *status != Status::Retired);
     let mut leavers: Vec<_> = current.map(|&(id, ..)| id).collect();
+    let command = format!("firm declare-lost {name}{}", if replace { " --replace" } else { "" });
     if leavers.is_empty() {
         ensure!(
-            operators.cluster.is_none(),
+            operators.may_be_repeating(&command)?,
             "{name} has no auditor; `curlew auditor add` adds one"
         );
         leavers.extend(members.iter().map(|&(id, ..)| id));
     }
     let change = MembershipChange {
+        command,
         joining_firms: vec![firm; if replace { leavers.len() } else { parts.len() }],
         parts,
         leavers,

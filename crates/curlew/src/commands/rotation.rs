@@ -2,14 +2,14 @@
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
-use curlew_crypto::PublicKey;
+use curlew_crypto::{Keystore, PublicKey};
 use curlew_protocol::NodeId;
 use curlew_protocol::roster::RosterChange;
 use serde_json::json;
 
 use super::arguments::OperatorArguments;
 use super::node::NodeCommand;
-use crate::cluster::stop_nodes;
+use crate::membership::start_nodes;
 use crate::operators::Operators;
 use crate::output::{Format, print_object};
 
@@ -52,19 +52,17 @@ pub async fn run_gateway_rotation(
     let mut operators = operators.connect_operators().await?;
     let member = operators.network().find_member(&name);
     let member = member.with_context(|| format!("the roster has no member {name:?}"))?;
-    let created = operators.cluster.as_ref().map(|it| it.create_gateway_key(&name)).transpose()?;
-    let public_key =
-        created.as_ref().map(|(key, _)| *key).or(public_key).context("no key was given")?;
+    let public_key = match &operators.cluster {
+        Some(cluster) => cluster.stage_node_key(cluster.get_node(&name)?)?.public_key(),
+        None => public_key.context("no key was given")?,
+    };
     if operators.network().get_public_key(NodeId::Gateway(member)) != Some(public_key) {
         operators
             .change_roster(vec![RosterChange::RotateGatewayKey { member, public_key }])
             .await?;
     }
-    if let Some(((_, install_key), cluster)) = created.zip(operators.cluster.as_ref()) {
-        install_key()?;
-        let nodes = cluster.select_nodes(&[&name])?;
-        stop_nodes(&nodes)?;
-        cluster.start_nodes(&nodes).await?;
+    if operators.cluster.is_some() {
+        start_nodes(&operators, &[&name]).await?;
     }
     print_roster_version(&operators, format)
 }
@@ -76,13 +74,15 @@ pub async fn run_operator_rotation(
     let RotationArguments { name, public_key, operators } = arguments;
     let mut operators = operators.connect_operators().await?;
     let firm = operators.find_firm(&name)?;
-    let created = operators.cluster.as_ref().map(|it| it.create_operator_key(&name)).transpose()?;
-    let public_key =
-        created.as_ref().map(|(key, _)| *key).or(public_key).context("no key was given")?;
+    operators.avoid_key_of(firm).await?;
+    let public_key = match &operators.cluster {
+        Some(cluster) => cluster.stage_operator_key(&name)?.public_key(),
+        None => public_key.context("no key was given")?,
+    };
     if operators.network().get_public_key(NodeId::Operator(firm)) != Some(public_key) {
         operators.change_roster(vec![RosterChange::RotateOperatorKey { firm, public_key }]).await?;
     }
-    created.map_or(Ok(()), |(_, install_key)| install_key())?;
+    operators.cluster.iter().try_for_each(|cluster| cluster.install_operator_key(&name))?;
     print_roster_version(&operators, format)
 }
 

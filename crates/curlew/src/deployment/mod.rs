@@ -6,6 +6,6 @@ mod public_part;
 
 pub use self::addresses::{Endpoint, Interfaces, PublicAddress, ensure_disjoint_ports};
 pub use self::provision::{
-    FirmPlan, MemberPlan, open_keystore, provision_auditor, provision_firm, provision_member,
+    FirmPlan, MemberPlan, provision_auditor, provision_firm, provision_member,
 };
 pub use self::public_part::{PublicAuditor, PublicPart, assemble_genesis};

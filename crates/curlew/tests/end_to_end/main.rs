@@ -13,6 +13,7 @@ mod gateway_files;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod idempotency;
+mod interruption;
 mod membership;
 mod offline;
 mod operator_reads;

@@ -1,0 +1,143 @@
+//! Commands with several steps are killed between them, and run again.
+
+use std::fs::File;
+use std::process::Stdio;
+
+use curlew::cluster::Role;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{BackgroundProcess, TestCluster, Workspace, select_columns, wait_until};
+use crate::membership::{PAYMENT_COUNT, submit_payments, wait_for_seven_holders};
+
+fn get_roster_version(cluster: &TestCluster) -> u32 {
+    cluster.open_cluster().network().roster_id().version
+}
+
+/// Kills the command `arguments` as soon as `condition` holds. The command is paused while that is
+/// evaluated, and runs for a millisecond in between.
+fn kill_command_when(cluster: &TestCluster, arguments: &str, condition: impl Fn() -> bool) {
+    let mut command = cluster.build_cluster_command(arguments);
+    let output_file = cluster.get_path("interrupted.out");
+    let mut process = BackgroundProcess::spawn(command.stderr(Stdio::null()), &output_file);
+    let pid = rustix::process::Pid::from_child(&process.0);
+    loop {
+        assert!(process.0.try_wait().unwrap().is_none(), "`{arguments}` ended before the kill");
+        rustix::process::kill_process(pid, Signal::STOP).unwrap();
+        if condition() {
+            process.stop_process(Signal::KILL);
+            return;
+        }
+        rustix::process::kill_process(pid, Signal::CONT).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+}
+
+/// Kills the command `arguments` once its motion has changed the roster.
+fn kill_command_after_motion(cluster: &TestCluster, arguments: &str) {
+    let version = get_roster_version(cluster);
+    kill_command_when(cluster, arguments, || get_roster_version(cluster) > version);
+}
+
+fn wait_until_all_ready(cluster: &TestCluster) {
+    wait_until("every node is ready", || {
+        let status = cluster.run_command("cluster status").expect_json();
+        status["nodes"].as_array().unwrap().iter().all(|node| node["ready"] == true).then_some(())
+    });
+}
+
+fn count_key_files(cluster: &TestCluster, node: &str) -> usize {
+    let entries = cluster.get_path(format!("cluster/nodes/{node}")).read_dir().unwrap();
+    let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    names.filter(|name| name.starts_with("node") && name.ends_with(".key")).count()
+}
+
+#[test]
+fn interrupted_start_and_rotations_finish_when_run_again() {
+    let (cluster, up) = (TestCluster::create(), TestCluster::format_up_arguments(1));
+    for file in ["f03-ledger/node.key", "f02-a1/node.pid", "f01-ledger/data/policies"] {
+        kill_command_when(&cluster, &up, || cluster.get_path("cluster/nodes").join(file).exists());
+    }
+    cluster.run_command(&up).expect_success();
+    let first = submit_payments(&cluster, 1);
+
+    // The lock holds each command before the restart of its node.
+    let lock = File::open(cluster.get_path("cluster/cluster.lock")).unwrap();
+    lock.lock().unwrap();
+    kill_command_after_motion(&cluster, "gateway rotate-key m01");
+    kill_command_after_motion(&cluster, "firm rotate-keys f01");
+    lock.unlock().unwrap();
+    let rows = cluster.run_command("firm list --timeout 30").expect_rows();
+    assert_eq!(cluster.run_command("firm rotate-keys f01").expect_json()["ledger_epoch"], 1);
+    let version = get_roster_version(&cluster);
+    assert_eq!(
+        cluster.run_command("gateway rotate-key m01").expect_json()["roster_version"],
+        version
+    );
+    assert_eq!(cluster.run_command("firm list").expect_rows(), rows);
+    wait_until_all_ready(&cluster);
+
+    kill_command_when(&cluster, "firm rotate-keys f02", || {
+        count_key_files(&cluster, "f02-ledger") == 2
+    });
+    cluster.run_command("firm rotate-operator-key f03").expect_success();
+    assert_eq!(cluster.run_command("firm rotate-keys f02").expect_json()["ledger_epoch"], 2);
+
+    // A start finishes a rotation too.
+    lock.lock().unwrap();
+    kill_command_after_motion(&cluster, "firm rotate-keys f03");
+    lock.unlock().unwrap();
+    cluster.run_command("cluster down").expect_success();
+    cluster.run_command("cluster up").expect_success();
+    for node in cluster.open_cluster().nodes().iter().filter(|node| node.role == Role::Ledger) {
+        assert_eq!(count_key_files(&cluster, &node.name), 1, "{}", node.name);
+    }
+    assert_eq!(submit_payments(&cluster, 1)["claims"]["position"], first["claims"]["position"]);
+    submit_payments(&cluster, 2);
+}
+
+#[test]
+fn interrupted_changes_of_membership_happen_once() {
+    let cluster = TestCluster::start(1);
+    submit_payments(&cluster, 1);
+    wait_for_seven_holders(&cluster, PAYMENT_COUNT);
+    let run_twice = |arguments: &str| -> Value {
+        kill_command_after_motion(&cluster, arguments);
+        cluster.run_command(arguments).expect_json()
+    };
+    assert_eq!(run_twice("auditor add --firm f01 --wait")["added"], json!(["f01-a2"]));
+    assert_eq!(run_twice("auditor replace f02-a1 --wait")["added"], json!(["f02-a2"]));
+    let report = run_twice("firm declare-lost f03 --replace --wait");
+    assert_eq!(json!([report["added"], report["removed"]]), json!([["f03-a2"], ["f03-a1"]]));
+    assert_eq!(run_twice("auditor remove f01-a1 --lost --wait")["removed"], json!(["f01-a1"]));
+    cluster.run_command("auditor remove f01-a1 --lost").expect_error(&["already retired"]);
+    assert_eq!(run_twice("firm add --wait")["firm"], "f08");
+    assert_eq!(run_twice("firm remove f04 --wait")["status"], "retired");
+
+    let mut rows = cluster.run_command("auditor list").expect_rows();
+    rows.retain(|row| row["status"] != "retired");
+    let expected = ["f05-a1", "f06-a1", "f07-a1", "f01-a2", "f02-a2", "f03-a2", "f08-a1"];
+    assert_eq!(select_columns(&rows, &["name"]), expected.map(|name| [name]));
+    wait_until_all_ready(&cluster);
+    wait_for_seven_holders(&cluster, PAYMENT_COUNT);
+}
+
+#[test]
+fn auditor_whose_public_part_was_not_written_is_initialized_again() {
+    let workspace = Workspace::create();
+    workspace
+        .run_offline("init firm f --directory f --ledger h:7000 --auditor h:7100")
+        .expect_success();
+    let init = |name| {
+        workspace.run_offline(&format!("init auditor {name} --directory f --address h:7200"))
+    };
+    let part_file = workspace.get_path("f/nodes/f-a2/public.json");
+    init("f-a2").expect_success();
+    let part = std::fs::read(&part_file).unwrap();
+    std::fs::remove_file(&part_file).unwrap();
+    init("f-a2").expect_success();
+    assert_eq!(std::fs::read(&part_file).unwrap(), part);
+    for name in ["f-a1", "f-a2", "f-ledger"] {
+        init(name).expect_error(&["in use"]);
+    }
+}
