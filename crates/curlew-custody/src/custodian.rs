@@ -17,6 +17,7 @@ use curlew_protocol::custody::day::DayEvent;
 use curlew_protocol::custody::reaudit::ReauditEvent;
 use curlew_protocol::custody::reshare::ReshareEvent;
 use curlew_protocol::custody::{CustodyEvent, JobId};
+use curlew_protocol::follower::WaitTimer;
 use curlew_protocol::message::Message;
 use curlew_protocol::{AuditorId, Network, NodeId};
 use curlew_rules::Policy;
@@ -58,6 +59,7 @@ pub struct Custodian {
     last_job: JobId,
     has_new_input: bool,
     request_due_ms: u64,
+    policy_wait_timer: WaitTimer,
     request_count: usize,
     output_sink: Option<OutputSink>,
     totals_server: checkpoint::TotalsServer,
@@ -122,6 +124,7 @@ impl Custodian {
             last_job: JobId(0),
             has_new_input: false,
             request_due_ms: 0,
+            policy_wait_timer: WaitTimer::default(),
             request_count: auditor.0.into(),
             output_sink: None,
             totals_server: checkpoint::TotalsServer::default(),
@@ -305,6 +308,13 @@ impl Custodian {
 
     fn send_requests(&mut self, now_ms: u64) {
         let requests = self.list_requests();
+        let policy_version = requests.iter().find_map(|request| match request {
+            Message::GetPolicy { version } => Some(*version),
+            _ => None,
+        });
+        if self.policy_wait_timer.poll_warning(now_ms, policy_version.is_some()) {
+            tracing::warn!(policy_version, "no ledger node has sent the policy that a job needs");
+        }
         if now_ms >= self.request_due_ms && !requests.is_empty() {
             // A node that has just answered is asked again.
             self.request_count += usize::from(self.request_due_ms > 0);

@@ -6,6 +6,7 @@
 
 mod blocks;
 mod sources;
+mod wait;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use curlew_rules::{MemberId, Policy};
 
 pub use self::blocks::FollowedBlock;
 use self::sources::{SOURCE_COUNT, Sources};
+pub use self::wait::WaitTimer;
 use crate::block::PolicyId;
 use crate::codec;
 use crate::confirmation::{Confirmations, hash_block};
@@ -74,6 +76,8 @@ pub struct Follower {
     /// Set while an entry was submitted and no block has arrived since.
     stall_due_ms: Option<u64>,
     policy_request_due_ms: u64,
+    /// Runs while the next block lacks its policy or its roster.
+    wait_timer: WaitTimer,
 }
 
 impl Follower {
@@ -97,6 +101,7 @@ impl Follower {
             rotation_due_ms: 0,
             stall_due_ms: None,
             policy_request_due_ms: 0,
+            wait_timer: WaitTimer::default(),
             rosters: RosterTracker::new(network),
         }
     }
@@ -278,6 +283,7 @@ impl Follower {
     pub fn poll_block(&mut self) -> Option<FollowedBlock> {
         let network = self.rosters.get_network(self.queue.front()?.block.result.header.roster)?;
         let followed = self.find_missing_policy().is_none().then(|| self.queue.pop_front())??;
+        self.wait_timer = WaitTimer::default();
         Some(FollowedBlock { network, ..followed })
     }
 
@@ -358,26 +364,5 @@ impl Follower {
     fn resubscribe(&self, outbox: &mut Outbox) {
         let message = Message::Subscribe(Some(self.create_subscription()));
         self.sources.iter().for_each(|source| outbox.send(NodeId::Ledger(source), &message));
-    }
-
-    fn find_missing_policy(&self) -> Option<PolicyId> {
-        let needed = self.queue.front()?.block.result.header.policy?;
-        self.policy.as_ref().is_none_or(|loaded| loaded.id != needed).then_some(needed)
-    }
-
-    fn request_policy(&mut self, now_ms: u64, outbox: &mut Outbox) {
-        let roster = self.queue.front().map(|next| next.block.result.header.roster);
-        let roster_request = roster.and_then(|needed| self.rosters.create_request(needed));
-        let policy_request =
-            self.find_missing_policy().map(|id| Message::GetPolicy { version: id.version });
-        if (roster_request.is_some() || policy_request.is_some())
-            && now_ms >= self.policy_request_due_ms
-            && let Some(firm) = self.sources.choose_other_firm().or(self.sources.iter().next())
-        {
-            for request in roster_request.into_iter().chain(policy_request) {
-                outbox.send(NodeId::Ledger(firm), &request);
-            }
-            self.policy_request_due_ms = now_ms + STALL_TIMEOUT_MS;
-        }
     }
 }

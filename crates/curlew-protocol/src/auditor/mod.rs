@@ -137,6 +137,7 @@ impl Auditor {
 
     /// Returns why the auditor cannot take new shares, if it cannot.
     pub fn check_readiness(&self, now_ms: u64) -> Result<(), &'static str> {
+        self.follower.check_progress(now_ms)?;
         if !self.follower.is_synchronized(now_ms) {
             Err("the auditor is not synchronized with the ledger")
         } else if self.is_suspended {

@@ -178,6 +178,7 @@ impl Gateway {
 
     /// Returns the policy in force, or why the gateway admits no payment.
     pub fn check_readiness(&self, now_ms: u64) -> Result<&LoadedPolicy, &'static str> {
+        self.follower.check_progress(now_ms)?;
         if !self.follower.is_synchronized(now_ms) {
             return Err("the gateway is not synchronized with the ledger");
         }

@@ -54,6 +54,24 @@ fn ledger_node_that_forges_a_block_is_ignored_for_a_time() {
     }
 }
 
+#[test]
+fn readiness_names_a_policy_that_no_ledger_node_sends() {
+    let (simulation, frames) = capture_first_frames();
+    let (fixture, id, ledger) = (simulation.fixture(), AuditorId(0), NodeId::Ledger(FirmId(0)));
+    let keystore = fixture.get_keystore(NodeId::Auditor(id));
+    let mut auditor = Auditor::new(fixture.network.clone(), id, keystore, []).unwrap();
+    frames.iter().for_each(|frame| auditor.handle_frame(0, ledger, frame));
+    let names_policy = |auditor: &mut Auditor, now_ms| {
+        auditor.handle_timeout(now_ms);
+        auditor.check_readiness(now_ms).is_err_and(|reason| reason.contains("policy"))
+    };
+    assert!(!names_policy(&mut auditor, 1000));
+    assert!(names_policy(&mut auditor, 7000));
+    let content = &simulation.policies()[0].encode();
+    auditor.handle_frame(7000, ledger, &Message::Policy { version: 1, content }.to_frame());
+    assert!(!names_policy(&mut auditor, 7000));
+}
+
 /// A follower of 7 ledger nodes, 2 of which may be Byzantine, and the blocks that it can be sent.
 struct ConfirmationFixture {
     simulation: Simulation,
