@@ -38,7 +38,7 @@ struct RecordedBlock {
 
 impl JobRecording {
     fn new() -> Self {
-        let config = Config::new(1, 7);
+        let config = Config::new(1, 7).with_short_day_windows();
         let (fixture, simulation) = (Fixture::new(&config), run_jobs(config));
         let report = simulation.list_custody_events().find_map(|event| match event {
             CustodyEvent::Checkpointed(completion) => Some(&completion.report),

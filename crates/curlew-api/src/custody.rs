@@ -35,7 +35,7 @@ pub struct CheckpointSummary {
     pub is_awaiting_repair: bool,
     /// The settlement dates that have transactions and lack final verdicts.
     pub open_dates: Vec<String>,
-    /// The settlement dates that take no more transactions and lack final verdicts.
+    /// The settlement dates whose close is requested and that lack final verdicts.
     pub closing_dates: Vec<String>,
 }
 

@@ -6,16 +6,39 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::Verdict;
 
-/// The progress of a settlement date.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// The progress of a settlement date, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum DayStatus {
-    /// The date takes payments and statements.
+    /// The date is too far from today to take payments, and is not cut off.
+    OutsideWindow,
+    /// It takes payments.
     Open,
-    /// It takes no more, and its final verdicts are being computed.
+    /// It takes no more payments, and its totals are being computed.
+    CutOff,
+    /// Its totals are fixed, and it takes statements.
+    TotalsFixed,
+    /// It takes no more statements, and its final verdicts are being computed.
     Closing,
     /// Its verdicts are final.
     Closed,
+}
+
+/// A remark on how a daily verdict came about. It never replaces the verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DailyMark {
+    /// The verdict rests on an input that the auditors could not check.
+    Unverified,
+    /// An input does not match its authenticator. Its member has cheated, or auditors have changed it.
+    Unauthenticated,
+}
+
+/// Writes the name that the mark has in JSON.
+impl std::fmt::Display for DailyMark {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
 }
 
 /// The verdicts that one checkpoint gave one member in one currency.
@@ -31,11 +54,13 @@ pub struct DailyVerdicts {
     /// Whether the balance statement agrees with the payments and with the previous closing
     /// balance. It is pending until the day is closed.
     pub daily_conservation: Verdict,
-    /// Whether the verdicts rest on an input that the auditors could not check.
+    /// The marks of `daily_exposure`.
+    pub daily_exposure_marks: Vec<DailyMark>,
+    /// The marks of `daily_conservation`.
+    pub daily_conservation_marks: Vec<DailyMark>,
+    /// Whether either verdict has the mark `unverified`.
     pub unverified: bool,
-    /// Whether the member's totals or statements do not match their authenticators, so that the rules
-    /// that read them fail without an evaluation. The member has cheated, or auditors have changed
-    /// them.
+    /// Whether either verdict has the mark `unauthenticated`.
     pub unauthenticated: bool,
     /// The checkpoint, counted from 1.
     pub checkpoint: u64,
@@ -60,8 +85,12 @@ pub struct DayReport {
     /// The date.
     #[schema(value_type = String, format = Date)]
     pub settlement_date: SettlementDate,
-    /// Whether the verdicts are final.
+    /// What the date takes, and whether the verdicts are final.
     pub status: DayStatus,
+    /// While the date takes statements, the currencies in which every member owes one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<String>>)]
+    pub statement_currencies: Option<Vec<Currency>>,
     /// By member and currency. Until the day is closed, only senders have verdicts.
     pub verdicts: Vec<DailyVerdicts>,
 }

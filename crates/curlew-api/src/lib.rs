@@ -19,7 +19,7 @@ pub use advice::{ADVICE_VERSION, Advice, AdviceReceipt};
 pub use curlew_rules::{PaymentRecord, StatementRecord};
 pub use custody::{CampaignSummary, CheckpointSummary, CustodySnapshot};
 pub use day::{
-    DailyCertificateQuery, DailyVerdicts, DayQuery, DayReport, DayStatus, ExposurePage,
+    DailyCertificateQuery, DailyMark, DailyVerdicts, DayQuery, DayReport, DayStatus, ExposurePage,
     ExposureQuery,
 };
 pub use listing::{ListedTransaction, Page};

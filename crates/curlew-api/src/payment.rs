@@ -95,6 +95,18 @@ pub enum RefusalReason {
     PolicyChanged,
     /// The settlement date is closed or closing.
     DayClosed,
+    /// The payment's settlement date is cut off.
+    DayCutOff,
+    /// The settlement date is too far from today.
+    DateOutsideWindow,
+    /// The statement is early: its date is not cut off, or the totals are not fixed yet.
+    TotalsNotFixed,
+    /// The member uses too many combinations of a currency and a date that is not closed.
+    GroupLimit,
+    /// The member has too many payments in this currency on this date.
+    PaymentLimit,
+    /// ISO 4217 gives the currency no minor units.
+    UnknownCurrency,
 }
 
 impl RefusalReason {
@@ -110,6 +122,12 @@ impl RefusalReason {
             Self::TooFewAuditors => "too few auditors were reached",
             Self::PolicyChanged => "the policy changed and no longer covers them",
             Self::DayClosed => "their settlement date is closed",
+            Self::DayCutOff => "their settlement date is cut off",
+            Self::DateOutsideWindow => "their settlement date is outside the date window",
+            Self::TotalsNotFixed => "the totals of their date are not fixed by a cut-off yet",
+            Self::GroupLimit => "their member has too many open currencies and dates",
+            Self::PaymentLimit => "their member has too many payments in that currency and day",
+            Self::UnknownCurrency => "their currency has no minor units in ISO 4217",
         }
     }
 }

@@ -250,8 +250,13 @@ impl Custodian {
                 let shared = &mut *self.shared.borrow_mut();
                 shared.posts.remove(job);
                 shared.events.remove(job);
-            } else if let CustodyEvent::Day(DayEvent::Closing(date)) = event {
+            } else if let CustodyEvent::Day(
+                DayEvent::PaymentsBarred(date) | DayEvent::Closing(date),
+            ) = event
+            {
                 self.shared.borrow_mut().closing_dates.insert(*date);
+            } else if let CustodyEvent::Day(DayEvent::TotalsFixed(date, _)) = event {
+                self.shared.borrow_mut().closing_dates.remove(date);
             } else if let CustodyEvent::Checkpointed(completion) = event
                 && let Some(date) = completion.report.closed_date
             {

@@ -52,7 +52,7 @@ pub(crate) struct Shared {
     pub(crate) unreachable: BTreeSet<AuditorId>,
     /// For some auditors, the latest job that had started when their connection ended.
     pub(crate) interrupted: BTreeMap<AuditorId, JobId>,
-    /// The dates that lack final verdicts and began to close since the start of the process.
+    /// The dates that began to wait for their totals or final verdicts since the start of the process.
     pub(crate) closing_dates: BTreeSet<SettlementDate>,
     pub(crate) mailbox: Mailbox,
     pub(crate) events: BTreeMap<JobId, VecDeque<JobEvent>>,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use curlew_api::{DailyVerdicts, DayStatus, Verdict};
+use curlew_api::{DailyMark, DailyVerdicts, DayStatus, Verdict};
 use curlew_protocol::custody::checkpoint::{DailyCertificate, DailyVerdict, RuleMarks};
 use curlew_protocol::custody::day::Group;
 use curlew_rules::SettlementDate;
@@ -91,13 +91,25 @@ impl Merger<'_> {
                 continue;
             };
             let group = Group { date, currency: row.currency, member };
+            let conservation = to_bit(row.daily_conservation);
+            let find_rules = |mark| {
+                let conservation =
+                    conservation.map(|_| row.daily_conservation_marks.contains(&mark));
+                RuleMarks::new(row.daily_exposure_marks.contains(&mark), conservation)
+            };
             let verdict = DailyVerdict {
                 group,
                 exposure,
-                conservation: to_bit(row.daily_conservation),
-                unverified: RuleMarks::new(row.unverified, None),
-                unauthenticated: RuleMarks::new(row.unauthenticated, None),
+                conservation,
+                unverified: find_rules(DailyMark::Unverified),
+                unauthenticated: find_rules(DailyMark::Unauthenticated),
             };
+            if [row.unverified, row.unauthenticated]
+                != [verdict.unverified, verdict.unauthenticated].map(RuleMarks::is_set)
+            {
+                let description = format!("the flags of {row:?} contradict its marks");
+                self.report.add_violation(Promise::NoConflict, description);
+            }
             self.add_verdict(row.checkpoint, row.last_position, row.policy_version, verdict);
             groups.push(group);
         }
@@ -109,12 +121,8 @@ impl Merger<'_> {
         number: u64,
         last_position: u64,
         policy_version: u64,
-        mut verdict: DailyVerdict,
+        verdict: DailyVerdict,
     ) {
-        // A certificate names the marked rule, and a row's flag stands for either rule.
-        for marks in [&mut verdict.unverified, &mut verdict.unauthenticated] {
-            *marks = RuleMarks::new(marks.is_set(), None);
-        }
         let checkpoint = (self.checkpoints.entry(number)).or_insert_with(|| Checkpoint {
             last_position,
             policy_version,

@@ -84,13 +84,13 @@ fn list_errors(
     errors
 }
 
-/// Checks that no payment is accepted whose date was closing when it was first submitted.
+/// Checks that no payment is accepted whose date was cut off when it was first submitted.
 pub(crate) fn check_late_submissions(facts: &Facts<'_>, report: &mut Report) {
     let mut closing_times = BTreeMap::new();
     for &(time, event) in &facts.custody_events {
         let date = match event {
             Event::DayClose(date) => *date,
-            Event::DayReport { report, .. } if report.status != DayStatus::Open => {
+            Event::DayReport { report, .. } if report.status > DayStatus::Open => {
                 report.settlement_date
             }
             _ => continue,
@@ -109,7 +109,7 @@ pub(crate) fn check_late_submissions(facts: &Facts<'_>, report: &mut Report) {
             && history.submissions.iter().all(is_late)
         {
             let description = format!(
-                "payment {member}/{payment_id} is submitted after its date closed, and is accepted \
+                "payment {member}/{payment_id} is submitted after its date's cut-off, and is accepted \
                  at position {position}"
             );
             report.add_violation(Promise::LatePaymentsRefused, description);

@@ -91,7 +91,8 @@ pub enum Event {
     },
     /// A daily certificate. It holds all verdicts of its checkpoint.
     DailyCertificate(Box<DailyCertificate>),
-    /// An operator's request to close a date. The record ends once the ledger has decided it.
+    /// An operator's request to cut off or close a date. The record ends once the ledger has
+    /// barred its payments.
     DayClose(SettlementDate),
     /// A day's report on all members.
     DayReport {

@@ -14,6 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 pub use self::certified::{CertifiedBlock, CertifiedEvent, SignedResult, UncertifiedError};
 use crate::codec::{self, Stored};
 use crate::custody::CustodyEvent;
+use crate::custody::day::BarReason;
 use crate::entry::{SessionOpening, TransactionRecord};
 use crate::genesis::MAX_AUDITOR_COUNT;
 use crate::roster::RosterId;
@@ -66,8 +67,7 @@ pub struct Batch {
     pub parts: Vec<BatchPart>,
     /// The transactions that are parts of balance statements. The others are payments.
     pub statements: IndexSet,
-    /// The transactions that are never accepted, because their date is closed or their member has
-    /// reached a limit of the daily totals.
+    /// The transactions that are never accepted. [`Event::Barred`] gives the reasons.
     pub barred: IndexSet,
     /// The root of [`TransactionRecord::build_tree`].
     pub commitment_root: Digest,
@@ -176,6 +176,15 @@ pub enum Event {
         batch: u64,
         /// The seat that each of those transactions lacks.
         seats: SeatMap,
+    },
+    /// Why some transactions of the preceding [`Self::Ordered`] are never accepted.
+    Barred {
+        /// The batch.
+        batch: u64,
+        /// The reason.
+        reason: BarReason,
+        /// The transactions.
+        indices: IndexSet,
     },
 }
 

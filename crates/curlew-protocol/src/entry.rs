@@ -3,11 +3,11 @@
 use bytes::Bytes;
 use curlew_crypto::merkle::MerkleTree;
 use curlew_crypto::{Digest, Hasher, InvalidSignature, Keystore, Secret, Signature, SignedDigest};
-use curlew_rules::{MemberId, PublicTerms, TransactionKind};
+use curlew_rules::{MemberId, PublicTerms, SettlementDate, TransactionKind};
 use serde::{Deserialize, Serialize};
 
 use crate::block::PolicyId;
-use crate::custody::day::CutOffAttestation;
+use crate::custody::day::TimeAttestation;
 use crate::custody::{Approval, DiskReport, Post};
 use crate::report::Report;
 use crate::substitution::SubstituteReport;
@@ -144,12 +144,14 @@ pub enum EntryBody {
     Post(Post),
     /// From an operator.
     Approval(Approval),
-    /// From a ledger node.
-    CutOff(CutOffAttestation),
+    /// Version 1 attested the cut-off of a date with it. It has no effect.
+    CutOffV1(FirmId, SettlementDate),
     /// From an auditor.
     DiskReport(DiskReport),
     /// From an auditor.
     SubstituteReport(SubstituteReport),
+    /// From a ledger node.
+    Time(TimeAttestation),
 }
 
 impl EntryBody {
@@ -164,7 +166,9 @@ impl EntryBody {
             Self::SubstituteReport(report) => NodeId::Auditor(report.auditor),
             Self::Post(post) => NodeId::Auditor(post.auditor),
             Self::Approval(approval) => NodeId::Operator(approval.firm),
-            Self::CutOff(attestation) => NodeId::Ledger(attestation.firm),
+            &Self::CutOffV1(firm, _) | &Self::Time(TimeAttestation { firm, .. }) => {
+                NodeId::Ledger(firm)
+            }
         }
     }
 

@@ -7,10 +7,10 @@ use curlew_rules::{DirectoryError, MAX_MEMBER_COUNT, MemberDirectory};
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
-use crate::custody::Schedule;
+use crate::custody::{DayWindows, Schedule};
 
-/// The format version of the genesis file.
-pub const GENESIS_VERSION: u32 = 1;
+/// The format version of a new genesis file. Version 1 lacks [`Parameters::day_windows`].
+pub const GENESIS_VERSION: u32 = 2;
 
 /// The most audit firms that a network can have.
 pub const MAX_FIRM_COUNT: usize = 32;
@@ -30,7 +30,7 @@ pub struct AuditorId(pub u16);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
-    /// [`GENESIS_VERSION`].
+    /// At most [`GENESIS_VERSION`].
     pub version: u32,
     /// The audit firms, each with one ledger node.
     pub firms: Vec<Firm>,
@@ -103,6 +103,10 @@ pub struct Parameters {
     pub silence_timeout_ms: u64,
     /// The schedule until a motion replaces it.
     pub schedule: Schedule,
+    /// The windows of days until a motion changes them. `None` means the defaults, and is left out
+    /// of the encoding, so a version 1 genesis keeps its network id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub day_windows: Option<DayWindows>,
 }
 
 impl Default for Parameters {
@@ -111,6 +115,7 @@ impl Default for Parameters {
             acceptance_timeout_ms: 3000,
             silence_timeout_ms: 1000,
             schedule: Schedule::default(),
+            day_windows: Some(DayWindows::default()),
         }
     }
 }
@@ -119,7 +124,7 @@ impl Default for Parameters {
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
     /// The file is of another release.
-    #[error("genesis version is {0}, expected {GENESIS_VERSION}")]
+    #[error("genesis version is {0}, expected 1 to {GENESIS_VERSION}")]
     Version(u32),
     /// A list is too short or too long.
     #[error("genesis has {actual} {list}, expected {minimum} to {maximum}")]
@@ -155,10 +160,12 @@ impl Genesis {
 
     /// Checks the version, the list lengths and that names and keys are distinct.
     pub fn validate(&self) -> Result<(), GenesisError> {
-        if self.version != GENESIS_VERSION {
+        if !(1..=GENESIS_VERSION).contains(&self.version) {
             return Err(GenesisError::Version(self.version));
         }
         self.parameters.schedule.validate().map_err(GenesisError::Schedule)?;
+        let day_windows = self.parameters.day_windows.unwrap_or_default();
+        day_windows.validate().map_err(GenesisError::Schedule)?;
         for (list, actual, minimum, maximum) in [
             ("firms", self.firms.len(), COMMITTEE_SIZE, MAX_FIRM_COUNT),
             ("auditors", self.auditors.len(), COMMITTEE_SIZE, MAX_AUDITOR_COUNT),

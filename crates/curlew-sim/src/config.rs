@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use curlew_protocol::byzantine::{AuditorBehaviour, MemberBehaviour};
-use curlew_protocol::custody::Schedule;
+use curlew_protocol::custody::{DayWindows, Schedule};
 use curlew_protocol::{AuditorId, FirmId, NodeId};
 use curlew_rules::MemberId;
 
@@ -36,6 +36,8 @@ pub struct Config {
     pub faulty_ledger_nodes: BTreeMap<FirmId, FeedBehaviour>,
     /// The ledger's first schedule.
     pub schedule: Schedule,
+    /// The ledger's first windows of days; `None` founds it with a version 1 genesis.
+    pub day_windows: Option<DayWindows>,
     /// Set only to show that a check can fail.
     pub planted_bug: Option<PlantedBug>,
 }
@@ -56,8 +58,19 @@ impl Config {
             faulty_members: BTreeMap::new(),
             faulty_ledger_nodes: BTreeMap::new(),
             schedule: Schedule::default(),
+            day_windows: None,
             planted_bug: None,
         }
+    }
+
+    /// Sets a statement window of 1 s, and lets a date leave the date window after a day.
+    pub fn with_short_day_windows(self) -> Self {
+        let day_windows = DayWindows {
+            statement_window_ms: 1000,
+            past_day_count: Some(1),
+            ..DayWindows::default()
+        };
+        Self { day_windows: Some(day_windows), ..self }
     }
 
     pub(crate) fn is_byzantine(&self, node: NodeId) -> bool {

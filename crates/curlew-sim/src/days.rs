@@ -1,11 +1,13 @@
 //! The members' balance statements, the closing of dates, and the record of daily certificates.
 
-use curlew_api::StatementResult;
+use curlew_api::{DayStatus, StatementResult};
 use curlew_history::Event as HistoryEvent;
 use curlew_protocol::NodeId;
 use curlew_protocol::block::{CertifiedEvent, Event};
+use curlew_protocol::custody::Motion;
 use curlew_protocol::custody::checkpoint::DailyCertificate;
-use curlew_protocol::custody::day::Group;
+use curlew_protocol::custody::day::{Group, TimeAttestation, WallTime};
+use curlew_protocol::entry::EntryBody;
 use curlew_protocol::gateway::day_reports::{read_exposure_page, read_report};
 use curlew_rules::{BalanceStatement, DailyEvaluator, MemberId, SettlementDate, StatementRecord};
 use rand::Rng;
@@ -60,11 +62,57 @@ impl Simulation {
         DailyCertificate::assemble(network, &beacon_key, selection, completion, group).ok()
     }
 
-    /// Has most honest members state their balances on the current date, as far as they know their
-    /// payments. Later payments are for the next date. Returns the date that has ended.
-    pub(crate) fn end_date(&mut self) -> SettlementDate {
-        let (settlement_date, currency) = (self.client.get_date(), workload::CURRENCY);
+    /// Has every ledger node attest `time`.
+    pub fn attest_time(&mut self, time: WallTime) {
+        for firm in Vec::from_iter(self.network().firms()) {
+            self.add_entry(
+                self.fixture.sign_entry(EntryBody::Time(TimeAttestation { firm, time })),
+            );
+        }
+    }
+
+    /// Cuts off `date`, and waits until every running gateway knows that its totals are fixed.
+    pub fn fix_totals(&mut self, date: SettlementDate) {
+        self.approve_motion(&Motion::CutOffDay(date));
+        let is_fixed = self.run_until(CLOSE_TIMEOUT_MS, |it| it.has_fixed_totals(date));
+        assert!(is_fixed, "the totals of {date} are not fixed after {CLOSE_TIMEOUT_MS} ms");
+    }
+
+    /// Whether every running gateway knows that the totals of `date` are fixed.
+    pub fn has_fixed_totals(&self, date: SettlementDate) -> bool {
+        let members = (0..=u8::MAX).map(MemberId).take(self.config.member_count);
+        let mut running = members.filter(|&member| self.get_gateway(member).is_some());
+        running.all(|member| self.get_day_status(member, date) > DayStatus::CutOff)
+    }
+
+    /// Returns the status of `date` in the index of `member`'s gateway.
+    pub fn get_day_status(&self, member: MemberId, date: SettlementDate) -> DayStatus {
+        self.get_index(member).get_day(date).expect("the index is valid").0
+    }
+
+    /// Cuts off the current date, so that later payments are for the next one. Returns the date that
+    /// has ended, and adds the groups of most honest members to `unfiled_groups`.
+    pub(crate) fn end_date(&mut self, unfiled_groups: &mut Vec<Group>) -> SettlementDate {
+        let (date, currency) = (self.client.get_date(), workload::CURRENCY);
         self.client.ended_date_count += 1;
+        self.attest_time(WallTime::from_date(self.client.get_date(), 0));
+        self.approve_motion(&Motion::CutOffDay(date));
+        for member in self.list_honest_members() {
+            let files_statement = self.scheduler.random.random_ratio(5, 6);
+            unfiled_groups.extend(files_statement.then_some(Group { date, currency, member }));
+        }
+        date
+    }
+
+    /// Has the member of `group` state its balances, as far as it knows its payments. Returns `false`
+    /// if its gateway takes no statement yet.
+    pub(crate) fn file_statement(&mut self, group: Group) -> bool {
+        let Group { date: settlement_date, currency, member } = group;
+        if self.get_gateway(member).is_none()
+            || self.get_day_status(member, settlement_date) <= DayStatus::CutOff
+        {
+            return false;
+        }
         let mut books = DailyEvaluator::default();
         let accepted = self
             .client
@@ -72,27 +120,21 @@ impl Simulation {
             .iter()
             .filter(|it| it.state.is_some_and(|it| it.get_position().is_some()));
         accepted.for_each(|payment| books.add_transaction(&payment.tagged.payment));
-        for member in self.list_honest_members() {
-            let previous = self.client.statements.iter().rfind(|it| it.member == member);
-            let is_wrong = self.scheduler.random.random_ratio(1, 5);
-            let opening_balance =
-                previous.map_or(-7, |it| it.closing_balance) + i128::from(is_wrong);
-            let closing_balance =
-                opening_balance + books.compute_net_inflow(settlement_date, (member, currency));
-            let statement = BalanceStatement {
-                member,
-                currency,
-                settlement_date,
-                opening_balance,
-                closing_balance,
-            };
-            if self.scheduler.random.random_ratio(5, 6)
-                && self.submit_statement(&statement).is_some()
-            {
-                self.client.statements.push(statement);
-            }
-        }
-        settlement_date
+        let previous = self.client.statements.iter().rfind(|it| it.member == member);
+        let is_wrong = self.scheduler.random.random_ratio(1, 5);
+        let opening_balance = previous.map_or(-7, |it| it.closing_balance) + i128::from(is_wrong);
+        let closing_balance =
+            opening_balance + books.compute_net_inflow(settlement_date, (member, currency));
+        let statement = BalanceStatement {
+            member,
+            currency,
+            settlement_date,
+            opening_balance,
+            closing_balance,
+        };
+        let is_admitted = self.submit_statement(&statement).is_some();
+        self.client.statements.extend(is_admitted.then_some(statement));
+        is_admitted
     }
 
     /// Submits a payment of `member` for the date that has ended last.

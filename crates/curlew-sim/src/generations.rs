@@ -95,7 +95,7 @@ impl Simulation {
                 &CustodyEvent::Lost(auditor, height) => {
                     self.auditors[usize::from(auditor.0)].distrusted_height = height;
                 }
-                &CustodyEvent::Day(DayEvent::Closing(date)) => {
+                &CustodyEvent::Day(DayEvent::PaymentsBarred(date)) => {
                     self.record_event(HistoryEvent::DayClose(date));
                 }
                 CustodyEvent::Reshare(_, ReshareEvent::Planned(plan)) => {

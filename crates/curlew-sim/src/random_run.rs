@@ -27,8 +27,10 @@ pub(crate) enum Action {
         resubmission_count: usize,
     },
     ChangePolicy,
-    /// Members state their balances, and go on to the next date.
+    /// The firms cut off the date, and members go on to the next one.
     EndDate,
+    /// Members state their balances on the dates whose totals are fixed.
+    FileStatements,
     /// Closes the oldest date that has ended and is open.
     CloseDate,
     ChangeAuditors {
@@ -62,7 +64,7 @@ pub fn run_seed(seed: u64, planted_bug: Option<PlantedBug>) -> RunResult {
         add_job_liars(&mut config, &mut job_random);
     }
     tracing::debug!("{config:?}");
-    let mut simulation = Simulation::new(config);
+    let mut simulation = Simulation::new(config.with_short_day_windows());
     // Faults during payments often exceed the bounds of the jobs, so some seeds have none.
     let has_faults = !has_jobs || job_random.random();
     let mut schedule = draw_schedule(&simulation, has_faults, &mut random);
@@ -73,7 +75,7 @@ pub fn run_seed(seed: u64, planted_bug: Option<PlantedBug>) -> RunResult {
     let mut schedule: Vec<_> = schedule.into_iter().enumerate().collect();
     schedule.sort_by_key(|&(_, (time_ms, _))| time_ms);
     let mut faults = BTreeMap::new();
-    let mut ended_dates = VecDeque::new();
+    let (mut ended_dates, mut unfiled_groups) = (VecDeque::new(), Vec::new());
     for (index, (time_ms, action)) in schedule {
         simulation.run_for(time_ms - simulation.now_ms());
         tracing::debug!("{time_ms} {action:?}");
@@ -82,7 +84,8 @@ pub fn run_seed(seed: u64, planted_bug: Option<PlantedBug>) -> RunResult {
                 simulation.submit_payments(member, payment_count, resubmission_count);
             }
             Action::ChangePolicy => simulation.change_policy(),
-            Action::EndDate => ended_dates.push_back(simulation.end_date()),
+            Action::EndDate => ended_dates.push_back(simulation.end_date(&mut unfiled_groups)),
+            Action::FileStatements => unfiled_groups.retain(|&it| !simulation.file_statement(it)),
             Action::CloseDate => {
                 let date = ended_dates.pop_front().expect("a date ends before it closes");
                 simulation.approve_motion(&Motion::CloseDay(date));
@@ -221,6 +224,7 @@ fn draw_schedule(simulation: &Simulation, has_faults: bool, random: &mut impl Rn
     for _ in 0..random.random_range(0..3) {
         let end_ms = draw_time(random) + choose(&[0, 1500], random);
         schedule.push((end_ms, Action::EndDate));
+        schedule.extend((1..=12).map(|step| (end_ms + 400 * step, Action::FileStatements)));
         schedule.push((end_ms + choose(&[1, path_ms, 2000], random), Action::CloseDate));
         let member = MemberId(random.random_range(0..simulation.config.member_count as u8));
         schedule.push((end_ms + random.random_range(1..3000), Action::SubmitLate(member)));

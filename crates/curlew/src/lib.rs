@@ -14,6 +14,8 @@ mod bench;
 mod campaigns;
 pub mod cluster;
 mod commands;
+mod day_phases;
+mod day_report;
 mod deployment;
 mod firms;
 pub mod gateways;

@@ -9,7 +9,7 @@ use curlew_crypto::COMMITTEE_SIZE;
 use curlew_history::Event;
 use curlew_protocol::custody::checkpoint::DailyCertificate;
 use curlew_rules::{
-    Currency, DailyEvaluator, MemberId, PaymentRecord, SettlementDate, StatementRecord,
+    Currency, DailyEvaluator, MemberId, PaymentRecord, Policy, SettlementDate, StatementRecord,
     format_amount,
 };
 use futures::future::try_join_all;
@@ -48,10 +48,11 @@ pub async fn run_liar(testbed: &mut Testbed, lie: &str) -> anyhow::Result<()> {
     let mut balances = Balances::new();
     for index in 0..MAX_DAY_COUNT {
         let date = get_date(index)?;
-        let last_position = submit_day(testbed, date, &mut balances).await?;
+        let (last_position, books) = submit_payments(testbed, date).await?;
         if index == 0 {
             expect_breach(testbed, date, last_position).await?;
         }
+        submit_statements(testbed, date, &books, &mut balances).await?;
         close_day(testbed, date).await?;
         if testbed.has_lied(liars) {
             testbed.stop_behaviour(liars).await?;
@@ -65,13 +66,17 @@ pub async fn run_liar(testbed: &mut Testbed, lie: &str) -> anyhow::Result<()> {
 pub async fn run_two_lying_firms(testbed: &mut Testbed) -> anyhow::Result<()> {
     let (liars, date) = (&testbed.list_auditors(0..2), get_date(0)?);
     testbed.start_behaviour(liars, "wrong-shares").await?;
-    submit_day(testbed, date, &mut Balances::new()).await?;
-    let result = tokio::time::timeout(VERDICT_TIMEOUT, close_day(testbed, date)).await;
+    let (_, books) = submit_payments(testbed, date).await?;
+    let finish_day = async |testbed: &mut Testbed| {
+        submit_statements(testbed, date, &books, &mut Balances::new()).await?;
+        close_day(testbed, date).await
+    };
+    let result = tokio::time::timeout(VERDICT_TIMEOUT, finish_day(testbed)).await;
     ensure!(testbed.has_lied(liars), "no liar read a share");
     testbed.stop_behaviour(liars).await?;
     if result.ok().transpose()?.is_none() {
         testbed.notes.push(format!("the day is open after {VERDICT_TIMEOUT:?} with the liars"));
-        close_day(testbed, date).await?;
+        finish_day(testbed).await?;
     }
     Ok(())
 }
@@ -83,20 +88,28 @@ pub async fn run_two_lying_firms(testbed: &mut Testbed) -> anyhow::Result<()> {
 pub async fn run_lost_committee(testbed: &mut Testbed) -> anyhow::Result<()> {
     testbed.recorder.pause_load().await?;
     let date = get_date(MAX_DAY_COUNT)?;
-    submit_day(testbed, date, &mut Balances::new()).await?;
-    let mut previous = (0, Vec::new());
+    let (_, books) = submit_payments(testbed, date).await?;
+    submit_statements(testbed, date, &books, &mut Balances::new()).await?;
     for index in 0..MAX_DAY_COUNT {
         let earlier_date = get_date(index)?;
         let payment = create_payment(testbed, earlier_date, MemberId(0), "USD".parse()?, 0, 1);
         let position = testbed.recorder.submit_records(0, vec![payment]).await?;
         let claims = close_day(testbed, earlier_date).await?.claims;
+        // The checkpoint that fixed the totals, unless a periodic one has followed it.
+        let (member, currency) = (testbed.cluster.members().names()[0].clone(), "USD".parse()?);
+        let query =
+            DailyCertificateQuery { member, currency, checkpoint: Some(claims.checkpoint - 1) };
+        let previous = testbed
+            .get_reader()
+            .get_daily_certificate::<DailyCertificate>(earlier_date, &query)
+            .await;
         let holders = testbed.get_reader().get_holders(position).await?.live_holders;
         let is_covered = |holders: &[String]| {
             let survivors = holders.iter().filter(|name| !claims.signers.contains(name));
             survivors.count() >= COMMITTEE_SIZE - MAX_LOST_HOLDER_COUNT
         };
-        if (claims.checkpoint, claims.signers.len()) == (previous.0 + 1, COMMITTEE_SIZE)
-            && is_covered(&previous.1)
+        if claims.signers.len() == COMMITTEE_SIZE
+            && previous.is_ok_and(|previous| is_covered(&previous.claims.signers))
             && is_covered(&holders)
         {
             let committee = &testbed.cluster.select_nodes(&claims.signers)?;
@@ -107,7 +120,6 @@ pub async fn run_lost_committee(testbed: &mut Testbed) -> anyhow::Result<()> {
             testbed.recorder.resume_load();
             return Ok(());
         }
-        previous = (claims.checkpoint, claims.signers);
     }
     bail!("each of {MAX_DAY_COUNT} committees overlaps too much; use more auditors")
 }
@@ -143,21 +155,27 @@ fn create_payment(
     }
 }
 
-/// Submits totals at the daily limit or one minor unit above it, and statements that are right, wrong
-/// by one minor unit, or missing. Returns the last position of the payments.
-async fn submit_day(
+fn list_members(testbed: &Testbed) -> impl Iterator<Item = MemberId> {
+    (0..testbed.cluster.members().member_count()).map(|index| MemberId(index as u8))
+}
+
+/// Returns each currency with a number that selects what `member` does in it.
+fn list_cases(policy: &Policy, member: MemberId) -> impl Iterator<Item = (usize, &Currency)> {
+    (usize::from(member.0)..).zip(policy.currencies())
+}
+
+/// Submits totals at the daily limit or one minor unit above it. Returns the last position of the
+/// payments, and their plaintext totals.
+async fn submit_payments(
     testbed: &Testbed,
     date: SettlementDate,
-    balances: &mut Balances,
-) -> anyhow::Result<u64> {
+) -> anyhow::Result<(u64, DailyEvaluator)> {
     let (members, recorder) = (testbed.cluster.members(), &testbed.recorder);
     let (_, policy) = testbed.get_reader().get_policy().await?;
     let (mut evaluator, mut days) = (DailyEvaluator::default(), Vec::new());
-    let member_ids = (0..members.member_count()).map(|index| MemberId(index as u8));
-    let list_cases = |member: MemberId| (usize::from(member.0)..).zip(policy.currencies());
-    for member in member_ids.clone() {
+    for member in list_members(testbed) {
         let mut payments = Vec::new();
-        for (case, &currency) in list_cases(member) {
+        for (case, &currency) in list_cases(&policy, member) {
             let limit =
                 policy.get_daily_limits(member, currency)[get_counterparty(testbed, member)];
             let amounts = [limit / 3, limit - limit / 3 + case as u64 % 2];
@@ -170,20 +188,35 @@ async fn submit_day(
         days.push(recorder.submit_records(member.0.into(), payments));
     }
     let last_position = try_join_all(days).await?.into_iter().max().context("no member")?;
+    Ok((last_position, evaluator))
+}
+
+/// Cuts off `date`, and submits statements that are right, wrong by one minor unit, or missing.
+async fn submit_statements(
+    testbed: &Testbed,
+    date: SettlementDate,
+    books: &DailyEvaluator,
+    balances: &mut Balances,
+) -> anyhow::Result<()> {
+    let (members, recorder) = (testbed.cluster.members(), &testbed.recorder);
+    let start_ms = recorder.now_ms();
+    testbed.command_line.run_command::<serde_json::Value>(&format!("day cut-off {date}")).await?;
+    recorder.add_record(start_ms, Event::DayClose(date));
+    let (_, policy) = testbed.get_reader().get_policy().await?;
     let create_statements = |member: MemberId| {
         let name = &members.names()[usize::from(member.0)];
-        let cases = list_cases(member).filter(|(case, _)| case % 5 != 4);
+        let cases = list_cases(&policy, member).filter(|(case, _)| case % 5 != 4);
         let statements = cases.map(|(case, &currency)| {
             let closing = balances.entry((member, currency)).or_insert(-1_000_000);
             let opening = *closing;
-            *closing += evaluator.compute_net_inflow(date, (member, currency));
+            *closing += books.compute_net_inflow(date, (member, currency));
             *closing += i128::from(case % 3 == 2);
             StatementRecord::new(name, currency, date, [opening, *closing])
         });
         recorder.submit_statements(member.0.into(), statements.collect())
     };
-    try_join_all(member_ids.map(create_statements)).await?;
-    Ok(last_position)
+    try_join_all(list_members(testbed).map(create_statements)).await?;
+    Ok(())
 }
 
 /// Expects intraday verdicts that cover `last_position` within the promised time.

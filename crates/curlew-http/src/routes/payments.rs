@@ -103,8 +103,15 @@ pub(super) fn parse_wait_timeout(timeout_ms: Option<u64>) -> Result<Duration, Ap
 /// Turns the refusal of a request's only record for a closed day into an error. In an array it is
 /// a state, so that one late record does not hold up the others.
 pub(super) fn reject_closed_day(reason: Option<RefusalReason>) -> Result<(), ApiError> {
-    let Some(RefusalReason::DayClosed) = reason else { return Ok(()) };
-    let detail = "settlement_date: the day is closed and takes no further payment or statement";
+    let detail = match reason {
+        Some(RefusalReason::DayClosed) => {
+            "settlement_date: the day is closed and takes no further payment or statement"
+        }
+        Some(RefusalReason::DayCutOff) => {
+            "settlement_date: the day is cut off and takes no further payment"
+        }
+        _ => return Ok(()),
+    };
     Err(Problem::new(ProblemKind::DayClosed, detail).with_field("settlement_date").into())
 }
 

@@ -22,6 +22,7 @@ use crate::{ApiConfig, GatewayBackend};
 /// Submit balance statements
 ///
 /// Queues every statement of the request or none, and waits until each is accepted or refused.
+/// A day takes statements once its totals are fixed, which follows its cut-off.
 /// Submitting the latest balances of a currency and day again changes nothing. Other balances are
 /// a correction, which replaces the earlier ones until the day closes.
 #[utoipa::path(post, path = "/v1/statements", tag = "days", params(StatementQuery),

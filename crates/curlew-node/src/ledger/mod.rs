@@ -1,13 +1,13 @@
 //! The ledger process.
 
 mod custody_blocks;
-mod cut_off;
 mod load;
 mod peers;
 mod policies;
 mod policy_history;
 mod server;
 mod upgrade;
+mod wall_clock;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,12 +25,12 @@ use tokio::sync::watch;
 use tracing::info;
 
 use self::custody_blocks::CustodyBlocks;
-use self::cut_off::attest_cut_offs;
 use self::load::LoadEstimate;
 use self::peers::{configure_consensus, find_next_peers};
 use self::policies::PolicyFiles;
 use self::policy_history::PolicyHistory;
 use self::server::Server;
+use self::wall_clock::attest_time;
 use crate::behaviour::Hooks;
 use crate::config::LedgerConfig;
 use crate::links::start_endpoint;
@@ -81,7 +81,7 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
         let roster = RosterUpdater::start(&identity, endpoint.clone(), &config.node.data_directory);
         tokio::spawn(roster.follow_ledger(network.clone()));
         let Identity { network: genesis, keystore, .. } = identity;
-        tokio::spawn(attest_cut_offs(firm, genesis, keystore, status.clone(), consensus.clone()));
+        tokio::spawn(attest_time(firm, genesis, keystore, status.clone(), consensus.clone()));
         let history = PolicyHistory { consensus: consensus.clone(), network: network.clone() };
         tokio::spawn(policies.clone().run_repair(history));
         let custody_blocks = CustodyBlocks::default();

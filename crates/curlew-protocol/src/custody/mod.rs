@@ -20,6 +20,7 @@ mod round;
 mod schedule;
 pub(crate) mod version_1;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use curlew_crypto::Digest;
@@ -30,7 +31,7 @@ use self::checkpoint::{
     CheckpointEvent, CheckpointPost, CheckpointStatus, Checkpoints, Completion, FixedTotals,
 };
 pub(crate) use self::context::{Context, MainPath, UnsettledBatch};
-use self::day::{CutOffAttestation, DayEvent, Days};
+use self::day::{BarReason, DayEvent, Days, DaysStatus, TimeAttestation};
 use self::disk::Disks;
 pub use self::disk::{DiskCounter, DiskFinding, DiskReport};
 pub use self::jobs::JobId;
@@ -45,7 +46,8 @@ use self::reaudit::{ReauditEvent, ReauditPost, ReauditStatus, Reaudits, Recorded
 use self::reshare::{CampaignId, CampaignStatus, ReshareEvent, ResharePost, Resharing};
 use self::retention::Retention;
 pub use self::round::count_firms_by_position;
-pub use self::schedule::Schedule;
+pub use self::schedule::{DayWindows, Schedule, Setting};
+use crate::genesis::Parameters;
 use crate::roster::RosterChange;
 use crate::{AuditorId, FirmId, IndexSet, Outcomes};
 
@@ -146,8 +148,10 @@ pub struct Status {
     pub pending_motions: Vec<(Digest, Vec<FirmId>)>,
     /// The latest decisions, oldest first.
     pub decisions: Vec<Decision>,
-    /// The progress of checkpoints and days.
+    /// The progress of checkpoints.
     pub checkpoints: CheckpointStatus,
+    /// The phases of settlement dates.
+    pub days: DaysStatus,
     /// The latest re-audits, oldest first.
     pub reaudits: Vec<ReauditStatus>,
     /// The time until a policy with other daily limits can come into force.
@@ -160,7 +164,7 @@ pub(crate) struct CustodyEntries {
     pub(crate) posts: Vec<Post>,
     pub(crate) approvals: Vec<Approval>,
     pub(crate) disk_reports: Vec<DiskReport>,
-    pub(crate) cut_offs: Vec<CutOffAttestation>,
+    pub(crate) times: Vec<TimeAttestation>,
 }
 
 /// The parts that do the work. They are apart from [`Custody`] so that a [`Context`] can borrow it.
@@ -186,12 +190,13 @@ pub(crate) struct Custody {
 }
 
 impl Custody {
-    pub(crate) fn new(schedule: Schedule) -> Self {
-        Self { schedule, jobs: Jobs::default(), services: Services::default(), event_height: 0 }
+    pub(crate) fn new(Parameters { schedule, day_windows, .. }: Parameters) -> Self {
+        let services = Services { days: Days::new(day_windows), ..Services::default() };
+        Self { schedule, jobs: Jobs::default(), services, event_height: 0 }
     }
 
-    pub(crate) fn has_running_job(&self) -> bool {
-        !self.jobs.is_empty()
+    pub(crate) fn has_pending_deadline(&self) -> bool {
+        !self.jobs.is_empty() || self.services.days.list_closing_dates().next().is_some()
     }
 
     /// Records the `counter` in the report that `auditor` made at the block of `height`.
@@ -216,7 +221,7 @@ impl Custody {
         member: MemberId,
         first_position: u64,
         terms: impl Iterator<Item = PublicTerms>,
-    ) -> IndexSet {
+    ) -> BTreeMap<BarReason, IndexSet> {
         self.services.days.admit_batch(member_count, member, first_position, terms)
     }
 
@@ -244,7 +249,7 @@ impl Custody {
             for approval in entries.approvals {
                 services.apply_approval(context, approval);
             }
-            for attestation in entries.cut_offs {
+            for attestation in entries.times {
                 services.days.apply_attestation(context, attestation);
             }
         });
@@ -290,6 +295,7 @@ impl Custody {
             pending_motions: motions.list_pending(),
             decisions: motions.decisions.iter().cloned().collect(),
             checkpoints: self.services.checkpoints.get_status(&self.services.days),
+            days: self.services.days.get_status(main_path),
             reaudits: self.services.reaudits.list_statuses(),
             daily_limit_delay_ms,
         }
@@ -334,8 +340,11 @@ impl Services {
         };
         match motion {
             Motion::Refresh => Ok(Some(self.resharing.refresh(context).0)),
-            Motion::CloseDay(date) => {
-                self.days.close(context, date);
+            Motion::CutOffDay(date) => self.days.cut_off_date(context, date).map(|()| None),
+            Motion::CloseDay(date) => self.days.request_close(context, date).map(|()| None),
+            Motion::ChangeSchedule(settings) => {
+                (context.schedule, self.days.windows) =
+                    Setting::apply_all(&settings, (context.schedule, self.days.windows))?;
                 Ok(None)
             }
             Motion::ChangeRoster(changes) => {
@@ -357,6 +366,7 @@ impl Services {
 
     fn advance(&mut self, context: &mut Context<'_>) {
         self.resharing.advance_jobs(context);
+        self.days.advance(context);
         self.checkpoints.advance(context, &mut self.days, &mut self.resharing);
         self.resharing.start_priority_jobs(context);
         self.reaudits.advance(context, &mut self.resharing);

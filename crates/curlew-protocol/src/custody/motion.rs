@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use curlew_crypto::Digest;
+use curlew_crypto::bounded::deserialize_bounded;
 use curlew_rules::SettlementDate;
 use serde::{Deserialize, Serialize};
 
-use super::{AuditorChange, Context, Schedule, reaudit};
+use super::{AuditorChange, Context, Schedule, Setting, reaudit};
 use crate::roster::RosterChanges;
 use crate::{FirmId, codec};
 
@@ -24,7 +25,8 @@ pub enum Motion {
     Refresh,
     /// Replaces the schedule.
     SetSchedule(Schedule),
-    /// Bars a date and requests its final verdicts. It has no effect on a date that is closed.
+    /// Cuts off a date, and requests its final verdicts after its statements. It has no effect on a
+    /// date that is closed.
     CloseDay(SettlementDate),
     /// Applies all of the changes or none. The auditors that become leaving are drained and then
     /// retired; a change that retires an auditor is refused.
@@ -33,6 +35,13 @@ pub enum Motion {
     ChangeAuditors(AuditorChange),
     /// Evaluates stored transactions against the policy in force.
     Reaudit(reaudit::Request),
+    /// Bars a date's payments and requests its totals. It has no effect on a date that is cut off.
+    CutOffDay(SettlementDate),
+    /// Changes some values of the schedule and of the windows of days, and keeps the others.
+    ChangeSchedule(
+        #[serde(deserialize_with = "deserialize_bounded::<{ Setting::MAX_COUNT }, _, _>")]
+        Vec<Setting>,
+    ),
 }
 
 impl Motion {

@@ -2,8 +2,12 @@
 
 pub(super) mod version_1;
 
+use std::ops::RangeInclusive;
+
 use curlew_rules::SettlementDate;
 use serde::{Deserialize, Serialize};
+
+use super::day::WallTime;
 
 const DAY_MS: u64 = 24 * 3_600_000;
 
@@ -20,8 +24,8 @@ pub struct Schedule {
     pub refresh_interval_ms: Option<u64>,
     /// The time after which a transaction's shares are erased; `None` keeps them forever.
     pub retention_ms: Option<u64>,
-    /// The wall-clock time at which a date closes by itself, in minutes after its 00:00 UTC; `None`
-    /// closes dates only by a motion.
+    /// The wall-clock time at which a date is cut off and starts to close, in minutes after its
+    /// 00:00 UTC; `None` leaves that to a motion.
     pub day_cut_off_minutes: Option<u32>,
 }
 
@@ -37,24 +41,120 @@ impl Default for Schedule {
 }
 
 impl Schedule {
-    /// Returns the latest date whose cut-off has passed at the Unix time `unix_seconds`.
-    pub fn find_cut_off_date(&self, unix_seconds: u64) -> Option<SettlementDate> {
-        let minutes = (unix_seconds / 60).checked_sub(self.day_cut_off_minutes?.into())?;
-        u16::try_from(minutes / (24 * 60)).ok().map(SettlementDate)
+    /// Returns the latest date whose cut-off has passed at `time`.
+    pub fn find_cut_off_date(&self, time: WallTime) -> Option<SettlementDate> {
+        Some(WallTime(time.0.checked_sub(self.day_cut_off_minutes?.into())?).to_date())
     }
 
     /// Checks that no duration is too short.
     pub fn validate(&self) -> Result<(), String> {
-        let durations = [
-            ("checkpoint_interval_ms", Some(self.checkpoint_interval_ms)),
-            ("refresh_interval_ms", self.refresh_interval_ms),
-            ("retention_ms", self.retention_ms),
-        ];
-        durations.into_iter().try_for_each(|(name, duration)| match duration {
-            Some(actual) if actual < MIN_DURATION_MS => {
-                Err(format!("{name} is {actual}, expected at least {MIN_DURATION_MS}"))
+        check_duration("checkpoint_interval_ms", Some(self.checkpoint_interval_ms))?;
+        check_duration("refresh_interval_ms", self.refresh_interval_ms)?;
+        check_duration("retention_ms", self.retention_ms)
+    }
+}
+
+/// When a settlement date admits payments and statements. The encoding of [`Schedule`] is part of
+/// network ids and of signed motions, so these values are apart from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DayWindows {
+    /// How long a close waits for missing statements after the date's totals are fixed.
+    pub statement_window_ms: u64,
+    /// The most days by which a payment's date precedes today; `None` is unlimited.
+    pub past_day_count: Option<u16>,
+    /// The most days by which a payment's date follows today; `None` is unlimited.
+    pub future_day_count: Option<u16>,
+}
+
+impl Default for DayWindows {
+    fn default() -> Self {
+        Self {
+            statement_window_ms: 3_600_000,
+            past_day_count: Some(14),
+            future_day_count: Some(30),
+        }
+    }
+}
+
+impl DayWindows {
+    /// Returns the defaults of a local cluster, where one user files every statement and replays
+    /// old files.
+    pub fn for_local_cluster() -> Self {
+        Self { statement_window_ms: 5000, past_day_count: None, ..Self::default() }
+    }
+
+    /// Returns the dates that admit payments on `today`, unless they are cut off.
+    pub fn get_date_window(&self, today: SettlementDate) -> RangeInclusive<SettlementDate> {
+        let [past, future] =
+            [self.past_day_count, self.future_day_count].map(|count| count.unwrap_or(u16::MAX));
+        SettlementDate(today.0.saturating_sub(past))
+            ..=SettlementDate(today.0.saturating_add(future))
+    }
+
+    /// Checks that no window is too short.
+    pub fn validate(&self) -> Result<(), String> {
+        // A member's local date differs from the date in UTC by up to a day.
+        if [self.past_day_count, self.future_day_count].contains(&Some(0)) {
+            return Err("past_day_count or future_day_count is 0, expected at least 1".into());
+        }
+        check_duration("statement_window_ms", Some(self.statement_window_ms))
+    }
+}
+
+/// A new value for one field of the [`Schedule`] or the [`DayWindows`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Setting {
+    /// [`Schedule::checkpoint_interval_ms`].
+    CheckpointInterval(u64),
+    /// [`Schedule::refresh_interval_ms`].
+    RefreshInterval(Option<u64>),
+    /// [`Schedule::retention_ms`].
+    Retention(Option<u64>),
+    /// [`Schedule::day_cut_off_minutes`].
+    DayCutOff(Option<u32>),
+    /// [`DayWindows::statement_window_ms`].
+    StatementWindow(u64),
+    /// [`DayWindows::past_day_count`].
+    PastDays(Option<u16>),
+    /// [`DayWindows::future_day_count`].
+    FutureDays(Option<u16>),
+}
+
+impl Setting {
+    /// The most settings in one motion.
+    pub const MAX_COUNT: usize = 32;
+
+    /// Returns `schedule` and `windows` with `settings` applied, if the result is valid.
+    pub fn apply_all(
+        settings: &[Self],
+        (mut schedule, mut windows): (Schedule, Option<DayWindows>),
+    ) -> Result<(Schedule, Option<DayWindows>), String> {
+        for &setting in settings {
+            match setting {
+                Self::CheckpointInterval(value) => schedule.checkpoint_interval_ms = value,
+                Self::RefreshInterval(value) => schedule.refresh_interval_ms = value,
+                Self::Retention(value) => schedule.retention_ms = value,
+                Self::DayCutOff(value) => schedule.day_cut_off_minutes = value,
+                Self::StatementWindow(value) => {
+                    windows.get_or_insert_default().statement_window_ms = value
+                }
+                Self::PastDays(value) => windows.get_or_insert_default().past_day_count = value,
+                Self::FutureDays(value) => windows.get_or_insert_default().future_day_count = value,
             }
-            _ => Ok(()),
-        })
+        }
+        schedule
+            .validate()
+            .and(windows.unwrap_or_default().validate())
+            .map(|()| (schedule, windows))
+    }
+}
+
+fn check_duration(name: &str, duration_ms: Option<u64>) -> Result<(), String> {
+    match duration_ms {
+        Some(actual @ ..MIN_DURATION_MS) => {
+            Err(format!("{name} is {actual}, expected at least {MIN_DURATION_MS}"))
+        }
+        _ => Ok(()),
     }
 }

@@ -3,11 +3,12 @@
 use std::io;
 
 use crate::block::CertifiedEvent;
+use crate::custody::checkpoint::{DailyRule, DailyVerdict};
 use crate::custody::day::Group;
 use crate::gateway::IndexedVerdict;
 use crate::gateway::index::Index;
 use crate::{Network, NodeId};
-use curlew_api::{DailyVerdicts, DayReport, ExposurePage, MAX_PAGE_LENGTH, Verdict};
+use curlew_api::{DailyMark, DailyVerdicts, DayReport, ExposurePage, MAX_PAGE_LENGTH, Verdict};
 use curlew_rules::{MemberId, SettlementDate};
 
 /// Returns the latest verdicts of `date`, of all members or of `member`.
@@ -19,7 +20,9 @@ pub fn read_report(
 ) -> io::Result<DayReport> {
     let (status, verdicts) = index.get_day(date)?;
     let verdicts = describe_verdicts(network, member, verdicts.into_values()).collect();
-    Ok(DayReport { settlement_date: date, status, verdicts })
+    let filing = index.get_calendar()?.get_filing(date).cloned();
+    let statement_currencies = filing.map(|filing| filing.currencies);
+    Ok(DayReport { settlement_date: date, status, statement_currencies, verdicts })
 }
 
 /// A page ends with the checkpoint at which it has read [`MAX_PAGE_LENGTH`] verdicts.
@@ -54,6 +57,14 @@ pub fn read_events(
     checkpoint.or(latest).map_or(Ok(None), |checkpoint| index.get_checkpoint_events(checkpoint))
 }
 
+fn list_marks(verdict: &DailyVerdict, rule: DailyRule) -> Vec<DailyMark> {
+    let marks = [
+        (DailyMark::Unverified, verdict.unverified),
+        (DailyMark::Unauthenticated, verdict.unauthenticated),
+    ];
+    marks.into_iter().filter(|(_, rules)| rules.covers(rule)).map(|(mark, _)| mark).collect()
+}
+
 fn describe_verdicts(
     network: &Network,
     member: Option<MemberId>,
@@ -68,6 +79,9 @@ fn describe_verdicts(
             currency: verdict.group.currency,
             daily_exposure: verdict.exposure.into(),
             daily_conservation: verdict.conservation.map_or(Verdict::Pending, Verdict::from),
+            daily_exposure_marks: list_marks(&verdict, DailyRule::Exposure),
+            daily_conservation_marks: (verdict.conservation)
+                .map_or(Vec::new(), |_| list_marks(&verdict, DailyRule::Conservation)),
             unverified: verdict.unverified.is_set(),
             unauthenticated: verdict.unauthenticated.is_set(),
             checkpoint,

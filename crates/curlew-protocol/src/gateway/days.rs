@@ -1,13 +1,13 @@
-//! The part of the gateway's index that holds the closed dates and the daily verdicts.
+//! The part of the gateway's index that holds the phases of dates and the daily verdicts.
 //!
 //! It also keeps the two certified events of every checkpoint, so a gateway serves daily
 //! certificates without a ledger node.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 
-use curlew_api::{DayStatus, PaymentState, RefusalReason};
-use curlew_rules::{Account, SettlementDate};
+use curlew_api::{DayStatus, PaymentState};
+use curlew_rules::{Account, SettlementDate, TransactionKind};
 use serde::{Deserialize, Serialize};
 
 use super::index::{Index, Row, Table};
@@ -15,7 +15,7 @@ use crate::block::{CertifiedBlock, CertifiedEvent};
 use crate::codec::Stored;
 use crate::custody::CustodyEvent;
 use crate::custody::checkpoint::{CheckpointEvent, DailyReport, DailyVerdict};
-use crate::custody::day::DayEvent;
+pub(super) use crate::custody::day::Calendar;
 
 /// The keys of [`Table::Days`].
 enum Key {
@@ -46,34 +46,21 @@ impl Key {
     }
 }
 
-/// The dates that admit no transaction.
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct Calendar {
-    /// This date and all earlier ones.
-    cut_off: Option<SettlementDate>,
-    /// Those whose final verdicts were requested.
-    closing: BTreeSet<SettlementDate>,
-}
-
 impl Stored<'_> for Calendar {
     const FORMAT_VERSION: u8 = 1;
 }
 
 impl Calendar {
-    pub(super) fn is_barred(&self, date: SettlementDate) -> bool {
-        Some(date) <= self.cut_off || self.closing.contains(&date)
-    }
-
-    /// Returns `state`, with the reason if it is a refusal and `date` is barred.
+    /// Returns `state`, with the reason that bars a new attempt if it is a transient refusal.
     pub(super) fn explain_refusal(
         &self,
         state: PaymentState,
+        kind: TransactionKind,
         date: SettlementDate,
     ) -> PaymentState {
-        if state.is_transient_refusal() && self.is_barred(date) {
-            PaymentState::Refused(RefusalReason::DayClosed)
-        } else {
-            state
+        match state.is_transient_refusal().then(|| self.check_admission(kind, date)) {
+            Some(Err(reason)) => PaymentState::Refused(reason.into()),
+            _ => state,
         }
     }
 }
@@ -116,10 +103,7 @@ pub(super) fn apply_event(
 ) -> io::Result<Vec<Row>> {
     Ok(match event {
         CustodyEvent::Day(event) => {
-            match *event {
-                DayEvent::Closing(date) => calendar.closing.extend([date]),
-                DayEvent::CutOff(date) => calendar.cut_off = Some(date),
-            }
+            calendar.apply_event(event);
             vec![Key::Calendar.build_row(calendar)]
         }
         CustodyEvent::Checkpoint(_, CheckpointEvent::Selected(_)) => {
@@ -132,6 +116,10 @@ pub(super) fn apply_event(
             let mut rows = build_verdict_rows(index, &completion.report)?;
             let key = Key::Completion(completion.report.checkpoint);
             rows.extend((!rows.is_empty()).then(|| key.build_row(&block.prove_event(event_index))));
+            if let Some(date) = completion.report.closed_date {
+                calendar.record_close(date);
+                rows.push(Key::Calendar.build_row(calendar));
+            }
             rows
         }
         _ => Vec::new(),
@@ -174,14 +162,7 @@ impl Index {
     ) -> io::Result<(DayStatus, BTreeMap<Account, IndexedVerdict>)> {
         let calendar = self.get_calendar()?;
         let latest = self.get_day_row::<VerdictSet>(Key::Latest(date))?.unwrap_or_default();
-        let status = match (calendar.is_barred(date), calendar.closing.contains(&date)) {
-            _ if latest.is_final => DayStatus::Closed,
-            (false, _) => DayStatus::Open,
-            (true, true) => DayStatus::Closing,
-            // The cut-off passed, and the date had no transaction.
-            (true, false) => DayStatus::Closed,
-        };
-        Ok((status, latest.verdicts))
+        Ok((calendar.get_status(date), latest.verdicts))
     }
 
     /// Returns the intraday verdicts of `date` for each checkpoint that has any, from

@@ -4,12 +4,12 @@ use curlew_api::{PaymentState, RefusalReason};
 use curlew_rules::TransactionKind;
 use foldhash::{HashMap, HashMapExt};
 
-use super::days::Calendar;
 use super::own_batch::OwnBatch;
 use super::pipeline::{MAX_PENDING_COUNT, Pipeline};
 use super::register::Change;
 use super::tags::TaggedPayment;
 use super::{Gateway, GatewayError, GatewayStatistics};
+use crate::custody::day::Calendar;
 use crate::entry::{Tag, TransactionRecord};
 
 /// The reason that none of a request's payments is admitted.
@@ -45,7 +45,7 @@ impl Payments {
         for index in indices.iter() {
             let TransactionRecord { id_tag, terms, .. } = own_batch.records[index];
             let state = record.get_state(record.first_position + index as u64);
-            let state = self.calendar.explain_refusal(state, terms.settlement_date);
+            let state = self.calendar.explain_refusal(state, terms.kind, terms.settlement_date);
             match state {
                 PaymentState::Accepted { outcome: None, .. } => {
                     self.statistics.accepted_count += 1;
@@ -71,7 +71,7 @@ impl Payments {
 impl Gateway {
     /// Admits all of `payments` or none, and returns their states. A payment that is already known
     /// keeps its state, except that a refused one starts again. Any other is refused at once if its
-    /// date is closed. Later states come from
+    /// date does not admit it. Later states come from
     /// [`Self::poll_updates`].
     pub fn submit_payments(
         &mut self,
@@ -89,12 +89,12 @@ impl Gateway {
             let known = self.find_payment(payment.id_tag)?.filter(|(_, state)| {
                 state.get_refusal_reason().is_none_or(RefusalReason::is_transient)
             });
-            let (content_tag, state) = match known {
-                Some(known) if !known.1.is_transient_refusal() => known,
-                _ if self.payments.calendar.is_barred(payment.payment.settlement_date) => {
-                    (payment.content_tag, PaymentState::Refused(RefusalReason::DayClosed))
-                }
-                refused => {
+            let (kind, date) = (payment.payment.kind, payment.payment.settlement_date);
+            let admission = self.payments.calendar.check_admission(kind, date);
+            let (content_tag, state) = match (known, admission) {
+                (Some(known), _) if !known.1.is_transient_refusal() => known,
+                (_, Err(reason)) => (payment.content_tag, PaymentState::Refused(reason.into())),
+                (refused, Ok(())) => {
                     let content_tag = refused.map_or(payment.content_tag, |(known, _)| known);
                     (
                         *new_contents.entry(payment.id_tag).or_insert(content_tag),
@@ -133,7 +133,11 @@ impl Gateway {
         let state = self.register.get_state(row.position)?;
         Ok(Some((
             row.content_tag,
-            self.payments.calendar.explain_refusal(state, row.settlement_date),
+            self.payments.calendar.explain_refusal(
+                state,
+                TransactionKind::Payment,
+                row.settlement_date,
+            ),
         )))
     }
 }

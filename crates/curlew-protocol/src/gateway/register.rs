@@ -87,7 +87,9 @@ impl Register {
                 self.checkpoint.unclosed_batches.remove(&batch);
                 batch
             }
-            Event::Accepted { batch, .. } | Event::Voted { batch, .. } => batch,
+            Event::Accepted { batch, .. }
+            | Event::Voted { batch, .. }
+            | Event::Barred { batch, .. } => batch,
             Event::Settled { batch } => {
                 let record =
                     self.cache.remove(&batch).filter(|_| self.changed_batches.remove(&batch));
@@ -118,6 +120,7 @@ impl Register {
                 (record.is_closed, record.missing) = (true, missing.clone());
                 indices |= (0..record.size).collect::<IndexSet>() - record.accepted;
             }
+            &Event::Barred { reason, indices, .. } => record.barred.push((reason.into(), indices)),
             Event::Voted { verdicts, .. } => indices = record.verdicts.merge(verdicts),
             _ => {}
         }

@@ -63,15 +63,21 @@ impl Gateway {
 
     /// Returns whether the known parts of `revision` are those of `statement`, or `None` if no part
     /// is known.
+    ///
+    /// A revision that version 1 accepted before the totals were fixed equals no statement while the
+    /// date admits them. Otherwise only the receivers of late payments would file a new one.
     fn compare_with_revision(
         &self,
         statement: &BalanceStatement,
         revision: u16,
     ) -> Result<Option<bool>, GatewayError> {
+        let filing = self.payments.calendar.get_filing(statement.settlement_date);
+        let is_early = |position| filing.is_some_and(|filing| position < filing.first_position);
         let mut is_equal = None;
         for part in self.tag_statement(statement, revision) {
-            if let Some((content_tag, _)) = self.find_payment(part.id_tag)? {
-                *is_equal.get_or_insert(true) &= content_tag == part.content_tag;
+            if let Some((content_tag, state)) = self.find_payment(part.id_tag)? {
+                *is_equal.get_or_insert(true) &=
+                    content_tag == part.content_tag && !state.get_position().is_some_and(is_early);
             }
         }
         Ok(is_equal)

@@ -134,7 +134,7 @@ impl Ledger {
             batches: BTreeMap::new(),
             unclosed: BTreeSet::new(),
             governance: Governance::default(),
-            custody: Custody::new(genesis.parameters.schedule),
+            custody: Custody::new(genesis.parameters),
             suspensions: Suspensions::new(network.auditor_records().len()),
             roster_changes: RosterChanges::default(),
         };
@@ -181,8 +181,8 @@ impl Ledger {
                 Some(EntryBody::DiskReport(report)) => custody_entries.disk_reports.push(report),
                 Some(EntryBody::Post(post)) => custody_entries.posts.push(post),
                 Some(EntryBody::Approval(approval)) => custody_entries.approvals.push(approval),
-                Some(EntryBody::CutOff(attestation)) => custody_entries.cut_offs.push(attestation),
-                None => {}
+                Some(EntryBody::Time(attestation)) => custody_entries.times.push(attestation),
+                Some(EntryBody::CutOffV1(..)) | None => {}
             }
         }
         self.advance_batches(reported.batches, &mut events);
@@ -223,7 +223,7 @@ impl Ledger {
 
     /// Whether the state changes with time alone, so that blocks are needed even without entries.
     pub fn has_pending_deadline(&self) -> bool {
-        !self.state.unclosed.is_empty() || self.state.custody.has_running_job()
+        !self.state.unclosed.is_empty() || self.state.custody.has_pending_deadline()
     }
 
     /// Summarizes the work on stored shares.
@@ -372,7 +372,8 @@ impl Ledger {
             let first_position = *next_position;
             *next_position += records.len() as u64;
             let terms = records.iter().map(|record| record.terms);
-            let barred = custody.admit_batch(members.len(), member, first_position, terms);
+            let reasons = custody.admit_batch(members.len(), member, first_position, terms);
+            let barred = reasons.values().flat_map(|indices| indices.iter()).collect();
             let batch = OpenBatch::new(member, records.len(), barred, version, *now);
             batches.insert(first_position, batch);
             unclosed.insert(first_position);
@@ -386,6 +387,9 @@ impl Ledger {
                 commitment_root: TransactionRecord::build_tree(&records).root(),
                 tags_digest: TransactionRecord::hash_tags(&records),
             }));
+            let explain =
+                |(reason, indices)| Event::Barred { batch: first_position, reason, indices };
+            events.extend(reasons.into_iter().map(explain));
         }
         has_new_batch
     }

@@ -36,6 +36,7 @@ impl Ledger {
                 EntryBody::Submission(_) => "a payment or a statement",
                 EntryBody::PolicyProposal(_) => "the approval of a policy",
                 EntryBody::Approval(_) => "the approval of a motion",
+                EntryBody::CutOffV1(..) => "the attestation of a cut-off",
                 _ => continue,
             };
             if entry.verify(&self.network).is_ok() {

@@ -24,6 +24,13 @@ fn create_statement(closing_balance: i128) -> BalanceStatement {
     }
 }
 
+/// Starts a network that takes the statements of [`create_statement`].
+fn start_filing() -> Simulation {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    simulation.fix_totals(create_statement(0).settlement_date);
+    simulation
+}
+
 /// Returns the revision of the statement once it is accepted.
 fn complete_statement(simulation: &mut Simulation, closing_balance: i128) -> u16 {
     for _ in 0..TIMEOUT_MS / 100 {
@@ -38,7 +45,7 @@ fn complete_statement(simulation: &mut Simulation, closing_balance: i128) -> u16
 
 #[test]
 fn verdicts_of_a_statement_do_not_depend_on_its_balances() {
-    let mut simulation = start_simulation(Config::new(0, 7));
+    let mut simulation = start_filing();
     for balance in [-MAX_BALANCE, 0, MAX_BALANCE] {
         complete_statement(&mut simulation, balance);
     }
@@ -52,7 +59,7 @@ fn verdicts_of_a_statement_do_not_depend_on_its_balances() {
 
 #[test]
 fn correction_after_a_crash_skips_a_revision_that_was_never_ordered() {
-    let mut simulation = start_simulation(Config::new(0, 7));
+    let mut simulation = start_filing();
     capture_frames(&mut simulation, false, |message| {
         let Message::Entry(entry) = message else { return false };
         matches!(codec::decode(entry), Ok(Entry { body: EntryBody::Submission(submission), .. })
@@ -71,16 +78,18 @@ fn correction_after_a_crash_skips_a_revision_that_was_never_ordered() {
 
 #[test]
 fn transactions_that_the_close_overtakes_are_refused_without_a_retry() {
-    let mut simulation = start_simulation(Config::new(0, 7));
+    let mut simulation = start_filing();
     capture_frames(&mut simulation, false, |message| {
         matches!(message, Message::Entry(entry)
             if matches!(codec::decode(entry), Ok(Entry { body: EntryBody::Submission(_), .. })))
     });
     let payment = submit_payment(&mut simulation, MEMBER);
     let settlement_date = simulation.get_payment(payment).payment.settlement_date;
-    let statement = BalanceStatement { settlement_date, ..create_statement(1) };
+    let statement = create_statement(1);
     assert_eq!(simulation.submit_statement(&statement).unwrap().status, PaymentStatus::Pending);
-    simulation.approve_motion(&Motion::CloseDay(settlement_date));
+    for date in [settlement_date, statement.settlement_date] {
+        simulation.approve_motion(&Motion::CloseDay(date));
+    }
     simulation.run_for(1000);
     deliver_all_frames(&mut simulation);
     assert_eq!(

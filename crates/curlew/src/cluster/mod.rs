@@ -37,7 +37,7 @@ pub use self::status::{ClusterStatus, Health, NodeStatus};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A local cluster, whether or not its nodes run.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct LocalCluster {
     layout: Layout,
     network: Network,

@@ -3,6 +3,7 @@
 use std::array;
 use std::net::Ipv4Addr;
 
+use curlew_protocol::custody::DayWindows;
 use curlew_protocol::genesis::Parameters;
 use curlew_protocol::{Genesis, Network};
 
@@ -61,7 +62,9 @@ pub fn provision_cluster(layout: &Layout, topology: Topology) -> anyhow::Result<
         provision_member(layout, &MemberPlan { name, gateway, data_root: None })
     });
     let parts = firms.chain(members).collect::<anyhow::Result<_>>()?;
-    let network = Network::new(assemble_genesis(parts, Parameters::default())?)?;
+    let day_windows = Some(DayWindows::for_local_cluster());
+    let parameters = Parameters { day_windows, ..Parameters::default() };
+    let network = Network::new(assemble_genesis(parts, parameters)?)?;
     assign_addresses(layout, &network).map(drop)
 }
 

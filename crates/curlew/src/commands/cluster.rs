@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use clap::{Args, Subcommand};
-use curlew_protocol::custody::Schedule;
+use curlew_protocol::genesis::Parameters;
 use curlew_rules::MemberDirectory;
 
 use super::arguments::{PolicyArguments, TopologyArguments};
-use super::custody::ScheduleOptions;
 use super::run_until_signal;
+use super::schedule::ScheduleOptions;
 use crate::cluster::{ClusterStatus, LocalCluster, Topology, stop_nodes};
 use crate::operators::Operators;
 use crate::output::{Format, RowWriter, print_json};
@@ -92,7 +92,7 @@ async fn run_up(arguments: UpArguments) -> anyhow::Result<()> {
     if !update.is_empty() {
         update.apply_to_synthetic_policy(topology.member_count)?;
     }
-    arguments.schedule.override_schedule(Schedule::default())?;
+    arguments.schedule.override_parameters(Parameters::default())?;
     let cluster = LocalCluster::open_or_create(directory, topology).await?;
     let actual = Topology::from(cluster.genesis());
     ensure!(
@@ -101,10 +101,10 @@ async fn run_up(arguments: UpArguments) -> anyhow::Result<()> {
         directory.display()
     );
     cluster.start_all_nodes(update).await?;
-    if arguments.schedule != ScheduleOptions::default() {
+    if !arguments.schedule.is_empty() || cluster.genesis().parameters.day_windows.is_none() {
         arguments
             .schedule
-            .set_schedule(Operators::from_cluster(cluster, SCHEDULE_TIMEOUT).await?)
+            .set_local_schedule(Operators::from_cluster(cluster, SCHEDULE_TIMEOUT).await?)
             .await?;
     }
     print_notice!("The cluster of {topology} in {} is ready.", directory.display());

@@ -1,12 +1,9 @@
-//! `curlew status`, `curlew refresh` and `curlew schedule`.
+//! `curlew status` and `curlew refresh`.
 
-use std::time::Duration;
-
-use clap::{Arg, Args, Subcommand};
 use curlew_node::session::wait_for_response;
+use curlew_protocol::custody::Motion;
 use curlew_protocol::custody::reaudit::ReauditStatus;
 use curlew_protocol::custody::reshare::{CampaignStatus, Purpose};
-use curlew_protocol::custody::{Motion, Schedule};
 use curlew_protocol::roster::Status;
 use curlew_protocol::{AuditorId, FirmId, NodeId};
 use curlew_rules::SettlementDate;
@@ -14,133 +11,10 @@ use serde_json::json;
 
 use super::arguments::OperatorArguments;
 use super::auditor::ChangeArguments;
+use super::day::describe_days;
+use super::schedule::describe_schedule;
 use crate::campaigns::follow_campaigns;
-use crate::operators::Operators;
 use crate::output::{Format, print_object};
-
-const MINUTE_MS: u64 = 60_000;
-
-#[derive(Subcommand)]
-pub enum ScheduleCommand {
-    /// Change the intervals of periodic work, or the retention period
-    Set(ScheduleArguments),
-    /// Show the schedule in force
-    Show(OperatorArguments),
-}
-
-/// A local cluster keeps an omitted value. On a deployment each is required, because the value in
-/// force would be a single ledger node's word.
-#[derive(Args)]
-#[command(mut_args(require_on_deployment))]
-pub struct ScheduleArguments {
-    #[command(flatten)]
-    schedule: ScheduleOptions,
-    #[command(flatten)]
-    operators: OperatorArguments,
-}
-
-fn require_on_deployment(argument: Arg) -> Arg {
-    match argument.get_value_names() {
-        Some([name]) if name == "DURATION" => argument.required_unless_present("cluster"),
-        _ => argument,
-    }
-}
-
-/// The values of a schedule.
-#[derive(Args, Default, PartialEq)]
-pub struct ScheduleOptions {
-    /// The time between checkpoints, such as 30s
-    #[arg(long, value_name = "DURATION", value_parser = parse_duration_ms)]
-    checkpoint_interval: Option<u64>,
-    /// The time between proactive refreshes, such as 90d, or never
-    #[arg(long, value_name = "DURATION", value_parser = parse_optional_duration)]
-    refresh_interval: Option<OptionalDuration>,
-    /// The age at which a transaction's shares are erased for good, such as 10y, or never
-    #[arg(long, value_name = "DURATION", value_parser = parse_optional_duration)]
-    retention: Option<OptionalDuration>,
-    /// The time after a date's 00:00 UTC at which it closes by itself, such as 26h, or never
-    #[arg(long, value_name = "DURATION", value_parser = parse_cut_off)]
-    day_cut_off: Option<OptionalDuration>,
-}
-
-/// Milliseconds, or `None` for `never`.
-#[derive(Clone, Copy, PartialEq)]
-struct OptionalDuration(Option<u64>);
-
-fn parse_duration_ms(text: &str) -> Result<u64, humantime::DurationError> {
-    let milliseconds = humantime::parse_duration(text)?.as_millis();
-    milliseconds.try_into().map_err(|_| humantime::DurationError::NumberOverflow)
-}
-
-fn parse_optional_duration(text: &str) -> Result<OptionalDuration, humantime::DurationError> {
-    Ok(OptionalDuration((text != "never").then(|| parse_duration_ms(text)).transpose()?))
-}
-
-fn parse_cut_off(text: &str) -> anyhow::Result<OptionalDuration> {
-    let cut_off = parse_optional_duration(text)?;
-    let is_valid = |ms: u64| ms.is_multiple_of(MINUTE_MS) && u32::try_from(ms / MINUTE_MS).is_ok();
-    anyhow::ensure!(cut_off.0.is_none_or(is_valid), "expected a whole number of minutes");
-    Ok(cut_off)
-}
-
-fn get_cut_off_ms(schedule: &Schedule) -> Option<u64> {
-    schedule.day_cut_off_minutes.map(|minutes| u64::from(minutes) * MINUTE_MS)
-}
-
-fn describe_schedule(schedule: &Schedule) -> serde_json::Value {
-    let format = |duration_ms: Option<u64>| match duration_ms.map(Duration::from_millis) {
-        Some(duration) if duration.as_millis() % 86_400_000 == 0 => {
-            format!("{}d", duration.as_secs() / 86_400)
-        }
-        Some(duration) => humantime::format_duration(duration).to_string(),
-        None => "never".to_owned(),
-    };
-    json!({
-        "checkpoint_interval": format(Some(schedule.checkpoint_interval_ms)),
-        "refresh_interval": format(schedule.refresh_interval_ms),
-        "retention": format(schedule.retention_ms),
-        "day_cut_off": format(get_cut_off_ms(schedule)),
-    })
-}
-
-pub async fn run_schedule_command(command: ScheduleCommand, format: Format) -> anyhow::Result<()> {
-    let schedule = match command {
-        ScheduleCommand::Show(arguments) => {
-            arguments.connect_operators().await?.get_status().await?.schedule
-        }
-        ScheduleCommand::Set(ScheduleArguments { schedule, operators }) => {
-            schedule.set_schedule(operators.connect_operators().await?).await?
-        }
-    };
-    Ok(print_object(format, &describe_schedule(&schedule))?)
-}
-
-impl ScheduleOptions {
-    /// Returns `current` with the values that were given.
-    pub fn override_schedule(&self, current: Schedule) -> anyhow::Result<Schedule> {
-        let override_value = |given: Option<OptionalDuration>, kept| given.map_or(kept, |it| it.0);
-        let schedule = Schedule {
-            checkpoint_interval_ms: (self.checkpoint_interval)
-                .unwrap_or(current.checkpoint_interval_ms),
-            refresh_interval_ms: override_value(self.refresh_interval, current.refresh_interval_ms),
-            retention_ms: override_value(self.retention, current.retention_ms),
-            day_cut_off_minutes: override_value(self.day_cut_off, get_cut_off_ms(&current))
-                .map(|cut_off_ms| (cut_off_ms / MINUTE_MS) as u32),
-        };
-        schedule.validate().map_err(anyhow::Error::msg)?;
-        Ok(schedule)
-    }
-
-    /// Approves the schedule in force with the values that were given, and returns it.
-    pub async fn set_schedule(&self, mut operators: Operators) -> anyhow::Result<Schedule> {
-        let current = operators.get_status().await?.schedule;
-        let schedule = self.override_schedule(current)?;
-        if schedule != current {
-            operators.approve_motion(Motion::SetSchedule(schedule)).await?;
-        }
-        Ok(schedule)
-    }
-}
 
 pub async fn run_refresh(arguments: ChangeArguments, format: Format) -> anyhow::Result<()> {
     let mut operators = arguments.operators.connect_operators().await?;
@@ -199,7 +73,8 @@ pub async fn run_status(arguments: OperatorArguments, format: Format) -> anyhow:
             "evicted": list_suspects(true),
         },
         "stored_positions": status.positions,
-        "schedule": describe_schedule(&status.schedule),
+        "schedule": describe_schedule(&status),
+        "days": describe_days(&status.days),
         "checkpoints": {
             "count": checkpoints.checkpoint_count,
             "end_position": checkpoints.end_position,

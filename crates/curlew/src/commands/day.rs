@@ -1,64 +1,42 @@
 //! `curlew day`.
 
 use std::io;
-use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use curlew_client::api::{
-    DailyCertificateQuery, DailyVerdicts, DayQuery, DayReport, DayStatus, ExposurePage,
-    ExposureQuery, Verdict,
+    DailyCertificateQuery, DayQuery, DayReport, DayStatus, ExposurePage, ExposureQuery,
 };
-use curlew_node::session::wait_for_response;
-use curlew_protocol::custody::Motion;
 use curlew_protocol::custody::checkpoint::DailyCertificate;
-use curlew_protocol::custody::day::Group;
+use curlew_protocol::custody::day::{DaysStatus, Group, WallTime};
 use curlew_rules::{Currency, SettlementDate};
 use serde_json::json;
 
 use super::arguments::{OperatorArguments, Source, TargetArguments};
+use crate::day_report::{VerdictWriter, write_report};
 use crate::gateways::Gateways;
-use crate::operators::Operators;
-use crate::output::{Cell, Format, RowWriter, print_object};
+use crate::output::{Format, print_object};
 use crate::progress;
-
-const REPORT_COLUMNS: [&str; 8] = [
-    "member",
-    "currency",
-    "settlement_date",
-    "daily_exposure",
-    "daily_conservation",
-    "checkpoint",
-    "last_position",
-    "policy_version",
-];
-
-/// The number of leading [`REPORT_COLUMNS`] that tables and CSV have.
-const REPORT_TABLE_COLUMN_COUNT: usize = 5;
-
-/// The index of `daily_conservation`, which intraday verdicts lack.
-const CONSERVATION_INDEX: usize = 4;
-
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
-
-/// The longest wait for a gateway that is catching up with the ledger.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Subcommand)]
 pub enum DayCommand {
-    /// Close a day to further payments and statements, and wait for its final verdicts
-    Close {
-        /// The settlement date, as YYYY-MM-DD
-        date: SettlementDate,
-        #[command(flatten)]
-        operators: OperatorArguments,
-    },
+    /// Bar a day's payments and wait until its totals are fixed; it takes statements from then on
+    CutOff(MotionArguments),
+    /// Cut off a day, and wait for its statements and its final verdicts
+    Close(MotionArguments),
     /// Print the final verdicts of a closed day, or the latest intraday ones
     Report(ReportArguments),
     /// List every intraday exposure verdict of a day
     Exposure(ReportArguments),
     /// Export the certificate of a daily verdict
     Certificate(CertificateArguments),
+}
+
+#[derive(Args)]
+pub struct MotionArguments {
+    /// The settlement date, as YYYY-MM-DD
+    date: SettlementDate,
+    #[command(flatten)]
+    operators: OperatorArguments,
 }
 
 #[derive(Args)]
@@ -92,8 +70,14 @@ pub struct CertificateArguments {
 pub async fn run_day_command(command: DayCommand, output: Option<Format>) -> anyhow::Result<()> {
     let format = output.unwrap_or(Format::Table);
     match command {
-        DayCommand::Close { date, operators } => {
-            close_day(operators.connect_operators().await?, date).await?;
+        DayCommand::CutOff(MotionArguments { date, operators }) => {
+            let mut operators = operators.connect_operators().await?;
+            operators.approve_cut_off(date).await?;
+            let status = operators.wait_for_totals(date).await?;
+            Ok(print_object(format, &json!({"settlement_date": date, "status": status}))?)
+        }
+        DayCommand::Close(MotionArguments { date, operators }) => {
+            operators.connect_operators().await?.close_day(date).await?;
             Ok(print_object(
                 format,
                 &json!({"settlement_date": date, "status": DayStatus::Closed}),
@@ -139,39 +123,23 @@ async fn fetch_certificate(arguments: CertificateArguments) -> anyhow::Result<Da
     }
 }
 
-/// Approves the close of `date`, and returns when its verdicts are final. On a local cluster, a
-/// running gateway then serves them.
-pub async fn close_day(mut operators: Operators, date: SettlementDate) -> anyhow::Result<()> {
-    // A firm's approval after the quorum would open a second motion, which never passes.
-    let motion = Motion::CloseDay(date);
-    if wait_for_response(operators.session.find_passed(&motion)).await?.is_none() {
-        operators.approve_motion(motion).await?;
-    }
-    let _spinner = progress::create_spinner("waiting for the day's verdicts");
-    let timeout = operators.timeout;
-    let closed = tokio::time::timeout(timeout, async {
-        while operators.session.ledger.get_status().await.checkpoints.closing_dates.contains(&date)
-        {
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
+/// Returns the window of dates and the phase of each date that lacks final verdicts.
+pub fn describe_days(status: &DaysStatus) -> serde_json::Value {
+    let dates = status.dates.iter().map(|date| {
+        json!({
+            "settlement_date": date.date,
+            "phase": date.phase,
+            "close_requested": date.is_close_requested,
+            "missing_statements": date.missing_statement_count,
+            "statement_window_remaining_ms": date.remaining_window_ms,
+        })
     });
-    closed.await.ok().with_context(|| {
-        format!(
-            "{date} is closing, but has no final verdicts after {timeout:?}: they need working \
-             auditors in 7 firms. The close continues"
-        )
-    })?;
-    let Some(cluster) = operators.cluster else { return Ok(()) };
-    let (gateways, deadline) =
-        (Gateways::from_cluster(cluster)?, Instant::now() + CATCH_UP_TIMEOUT);
-    while fetch_report(&gateways, date, None)
-        .await
-        .is_ok_and(|report| report.status != DayStatus::Closed)
-    {
-        ensure!(Instant::now() < deadline, "{date} is closed, but no gateway shows its verdicts");
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
-    Ok(())
+    json!({
+        "attested_date": status.attested_time.map(WallTime::to_date),
+        "first_date": status.date_window.as_ref().map(|window| window.start()),
+        "last_date": status.date_window.as_ref().map(|window| window.end()),
+        "dates": dates.collect::<Vec<_>>(),
+    })
 }
 
 pub async fn fetch_report(
@@ -180,27 +148,6 @@ pub async fn fetch_report(
     member: Option<String>,
 ) -> anyhow::Result<DayReport> {
     Ok(gateways.select_reader().await?.get_day_report(date, &DayQuery { member }).await?)
-}
-
-pub fn write_report(sink: impl io::Write, format: Format, report: &DayReport) -> io::Result<()> {
-    let column_count = match format {
-        Format::Json => REPORT_COLUMNS.len(),
-        Format::Table | Format::Csv => REPORT_TABLE_COLUMN_COUNT,
-    };
-    let mut writer = RowWriter::new(sink, format, &REPORT_COLUMNS[..column_count])?;
-    let date = report.settlement_date.to_string();
-    for verdicts in &report.verdicts {
-        if verdicts.unauthenticated {
-            let DailyVerdicts { member, currency, .. } = verdicts;
-            print_notice!(
-                "warning: the shares of {member} in {currency} do not match their authenticators, so its rules fail without an evaluation"
-            );
-        }
-        writer.write_row(
-            &build_row(&date, &verdicts.currency.to_string(), verdicts)[..column_count],
-        )?;
-    }
-    writer.finish()
 }
 
 async fn run_exposure(arguments: ReportArguments, format: Format) -> anyhow::Result<()> {
@@ -228,43 +175,11 @@ async fn print_exposure_pages(
     format: Format,
 ) -> anyhow::Result<()> {
     let (mut from, mut page) = (0, read_page(0).await?);
-    let mut writer = RowWriter::open_stdout(format, &omit_conservation(REPORT_COLUMNS))?;
+    let mut writer = VerdictWriter::for_exposure(io::stdout(), format)?;
     while page.next > from {
-        for verdicts in &page.verdicts {
-            let [date, currency] = [date.to_string(), verdicts.currency.to_string()];
-            writer.write_row(&omit_conservation(build_row(&date, &currency, verdicts)))?;
-        }
+        writer.write_rows(date, &page.verdicts)?;
         from = page.next;
         page = read_page(from).await?;
     }
     Ok(writer.finish()?)
-}
-
-fn omit_conservation<T>(row: [T; REPORT_COLUMNS.len()]) -> Vec<T> {
-    let mut cells = Vec::from(row);
-    cells.remove(CONSERVATION_INDEX);
-    cells
-}
-
-fn build_row<'a>(
-    date: &'a str,
-    currency: &'a str,
-    verdicts: &'a DailyVerdicts,
-) -> [Cell<'a>; REPORT_COLUMNS.len()] {
-    let [exposure, conservation] =
-        [verdicts.daily_exposure, verdicts.daily_conservation].map(|verdict| match verdict {
-            Verdict::Fail if verdicts.unauthenticated => verdict.into(),
-            Verdict::Pass | Verdict::Fail if verdicts.unverified => "unverified".into(),
-            verdict => verdict.into(),
-        });
-    [
-        verdicts.member.as_str().into(),
-        currency.into(),
-        date.into(),
-        exposure,
-        conservation,
-        verdicts.checkpoint.into(),
-        verdicts.last_position.into(),
-        verdicts.policy_version.into(),
-    ]
 }

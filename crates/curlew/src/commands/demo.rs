@@ -15,6 +15,7 @@ use super::certificate::fetch_certificate;
 use super::payments::submit_and_print;
 use super::{day, statement};
 use crate::cluster::{LocalCluster, NodeGuard, Topology};
+use crate::day_report::write_report;
 use crate::gateways::Gateways;
 use crate::operators::Operators;
 use crate::output::Format;
@@ -86,14 +87,14 @@ async fn audit_day(
     let file = PaymentFile::from_bytes("balances.csv", BALANCES);
     let results = statement::submit_file(gateways, &file, None, VERDICT_TIMEOUT).await?;
     let date = results[0].1.settlement_date;
-    day::close_day(Operators::from_cluster(cluster, VERDICT_TIMEOUT).await?, date).await?;
+    Operators::from_cluster(cluster, VERDICT_TIMEOUT).await?.close_day(date).await?;
     let mut report = day::fetch_report(gateways, date, None).await?;
     let sample_members = &gateways.members().names()[..SMALL_TOPOLOGY.member_count];
     report.verdicts.retain(|verdicts| sample_members.contains(&verdicts.member));
     // CSV and JSON on stdout stay one table.
     match format {
-        Format::Table => day::write_report(io::stdout(), format, &report)?,
-        Format::Csv | Format::Json => drop(day::write_report(io::stderr(), Format::Table, &report)),
+        Format::Table => write_report(io::stdout(), format, &report)?,
+        Format::Csv | Format::Json => drop(write_report(io::stderr(), Format::Table, &report)),
     }
     print_notice!(
         "m02's EUR statement is one cent off, m03 has no KWD statement, and m03 exceeded a USD limit."

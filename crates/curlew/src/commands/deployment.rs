@@ -14,8 +14,8 @@ use curlew_protocol::roster::{RosterError, check_name};
 use serde::Serialize;
 use serde_json::json;
 
-use super::custody::ScheduleOptions;
 use super::read_document;
+use super::schedule::ScheduleOptions;
 use crate::cluster::Layout;
 use crate::cluster::files::write_json;
 use crate::deployment::{
@@ -188,8 +188,9 @@ pub fn run_genesis_command(command: GenesisCommand, format: Format) -> anyhow::R
             let mut parts = parts.collect::<anyhow::Result<Vec<_>>>()?;
             // Every party gets the same genesis from the same parts.
             parts.sort_by(|left, right| left.get_name().cmp(right.get_name()));
-            let schedule = schedule.override_schedule(Parameters::default().schedule)?;
-            let parameters = Parameters { acceptance_timeout_ms, silence_timeout_ms, schedule };
+            let timeouts =
+                Parameters { acceptance_timeout_ms, silence_timeout_ms, ..Parameters::default() };
+            let parameters = schedule.override_parameters(timeouts)?;
             Ok(print_json(&assemble_genesis(parts, parameters)?)?)
         }
         GenesisCommand::Install { file, directory, join } => {

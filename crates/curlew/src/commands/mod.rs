@@ -19,6 +19,7 @@ mod payments;
 mod policy;
 mod reaudit;
 mod rotation;
+mod schedule;
 mod screen;
 mod statement;
 mod verdicts;
@@ -89,7 +90,7 @@ enum Command {
     Refresh(auditor::ChangeArguments),
     /// Change or show the refresh and checkpoint intervals and the retention period
     #[command(subcommand)]
-    Schedule(custody::ScheduleCommand),
+    Schedule(schedule::ScheduleCommand),
     /// Show the ledger's roster, resharing campaigns and motions
     Status(arguments::OperatorArguments),
     /// Submit a file of payments
@@ -209,7 +210,7 @@ async fn run_client_command(command: Command, output: Option<Format>) -> anyhow:
         Command::Firm(command) => firm::run_firm_command(command, table).await,
         Command::Reaudit(arguments) => reaudit::run_reaudit(arguments, output).await,
         Command::Refresh(arguments) => custody::run_refresh(arguments, table).await,
-        Command::Schedule(command) => custody::run_schedule_command(command, table).await,
+        Command::Schedule(command) => schedule::run_schedule_command(command, table).await,
         Command::Status(arguments) => custody::run_status(arguments, table).await,
         Command::Auditor(AuditorCommand::Node(_))
         | Command::Ledger(_)

@@ -1,17 +1,21 @@
 //! `curlew statement`, and `curlew validate` of a balance file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
-use curlew_client::api::{MAX_STATEMENT_COUNT, PaymentStatus, StatementRecord, StatementResult};
+use curlew_client::api::{
+    DayQuery, DayStatus, MAX_STATEMENT_COUNT, PaymentStatus, StatementRecord, StatementResult,
+};
 use curlew_formats::{BALANCE_COLUMNS, BalanceFile, BalanceOptions, read_balances};
-use curlew_rules::MemberId;
+use curlew_rules::{MemberId, SettlementDate};
 use futures::future::try_join_all;
 
 use super::arguments::{PaymentFileArguments, TargetArguments, parse_seconds};
+use crate::day_phases::wait_for_gateway;
 use crate::gateways::Gateways;
+use crate::operators::{Operators, Refusal};
 use crate::output::{Cell, Format, RowWriter};
 use crate::payment_file::{PaymentFile, fail_on_errors};
 use crate::progress;
@@ -24,7 +28,7 @@ const RESULT_COLUMNS: [&str; 6] =
 #[derive(Subcommand)]
 pub enum StatementCommand {
     /// Submit a file of balances and wait for their acceptance; other balances for a currency and
-    /// day correct the earlier ones
+    /// day correct the earlier ones. On a local cluster, this first cuts off their dates
     Submit(SubmitArguments),
 }
 
@@ -82,16 +86,20 @@ pub async fn submit_file(
     timeout: Duration,
 ) -> anyhow::Result<Vec<(MemberId, StatementResult)>> {
     let BalanceFile { statements, is_camt053, .. } = read_file(file, member)?;
-    let bar = progress::create_bar("submitting", statements.len() as u64);
+    let statement_count = statements.len() as u64;
     let groups = group_by_member(gateways, file, statements).inspect_err(|_| {
         if is_camt053 {
             print_notice!("--member or --member-codes gives the member of a camt.053 statement.");
         }
     })?;
-    // Fails at once with a hint if the cluster is down.
-    gateways.select_reader().await?;
+    let dates = list_dates(groups.values().flat_map(|(_, records)| records));
+    cut_off_local_dates(gateways, dates, timeout).await?;
+    let bar = progress::create_bar("submitting", statement_count);
     let submissions = groups.into_iter().map(async |(member, (lines, records))| {
         let (client, mut results) = (gateways.get_client(member)?, Vec::new());
+        for date in list_dates(&records) {
+            wait_for_gateway(client, date, timeout, |status| status != DayStatus::CutOff).await;
+        }
         for chunk in records.chunks(MAX_STATEMENT_COUNT) {
             let describe = || format!("cannot submit the statements of {}", client.get_member());
             results.extend(client.submit_statements(chunk, timeout).await.with_context(describe)?);
@@ -102,6 +110,47 @@ pub async fn submit_file(
     let mut results: Vec<_> = try_join_all(submissions).await?.into_iter().flatten().collect();
     results.sort_by_key(|(line, _)| *line);
     Ok(results.into_iter().map(|(_, result)| result).collect())
+}
+
+fn list_dates<'a>(
+    records: impl IntoIterator<Item = &'a StatementRecord>,
+) -> BTreeSet<SettlementDate> {
+    records.into_iter().filter_map(|record| record.settlement_date.parse().ok()).collect()
+}
+
+/// On a local cluster, cuts off `dates` and waits for their totals. That requests no close, so the
+/// statement window cannot end before the statements arrive.
+async fn cut_off_local_dates(
+    gateways: &Gateways,
+    dates: BTreeSet<SettlementDate>,
+    timeout: Duration,
+) -> anyhow::Result<()> {
+    // Fails at once with a hint if no gateway responds.
+    let reader = gateways.select_reader().await?;
+    let Some(cluster) = gateways.cluster() else { return Ok(()) };
+    let (mut operators, mut cut_off_count) = (None, 0);
+    for date in dates {
+        let status = reader.get_day_report(date, &DayQuery::default()).await?.status;
+        if !matches!(status, DayStatus::Open | DayStatus::CutOff) {
+            continue;
+        }
+        let operators = match &mut operators {
+            Some(connected) => connected,
+            None => operators.insert(Operators::from_cluster(cluster.clone(), timeout).await?),
+        };
+        match operators.approve_cut_off(date).await {
+            Err(error) if error.is::<Refusal>() => print_notice!("cannot cut off {date}: {error}"),
+            result => {
+                result?;
+                cut_off_count += 1;
+                operators.wait_for_totals(date).await?;
+            }
+        }
+    }
+    if cut_off_count > 0 {
+        print_notice!("dates cut off, which take no further payment: {cut_off_count}");
+    }
+    Ok(())
 }
 
 /// The lines and the records of each member.

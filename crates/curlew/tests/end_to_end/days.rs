@@ -142,7 +142,7 @@ fn final_verdicts_equal_the_plaintext_evaluation() {
     ]);
     let expected = ["m02,EUR,2027-01-09,pass,fail", "m03,EUR,2027-01-09,fail,pass"];
     assert_eq!(audit.close_day("2027-01-09"), expected);
-    assert!(audit.close_day("2027-01-10").is_empty());
+    assert!(audit.close_day("2027-01-07").is_empty());
 }
 
 #[test]
@@ -202,7 +202,8 @@ fn breach_shows_before_the_close_and_every_verdict_has_a_certificate() {
 
     let cluster = &audit.cluster;
     let history = cluster.run_command("day exposure 2027-01-08").expect_rows();
-    assert_eq!(select_columns(&history, &["daily_exposure"]), [["pass"], ["fail"]]);
+    // The last one is of the checkpoint that fixed the totals.
+    assert_eq!(select_columns(&history, &["daily_exposure"]), [["pass"], ["fail"], ["fail"]]);
     let positions = select_columns(&cluster.wait_for_listing(2), &["position"]);
     assert!(history[0]["last_position"].as_u64() < positions[1][0].as_u64());
     assert!(history[1]["last_position"].as_u64() >= positions[1][0].as_u64());
@@ -224,6 +225,38 @@ fn breach_shows_before_the_close_and_every_verdict_has_a_certificate() {
 }
 
 #[test]
+fn statements_follow_the_cut_off_and_a_complete_day_closes_without_its_window() {
+    let mut audit = start_small_audit("--statement-window 1h");
+    audit.submit_payments(&["a,m01,m02,D,C,5.00,EUR,2027-01-08"]);
+    let cluster = &audit.cluster;
+    cluster.write_balances("own.csv", &["m01,EUR,2027-01-08,5,1"]);
+    cluster.write_payments("late.csv", &["late,m01,m02,D,C,5.00,EUR,2027-01-08"]);
+    let submit_as_member = |command: &str| {
+        let command = format!("{command} --config cluster/clients/m01.toml --output json");
+        json!(select_columns(&cluster.run_offline(&command).expect_rows(), &["status", "reason"]))
+    };
+    assert_eq!(
+        submit_as_member("statement submit own.csv"),
+        json!([["refused", "totals_not_fixed"]])
+    );
+    assert_eq!(
+        cluster.run_command("day cut-off 2027-01-08").expect_json()["status"],
+        "totals_fixed"
+    );
+    assert_eq!(submit_as_member("submit late.csv"), json!([["refused", "day_cut_off"]]));
+    assert_eq!(submit_as_member("statement submit own.csv"), json!([["accepted", null]]));
+    let status = cluster.run_command("status").expect_json();
+    assert_eq!(status["days"]["dates"][0]["phase"], "totals_fixed");
+    let windows = ["statement_window", "date_window_back", "date_window_ahead"];
+    assert_eq!(windows.map(|key| &status["schedule"][key]), ["1h", "unlimited", "30d"]);
+
+    for row in ["m01,EUR,2027-01-08,5,0", "m02,EUR,2027-01-08,0,5", "m03,EUR,2027-01-08,0,0"] {
+        audit.submit_balances(&[row]);
+    }
+    assert!(audit.close_day("2027-01-08").is_empty());
+}
+
+#[test]
 fn days_close_by_themselves_at_the_cut_off() {
     let mut audit = start_small_audit("");
     audit.submit_payments(&["past,m01,m02,D,C,1,JPY,2020-02-03"]);
@@ -235,12 +268,16 @@ fn days_close_by_themselves_at_the_cut_off() {
         "m03,JPY,2020-02-03,pass,fail",
     ];
     wait_until("the day is closed", || (audit.read_report("2020-02-03") == expected).then_some(()));
-    let rows = ["late,m01,m02,D,C,1,JPY,2021-01-01", "future,m01,m02,D,C,1,JPY,2140-01-01"];
+    let today = curlew::workload::get_current_date().unwrap();
+    let future = format!("future,m01,m02,D,C,1,JPY,{}", SettlementDate(today.0 + 29));
+    let rows = ["late,m01,m02,D,C,1,JPY,2021-01-01", &future, "far,m01,m02,D,C,1,JPY,2140-01-01"];
     audit.cluster.write_payments("later.csv", &rows);
     let rows = audit.cluster.run_command("submit later.csv").expect_rows();
-    assert_eq!(select_columns(&rows, &["status"]), [["refused"], ["accepted"]]);
+    let expected =
+        json!([["refused", "day_closed"], ["accepted", null], ["refused", "date_outside_window"]]);
+    assert_eq!(json!(select_columns(&rows, &["status", "reason"])), expected);
+    audit.cluster.run_command("day close 2140-01-01").expect_error(&["(tomorrow) or earlier"]);
 
-    let today = curlew::workload::get_current_date().unwrap();
     audit.cluster.run_command(&format!("day close {today}")).expect_success();
     let bench = audit.cluster.run_command("bench --rate 20 --duration 0.25").expect_json();
     assert_eq!([&bench["accepted"], &bench["refused"]], [5, 0]);

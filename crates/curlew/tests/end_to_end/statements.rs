@@ -26,7 +26,7 @@ fn statement_is_idempotent_and_a_correction_is_the_next_revision() {
     cluster.run_command("cluster start m01").expect_success();
     assert_eq!(["1", "2"].map(submit_balance), [2, 3]);
 
-    cluster.write_payments("payment.csv", &["a,m01,m02,D1,C1,5.00,EUR,2027-01-08"]);
+    cluster.write_payments("payment.csv", &["a,m01,m02,D1,C1,5.00,EUR,2027-01-09"]);
     let position =
         cluster.run_command("submit payment.csv --wait").expect_rows()[0]["position"].clone();
     assert_eq!(select_columns(&cluster.wait_for_listing(1), &["position"]), [[position]]);

@@ -161,8 +161,9 @@ fn member_with_mixed_group_keys_fails_alone_and_delays_nothing() {
     let expected =
         [(false, Some(false), true), (true, Some(true), false), (true, Some(false), false)];
     assert_eq!(Vec::from_iter(finals), expected);
-    assert_eq!(harness.list_attempts().len(), 2);
-    let certificate = harness.simulation.create_daily_certificate(2, GROUP).unwrap();
+    assert!(harness.list_failed_attempts().is_empty());
+    let checkpoint = harness.reports.len() as u64;
+    let certificate = harness.simulation.create_daily_certificate(checkpoint, GROUP).unwrap();
     assert!(certificate.claims.unauthenticated.is_set());
 }
 

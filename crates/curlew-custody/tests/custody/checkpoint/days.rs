@@ -3,7 +3,7 @@
 use curlew_api::{PaymentState, RefusalReason};
 use curlew_protocol::block::Event;
 use curlew_protocol::custody::Motion;
-use curlew_protocol::custody::day::{CutOffAttestation, Group};
+use curlew_protocol::custody::day::{Group, TimeAttestation, WallTime};
 use curlew_protocol::entry::EntryBody;
 use curlew_protocol::message::Message;
 use curlew_protocol::{FirmId, codec};
@@ -11,29 +11,24 @@ use curlew_rules::{BalanceStatement, Currency, MemberId, SettlementDate};
 
 use super::harness::*;
 
-fn get_date(offset: u16) -> SettlementDate {
+pub fn get_date(offset: u16) -> SettlementDate {
     SettlementDate(DATE.0 + offset)
 }
 
-fn get_group(member: u8, offset: u16) -> Group {
+pub fn get_group(member: u8, offset: u16) -> Group {
     Group { member: MemberId(member), date: get_date(offset), ..GROUP }
 }
 
-fn list_conservations(harness: &mut Harness, date: SettlementDate) -> Vec<bool> {
+pub fn list_conservations(harness: &mut Harness, date: SettlementDate) -> Vec<bool> {
     harness.close_day(date).values().map(|verdict| verdict.conservation.unwrap()).collect()
 }
 
-fn is_refused(harness: &mut Harness, group: Group) -> bool {
+/// Submits a payment of `group`, and returns why it is refused.
+pub fn find_refusal(harness: &mut Harness, group: Group) -> Option<RefusalReason> {
     let index = harness.submit_payment(group, 1, 1);
     let get_state = move |harness: &Harness| harness.simulation.get_state(index);
     harness.wait_until(|harness| get_state(harness).is_some_and(|it| it != PaymentState::Pending));
-    matches!(
-        get_state(harness),
-        Some(
-            PaymentState::Refused(RefusalReason::TooFewAuditors)
-                | PaymentState::Refused(RefusalReason::DayClosed)
-        )
-    )
+    get_state(harness).unwrap().get_refusal_reason()
 }
 
 #[test]
@@ -91,15 +86,17 @@ fn close_waits_for_pending_transactions_and_refuses_later_ones() {
     harness.run_for(5000);
     assert!(harness.list_attempts().is_empty());
     assert_eq!(harness.simulation.get_status().checkpoints.closing_dates, [DATE]);
-    assert!(is_refused(&mut harness, GROUP));
+    assert_eq!(find_refusal(&mut harness, GROUP), Some(RefusalReason::DayCutOff));
     harness.simulation.set_frame_filter(|_, _, _| true);
     harness.wait_for_settlement(&[pending]);
     assert!(!harness.wait_for_close(DATE)[&GROUP].exposure);
 
-    assert!(is_refused(&mut harness, GROUP) && !is_refused(&mut harness, get_group(0, 1)));
+    let refusals = [0, 1].map(|offset| find_refusal(&mut harness, get_group(0, offset)));
+    assert_eq!(refusals, [Some(RefusalReason::DayClosed), None]);
+    let checkpoint_count = harness.reports.len();
     harness.simulation.approve_motion(&Motion::CloseDay(DATE));
     harness.run_for(3000);
-    assert_eq!(harness.reports.len(), 1, "final verdicts are computed once");
+    assert_eq!(harness.reports.len(), checkpoint_count, "final verdicts are computed once");
     let mut results = harness.simulation.blocks().iter().map(|block| &block.certified.result);
     assert!(results.all(|result| result.header.suspended.is_empty()
         && !result.events.iter().any(|event| matches!(event, Event::FalseVote { .. }))));
@@ -124,23 +121,22 @@ fn closing_a_date_leaves_earlier_ones_open() {
 fn cut_off_needs_a_quorum_and_closes_all_earlier_dates() {
     let mut config = create_config(6, 7);
     config.schedule.day_cut_off_minutes = Some(1800);
-    let last_second = (u64::from(get_date(3).0) * 1440 + 1800) * 60 - 1;
-    assert_eq!(config.schedule.find_cut_off_date(last_second), Some(get_date(2)));
-    assert_eq!(config.schedule.find_cut_off_date(last_second + 1), Some(get_date(3)));
+    let cut_off = WallTime::from_date(get_date(3), 1800);
+    assert_eq!(config.schedule.find_cut_off_date(WallTime(cut_off.0 - 1)), Some(get_date(2)));
+    assert_eq!(config.schedule.find_cut_off_date(cut_off), Some(get_date(3)));
     let mut harness = Harness::start(config);
     harness.pay([(get_group(0, 1), 1, 4), (GROUP, 1, 4), (get_group(0, 4), 1, 4)]);
-    let attest = |harness: &mut Harness, firm, date| {
-        let body = EntryBody::CutOff(CutOffAttestation { firm: FirmId(firm), date });
+    let attest = |harness: &mut Harness, firm, time| {
+        let body = EntryBody::Time(TimeAttestation { firm: FirmId(firm), time });
         let entry = harness.simulation.fixture().sign_entry(body);
         harness.simulation.add_entry(entry);
     };
-    (0..4).for_each(|firm| attest(&mut harness, firm, SettlementDate(u16::MAX)));
+    (0..4).for_each(|firm| attest(&mut harness, firm, WallTime(u64::MAX)));
     harness.run_for(2000);
     assert!(harness.list_attempts().is_empty());
-    attest(&mut harness, 4, get_date(3));
+    attest(&mut harness, 4, cut_off);
     harness.wait_for_close(get_date(3));
-    assert!(harness.reports.iter().map(|it| it.closed_date.unwrap()).eq([0, 1, 3].map(get_date)));
-    assert!(
-        is_refused(&mut harness, get_group(0, 2)) && !is_refused(&mut harness, get_group(0, 4))
-    );
+    assert!(harness.reports.iter().filter_map(|it| it.closed_date).eq([0, 1, 3].map(get_date)));
+    let refusals = [2, 4].map(|offset| find_refusal(&mut harness, get_group(0, offset)));
+    assert_eq!(refusals, [Some(RefusalReason::DayClosed), None]);
 }

@@ -5,11 +5,13 @@ use curlew_protocol::custody::checkpoint::{CheckpointEvent, DailyVerdict};
 use curlew_protocol::custody::day::Group;
 use curlew_protocol::custody::{CustodyEvent, Motion, TOTALS_START};
 use curlew_protocol::{AuditorId, NodeId};
-use curlew_rules::SettlementDate;
+use curlew_rules::{BalanceStatement, SettlementDate};
 use curlew_sim::{Config, DiskState, Fault};
 
 use super::harness::*;
 use crate::support::crash_auditors;
+
+const NEXT_GROUP: Group = Group { date: SettlementDate(DATE.0 + 1), ..GROUP };
 
 #[test]
 fn auditors_crashing_at_each_step_cost_only_time() {
@@ -43,7 +45,7 @@ fn rows_with_5_participating_holders_are_repaired_before_they_are_folded() {
     };
     assert!(count_short_rows(&harness) > 0);
     crash_auditors(&mut harness.simulation, &absent);
-    assert!(!harness.close_day(DATE)[&GROUP].exposure);
+    assert!(!harness.evaluate_exposure());
     assert_eq!(count_short_rows(&harness), 0);
     let challenges = harness
         .simulation
@@ -74,16 +76,18 @@ fn row_whose_holders_are_all_away_delays_the_verdict_instead_of_changing_it() {
 fn prepare_committee_loss(seed: u64) -> Option<(Harness, Vec<AuditorId>)> {
     let config = Config { auditor_counts: vec![4; 8], ..create_config(seed, 8) };
     let mut harness = Harness::start(config);
-    harness.pay([(GROUP, 1, DAILY_LIMIT - 9)]);
-    harness.state_balances(&[harness.create_statement(GROUP, 0)]);
+    harness.pay([(GROUP, 1, DAILY_LIMIT + 1), (NEXT_GROUP, 1, DAILY_LIMIT - 9)]);
+    let statement = harness.create_statement(GROUP, 0);
+    harness.state_balances(&[BalanceStatement { opening_balance: 1, ..statement }]);
     harness.run_checkpoint();
-    harness.pay([(GROUP, 1, 10), (GROUP, 2, 3)]);
-    harness.state_balances(&[harness.create_statement(GROUP, 0)]);
+    harness.pay([(NEXT_GROUP, 1, 10), (NEXT_GROUP, 2, 3)]);
+    harness.state_balances(&[statement]);
     harness.run_checkpoint();
-    let lost = harness.list_attempts().pop().unwrap().list_members();
+    let attempt = harness.list_attempts().pop().unwrap();
+    let (lost, lost_totals) = (attempt.list_members(), attempt.totals.unwrap());
     let is_recoverable = harness.simulation.list_rows().into_iter().all(|(position, holders)| {
         let survivor_count = holders.iter().filter(|(auditor, _)| !lost.contains(auditor)).count();
-        let is_needed = position < TOTALS_START + 2 && !holders[0].1.flow.is_empty();
+        let is_needed = position < lost_totals.start && !holders[0].1.flow.is_empty();
         !is_needed || survivor_count >= if position < TOTALS_START { 4 } else { 5 }
     });
     is_recoverable.then_some((harness, lost))
@@ -97,6 +101,7 @@ fn losing_a_whole_committee_strands_nothing() {
     let verdict = harness.close_day(DATE)[&GROUP];
     assert_eq!((verdict.exposure, verdict.conservation), (false, Some(true)));
     assert!(!verdict.unverified.is_set());
+    assert!(!harness.close_day(NEXT_GROUP.date)[&NEXT_GROUP].exposure);
 }
 
 /// Allows for the 10 minutes after which totals move from 4 running holders.

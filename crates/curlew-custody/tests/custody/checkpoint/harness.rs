@@ -36,6 +36,8 @@ pub struct Attempt {
     pub flows: Range<u64>,
     pub draw: Option<(Selection, Committee)>,
     pub challenge_beacon: Option<Digest>,
+    /// The rows of the new totals, if the attempt has succeeded.
+    pub totals: Option<Range<u64>>,
 }
 
 impl Attempt {
@@ -56,7 +58,8 @@ pub struct Harness {
     pub attempts: Attempts,
     /// The reports that have been compared.
     pub reports: Vec<DailyReport>,
-    /// The members whose verdicts may be unauthenticated, and are then not compared.
+    /// The members whose verdicts may be unauthenticated, and are then not compared. Their
+    /// payments count for no receiver.
     pub unauthenticated_members: Vec<MemberId>,
     evaluator: DailyEvaluator,
     /// The submitted payments that no report covers yet.
@@ -84,7 +87,7 @@ pub fn create_policy(member_count: usize, currencies: &[Currency], daily_limit: 
 
 /// Returns a network in which only a day close starts a checkpoint.
 pub fn create_config(seed: u64, firm_count: usize) -> Config {
-    let mut config = Config::new(seed, firm_count);
+    let mut config = Config::new(seed, firm_count).with_short_day_windows();
     config.schedule.checkpoint_interval_ms = u64::MAX;
     config
 }
@@ -155,7 +158,7 @@ impl Harness {
         });
         self.run_for(200);
         for &index in indices {
-            self.books.add_transaction(&self.simulation.get_payment(index).payment);
+            self.books.add_transaction(&self.get_counted_payment(index));
         }
         indices.iter().map(|&index| self.find_position(index).unwrap()).collect()
     }
@@ -204,8 +207,17 @@ impl Harness {
         BalanceStatement { member, currency, settlement_date, opening_balance, closing_balance }
     }
 
-    /// Submits `statements`, and waits until they are accepted.
+    /// Cuts off `date` unless that has been done, and waits until its totals are fixed.
+    pub fn fix_totals(&mut self, date: SettlementDate) {
+        if !self.simulation.has_fixed_totals(date) {
+            self.simulation.approve_motion(&Motion::CutOffDay(date));
+            self.wait_until(|harness| harness.simulation.has_fixed_totals(date));
+        }
+    }
+
+    /// Fixes the totals of the dates of `statements`, submits them, and waits until they are accepted.
     pub fn state_balances(&mut self, statements: &[BalanceStatement]) {
+        statements.iter().for_each(|statement| self.fix_totals(statement.settlement_date));
         statements.iter().for_each(|statement| self.evaluator.add_statement(statement));
         let mut pending = statements.to_vec();
         for _ in 0..TIMEOUT_MS / 500 {
@@ -242,6 +254,31 @@ impl Harness {
         self.reports.last().unwrap().clone()
     }
 
+    /// Returns the `daily_exposure` verdict of [`GROUP`] from a single checkpoint; a day close takes
+    /// several.
+    pub fn evaluate_exposure(&mut self) -> bool {
+        self.run_checkpoint().verdicts.iter().find(|it| it.group == GROUP).unwrap().exposure
+    }
+
+    /// Closes [`DATE`], on which [`GROUP`] exceeds its limit, and returns the virtual time until a
+    /// checkpoint shows that.
+    pub fn close_with_breach(&mut self) -> u64 {
+        let (start_ms, report_count) = (self.simulation.now_ms(), self.reports.len());
+        self.simulation.approve_motion(&Motion::CloseDay(DATE));
+        self.wait_until(|harness| {
+            let mut verdicts = harness.reports[report_count..].iter().flat_map(|it| &it.verdicts);
+            verdicts.any(|verdict| verdict.group == GROUP && !verdict.exposure)
+        });
+        let duration_ms = self.simulation.now_ms() - start_ms;
+        assert!(!self.wait_for_close(DATE)[&GROUP].exposure);
+        duration_ms
+    }
+
+    /// The attempts that have failed or are running.
+    pub fn list_failed_attempts(&self) -> Vec<Attempt> {
+        self.list_attempts().into_iter().filter(|attempt| attempt.totals.is_none()).collect()
+    }
+
     pub fn list_attempts(&self) -> Vec<Attempt> {
         self.attempts.borrow().values().cloned().collect()
     }
@@ -271,6 +308,13 @@ impl Harness {
         condition(self)
     }
 
+    /// Returns a payment as it counts for its receiver.
+    fn get_counted_payment(&self, index: usize) -> Payment {
+        let payment = self.simulation.get_payment(index).payment.clone();
+        let is_left_out = self.unauthenticated_members.contains(&payment.member);
+        Payment { amount: if is_left_out { 0 } else { payment.amount }, ..payment }
+    }
+
     fn find_position(&self, index: usize) -> Option<u64> {
         match self.simulation.get_state(index)? {
             PaymentState::Accepted { position, .. } => Some(position),
@@ -285,7 +329,10 @@ impl Harness {
             let attempts = &mut *self.attempts.borrow_mut();
             match event {
                 CustodyEvent::Checkpoint(job, CheckpointEvent::Started(start)) => {
-                    let slot_count = 1 + start.plan.payments.len() + start.plan.statements.len();
+                    let slot_count = 1
+                        + start.plan.payments.len()
+                        + start.plan.statements.len()
+                        + start.plan.copied_totals.len() * self.count_members();
                     let flows = start.inputs.flows.clone();
                     attempts.insert(*job, Attempt { slot_count, flows, ..Attempt::default() });
                 }
@@ -297,7 +344,10 @@ impl Harness {
                 CustodyEvent::Checkpoint(job, CheckpointEvent::Challenged) => {
                     attempts.get_mut(job).unwrap().challenge_beacon = Some(block.beacon());
                 }
-                CustodyEvent::Checkpointed(stored) => completion = Some((**stored).clone()),
+                CustodyEvent::Checkpointed(stored) => {
+                    attempts.get_mut(&stored.job).unwrap().totals = Some(stored.totals.clone());
+                    completion = Some((**stored).clone());
+                }
                 _ => {}
             }
         }
@@ -312,7 +362,7 @@ impl Harness {
                         == Some(Outcome::IllFormed) => {}
                 Some(position) => {
                     let repetitions = self.repetitions.remove(&position).unwrap_or_default();
-                    let payment = &self.simulation.get_payment(index).payment;
+                    let payment = &self.get_counted_payment(index);
                     repetitions
                         .iter()
                         .chain([payment])

@@ -72,19 +72,17 @@ fn flip_bit(fragment: &mut JobFragment) -> bool {
 }
 
 /// Closes the day with one of 12 firms down after `lie` has set up the liar, and returns the harness
-/// and the virtual time that the close took.
+/// and the virtual time until the breach showed.
 fn close_with_liar(seed: u64, lie: impl FnOnce(&mut Harness)) -> (Harness, u64) {
     let mut harness = Harness::start(create_config(seed, 12));
     harness.pay_total(DAILY_LIMIT + 1);
     crash_auditors(&mut harness.simulation, &[ABSENT]);
     lie(&mut harness);
-    let start_ms = harness.simulation.now_ms();
-    assert!(!harness.close_day(DATE)[&GROUP].exposure, "seed {seed}");
-    let duration_ms = harness.simulation.now_ms() - start_ms;
+    let duration_ms = harness.close_with_breach();
     (harness, duration_ms)
 }
 
-/// Runs `lie` with seeds until it has failed a first attempt with the liar on the committee, and with
+/// Runs `lie` with seeds until it has failed an attempt with the liar on the committee, and with
 /// at least `CURLEW_SEED_COUNT` of them. With 30 s between checkpoints, 30 s for all attempts show a
 /// breach within 60 s.
 #[track_caller]
@@ -98,8 +96,8 @@ fn assert_liar_is_bypassed(lie: impl Fn(&mut Harness)) {
         assert!(has_failed_attempt || seed < 16, "the lie has no effect");
         let (harness, duration_ms) = close_with_liar(seed, &lie);
         assert!(duration_ms < 30_000, "seed {seed}: {duration_ms} ms of virtual time");
-        let attempts = harness.list_attempts();
-        has_failed_attempt |= attempts.len() > 1 && attempts[0].list_members().contains(&LIAR);
+        let attempts = harness.list_failed_attempts();
+        has_failed_attempt |= attempts.first().is_some_and(|it| it.list_members().contains(&LIAR));
     }
 }
 
@@ -171,7 +169,7 @@ fn firm_that_is_silent_in_the_computation_is_on_one_committee_at_most() {
         harness
             .simulation
             .set_fragment_filter(move |sender, _, it| !is_liar(&sender) || it.round != 20);
-        assert!(!harness.close_day(DATE)[&GROUP].exposure, "seed {seed}");
+        assert!(!harness.evaluate_exposure(), "seed {seed}");
         let committees = harness.list_attempts().into_iter().map(|it| it.list_members());
         assert!(
             committees.filter(|members| members.iter().any(is_liar)).count() <= 1,
@@ -224,7 +222,7 @@ fn false_vote_and_false_shortfall_cost_no_attempt() {
             true
         };
         let (harness, _) = close_with_liar(seed, |harness| falsify_posts(harness, edit));
-        assert_eq!(harness.list_attempts().len(), 1);
+        assert!(harness.list_failed_attempts().is_empty());
         let signers = harness.simulation.create_daily_certificate(1, GROUP).unwrap().claims.signers;
         assert!(!signers.contains(&"f05-a1".to_owned()));
     }
@@ -262,7 +260,7 @@ fn mismatch_that_frames_honest_firms_is_only_a_hint() {
     harness.pay_total(DAILY_LIMIT + 1);
     // Only the run without two honest firms disagrees, as if those had falsified all others.
     falsify_total(&mut harness, None, |pair| (pair == [FirmId(2), FirmId(3)]).then_some(LIAR));
-    assert!(!harness.close_day(DATE)[&GROUP].exposure);
+    assert!(!harness.evaluate_exposure());
     harness.run_checkpoint();
     let network = harness.simulation.fixture().network.clone();
     let find_excluded_firm = |attempt: &Attempt| {

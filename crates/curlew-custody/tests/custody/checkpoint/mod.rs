@@ -8,5 +8,6 @@ mod harness;
 mod liars;
 mod moved_inputs;
 mod omissions;
+mod phases;
 mod progress;
 mod verdicts;

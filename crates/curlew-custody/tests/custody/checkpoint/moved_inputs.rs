@@ -79,7 +79,7 @@ fn liar_among_six_holders_of_the_totals_marks_no_verdict() {
     // Two checkpoints within the delay of a missing-seat repair leave no complete fallback either.
     for (checkpoint_count, interval_ms) in [(1, 25_000), (2, 2000)] {
         for seed in list_seeds() {
-            let mut config = Config::new(seed, 12);
+            let mut config = Config::new(seed, 12).with_short_day_windows();
             config.schedule.checkpoint_interval_ms = interval_ms;
             let mut harness = Harness::start(config);
             remove_seats_of_totals(&mut harness, checkpoint_count);
@@ -105,7 +105,10 @@ fn liar_among_six_holders_of_the_totals_marks_no_verdict() {
 
 /// [`LIAR`] skips roll calls, so that every row of which it is one of 6 holders must move.
 fn assert_breach_shows_in_time(seed: u64, liar: JobLiar, behaviour: Option<MemberBehaviour>) {
-    let mut config = Config { job_liars: [(LIAR, liar)].into(), ..Config::new(seed, 12) };
+    let mut config = Config {
+        job_liars: [(LIAR, liar)].into(),
+        ..Config::new(seed, 12).with_short_day_windows()
+    };
     config.faulty_members.extend(behaviour.map(|behaviour| (CHEATER, behaviour)));
     let mut harness = Harness::start(config);
     harness.unauthenticated_members = vec![CHEATER];

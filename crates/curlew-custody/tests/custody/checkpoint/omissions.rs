@@ -6,10 +6,8 @@ use std::rc::Rc;
 
 use curlew_crypto::Extension;
 use curlew_protocol::custody::checkpoint::{CheckpointPost, Failure};
-use curlew_protocol::custody::day::Group;
 use curlew_protocol::custody::{Motion, PositionSet, PostBody};
 use curlew_protocol::{AuditorId, FirmId};
-use curlew_rules::MemberId;
 use curlew_sim::Config;
 
 use super::dealings::{RUN_ROUND, replace_claimed_flows, shift_dealing};
@@ -51,8 +49,6 @@ fn observe_close(honest_holder_count: usize) -> Vec<CheckpointPost> {
     let rows = harness.simulation.list_rows();
     let holders: Vec<AuditorId> = rows[&position].iter().map(|&(holder, _)| holder).collect();
     crash_auditors(&mut harness.simulation, &holders[..holders.len() - honest_holder_count]);
-    let groups = [1, 2].map(|member| Group { member: MemberId(member), ..GROUP });
-    harness.state_balances(&groups.map(|group| harness.create_statement(group, 0)));
 
     forge_row_count(&mut harness);
     let posts = Rc::new(RefCell::new(Vec::new()));
@@ -91,7 +87,7 @@ fn two_firms_that_claim_no_row_cost_no_attempt() {
         true
     });
     assert!(!harness.close_day(DATE)[&GROUP].exposure);
-    assert_eq!(harness.list_attempts().len(), 1);
+    assert!(harness.list_failed_attempts().is_empty());
 }
 
 #[test]

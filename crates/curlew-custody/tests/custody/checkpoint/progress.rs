@@ -22,13 +22,11 @@ pub fn list_seeds() -> std::ops::Range<u64> {
     0..std::env::var("CURLEW_SEED_COUNT").map_or(1, |text| text.parse().unwrap())
 }
 
-/// Returns the virtual time that a day close takes with [`ABSENT`] down.
+/// Returns the virtual time until a day close shows a breach with [`ABSENT`] down.
 fn time_close(harness: &mut Harness) -> u64 {
     harness.pay_total(DAILY_LIMIT + 1);
     crash_auditors(&mut harness.simulation, &[ABSENT]);
-    let start_ms = harness.simulation.now_ms();
-    assert!(!harness.close_day(DATE)[&GROUP].exposure);
-    harness.simulation.now_ms() - start_ms
+    harness.close_with_breach()
 }
 
 #[test]
@@ -119,7 +117,7 @@ fn false_accuser_loses_its_seat_although_only_one_firm_can_be_spared() {
         true
     });
     assert!(!harness.close_day(DATE)[&GROUP].exposure);
-    assert_eq!(harness.list_attempts().len(), 2);
+    assert_eq!(harness.list_failed_attempts().len(), 1);
 }
 
 #[test]
@@ -137,6 +135,7 @@ fn conservation_adds_no_rounds_to_a_day_close() {
     let list_rounds = |has_statement: bool| {
         let mut harness = Harness::start(create_config(2, 7));
         harness.pay_total(DAILY_LIMIT);
+        harness.fix_totals(DATE);
         if has_statement {
             harness.state_balances(&[harness.create_statement(GROUP, 0)]);
         }

@@ -46,7 +46,7 @@ fn verdicts_of_40_members_in_7_currencies_equal_the_plaintext_evaluation() {
         let actual = (verdicts[group].exposure, verdicts[group].conservation);
         assert_eq!(actual, (index % 10 != 5, Some(conservation)), "{group:?}");
     }
-    assert_eq!(harness.list_attempts().len(), 2);
+    assert!(harness.list_failed_attempts().is_empty());
 }
 
 #[test]
@@ -141,7 +141,7 @@ fn certificate_proves_exactly_its_claims() {
     harness.run_checkpoint();
     harness.close_day(DATE);
     let genesis = harness.simulation.fixture().network.genesis();
-    let [intraday, certificate] = [1, 2]
+    let [intraday, certificate] = [1, harness.reports.len() as u64]
         .map(|checkpoint| harness.simulation.create_daily_certificate(checkpoint, GROUP).unwrap());
     let claims = intraday.verify(genesis).unwrap();
     assert_eq!((claims.daily_exposure, claims.daily_conservation), (FinalVerdict::Fail, None));

@@ -69,7 +69,7 @@ fn ill_formed_records_fail_without_an_evaluation_and_statements_are_skipped() {
     let faulty_members = [(MemberId(0), MemberBehaviour::FalseOutcome)].into();
     let mut simulation = start_with_payments(Config { faulty_members, ..Config::new(4, 7) }, 5);
     let payment = simulation.get_payment(0).payment.clone();
-    let (currency, settlement_date) = (payment.currency, payment.settlement_date);
+    let (currency, settlement_date) = (payment.currency, curlew_rules::SettlementDate(1));
     let statement = BalanceStatement {
         member: MemberId(1),
         currency,
@@ -77,6 +77,7 @@ fn ill_formed_records_fail_without_an_evaluation_and_statements_are_skipped() {
         opening_balance: 1,
         closing_balance: 2,
     };
+    simulation.fix_totals(settlement_date);
     simulation.submit_statement(&statement).unwrap();
     simulation.run_for(2000);
     assert_eq!(simulation.list_rows().len(), 5 + 4);

@@ -268,7 +268,12 @@ impl GatewayBackend for TestBackend {
         member: Option<MemberId>,
     ) -> Result<DayReport, BackendError> {
         let verdicts = self.list_exposure_verdicts(date, member, 0).await?.verdicts;
-        Ok(DayReport { settlement_date: date, status: DayStatus::Open, verdicts })
+        Ok(DayReport {
+            settlement_date: date,
+            status: DayStatus::Open,
+            statement_currencies: None,
+            verdicts,
+        })
     }
 
     async fn list_exposure_verdicts(
@@ -282,6 +287,8 @@ impl GatewayBackend for TestBackend {
             currency: Currency(*b"EUR"),
             daily_exposure: Verdict::Fail,
             daily_conservation: Verdict::Pending,
+            daily_exposure_marks: Vec::new(),
+            daily_conservation_marks: Vec::new(),
             unverified: false,
             unauthenticated: false,
             checkpoint: from + 1,

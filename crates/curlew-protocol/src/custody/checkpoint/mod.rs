@@ -70,10 +70,8 @@ pub struct CheckpointStatus {
     pub repair: Option<CampaignId>,
     /// The dates that have transactions and lack final verdicts.
     pub open_dates: Vec<SettlementDate>,
-    /// The dates that are barred and lack final verdicts.
+    /// The dates whose close is requested and that lack final verdicts.
     pub closing_dates: Vec<SettlementDate>,
-    /// The latest date whose cut-off a quorum of firms has attested.
-    pub cut_off_date: Option<SettlementDate>,
 }
 
 /// The totals of a stored checkpoint.
@@ -190,7 +188,6 @@ impl Checkpoints {
             repair: self.task.as_ref().and_then(|task| Some(task.repair?.0)),
             open_dates: days.list_dates().into_iter().collect(),
             closing_dates: days.list_closing_dates().collect(),
-            cut_off_date: days.cut_off_date,
         }
     }
 
@@ -204,7 +201,9 @@ impl Checkpoints {
         };
         let is_due =
             context.now.time_ms - self.sealed_ms >= context.schedule.checkpoint_interval_ms;
-        if !self.windows.has_sealed_window() && (days.has_closing_date() || is_due && has_work()) {
+        if !self.windows.has_sealed_window()
+            && (days.is_awaiting_checkpoint() || is_due && has_work())
+        {
             self.windows.seal(context.next_position);
             self.sealed_ms = context.now.time_ms;
         }
@@ -254,7 +253,7 @@ impl Checkpoints {
             let receive_timeout_ms =
                 MAX_RECEIVE_TIMEOUT_MS.min(first_timeout_ms + 1000 * u64::from(task.attempt_count));
             let inputs = self.get_inputs(task.uses_fallback);
-            let scan_duration_ms = match days.has_closing_date() {
+            let scan_duration_ms = match days.is_awaiting_checkpoint() {
                 true => 0,
                 false => compute_scan_duration_ms(inputs.row_count, task.attempt_count),
             };
@@ -310,7 +309,6 @@ impl Checkpoints {
                 if missing.is_some() && !totals.is_empty() {
                     resharing.record_missing_seats(totals.clone());
                 }
-                days.finish_plan(&task.plan);
                 context.emit(CustodyEvent::Checkpointed(Box::new(Completion {
                     job,
                     draw_height,
@@ -324,6 +322,7 @@ impl Checkpoints {
                 if has_other_dates {
                     context.emit(CustodyEvent::TotalsHeld(self.held_totals.list_fixed()));
                 }
+                days.finish_plan(context, &task.plan);
                 return context.end_job(job);
             }
             Ending::Shortfall(shortfall) => Some(shortfall),

@@ -1,6 +1,8 @@
 //! The statements whose closing balances later opening balances are compared with.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use curlew_rules::{Currency, MemberId, SettlementDate};
 use serde::{Deserialize, Serialize};
@@ -8,28 +10,90 @@ use serde::{Deserialize, Serialize};
 use super::{Group, PartPositions};
 use crate::custody::checkpoint::{Predecessor, StatementId};
 
-/// The most closed dates that an account remembers. Dates that close in ascending order need one.
-const MAX_DATE_COUNT: usize = 4;
+/// The most closing balances of one member besides the latest in each currency, which bounds a
+/// checkpoint's plan. Each gap between its closed dates takes one for each of its currencies.
+pub(super) const MAX_EARLIER_BALANCE_COUNT: usize = 512;
 
-#[derive(Default, Serialize, Deserialize)]
+/// The final verdicts of one account on one date.
+#[derive(Serialize, Deserialize)]
+struct Closing {
+    /// The revision that counted and its parts, if there was a statement.
+    revision: Option<(u16, PartPositions)>,
+    /// The dates before this one have the closing as their predecessor; `None` for the latest.
+    next_date: Option<SettlementDate>,
+}
+
+#[derive(Serialize, Deserialize)]
 struct History {
-    /// The revision that counted on each of the latest closed dates, if there was a statement.
-    revisions: BTreeMap<SettlementDate, Option<(u16, PartPositions)>>,
-    /// The earliest closed date that is no longer in `revisions`.
-    first_forgotten: Option<SettlementDate>,
+    /// The account's earliest date with final verdicts.
+    first_date: SettlementDate,
+    /// The latest closing, and the earlier ones that some date may still need.
+    closings: BTreeMap<SettlementDate, Closing>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Closings(BTreeMap<(Currency, MemberId), History>);
 
+impl History {
+    /// Returns the latest date before `date` with final verdicts, if its closing is held.
+    fn find_previous(&self, date: SettlementDate) -> Option<(SettlementDate, &Closing)> {
+        let (&previous_date, closing) = self.closings.range(..date).next_back()?;
+        closing.next_date.is_none_or(|next| date < next).then_some((previous_date, closing))
+    }
+}
+
 impl Closings {
     /// Records that `group` has its final verdicts, with the `revision` that counted and its parts.
-    pub(super) fn insert(&mut self, group: Group, revision: Option<(u16, PartPositions)>) {
-        let history = self.0.entry((group.currency, group.member)).or_default();
-        history.revisions.insert(group.date, revision);
-        if history.revisions.len() > MAX_DATE_COUNT {
-            let forgotten = history.revisions.pop_first().map(|(date, _)| date);
-            history.first_forgotten = history.first_forgotten.into_iter().chain(forgotten).min();
+    /// No account has final verdicts between its date and `next_closed_date`.
+    pub(super) fn insert(
+        &mut self,
+        group: Group,
+        revision: Option<(u16, PartPositions)>,
+        next_closed_date: Option<SettlementDate>,
+    ) {
+        let Group { date, currency, member } = group;
+        let empty = History { first_date: date, closings: BTreeMap::new() };
+        let history = self.0.entry((currency, member)).or_insert(empty);
+        let next_date = match history.find_previous(date) {
+            Some((previous_date, &Closing { revision, next_date })) => {
+                history.closings.insert(previous_date, Closing { revision, next_date: Some(date) });
+                next_date
+            }
+            None if history.closings.is_empty() => None,
+            None if date < history.first_date => Some(history.first_date),
+            // The account's closings around `date` are gone.
+            None => next_closed_date,
+        };
+        history.first_date = history.first_date.min(date);
+        history.closings.insert(date, Closing { revision, next_date });
+    }
+
+    /// Records that `group`, whose account has later closings, had final verdicts.
+    pub(super) fn insert_forgotten(&mut self, group: Group) {
+        let history = self.0.entry((group.currency, group.member));
+        history.and_modify(|history| history.first_date = history.first_date.min(group.date));
+    }
+
+    /// Keeps the latest closing of each account, and each one for which `can_close` holds with the
+    /// dates that have it as their predecessor.
+    pub(super) fn retain_needed(&mut self, can_close: impl Fn(Range<SettlementDate>) -> bool) {
+        let mut earlier_balances = BTreeMap::<_, Vec<_>>::new();
+        for (&(currency, member), history) in &mut self.0 {
+            history.closings.retain(|&date, closing| {
+                let Some(next_date) = closing.next_date else { return true };
+                let is_needed = can_close(SettlementDate(date.0 + 1)..next_date);
+                if is_needed && closing.revision.is_some() {
+                    earlier_balances.entry(member).or_default().push(Reverse((date, currency)));
+                }
+                is_needed
+            });
+        }
+        for (member, mut balances) in earlier_balances {
+            balances.sort_unstable();
+            for Reverse((date, currency)) in balances.into_iter().skip(MAX_EARLIER_BALANCE_COUNT) {
+                let history = self.0.get_mut(&(currency, member)).expect("it has the balance");
+                history.closings.remove(&date);
+            }
         }
     }
 
@@ -38,13 +102,11 @@ impl Closings {
         let Some(history) = self.0.get(&(group.currency, group.member)) else {
             return Predecessor::None;
         };
-        match history.revisions.range(..group.date).next_back() {
-            Some((&date, &Some((revision, _)))) => {
+        match history.find_previous(group.date) {
+            Some((date, &Closing { revision: Some((revision, _)), .. })) => {
                 Predecessor::Statement(StatementId { group: Group { date, ..group }, revision })
             }
-            None if history.first_forgotten.is_some_and(|date| date < group.date) => {
-                Predecessor::Forgotten
-            }
+            None if history.first_date < group.date => Predecessor::Forgotten,
             _ => Predecessor::None,
         }
     }
@@ -53,8 +115,8 @@ impl Closings {
     /// reads their parts from the flows again.
     pub(super) fn list_statements(&self) -> impl Iterator<Item = (StatementId, PartPositions)> {
         self.0.iter().flat_map(|(&(currency, member), history)| {
-            history.revisions.iter().filter_map(move |(&date, &revision)| {
-                let (revision, parts) = revision?;
+            history.closings.iter().filter_map(move |(&date, closing)| {
+                let (revision, parts) = closing.revision?;
                 Some((StatementId { group: Group { date, currency, member }, revision }, parts))
             })
         })

@@ -28,6 +28,18 @@ impl Group {
     pub fn new(member: MemberId, terms: PublicTerms) -> Self {
         Self { date: terms.settlement_date, currency: terms.currency, member }
     }
+
+    /// Returns the groups of all members in `currencies` on `date`.
+    pub(super) fn list_all(
+        date: SettlementDate,
+        currencies: &[Currency],
+        member_count: usize,
+    ) -> impl Iterator<Item = Self> {
+        currencies.iter().flat_map(move |&currency| {
+            let members = (0..=u8::MAX).map(MemberId).take(member_count);
+            members.map(move |member| Self { date, currency, member })
+        })
+    }
 }
 
 /// The position of each part of a statement, in the order of [`StatementPart::ALL`].
@@ -95,6 +107,12 @@ impl GroupState {
     pub(super) fn get_complete_revision(&self) -> Option<u16> {
         let is_complete = |parts: &PartPositions| parts.iter().all(Option::is_some);
         self.statements.iter().rfind(|(_, parts)| is_complete(parts)).map(|(&revision, _)| revision)
+    }
+
+    /// Whether a statement counts, and was completed at `position` or later.
+    pub(super) fn has_statement_from(&self, position: u64) -> bool {
+        let parts = self.get_complete_revision().map(|revision| self.statements[&revision]);
+        parts.into_iter().flatten().any(|part| part >= Some(position))
     }
 
     fn prune_statements(&mut self) {

@@ -1,8 +1,11 @@
 //! The ledger's public state of the settlement dates: which groups have transactions, which
-//! statements count, and which dates are closing.
+//! statements count, and the phase of each date.
 
+mod calendar;
+mod clock;
 mod closings;
 mod group;
+mod phases;
 mod planning;
 #[cfg(test)]
 mod tests;
@@ -10,14 +13,19 @@ pub(super) mod version_1;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use curlew_rules::{MemberId, Outcome, PublicTerms, SettlementDate, TransactionKind};
+use curlew_rules::{Currency, MemberId, Outcome, PublicTerms, SettlementDate, TransactionKind};
 use serde::{Deserialize, Serialize};
 
+pub use self::calendar::{BarReason, Calendar, DayEvent, Filing, Phase};
+use self::clock::WallClock;
+pub use self::clock::{TimeAttestation, WallTime};
 use self::closings::Closings;
 use self::group::GroupState;
 pub use self::group::{Group, PartPositions};
-use super::{Context, CustodyEvent};
-use crate::{FirmId, IndexSet, Outcomes};
+use self::phases::Progress;
+pub use self::phases::{DateStatus, DaysStatus};
+use super::DayWindows;
+use crate::{IndexSet, Outcomes};
 
 /// The most groups that one member has on open dates.
 const MAX_GROUP_COUNT: usize = 1024;
@@ -29,27 +37,6 @@ const MAX_TOTAL_COUNT: usize = MAX_GROUP_COUNT * 40 * 40;
 /// The most payments of all members in one currency on one date. Each member has an equal part.
 /// A limb of an amount is below 2^24, so no sum of limbs, sent or received, reaches 2^58.
 const MAX_TOTAL_PAYMENT_COUNT: u64 = 1 << 34;
-
-/// A change of the dates that admit transactions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields, rename_all = "snake_case")]
-pub enum DayEvent {
-    /// Transactions of this date are barred from now on. A checkpoint gives its final verdicts when
-    /// the earlier transactions are settled.
-    Closing(SettlementDate),
-    /// The cut-off of this date has passed, so transactions of it and of all earlier dates are
-    /// barred. This date and those that have transactions also get a [`Self::Closing`].
-    CutOff(SettlementDate),
-}
-
-/// States that a ledger node's clock has passed the cut-off of a date.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CutOffAttestation {
-    /// The firm of the ledger node.
-    pub firm: FirmId,
-    /// The latest such date.
-    pub date: SettlementDate,
-}
 
 #[derive(Serialize, Deserialize)]
 struct PendingBatch {
@@ -64,13 +51,12 @@ pub(crate) struct Days {
     group_counts: BTreeMap<MemberId, usize>,
     /// The unsettled batches, by first position.
     batches: BTreeMap<u64, PendingBatch>,
-    /// The dates that have had a [`DayEvent::Closing`].
-    barred_dates: BTreeSet<SettlementDate>,
-    /// Those that lack their final verdicts, each with a position above all its transactions.
-    closing_dates: BTreeMap<SettlementDate, u64>,
-    attested_dates: BTreeMap<FirmId, SettlementDate>,
-    /// The date of the latest [`DayEvent::CutOff`].
-    pub(super) cut_off_date: Option<SettlementDate>,
+    calendar: Calendar,
+    /// The dates that are cut off and lack their final verdicts.
+    progress: BTreeMap<SettlementDate, Progress>,
+    clock: WallClock,
+    /// [`DaysStatus::windows`].
+    pub(super) windows: Option<DayWindows>,
     closings: Closings,
 }
 
@@ -79,6 +65,10 @@ fn get_group_limit(member_count: usize) -> usize {
 }
 
 impl Days {
+    pub(super) fn new(windows: Option<DayWindows>) -> Self {
+        Self { windows, ..Self::default() }
+    }
+
     /// Records the transactions of a new batch, and returns those that are barred.
     pub(super) fn admit_batch(
         &mut self,
@@ -86,10 +76,13 @@ impl Days {
         member: MemberId,
         first_position: u64,
         terms: impl Iterator<Item = PublicTerms>,
-    ) -> IndexSet {
-        let terms = terms.map(|terms| self.admit(member_count, member, terms).then_some(terms));
-        let terms: Vec<_> = terms.collect();
-        let barred = (0..terms.len()).filter(|&index| terms[index].is_none()).collect();
+    ) -> BTreeMap<BarReason, IndexSet> {
+        let mut barred = BTreeMap::<_, IndexSet>::new();
+        let admit = |(index, terms)| {
+            let admission = self.admit(member_count, member, terms).map(|()| terms);
+            admission.map_err(|reason| barred.entry(reason).or_default().insert(index)).ok()
+        };
+        let terms = terms.enumerate().map(admit).collect();
         self.batches.insert(first_position, PendingBatch { member, terms });
         barred
     }
@@ -120,67 +113,48 @@ impl Days {
         well_formed_count
     }
 
-    /// Bars `date` and requests its final verdicts, unless that has been done.
-    pub(super) fn close(&mut self, context: &mut Context<'_>, date: SettlementDate) {
-        if self.barred_dates.insert(date) {
-            self.closing_dates.insert(date, context.next_position);
-            context.emit(CustodyEvent::Day(DayEvent::Closing(date)));
-        }
-    }
-
-    /// Closes the dates whose cut-off has passed on the clocks of a quorum of firms.
-    pub(super) fn apply_attestation(
-        &mut self,
-        context: &mut Context<'_>,
-        CutOffAttestation { firm, date }: CutOffAttestation,
-    ) {
-        if context.schedule.day_cut_off_minutes.is_none()
-            || self.attested_dates.get(&firm) >= Some(&date)
-        {
-            return;
-        }
-        self.attested_dates.insert(firm, date);
-        let firms = context.network.firms();
-        let mut dates: Vec<_> = firms.filter_map(|firm| self.attested_dates.get(&firm)).collect();
-        dates.sort_unstable();
-        let quorum_date = dates.into_iter().nth_back(context.network.firm_quorum() - 1).copied();
-        let Some(date) = quorum_date.filter(|&date| Some(date) > self.cut_off_date) else { return };
-        self.cut_off_date = Some(date);
-        context.emit(CustodyEvent::Day(DayEvent::CutOff(date)));
-        let earlier_dates = self.list_dates().into_iter().filter(|&open| open < date);
-        earlier_dates.chain([date]).for_each(|date| self.close(context, date));
-    }
-
     /// The dates that have transactions and lack final verdicts.
     pub(super) fn list_dates(&self) -> BTreeSet<SettlementDate> {
         self.groups.keys().map(|group| group.date).collect()
     }
 
-    pub(super) fn list_closing_dates(&self) -> impl Iterator<Item = SettlementDate> {
-        self.closing_dates.keys().copied()
+    fn list_groups(&self, date: SettlementDate) -> impl Iterator<Item = (&Group, &GroupState)> {
+        let first = Group { date, currency: Currency([0; 3]), member: MemberId(0) };
+        self.groups.range(first..).take_while(move |(group, _)| group.date == date)
     }
 
-    fn admit(&mut self, member_count: usize, member: MemberId, terms: PublicTerms) -> bool {
+    /// The currencies of the accepted, well-formed payments of `date`, in ascending order.
+    fn list_currencies(&self, date: SettlementDate) -> Vec<Currency> {
+        let senders = self.list_groups(date).filter(|(_, state)| !state.settled_counts.is_empty());
+        let mut currencies: Vec<_> = senders.map(|(group, _)| group.currency).collect();
+        currencies.dedup();
+        currencies
+    }
+
+    fn admit(
+        &mut self,
+        member_count: usize,
+        member: MemberId,
+        terms: PublicTerms,
+    ) -> Result<(), BarReason> {
         let group = Group::new(member, terms);
-        if Some(group.date) <= self.cut_off_date || self.barred_dates.contains(&group.date) {
-            return false;
-        }
+        self.calendar.check_admission(terms.kind, group.date)?;
         if !self.groups.contains_key(&group) {
+            group.currency.get_decimal_count().ok_or(BarReason::UnknownCurrency)?;
             let group_count = self.group_counts.entry(member).or_default();
-            if *group_count >= get_group_limit(member_count)
-                || group.currency.get_decimal_count().is_none()
-            {
-                return false;
+            if *group_count >= get_group_limit(member_count) {
+                return Err(BarReason::GroupLimit);
             }
             *group_count += 1;
         }
         let state = self.groups.entry(group).or_default();
-        let is_admitted = terms.kind != TransactionKind::Payment
-            || state.payment_count < MAX_TOTAL_PAYMENT_COUNT / member_count as u64;
-        if is_admitted {
-            state.admit(terms.kind);
+        if terms.kind == TransactionKind::Payment
+            && state.payment_count >= MAX_TOTAL_PAYMENT_COUNT / member_count as u64
+        {
+            return Err(BarReason::PaymentLimit);
         }
-        is_admitted
+        state.admit(terms.kind);
+        Ok(())
     }
 
     fn remove_group(&mut self, group: Group) {

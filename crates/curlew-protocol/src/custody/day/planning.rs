@@ -3,16 +3,18 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use curlew_rules::{MemberId, SettlementDate};
+use curlew_api::DayStatus;
+use curlew_rules::SettlementDate;
 
-use super::{Days, Group};
+use super::{Days, Group, Phase};
 use crate::block::PolicyId;
+use crate::custody::Context;
 use crate::custody::checkpoint::{FinalCheck, Plan, StatementId};
 
 impl Days {
-    /// Whether some date waits for its final verdicts.
-    pub(in crate::custody) fn has_closing_date(&self) -> bool {
-        !self.closing_dates.is_empty()
+    /// Whether some date waits for its totals or for its final verdicts.
+    pub(in crate::custody) fn is_awaiting_checkpoint(&self) -> bool {
+        self.progress.keys().any(|&date| self.calendar.get_filing(date).is_none())
     }
 
     /// Whether some payment counts toward an open date.
@@ -20,8 +22,8 @@ impl Days {
         self.groups.values().any(|state| !state.settled_counts.is_empty())
     }
 
-    /// Plans the checkpoint that adds the settled `positions` to the totals. It closes the earliest
-    /// closing date if all transactions of that date lie below the end of `positions`.
+    /// Plans the checkpoint that adds the settled `positions` to the totals. It fixes the totals of
+    /// at most one date, and closes at most one.
     pub(in crate::custody) fn create_plan(
         &self,
         member_count: usize,
@@ -31,8 +33,8 @@ impl Days {
         is_policy_new: bool,
     ) -> Plan {
         let Range { start, end } = positions;
-        let closing = self.closing_dates.first_key_value();
-        let closed_date = closing.filter(|&(_, &bound)| bound <= end).map(|(&date, _)| date);
+        let [fixed_date, closed_date] =
+            [Phase::CutOff, Phase::Closing].map(|phase| self.find_settled_date(&phase, end));
         let (mut payments, mut payment_counts, mut intraday) = (Vec::new(), Vec::new(), Vec::new());
         let mut statements: Vec<_> = self.closings.list_statements().collect();
         for (&group, state) in &self.groups {
@@ -58,7 +60,7 @@ impl Days {
             positions,
             policy,
             closed_date,
-            fixed_date: None,
+            fixed_date,
             payments,
             payment_counts,
             statements,
@@ -69,33 +71,54 @@ impl Days {
         }
     }
 
-    /// Records that `plan` is stored, and removes the date that it has closed, if there is one.
-    pub(in crate::custody) fn finish_plan(&mut self, plan: &Plan) {
-        self.groups.values_mut().for_each(|state| state.merge_counts(plan.positions.end));
-        let Some(date) = plan.closed_date else { return };
-        self.closing_dates.remove(&date);
-        for check in &plan.finals {
-            let add_parts = |revision| (revision, self.groups[&check.group].statements[&revision]);
-            self.closings.insert(check.group, check.revision.map(add_parts));
+    /// Records that `plan` is stored, and moves the dates that it names to their next phases.
+    pub(in crate::custody) fn finish_plan(&mut self, context: &mut Context<'_>, plan: &Plan) {
+        self.merge_counts(plan.positions.end);
+        if let Some(date) = plan.fixed_date {
+            self.fix_totals(context, date);
         }
-        let groups: Vec<_> = self.groups.keys().copied().filter(|key| key.date == date).collect();
+        if let Some(date) = plan.closed_date {
+            self.record_close(date, &plan.finals);
+        }
+    }
+
+    /// Records that a stored checkpoint covers the payments below `end`.
+    pub(super) fn merge_counts(&mut self, end: u64) {
+        self.groups.values_mut().for_each(|state| state.merge_counts(end));
+    }
+
+    fn record_close(&mut self, date: SettlementDate, finals: &[FinalCheck]) {
+        self.progress.remove(&date);
+        self.calendar.record_close(date);
+        let mut later_phases = self.calendar.phases.range(date..).skip(1);
+        let next_closed_date = later_phases.find(|it| *it.1 == Phase::Closed).map(|it| *it.0);
+        for check in finals {
+            let add_parts = |revision| (revision, self.groups[&check.group].statements[&revision]);
+            self.closings.insert(check.group, check.revision.map(add_parts), next_closed_date);
+        }
+        let groups: Vec<_> = self.list_groups(date).map(|(&group, _)| group).collect();
         groups.into_iter().for_each(|group| self.remove_group(group));
+        let active_dates = self.list_active_dates();
+        self.closings.retain_needed(|dates| {
+            (dates.start.0..dates.end.0).map(SettlementDate).any(|date| {
+                active_dates.contains(&date) || self.calendar.get_status(date) == DayStatus::Open
+            })
+        });
+    }
+
+    /// Returns the earliest date in `phase`, if all its transactions lie below `end`.
+    fn find_settled_date(&self, phase: &Phase, end: u64) -> Option<SettlementDate> {
+        let mut dates = self.progress.iter();
+        let (&date, progress) = dates.find(|it| self.calendar.get_phase(*it.0) == Some(phase))?;
+        (progress.phase_start_position <= end).then_some(date)
     }
 
     /// Every member has verdicts in each currency of the date's payments. Otherwise a missing
     /// statement would fail only for those that have received a payment, and reveal them.
     fn list_final_checks(&self, member_count: usize, date: SettlementDate) -> Vec<FinalCheck> {
-        let mut groups = BTreeSet::new();
-        let mut used_currency = None;
-        for (&group, state) in self.groups.iter().filter(|(group, _)| group.date == date) {
-            if !state.settled_counts.is_empty()
-                && used_currency.replace(group.currency) != Some(group.currency)
-            {
-                let members = (0..=u8::MAX).map(MemberId).take(member_count);
-                groups.extend(members.map(|member| Group { member, ..group }));
-            }
-            groups.extend(state.get_complete_revision().map(|_| group));
-        }
+        let stated = self.list_groups(date).filter(|it| it.1.get_complete_revision().is_some());
+        let mut groups: BTreeSet<_> = stated.map(|(&group, _)| group).collect();
+        groups.extend(Group::list_all(date, &self.list_currencies(date), member_count));
         let create_check = |group| FinalCheck {
             group,
             revision: self.groups.get(&group).and_then(|state| state.get_complete_revision()),

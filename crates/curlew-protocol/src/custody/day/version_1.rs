@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use curlew_rules::{MemberId, SettlementDate};
+use curlew_rules::{Currency, MemberId, SettlementDate};
 use serde::Deserialize;
 
 use super::closings::Closings;
-use super::group::{Group, GroupState};
+use super::group::{Group, GroupState, PartPositions};
+use super::{Calendar, Phase};
 use crate::FirmId;
 use crate::codec::Unfinished;
 
@@ -17,22 +18,36 @@ pub(crate) struct Days {
     _batches: Vec<Unfinished>,
     barred_dates: BTreeSet<SettlementDate>,
     _closing_dates: Vec<Unfinished>,
-    attested_dates: BTreeMap<FirmId, SettlementDate>,
+    _attested_dates: BTreeMap<FirmId, SettlementDate>,
     cut_off_date: Option<SettlementDate>,
-    closings: Closings,
+    closings: BTreeMap<(Currency, MemberId), History>,
+}
+
+/// An account's 4 latest closed dates, and the earliest of the others.
+#[derive(Deserialize)]
+struct History {
+    revisions: BTreeMap<SettlementDate, Option<(u16, PartPositions)>>,
+    first_forgotten: Option<SettlementDate>,
 }
 
 impl From<Days> for super::Days {
     fn from(old: Days) -> Self {
+        let mut closings = Closings::default();
+        for ((currency, member), history) in old.closings {
+            for (date, revision) in history.revisions {
+                closings.insert(Group { date, currency, member }, revision, None);
+            }
+            if let Some(date) = history.first_forgotten {
+                closings.insert_forgotten(Group { date, currency, member });
+            }
+        }
+        let phases = old.barred_dates.into_iter().map(|date| (date, Phase::Closed)).collect();
         Self {
             groups: old.groups,
             group_counts: old.group_counts,
-            batches: Default::default(),
-            barred_dates: old.barred_dates,
-            closing_dates: Default::default(),
-            attested_dates: old.attested_dates,
-            cut_off_date: old.cut_off_date,
-            closings: old.closings,
+            calendar: Calendar { cut_off_date: old.cut_off_date, window: None, phases },
+            closings,
+            ..Self::default()
         }
     }
 }

@@ -1,0 +1,41 @@
+//! Attests the time, since the ledger itself has no wall clock.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use curlew_consensus::Handle;
+use curlew_crypto::Keystore;
+use curlew_protocol::custody::Status;
+use curlew_protocol::custody::day::{TimeAttestation, WallTime};
+use curlew_protocol::entry::EntryBody;
+use curlew_protocol::{FirmId, Network, codec};
+use tokio::sync::watch;
+use tracing::debug;
+
+const ATTESTATION_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Submits this node's time while it is past a midnight or a scheduled cut-off that the attested
+/// time is not.
+pub(super) async fn attest_time(
+    firm: FirmId,
+    network: Arc<Network>,
+    keystore: Arc<dyn Keystore>,
+    status: watch::Receiver<Status>,
+    consensus: Handle,
+) {
+    loop {
+        let time = WallTime(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / 60);
+        if is_attestation_due(&status.borrow(), time) {
+            let entry = EntryBody::Time(TimeAttestation { firm, time }).sign(&network, &*keystore);
+            if let Err(error) = consensus.submit(codec::encode(&entry).into()) {
+                debug!(%error, "cannot submit the time attestation");
+            }
+        }
+        tokio::time::sleep(ATTESTATION_INTERVAL).await;
+    }
+}
+
+fn is_attestation_due(status: &Status, time: WallTime) -> bool {
+    let get_dates = |time: WallTime| (time.to_date(), status.schedule.find_cut_off_date(time));
+    status.days.attested_time.map(get_dates) < Some(get_dates(time))
+}

@@ -1,0 +1,178 @@
+//! `curlew schedule`, and the options of the schedule in other commands.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::{Args, Subcommand};
+use curlew_protocol::custody::{DayWindows, Motion, Setting, Status};
+use curlew_protocol::genesis::Parameters;
+use serde_json::json;
+
+use super::arguments::OperatorArguments;
+use crate::operators::Operators;
+use crate::output::{Format, print_object};
+
+const MINUTE_MS: u64 = 60_000;
+const DAY_MS: u64 = 24 * 60 * MINUTE_MS;
+
+#[derive(Subcommand)]
+pub enum ScheduleCommand {
+    /// Change the intervals of periodic work, the retention period, or the windows of days
+    Set(ScheduleArguments),
+    /// Show the schedule in force
+    Show(OperatorArguments),
+}
+
+/// An omitted value stays as it is.
+#[derive(Args)]
+pub struct ScheduleArguments {
+    #[command(flatten)]
+    schedule: ScheduleOptions,
+    #[command(flatten)]
+    operators: OperatorArguments,
+}
+
+/// The values of a schedule.
+#[derive(Args)]
+pub struct ScheduleOptions {
+    /// The time between checkpoints, such as 30s
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration_ms)]
+    checkpoint_interval: Option<u64>,
+    /// The time between proactive refreshes, such as 90d, or never
+    #[arg(long, value_name = "DURATION", value_parser = parse_optional_duration)]
+    refresh_interval: Option<OptionalDuration<u64>>,
+    /// The age at which a transaction's shares are erased for good, such as 10y, or never
+    #[arg(long, value_name = "DURATION", value_parser = parse_optional_duration)]
+    retention: Option<OptionalDuration<u64>>,
+    /// The time after a date's 00:00 UTC at which it is cut off and starts to close, such as 26h,
+    /// or never
+    #[arg(long, value_name = "DURATION", value_parser = parse_minutes)]
+    day_cut_off: Option<OptionalDuration<u32>>,
+    /// How long a close waits for missing statements after the day's totals are fixed, such as 1h
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration_ms)]
+    statement_window: Option<u64>,
+    /// How far a settlement date may precede today, such as 14d, or unlimited
+    #[arg(long, value_name = "DURATION", value_parser = parse_days)]
+    date_window_back: Option<OptionalDuration<u16>>,
+    /// How far a settlement date may follow today, such as 30d, or unlimited
+    #[arg(long, value_name = "DURATION", value_parser = parse_days)]
+    date_window_ahead: Option<OptionalDuration<u16>>,
+}
+
+/// A number of time units, or `None` for `never` and `unlimited`.
+#[derive(Clone, Copy)]
+struct OptionalDuration<T>(Option<T>);
+
+fn parse_duration_ms(text: &str) -> Result<u64, humantime::DurationError> {
+    let milliseconds = humantime::parse_duration(text)?.as_millis();
+    milliseconds.try_into().map_err(|_| humantime::DurationError::NumberOverflow)
+}
+
+fn parse_optional_duration(text: &str) -> Result<OptionalDuration<u64>, humantime::DurationError> {
+    let is_finite = !["never", "unlimited"].contains(&text);
+    Ok(OptionalDuration(is_finite.then(|| parse_duration_ms(text)).transpose()?))
+}
+
+fn parse_minutes(text: &str) -> anyhow::Result<OptionalDuration<u32>> {
+    parse_units(text, MINUTE_MS, "minutes")
+}
+
+fn parse_days(text: &str) -> anyhow::Result<OptionalDuration<u16>> {
+    parse_units(text, DAY_MS, "days")
+}
+
+fn parse_units<T: TryFrom<u64>>(
+    text: &str,
+    unit_ms: u64,
+    unit_name: &str,
+) -> anyhow::Result<OptionalDuration<T>> {
+    let convert = |duration_ms: u64| {
+        ensure!(duration_ms.is_multiple_of(unit_ms), "expected a whole number of {unit_name}");
+        T::try_from(duration_ms / unit_ms).ok().with_context(|| format!("too many {unit_name}"))
+    };
+    Ok(OptionalDuration(parse_optional_duration(text)?.0.map(convert).transpose()?))
+}
+
+/// Returns the schedule of `status`, each value as its option takes it.
+pub fn describe_schedule(status: &Status) -> serde_json::Value {
+    let format = |duration_ms: Option<u64>| match duration_ms {
+        Some(duration_ms) if duration_ms % DAY_MS == 0 => format!("{}d", duration_ms / DAY_MS),
+        Some(it) => humantime::format_duration(Duration::from_millis(it)).to_string(),
+        None => "never".to_owned(),
+    };
+    let format_days = |count: Option<u16>| count.map_or("unlimited".into(), |it| format!("{it}d"));
+    let (schedule, windows) = (status.schedule, status.days.windows.unwrap_or_default());
+    json!({
+        "checkpoint_interval": format(Some(schedule.checkpoint_interval_ms)),
+        "refresh_interval": format(schedule.refresh_interval_ms),
+        "retention": format(schedule.retention_ms),
+        "day_cut_off": format(schedule.day_cut_off_minutes.map(|it| u64::from(it) * MINUTE_MS)),
+        "statement_window": format(Some(windows.statement_window_ms)),
+        "date_window_back": format_days(windows.past_day_count),
+        "date_window_ahead": format_days(windows.future_day_count),
+    })
+}
+
+pub async fn run_schedule_command(command: ScheduleCommand, format: Format) -> anyhow::Result<()> {
+    let (settings, operators) = match command {
+        ScheduleCommand::Show(operators) => (Vec::new(), operators),
+        ScheduleCommand::Set(it) => (it.schedule.list_settings(), it.operators),
+    };
+    let status = change_schedule(&mut operators.connect_operators().await?, settings).await?;
+    Ok(print_object(format, &describe_schedule(&status))?)
+}
+
+/// Approves `settings` unless they are in force, and returns the status with them.
+async fn change_schedule(
+    operators: &mut Operators,
+    settings: Vec<Setting>,
+) -> anyhow::Result<Status> {
+    let status = operators.get_status().await?;
+    let current = (status.schedule, status.days.windows);
+    if Setting::apply_all(&settings, current).map_err(anyhow::Error::msg)? == current {
+        return Ok(status);
+    }
+    operators.approve_motion(Motion::ChangeSchedule(settings)).await?;
+    operators.get_status().await
+}
+
+impl ScheduleOptions {
+    /// Returns `parameters` with the values that were given.
+    pub fn override_parameters(&self, parameters: Parameters) -> anyhow::Result<Parameters> {
+        let current = (parameters.schedule, parameters.day_windows);
+        let (schedule, day_windows) =
+            Setting::apply_all(&self.list_settings(), current).map_err(anyhow::Error::msg)?;
+        Ok(Parameters { schedule, day_windows, ..parameters })
+    }
+
+    /// Whether no value was given.
+    pub fn is_empty(&self) -> bool {
+        self.list_settings().is_empty()
+    }
+
+    /// Approves the values that were given on a local cluster. One whose genesis is of version 1
+    /// gets the windows of a local cluster here, once.
+    pub async fn set_local_schedule(&self, mut operators: Operators) -> anyhow::Result<()> {
+        let mut settings = Vec::new();
+        if operators.get_status().await?.days.windows.is_none() {
+            let windows = DayWindows::for_local_cluster();
+            settings.push(Setting::StatementWindow(windows.statement_window_ms));
+            settings.push(Setting::PastDays(windows.past_day_count));
+        }
+        settings.extend(self.list_settings());
+        change_schedule(&mut operators, settings).await.map(drop)
+    }
+
+    fn list_settings(&self) -> Vec<Setting> {
+        let settings = [
+            self.checkpoint_interval.map(Setting::CheckpointInterval),
+            self.refresh_interval.map(|it| Setting::RefreshInterval(it.0)),
+            self.retention.map(|it| Setting::Retention(it.0)),
+            self.day_cut_off.map(|it| Setting::DayCutOff(it.0)),
+            self.statement_window.map(Setting::StatementWindow),
+            self.date_window_back.map(|it| Setting::PastDays(it.0)),
+            self.date_window_ahead.map(|it| Setting::FutureDays(it.0)),
+        ];
+        settings.into_iter().flatten().collect()
+    }
+}
