@@ -72,8 +72,13 @@ pub fn check_payment_json(input: &[u8]) -> Option<()> {
 pub fn create_payment_json_seeds() -> Vec<Vec<u8>> {
     let seeds = create_payments_file_seeds().into_iter().flat_map(|file| {
         let records = read_records(&file).unwrap();
-        let advice =
-            Advice { version: 1, position: 1, payment: records[0].clone(), opening: vec![1; 448], certificate: None };
+        let advice = Advice {
+            version: 1,
+            position: 1,
+            payment: records[0].clone(),
+            opening: vec![1; 448],
+            certificate: None,
+        };
         [serde_json::to_vec(&records), serde_json::to_vec(&records[0]), serde_json::to_vec(&advice)]
     });
     seeds.map(Result::unwrap).collect()
