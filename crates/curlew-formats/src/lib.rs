@@ -21,6 +21,6 @@ pub use limits::read_limits;
 pub use member_codes::{MemberCodes, read_member_codes};
 pub use payments::{PAYMENT_COLUMNS, PaymentOptions, PaymentReader, PaymentWriter, read_payments};
 pub use sanctions::{
-    Coverage, ListDifference, ListEntry, ListFormat, SanctionsList, read_sanctions,
+    Coverage, ListDifference, ListEntry, ListFormat, SanctionsList, read_exemptions, read_sanctions,
 };
 pub use table::escape_spreadsheet_text;

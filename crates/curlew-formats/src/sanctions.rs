@@ -10,6 +10,7 @@ mod xml_lists;
 
 use std::path::Path;
 
+use curlew_rules::ScreeningKey;
 pub use list::{Coverage, ListDifference, ListEntry, ListFormat, SanctionsList};
 
 use crate::InputError;
@@ -19,6 +20,12 @@ use crate::source::Source;
 /// directory or any one of them, and the others are read as well.
 pub fn read_sanctions(path: impl AsRef<Path>) -> Result<SanctionsList, InputError> {
     read_list(path.as_ref()).map_err(|error| error.with_path(path))
+}
+
+/// Reads a plain list of false positives, and returns the sorted, distinct keys that they match by.
+pub fn read_exemptions(path: impl AsRef<Path>) -> Result<Vec<ScreeningKey>, InputError> {
+    let list = Source::open(path.as_ref()).and_then(plain::read_list);
+    Ok(list.map_err(|error| error.with_path(path))?.keys)
 }
 
 fn read_list(path: &Path) -> Result<SanctionsList, InputError> {

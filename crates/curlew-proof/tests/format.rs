@@ -22,6 +22,9 @@ fn commitment_leaf_and_shares_are_stable() {
     };
     let keys = [1, 2, 3].map(|fingerprint| ScreeningKey { bucket: 1234, fingerprint });
     let policy = Policy::new(5, [row], keys[..2].to_vec(), SizeClass::Two).unwrap();
+    // The vector is for encoding version 1, which has no exemption count.
+    let bytes = policy.encode();
+    let policy = Policy::decode(&[&[1], &bytes[1..bytes.len() - 4]].concat()).unwrap();
     let policy = Arc::new(CompiledPolicy::new(Arc::new(policy)));
     let payment = Payment {
         kind: TransactionKind::Payment,

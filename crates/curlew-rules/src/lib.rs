@@ -31,8 +31,8 @@ pub use normalization::is_bic;
 pub use outcome::Outcome;
 pub use payment::{Payment, PublicTerms, SizeClass, TransactionKind};
 pub use policy::{
-    LimitRow, MAX_BUCKET_SIZE, MAX_LIMIT_ROW_COUNT, MAX_POLICY_BYTES, MAX_SANCTIONS_KEY_COUNT,
-    Policy, PolicyError,
+    Exemption, LimitRow, MAX_BUCKET_SIZE, MAX_EXEMPT_KEY_COUNT, MAX_LIMIT_ROW_COUNT,
+    MAX_POLICY_BYTES, MAX_SANCTIONS_KEY_COUNT, Policy, PolicyError,
 };
 pub use record::{
     MAX_PARTY_LENGTH, MAX_PAYMENT_ID_LENGTH, PaymentError, PaymentFault, PaymentRecord,

@@ -1,13 +1,14 @@
 //! A policy: the limits and the sanctions list that payments are audited against.
 
 mod codec;
+mod exemptions;
 
 use std::collections::BTreeMap;
 use std::fmt;
 
 use curlew_crypto::{Digest, Hasher};
+pub use exemptions::{Exemption, MAX_EXEMPT_KEY_COUNT};
 
-use crate::screening::FINGERPRINT_MODULUS;
 use crate::{
     BUCKET_COUNT, Currency, MAX_AMOUNT, MAX_MEMBER_COUNT, MemberId, Outcome, Payment, PaymentError,
     PaymentFault, PublicTerms, ScreeningKey, SizeClass, TransactionKind,
@@ -69,6 +70,9 @@ pub enum PolicyError {
     /// The list is too long.
     #[error("sanctions list has {0} distinct keys, expected at most {MAX_SANCTIONS_KEY_COUNT}")]
     TooManySanctionsKeys(usize),
+    /// There are too many exemptions.
+    #[error("policy has {0} exempt keys, expected at most {MAX_EXEMPT_KEY_COUNT}")]
+    TooManyExemptKeys(usize),
     /// A key cannot be the hash of a party.
     #[error("a sanctions key has a bucket or fingerprint out of range")]
     InvalidSanctionsKey,
@@ -76,7 +80,7 @@ pub enum PolicyError {
     #[error("a sanctions bucket has {0} keys, expected at most {MAX_BUCKET_SIZE}")]
     BucketTooLarge(usize),
     /// The encoding is of another version.
-    #[error("policy encoding version is {0}, expected {expected}", expected = codec::VERSION)]
+    #[error("policy encoding version is {0}, expected 1..={expected}", expected = codec::VERSION)]
     UnsupportedVersion(u8),
     /// The bytes are not the output of [`Policy::encode`].
     #[error("policy encoding is invalid: {0}")]
@@ -88,6 +92,8 @@ pub enum PolicyError {
 /// A pair of members that no row of a currency covers has limits of 0 in that currency.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Policy {
+    /// A decoded policy keeps the version of its encoding, which its digest covers.
+    encoding_version: u8,
     member_count: usize,
     minimum_size_class: SizeClass,
     limit_rows: Vec<LimitRow>,
@@ -100,12 +106,13 @@ pub struct Policy {
     /// The index of each bucket's first key, and then the number of keys.
     bucket_starts: Vec<u32>,
     largest_bucket_size: usize,
+    exemptions: Vec<Exemption>,
     digest: Digest,
 }
 
 impl Policy {
-    /// Builds a policy. The order and repetitions of `limit_rows` and `sanctions_keys` have no
-    /// effect.
+    /// Builds a policy without exemptions. The order and repetitions of `limit_rows` and
+    /// `sanctions_keys` have no effect.
     pub fn new(
         member_count: usize,
         limit_rows: impl IntoIterator<Item = LimitRow>,
@@ -156,6 +163,8 @@ impl Policy {
             daily_limits,
             sanctions_keys,
             largest_bucket_size,
+            encoding_version: codec::VERSION,
+            exemptions: Vec::new(),
             digest: Digest([0; 32]),
         })
     }
@@ -190,7 +199,7 @@ impl Policy {
         &self.currencies
     }
 
-    /// The listed keys, sorted and distinct.
+    /// The listed keys that are not exempt, sorted and distinct.
     pub fn sanctions_keys(&self) -> &[ScreeningKey] {
         &self.sanctions_keys
     }
@@ -336,10 +345,7 @@ fn check_sanctions_keys(keys: &[ScreeningKey]) -> Result<usize, PolicyError> {
     if keys.len() > MAX_SANCTIONS_KEY_COUNT {
         return Err(PolicyError::TooManySanctionsKeys(keys.len()));
     }
-    if !keys.iter().all(|key| {
-        usize::from(key.bucket) < BUCKET_COUNT
-            && (1..FINGERPRINT_MODULUS).contains(&key.fingerprint)
-    }) {
+    if !keys.iter().all(|key| key.is_valid()) {
         return Err(PolicyError::InvalidSanctionsKey);
     }
     let buckets = keys.chunk_by(|left, right| left.bucket == right.bucket);

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::normalization::{NormalizedText, is_written_as_name};
 
 /// Fingerprints are elements of the proof's field, so they are below its modulus.
-pub(crate) const FINGERPRINT_MODULUS: u64 = (1 << 61) - 1;
+const FINGERPRINT_MODULUS: u64 = (1 << 61) - 1;
 
 /// The number of buckets that a sanctions list is divided into.
 pub const BUCKET_COUNT: usize = 4096;
@@ -27,6 +27,12 @@ pub struct ScreeningKey {
 impl ScreeningKey {
     /// Fills the unused keys of a size class. No policy can list it.
     pub const PADDING: Self = Self { bucket: 0, fingerprint: 0 };
+
+    /// Whether the key is in the range of the hash.
+    pub(crate) fn is_valid(self) -> bool {
+        usize::from(self.bucket) < BUCKET_COUNT
+            && (1..FINGERPRINT_MODULUS).contains(&self.fingerprint)
+    }
 
     /// Returns the key of an identifier: case, spaces and diacritics are ignored, and an
     /// 11-character BIC is cut to its first 8 characters.

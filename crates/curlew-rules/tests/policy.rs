@@ -110,6 +110,32 @@ fn full_list_round_trips_and_one_more_key_is_rejected() {
     assert_eq!(Policy::decode(&policy.as_ref().unwrap().encode()), policy);
 }
 
+#[test]
+fn version_1_policy_keeps_its_encoding_and_digest() {
+    let key = ScreeningKey { bucket: 0, fingerprint: 9 };
+    let bytes = [&[1, 3, 0, 2, 0, 0, 0, 0, 1, 0][..], &9u64.to_le_bytes(), &[0; 2 * 4095]].concat();
+    let policy = Policy::decode(&bytes).unwrap();
+    assert_eq!(policy.sanctions_keys(), [key]);
+    assert_eq!((policy.digest(), policy.encode()), (Policy::compute_digest(&bytes), bytes));
+}
+
+#[test]
+fn exemptions_have_one_encoding() {
+    let keys = [1, 2, 3].map(|fingerprint| ScreeningKey { bucket: 0, fingerprint });
+    let original = build_policy(&[], &keys[..2]).unwrap();
+    let policy = original.replace_exemptions([keys[2], keys[1], keys[2]]).unwrap();
+    assert_eq!(policy.sanctions_keys(), &keys[..1]);
+    assert_eq!(policy.replace_exemptions([]), Ok(original));
+    let bytes = policy.encode();
+    assert_eq!(Policy::decode(&bytes), Ok(policy));
+    // An invalid flag, a repeated key, a key that is in a bucket, and the padding key.
+    for (offset_from_end, value) in [(1, 2), (9, 2), (20, 1), (20, 0)] {
+        let mut altered_bytes = bytes.clone();
+        altered_bytes[bytes.len() - offset_from_end] = value;
+        assert!(Policy::decode(&altered_bytes).is_err(), "offset {offset_from_end}: {value}");
+    }
+}
+
 proptest! {
     #![proptest_config(common::build_config())]
 

@@ -33,6 +33,8 @@ pub struct PolicyUpdate {
     pub limit_rows: Option<Vec<LimitRow>>,
     /// The whole sanctions list.
     pub sanctions_keys: Option<Vec<ScreeningKey>>,
+    /// The keys of all exemptions.
+    pub exempt_keys: Option<Vec<ScreeningKey>>,
     /// The smallest size class.
     pub minimum_size_class: Option<SizeClass>,
 }
@@ -42,6 +44,7 @@ impl PolicyUpdate {
     pub fn is_empty(&self) -> bool {
         self.limit_rows.is_none()
             && self.sanctions_keys.is_none()
+            && self.exempt_keys.is_none()
             && self.minimum_size_class.is_none()
     }
 
@@ -52,13 +55,17 @@ impl PolicyUpdate {
         current: Option<&Policy>,
     ) -> anyhow::Result<Policy> {
         let limit_rows = self.limit_rows.as_deref().or(current.map(Policy::limit_rows));
-        let keys = self.sanctions_keys.as_deref().or(current.map(Policy::sanctions_keys));
+        let keys =
+            (self.sanctions_keys.clone()).or_else(|| Some(current?.iter_list_keys().collect()));
         let (limit_rows, keys) = limit_rows
             .zip(keys)
             .context("no policy is in force, so give both --limits and --sanctions")?;
         let size_class = self.minimum_size_class.or(current.map(Policy::minimum_size_class));
-        let (limit_rows, keys) = (limit_rows.iter().copied(), keys.iter().copied());
-        Ok(Policy::new(member_count, limit_rows, keys, size_class.unwrap_or(SizeClass::Two))?)
+        let limit_rows = limit_rows.iter().copied();
+        let policy =
+            Policy::new(member_count, limit_rows, keys, size_class.unwrap_or(SizeClass::Two))?;
+        let exempt_keys = self.exempt_keys.clone().or_else(|| current.map(get_exempt_keys));
+        Ok(policy.replace_exemptions(exempt_keys.unwrap_or_default())?)
     }
 
     /// Returns the policy whose other parts are synthetic.
@@ -68,6 +75,10 @@ impl PolicyUpdate {
         update.sanctions_keys.get_or_insert_with(generate_sanctions_keys);
         update.apply_to_policy(member_count, None)
     }
+}
+
+fn get_exempt_keys(policy: &Policy) -> Vec<ScreeningKey> {
+    policy.exemptions().iter().map(|exemption| exemption.key).collect()
 }
 
 /// The output of `curlew policy set`.
@@ -90,6 +101,8 @@ struct PolicyDifference {
     removed_limit_rows: usize,
     added_sanctions_keys: usize,
     removed_sanctions_keys: usize,
+    added_exempt_keys: usize,
+    removed_exempt_keys: usize,
 }
 
 impl PolicyDifference {
@@ -104,6 +117,8 @@ impl PolicyDifference {
             }
         }
         let keys = ListDifference::compute(previous.sanctions_keys(), next.sanctions_keys());
+        let exempt_keys =
+            ListDifference::compute(&get_exempt_keys(previous), &get_exempt_keys(next));
         Self {
             previous_version,
             added_limit_rows: next.limit_rows().len() - kept_count,
@@ -111,6 +126,8 @@ impl PolicyDifference {
             removed_limit_rows: previous_rows.len() - kept_count,
             added_sanctions_keys: keys.added_key_count,
             removed_sanctions_keys: keys.removed_key_count,
+            added_exempt_keys: exempt_keys.added_key_count,
+            removed_exempt_keys: exempt_keys.removed_key_count,
         }
     }
 }
@@ -221,8 +238,29 @@ mod tests {
             removed_limit_rows: 2,
             added_sanctions_keys: 0,
             removed_sanctions_keys: 0,
+            added_exempt_keys: 0,
+            removed_exempt_keys: 0,
         };
         assert_eq!(PolicyDifference::compute(4, &previous, &next), expected);
         assert!(update.apply_to_policy(3, None).is_err());
+    }
+
+    #[test]
+    fn exemption_outlasts_list_updates_until_it_is_withdrawn() {
+        let [first, second] = ["A1", "B2"].map(ScreeningKey::from_identifier);
+        let mut policy = Policy::new(3, [], [first], SizeClass::Two).unwrap();
+        for (sanctions_keys, exempt_keys, expected) in [
+            (None, Some(vec![first, second]), [false, false]),
+            (Some(vec![]), None, [false, false]),
+            (Some(vec![first, second]), None, [false, false]),
+            (None, None, [false, false]),
+            (None, Some(vec![second]), [true, false]),
+            (None, Some(vec![]), [true, true]),
+        ] {
+            let update = PolicyUpdate { sanctions_keys, exempt_keys, ..PolicyUpdate::default() };
+            let next = update.apply_to_policy(3, Some(&policy)).unwrap();
+            policy = Policy::decode(&next.encode()).unwrap();
+            assert_eq!([first, second].map(|key| policy.is_listed(key)), expected, "{update:?}");
+        }
     }
 }

@@ -121,6 +121,12 @@ impl SanctionsList {
         &self.coverage
     }
 
+    /// Removes `exempt_keys`, which are sorted, as a policy with these exemptions does.
+    pub fn remove_keys(&mut self, exempt_keys: &[ScreeningKey]) {
+        self.keys.retain(|key| exempt_keys.binary_search(key).is_err());
+        self.index.retain(|(key, _)| exempt_keys.binary_search(key).is_err());
+    }
+
     /// Returns the entries that list `key`, in file order.
     pub fn get_entries(&self, key: ScreeningKey) -> impl Iterator<Item = &ListEntry> {
         let start = self.index.partition_point(|&(listed_key, _)| listed_key < key);

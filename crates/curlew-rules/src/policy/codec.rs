@@ -8,27 +8,39 @@
 //! | limit row count | `u32` |
 //! | each row, by ascending scope | currency, member and counterparty (`u16`: 0 for `*`, else index + 1), two `u64` limits |
 //! | each of the 4,096 buckets | key count (`u16`), ascending `u64` fingerprints |
+//! | exemption count | `u32` |
+//! | each exemption, by ascending key | bucket (`u16`), fingerprint (`u64`), 1 if it is listed or else 0 (`u8`) |
+//!
+//! Version 1 ends after the buckets.
 
-use super::{LimitRow, MAX_LIMIT_ROW_COUNT, MAX_POLICY_BYTES, MAX_SANCTIONS_KEY_COUNT};
+use super::{
+    Exemption, LimitRow, MAX_EXEMPT_KEY_COUNT, MAX_LIMIT_ROW_COUNT, MAX_POLICY_BYTES,
+    MAX_SANCTIONS_KEY_COUNT,
+};
 use crate::PolicyError::{self, InvalidEncoding};
 use crate::{BUCKET_COUNT, Currency, MemberId, Policy, ScreeningKey, SizeClass};
 
-pub(super) const VERSION: u8 = 1;
+pub(super) const VERSION: u8 = 2;
 
-const fn compute_encoded_length(row_count: usize, key_count: usize) -> usize {
-    8 + 23 * row_count + 2 * BUCKET_COUNT + 8 * key_count
+const fn compute_encoded_length(row_count: usize, key_count: usize, exempt_count: usize) -> usize {
+    12 + 23 * row_count + 2 * BUCKET_COUNT + 8 * key_count + 11 * exempt_count
 }
 
 const _: () = assert!(
-    compute_encoded_length(MAX_LIMIT_ROW_COUNT, MAX_SANCTIONS_KEY_COUNT) <= MAX_POLICY_BYTES
+    compute_encoded_length(MAX_LIMIT_ROW_COUNT, MAX_SANCTIONS_KEY_COUNT, MAX_EXEMPT_KEY_COUNT)
+        <= MAX_POLICY_BYTES
 );
 
 impl Policy {
     /// Returns the policy's only encoding, of at most [`MAX_POLICY_BYTES`].
     pub fn encode(&self) -> Vec<u8> {
-        let length = compute_encoded_length(self.limit_rows.len(), self.sanctions_keys.len());
+        let length = compute_encoded_length(
+            self.limit_rows.len(),
+            self.sanctions_keys.len(),
+            self.exemptions.len(),
+        );
         let mut bytes = Vec::with_capacity(length);
-        bytes.push(VERSION);
+        bytes.push(self.encoding_version);
         bytes.extend((self.member_count as u16).to_le_bytes());
         bytes.push(self.minimum_size_class.key_count() as u8);
         bytes.extend((self.limit_rows.len() as u32).to_le_bytes());
@@ -49,6 +61,15 @@ impl Policy {
             }
             remaining_keys = &remaining_keys[key_count..];
         }
+        if self.encoding_version == 1 {
+            return bytes;
+        }
+        bytes.extend((self.exemptions.len() as u32).to_le_bytes());
+        for Exemption { key, is_listed } in &self.exemptions {
+            bytes.extend(key.bucket.to_le_bytes());
+            bytes.extend(key.fingerprint.to_le_bytes());
+            bytes.push((*is_listed).into());
+        }
         debug_assert_eq!(bytes.len(), length);
         bytes
     }
@@ -60,7 +81,7 @@ impl Policy {
         }
         let mut decoder = Decoder(bytes);
         let [version] = decoder.read_array()?;
-        if version != VERSION {
+        if !(1..=VERSION).contains(&version) {
             return Err(PolicyError::UnsupportedVersion(version));
         }
         let member_count = usize::from(u16::from_le_bytes(decoder.read_array()?));
@@ -72,6 +93,7 @@ impl Policy {
         let rows: Vec<_> =
             (0..row_count).map(|_| decoder.read_limit_row()).collect::<Result<_, _>>()?;
         let keys = decoder.read_buckets()?;
+        let exemptions = if version == 1 { Vec::new() } else { decoder.read_exemptions()? };
         if !decoder.0.is_empty() {
             return Err(InvalidEncoding("it has trailing bytes"));
         }
@@ -81,6 +103,8 @@ impl Policy {
             return Err(InvalidEncoding("rows or keys are not in strictly ascending order"));
         }
         let mut policy = Self::from_sorted(member_count, rows, keys, minimum_size_class)?;
+        policy.set_exemptions(exemptions)?;
+        policy.encoding_version = version;
         policy.digest = Self::compute_digest(bytes);
         Ok(policy)
     }
@@ -112,6 +136,19 @@ impl<'a> Decoder<'a> {
             transaction_limit: u64::from_le_bytes(self.read_array()?),
             daily_limit: u64::from_le_bytes(self.read_array()?),
         })
+    }
+
+    fn read_exemptions(&mut self) -> Result<Vec<Exemption>, PolicyError> {
+        let exemption_count = u32::from_le_bytes(self.read_array()?);
+        let read_exemption = |_| {
+            let bucket = u16::from_le_bytes(self.read_array()?);
+            let key = ScreeningKey { bucket, fingerprint: u64::from_le_bytes(self.read_array()?) };
+            match self.read_array()? {
+                [flag @ (0 | 1)] => Ok(Exemption { key, is_listed: flag == 1 }),
+                _ => Err(InvalidEncoding("the flag of an exemption is neither 0 nor 1")),
+            }
+        };
+        (0..exemption_count).map(read_exemption).collect()
     }
 
     fn read_buckets(&mut self) -> Result<Vec<ScreeningKey>, PolicyError> {

@@ -7,7 +7,7 @@ use anyhow::ensure;
 use clap::builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser};
 use clap::{ArgGroup, Args};
 use curlew_crypto::COMMITTEE_SIZE;
-use curlew_formats::{PaymentOptions, read_limits, read_member_codes};
+use curlew_formats::{PaymentOptions, read_exemptions, read_limits, read_member_codes};
 use curlew_node::config::{ConfigFile, OperatorConfig, load_genesis};
 use curlew_node::ledger_reader::LedgerReader;
 use curlew_protocol::genesis::{MAX_AUDITOR_COUNT, MAX_FIRM_COUNT};
@@ -164,6 +164,9 @@ pub struct PolicyArguments {
     /// A sanctions list; repeat it for several. Together they replace the whole list
     #[arg(long, value_name = "FILE")]
     sanctions: Vec<PathBuf>,
+    /// Names or identifiers that are cleared as false positives, one a line. It replaces all exemptions
+    #[arg(long, value_name = "FILE")]
+    exempt: Option<PathBuf>,
     /// The fewest screening keys that a transaction carries, which hides how many parties it names
     #[arg(long, value_name = "KEYS", value_parser = parse_size_class())]
     minimum_size_class: Option<SizeClass>,
@@ -177,6 +180,7 @@ impl PolicyArguments {
             limit_rows: self.limits.as_ref().map(|path| read_limits(path, members)).transpose()?,
             sanctions_keys: (!lists.is_empty())
                 .then(|| lists.iter().flat_map(|list| list.keys()).copied().collect()),
+            exempt_keys: self.exempt.as_ref().map(read_exemptions).transpose()?,
             minimum_size_class: self.minimum_size_class,
         })
     }

@@ -122,6 +122,6 @@ fn read_sample_policy(cluster: &LocalCluster) -> anyhow::Result<PolicyUpdate> {
         sanctions_keys: Some(
             read_sanctions(write_sample("sanctions.txt", SANCTIONS)?)?.keys().to_vec(),
         ),
-        minimum_size_class: None,
+        ..PolicyUpdate::default()
     })
 }

@@ -18,7 +18,7 @@ pub enum PolicyCommand {
 
 #[derive(Args)]
 #[command(group(
-    ArgGroup::new("parts").required(true).multiple(true).args(["limits", "sanctions", "minimum_size_class"])
+    ArgGroup::new("parts").required(true).multiple(true).args(["limits", "sanctions", "exempt", "minimum_size_class"])
 ))]
 pub struct SetArguments {
     #[command(flatten)]
