@@ -43,6 +43,8 @@ pub struct PolicySummary {
     pub sanctions_key_count: usize,
     /// The fewest screening keys that a transaction carries: 2, 6, 8, 12, 24 or 48.
     pub minimum_size_class: usize,
+    /// The number of screening keys that are cleared as false positives.
+    pub exempt_key_count: usize,
 }
 
 impl PolicySummary {
@@ -55,6 +57,7 @@ impl PolicySummary {
             limit_row_count: policy.limit_rows().len(),
             sanctions_key_count: policy.sanctions_keys().len(),
             minimum_size_class: policy.minimum_size_class().key_count(),
+            exempt_key_count: policy.exemptions().len(),
         }
     }
 }

@@ -42,6 +42,15 @@ pub(crate) fn classify_identifier(code: &str) -> Option<Scheme> {
     }
 }
 
+/// Whether `code` has 7 digits, the last of which is the check digit of a ship's IMO number.
+pub(crate) fn is_imo_number(code: &str) -> bool {
+    let digits = code.bytes().map(|byte| u32::from(byte - b'0'));
+    code.len() == 7
+        && code.bytes().all(|byte| byte.is_ascii_digit())
+        && digits.zip([7, 6, 5, 4, 3, 2, 9]).map(|(digit, weight)| digit * weight).sum::<u32>() % 10
+            == 0
+}
+
 /// ISO 7064 MOD 97-10, with the letters as the numbers 10 to 35.
 fn has_valid_check_digits<'a>(mut code: impl Iterator<Item = &'a u8>) -> bool {
     let remainder = code.try_fold(0, |remainder, &byte| {

@@ -22,6 +22,7 @@ fn read_members(directory: &str) -> Result<Vec<[String; 2]>, InputError> {
 fn customer_transfer_has_the_settled_amount_and_every_party() {
     let records = read_records(TRANSFERS).unwrap();
     let expected = PaymentRecord {
+        address_lines: Vec::new(),
         payment_id: "MSG-7/NOTPROVIDED".into(),
         member: "ALFADEFF".into(),
         counterparty: "BETAGB2L".into(),

@@ -63,7 +63,9 @@ pub(crate) fn check_reaudits(facts: &Facts<'_>, payments: &AcceptedPayments, rep
 /// An ill-formed payment fails both rules, and one in a currency without limits fails the limit.
 fn evaluate_rule(rule: Rule, policy: &Policy, payment: Option<&Payment>) -> bool {
     payment.is_some_and(|payment| match rule {
-        Rule::Sanctions => !payment.screening_keys.iter().any(|&key| policy.is_listed(key)),
+        Rule::Sanctions => {
+            !policy.get_screening_keys(payment).iter().any(|&key| policy.is_listed(key))
+        }
         Rule::CounterpartyLimit => matches!(
             policy.evaluate(payment),
             Ok(Outcome::WellFormed { counterparty_limit: true, .. })

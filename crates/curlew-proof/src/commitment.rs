@@ -95,7 +95,7 @@ pub(crate) fn commit_altered(
     let layout = policy.get_layout(terms.size_class);
     let policy_digest = policy.policy().digest();
 
-    let randomness = DealerRandomness::new(&policy_digest, payment, &terms, seed);
+    let randomness = DealerRandomness::new(policy, payment, &terms, seed);
     write_authenticators(layout, terms.kind, randomness.get_tag_keys(group_key), &mut words);
     alter_words(layout, &mut words);
 
@@ -157,13 +157,13 @@ pub(crate) struct DealerRandomness(Zeroizing<[Element; COMMITTEE_SIZE * KEY_WORD
 
 impl DealerRandomness {
     pub fn new(
-        policy_digest: &Digest,
+        policy: &CompiledPolicy,
         payment: &Payment,
         terms: &PublicTerms,
         seed: &Secret,
     ) -> Self {
         let mut words = Zeroizing::new([Element::ZERO; _]);
-        expand_key(&derive_root_key(policy_digest, payment, terms, seed), &mut words[..]);
+        expand_key(&derive_root_key(policy, payment, terms, seed), &mut words[..]);
         Self(words)
     }
 
@@ -204,7 +204,7 @@ pub(crate) fn encode_payment(
 
 /// Binds the randomness to the content, so that two payments with one seed share no masks.
 fn derive_root_key(
-    policy_digest: &Digest,
+    policy: &CompiledPolicy,
     payment: &Payment,
     terms: &PublicTerms,
     seed: &Secret,
@@ -213,12 +213,17 @@ fn derive_root_key(
     let mut content = ArrayVec::<u8, { 9 + 10 * MAX_SCREENING_KEY_COUNT }>::new();
     content.push(payment.counterparty.0);
     content.extend(payment.amount.to_le_bytes());
-    for key in pad_keys(payment, terms.size_class.key_count()) {
+    for key in pad_keys(policy, payment, terms.size_class.key_count()) {
         content.extend(key.bucket.to_le_bytes());
         content.extend(key.fingerprint.to_le_bytes());
     }
-    let hasher =
-        hash_with_public_inputs(&DOMAIN, policy_digest, payment.member, terms, seed.expose());
+    let hasher = hash_with_public_inputs(
+        &DOMAIN,
+        &policy.policy().digest(),
+        payment.member,
+        terms,
+        seed.expose(),
+    );
     Secret::from(hasher.absorb(&content).digest().0)
 }
 

@@ -49,8 +49,7 @@ pub fn find_opening(
         return Ok(committed.create_opening());
     }
     let layout = policy.get_layout(committed.terms.size_class);
-    let randomness =
-        DealerRandomness::new(&committed.policy_digest, payment, &committed.terms, seed);
+    let randomness = DealerRandomness::new(policy, payment, &committed.terms, seed);
     let seats = version_1::create_seat_openings(layout, &committed.words, &randomness);
     let opening = Opening { seats, version: Version::One };
     let is_version_1 = opening.compute_commitment(policy, payment)?.1 == *commitment;

@@ -8,11 +8,12 @@ use common::{CURRENCY, create_group_key, encode_share};
 use curlew_crypto::{Digest, Seat, Secret};
 use curlew_proof::{BlockChallenge, CompiledPolicy, Opening, commit, find_opening};
 use curlew_rules::{
-    LimitRow, MemberId, Payment, Policy, ScreeningKey, SettlementDate, SizeClass, TransactionKind,
+    LimitRow, MemberDirectory, MemberId, Payment, PaymentRecord, Policy, ScreeningKey,
+    SettlementDate, SizeClass, TransactionKind,
 };
 
-#[test]
-fn commitment_leaf_and_shares_are_stable() {
+/// Returns a policy of encoding version 1, which has no exemption count.
+fn create_version_1_policy(keys: &[ScreeningKey]) -> Arc<CompiledPolicy> {
     let row = LimitRow {
         member: None,
         counterparty: None,
@@ -20,12 +21,40 @@ fn commitment_leaf_and_shares_are_stable() {
         transaction_limit: 900,
         daily_limit: 0,
     };
-    let keys = [1, 2, 3].map(|fingerprint| ScreeningKey { bucket: 1234, fingerprint });
-    let policy = Policy::new(5, [row], keys[..2].to_vec(), SizeClass::Two).unwrap();
-    // The vector is for encoding version 1, which has no exemption count.
+    let policy = Policy::new(5, [row], keys.to_vec(), SizeClass::Two).unwrap();
     let bytes = policy.encode();
     let policy = Policy::decode(&[&[1], &bytes[1..bytes.len() - 4]].concat()).unwrap();
-    let policy = Arc::new(CompiledPolicy::new(Arc::new(policy)));
+    Arc::new(CompiledPolicy::new(Arc::new(policy)))
+}
+
+#[test]
+fn variant_keys_do_not_change_a_commitment_under_a_version_1_policy() {
+    let record = PaymentRecord {
+        payment_id: "p1".into(),
+        member: "m01".into(),
+        counterparty: "m01".into(),
+        debtor: "GB74SHRK60161331926819".into(),
+        creditor: "C1".into(),
+        creditor_name: Some("Avocet Shipping Ltd".into()),
+        amount: "1".into(),
+        currency: CURRENCY.to_string(),
+        settlement_date: "2027-01-08".into(),
+        ..PaymentRecord::default()
+    };
+    let payment = record.to_payment(&MemberDirectory::new(["m01"]).unwrap()).unwrap();
+    let screening_keys = payment.screening_keys.exact_keys().iter().copied().collect();
+    let payments = [Payment { screening_keys, ..payment.clone() }, payment];
+    assert_eq!(payments.each_ref().map(|payment| payment.screening_keys.len()), [3, 5]);
+    let (policy, seed) = (create_version_1_policy(&[]), Secret::from([1; 32]));
+    let [expected, actual] = payments
+        .map(|payment| commit(&policy, &payment, &seed, &create_group_key()).unwrap().commitment());
+    assert_eq!(actual, expected);
+}
+
+#[test]
+fn commitment_leaf_and_shares_are_stable() {
+    let keys = [1, 2, 3].map(|fingerprint| ScreeningKey { bucket: 1234, fingerprint });
+    let policy = create_version_1_policy(&keys[..2]);
     let payment = Payment {
         kind: TransactionKind::Payment,
         member: MemberId(1),

@@ -13,6 +13,7 @@ mod member;
 mod member_totals;
 mod normalization;
 mod outcome;
+mod parties;
 mod payment;
 mod policy;
 mod record;
@@ -20,6 +21,7 @@ mod screening;
 mod statement;
 mod statement_record;
 mod text_serde;
+mod variants;
 
 pub use amount::{AmountError, MAX_AMOUNT, format_amount, parse_amount, parse_balance};
 pub use currency::{Currency, CurrencyError};
@@ -29,6 +31,7 @@ pub use member::{DirectoryError, MAX_MEMBER_COUNT, MemberDirectory, MemberId};
 pub use member_totals::{CounterpartyTotal, MemberTotals};
 pub use normalization::is_bic;
 pub use outcome::Outcome;
+pub use parties::{GUARANTEED_PARTY_COUNT, PaymentKeys, is_placeholder};
 pub use payment::{Payment, PublicTerms, SizeClass, TransactionKind};
 pub use policy::{
     Exemption, LimitRow, MAX_BUCKET_SIZE, MAX_EXEMPT_KEY_COUNT, MAX_LIMIT_ROW_COUNT,
@@ -44,3 +47,7 @@ pub use statement::{
     combine_balance,
 };
 pub use statement_record::StatementRecord;
+pub use variants::{
+    EntryKind, PartyKeys, expand_exemption, expand_listed_identifier, expand_listed_name,
+    has_business_term, is_distinctive_name, is_identifier_label,
+};

@@ -46,8 +46,13 @@ pub fn is_bic(code: &[u8]) -> bool {
     matches!(code.len(), BIC_INSTITUTION_LENGTH | 11)
         && code.iter().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit())
         && code[..6].iter().all(u8::is_ascii_uppercase)
-        && IS_COUNTRY_CODE[usize::from(code[4] - b'A')][usize::from(code[5] - b'A')]
+        && is_country_code([code[4], code[5]])
         && !is_numbered_word(code)
+}
+
+pub(crate) fn is_country_code(code: [u8; 2]) -> bool {
+    code.iter().all(u8::is_ascii_uppercase)
+        && IS_COUNTRY_CODE[usize::from(code[0] - b'A')][usize::from(code[1] - b'A')]
 }
 
 fn is_numbered_word(code: &[u8]) -> bool {
@@ -100,6 +105,15 @@ impl NormalizedText {
             }
         }
         normalized
+    }
+
+    /// Wraps `bytes`, which are already normalized.
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Self {
+        Self { bytes: SmallVec::from_slice(bytes), has_inner_space: false }
+    }
+
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        &self.bytes
     }
 
     fn push_ascii(&mut self, text: &str) {

@@ -6,7 +6,7 @@ use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Currency, MAX_SCREENING_KEY_COUNT, MemberId, ScreeningKey, SettlementDate, StatementPart,
+    Currency, MAX_SCREENING_KEY_COUNT, MemberId, PaymentKeys, SettlementDate, StatementPart,
 };
 
 /// The bytes of the fixed fields and of a full set of keys in [`Payment::to_canonical_bytes`].
@@ -126,12 +126,12 @@ pub struct Payment {
     /// The day on which the payment settles.
     pub settlement_date: SettlementDate,
     /// The keys of every party that the payment names, without padding.
-    pub screening_keys: ArrayVec<ScreeningKey, MAX_SCREENING_KEY_COUNT>,
+    pub screening_keys: PaymentKeys,
 }
 
 impl Payment {
-    /// Returns bytes that are equal for two payments exactly when their fields are. The bytes are
-    /// as secret as the payment.
+    /// Returns bytes that are equal for two payments exactly when their fields and exact keys are.
+    /// The bytes are as secret as the payment.
     pub fn to_canonical_bytes(&self) -> ArrayVec<u8, MAX_CANONICAL_BYTES> {
         let mut bytes = ArrayVec::new();
         bytes.extend(self.kind.to_bytes());
@@ -139,7 +139,7 @@ impl Payment {
         bytes.extend(self.amount.to_le_bytes());
         bytes.extend(self.currency.0);
         bytes.extend(self.settlement_date.0.to_le_bytes());
-        for key in &self.screening_keys {
+        for key in self.screening_keys.exact_keys() {
             bytes.extend(key.bucket.to_le_bytes());
             bytes.extend(key.fingerprint.to_le_bytes());
         }

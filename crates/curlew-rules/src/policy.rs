@@ -270,10 +270,20 @@ impl Policy {
         table.chunks(self.member_count).nth(usize::from(member.0))
     }
 
+    /// Returns the keys that a transaction of `payment` carries under this policy. Those of encoding
+    /// version 1 are only the exact keys, on which its commitments and their advices depend.
+    pub fn get_screening_keys<'a>(&self, payment: &'a Payment) -> &'a [ScreeningKey] {
+        match self.encoding_version {
+            1 => payment.screening_keys.exact_keys(),
+            _ => &payment.screening_keys,
+        }
+    }
+
     /// Returns what is public about `payment`, with the smallest allowed size class that fits.
     pub fn get_public_terms(&self, payment: &Payment) -> Result<PublicTerms, PaymentError> {
         self.get_payment_limit(payment)?;
-        let key_count = payment.screening_keys.len().max(self.minimum_size_class.key_count());
+        let key_count =
+            self.get_screening_keys(payment).len().max(self.minimum_size_class.key_count());
         let size_class = SizeClass::find_smallest(key_count)
             .expect("the largest size class holds every payment");
         let Payment { kind, currency, settlement_date, .. } = *payment;
@@ -288,7 +298,7 @@ impl Policy {
         }
         Ok(Outcome::WellFormed {
             counterparty_limit: payment.amount <= limit,
-            sanctions: !payment.screening_keys.iter().any(|&key| self.is_listed(key)),
+            sanctions: !self.get_screening_keys(payment).iter().any(|&key| self.is_listed(key)),
         })
     }
 
@@ -298,7 +308,7 @@ impl Policy {
                 return Err(PaymentError::new(field, PaymentFault::UnknownMember));
             }
         }
-        let keys = || payment.screening_keys.iter().chain([&ScreeningKey::PADDING]);
+        let keys = || self.get_screening_keys(payment).iter().chain([&ScreeningKey::PADDING]);
         if keys().any(|a| keys().any(|b| a.fingerprint == b.fingerprint && a != b)) {
             return Err(PaymentError::new("screening_keys", PaymentFault::FingerprintCollision));
         }

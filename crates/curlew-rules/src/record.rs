@@ -2,13 +2,13 @@
 
 use std::fmt;
 
-use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 
 use crate::amount::parse_payment_amount;
 use crate::{
-    AmountError, Currency, CurrencyError, DateError, MAX_SCREENING_KEY_COUNT, MemberDirectory,
-    PartyKind, Payment, ScreeningKey, SettlementDate, TransactionKind,
+    AmountError, Currency, CurrencyError, DateError, GUARANTEED_PARTY_COUNT,
+    MAX_SCREENING_KEY_COUNT, MemberDirectory, PartyKind, Payment, PaymentKeys, SettlementDate,
+    TransactionKind,
 };
 
 /// The most characters in a `payment_id`.
@@ -58,6 +58,10 @@ pub struct PaymentRecord {
     /// The names of further parties and agents.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub other_names: Vec<String>,
+    /// Address lines that may hold a name. They are screened as names, and do not distinguish two
+    /// payments with one `payment_id`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub address_lines: Vec<String>,
 }
 
 /// The fields of a valid [`PaymentRecord`] that need no [`MemberDirectory`].
@@ -70,7 +74,7 @@ pub struct ValidatedFields {
     /// The day on which the payment settles.
     pub settlement_date: SettlementDate,
     /// The distinct keys of the parties.
-    pub screening_keys: ArrayVec<ScreeningKey, MAX_SCREENING_KEY_COUNT>,
+    pub screening_keys: PaymentKeys,
 }
 
 /// A payment is invalid. The message starts with the field and holds no amount, party or member.
@@ -99,8 +103,16 @@ pub enum PaymentFault {
     /// The debtor or creditor is not named.
     #[error("has no letter or digit, and the party has no name either")]
     MissingParty,
+    /// The debtor or creditor has only text such as `N/A`.
+    #[error("is empty or a placeholder for an absent value, and the party has no name either")]
+    Placeholder,
+    /// A formula failed to produce the party.
+    #[error("is a spreadsheet's error value, expected an identifier or a name")]
+    SpreadsheetError,
     /// The parties do not fit in the largest size class.
-    #[error("the payment's parties need more than {MAX_SCREENING_KEY_COUNT} screening keys")]
+    #[error(
+        "the payment's parties need more than {MAX_SCREENING_KEY_COUNT} screening keys, expected at most {GUARANTEED_PARTY_COUNT} identifiers and names"
+    )]
     TooManyParties,
     /// Two different screening keys have one fingerprint, which the proof cannot represent.
     #[error("two of the payment's parties have screening keys with the same 61-bit fingerprint")]
@@ -140,7 +152,7 @@ impl PaymentRecord {
     /// Validates the record and resolves its members in `directory`.
     pub fn to_payment(&self, directory: &MemberDirectory) -> Result<Payment, PaymentError> {
         let ValidatedFields { amount, currency, settlement_date, screening_keys } =
-            self.validate()?;
+            self.parse_fields()?;
         let get_member = |field, name| {
             directory.get_id(name).ok_or(PaymentError::new(field, PaymentFault::UnknownMember))
         };
@@ -158,8 +170,14 @@ impl PaymentRecord {
         })
     }
 
-    /// Checks everything except that the members exist.
+    /// Checks everything that a new payment must satisfy, except that the members exist.
     pub fn validate(&self) -> Result<ValidatedFields, PaymentError> {
+        let fields = self.parse_fields()?;
+        self.check_placeholders()?;
+        Ok(fields)
+    }
+
+    fn parse_fields(&self) -> Result<ValidatedFields, PaymentError> {
         for (field, text) in [
             ("payment_id", &self.payment_id),
             ("member", &self.member),
@@ -202,36 +220,13 @@ impl PaymentRecord {
             .chain(self.other_identifiers.iter().map(|id| ("other_identifiers", Identifier, &**id)))
             .chain(self.other_names.iter().map(|name| ("other_names", Name, &**name)))
     }
-
-    /// Keys stay in field order, so that exchanging the debtor and creditor is other content.
-    fn derive_screening_keys(
-        &self,
-    ) -> Result<ArrayVec<ScreeningKey, MAX_SCREENING_KEY_COUNT>, PaymentError> {
-        let mut keys = ArrayVec::new();
-        let (mut has_debtor, mut has_creditor, mut ordered_count) = (false, false, 0);
-        for (field, kind, text) in self.iter_parties() {
-            check_length(field, text, MAX_PARTY_LENGTH)?;
-            for key in ScreeningKey::derive_all(text, kind) {
-                has_debtor |= matches!(field, "debtor" | "debtor_name");
-                has_creditor |= matches!(field, "creditor" | "creditor_name");
-                if !keys.contains(&key) && keys.try_push(key).is_err() {
-                    return Err(PaymentError::new(field, PaymentFault::TooManyParties));
-                }
-            }
-            if !matches!(field, "other_identifiers" | "other_names") {
-                ordered_count = keys.len();
-            }
-        }
-        keys[ordered_count..].sort_unstable();
-        match (has_debtor, has_creditor) {
-            (false, _) => Err(PaymentError::new("debtor", PaymentFault::MissingParty)),
-            (_, false) => Err(PaymentError::new("creditor", PaymentFault::MissingParty)),
-            _ => Ok(keys),
-        }
-    }
 }
 
-fn check_length(field: &'static str, text: &str, max_length: usize) -> Result<(), PaymentError> {
+pub(crate) fn check_length(
+    field: &'static str,
+    text: &str,
+    max_length: usize,
+) -> Result<(), PaymentError> {
     if text.len() > max_length && text.chars().count() > max_length {
         return Err(PaymentError::new(field, PaymentFault::TooLong(max_length)));
     }

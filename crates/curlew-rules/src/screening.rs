@@ -1,7 +1,7 @@
 //! Screening keys: the hashed form in which parties are compared with a sanctions list.
 
 use arrayvec::ArrayVec;
-use curlew_crypto::Digest;
+use curlew_crypto::{Digest, Hasher};
 use serde::{Deserialize, Serialize};
 
 use crate::normalization::{NormalizedText, is_written_as_name};
@@ -46,7 +46,7 @@ impl ScreeningKey {
         Self::from_normalized(NormalizedText::new(name).remove_punctuation().as_name())
     }
 
-    /// Returns the distinct keys under which `text`, found in a field for `kind`, is screened: its
+    /// Returns the exact keys under which `text`, found in a field for `kind`, is screened: its
     /// key as `kind`, and its key as the other kind if it may have been put in the wrong field.
     /// Text without a letter or digit has no keys.
     pub fn derive_all(text: &str, kind: PartyKind) -> ArrayVec<Self, 2> {
@@ -78,7 +78,7 @@ impl ScreeningKey {
         keys
     }
 
-    /// Returns the keys of text that an official list declares to be a name. Unlike
+    /// Returns the exact keys of text that an official list declares to be a name. Unlike
     /// [`ScreeningKey::derive_all`], it never reads a name of 11 letters as a BIC.
     pub fn derive_for_listed_name(name: &str) -> ArrayVec<Self, 2> {
         let mut keys = Self::derive_all(name, PartyKind::Name);
@@ -88,7 +88,7 @@ impl ScreeningKey {
         keys
     }
 
-    /// Returns the keys of a listed identifier, or of a line of a plain list, which may be a name.
+    /// Returns the exact keys of a listed identifier, or of a plain list's line, which may be a name.
     pub fn derive_for_listed_identifier(text: &str) -> ArrayVec<Self, 3> {
         let normalized = NormalizedText::new(text);
         if normalized.is_bic_or_name() && is_written_as_name(text) {
@@ -108,7 +108,21 @@ impl ScreeningKey {
         Self::from_digest(Digest::compute("curlew/screening-key/1/any-branch", institution))
     }
 
-    fn from_normalized(text: &[u8]) -> Self {
+    /// Returns the key of an organization's `name` without its legal forms, among those of `scope`.
+    pub(crate) fn for_organization(scope: u8, name: &[u8]) -> Self {
+        Self::from_digest(
+            Hasher::new("screening-key/organization").chain([scope]).chain(name).finish(),
+        )
+    }
+
+    /// Returns the key by which an IBAN matches the BIC of its bank.
+    pub(crate) fn for_bank(bank_code: &[u8], country: &[u8]) -> Self {
+        Self::from_digest(
+            Hasher::new("screening-key/bank").chain(bank_code).chain(country).finish(),
+        )
+    }
+
+    pub(crate) fn from_normalized(text: &[u8]) -> Self {
         Self::from_digest(Digest::compute("curlew/screening-key/1", text))
     }
 

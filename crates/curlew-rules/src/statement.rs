@@ -17,10 +17,11 @@
 //!
 //! [`BALANCE_DIGIT_WEIGHTS`] and [`BALANCE_DIGIT_OFFSETS`] hold these coefficients.
 
-use arrayvec::ArrayVec;
 use serde::{Deserialize, Serialize};
 
-use crate::{Currency, MAX_AMOUNT, MemberId, Payment, SettlementDate, TransactionKind};
+use crate::{
+    Currency, MAX_AMOUNT, MemberId, Payment, PaymentKeys, SettlementDate, TransactionKind,
+};
 
 /// The largest magnitude of a balance, in minor units.
 pub const MAX_BALANCE: i128 = (1 << 94) - 1;
@@ -87,7 +88,7 @@ impl BalanceStatement {
             amount: amounts.as_flattened()[part as usize],
             currency: self.currency,
             settlement_date: self.settlement_date,
-            screening_keys: ArrayVec::new(),
+            screening_keys: PaymentKeys::default(),
         })
     }
 }

@@ -4,8 +4,9 @@ mod common;
 
 use common::{EUR, build_directory, build_record, convert_record};
 use curlew_rules::{
-    AmountError, Currency, DirectoryError, MAX_AMOUNT, MemberDirectory, MemberId, PaymentFault,
-    PaymentRecord, SettlementDate, format_amount, parse_amount,
+    AmountError, Currency, DirectoryError, EntryKind, MAX_AMOUNT, MemberDirectory, MemberId,
+    Payment, PaymentFault, PaymentRecord, Policy, ScreeningKey, SettlementDate, expand_listed_name,
+    format_amount, parse_amount,
 };
 use proptest::prelude::*;
 
@@ -149,4 +150,31 @@ proptest! {
         let date = SettlementDate(day_count);
         prop_assert_eq!(date.to_string().parse(), Ok(date));
     }
+}
+
+#[test]
+fn any_24_party_values_fit_and_each_is_screened() {
+    let mut record = build_record();
+    // A name with a digit, punctuation and a legal form has 3 keys.
+    record.other_names = (0..24).map(|index| format!("Avocet {index}, Ltd.")).collect();
+    [record.debtor, record.creditor] = [(); 2].map(|()| record.other_names.pop().unwrap());
+    let payment = convert_record(&record);
+    for index in 0..24 {
+        let keys = expand_listed_name(&format!("AVOCET {index} LIMITED"), EntryKind::Organization);
+        assert!(payment.screening_keys.iter().any(|key| keys.contains(key)), "name {index}");
+    }
+}
+
+#[test]
+fn variant_keys_change_neither_the_content_nor_a_version_1_transaction() {
+    let payment = convert_record(&edit_record(|record| record.creditor = "Avocet Ltd".into()));
+    let expected =
+        [ScreeningKey::from_identifier("DEBTOR-17"), ScreeningKey::from_name("AVOCETLTD")];
+    let exact_payment =
+        Payment { screening_keys: expected.into_iter().collect(), ..payment.clone() };
+    assert_eq!(payment.to_canonical_bytes(), exact_payment.to_canonical_bytes());
+    let version_1 = Policy::decode(&[&[1, 3, 0, 2][..], &[0; 4 + 2 * 4096]].concat()).unwrap();
+    assert_eq!(version_1.get_screening_keys(&payment), expected);
+    let keys = version_1.replace_exemptions([]).unwrap().get_screening_keys(&payment);
+    assert_eq!((&keys[..2], keys.len()), (&expected[..], 3));
 }

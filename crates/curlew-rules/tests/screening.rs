@@ -3,7 +3,10 @@
 mod common;
 
 use curlew_rules::PartyKind::{Identifier, Name};
-use curlew_rules::{BUCKET_COUNT, ScreeningKey};
+use curlew_rules::{
+    BUCKET_COUNT, EntryKind, PartyKeys, ScreeningKey, expand_exemption, expand_listed_identifier,
+    expand_listed_name,
+};
 use proptest::prelude::*;
 
 /// Whether `party` matches `listed_keys` as an identifier and as a name.
@@ -93,6 +96,25 @@ proptest! {
         for key in [ScreeningKey::from_identifier(&text), ScreeningKey::from_name(&text)] {
             prop_assert!(usize::from(key.bucket) < BUCKET_COUNT);
             prop_assert!((1..(1 << 61) - 1).contains(&key.fingerprint));
+        }
+    }
+
+    /// Stored records and earlier lists have only exact keys.
+    #[test]
+    fn both_sides_keep_their_exact_keys(
+        text in "(Ltd|S\\.A\\.|Mr|MV|IBAN|GB74SHRK|[0-9]{7}|[A-Za-zОé]{1,8}|[ (),&/.:]| |\\PC){0,14}",
+    ) {
+        let exempt_keys = expand_exemption(&text);
+        for kind in [Identifier, Name] {
+            let exact_keys = ScreeningKey::derive_all(&text, kind);
+            prop_assert!(PartyKeys::derive(&text, kind).keys().starts_with(&exact_keys));
+            prop_assert!(exact_keys.iter().all(|key| exempt_keys.contains(key)));
+        }
+        let exact_keys = ScreeningKey::derive_for_listed_identifier(&text);
+        prop_assert!(expand_listed_identifier(&text).starts_with(&exact_keys));
+        for kind in [EntryKind::Person, EntryKind::Organization] {
+            let exact_keys = ScreeningKey::derive_for_listed_name(&text);
+            prop_assert!(expand_listed_name(&text, kind).starts_with(&exact_keys));
         }
     }
 

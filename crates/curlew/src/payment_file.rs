@@ -216,7 +216,8 @@ impl Fingerprint {
         let [member, counterparty] =
             [&record.member, &record.counterparty].map(|name| name.trim().to_ascii_lowercase());
         let ValidatedFields { amount, currency, settlement_date, screening_keys } = fields;
-        let content = (counterparty, amount, currency, settlement_date, screening_keys);
+        let content =
+            (counterparty, amount, currency, settlement_date, screening_keys.exact_keys());
         Self {
             identity: [0, 1].map(|half| hashers[half].hash_one((&member, &record.payment_id))),
             index: index as u32,

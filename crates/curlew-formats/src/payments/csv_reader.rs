@@ -11,7 +11,7 @@ use crate::table::{
 };
 
 /// The columns of a payments file, in the order that they are written.
-pub const PAYMENT_COLUMNS: [&str; 14] = [
+pub const PAYMENT_COLUMNS: [&str; 15] = [
     "payment_id",
     "member",
     "counterparty",
@@ -26,23 +26,26 @@ pub const PAYMENT_COLUMNS: [&str; 14] = [
     "creditor_agent",
     "other_identifiers",
     "other_names",
+    "address_lines",
 ];
 
 /// The columns that hold one value each. The first [`REQUIRED_COLUMN_COUNT`] are required.
 const COLUMNS: [&str; 12] = *PAYMENT_COLUMNS.first_chunk().unwrap();
 const REQUIRED_COLUMN_COUNT: usize = 8;
 
-/// Separate the values in a cell of `other_identifiers` or `other_names`.
+/// Separate the values in a cell of `other_identifiers`, `other_names` or `address_lines`.
 pub(super) const LIST_SEPARATORS: [char; 3] = [';', '|', '\n'];
 
 /// An unknown column whose title contains one of these may name a party.
 const PARTY_STEMS: &str = "debtor creditor dbtr cdtr name agent swift iban account acct bank \
     benefic payer payee originator party intermediar ultimate remitter recipient sender receiver \
     customer client vendor supplier buyer seller company institution correspondent identifier \
-    routing vessel";
+    routing vessel consign shipper importer exporter notify carrier forwarder charterer applicant \
+    drawee drawer guarantor insurer broker owner holder merchant manufacturer purchaser borrower \
+    lender issuer enduser ordering partner entity organi person wallet passport";
 
 /// Like [`PARTY_STEMS`], for abbreviations that also occur inside other words.
-const PARTY_WORDS: [&str; 5] = ["bic", "bicfi", "lei", "aba", "agt"];
+const PARTY_WORDS: [&str; 7] = ["bic", "bicfi", "lei", "aba", "agt", "imo", "mmsi"];
 
 /// A title with one of these endings describes a party or a file, and does not name a party.
 const ATTRIBUTE_ENDINGS: &str = "address street city town country postcode zip type date \
@@ -58,6 +61,7 @@ struct RowConverter {
     indices: [usize; COLUMNS.len()],
     other_identifier_indices: Vec<usize>,
     other_name_indices: Vec<usize>,
+    address_line_indices: Vec<usize>,
     ignored_columns: Vec<(usize, String)>,
     amounts: AmountReader,
     dates: DateReader,
@@ -90,6 +94,7 @@ impl RowConverter {
             indices: header.get_indices(COLUMNS)?,
             other_identifier_indices: Vec::new(),
             other_name_indices: Vec::new(),
+            address_line_indices: Vec::new(),
             ignored_columns: Vec::new(),
             amounts: AmountReader::new(header.separator),
             dates: DateReader::default(),
@@ -102,6 +107,8 @@ impl RowConverter {
                 converter.other_identifier_indices.push(index);
             } else if normalized_title.starts_with("othername") {
                 converter.other_name_indices.push(index);
+            } else if normalized_title == "addresslines" {
+                converter.address_line_indices.push(index);
             } else if is_party_title(title, &normalized_title) {
                 return Err(build_unscreened_error(title).with_line(header.line));
             } else {
@@ -136,6 +143,7 @@ impl RowConverter {
             creditor_agent,
             other_identifiers: split_lists(row, &self.other_identifier_indices),
             other_names: split_lists(row, &self.other_name_indices),
+            address_lines: split_lists(row, &self.address_line_indices),
         })
     }
 

@@ -25,8 +25,11 @@ impl<W: Write> PaymentWriter<W> {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, cause));
         }
         // Names are screened without their punctuation and spaces.
-        let other_names: Vec<String> =
-            record.other_names.iter().map(|name| name.replace(LIST_SEPARATORS, " ")).collect();
+        let [other_names, address_lines] =
+            [&record.other_names, &record.address_lines].map(|names| {
+                Vec::from_iter(names.iter().map(|name| name.replace(LIST_SEPARATORS, " ")))
+                    .join(";")
+            });
         let cells: [&str; PAYMENT_COLUMNS.len()] = [
             &record.payment_id,
             &record.member,
@@ -41,7 +44,8 @@ impl<W: Write> PaymentWriter<W> {
             record.debtor_agent.as_deref().unwrap_or_default(),
             record.creditor_agent.as_deref().unwrap_or_default(),
             &record.other_identifiers.join(";"),
-            &other_names.join(";"),
+            &other_names,
+            &address_lines,
         ];
         for cell in cells {
             self.0.write_field(escape_spreadsheet_text(cell).as_bytes())?;

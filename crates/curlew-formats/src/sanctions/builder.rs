@@ -2,15 +2,27 @@
 
 use std::collections::{HashMap, HashSet};
 
-use curlew_rules::{MAX_SANCTIONS_KEY_COUNT, ScreeningKey};
+use curlew_rules::{
+    EntryKind, MAX_SANCTIONS_KEY_COUNT, ScreeningKey, expand_listed_identifier, expand_listed_name,
+};
 
-use super::entry::Entry;
+use super::annotations::{LineValues, is_word, split_line};
+use super::entry::{Entry, MIN_NUMBER_DIGIT_COUNT, is_number};
 use super::{Coverage, ListEntry, ListFormat, SanctionsList};
 use crate::InputError;
 use crate::identifier::{Scheme, classify_identifier, compact_identifier};
 
 /// Bounds memory while a list is read. Entries may repeat keys, so it exceeds the key limit.
 const MAX_INDEX_LENGTH: usize = 10 * MAX_SANCTIONS_KEY_COUNT;
+
+/// Further warnings are only counted.
+const MAX_WARNING_COUNT: usize = 100;
+
+/// Whether `text` is a number such as a local licence number, which unrelated accounts have too.
+fn is_short_number(text: &str) -> bool {
+    let digit_count = text.chars().filter(|character| character.is_numeric()).count();
+    !text.contains(char::is_alphabetic) && (1..MIN_NUMBER_DIGIT_COUNT).contains(&digit_count)
+}
 
 #[derive(Default)]
 pub(super) struct ListBuilder {
@@ -21,41 +33,69 @@ pub(super) struct ListBuilder {
     other_identifiers: HashSet<ScreeningKey>,
     names: HashSet<ScreeningKey>,
     entries_with_bic_or_lei: HashSet<u32>,
+    short_numbers: HashSet<String>,
     warnings: Vec<String>,
+    warning_count: usize,
 }
 
 impl ListBuilder {
-    /// Adds a line of a plain list.
-    pub(super) fn add_line(&mut self, text: &str) -> Result<(), InputError> {
-        self.check_length()?;
-        self.add_identifier(self.entries.len() as u32, text);
+    /// Adds the `text` on `line` of a plain list.
+    pub(super) fn add_line(&mut self, line: u64, text: &str) -> Result<(), InputError> {
+        let entry_index = self.entries.len() as u32;
         self.entries.push(ListEntry { reference: String::new(), name: text.to_owned() });
-        Ok(())
+        let LineValues { values, possible_values } = split_line(text);
+        if values[0] != text {
+            self.add_keys(entry_index, &ScreeningKey::derive_for_listed_identifier(text));
+        }
+        if !possible_values.is_empty() {
+            let readings = possible_values.join(" and as ");
+            self.add_warning(format!(
+                "line {line}: is ambiguous, and is also listed as {readings}"
+            ));
+        }
+        for value in values.iter().chain(&possible_values) {
+            self.add_identifier(entry_index, value);
+            let has_word = !value.is_ascii() || value.split_whitespace().any(is_word);
+            if has_word && !value.split_whitespace().any(is_number) {
+                self.add_keys(entry_index, &expand_listed_name(value, EntryKind::Unknown));
+            }
+        }
+        self.check_length()
     }
 
     /// Adds an entry of an official list, or extends the one with the same reference.
     pub(super) fn add_entry(&mut self, entry: Entry) -> Result<(), InputError> {
-        let Entry { reference, is_alias, names, identifiers, warnings } = entry;
+        let Entry { reference, is_alias, kind, names, identifiers, warnings } = entry;
         if reference.is_empty() {
             return Err(InputError::new("an entry has no id; the file may be truncated"));
         }
-        self.warnings
-            .extend(warnings.iter().map(|warning| format!("entry {reference}: {warning}")));
-        let name = names.first().cloned().unwrap_or_default();
+        if names.is_empty() {
+            let cause =
+                format!("entry {reference} has no name; the list's layout may have changed");
+            return Err(InputError::new(cause));
+        }
+        for warning in warnings {
+            self.add_warning(format!("entry {reference}: {warning}"));
+        }
+        let name = names[0].clone();
         let next_index = self.entries.len() as u32;
         let entry_index =
             *self.entry_indices_by_reference.entry(reference.clone()).or_insert(next_index);
         if entry_index == next_index {
             self.entries.push(ListEntry { reference, name });
-        } else if !is_alias && !name.is_empty() {
+        } else if !is_alias {
             self.entries[entry_index as usize].name = name;
         }
-        for name in &names {
-            let keys = ScreeningKey::derive_for_listed_name(name);
+        let short_numbers = names.iter().chain(&identifiers).filter(|text| is_short_number(text));
+        self.short_numbers.extend(short_numbers.cloned());
+        for name in names.iter().filter(|name| !is_short_number(name)) {
+            let mut keys = expand_listed_name(name, kind);
             self.names.extend(keys.first());
+            keys.sort_unstable();
+            keys.dedup();
             self.add_keys(entry_index, &keys);
         }
-        for identifier in &identifiers {
+        for identifier in identifiers.iter().filter(|identifier| !is_short_number(identifier)) {
             self.add_identifier(entry_index, identifier);
             // Publishers punctuate numbers that payments mostly write without punctuation.
             self.add_keys(entry_index, &ScreeningKey::derive_for_listed_name(identifier));
@@ -64,11 +104,14 @@ impl ListBuilder {
     }
 
     pub(super) fn add_warning(&mut self, warning: String) {
-        self.warnings.push(warning);
+        self.warning_count += 1;
+        if self.warning_count <= MAX_WARNING_COUNT {
+            self.warnings.push(warning);
+        }
     }
 
     fn add_identifier(&mut self, entry_index: u32, text: &str) {
-        let keys = ScreeningKey::derive_for_listed_identifier(text);
+        let keys = expand_listed_identifier(text);
         self.add_keys(entry_index, &keys);
         let code = compact_identifier(text);
         let Some(scheme) = classify_identifier(&code) else {
@@ -106,6 +149,15 @@ impl ListBuilder {
                 "the list has {} distinct keys, expected at most {MAX_SANCTIONS_KEY_COUNT}",
                 keys.len()
             )));
+        }
+        if let count @ 1.. = self.warning_count - self.warnings.len() {
+            self.warnings.push(format!("{count} more warnings are omitted"));
+        }
+        if let count @ 1.. = self.short_numbers.len() {
+            self.warnings.push(format!(
+                "numbers of fewer than {MIN_NUMBER_DIGIT_COUNT} digits are not loaded, because \
+                 unrelated accounts have them too; the list has {count}"
+            ));
         }
         let count_identifiers =
             |scheme| self.standard_identifiers.iter().filter(|(other, _)| *other == scheme).count();

@@ -2,17 +2,24 @@
 
 use std::sync::LazyLock;
 
+use curlew_rules::{EntryKind, is_distinctive_name, is_placeholder};
 use regex::Regex;
 
-use crate::identifier::{Scheme, classify_identifier, compact_identifier};
+use crate::identifier::{Scheme, classify_identifier, compact_identifier, is_imo_number};
 
 /// A label that contains one of these introduces a description and not an identifier.
 const DESCRIPTIVE_LABEL_TERMS: &str = "date|year|sanction|executive order|directive|information|\
     determination|prohibited|type|flag|model|operator|gender|website|email|phone|fax|nationality of|\
     country|citizen |dob|pob|linked to|locode|http";
 
-/// The fewest digits of an unlabeled number in prose. Years and list markers have fewer.
-const MIN_NUMBER_DIGIT_COUNT: usize = 6;
+/// A label that contains one of these introduces an identifier that may have no digit.
+const CODE_LABEL_TERMS: [&str; 4] = ["currency address", "wallet", "call sign", "tail number"];
+
+/// A word of this many letters is a wallet address under any label.
+const MIN_ADDRESS_LENGTH: usize = 25;
+
+/// The fewest digits of a number that identifies a party. Years and list markers have fewer.
+pub(super) const MIN_NUMBER_DIGIT_COUNT: usize = 6;
 
 /// One or more BICs after their label, each possibly in groups and followed by a remark.
 static LABELED_BICS: LazyLock<Regex> = LazyLock::new(|| {
@@ -24,15 +31,39 @@ static LABELED_BICS: LazyLock<Regex> = LazyLock::new(|| {
 static BIC: LazyLock<Regex> = LazyLock::new(|| Regex::new(BIC_PATTERN).expect("valid pattern"));
 const BIC_PATTERN: &str = r"\b[A-Z]{4} ?[A-Z]{2} ?[A-Z0-9]{2}(?:[A-Z0-9]{3})?\b";
 
+/// An IMO or MMSI number, a call sign or a wallet address after its label.
+static LABELED_CODE: LazyLock<Regex> = LazyLock::new(|| {
+    let end = r"\)?(?i:\s*(?:number|no\b))?[\s:.#-]*";
+    let number = format!(r"\b(?:IMO|MMSI){end}(\d{{7,9}})\b");
+    let call_sign = format!(r"(?i:\b(?:call ?sign|tail number)){end}([A-Z0-9][A-Z0-9-]{{3,7}})\b");
+    let address = format!(
+        r"(?i:\b(?:address|wallet)){end}(?:[A-Z]{{2,5}} )?([A-Za-z0-9]{{{MIN_ADDRESS_LENGTH},}})"
+    );
+    Regex::new(&format!("{number}|{call_sign}|{address}")).expect("valid pattern")
+});
+
+/// Separates the names in a field that holds several.
+static NAME_SEPARATOR: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?i);| / |\(?\b(?:[af]\.k\.a\b\.?|(?:also|formerly) known as\b|formerly\b)")
+        .expect("valid pattern")
+});
+
 static DATE: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"^(?:\d\d?[./-]\d\d?[./-]\d{4}|\d{4}[./-]\d\d?[./-]\d\d?)$").expect("valid pattern")
 });
+
+/// Whether `word` has the digits of an identifier and is no date.
+pub(super) fn is_number(word: &str) -> bool {
+    word.bytes().filter(u8::is_ascii_digit).count() >= MIN_NUMBER_DIGIT_COUNT
+        && !DATE.is_match(word)
+}
 
 #[derive(Default)]
 pub(super) struct Entry {
     pub(super) reference: String,
     /// Whether the primary name is in another row with the same reference.
     pub(super) is_alias: bool,
+    pub(super) kind: EntryKind,
     /// The primary name comes first.
     pub(super) names: Vec<String>,
     pub(super) identifiers: Vec<String>,
@@ -40,14 +71,25 @@ pub(super) struct Entry {
 }
 
 impl Entry {
-    pub(super) fn new(reference: &str) -> Self {
-        Self { reference: reference.to_owned(), ..Self::default() }
+    /// `kind_name` is the publisher's term for what the entry is.
+    pub(super) fn new(reference: &str, kind_name: &str) -> Self {
+        let kind = match kind_name.to_ascii_lowercase().as_str() {
+            "individual" | "person" => EntryKind::Person,
+            "entity" | "enterprise" | "company" | "organization" | "-0-" => EntryKind::Organization,
+            "vessel" | "ship" | "aircraft" | "airplane" => EntryKind::Vehicle,
+            _ => EntryKind::Unknown,
+        };
+        Self { reference: reference.to_owned(), kind, ..Self::default() }
     }
 
+    /// Adds `name`, and its parts if it has several names.
     pub(super) fn add_name(&mut self, name: &str) {
         if !name.trim().is_empty() {
             self.names.push(name.trim().to_owned());
         }
+        let parts =
+            NAME_SEPARATOR.split(name).filter(|&part| part != name && is_distinctive_name(part));
+        self.names.extend(parts.map(|part| part.trim().to_owned()));
     }
 
     /// Adds a name with its family name last and first. For an organization, one part is the whole
@@ -69,6 +111,11 @@ impl Entry {
         if DESCRIPTIVE_LABEL_TERMS.split('|').any(|term| lowercase_label.contains(term)) {
             return;
         }
+        if CODE_LABEL_TERMS.iter().any(|term| lowercase_label.contains(term))
+            && !is_placeholder(value)
+        {
+            self.identifiers.push(value.to_owned());
+        }
         let expected_scheme = match lowercase_label.as_str() {
             "legal entity number" | "le number" | "lei" => Some((Scheme::Lei, "LEI")),
             "swift/bic" | "swift bic" => Some((Scheme::Bic, "BIC")),
@@ -84,10 +131,15 @@ impl Entry {
     }
 
     /// Adds `value` and the numbers in it, as in `IMO 9263382` or `(1) 123456 (2) 654321`. Text
-    /// without a digit is a placeholder such as `Unknown`, unless it is a BIC.
+    /// without a digit is a placeholder such as `Unknown`, unless it is a BIC or a wallet address.
     pub(super) fn add_identifier(&mut self, value: &str) {
         let scheme = classify_identifier(&compact_identifier(value));
-        if scheme.is_some() || value.contains(|character: char| character.is_ascii_digit()) {
+        let is_address = value.len() >= MIN_ADDRESS_LENGTH
+            && value.bytes().all(|byte| byte.is_ascii_alphabetic());
+        if scheme.is_some()
+            || is_address
+            || value.contains(|character: char| character.is_ascii_digit())
+        {
             self.identifiers.push(value.to_owned());
         }
         if scheme.is_none() {
@@ -105,23 +157,28 @@ impl Entry {
         for word in
             words.map(|word| word.trim_matches(|character: char| !character.is_alphanumeric()))
         {
-            let digit_count = word.bytes().filter(u8::is_ascii_digit).count();
-            if digit_count >= MIN_NUMBER_DIGIT_COUNT && !DATE.is_match(word) {
+            if is_number(word) {
                 self.identifiers.push(word.to_owned());
             }
         }
         self.add_remarks(text);
     }
 
-    /// Adds the labeled BICs, and the LEIs and IBANs with valid check digits, in any prose.
+    /// Adds the labeled codes, and the LEIs, IBANs and IMO numbers with valid check digits, in prose.
     pub(super) fn add_remarks(&mut self, text: &str) {
         for captures in LABELED_BICS.captures_iter(text) {
             let codes = BIC.find_iter(&captures[1]).map(|code| compact_identifier(code.as_str()));
             self.identifiers.extend(codes.filter(|code| classify_identifier(code).is_some()));
         }
+        let codes = LABELED_CODE.captures_iter(text).map(|captures| captures.extract::<1>().1[0]);
+        self.identifiers.extend(codes.filter(|code| !is_placeholder(code)).map(str::to_owned));
         let words = text.split(|character: char| !character.is_ascii_alphanumeric());
-        let has_check_digits =
-            |word: &&str| matches!(classify_identifier(word), Some(Scheme::Lei | Scheme::Iban));
+        // One label may precede a list of vessels with their numbers.
+        let has_imo_label = text.contains("IMO");
+        let has_check_digits = |word: &&str| {
+            matches!(classify_identifier(word), Some(Scheme::Lei | Scheme::Iban))
+                || (has_imo_label && is_imo_number(word))
+        };
         self.identifiers.extend(words.filter(has_check_digits).map(str::to_owned));
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use curlew_rules::{PartyKind, ScreeningKey};
+use curlew_rules::{PartyKeys, PartyKind, ScreeningKey};
 
 /// The layout of a sanctions file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -137,8 +137,8 @@ impl SanctionsList {
 
     /// Returns the first entry that a payment would match with `query` as its debtor.
     pub fn find_entry(&self, query: &str) -> Option<&ListEntry> {
-        let keys = ScreeningKey::derive_all(query, PartyKind::Identifier);
-        keys.into_iter().find_map(|key| self.get_entries(key).next())
+        let party = PartyKeys::derive(query, PartyKind::Identifier);
+        party.keys().iter().find_map(|&key| self.get_entries(key).next())
     }
 }
 

@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, btree_map};
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use curlew_rules::EntryKind;
+
 use super::builder::ListBuilder;
 use super::entry::Entry;
 use super::{ListFormat, SanctionsList};
@@ -12,7 +14,7 @@ use crate::source::Source;
 use crate::table::{Row, RowReader};
 
 /// The names of the primary, alias, address and comment files of the SDN and non-SDN lists.
-const FILE_SETS: [[&str; 4]; 2] = [
+pub(super) const FILE_SETS: [[&str; 4]; 2] = [
     ["sdn.csv", "alt.csv", "add.csv", "sdn_comments.csv"],
     ["cons_prim.csv", "cons_alt.csv", "cons_add.csv", "cons_comments.csv"],
 ];
@@ -26,7 +28,8 @@ const MAX_REMARKS_LENGTH: usize = 1000;
 const NULL: &str = "-0-";
 
 struct PrimaryRow {
-    is_individual: bool,
+    kind_name: String,
+    call_sign: String,
     names: Vec<String>,
     remarks: String,
 }
@@ -63,7 +66,8 @@ pub(super) fn read_source(source: Source, path: &Path) -> Result<SanctionsList, 
             return Err(InputError::new(format!("entry {uid} occurs twice")));
         };
         let (names, remarks) = (vec![row.get(1).to_owned()], row.get_untrimmed(11).to_owned());
-        slot.insert(PrimaryRow { is_individual: row.get(2) == "individual", names, remarks });
+        let (kind_name, call_sign) = (row.get(2).to_owned(), row.get(5).replace(NULL, ""));
+        slot.insert(PrimaryRow { kind_name, call_sign, names, remarks });
         Ok(())
     })?;
     let [_, alias_name, address_name, comment_name] =
@@ -130,7 +134,8 @@ fn read_rows(
 }
 
 fn convert_row(uid: u32, row: &PrimaryRow) -> Entry {
-    let mut entry = Entry::new(&uid.to_string());
+    let mut entry = Entry::new(&uid.to_string(), &row.kind_name);
+    entry.add_labeled_identifier("call sign", &row.call_sign);
     let mut names: Vec<&str> = row.names.iter().map(String::as_str).collect();
     let remarks = row.remarks.trim();
     for remark in remarks.strip_suffix('.').unwrap_or(remarks).split("; ") {
@@ -143,7 +148,7 @@ fn convert_row(uid: u32, row: &PrimaryRow) -> Entry {
         }
     }
     for name in names {
-        match name.split_once(", ").filter(|_| row.is_individual) {
+        match name.split_once(", ").filter(|_| entry.kind == EntryKind::Person) {
             Some((family_name, given_names)) => entry.add_name_parts(&[given_names], family_name),
             None => entry.add_name(name),
         }

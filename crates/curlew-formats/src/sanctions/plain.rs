@@ -1,7 +1,12 @@
 //! Lists with one identifier or name a line.
 
-use curlew_rules::MAX_PARTY_LENGTH;
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
 
+use curlew_rules::{MAX_EXEMPT_KEY_COUNT, MAX_PARTY_LENGTH, ScreeningKey, expand_exemption};
+use regex::Regex;
+
+use super::annotations::{remove_comment, split_line};
 use super::builder::ListBuilder;
 use super::{ListFormat, SanctionsList};
 use crate::InputError;
@@ -12,11 +17,50 @@ use crate::table::{ROUNDED_NUMBER, Row, RowReader, is_rounded_number};
 /// Column titles that are not entries when they are on the first line.
 const TITLES: [&str; 5] = ["identifier", "identifiers", "id", "name", "names"];
 
-/// Reads the list. Only a file of comments is an empty list, since that cannot be a failed export.
+/// The most lines in the text of a failed download.
+const MAX_ERROR_LINE_COUNT: usize = 30;
+
+/// What servers, proxies and download tools write in place of a file.
+static ERROR_TEXT: LazyLock<Regex> = LazyLock::new(|| {
+    let phrases = "errors?|exception|fail(?:ed|ure)|denied|forbidden$|unauthori[sz]ed|\
+        (?:un|not )available|not (?:be )?(?:found|allowed|acceptable|implemented|modified|exist)|\
+        bad (?:request|gateway)|time[ -]?out|timed out|too many requests|rate limit|upstream$|\
+        moved (?:permanently|temporarily)|redirect(?:ing)?|(?:under|for) maintenance|try again|\
+        expired|invalid|required|refused|rejected|could not|unable to|cannot|no such|please|loading";
+    let starts =
+        r"HTTP/\d|curl:|wget:|version https?:|[345]\d\d(?::| gone$)|(?:null|undefined|gone)$";
+    Regex::new(&format!(r"(?i)\b(?:{phrases})\b|^(?:{starts})")).expect("valid pattern")
+});
+
 pub(super) fn read_list(source: Source) -> Result<SanctionsList, InputError> {
     let mut builder = ListBuilder::default();
+    read_lines(source, |line, text| builder.add_line(line, text))?;
+    builder.finish(ListFormat::Plain)
+}
+
+/// Returns the sorted, distinct keys of the exemptions in `source`. An ambiguous line is read in one
+/// way only, since each further key may clear a listed party.
+pub(super) fn read_exemptions(source: Source) -> Result<Vec<ScreeningKey>, InputError> {
+    let mut keys = BTreeSet::new();
+    read_lines(source, |_, text| {
+        keys.extend(split_line(text).values.iter().flat_map(|value| expand_exemption(value)));
+        if keys.len() > MAX_EXEMPT_KEY_COUNT {
+            let cause = format!("the exemptions have more than {MAX_EXEMPT_KEY_COUNT} keys");
+            return Err(InputError::new(cause));
+        }
+        Ok(())
+    })?;
+    Ok(keys.into_iter().collect())
+}
+
+/// Calls `handle_entry` with the number and the text of each line that is an entry. Only a file of
+/// comments is an empty list, since that cannot be a failed export.
+fn read_lines(
+    source: Source,
+    mut handle_entry: impl FnMut(u64, &str) -> Result<(), InputError>,
+) -> Result<(), InputError> {
     let mut rows = RowReader::new(source.into_stream(), b'\t');
-    let mut has_comment = false;
+    let (mut has_comment, mut entry_count, mut error_line) = (false, 0, None);
     while let Some(row) = rows.read_row()? {
         // `#123` is an identifier.
         if row.get(0).strip_prefix('#').is_some_and(|rest| !rest.starts_with(char::is_numeric)) {
@@ -27,20 +71,32 @@ pub(super) fn read_list(source: Source) -> Result<SanctionsList, InputError> {
         let is_title =
             row.line == 1 && TITLES.iter().any(|title| title.eq_ignore_ascii_case(&text));
         if !is_title && text.contains(char::is_alphanumeric) {
-            builder.add_line(&text)?;
+            entry_count += 1;
+            if entry_count <= MAX_ERROR_LINE_COUNT
+                && ERROR_TEXT.is_match(text.trim_end_matches(['.', '!']))
+            {
+                error_line.get_or_insert(row.line);
+            }
+            handle_entry(row.line, &text).map_err(|error| error.with_line(row.line))?;
         }
     }
-    let list = builder.finish(ListFormat::Plain)?;
-    if list.keys().is_empty() && !has_comment {
-        return Err(InputError::new("the list has no entries"));
+    match error_line {
+        _ if has_comment => Ok(()),
+        None if entry_count == 0 => Err(InputError::new("the list has no entries")),
+        Some(line) if entry_count <= MAX_ERROR_LINE_COUNT => Err(InputError::new(
+            "the text is an error message, as after a failed download, expected a list. If it is \
+             a list, add a comment line that starts with #",
+        )
+        .with_line(line)),
+        _ => Ok(()),
     }
-    Ok(list)
 }
 
 /// Returns the one value in `row`. A table or a document read as a list would give keys that no
 /// payment matches, so its rows are errors.
 fn get_entry_text(row: Row) -> Result<String, InputError> {
-    let cells: Vec<&str> = row.iter().filter(|cell| !cell.is_empty()).collect();
+    let line = Vec::from_iter(row.iter().filter(|cell| !cell.is_empty())).join("\t");
+    let cells: Vec<&str> = remove_comment(&line).split('\t').collect();
     let line = cells.join(" ");
     let text = line.trim_matches([',', ';', '|', ' ']);
     if is_rounded_number(text) {

@@ -43,9 +43,11 @@ pub(super) fn read_list(
     layout: Layout,
     header: Header,
 ) -> Result<SanctionsList, InputError> {
-    let (reference, name_type, national_id) = match layout {
-        Layout::Ofsi => ("Group ID", "Alias Type", "National Identification Number"),
-        Layout::UkSanctionsList => ("Unique ID", "Name type", "National Identifier number"),
+    let (reference, name_type, kind_name, national_id) = match layout {
+        Layout::Ofsi => ("Group ID", "Alias Type", "Group Type", "National Identification Number"),
+        Layout::UkSanctionsList => {
+            ("Unique ID", "Name type", "Designation Type", "National Identifier number")
+        }
         Layout::OpenSanctions => {
             let format = ListFormat::OpenSanctionsCsv;
             return read_entries(source, header, format, OPENSANCTIONS_COLUMNS, convert_target);
@@ -54,6 +56,7 @@ pub(super) fn read_list(
     let columns = [
         reference,
         name_type,
+        kind_name,
         "Name 1",
         "Name 2",
         "Name 3",
@@ -89,10 +92,10 @@ fn read_entries<const COUNT: usize>(
 }
 
 /// The UK lists have one row for each combination of an entry's names, addresses and numbers.
-fn convert_uk_row(cells: [&str; 14]) -> Result<Entry, InputError> {
-    let [reference, name_type, rest @ ..] = cells;
+fn convert_uk_row(cells: [&str; 15]) -> Result<Entry, InputError> {
+    let [reference, name_type, kind_name, rest @ ..] = cells;
     let [given_names @ .., family_name, non_latin_name, remarks, _, _, _, _] = rest;
-    let mut entry = Entry::new(reference);
+    let mut entry = Entry::new(reference, kind_name);
     entry.is_alias = !name_type.eq_ignore_ascii_case("primary name");
     entry.add_name_parts(&given_names, family_name);
     entry.add_name(non_latin_name);
@@ -109,11 +112,11 @@ fn convert_uk_row(cells: [&str; 14]) -> Result<Entry, InputError> {
 fn convert_target(
     [id, schema, name, aliases, identifiers]: [&str; 5],
 ) -> Result<Entry, InputError> {
-    let mut entry = Entry::new(id);
+    let mut entry = Entry::new(id, schema);
     entry.add_name(name);
-    for alias in split_nested_record(aliases).map_err(|error| error.with_field("aliases"))? {
-        entry.add_name(&alias);
-    }
+    // These are already separated, so a semicolon in one is part of the name.
+    let aliases = split_nested_record(aliases).map_err(|error| error.with_field("aliases"))?;
+    entry.names.extend(aliases.into_iter().filter(|alias| !alias.is_empty()));
     if schema == "Person"
         && let Some((given_names, family_name)) = name.rsplit_once(' ')
     {

@@ -156,8 +156,9 @@ fn validate_payments(
 ) -> Result<Vec<NewPayment>, ApiError> {
     let mut payments = Vec::with_capacity(records.len());
     for (index, record) in records.into_iter().enumerate() {
+        let placeholder_check = record.check_placeholders();
         let payment = convert_own_payment(config, index, record)?;
-        (policy.get_public_terms(&payment.payment))
+        (placeholder_check.and(policy.get_public_terms(&payment.payment)))
             .map_err(|error| ApiError::from_payment_error(index, error))?;
         payments.push(payment);
     }

@@ -147,6 +147,7 @@ pub async fn run_validate(arguments: PaymentFileArguments, format: Format) -> an
                 record.creditor_agent.as_deref().into(),
                 record.other_identifiers.join(";").as_str().into(),
                 record.other_names.join(";").as_str().into(),
+                record.address_lines.join(";").as_str().into(),
             ])?;
         }
     }

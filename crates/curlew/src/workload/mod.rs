@@ -123,8 +123,9 @@ impl Workload {
         record.debtor = format!("PAYER{debtor:015}");
         record.creditor = format!("PAYEE{creditor:015}");
         if self.options.size_class >= SizeClass::Six {
-            record.debtor_name = Some(format!("Importer {debtor} Ltd"));
-            record.creditor_name = Some(format!("Exporter {creditor} SA"));
+            // A legal form would give each name a second key.
+            record.debtor_name = Some(format!("Importer {debtor}"));
+            record.creditor_name = Some(format!("Exporter {creditor}"));
             record.debtor_agent = Some(format!("XPAYGB{:02}XXX", debtor % 100));
             record.creditor_agent = Some(format!("XPAYFR{:02}XXX", creditor % 100));
         }

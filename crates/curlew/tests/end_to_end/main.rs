@@ -20,5 +20,6 @@ mod operator_reads;
 mod privacy;
 mod reaudit;
 mod refusals;
+mod screening;
 mod statements;
 mod verdicts;

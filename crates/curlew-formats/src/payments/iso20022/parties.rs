@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use curlew_rules::{PartyKind, PaymentRecord};
+use curlew_rules::{PartyKind, PaymentRecord, is_placeholder};
 
 use crate::identifier::get_institution_bic;
 use crate::iso20022::collect_texts;
@@ -34,7 +34,28 @@ pub(super) fn collect_parties(header: &Element, transaction: &Element) -> Paymen
             .map(str::to_owned)
             .collect()
     });
-    PaymentRecord { other_identifiers, other_names, ..record }
+    let mut address_lines = Vec::new();
+    for root in [transaction, header] {
+        root.visit_descendants(&mut |_, party| address_lines.extend(collect_address_names(party)));
+    }
+    PaymentRecord { other_identifiers, other_names, address_lines, ..record }
+}
+
+/// Returns the address lines of `party` that may be a name: those after `c/o`, and all of them if the
+/// party has no name. A conversion from MT numbers the lines, and continues a long name on the second.
+fn collect_address_names(party: &Element) -> Vec<String> {
+    let Some(address) = party.find("PstlAdr") else { return Vec::new() };
+    let lines = address.get_children("AdrLine").map(|line| line.text().trim_start_matches("1/"));
+    let lines: Vec<_> = lines.filter(|line| !line.is_empty()).collect();
+    let mut names = Vec::new();
+    if is_placeholder(party.get_text("Nm")) {
+        names.extend(lines.iter().map(|&line| line.to_owned()));
+        names.extend(lines.get(..2).map(|first_lines| first_lines.join(" ")));
+    }
+    let parts = lines.iter().filter_map(|line| line.split_at_checked("c/o".len()));
+    let recipients = parts.filter(|(mark, _)| mark.eq_ignore_ascii_case("c/o"));
+    names.extend(recipients.map(|(_, name)| name.trim().to_owned()));
+    names
 }
 
 /// Returns the member of the first institution among `roles` that `member_codes` has. Without

@@ -1,0 +1,156 @@
+//! The identifiers and the name on a line of a plain list, among numbering, labels and comments.
+
+use std::sync::LazyLock;
+
+use curlew_rules::{has_business_term, is_distinctive_name, is_identifier_label};
+use regex::Regex;
+
+use super::entry::is_number;
+use crate::identifier::{Scheme, classify_identifier, compact_identifier};
+
+/// The start of a comment after a value. `Unit #2` has none.
+static COMMENT: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"\s(?:#\D|#$|// |-- )").expect("valid pattern"));
+
+/// A bullet or item number at the start of a line.
+static ITEM_MARK: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"^(?:\(?\d{1,5}[.):]|\d{1,5} +[-–]|[-*•–])\s+").expect("valid pattern")
+});
+
+/// An item number that no space separates from a name, as in `1.Acme`.
+static ATTACHED_NUMBER: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"^\d{1,5}[.)](\p{L}{2})").expect("valid pattern"));
+
+/// Separates a value from a remark or from another value.
+static DASH: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"\s[-–—]\s").expect("valid pattern"));
+
+/// A label such as `Name:` or `Account no.:`.
+static LABEL: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"^[\p{L} ./]{2,20}:\s+").expect("valid pattern"));
+
+/// An IBAN of 34 characters has this many groups of 4.
+const MAX_IBAN_WORD_COUNT: usize = 9;
+
+#[derive(Default)]
+pub(super) struct LineValues {
+    /// The line without its item mark, and the identifiers and the name in it.
+    pub(super) values: Vec<String>,
+    /// The values if a word with the syntax of a BIC is one, or if a dash starts a remark.
+    pub(super) possible_values: Vec<String>,
+}
+
+/// Returns `line` up to its comment. In `Account # 123456`, `#` is part of the label.
+pub(super) fn remove_comment(line: &str) -> &str {
+    let mut prefixes = COMMENT.find_iter(line).map(|comment| line[..comment.start()].trim_end());
+    let is_label = |prefix: &str| prefix.split_whitespace().all(is_identifier_label);
+    prefixes.find(|prefix| !is_label(prefix)).unwrap_or(line)
+}
+
+pub(super) fn split_line(line: &str) -> LineValues {
+    let text = ITEM_MARK.replace(line, "");
+    let text = ATTACHED_NUMBER.replace(text.trim(), "$1");
+    let mut result = LineValues { values: vec![text.to_string()], ..LineValues::default() };
+    if !text.contains(char::is_whitespace)
+        || classify_identifier(&compact_identifier(&text)).is_some()
+    {
+        return result;
+    }
+    let text = LABEL.replace(&text, "");
+    let words: Vec<_> = text.split_whitespace().collect();
+    let (mut identifiers, mut name_words, mut remaining_words) =
+        (Vec::new(), Vec::new(), &words[..]);
+    while let [word, ..] = remaining_words {
+        let word_count = count_identifier_words(remaining_words);
+        match word_count {
+            0 => name_words.push(*word),
+            _ => identifiers.push(trim_word(&remaining_words[..word_count].concat()).to_owned()),
+        }
+        remaining_words = &remaining_words[word_count.max(1)..];
+    }
+    // Without a word, the numbers are the groups of one identifier. `PAYER` in `PAYER 000017` is its
+    // prefix, which unlike a name is not capitalized.
+    let is_capitalized =
+        words[0].contains(char::is_uppercase) && words[0].contains(char::is_lowercase);
+    let has_prefix = is_word(words[0])
+        && !is_capitalized
+        && identifiers.iter().any(|identifier| classify_identifier(identifier).is_none());
+    let has_word = name_words.iter().filter(|word| is_word(word)).count() > usize::from(has_prefix);
+    identifiers.retain(|identifier| has_word || classify_identifier(identifier).is_some());
+    let name = name_words.join(" ");
+    if has_word && is_name(&name) {
+        result.values.push(name.clone());
+    } else if !has_word && identifiers.is_empty() {
+        result.values.push(text.to_string());
+    }
+    if let Some(value) = DASH.split(&name).next().filter(|value| *value != name && is_name(value)) {
+        result.possible_values.push(value.to_owned());
+    }
+    result.possible_values.extend(split_possible_bics(&name_words));
+    result.possible_values.dedup();
+    result.values.extend(identifiers);
+    result.values.dedup();
+    result
+}
+
+/// Returns how many of the first `words` form an identifier that cannot be a word of a name.
+fn count_identifier_words(words: &[&str]) -> usize {
+    let classify_words = |count: usize| {
+        classify_identifier(&compact_identifier(trim_word(&words[..count].concat())))
+    };
+    let first_word = trim_word(words[0]);
+    if !first_word.contains(char::is_numeric) && !first_word.ends_with("XXX") {
+        return 0;
+    }
+    let mut counts = 2..=words.len().min(MAX_IBAN_WORD_COUNT);
+    match classify_words(1) {
+        Some(_) => 1,
+        None => (counts.find(|&count| classify_words(count) == Some(Scheme::Iban)))
+            .unwrap_or(is_number(first_word).into()),
+    }
+}
+
+/// Returns the words at either end that have the syntax of a BIC without a digit, as many family
+/// names do. The other words are a value too if they name an institution.
+fn split_possible_bics(words: &[&str]) -> Vec<String> {
+    let is_possible_bic = |&(index, word): &(usize, &str)| {
+        let word = trim_word(word);
+        (index == 0 || index + 1 == words.len())
+            && classify_identifier(word) == Some(Scheme::Bic)
+            && !has_business_term(word)
+    };
+    let (bics, others): (Vec<_>, Vec<_>) =
+        words.iter().copied().enumerate().partition(is_possible_bic);
+    if bics.is_empty() || words.len() == 1 {
+        return Vec::new();
+    }
+    let name = Vec::from_iter(others.into_iter().map(|(_, word)| word)).join(" ");
+    let is_institution = has_business_term(&name) || name.to_uppercase().contains("BANK");
+    let bics = bics.into_iter().filter(|&(index, word)| {
+        index == 0
+            || is_institution
+            || name.is_empty()
+            || word != trim_word(word)
+            || !is_word(words[index - 1])
+    });
+    let bics = bics.map(|(_, word)| trim_word(word).to_owned());
+    bics.chain((is_institution && is_name(&name)).then(|| name.clone())).collect()
+}
+
+fn trim_word(word: &str) -> &str {
+    word.trim_matches(|character: char| !character.is_alphanumeric())
+}
+
+/// Whether `text` has at least 3 letters and no digit.
+pub(super) fn is_word(text: &str) -> bool {
+    !text.contains(char::is_numeric)
+        && text.chars().filter(|letter| letter.is_alphabetic()).count() >= 3
+}
+
+/// Whether `text`, found beside an identifier, is a name and not its label or a generic term.
+fn is_name(text: &str) -> bool {
+    is_distinctive_name(text)
+        && text
+            .split_whitespace()
+            .map(trim_word)
+            .any(|word| !word.is_empty() && !is_identifier_label(word))
+}

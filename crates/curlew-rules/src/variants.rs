@@ -1,0 +1,82 @@
+//! The keys by which a party matches a list entry that is written differently.
+//!
+//! Both sides keep the *exact* keys of their text, which are all that a transaction has under a
+//! policy of encoding version 1, and add *variant* keys.
+
+mod identifiers;
+mod names;
+mod tables;
+mod words;
+
+use arrayvec::ArrayVec;
+pub use identifiers::is_identifier_label;
+use identifiers::{derive_bank_key, extract_code, has_iban_syntax};
+pub use names::{EntryKind, has_business_term, is_distinctive_name};
+
+use crate::{MAX_PARTY_LENGTH, PartyKind, ScreeningKey};
+
+/// The exact keys of one value of a payment, followed by its variant keys.
+#[derive(Clone)]
+pub struct PartyKeys {
+    pub(crate) keys: ArrayVec<ScreeningKey, 4>,
+    pub(crate) exact_count: usize,
+}
+
+impl PartyKeys {
+    /// Derives the distinct keys of `text`, found in a field for `kind`.
+    pub fn derive(text: &str, kind: PartyKind) -> Self {
+        let mut keys = ArrayVec::from_iter(ScreeningKey::derive_all(text, kind));
+        let exact_count = keys.len();
+        let code = extract_code(text);
+        // Most identifiers are their own code, which then needs no second hash.
+        let code_key = (code.as_ref().filter(|code| code.as_bytes() != text.as_bytes()))
+            .map(|code| ScreeningKey::from_normalized(code.as_identifier()));
+        let last_key = match &code {
+            Some(code) if has_iban_syntax(code.as_bytes()) => derive_bank_key(code.as_bytes()),
+            Some(code) if code.has_digit() && !text.trim().contains(char::is_whitespace) => None,
+            _ => names::derive_reduced_key(text),
+        };
+        for key in code_key.into_iter().chain(last_key) {
+            if exact_count > 0 && !keys.contains(&key) {
+                keys.push(key);
+            }
+        }
+        Self { keys, exact_count }
+    }
+
+    /// The keys, from the most literal to the most general.
+    pub fn keys(&self) -> &[ScreeningKey] {
+        &self.keys
+    }
+}
+
+/// Returns the exact and variant keys of a listed name, with repetitions.
+pub fn expand_listed_name(name: &str, kind: EntryKind) -> Vec<ScreeningKey> {
+    let mut keys = ScreeningKey::derive_for_listed_name(name).to_vec();
+    // The work is quadratic in the length, and no payment has a longer name.
+    let end = name.char_indices().nth(MAX_PARTY_LENGTH).map_or(name.len(), |(offset, _)| offset);
+    if !keys.is_empty() {
+        names::derive_listed_keys(&name[..end], kind, &mut keys);
+    }
+    keys
+}
+
+/// Returns the exact and variant keys of a listed identifier, with repetitions.
+pub fn expand_listed_identifier(identifier: &str) -> Vec<ScreeningKey> {
+    let mut keys = ScreeningKey::derive_for_listed_identifier(identifier).to_vec();
+    identifiers::derive_listed_keys(identifier, &mut keys);
+    keys
+}
+
+/// Returns the keys that a policy must omit for `text` to pass in any field, with repetitions. A BIC
+/// includes the accounts at its bank, and an account does not include its bank.
+pub fn expand_exemption(text: &str) -> Vec<ScreeningKey> {
+    let mut keys = expand_listed_identifier(text);
+    for kind in [PartyKind::Identifier, PartyKind::Name] {
+        keys.extend(PartyKeys::derive(text, kind).keys);
+    }
+    let iban = extract_code(text).filter(|code| has_iban_syntax(code.as_bytes()));
+    let bank_key = iban.and_then(|iban| derive_bank_key(iban.as_bytes()));
+    keys.retain(|&key| Some(key) != bank_key);
+    keys
+}

@@ -1,0 +1,137 @@
+//! The identifier inside a labeled or decorated value, and the bank that an IBAN names.
+
+use crate::ScreeningKey;
+use crate::normalization::{NormalizedText, is_bic, is_country_code};
+
+/// The words of the labels that precede identifiers, as in `Tax ID No.`.
+const LABEL_WORDS: [&str; 27] = [
+    "A/C",
+    "ABA",
+    "ACC",
+    "ACCOUNT",
+    "ACCT",
+    "BIC",
+    "CALL",
+    "CODE",
+    "IBAN",
+    "ID",
+    "IMO",
+    "INN",
+    "LEI",
+    "MMSI",
+    "NO",
+    "NR",
+    "NUMBER",
+    "OGRN",
+    "PASSPORT",
+    "REG",
+    "REGISTRATION",
+    "SIGN",
+    "SWIFT",
+    "TAX",
+    "TIN",
+    "VAT",
+    "WALLET",
+];
+
+/// These labels need no separator after them.
+const ATTACHED_LABELS: [&str; 2] = ["IBAN", "IMO"];
+
+/// A shorter code identifies nobody without its label.
+const MIN_CODE_LENGTH: usize = 5;
+
+/// Whether `word` is part of a label that precedes identifiers, as `IBAN` and `SWIFT/BIC` are.
+pub fn is_identifier_label(word: &str) -> bool {
+    let is_label = |part: &str| LABEL_WORDS.iter().any(|label| label.eq_ignore_ascii_case(part));
+    is_label(word) || word.split('/').all(is_label)
+}
+
+/// Returns `text` after its first label word and the separator.
+fn remove_label_word(text: &str) -> Option<&str> {
+    LABEL_WORDS.iter().find_map(|label| {
+        let (word, rest) = text.split_at_checked(label.len())?;
+        if !word.eq_ignore_ascii_case(label) {
+            return None;
+        }
+        let value = rest.trim_start_matches(|character: char| {
+            character.is_whitespace() || ":.#/".contains(character)
+        });
+        if ATTACHED_LABELS.contains(label) {
+            return Some(value.trim_start_matches(['-', ' ']));
+        }
+        (value.len() < rest.len()).then_some(value)
+    })
+}
+
+/// Returns the identifier in `text` without its label, the slash of an MT account line, the marks of
+/// a spreadsheet and closing punctuation, or `None` if `text` is not one identifier.
+pub(super) fn extract_code(text: &str) -> Option<NormalizedText> {
+    let text = text.trim_matches(|character: char| !character.is_alphanumeric());
+    let value = std::iter::successors(Some(text), |text| remove_label_word(text)).last()?;
+    let value = match value.split_once('.') {
+        Some((integer, "0" | "00")) if integer.bytes().all(|byte| byte.is_ascii_digit()) => integer,
+        _ => value,
+    };
+    let code = NormalizedText::new(value);
+    let unpunctuated = code.remove_punctuation();
+    if has_iban_syntax(unpunctuated.as_bytes()) {
+        return Some(unpunctuated);
+    }
+    let (bytes, is_spaced) = (code.as_bytes(), value.contains(char::is_whitespace));
+    let is_code = code.has_digit()
+        || bytes.ends_with(b"XXX")
+        || !(is_spaced || value.contains(char::is_lowercase));
+    // The address of a SWIFT terminal has one letter between the BIC and its branch code.
+    if is_code
+        && bytes.len() == 12
+        && bytes[8].is_ascii_alphabetic()
+        && is_bic(&bytes[..8])
+        && (!is_spaced || bytes.ends_with(b"XXX"))
+    {
+        return Some(NormalizedText::from_bytes(&bytes[..8]));
+    }
+    let is_prose = is_spaced && bytes != unpunctuated.as_bytes();
+    let is_identifier = code.has_digit() || (is_code && code.is_bic());
+    (is_identifier && !is_prose && bytes.len() >= MIN_CODE_LENGTH).then_some(code)
+}
+
+/// Whether `code` has the syntax of ISO 13616, whatever its check digits.
+pub(super) fn has_iban_syntax(code: &[u8]) -> bool {
+    (15..=34).contains(&code.len())
+        && is_country_code([code[0], code[1]])
+        && code[2..4].iter().all(u8::is_ascii_digit)
+        && code.iter().filter(|byte| byte.is_ascii_digit()).count() >= 10
+}
+
+/// Returns the key of the bank that holds the account `iban`, if that needs no directory: its bank
+/// code is the start of a BIC, or a Russian BIK, which lists have as an identifier.
+pub(super) fn derive_bank_key(iban: &[u8]) -> Option<ScreeningKey> {
+    let (country, bank_code) = (&iban[..2], &iban[4..8]);
+    if country == b"RU" {
+        return Some(ScreeningKey::from_normalized(&iban[4..13]));
+    }
+    bank_code
+        .iter()
+        .all(u8::is_ascii_alphabetic)
+        .then(|| ScreeningKey::for_bank(bank_code, country))
+}
+
+/// Appends the keys of the code in the listed `identifier`, and that of the accounts at a BIC.
+pub(super) fn derive_listed_keys(identifier: &str, keys: &mut Vec<ScreeningKey>) {
+    let code = extract_code(identifier);
+    if let Some(code) = &code {
+        // A listed word of 12 letters is a name, and its first 8 letters are no BIC.
+        let is_word =
+            identifier.len() == 12 && identifier.bytes().all(|byte| byte.is_ascii_alphabetic());
+        if is_word && !identifier.ends_with("XXX") {
+            return;
+        }
+        keys.extend(ScreeningKey::derive_for_listed_identifier(&String::from_utf8_lossy(
+            code.as_bytes(),
+        )));
+    }
+    let code = code.unwrap_or_else(|| NormalizedText::new(identifier));
+    if code.is_bic() && keys.contains(&ScreeningKey::from_normalized(code.as_identifier())) {
+        keys.push(ScreeningKey::for_bank(&code.as_bytes()[..4], &code.as_bytes()[4..6]));
+    }
+}

@@ -1,0 +1,254 @@
+//! The variants of names.
+//!
+//! What a payment adds to a name has too many spellings to list, so the payment removes it:
+//! [`derive_reduced_key`]. What a payment omits cannot be restored, so the list omits it too:
+//! [`derive_listed_keys`].
+
+use super::tables::Family;
+use super::words::Words;
+use crate::ScreeningKey;
+use crate::normalization::NormalizedText;
+
+/// The characters in a name line of a SWIFT MT or Fedwire message.
+const LINE_LENGTH: usize = 35;
+
+/// Unrelated companies share shorter names, so those match only within a [`Family`].
+const MIN_UNIQUE_LENGTH: usize = 8;
+
+/// A listed name of this length without a legal form matches no name that has one.
+const MAX_ACRONYM_LENGTH: usize = 4;
+
+const PATRONYMIC_ENDINGS: [&str; 4] = ["VICH", "VNA", "ВИЧ", "ВНА"];
+
+/// What a list declares the bearer of a name to be.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum EntryKind {
+    /// A natural person.
+    Person,
+    /// A company or another organization.
+    Organization,
+    /// A vessel or an aircraft.
+    Vehicle,
+    /// The list does not say.
+    #[default]
+    Unknown,
+}
+
+/// A name without its legal forms, titles and bracketed remarks.
+struct ReducedName {
+    words: Words,
+    family: Option<Family>,
+}
+
+impl ReducedName {
+    fn new(name: &str) -> Self {
+        // A name that is truncated after a space is one character shorter.
+        let is_truncated = (LINE_LENGTH - 1..=LINE_LENGTH).contains(&name.trim().chars().count());
+        let reduce_text = |text: &str| Self::from_words(&Words::new(text), is_truncated);
+        (remove_brackets(name).map(|text| reduce_text(&text)))
+            .filter(|reduced| reduced.words.is_distinctive())
+            .unwrap_or_else(|| reduce_text(name))
+    }
+
+    fn from_words(words: &Words, is_truncated: bool) -> Self {
+        let mut forms = words.find_legal_forms(is_truncated);
+        let mut remainder = words.remove_legal_forms(&forms);
+        // In `APS Holdings Ltd`, the initials that spell a legal form are the name.
+        if let [(first, _), .., (last, _)] = &forms[..]
+            && (first.start, last.end) == (0, words.word_count())
+            && remainder.word_count() <= 1
+            && !remainder.is_distinctive()
+        {
+            forms.remove(0);
+            remainder = words.remove_legal_forms(&forms);
+        }
+        let family = forms.iter().map(|&(_, family)| family).min();
+        let untitled = remainder.remove_titles();
+        let is_title_removed = family.is_none() || untitled.is_distinctive();
+        Self { words: if is_title_removed { untitled } else { remainder }, family }
+    }
+
+    /// A name with a legal form has a key in another domain than names, so `Petra GmbH` matches no
+    /// person or vessel called Petra.
+    fn derive_key(&self) -> Option<ScreeningKey> {
+        if self.words.as_bytes().iter().all(u8::is_ascii_digit) {
+            return None;
+        }
+        let Some(family) = self.family else { return Some(derive_name_key(&self.words)) };
+        let words = self.words.filter(|_, word| !matches!(word, b"AND" | b"UND" | b"THE"));
+        let is_unique = words.is_distinctive() && words.count_characters() >= MIN_UNIQUE_LENGTH;
+        let scope = if is_unique { 0 } else { 1 + family as u8 };
+        Some(ScreeningKey::for_organization(scope, words.as_bytes()))
+    }
+}
+
+fn derive_name_key(words: &Words) -> ScreeningKey {
+    ScreeningKey::from_normalized(NormalizedText::from_bytes(words.as_bytes()).as_name())
+}
+
+/// Returns the key of `name` without its legal forms, titles and bracketed remarks.
+pub(super) fn derive_reduced_key(name: &str) -> Option<ScreeningKey> {
+    let mut reduced = ReducedName::new(name);
+    // A list does not do this, because the vessel `Captain Nikolas` is not `Nikolas`.
+    if reduced.family.is_none() && name.split_whitespace().count() <= 2 {
+        reduced.words = reduced.words.remove_title_of_single_name();
+    }
+    reduced.derive_key()
+}
+
+/// Whether `text` has a legal form or a word such as `Bank` or `Trading`.
+pub fn has_business_term(text: &str) -> bool {
+    let words = Words::new(text);
+    words.count_generic_words() > 0 || !words.find_legal_forms(false).is_empty()
+}
+
+/// Whether `text` could identify a party without its legal forms, unlike `Commercial Bank Ltd`.
+pub fn is_distinctive_name(text: &str) -> bool {
+    ReducedName::new(text).words.is_distinctive()
+}
+
+/// Appends the keys of the variants of a listed `name` to `keys`.
+pub(super) fn derive_listed_keys(name: &str, kind: EntryKind, keys: &mut Vec<ScreeningKey>) {
+    let mut spellings = vec![name.to_owned(), join_words(name.split_whitespace())];
+    spellings.dedup();
+    spellings.extend(remove_brackets(name).filter(|text| is_distinctive_name(text)));
+    for index in 0..spellings.len() {
+        spellings.extend(swap_conjunctions(&spellings[index]));
+    }
+    let may_be_person = kind == EntryKind::Unknown && !has_business_term(name);
+    for spelling in &spellings {
+        add_spelling(spelling, keys);
+        if spelling.contains([',', '.', '"', '«', '“']) {
+            let unpunctuated = spelling.replace([',', '.', '"', '«', '»', '“', '”'], "");
+            keys.extend(truncate_name(&unpunctuated).map(ScreeningKey::from_name));
+        }
+        if matches!(kind, EntryKind::Organization | EntryKind::Unknown) {
+            add_organization(spelling, keys);
+        }
+        if kind == EntryKind::Person || may_be_person {
+            add_person(spelling, keys);
+        }
+    }
+}
+
+/// Adds the keys of a payment that has `name`, in full or truncated.
+fn add_spelling(name: &str, keys: &mut Vec<ScreeningKey>) {
+    keys.extend([ScreeningKey::from_name(name), derive_name_key(&Words::new(name))]);
+    let reduced = ReducedName::new(name);
+    if reduced.family.is_some() || reduced.words.is_distinctive() {
+        keys.extend(reduced.derive_key());
+    }
+    if let Some(line) = truncate_name(name) {
+        keys.extend([ScreeningKey::from_name(line), derive_name_key(&Words::new(line))]);
+    }
+}
+
+fn add_organization(name: &str, keys: &mut Vec<ScreeningKey>) {
+    let words = Words::new(name);
+    let forms = words.find_legal_forms(false);
+    let remainder = words.remove_legal_forms(&forms);
+    let mut reduced = ReducedName::from_words(&words, false);
+    if remainder.is_distinctive() {
+        keys.push(derive_name_key(&remainder));
+        // A payment may omit one form of several.
+        keys.extend(forms.chunks(1).map(|form| derive_name_key(&words.remove_legal_forms(form))));
+    }
+    keys.extend(reduced.family.and_then(|_| reduced.derive_key()));
+    let is_word =
+        reduced.words.is_distinctive() && reduced.words.count_characters() > MAX_ACRONYM_LENGTH;
+    if is_word && matches!(reduced.family, None | Some(Family::Company)) {
+        // A payment may add the form that the list omits.
+        for family in [Family::Stock, Family::Limited, Family::Other, Family::Company] {
+            reduced.family = Some(family);
+            keys.extend(reduced.derive_key());
+        }
+    }
+    // A payment that abbreviates, moves or omits a leading form is truncated at a later character.
+    let Some((indices, _)) = forms.first().filter(|(indices, _)| indices.start == 0) else {
+        return;
+    };
+    let mut suffixes = name.match_indices(' ').map(|(offset, _)| &name[offset + 1..]);
+    let rest =
+        suffixes.find(|rest| Words::new(rest).word_count() <= words.word_count() - indices.end);
+    for abbreviation in ["", "LLC ", "PJSC "] {
+        let respelled = format!("{abbreviation}{}", rest.unwrap_or_default());
+        let line = truncate_name(&respelled).map(ReducedName::new);
+        keys.extend(
+            line.filter(|line| line.words.is_distinctive()).and_then(|line| line.derive_key()),
+        );
+    }
+}
+
+/// Adds the first and the family name in both orders, and with the initial of the second name.
+fn add_person(name: &str, keys: &mut Vec<ScreeningKey>) {
+    let (given_names, family_name) = split_person_name(name);
+    let [first_name, second_name, ..] = given_names[..] else { return };
+    if [first_name, &family_name].iter().any(|part| Words::new(part).count_characters() < 2) {
+        return;
+    }
+    let initial = String::from_iter(second_name.chars().take(1));
+    for parts in [
+        [first_name, "", &family_name],
+        [&family_name, "", first_name],
+        [first_name, &initial, &family_name],
+    ] {
+        keys.push(derive_name_key(&Words::new(&parts.join(" "))));
+    }
+}
+
+/// Returns the given names and the family name. That precedes a comma, or is the only part in
+/// capitals, or precedes a first name with a patronymic, or else is the last word.
+fn split_person_name(name: &str) -> (Vec<&str>, String) {
+    if let Some((family_name, given_names)) = name.split_once(',') {
+        return (given_names.split_whitespace().collect(), family_name.to_owned());
+    }
+    let (given_names, capitals): (Vec<_>, Vec<_>) = (name.split_whitespace())
+        .partition(|word| word.contains(char::is_lowercase) || word.ends_with('.'));
+    if !given_names.is_empty() && !capitals.is_empty() {
+        return (given_names, capitals.join(" "));
+    }
+    let mut words: Vec<_> = name.split_whitespace().collect();
+    let uppercase_name = name.to_uppercase();
+    if words.len() == 3
+        && PATRONYMIC_ENDINGS.iter().any(|ending| {
+            uppercase_name.ends_with(ending) && !words[1].to_uppercase().ends_with(ending)
+        })
+    {
+        words.rotate_left(1);
+    }
+    let family_name = words.pop().unwrap_or_default().to_owned();
+    (words, family_name)
+}
+
+/// Returns the first [`LINE_LENGTH`] characters of `name`, if it has more.
+fn truncate_name(name: &str) -> Option<&str> {
+    name.char_indices().nth(LINE_LENGTH).map(|(offset, _)| &name[..offset])
+}
+
+/// Returns `name` without the text in brackets, if it has any.
+fn remove_brackets(name: &str) -> Option<String> {
+    name.contains(['(', '[']).then(|| {
+        let mut depth = 0_usize;
+        let blank_brackets = |character| {
+            depth += usize::from(matches!(character, '(' | '['));
+            let replacement = if depth == 0 { character } else { ' ' };
+            depth = depth.saturating_sub(matches!(character, ')' | ']').into());
+            replacement
+        };
+        join_words(String::from_iter(name.chars().map(blank_brackets)).split_whitespace())
+    })
+}
+
+/// Returns `name` with `and` for each `&`, and with `&` for each `and`, where those differ from it.
+fn swap_conjunctions(name: &str) -> Vec<String> {
+    let is_conjunction = |word: &str| word.eq_ignore_ascii_case("and");
+    let spelled =
+        name.contains('&').then(|| join_words(name.replace('&', " and ").split_whitespace()));
+    let words = name.split_whitespace().map(|word| if is_conjunction(word) { "&" } else { word });
+    let abbreviated = name.split_whitespace().any(is_conjunction).then(|| join_words(words));
+    spelled.into_iter().chain(abbreviated).collect()
+}
+
+fn join_words<'a>(words: impl Iterator<Item = &'a str>) -> String {
+    Vec::from_iter(words).join(" ")
+}

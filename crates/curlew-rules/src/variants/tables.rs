@@ -1,0 +1,72 @@
+//! The word tables in `data/`, and the letters that look alike.
+
+use std::collections::{BTreeMap, HashSet};
+use std::ops::Bound;
+use std::sync::LazyLock;
+
+use crate::normalization::NormalizedText;
+
+const SOURCES: [&str; 2] =
+    [include_str!("../../data/rigour.txt"), include_str!("../../data/additions.txt")];
+
+/// Legal forms that are translations or spellings of each other. A name with several forms has the
+/// first of their families.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Family {
+    Stock,
+    Limited,
+    Other,
+    Company,
+}
+
+/// Normalized terms of one or more words.
+pub(super) struct Terms<T>(BTreeMap<Vec<u8>, T>);
+
+impl<T: Copy> Terms<T> {
+    /// Returns the value of the first term that starts with `prefix`, and whether the term equals it.
+    pub(super) fn find_by_prefix(&self, prefix: &[u8]) -> Option<(T, bool)> {
+        let (term, &value) =
+            self.0.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded)).next()?;
+        term.starts_with(prefix).then_some((value, term.len() == prefix.len()))
+    }
+}
+
+pub(super) struct Tables {
+    pub(super) legal_forms: Terms<Family>,
+    pub(super) titles: Terms<()>,
+    pub(super) prefixes: Terms<()>,
+    pub(super) generic_words: HashSet<Vec<u8>>,
+}
+
+pub(super) static TABLES: LazyLock<Tables> = LazyLock::new(|| {
+    let (mut forms, mut titles, mut prefixes) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+    let mut generic_words = HashSet::new();
+    for line in SOURCES.iter().flat_map(|source| source.lines()) {
+        let (class, terms) = line.split_once(':').expect("a table line has a class");
+        let terms = (terms.split('|'))
+            .map(|term| NormalizedText::new(term).remove_punctuation().as_bytes().to_vec());
+        match class {
+            "stock" => forms.extend(terms.map(|term| (term, Family::Stock))),
+            "limited" => forms.extend(terms.map(|term| (term, Family::Limited))),
+            "other" => forms.extend(terms.map(|term| (term, Family::Other))),
+            "company" => forms.extend(terms.map(|term| (term, Family::Company))),
+            "title" => titles.extend(terms.map(|term| (term, ()))),
+            "prefix" => prefixes.extend(terms.map(|term| (term, ()))),
+            "generic" => generic_words.extend(terms),
+            _ => panic!("table class {class} is unknown"),
+        }
+    }
+    let [titles, prefixes] = [titles, prefixes].map(Terms);
+    Tables { legal_forms: Terms(forms), titles, prefixes, generic_words }
+});
+
+/// The Greek and Cyrillic capitals, each with the Latin capital that has its skeleton (Unicode
+/// Technical Standard 39, section 4).
+pub(super) static LOOKALIKES: LazyLock<Vec<(char, char)>> = LazyLock::new(|| {
+    let get_skeleton =
+        |letter: char| String::from_iter(unicode_security::skeleton(&letter.to_string()));
+    let latin_letters: BTreeMap<_, _> =
+        ('A'..='Z').map(|letter| (get_skeleton(letter), letter)).collect();
+    let find_pair = |letter| Some((letter, *latin_letters.get(&get_skeleton(letter))?));
+    ('\u{400}'..='\u{42f}').chain('\u{391}'..='\u{3a9}').filter_map(find_pair).collect()
+});
