@@ -2,12 +2,15 @@
 //!
 //! The ledger must not learn them, so nothing rebuilds them. The log has two copies, which repair
 //! each other. It also records the nonce of each session before that session opens, so a session on
-//! the ledger that the log lacks proves that both copies were lost or replaced with older ones. The
-//! log then accepts no position that was ordered before the loss, until the member restores it.
+//! the ledger that the log lacks proves that both copies were lost or replaced with older ones. A
+//! backup from within the latest session shows by the identity of its directories. The log then
+//! accepts no position that was ordered before the loss, until the member restores it.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use curlew_crypto::{Digest, Secret};
 use curlew_lsm::Store;
@@ -32,6 +35,9 @@ const NONCE_PREFIX: &[u8] = b"log2";
 /// Version 1 is this header and then one bit for each position.
 const VERSION_1_HEADER: &[u8] = b"curlew-advice-1\n";
 
+/// The inode number and the creation time of a directory, which a copy does not preserve.
+type DirectoryId = (u64, Option<SystemTime>);
+
 /// What the log is known to hold.
 #[derive(Default, Serialize, Deserialize)]
 struct Coverage {
@@ -39,8 +45,10 @@ struct Coverage {
     verified_session: u64,
     /// Acceptances below this position may be missing.
     first_complete_position: u64,
-    /// Whether a file was lost from both copies since that comparison.
+    /// Whether a file may have been lost from both copies since that comparison.
     has_lost_file: bool,
+    /// Where the latest session wrote, unless it was closed.
+    open_directories: Vec<DirectoryId>,
 }
 
 impl Stored<'_> for Coverage {
@@ -58,6 +66,7 @@ pub(super) enum Presentation {
 
 pub(super) struct AdviceLog {
     pub(super) store: Store,
+    directory_ids: Vec<DirectoryId>,
     version_1_path: PathBuf,
     has_imported_version_1: bool,
     /// Set by [`Self::verify_sessions`].
@@ -77,16 +86,21 @@ impl AdviceLog {
             data_directory.join("accepted-advices"),
             mirror_directory.unwrap_or_else(|| data_directory.join("advice-mirror")),
         ];
-        let (store, unusable_paths) = Store::open(directories, origin)?;
+        let (store, unusable_paths) = Store::open(directories.clone(), origin)?;
+        let read_id = |path: &PathBuf| path.metadata().map(|it| (it.ino(), it.created().ok()));
         let mut log = Self {
             store,
+            directory_ids: directories.iter().map(read_id).collect::<Result<_, _>>()?,
             version_1_path: data_directory.join("advices"),
             has_imported_version_1: false,
             first_complete_position: SetOnce::new(),
             bitmap_lock: Mutex::new(()),
         };
-        if !unusable_paths.is_empty() {
-            log.store_coverage(&Coverage { has_lost_file: true, ..log.get_coverage()? })?;
+        let coverage = log.get_coverage()?;
+        let is_backup_of_open_log = !coverage.open_directories.is_empty()
+            && !coverage.open_directories.iter().any(|id| log.directory_ids.contains(id));
+        if is_backup_of_open_log || !unusable_paths.is_empty() {
+            log.store_coverage(&Coverage { has_lost_file: true, ..coverage })?;
         }
         for path in unusable_paths {
             error!(?path, "no copy of this part of the advice log is usable");
@@ -101,7 +115,13 @@ impl AdviceLog {
         let mut nonce = Tag::from_secret(&Secret::generate());
         nonce.0[..NONCE_PREFIX.len()].copy_from_slice(NONCE_PREFIX);
         self.store.write([(NONCE_TABLE, nonce.0.to_vec(), Vec::new())]);
-        self.store.flush().map(|()| nonce)
+        let open_directories = self.directory_ids.clone();
+        self.store_coverage(&Coverage { open_directories, ..self.get_coverage()? }).map(|()| nonce)
+    }
+
+    /// Records that the session accepts no further advice, so that the log may be moved.
+    pub(super) fn close_session(&self) -> io::Result<()> {
+        self.store_coverage(&Coverage { open_directories: Vec::new(), ..self.get_coverage()? })
     }
 
     /// Compares the log with the member's sessions on the ledger. `scan_sessions` returns those
@@ -131,6 +151,7 @@ impl AdviceLog {
             verified_session,
             first_complete_position,
             has_lost_file: false,
+            ..coverage
         })?;
         if self.has_imported_version_1 {
             fs::remove_file(&self.version_1_path)?;

@@ -128,7 +128,8 @@ fn run_session(
             // A panic in `serve` must end the threads too, or the scope would never return.
             let _guard =
                 scopeguard::guard((), |()| stores.iter().for_each(|it| it.stop_maintenance()));
-            serve(storage.clone())
+            let result = serve(storage.clone());
+            result.and(storage.advices.close_session().map_err(Into::into))
         };
         for thread in threads {
             thread.join().expect("the maintenance does not panic")?;

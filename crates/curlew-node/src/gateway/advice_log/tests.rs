@@ -145,6 +145,25 @@ fn lost_or_older_log_refuses_earlier_positions_until_it_is_restored() {
 }
 
 #[test]
+fn copy_of_the_directories_is_complete_only_if_the_session_was_closed() {
+    for (is_closed, expected) in [(true, First), (false, Unknown)] {
+        let (mut original, mut restored) = (Fixture::create(), Fixture::create());
+        let log = original.start_log().unwrap();
+        log.insert(1).unwrap();
+        if is_closed {
+            log.close_session().unwrap();
+        }
+        for (path, content) in original.read_files() {
+            let relative_path = path.strip_prefix(original.directory.path()).unwrap();
+            let path = restored.directory.path().join(relative_path);
+            crate::process::write_durably(&path, &content).unwrap();
+        }
+        restored.sessions = original.sessions;
+        assert_eq!(restored.run_session([1, 2]), [Repeated, expected]);
+    }
+}
+
+#[test]
 fn start_that_crashes_before_or_after_its_session_opens_is_no_loss() {
     let mut fixture = Fixture::create();
     let nonces = [(); 2].map(|()| fixture.open_log().unwrap().create_nonce().unwrap());
