@@ -69,7 +69,9 @@ fn run_jobs(config: Config) -> Simulation {
     for motion in [Motion::CloseDay(date), reaudit, Motion::Refresh] {
         let job_count = count_ended_jobs(&simulation);
         simulation.approve_motion(&motion);
-        assert!(simulation.run_until(TIMEOUT_MS, |it| count_ended_jobs(it) > job_count));
+        assert!(simulation.run_until(TIMEOUT_MS, |it| {
+            count_ended_jobs(it) > job_count && it.get_status().checkpoints.closing_dates.is_empty()
+        }));
     }
     let is_reshare = |event| matches!(event, &CustodyEvent::Reshare(..));
     assert!(simulation.list_custody_events().any(is_reshare), "the refresh ran no job");

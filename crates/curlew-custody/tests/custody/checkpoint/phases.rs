@@ -141,6 +141,17 @@ fn date_that_leaves_the_window_takes_statements_and_closes() {
 }
 
 #[test]
+fn date_before_the_first_window_keeps_its_totals_until_firms_close_it() {
+    let mut harness = Harness::start(create_config(1, 7));
+    harness.pay([(GROUP, 1, 500)]);
+    attest_date(&mut harness, get_date(100));
+    harness.run_for(5000);
+    assert_eq!(get_status(&harness, DATE), DayStatus::OutsideWindow);
+    harness.state_balances(&create_statements(&harness, 0, [0; 3]));
+    assert_eq!(list_conservations(&mut harness, DATE), [true; 3]);
+}
+
+#[test]
 fn no_date_after_tomorrow_is_cut_off() {
     let mut harness = start_on(DATE);
     for motion in [Motion::CutOffDay(get_date(2)), Motion::CloseDay(get_date(2))] {
