@@ -70,5 +70,10 @@ that were ordered before the loss is as safe, since no earlier process can have 
 
 Syncing each verdict before serving it adds a disk write to every payment's latency, and still fails
 when that file is lost. So a restarted gateway answers 503 for its member's earlier payments until the
-ledger has their verdicts. The price: if a verdict never comes, that position stays 503 on this one
-gateway, where it was `pending`. The history checker no longer excuses a restart.
+ledger has their verdicts. The history checker no longer excuses a restart.
+
+At first that wait had no end. The simulator then found runs in which a payment had lost more holders
+than the promises allow: its verdict never came, and the 503 hid every later verdict of that gateway's
+listing. With the gateway's disk and the holders' votes both gone, nobody can tell whether the verdict
+was served. The wait now ends after 30 s during which the promised number of holders is reachable. A
+served verdict can be pending again only if the ledger then still lacks 4 of its votes.

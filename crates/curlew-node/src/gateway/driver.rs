@@ -227,8 +227,11 @@ impl Driver {
         self.roster.update_roster(self.gateway.network());
         self.start_jobs();
         send_frames(&self.endpoint, self.gateway.poll_frames());
+        let recovery = self.gateway.get_recovery();
+        if *self.recovery.borrow() != recovery {
+            self.recovery.send_replace(recovery);
+        }
         if !*self.has_complete_index.borrow() && self.gateway.has_complete_index() {
-            self.recovery.send_replace(self.gateway.get_recovery());
             self.has_complete_index.send_replace(true);
         }
         let updates = self.gateway.poll_updates();

@@ -115,8 +115,7 @@ pub struct Gateway {
     keystore: Arc<dyn Keystore>,
     nonce: Tag,
     session: Session,
-    /// The first position after the block that opened `session`.
-    session_first_position: Option<u64>,
+    recording_wait: Option<recovery::RecordingWait>,
     follower: Follower,
     register: Register,
     activity: Activity,
@@ -158,7 +157,7 @@ impl Gateway {
             keystore,
             nonce,
             session: Session::Opening { due_ms: 0 },
-            session_first_position: None,
+            recording_wait: None,
             follower,
             register,
             activity: Activity::default(),
@@ -315,6 +314,7 @@ impl Gateway {
         let now = self.follower.get_now(now_ms);
         if now_ms >= self.tick_due_ms {
             self.tick_due_ms = now_ms + TICK_INTERVAL_MS;
+            self.advance_recording_wait(now_ms);
             self.follower.handle_timeout(now_ms, &mut self.outbox);
             self.totals.send_requests(now_ms, &self.network, &mut self.outbox);
             for entry in self.payments.pipeline.poll_resubmissions(now) {

@@ -30,6 +30,8 @@ pub enum Rejection {
 pub(super) struct Payments {
     pub(super) pipeline: Pipeline,
     pub(super) calendar: Calendar,
+    /// Payments of earlier sessions whose verdicts a client waits for, by position.
+    pub(super) watched: HashMap<u64, Tag>,
     pub(super) updates: Vec<(Tag, PaymentState)>,
     pub(super) statistics: GatewayStatistics,
 }
@@ -41,10 +43,15 @@ impl Payments {
         Change { record, indices }: Change<'_>,
         own_batch: Option<&OwnBatch>,
     ) {
-        let Some(own_batch) = own_batch else { return };
         for index in indices.iter() {
+            let position = record.first_position + index as u64;
+            let Some(own_batch) = own_batch else {
+                let id_tag = self.watched.remove(&position);
+                self.updates.extend(id_tag.map(|id_tag| (id_tag, record.get_state(position))));
+                continue;
+            };
             let TransactionRecord { id_tag, terms, .. } = own_batch.records[index];
-            let state = record.get_state(record.first_position + index as u64);
+            let state = record.get_state(position);
             let state = self.calendar.explain_refusal(state, terms.kind, terms.settlement_date);
             match state {
                 PaymentState::Accepted { outcome: None, .. } => {
@@ -118,6 +125,10 @@ impl Gateway {
         for (payment, &state) in payments.into_iter().zip(&states) {
             if state == PaymentState::Pending && new_contents.remove(&payment.id_tag).is_some() {
                 self.payments.pipeline.add_payment(payment);
+            } else if let PaymentState::Accepted { position, outcome: None, .. } = state
+                && self.find_own_batch(position).is_none()
+            {
+                self.payments.watched.insert(position, payment.id_tag);
             }
         }
         Ok(Ok(states))

@@ -4,16 +4,33 @@
 //! last flush, and verdicts that it counted from the holders' votes before the ledger had them. The
 //! gateway gives no answer that could be behind one of those.
 
+use std::collections::BTreeSet;
+
 use curlew_api::{Page, PaymentState};
+use curlew_crypto::THRESHOLD;
 use curlew_rules::MemberId;
 
-use super::{Gateway, GatewayError};
+use super::{Gateway, GatewayError, TICK_INTERVAL_MS};
+use crate::ACCEPTANCE_QUORUM;
 use crate::block::CertifiedBlock;
 
 /// Why the gateway gives no answer that is not final.
 pub const INCOMPLETE_INDEX_REASON: &str = "the gateway is rebuilding its index";
 /// Why the gateway does not call a verdict pending.
 pub const UNRECORDED_VERDICT_REASON: &str = "the gateway has restarted, and waits for the ledger to record the verdict of an earlier payment";
+
+/// Holders resend their votes until the ledger has them. A verdict that a live ledger still lacks
+/// after this long has lost more holders than the promises allow, and may never come. It must not
+/// hide later verdicts for the 60 s within which those are promised.
+const RECORDING_TIMEOUT_MS: u64 = 30_000;
+
+/// The wait for the ledger to record the verdicts that an earlier process may have counted.
+#[derive(Clone, Copy)]
+pub(super) struct RecordingWait {
+    /// The first position after the block that opened this process's session.
+    first_position: u64,
+    elapsed_ms: u64,
+}
 
 /// How far a gateway has caught up with its earlier processes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -28,6 +45,8 @@ pub enum Recovery {
         /// The first position that was ordered after this process's session opened.
         first_position: u64,
     },
+    /// No answer is withheld.
+    Finished,
 }
 
 impl Recovery {
@@ -81,12 +100,28 @@ impl Recovery {
 }
 
 impl Gateway {
-    /// Returns the limits on the answers from the index. They change once, when it is complete.
+    /// Returns the limits on the answers from the index. They only ever loosen.
     pub fn get_recovery(&self) -> Recovery {
-        match self.session_first_position.filter(|_| self.has_complete_index()) {
-            Some(first_position) => Recovery::CompleteIndex { member: self.member, first_position },
+        match self.recording_wait.filter(|_| self.has_complete_index()) {
+            Some(RecordingWait { elapsed_ms: RECORDING_TIMEOUT_MS.., .. }) => Recovery::Finished,
+            Some(RecordingWait { first_position, .. }) => {
+                Recovery::CompleteIndex { member: self.member, first_position }
+            }
             None => Recovery::IncompleteIndex,
         }
+    }
+
+    /// Counts one tick if the ledger runs and 4 holders of every transaction are reachable, and
+    /// restarts the wait otherwise. A pause of the process therefore does not count.
+    pub(super) fn advance_recording_wait(&mut self, now_ms: u64) {
+        let wait = self.recording_wait.as_mut().filter(|it| it.elapsed_ms < RECORDING_TIMEOUT_MS);
+        let Some(wait) = wait else { return };
+        let unreachable =
+            self.network.auditors().filter(|id| !self.connected_auditors.contains(id));
+        let firms: BTreeSet<_> = unreachable.map(|id| self.network.get_firm(id)).collect();
+        let is_live =
+            self.follower.is_synchronized(now_ms) && firms.len() <= ACCEPTANCE_QUORUM - THRESHOLD;
+        wait.elapsed_ms = if is_live { wait.elapsed_ms + TICK_INTERVAL_MS } else { 0 };
     }
 
     /// Applies the blocks that have arrived. While the index's disk is behind, they wait in the
@@ -103,7 +138,8 @@ impl Gateway {
             self.register.checkpoint.beacon = Some(block.beacon());
             self.apply_block(now_ms, followed)?;
             if let super::Session::Open(_) = self.session {
-                self.session_first_position.get_or_insert(block.result.header.next_position);
+                let first_position = block.result.header.next_position;
+                self.recording_wait.get_or_insert(RecordingWait { first_position, elapsed_ms: 0 });
             }
         }
         Ok(())

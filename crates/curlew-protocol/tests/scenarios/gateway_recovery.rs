@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use curlew_api::Wait;
-use curlew_protocol::codec;
 use curlew_protocol::entry::{Entry, EntryBody, Tag};
 use curlew_protocol::gateway::index::{Index, KeyValueStore, Row, Table};
 use curlew_protocol::gateway::memory_store::MemoryStore;
 use curlew_protocol::gateway::{Gateway, GatewayError};
 use curlew_protocol::message::Message;
+use curlew_protocol::{AuditorId, NodeId, codec};
 use curlew_sim::{Config, DiskState, Fault, Simulation};
 
 use crate::support::*;
@@ -32,10 +32,30 @@ fn verdict_that_the_ledger_lacks_is_never_pending_after_a_restart() {
     assert_eq!(simulation.request_listing(MEMBER, position), None);
     assert!(simulation.request_listing(MEMBER, position + 1).is_some());
     assert!(simulation.request_listing(OTHER_MEMBER, position).is_some());
+    (0..3).for_each(|id| _ = crash_auditor(&mut simulation, AuditorId(id)));
+    // Longer than the wait for the ledger, which must not run while 3 firms are unreachable.
+    simulation.run_for(40_000);
+    assert_eq!(simulation.request_listing(MEMBER, position), None);
+    simulation.end_all_faults();
     deliver_all_frames(&mut simulation);
     simulation.run_for(20_000);
     assert_eq!(simulation.request_listing(MEMBER, position), Some(expected));
     assert_clean(simulation);
+}
+
+#[test]
+fn verdict_that_never_comes_hides_no_later_one_after_a_restart() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    let (payment, position) = accept_without_verdict(&mut simulation);
+    let auditors = (0..4).map(|id| NodeId::Auditor(AuditorId(id)));
+    simulation.begin_fault(Fault::Crash(auditors.chain([GATEWAY]).collect(), DiskState::Empty));
+    simulation.end_all_faults();
+    deliver_all_frames(&mut simulation);
+    simulation.submit_payments(OTHER_MEMBER, 1, usize::MAX);
+    simulation.run_for(TIMEOUT_MS);
+    let page = simulation.request_listing(MEMBER, position).unwrap();
+    assert!(page.transactions.iter().map(|listed| listed.is_pending()).eq([true, false]));
+    assert_eq!(simulation.get_state(payment).unwrap().get_position(), Some(position));
 }
 
 /// Returns a simulation after `payment_count` payments, and the feed of its first gateway.
