@@ -7,46 +7,59 @@ import json
 import re
 import sys
 import unicodedata
+from collections.abc import Iterable
 from pathlib import Path
 
 # Other forms of 1 or 2 letters are more often initials or words.
-SHORT_FORMS = "AB AD AG AO AS AT BV CA CV DD EV KG KK LP NA NV OU OY PT SA SC SE SL UG АО АД ИП".split()
-ORDINARY_WORDS = "ALAP AMBA CHARITY COOPERATION EGE KOR OPS SAD SAPA SEM SHA SIE SUBE ONG".split()
+SHORT_FORMS = (
+    "AB AD AG AO AS AT BV CA CV DD EV KG KK LP NA NV OU OY PT SA SC SE SL UG АО АД ИП"
+)
+ORDINARY_WORDS = (
+    "ALAP AMBA CHARITY COOPERATION EGE KOR OPS SAD SAPA SEM SHA SIE SUBE ONG"
+)
 # Each word of these is a form, which a payment may omit by itself.
-COMPOUND_FORMS = "COLTD LTDCO LIMITEDCO LIMITEDCOMPANY PRIVATELIMITED".split()
+COMPOUND_FORMS = "COLTD LTDCO LIMITEDCO LIMITEDCOMPANY PRIVATELIMITED"
+ORGANIZATION_GROUPS = ("ALQAEDA", "CCP", "CIA", "HEZBOLLAH", "IRGC", "PLA")
 FAMILIES = {"JSC": "stock", "LLC": "limited"}
 
 
-def normalize_text(text):
-    letters = (c for c in unicodedata.normalize("NFKD", text) if not unicodedata.combining(c))
+def normalize_text(text: str) -> str:
+    letters = (
+        c for c in unicodedata.normalize("NFKD", text) if not unicodedata.combining(c)
+    )
     return re.sub(r"[\W_]", "", "".join(letters)).upper()
 
 
-def select_new_terms(terms, seen_keys):
+def select_new_terms(terms: Iterable[str], seen_keys: set[str]) -> str:
     selected_terms = []
     for term in terms:
         key = normalize_text(term)
-        is_short = len(key) <= 2 and key < "\u0530" and key not in SHORT_FORMS
+        is_short = len(key) <= 2 and key < "\u0530" and key not in SHORT_FORMS.split()
         if not is_short and key not in seen_keys:
             seen_keys.add(key)
             selected_terms.append(term)
     return "|".join(selected_terms)
 
 
-def main():
-    input_directory, output_directory = Path(sys.argv[1], "rust/data/names"), Path(sys.argv[2])
-    seen_keys, lines = set(ORDINARY_WORDS + COMPOUND_FORMS), []
+def main() -> None:
+    input_directory, output_directory = (
+        Path(sys.argv[1], "rust/data/names"),
+        Path(sys.argv[2]),
+    )
+    seen_keys, lines = set(ORDINARY_WORDS.split() + COMPOUND_FORMS.split()), []
     for form in json.loads((input_directory / "org_types.json").read_text()):
-        if terms := select_new_terms([form.get("display") or "", *form.get("aliases", [])], seen_keys):
+        if terms := select_new_terms(
+            [form.get("display") or "", *form.get("aliases", [])], seen_keys
+        ):
             lines.append(f"{FAMILIES.get(form.get('generic'), 'other')}: {terms}\n")
     symbols = json.loads((input_directory / "symbols.json").read_text())
     groups = [*symbols["org_symbols"].items(), *symbols["org_domains"].items()]
     seen_keys = {"ТАТНЕФТЬ"}
     for name, words in groups:
-        # These groups name organizations.
-        if name not in ("ALQAEDA", "CCP", "CIA", "HEZBOLLAH", "IRGC", "PLA"):
-            if terms := select_new_terms((word for word in words if word.isalpha()), seen_keys):
-                lines.append(f"generic: {terms}\n")
+        if name in ORGANIZATION_GROUPS:
+            continue
+        if terms := select_new_terms(filter(str.isalpha, words), seen_keys):
+            lines.append(f"generic: {terms}\n")
     (output_directory / "rigour.txt").write_text("".join(lines))
 
 

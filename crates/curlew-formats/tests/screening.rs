@@ -87,11 +87,10 @@ fn person_matches_with_a_title_or_without_middle_names() {
     for list in lists.map(|text| read_list(text).unwrap()).iter().chain([&ofac]) {
         assert_matches(
             list,
-            "Ivo Ploversky|PLOVERSKY, Ivo|Ivo P. Ploversky|Prof. Dr. Ivo Ploversky",
+            "MR IVO PETROVICH PLOVERSKY|Ivo Ploversky|PLOVERSKY, Ivo|Ivo P. Ploversky|Prof. Dr. Ivo Ploversky",
             "Ploversky|Mr Ploversky|Ivo Petrovich|Ivo Sergeyevich Ploversky",
         );
     }
-    assert_matches(&ofac, "MR IVO PETROVICH PLOVERSKY", "");
 }
 
 #[test]
@@ -164,6 +163,11 @@ fn annotated_plain_list_loads_the_values_of_each_line() {
         ("123456 654321", "123456654321", "123456"),
         ("payer 000017", "PAYER000017", "payer|000017"),
         ("Shrikebank 000017", "Shrikebank|000017", ""),
+        ("SHRKGB2L#note", "SHRKGB2L", ""),
+        ("bic shrkdeff", "SHRKDEFF|bic: shrkdeff", ""),
+        ("MV Ocean Fulmar IMO 9074729", "Ocean Fulmar|9074729", ""),
+        ("3 Avocet Shipping Ltd", "1/AVOCET SHIPPING LTD", ""),
+        ("Special Industries Group (SIG)", "Special Industries Group", ""),
         ("SHRKROMBANK JSC", "Shrkrombank", "JSC"),
     ] {
         assert_matches(&read_list(line).unwrap(), listed, unlisted);

@@ -35,12 +35,17 @@ const MAX_IBAN_WORD_COUNT: usize = 9;
 pub(super) struct LineValues {
     /// The line without its item mark, and the identifiers and the name in it.
     pub(super) values: Vec<String>,
-    /// The values if a word with the syntax of a BIC is one, or if a dash starts a remark.
+    /// The values if a word is a BIC, a dash starts a remark, or a leading number counts the lines.
     pub(super) possible_values: Vec<String>,
 }
 
 /// Returns `line` up to its comment. In `Account # 123456`, `#` is part of the label.
 pub(super) fn remove_comment(line: &str) -> &str {
+    if let Some((code, _)) = line.split_once('#')
+        && classify_identifier(code).is_some()
+    {
+        return code;
+    }
     let mut prefixes = COMMENT.find_iter(line).map(|comment| line[..comment.start()].trim_end());
     let is_label = |prefix: &str| prefix.split_whitespace().all(is_identifier_label);
     prefixes.find(|prefix| !is_label(prefix)).unwrap_or(line)
@@ -63,7 +68,10 @@ pub(super) fn split_line(line: &str) -> LineValues {
         let word_count = count_identifier_words(remaining_words);
         match word_count {
             0 => name_words.push(*word),
-            _ => identifiers.push(trim_word(&remaining_words[..word_count].concat()).to_owned()),
+            _ => {
+                while name_words.pop_if(|word| is_identifier_label(trim_word(word))).is_some() {}
+                identifiers.push(trim_word(&remaining_words[..word_count].concat()).to_owned());
+            }
         }
         remaining_words = &remaining_words[word_count.max(1)..];
     }
@@ -83,6 +91,13 @@ pub(super) fn split_line(line: &str) -> LineValues {
         result.values.push(text.to_string());
     }
     if let Some(value) = DASH.split(&name).next().filter(|value| *value != name && is_name(value)) {
+        result.possible_values.push(value.to_owned());
+    }
+    if let Some((number, value)) = name.split_once(' ')
+        && number.parse::<u16>().is_ok()
+        && has_word
+        && is_name(value)
+    {
         result.possible_values.push(value.to_owned());
     }
     result.possible_values.extend(split_possible_bics(&name_words));

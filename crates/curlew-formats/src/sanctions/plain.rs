@@ -104,7 +104,7 @@ fn get_entry_text(row: Row) -> Result<String, InputError> {
     }
     if row.is_multiline
         || (cells.len() > 1 && classify_identifier(&compact_identifier(text)).is_none())
-        || text.contains([';', '|', '\0', '{', '<'])
+        || text.contains([';', '|', '\0', '\x1b', '{', '<'])
         || text.starts_with(['[', '%'])
         || (text.contains(',') && !is_name_with_commas(text))
         || text.chars().count() > MAX_PARTY_LENGTH

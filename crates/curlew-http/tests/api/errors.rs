@@ -25,6 +25,7 @@ async fn invalid_row_is_named_without_its_values_and_nothing_is_queued() {
         ("creditor_nam", json!("DE89370400440532013000"), 400),
         ("amount", json!("731.255"), 422),
         ("currency", json!("USD"), 422),
+        ("creditor", json!("#N/A"), 422),
         ("member", json!("m02"), 422),
         ("counterparty", json!("m04"), 422),
         ("settlement_date", json!("2027-02-30"), 422),

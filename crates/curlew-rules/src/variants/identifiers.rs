@@ -78,9 +78,8 @@ pub(super) fn extract_code(text: &str) -> Option<NormalizedText> {
         return Some(unpunctuated);
     }
     let (bytes, is_spaced) = (code.as_bytes(), value.contains(char::is_whitespace));
-    let is_code = code.has_digit()
-        || bytes.ends_with(b"XXX")
-        || !(is_spaced || value.contains(char::is_lowercase));
+    let is_capitalized = value.contains(char::is_uppercase) && value.contains(char::is_lowercase);
+    let is_code = code.has_digit() || bytes.ends_with(b"XXX") || !(is_spaced || is_capitalized);
     // The address of a SWIFT terminal has one letter between the BIC and its branch code.
     if is_code
         && bytes.len() == 12
@@ -123,7 +122,7 @@ pub(super) fn derive_listed_keys(identifier: &str, keys: &mut Vec<ScreeningKey>)
         // A listed word of 12 letters is a name, and its first 8 letters are no BIC.
         let is_word =
             identifier.len() == 12 && identifier.bytes().all(|byte| byte.is_ascii_alphabetic());
-        if is_word && !identifier.ends_with("XXX") {
+        if is_word && !identifier.to_ascii_uppercase().ends_with("XXX") {
             return;
         }
         keys.extend(ScreeningKey::derive_for_listed_identifier(&String::from_utf8_lossy(

@@ -88,7 +88,8 @@ fn derive_name_key(words: &Words) -> ScreeningKey {
 
 /// Returns the key of `name` without its legal forms, titles and bracketed remarks.
 pub(super) fn derive_reduced_key(name: &str) -> Option<ScreeningKey> {
-    let mut reduced = ReducedName::new(name);
+    // An MT message numbers the line of a name.
+    let mut reduced = ReducedName::new(name.strip_prefix("1/").unwrap_or(name));
     // A list does not do this, because the vessel `Captain Nikolas` is not `Nikolas`.
     if reduced.family.is_none() && name.split_whitespace().count() <= 2 {
         reduced.words = reduced.words.remove_title_of_single_name();
@@ -111,7 +112,9 @@ pub fn is_distinctive_name(text: &str) -> bool {
 pub(super) fn derive_listed_keys(name: &str, kind: EntryKind, keys: &mut Vec<ScreeningKey>) {
     let mut spellings = vec![name.to_owned(), join_words(name.split_whitespace())];
     spellings.dedup();
-    spellings.extend(remove_brackets(name).filter(|text| is_distinctive_name(text)));
+    spellings.extend(
+        remove_brackets(name).filter(|text| is_distinctive_name(text) || ends_with_acronym(name)),
+    );
     for index in 0..spellings.len() {
         spellings.extend(swap_conjunctions(&spellings[index]));
     }
@@ -179,7 +182,7 @@ fn add_organization(name: &str, keys: &mut Vec<ScreeningKey>) {
     }
 }
 
-/// Adds the first and the family name in both orders, and with the initial of the second name.
+/// Adds the name in both orders, with and without its middle names, and with a middle initial.
 fn add_person(name: &str, keys: &mut Vec<ScreeningKey>) {
     let (given_names, family_name) = split_person_name(name);
     let [first_name, second_name, ..] = given_names[..] else { return };
@@ -187,10 +190,13 @@ fn add_person(name: &str, keys: &mut Vec<ScreeningKey>) {
         return;
     }
     let initial = String::from_iter(second_name.chars().take(1));
+    let all_names = given_names.join(" ");
     for parts in [
         [first_name, "", &family_name],
         [&family_name, "", first_name],
         [first_name, &initial, &family_name],
+        [&all_names, "", &family_name],
+        [&family_name, "", &all_names],
     ] {
         keys.push(derive_name_key(&Words::new(&parts.join(" "))));
     }
@@ -236,6 +242,15 @@ fn remove_brackets(name: &str) -> Option<String> {
             replacement
         };
         join_words(String::from_iter(name.chars().map(blank_brackets)).split_whitespace())
+    })
+}
+
+/// Whether `name` ends with its own abbreviation, as `Special Industries Group (SIG)` does. The rest
+/// is then the whole name, however generic.
+fn ends_with_acronym(name: &str) -> bool {
+    name.strip_suffix(')').and_then(|text| text.rsplit_once('(')).is_some_and(|(text, acronym)| {
+        let initials = text.split_whitespace().filter_map(|word| word.chars().next());
+        String::from_iter(initials).eq_ignore_ascii_case(acronym)
     })
 }
 
