@@ -127,7 +127,7 @@ fn fill_powers(powers: &mut Vec<Element>, mut base: Element, count: usize) {
 }
 
 /// Opens for each lane whether none of its `keys` is in `list`. A key has the share of its bucket
-/// as its real word and that of its fingerprint as its imaginary word. It takes 20 rounds for a
+/// as its real word and that of its fingerprint as its imaginary word. It takes 22 rounds for a
 /// list of 100 keys, and about one more for each doubling.
 ///
 /// # Panics
