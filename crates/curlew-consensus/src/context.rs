@@ -21,7 +21,7 @@ use commonware_runtime::{
 use rand_core::{TryCryptoRng, TryRng};
 use tokio::sync::watch;
 
-use crate::ordering::{JournalStorage, MemoryBlob};
+use crate::ordering::JournalStorage;
 
 #[derive(Clone, Copy)]
 struct Rate {
@@ -179,8 +179,8 @@ impl<S: Shared> Metrics for MonotonicContext<S> {
     }
 }
 
-impl Storage for SimplexContext {
-    type Blob = MemoryBlob;
+impl<S: Shared + Storage> Storage for MonotonicContext<S> {
+    type Blob = S::Blob;
 
     async fn open_versioned(
         &self,

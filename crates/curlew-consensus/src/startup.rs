@@ -56,8 +56,11 @@ async fn start_node(
     let (node, snapshot) = Node::open(context, config, senders, connections, failures)?;
     let node = Arc::new(node);
     // Peers rely on the view that this node reports, so the journal is read before any request.
-    let storage = JournalStorage::open(&node.config.data_directory.join("journal"))?;
-    let journal = VoteJournal::recover(context.child("recovery"), &node, storage).await?;
+    let storage = JournalStorage::open(
+        context.child("journal"),
+        &node.config.data_directory.join("journal"),
+    )?;
+    let journal = VoteJournal::recover(&node, storage).await?;
 
     spawn_task(context.child("executor").dedicated(), &node, |_, node| {
         run_executor(node, state_machine, receivers.shares, snapshot)

@@ -6,22 +6,17 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use commonware_codec::Encode;
-use commonware_consensus::simplex::scheme::ed25519::Scheme;
-use commonware_consensus::simplex::types::Artifact;
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
 use commonware_consensus::types::{Epoch, ViewDelta};
 use commonware_consensus::{Epochable, Viewable};
-use commonware_cryptography::certificate::Verifier as _;
 use commonware_cryptography::sha256;
 use commonware_parallel::Sequential;
-use commonware_runtime::buffer::paged::{CacheRef, page_size};
 use commonware_runtime::tokio::Context;
-use commonware_runtime::{ReadOptions, Spawner as _, Supervisor as _};
-use commonware_storage::journal::{self, segmented::variable};
+use commonware_runtime::{Spawner as _, Supervisor as _};
 use commonware_utils::{NZDuration, NZUsize};
 
 use super::automaton::Adapter;
-use super::journal::{DurableVoteSender, JournalStorage};
+use super::journal::{Artifact, JOURNAL_BUFFER_BYTES, JournalStorage, create_page_cache};
 use super::{Activity, Vote, guard, progress};
 use crate::ConsensusError;
 use crate::committee::Committee;
@@ -31,15 +26,10 @@ use crate::node::Node;
 
 /// How long a proposal may be overdue before the next leader takes over. The pacer lengthens it.
 const LEADER_TIMEOUT: Duration = Duration::from_millis(150);
-const JOURNAL_BUFFER_BYTES: std::num::NonZeroUsize = NZUsize!(16 << 10);
 
 /// The names sort in the order of their epochs.
 fn get_partition(epoch: u64) -> String {
     format!("epoch-{epoch:020}")
-}
-
-fn create_page_cache() -> CacheRef {
-    CacheRef::new(page_size(512), NZUsize!(64))
 }
 
 /// What Simplex's journal held for an epoch when this process entered it.
@@ -55,49 +45,17 @@ pub struct VoteJournal {
 impl VoteJournal {
     /// Reads the journal of the current epoch and applies its progress to `node`. A corrupt journal
     /// reads as an older or empty one, which the guard handles.
-    pub async fn recover(
-        context: Context,
-        node: &Node,
-        storage: JournalStorage,
-    ) -> io::Result<Self> {
+    pub async fn recover(node: &Node, storage: JournalStorage) -> io::Result<Self> {
         let committee = node.get_committee();
-        let epoch = committee.epoch;
-        storage.remove_partitions_before(&get_partition(epoch));
-        let context =
-            SimplexContext { inner: context, clock: node.scheduler.clock.clone(), storage };
-        let journal = Self::replay(&context, node, committee).await.map_err(io::Error::other)?;
-        node.scheduler
-            .update_in_epoch(epoch, |s| s.pacer.enter_view(journal.highest_view, Instant::now()));
-        Ok(journal)
-    }
-
-    async fn replay(
-        context: &SimplexContext,
-        node: &Node,
-        committee: Arc<Committee>,
-    ) -> Result<Self, journal::Error> {
-        let config = variable::Config {
-            partition: get_partition(committee.epoch),
-            compression: None,
-            codec_config: committee.scheme.certificate_codec_config(),
-            page_cache: create_page_cache(),
-            write_buffer: JOURNAL_BUFFER_BYTES,
-        };
-        let stored = variable::Journal::<_, Artifact<Scheme, sha256::Digest>>::init(
-            context.child("journal"),
-            config,
-        );
-        let mut replay =
-            stored.await?.replay(0, 0, JOURNAL_BUFFER_BYTES, ReadOptions::DONT_CACHE).await?;
+        let artifacts = storage.recover_partition(&get_partition(committee.epoch)).await;
         let mut journal = Self {
             committee: committee.clone(),
-            storage: context.storage.clone(),
+            storage,
             votes: Vec::new(),
             finalized_view: 0,
             highest_view: 0,
         };
-        while let Some(item) = replay.next().await {
-            let (_, _, _, artifact) = item?;
+        for artifact in artifacts.map_err(io::Error::other)? {
             journal.highest_view = journal.highest_view.max(artifact.view().get());
             match artifact {
                 Artifact::Notarize(vote) => journal.votes.push(Vote::Notarize(vote).encode()),
@@ -114,7 +72,9 @@ impl VoteJournal {
                 _ => {}
             }
         }
-        replay.finish()?;
+        node.scheduler.update_in_epoch(committee.epoch, |state| {
+            state.pacer.enter_view(journal.highest_view, Instant::now())
+        });
         Ok(journal)
     }
 }
@@ -138,7 +98,7 @@ pub async fn run_engine(
             outcome = &mut task => return outcome.unwrap_or(Err(ConsensusError::TaskStopped("consensus"))),
             () = node.wait_for_epoch(epoch + 1) => task.abort(),
         }
-        journal = VoteJournal::recover(context.child("recovery"), &node, storage).await?;
+        journal = VoteJournal::recover(&node, storage).await?;
         channels = match journal.committee.epoch {
             next_epoch if next_epoch == next_channels.epoch => next_channels,
             next_epoch => simplex_channels.open_epoch(next_epoch).await?,
@@ -202,11 +162,9 @@ async fn run_epoch(
     let context = SimplexContext {
         inner: context.child("simplex"),
         clock: node.scheduler.clock.clone(),
-        storage: journal.storage.clone(),
+        storage: journal.storage,
     };
-    let votes =
-        (DurableVoteSender { inner: channels.votes.0, storage: journal.storage }, channels.votes.1);
     let engine = simplex::Engine::new(context, config);
-    let _ = engine.start(votes, channels.certificates, channels.resolver).await;
+    let _ = engine.start(channels.votes, channels.certificates, channels.resolver).await;
     Err(ConsensusError::TaskStopped("consensus"))
 }

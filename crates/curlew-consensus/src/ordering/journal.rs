@@ -1,169 +1,204 @@
 //! Storage for Simplex's journal that syncs once for each vote.
 //!
 //! On the runtime's storage, Simplex creates, syncs and removes a file for every view, which takes
-//! eight syncs. Here its blobs are in memory, and an image of them all is written before each vote
-//! is sent. A crash thus loses only certificates received since the last vote, which peers also hold.
+//! eight syncs. Here its blobs are in memory, and a sync writes an image of them all whenever the
+//! blob has gained one of this node's votes. Simplex syncs before it lets a vote out of its voter,
+//! so no vote is known before it is durable. A crash loses only the certificates received since the
+//! last vote, which peers also hold.
 
-use std::collections::BTreeMap;
+mod memory;
+#[cfg(test)]
+mod tests;
+
 use std::io;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use bytes::Bytes;
-use commonware_p2p::{LimitedSender, Recipients};
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
+use commonware_consensus::simplex::types;
+use commonware_cryptography::sha256;
+use commonware_runtime::buffer::paged::{CacheRef, page_size};
+use commonware_runtime::tokio::Context;
 use commonware_runtime::{
-    Blob, BlobVersion, Error, Handle, IoBufs, IoBufsMut, ReadOptions, Storage, WriteOptions,
+    Blob, BlobVersion, Error, Handle, IoBufs, IoBufsMut, ReadOptions, Storage, Supervisor as _,
+    WriteOptions,
 };
+use commonware_storage::journal::{self, segmented::variable};
+use commonware_utils::NZUsize;
 use parking_lot::Mutex;
 
-use crate::codec;
+use self::memory::{BlobKey, MemoryBlob, MemoryStorage};
+use crate::context::{MonotonicContext, PacedClock};
 use crate::storage::Register;
+use crate::{MAX_NODE_COUNT, codec};
 
-/// A partition and a blob name.
-type BlobKey = (String, Vec<u8>);
+pub const JOURNAL_BUFFER_BYTES: std::num::NonZeroUsize = NZUsize!(16 << 10);
 
-#[derive(Clone, Default)]
-pub struct MemoryBlob(Arc<Mutex<Vec<u8>>>);
+pub type Artifact = types::Artifact<Scheme, sha256::Digest>;
 
-struct State {
-    blobs: BTreeMap<BlobKey, MemoryBlob>,
-    register: Register,
-    saved_image: Vec<u8>,
+pub fn create_page_cache() -> CacheRef {
+    CacheRef::new(page_size(512), NZUsize!(64))
+}
+
+struct Shared {
+    context: Context,
+    memory: MemoryStorage,
+    /// The register, and the image that it holds.
+    disk: Mutex<(Register, Vec<u8>)>,
 }
 
 #[derive(Clone)]
-pub struct JournalStorage(Arc<Mutex<State>>);
+pub struct JournalStorage(Arc<Shared>);
+
+pub struct JournalBlob {
+    storage: JournalStorage,
+    key: BlobKey,
+    content: MemoryBlob,
+    saved_vote_count: AtomicUsize,
+}
 
 impl JournalStorage {
-    pub fn open(directory: &Path) -> io::Result<Self> {
+    pub fn open(context: Context, directory: &Path) -> io::Result<Self> {
         let (register, image) = Register::open(directory)?;
-        let saved_image = image.unwrap_or_default();
-        let contents: Vec<(BlobKey, Vec<u8>)> = codec::decode(&saved_image).unwrap_or_default();
-        let blobs =
-            contents.into_iter().map(|(key, bytes)| (key, MemoryBlob(Arc::new(bytes.into()))));
-        Ok(Self(Arc::new(Mutex::new(State { blobs: blobs.collect(), register, saved_image }))))
+        let image = image.unwrap_or_default();
+        let memory = MemoryStorage::from_contents(codec::decode(&image).unwrap_or_default());
+        Ok(Self(Arc::new(Shared { context, memory, disk: Mutex::new((register, image)) })))
     }
 
-    /// Removes every partition whose name sorts before `partition`.
-    pub fn remove_partitions_before(&self, partition: &str) {
-        self.0.lock().blobs.retain(|key, _| key.0.as_str() >= partition);
+    /// Returns the artifacts of `partition`, and removes every partition whose name sorts before it.
+    pub async fn recover_partition(
+        &self,
+        partition: &str,
+    ) -> Result<Vec<Artifact>, journal::Error> {
+        self.0.memory.remove_partitions_before(partition);
+        self.read_artifacts(self.0.memory.clone(), partition).await
+    }
+
+    async fn read_artifacts(
+        &self,
+        storage: MemoryStorage,
+        partition: &str,
+    ) -> Result<Vec<Artifact>, journal::Error> {
+        let inner = self.0.context.child("reader");
+        let context = MonotonicContext { inner, clock: PacedClock::new(), storage };
+        let journal = variable::Journal::init(context, configure_journal(partition)).await?;
+        let mut replay =
+            journal.replay(0, 0, JOURNAL_BUFFER_BYTES, ReadOptions::DONT_CACHE).await?;
+        let mut artifacts = Vec::new();
+        while let Some(item) = replay.next().await {
+            let (_, _, _, artifact) = item?;
+            artifacts.push(artifact);
+        }
+        replay.finish()?;
+        Ok(artifacts)
     }
 
     /// Makes every blob durable. Blocking.
-    fn save(&self) -> io::Result<()> {
-        let mut state = self.0.lock();
-        let contents =
-            state.blobs.iter().map(|(key, blob)| (key, Bytes::from(blob.0.lock().clone())));
-        let image = codec::encode(&contents.collect::<Vec<_>>());
-        // A stalled node repeats its vote.
-        if image != state.saved_image {
-            state.register.write(&image)?;
-            state.saved_image = image;
+    fn save_image(&self) -> io::Result<()> {
+        let (register, saved_image) = &mut *self.0.disk.lock();
+        let image = self.0.memory.to_image();
+        if image != *saved_image {
+            register.write(&image)?;
+            *saved_image = image;
         }
         Ok(())
     }
 }
 
-impl Storage for JournalStorage {
-    type Blob = MemoryBlob;
+fn configure_journal(partition: &str) -> variable::Config<usize> {
+    variable::Config {
+        partition: partition.into(),
+        compression: None,
+        codec_config: MAX_NODE_COUNT,
+        page_cache: create_page_cache(),
+        write_buffer: JOURNAL_BUFFER_BYTES,
+    }
+}
 
-    /// The data directory's format version covers the blobs, so they have none of their own.
+impl Storage for JournalStorage {
+    type Blob = JournalBlob;
+
     async fn open_versioned(
         &self,
         partition: &str,
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
-    ) -> Result<(MemoryBlob, u64, BlobVersion), Error> {
-        let blob = self.0.lock().blobs.entry((partition.into(), name.into())).or_default().clone();
-        let length = blob.0.lock().len() as u64;
-        Ok((blob, length, *versions.end()))
+    ) -> Result<(JournalBlob, u64, BlobVersion), Error> {
+        let (content, length, version) =
+            self.0.memory.open_versioned(partition, name, versions).await?;
+        let (storage, key) = (self.clone(), (partition.into(), name.into()));
+        Ok((JournalBlob { storage, key, content, saved_vote_count: 0.into() }, length, version))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.0.lock().blobs.retain(|key, _| key.0 != partition || name.is_some_and(|n| n != key.1));
-        Ok(())
+        self.0.memory.remove(partition, name).await
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        let state = self.0.lock();
-        Ok(state.blobs.keys().filter(|key| key.0 == partition).map(|key| key.1.clone()).collect())
+        self.0.memory.scan(partition).await
     }
 }
 
-impl Blob for MemoryBlob {
-    /// Returns a new buffer: only the runtime can set the length of the caller's.
+impl JournalBlob {
+    /// Returns how many votes a restart would find in this blob, or `None` if it is unreadable.
+    async fn count_votes(&self) -> Option<usize> {
+        // The reader truncates what it takes for a torn write, so it gets a copy.
+        let copy = MemoryStorage::from_contents(vec![(self.key.clone(), self.content.to_vec())]);
+        let artifacts = self.storage.read_artifacts(copy, &self.key.0).await.ok()?;
+        let is_vote = |it: &&Artifact| {
+            matches!(it, Artifact::Notarize(_) | Artifact::Nullify(_) | Artifact::Finalize(_))
+        };
+        Some(artifacts.iter().filter(is_vote).count())
+    }
+}
+
+impl Blob for JournalBlob {
     async fn read_at_buf(
         &self,
         offset: u64,
         length: usize,
-        _: impl Into<IoBufsMut> + Send,
+        buffers: impl Into<IoBufsMut> + Send,
         options: ReadOptions,
     ) -> Result<IoBufsMut, Error> {
-        self.read_at(offset, length, options).await
+        self.content.read_at_buf(offset, length, buffers, options).await
     }
 
     async fn read_at(
         &self,
         offset: u64,
         length: usize,
-        _: ReadOptions,
+        options: ReadOptions,
     ) -> Result<IoBufsMut, Error> {
-        let content = self.0.lock();
-        let bytes = content.get(offset as usize..).and_then(|rest| rest.get(..length));
-        Ok(bytes.ok_or(Error::BlobInsufficientLength)?.to_vec().into())
+        self.content.read_at(offset, length, options).await
     }
 
     async fn write_at(
         &self,
         offset: u64,
         buffers: impl Into<IoBufs> + Send,
-        _: WriteOptions,
+        options: WriteOptions,
     ) -> Result<(), Error> {
-        let (bytes, mut content) = (buffers.into().coalesce(), self.0.lock());
-        let range = offset as usize..offset as usize + bytes.len();
-        if content.len() < range.end {
-            content.resize(range.end, 0);
-        }
-        content[range].copy_from_slice(bytes.as_ref());
-        Ok(())
+        self.content.write_at(offset, buffers, options).await?;
+        if options.contains(WriteOptions::SYNC) { self.sync().await } else { Ok(()) }
     }
 
     async fn resize(&self, length: u64) -> Result<(), Error> {
-        self.0.lock().resize(length as usize, 0);
-        Ok(())
+        self.saved_vote_count.store(0, Ordering::Relaxed);
+        self.content.resize(length).await
     }
 
     async fn sync(&self) -> Result<(), Error> {
+        let vote_count = self.count_votes().await;
+        if vote_count != Some(self.saved_vote_count.load(Ordering::Relaxed)) {
+            tokio::task::block_in_place(|| self.storage.save_image())?;
+            self.saved_vote_count.store(vote_count.unwrap_or(0), Ordering::Relaxed);
+        }
         Ok(())
     }
 
     async fn start_sync(&self) -> Handle<()> {
-        Handle::ready(Ok(()))
-    }
-}
-
-/// Saves the journal before each vote leaves the node.
-///
-/// Simplex journals a vote, sends it, and sends or reports any certificate that contains it, all in
-/// one task. Blocking that task here therefore keeps the vote private until it is durable.
-#[derive(Clone)]
-pub struct DurableVoteSender<S> {
-    pub inner: S,
-    pub storage: JournalStorage,
-}
-
-impl<S: LimitedSender> LimitedSender for DurableVoteSender<S> {
-    type PublicKey = S::PublicKey;
-    type Checked<'a> = S::Checked<'a>;
-
-    fn check(
-        &mut self,
-        recipients: Recipients<S::PublicKey>,
-    ) -> Result<S::Checked<'_>, SystemTime> {
-        // Returning would let Simplex publish the vote inside a certificate.
-        tokio::task::block_in_place(|| self.storage.save()).expect("cannot write the vote journal");
-        self.inner.check(recipients)
+        Handle::ready(self.sync().await)
     }
 }

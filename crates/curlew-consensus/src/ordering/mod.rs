@@ -14,7 +14,7 @@ use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types;
 use commonware_cryptography::sha256;
 pub use engine::{VoteJournal, run_engine};
-pub use journal::{JournalStorage, MemoryBlob};
+pub use journal::JournalStorage;
 pub use progress::{PeerStatus, Progress, save_peer_votes};
 pub use scheduler::{Forward, Scheduler, receive_forwards, run_scheduler};
 
