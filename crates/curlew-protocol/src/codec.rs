@@ -32,6 +32,12 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     append(value, Vec::new())
 }
 
+/// Returns the length of the encoding of `value`, without allocating it.
+pub(crate) fn compute_length(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .unwrap_or_default()
+}
+
 /// Appends the encoding of `value` to `buffer`.
 pub fn append<T: Serialize + ?Sized>(value: &T, buffer: Vec<u8>) -> Vec<u8> {
     postcard::to_io(value, buffer).expect("protocol types have a known length")

@@ -314,7 +314,7 @@ impl Message<'_> {
 
     /// Encodes the message into a buffer of exactly its length.
     pub fn to_frame(&self) -> Bytes {
-        let length = postcard::experimental::serialized_size(self).unwrap_or_default();
+        let length = codec::compute_length(self);
         codec::append(self, Vec::with_capacity(length)).into()
     }
 }

@@ -28,9 +28,9 @@ pub(super) fn encode_deal(
         Some(seats) => Message::SubstituteDeal(seats, deal),
         None => Message::Deal(deal),
     };
-    let header_length = postcard::experimental::serialized_size(&(&empty, headers, siblings));
+    let header_length = codec::compute_length(&(&empty, headers, siblings));
     let share_length: usize = headers.iter().map(|&(.., length)| length).sum();
-    let capacity = header_length.unwrap_or_default() + share_length;
+    let capacity = header_length + share_length;
     let mut frame = codec::append(&empty, Vec::with_capacity(capacity));
     // Each of the 3 empty lists is one byte.
     frame.truncate(frame.len() - 3);
