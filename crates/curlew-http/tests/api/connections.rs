@@ -100,3 +100,15 @@ async fn monitoring_server_reports_closures() {
     is_ready.store(true, Ordering::SeqCst);
     assert_eq!(send_get("/ready").await.status(), 200);
 }
+
+#[tokio::test]
+async fn oversized_http1_request_head_gets_431() {
+    let address = "127.0.0.1:0".parse().unwrap();
+    let server = curlew_http::serve_monitoring(address, || Ok(()), String::new).await.unwrap();
+    let client = configure_http_client().tls_certs_only([]).http1_only().build().unwrap();
+    for (padding_bytes, expected_status) in [(60 << 10, 200), (140 << 10, 431)] {
+        let request = client.get(format!("http://{}/health", server.get_local_address()));
+        let response = request.header("x-padding", "x".repeat(padding_bytes)).send().await;
+        assert_eq!(response.unwrap().status(), expected_status);
+    }
+}
