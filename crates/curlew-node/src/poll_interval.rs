@@ -3,6 +3,9 @@
 //! A message to a thread that waits in `epoll_wait` costs the sender an interrupt, and the receiver
 //! a context switch and cold caches. A thread that sleeps on a timer is not woken by its sockets.
 //! See journal/auditor-cost.md.
+//!
+//! tokio calls the park hook only when no task is runnable, and checks for work again after it. The
+//! sleep therefore loses no wake-up, and delays a message or a timer by at most the interval.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -37,5 +40,25 @@ impl PollInterval {
     fn get_remaining_time(&self) -> Duration {
         let state = self.0.lock();
         state.interval.saturating_sub(state.woken_at.elapsed())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wake_up_and_timer_during_the_sleep_are_not_lost() {
+        let (mut builder, interval) = (Builder::new_current_thread(), Duration::from_millis(20));
+        PollInterval::install(&mut builder).set_interval(interval);
+        builder.enable_time().build().unwrap().block_on(async {
+            let task = tokio::spawn(async move {
+                tokio::task::spawn_blocking(move || std::thread::sleep(interval / 4))
+                    .await
+                    .unwrap();
+                tokio::time::sleep(interval / 4).await;
+            });
+            assert!(tokio::time::timeout(Duration::from_mins(1), task).await.unwrap().is_ok());
+        });
     }
 }
