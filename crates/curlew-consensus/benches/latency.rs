@@ -1,6 +1,6 @@
 //! Measures submit-to-certified latency and the cost of a block on a ledger of real processes.
 //!
-//! `cargo bench -p curlew-consensus -- [NAME=VALUE ...]`, with the names in [`DEFAULTS`].
+//! `cargo bench -p curlew-consensus --bench latency -- [NAME=VALUE ...]`, with the names in [`DEFAULTS`].
 
 #[path = "../tests/support/mod.rs"]
 mod support;

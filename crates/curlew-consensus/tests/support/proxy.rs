@@ -1,9 +1,10 @@
-//! TCP proxies between the nodes of a cluster, for network partitions.
+//! TCP proxies between the nodes of a cluster, for network partitions and delays.
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::{Duration, Instant};
 
 use super::cluster::{Cluster, allocate_address};
 
@@ -14,6 +15,11 @@ pub struct Partition(Arc<AtomicU32>);
 impl Partition {
     /// Routes every connection of `cluster`, which must not have started, through a proxy.
     pub fn install(cluster: &mut Cluster) -> Self {
+        Self::install_with_delay(cluster, Duration::ZERO)
+    }
+
+    /// Like [`Self::install`], and adds `delay` in each direction.
+    pub fn install_with_delay(cluster: &mut Cluster, delay: Duration) -> Self {
         let partition = Self::default();
         for (source, specification) in cluster.specifications.iter_mut().enumerate() {
             for (target, address) in specification.peer_addresses.iter_mut().enumerate() {
@@ -21,7 +27,7 @@ impl Partition {
                 let (listener, partition) =
                     (TcpListener::bind(*address).unwrap(), partition.clone());
                 std::thread::spawn(move || {
-                    partition.serve(&listener, target_address, [source, target])
+                    partition.serve(&listener, target_address, [source, target], delay)
                 });
             }
         }
@@ -33,26 +39,42 @@ impl Partition {
         self.0.store(indexes.iter().map(|index| 1 << index).sum(), Ordering::SeqCst);
     }
 
-    fn serve(&self, listener: &TcpListener, target_address: SocketAddr, link: [usize; 2]) {
+    fn serve(
+        &self,
+        listener: &TcpListener,
+        target_address: SocketAddr,
+        link: [usize; 2],
+        delay: Duration,
+    ) {
         for client in listener.incoming().flatten() {
             let Ok(server) = TcpStream::connect(target_address) else { continue };
             let (client, server) = (Arc::new(client), Arc::new(server));
             for (from, to) in [(client.clone(), server.clone()), (server, client)] {
                 let partition = self.clone();
-                std::thread::spawn(move || partition.relay(&from, &to, link));
+                std::thread::spawn(move || partition.relay(&from, &to, link, delay));
             }
         }
     }
 
-    fn relay(&self, mut from: &TcpStream, mut to: &TcpStream, link: [usize; 2]) {
+    fn relay(&self, mut from: &TcpStream, mut to: &TcpStream, link: [usize; 2], delay: Duration) {
         let _ = to.set_nodelay(true);
-        let mut buffer = [0; 16 << 10];
-        while let Ok(length @ 1..) = from.read(&mut buffer) {
-            let sides = link.map(|index| self.0.load(Ordering::SeqCst) >> index & 1);
-            if sides[0] != sides[1] || to.write_all(&buffer[..length]).is_err() {
-                break;
+        let (sender, receiver) = std::sync::mpsc::sync_channel::<(Instant, Vec<u8>)>(256);
+        std::thread::scope(|scope| {
+            scope.spawn(move || {
+                let mut buffer = vec![0; 64 << 10];
+                while let Ok(length @ 1..) = from.read(&mut buffer)
+                    && sender.send((Instant::now() + delay, buffer[..length].to_vec())).is_ok()
+                {
+                }
+            });
+            for (due_at, bytes) in receiver {
+                std::thread::sleep(due_at.saturating_duration_since(Instant::now()));
+                let sides = link.map(|index| self.0.load(Ordering::SeqCst) >> index & 1);
+                if sides[0] != sides[1] || to.write_all(&bytes).is_err() {
+                    break;
+                }
             }
-        }
-        let _ = (from.shutdown(Shutdown::Both), to.shutdown(Shutdown::Both));
+            let _ = (from.shutdown(Shutdown::Both), to.shutdown(Shutdown::Both));
+        });
     }
 }
