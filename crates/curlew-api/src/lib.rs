@@ -11,6 +11,7 @@ mod payment;
 mod problem;
 mod reaudit;
 mod statement;
+mod totals;
 mod verdict;
 
 use std::time::Duration;
@@ -40,6 +41,7 @@ pub use reaudit::{
     ReauditCertificateQuery, ReauditPage, ReauditQuery, ReauditRule, ReauditSummary, ReauditVerdict,
 };
 pub use statement::{StatementQuery, StatementResult};
+pub use totals::{AuditedTotal, DayTotals, LeftOutSender, StatementCheck};
 pub use verdict::{
     Transaction, Verdict, VerdictEvent, VerdictPage, VerdictQuery, VerdictStreamQuery, Verdicts,
 };

@@ -40,6 +40,7 @@ problem_kinds! {
     AdviceReplayed = ("/problems/advice-replayed", 409, "The advice was presented before"),
     AdviceLogIncomplete = ("/problems/advice-log-incomplete", 409, "The advice may be a replay"),
     DayClosed = ("/problems/day-closed", 409, "The settlement date is closed"),
+    TotalsNotFixed = ("/problems/totals-not-fixed", 409, "The day's totals are not fixed"),
     TooLarge = ("/problems/too-large", 413, "The request is too large"),
     UnsupportedMediaType = ("/problems/unsupported-media-type", 415, "The body is not JSON"),
     InvalidPayment = ("/problems/invalid-payment", 422, "A payment is invalid"),

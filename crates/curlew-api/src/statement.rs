@@ -4,7 +4,7 @@ use curlew_rules::{Currency, SettlementDate};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{PaymentState, PaymentStatus, RefusalReason};
+use crate::{PaymentState, PaymentStatus, RefusalReason, StatementCheck};
 
 /// The parameters of a submission of statements.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -17,7 +17,7 @@ pub struct StatementQuery {
 }
 
 /// The state of one balance statement.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StatementResult {
     /// The currency of the balances.
     #[schema(value_type = String, example = "EUR")]
@@ -32,6 +32,9 @@ pub struct StatementResult {
     /// Why the statement is refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<RefusalReason>,
+    /// The comparison with the member's audited totals, if the gateway has them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub check: Option<StatementCheck>,
 }
 
 impl StatementResult {
@@ -48,6 +51,6 @@ impl StatementResult {
             .unwrap_or(PaymentStatus::Accepted);
         let reasons = parts.iter().filter_map(|part| part.get_refusal_reason());
         let reason = reasons.min_by_key(|reason| reason.is_transient());
-        Self { currency, settlement_date, revision, status, reason }
+        Self { currency, settlement_date, revision, status, reason, check: None }
     }
 }

@@ -1,6 +1,8 @@
 //! The verdicts of the daily rules.
 
-use curlew_api::{DailyCertificateQuery, DayQuery, DayReport, ExposurePage, ExposureQuery};
+use curlew_api::{
+    DailyCertificateQuery, DayQuery, DayReport, DayTotals, ExposurePage, ExposureQuery,
+};
 use curlew_rules::SettlementDate;
 use serde::de::DeserializeOwned;
 
@@ -15,6 +17,11 @@ impl Client {
         query: &DayQuery,
     ) -> Result<DayReport, ClientError> {
         self.fetch_json(&format_target(&format!("/v1/days/{date}"), query), None).await
+    }
+
+    /// Returns what the member has sent and received on `date`, once the day's totals are fixed.
+    pub async fn get_day_totals(&self, date: SettlementDate) -> Result<DayTotals, ClientError> {
+        self.fetch_json(&format!("/v1/days/{date}/totals"), None).await
     }
 
     /// Returns one page of the intraday exposure verdicts of `date`. The listing ends when `next`

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use curlew_api::{PaymentStatus, StatementQuery, StatementRecord, StatementResult};
+use curlew_api::{PaymentStatus, StatementCheck, StatementQuery, StatementRecord, StatementResult};
 
 use crate::retry::Backoff;
 use crate::transport::{encode_json, format_target};
@@ -12,6 +12,14 @@ use crate::{Client, ClientError};
 const ATTEMPT_TIMEOUT_MS: u64 = 30_000;
 
 impl Client {
+    /// Compares up to 1,024 `statements` with the member's audited totals, and submits nothing.
+    pub async fn check_statements(
+        &self,
+        statements: &[StatementRecord],
+    ) -> Result<Vec<StatementCheck>, ClientError> {
+        self.fetch_json("/v1/statements/check", Some(encode_json(&statements))).await
+    }
+
     /// Submits up to 1,024 `statements` and returns their results, in the same order, once each is
     /// accepted or refused. After a lost connection, a gateway restart, a 429 or a 503, they are
     /// submitted again; the gateway recognizes those that it already has.

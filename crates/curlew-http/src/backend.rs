@@ -8,7 +8,8 @@ use curlew_api::{
     ReauditRule, ReauditSummary, Status, TimeRange, TransactionHolders,
 };
 use curlew_rules::{
-    Account, BalanceStatement, MemberId, Outcome, Payment, PaymentError, Policy, SettlementDate,
+    Account, BalanceStatement, MemberId, MemberTotals, Outcome, Payment, PaymentError, Policy,
+    SettlementDate,
 };
 use tokio::sync::{mpsc, watch};
 
@@ -52,7 +53,7 @@ pub struct Submission {
 
 /// The reason for which the backend declines a call. Its text is sent to the client, and contains
 /// no amount or party.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum BackendError {
     /// The payment at `index` reuses an identifier with other content (409).
     #[error("payment_id was already submitted with other content")]
@@ -89,6 +90,14 @@ pub enum BackendError {
     /// The transaction is accepted but has no verdict yet (409).
     #[error("fewer than 4 auditors have signed the verdict so far")]
     VerdictPending,
+    /// The date is not cut off, or its checkpoints are running.
+    #[error("the totals of {0} are not fixed yet; that follows the day's cut-off")]
+    TotalsNotFixed(SettlementDate),
+    /// The date is closed, and the auditors hold no totals of it.
+    #[error(
+        "{0} is closed, and the auditors hold no totals of it: it had no payments or is too old"
+    )]
+    TotalsNotHeld(SettlementDate),
     /// An advice does not open the commitment at its position (422).
     #[error("{0}")]
     Mismatch(String),
@@ -165,6 +174,12 @@ pub trait GatewayBackend: Send + Sync + 'static {
         date: SettlementDate,
         member: Option<MemberId>,
     ) -> impl Future<Output = Result<DayReport, BackendError>> + Send;
+
+    /// Returns the member's own totals of `date`, without a request to any other node.
+    fn get_totals(
+        &self,
+        date: SettlementDate,
+    ) -> impl Future<Output = Result<MemberTotals, BackendError>> + Send;
 
     /// Lists the intraday verdicts of `date`, starting at the checkpoint `from`.
     fn list_exposure_verdicts(

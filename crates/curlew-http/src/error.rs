@@ -83,7 +83,10 @@ impl From<BackendError> for ApiError {
             }
             BackendError::Overloaded => describe(ProblemKind::Overloaded),
             BackendError::Unavailable(_) => describe(ProblemKind::Unavailable),
-            BackendError::NotFound => describe(ProblemKind::NotFound),
+            BackendError::TotalsNotFixed(_) => describe(ProblemKind::TotalsNotFixed),
+            BackendError::NotFound | BackendError::TotalsNotHeld(_) => {
+                describe(ProblemKind::NotFound)
+            }
             BackendError::NotAccepted => describe(ProblemKind::NotAccepted),
             BackendError::VerdictPending => describe(ProblemKind::VerdictPending),
             BackendError::Mismatch(_) => describe(ProblemKind::AdviceMismatch),

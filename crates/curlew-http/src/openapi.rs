@@ -1,14 +1,18 @@
 //! The OpenAPI description, derived from the handlers and the types that they use.
 
 use axum::Json;
-use curlew_api::{PaymentRecord, PaymentResult, Problem, StatementRecord, StatementResult};
+use curlew_api::{
+    PaymentRecord, PaymentResult, Problem, StatementCheck, StatementRecord, StatementResult,
+};
 use utoipa::openapi::path::Operation;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{self, Content, Ref, RefOr, Response};
 use utoipa::{OpenApi, ToSchema};
 
 use crate::monitoring;
-use crate::routes::{advice, days, network, overview, payments, reaudits, statements, verdicts};
+use crate::routes::{
+    advice, days, network, overview, payments, reaudits, statements, totals, verdicts,
+};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -23,6 +27,8 @@ use crate::routes::{advice, days, network, overview, payments, reaudits, stateme
         verdicts::stream_verdicts,
         verdicts::get_certificate,
         statements::submit_statements,
+        totals::check_statements,
+        totals::get_day_totals,
         days::get_day_report,
         days::list_exposure_verdicts,
         days::get_daily_certificate,
@@ -84,6 +90,14 @@ pub(crate) enum Statements {
 pub(crate) enum StatementResults {
     One(StatementResult),
     Many(Vec<StatementResult>),
+}
+
+/// One comparison for one statement, or an array in the order of the request.
+#[derive(serde::Serialize, ToSchema)]
+#[serde(untagged)]
+pub(crate) enum StatementChecks {
+    One(StatementCheck),
+    Many(Vec<StatementCheck>),
 }
 
 /// Get this description

@@ -5,7 +5,7 @@ use curlew_beacon::{BeaconKeyCertificate, BeaconSignature};
 use curlew_crypto::Digest;
 use curlew_crypto::bounded::deserialize_bounded;
 use curlew_proof::ANSWER_LENGTH;
-use curlew_rules::{MemberId, PublicTerms};
+use curlew_rules::{MemberId, PublicTerms, SettlementDate};
 use serde::{Deserialize, Serialize};
 
 use crate::block::{CertifiedEvent, MAX_RESULT_ITEM_COUNT, SignedResult};
@@ -115,8 +115,12 @@ pub enum Message<'a> {
     JobFragment(JobFragment),
     /// From a gateway to an auditor: asks for its shares of all that member's vectors of totals.
     GetTotals,
-    /// From an auditor: the reply to [`Self::GetTotals`], unverified.
-    Totals(Vec<TotalsShare>),
+    /// From an auditor: the reply to [`Self::GetTotals`] for one date, unverified.
+    Totals(
+        SettlementDate,
+        #[serde(deserialize_with = "deserialize_bounded::<{ TotalsShare::MAX_COPY_COUNT }, _, _>")]
+        Vec<TotalsShare>,
+    ),
     /// To a ledger node: asks for the votes on a re-audit verdict.
     GetReauditVotes(VoteRequest),
     /// From a ledger node: the reply to [`Self::GetReauditVotes`], unverified.

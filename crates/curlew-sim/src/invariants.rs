@@ -46,6 +46,8 @@ pub enum Invariant {
     JustifiedBlame,
     /// Within the bounds, every campaign, checkpoint, day close, re-audit and drain finishes.
     JobsFinish,
+    /// A gateway's totals are the sums of the accepted payments, and within the bounds it has them.
+    ExactTotals,
 }
 
 /// A broken invariant.

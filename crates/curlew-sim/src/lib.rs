@@ -29,6 +29,7 @@ mod reaudits;
 mod restoration;
 mod scheduler;
 mod simulation;
+mod totals;
 mod truth;
 mod vault;
 mod workload;

@@ -221,6 +221,7 @@ impl Simulation {
         }
         self.check_final_disks();
         self.check_privacy();
+        self.check_totals();
         self.request_statement_states();
         self.record_declared_losses();
         for node in self.list_nodes() {

@@ -56,30 +56,31 @@ pub(crate) struct TotalsServer {
 }
 
 impl TotalsServer {
-    /// Returns the reply to the gateway of `member`, which the transport has authenticated, unless this
-    /// auditor holds no share of its vectors or has just answered it.
+    /// Returns the replies to the gateway of `member`, which the transport has authenticated: one for each
+    /// date of which this auditor holds a share, or none if it has just answered.
     pub(crate) fn handle_request(
         &mut self,
         now_ms: u64,
         vault: &dyn Vault,
         member: MemberId,
-    ) -> io::Result<Option<CustodianOutput>> {
+    ) -> io::Result<Vec<CustodianOutput>> {
         let due_ms = self.reply_due_ms.entry(member).or_default();
         if now_ms < *due_ms {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         *due_ms = now_ms + TotalsShare::MIN_REPLY_INTERVAL_MS;
-        let mut shares = Vec::new();
+        let mut shares = BTreeMap::<_, Vec<_>>::new();
         let mut is_own =
             |info: &RowInfo| info.member == member && info.terms.currency == MEMBER_VECTOR_CURRENCY;
         vault.scan(TOTALS_START..u64::MAX, Columns::Flow, &mut is_own, &mut |row| {
             let RowInfo { position, generation, committee, terms, .. } = row.info;
             let mut words = Vec::new();
             packing::pack(Extension::as_words(&row.flow), &mut words);
-            let date = terms.settlement_date;
-            shares.push(TotalsShare { date, position, generation, committee, words: words.into() });
+            let share = TotalsShare { position, generation, committee, words: words.into() };
+            shares.entry(terms.settlement_date).or_default().push(share);
         })?;
-        let reply = (!shares.is_empty()).then(|| Message::Totals(shares).to_frame());
-        Ok(reply.map(|frame| CustodianOutput::Frame(NodeId::Gateway(member), frame)))
+        let frames =
+            shares.into_iter().map(|(date, shares)| Message::Totals(date, shares).to_frame());
+        Ok(frames.map(|frame| CustodianOutput::Frame(NodeId::Gateway(member), frame)).collect())
     }
 }

@@ -180,13 +180,7 @@ impl<'a> Totals<'a> {
     /// date without payments has no vectors.
     fn compute_net_inflow(&self, group: Group) -> Extension {
         let Some((fixed, slot)) = self.layout.find_member_slot(group) else {
-            let senders = (1..).zip(&self.layout.plan.payments);
-            let senders = senders.filter(|(_, it)| Group { member: it.member, ..group } == **it);
-            let get_totals = |slot| self.layout.get_totals(self.shares, slot);
-            let index = usize::from(group.member.0);
-            let sent = self.layout.find_payment_slot(group).map_or(&[][..], get_totals);
-            return senders.map(|(slot, _)| get_totals(slot)[index]).sum::<Extension>()
-                - sent.iter().copied().sum();
+            return Extension::ZERO;
         };
         let entries =
             fixed.list_entries(group.member).zip(self.layout.get_elements(self.shares, slot));

@@ -13,7 +13,7 @@ use super::{GatewayState, QueryResult};
 use crate::GatewayBackend;
 use crate::error::ApiError;
 
-type DateResult = Result<Path<SettlementDate>, PathRejection>;
+pub(super) type DateResult = Result<Path<SettlementDate>, PathRejection>;
 
 /// Get the report of a day
 ///

@@ -13,8 +13,10 @@ use curlew_rules::{BalanceStatement, StatementPart};
 
 use super::payments::{check_own_member, parse_wait_timeout, reject_closed_day};
 use super::progress::Progress;
+use super::totals::compare_with_totals;
 use super::{GatewayState, QueryResult};
 use crate::error::ApiError;
+use crate::gateway::Gateway;
 use crate::openapi::{StatementResults, Statements};
 use crate::parsing::{RecordList, parse_records};
 use crate::{ApiConfig, GatewayBackend};
@@ -24,7 +26,8 @@ use crate::{ApiConfig, GatewayBackend};
 /// Queues every statement of the request or none, and waits until each is accepted or refused.
 /// A day takes statements once its totals are fixed, which follows its cut-off.
 /// Submitting the latest balances of a currency and day again changes nothing. Other balances are
-/// a correction, which replaces the earlier ones until the day closes.
+/// a correction, which replaces the earlier ones until the day closes. Each result has the
+/// comparison with the member's audited totals, which no other party sees.
 #[utoipa::path(post, path = "/v1/statements", tag = "days", params(StatementQuery),
     request_body = Statements,
     responses(
@@ -38,27 +41,41 @@ pub(crate) async fn submit_statements<B: GatewayBackend>(
     query: QueryResult<StatementQuery>,
     request: Request,
 ) -> Result<Response, ApiError> {
-    let body = gateway.body_reader.read_json(request).await?;
+    let RecordList { records: statements, is_array } = read_statements(&gateway, request).await?;
     let Query(query) = query?;
     let timeout = parse_wait_timeout(query.timeout_ms)?;
-    let RecordList { records, is_array } =
-        parse_records(&body.text, "statement", MAX_STATEMENT_COUNT)?;
-    drop(body);
-    let statements = validate_statements(&gateway.config, &records)?;
     let admission = gateway.backend.submit_statements(statements.clone());
     let (revisions, submission) = gateway.await_backend(admission).await?;
-    let states = Progress::new(submission, Wait::Accepted, timeout).wait_for_states().await;
-    let results: Vec<_> =
+    let (states, checks) = tokio::join!(
+        Progress::new(submission, Wait::Accepted, timeout).wait_for_states(),
+        tokio::time::timeout(timeout, compare_with_totals(&gateway, &statements)),
+    );
+    let mut results: Vec<_> =
         (statements.iter().zip(revisions).zip(states.chunks(StatementPart::ALL.len())))
             .map(|((statement, revision), parts)| {
                 StatementResult::new(statement.currency, statement.settlement_date, revision, parts)
             })
             .collect();
+    results
+        .iter_mut()
+        .zip(checks.unwrap_or_default())
+        .for_each(|(result, check)| result.check = check.ok());
     if is_array {
         return Ok(Json(results).into_response());
     }
     reject_closed_day(results[0].reason)?;
-    Ok(Json(results[0]).into_response())
+    Ok(Json(&results[0]).into_response())
+}
+
+/// Reads and validates the body of `request`.
+pub(super) async fn read_statements<B>(
+    gateway: &Gateway<B>,
+    request: Request,
+) -> Result<RecordList<BalanceStatement>, ApiError> {
+    let body = gateway.body_reader.read_json(request).await?;
+    let RecordList { records, is_array } =
+        parse_records(&body.text, "statement", MAX_STATEMENT_COUNT)?;
+    Ok(RecordList { records: validate_statements(&gateway.config, &records)?, is_array })
 }
 
 fn validate_statements(

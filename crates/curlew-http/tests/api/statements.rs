@@ -55,3 +55,42 @@ async fn invalid_statement_is_named_without_its_balance() {
     assert_eq!(error.get_problem().unwrap().kind, ProblemKind::TooLarge);
     assert!(fixture.backend.lock_state().request_lengths.is_empty());
 }
+
+#[tokio::test]
+async fn check_gives_the_discrepancy_and_submits_nothing() {
+    let fixture = Fixture::start().await;
+    let unchanged = StatementRecord { closing_balance: "-77".into(), ..build_statement("JPY") };
+    let checks =
+        fixture.client.check_statements(&[build_statement("EUR"), unchanged]).await.unwrap();
+    let actual = checks
+        .iter()
+        .map(|it| (&*it.expected_closing_balance, &*it.discrepancy, it.matches_totals));
+    assert_eq!(Vec::from_iter(actual), [("12.01", "-0.01", false), ("-77", "0", true)]);
+    assert!(fixture.backend.lock_state().request_lengths.is_empty());
+}
+
+#[tokio::test]
+async fn totals_are_decimals_or_a_problem_that_names_the_date() {
+    let fixture = Fixture::start().await;
+    let expected = serde_json::json!({
+        "settlement_date": "2027-01-08",
+        "totals": [{"counterparty": "m02", "currency": "EUR", "sent": "1.00", "received": "90.01"}],
+        "left_out": [{"member": "m02", "currency": "JPY"}],
+    });
+    assert_eq!(
+        read_json::<serde_json::Value>(fixture.send_get("/v1/days/2027-01-08/totals").await).await,
+        expected
+    );
+    for (date, kind) in
+        [("2027-01-07", ProblemKind::NotFound), ("2027-01-09", ProblemKind::TotalsNotFixed)]
+    {
+        let statement = StatementRecord { settlement_date: date.into(), ..build_statement("EUR") };
+        for error in [
+            fixture.client.get_day_totals(date.parse().unwrap()).await.unwrap_err(),
+            fixture.client.check_statements(&[statement]).await.unwrap_err(),
+        ] {
+            let problem = error.get_problem().unwrap();
+            assert!(problem.kind == kind && problem.detail.contains(date), "{problem}");
+        }
+    }
+}

@@ -22,7 +22,9 @@ use curlew_protocol::gateway::listing::read_page;
 pub(super) use curlew_protocol::gateway::recovery::INCOMPLETE_INDEX_REASON;
 use curlew_protocol::gateway::{GatewayError, Rejection, TaggedPayment, derive_id_tag};
 use curlew_protocol::{CertificateError, Network, NodeId};
-use curlew_rules::{Account, BalanceStatement, MemberId, Payment, Policy, SettlementDate};
+use curlew_rules::{
+    Account, BalanceStatement, MemberId, MemberTotals, Payment, Policy, SettlementDate,
+};
 use tokio::sync::watch;
 
 use super::advice_log::AdviceLog;
@@ -231,6 +233,10 @@ impl GatewayBackend for Backend {
         let network = self.identity.network.clone();
         self.read_day(date, move |index| day_reports::read_report(index, &network, date, member))
             .await
+    }
+
+    async fn get_totals(&self, date: SettlementDate) -> Result<MemberTotals, BackendError> {
+        super::totals::get_totals(self, date).await
     }
 
     async fn list_exposure_verdicts(

@@ -15,6 +15,7 @@ mod policy_archive;
 mod reaudits;
 mod storage;
 mod tag_key;
+mod totals;
 mod waiters;
 
 use std::io;

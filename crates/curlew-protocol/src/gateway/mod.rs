@@ -270,8 +270,8 @@ impl Gateway {
                 self.follower.handle_message(now_ms, firm, message, &mut self.outbox);
                 self.apply_blocks(now_ms)?;
             }
-            (NodeId::Auditor(auditor), Message::Totals(shares)) => {
-                self.totals.handle_reply(&self.network, auditor, &shares);
+            (NodeId::Auditor(auditor), Message::Totals(date, shares)) => {
+                self.totals.handle_reply(&self.network, auditor, date, &shares);
             }
             (NodeId::Auditor(auditor), Message::Votes(votes)) => {
                 self.queue_votes(now_ms, auditor, votes);

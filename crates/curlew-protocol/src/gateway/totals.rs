@@ -21,14 +21,13 @@ use super::index::{Index, Row, Table};
 use crate::codec::Stored;
 use crate::custody::CustodyEvent;
 use crate::custody::checkpoint::{FixedTotals, TotalsShare};
+use crate::custody::day::Phase;
 use crate::message::{Message, Outbox};
 use crate::{AuditorId, Committee, FirmId, Network, NodeId};
 
 /// The first delay before a request is repeated; it then doubles.
 const MIN_REQUEST_INTERVAL_MS: u64 = 2 * TotalsShare::MIN_REPLY_INTERVAL_MS;
 const MAX_REQUEST_INTERVAL_MS: u64 = 16_000;
-/// An auditor can hold a vector in the latest totals and in those that they were computed from.
-const MAX_SHARE_COUNT: usize = 2;
 /// The high limb of a total has the weight 2^24.
 const LIMB_BIT_COUNT: u32 = 24;
 /// The key of [`HeldDates`] in [`Table::Days`]. It is shorter than every other, and sorts first.
@@ -49,16 +48,13 @@ pub(super) fn build_row(event: &CustodyEvent) -> Option<Row> {
 }
 
 /// Why a gateway has no totals of a date.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TotalsError {
     /// The date is before its cut-off, or its checkpoints are running.
-    #[error("the totals of this date are not fixed yet; that follows its cut-off")]
     NotFixed,
-    /// Fewer than 4 holders have sent right shares so far.
-    #[error("the gateway is fetching the totals from the auditors")]
+    /// Fewer than 4 holders have sent right shares so far, or the index is incomplete.
     Fetching,
     /// The date is closed, and the ledger lists no vectors of it.
-    #[error("the auditors hold no totals of this closed date: it had no payments, or is too old")]
     NotHeld,
 }
 
@@ -126,29 +122,25 @@ impl TotalsFetcher {
         }
     }
 
-    /// Replaces the shares of `auditor` by `reply`, and decodes the vectors that they complete.
+    /// Replaces the shares of `date` from `auditor` by `reply`, and decodes the vector if they complete it.
     pub(super) fn handle_reply(
         &mut self,
         network: &Network,
         auditor: AuditorId,
+        date: SettlementDate,
         reply: &[TotalsShare],
     ) {
-        for (fixed, progress) in self.dates.values_mut() {
-            let Progress::Fetching(shares) = progress else { continue };
-            shares.retain(|share| share.auditor != auditor);
-            let new_shares: Vec<_> = (reply.iter())
-                .filter(|share| share.date == fixed.date && share.position >= fixed.first_position)
-                .take(MAX_SHARE_COUNT)
-                .filter_map(|it| {
-                    read_share(network, auditor, it, fixed.count_elements(self.member))
-                })
-                .collect();
-            match new_shares.iter().find_map(|share| decode_vector(share, shares)) {
-                Some(words) => {
-                    *progress = Progress::Decoded(read_totals(fixed, self.member, &words))
-                }
-                None => shares.extend(new_shares),
-            }
+        let Some((fixed, progress)) = self.dates.get_mut(&date) else { return };
+        let Progress::Fetching(shares) = progress else { return };
+        shares.retain(|share| share.auditor != auditor);
+        let element_count = fixed.count_elements(self.member);
+        let new_shares: Vec<_> = (reply.iter())
+            .filter(|share| share.position >= fixed.first_position)
+            .filter_map(|share| read_share(network, auditor, share, element_count))
+            .collect();
+        match new_shares.iter().find_map(|share| decode_vector(share, shares)) {
+            Some(words) => *progress = Progress::Decoded(read_totals(fixed, self.member, &words)),
+            None => shares.extend(new_shares),
         }
     }
 }
@@ -159,7 +151,13 @@ impl Gateway {
         match self.totals.dates.get(&date) {
             Some((_, Progress::Fetching(_))) => Err(TotalsError::Fetching),
             Some((_, Progress::Decoded(totals))) => Ok(totals.clone()),
-            None => Err(TotalsError::NotFixed),
+            None if !self.has_complete_index() => Err(TotalsError::Fetching),
+            None => match self.payments.calendar.get_phase(date) {
+                None | Some(Phase::CutOff) => Err(TotalsError::NotFixed),
+                // The vectors stay until the close, so this date has no payments.
+                Some(Phase::TotalsFixed(_) | Phase::Closing) => Ok(MemberTotals::default()),
+                Some(Phase::Closed) => Err(TotalsError::NotHeld),
+            },
         }
     }
 }

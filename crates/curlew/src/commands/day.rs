@@ -12,6 +12,7 @@ use curlew_rules::{Currency, SettlementDate};
 use serde_json::json;
 
 use super::arguments::{OperatorArguments, Source, TargetArguments};
+use super::day_totals::{TotalsArguments, print_totals};
 use crate::day_report::{VerdictWriter, write_report};
 use crate::gateways::Gateways;
 use crate::output::{Format, print_object};
@@ -21,6 +22,8 @@ use crate::progress;
 pub enum DayCommand {
     /// Bar a day's payments and wait until its totals are fixed; it takes statements from then on
     CutOff(MotionArguments),
+    /// Print what one member has sent and received on a day whose totals are fixed
+    Totals(TotalsArguments),
     /// Cut off a day, and wait for its statements and its final verdicts
     Close(MotionArguments),
     /// Print the final verdicts of a closed day, or the latest intraday ones
@@ -101,6 +104,7 @@ pub async fn run_day_command(command: DayCommand, output: Option<Format>) -> any
             }
             Ok(write_report(io::stdout(), format, &report)?)
         }
+        DayCommand::Totals(arguments) => print_totals(arguments, format).await,
         DayCommand::Exposure(arguments) => run_exposure(arguments, format).await,
         DayCommand::Certificate(arguments) => {
             Ok(print_object(output.unwrap_or(Format::Json), &fetch_certificate(arguments).await?)?)

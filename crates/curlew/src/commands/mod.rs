@@ -9,6 +9,7 @@ mod certificate;
 mod cluster;
 mod custody;
 mod day;
+mod day_totals;
 mod demo;
 mod deployment;
 mod firm;

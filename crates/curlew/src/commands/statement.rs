@@ -6,8 +6,10 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use curlew_client::api::{
-    DayQuery, DayStatus, MAX_STATEMENT_COUNT, PaymentStatus, StatementRecord, StatementResult,
+    DayQuery, DayStatus, MAX_STATEMENT_COUNT, PaymentStatus, StatementCheck, StatementRecord,
+    StatementResult,
 };
+use curlew_client::{Client, ClientError};
 use curlew_formats::{BALANCE_COLUMNS, BalanceFile, BalanceOptions, read_balances};
 use curlew_rules::{MemberId, SettlementDate};
 use futures::future::try_join_all;
@@ -21,9 +23,14 @@ use crate::payment_file::{PaymentFile, fail_on_errors};
 use crate::progress;
 use crate::refusals::RefusalCounts;
 
-/// CSV lacks the last column.
-const RESULT_COLUMNS: [&str; 6] =
-    ["member", "currency", "settlement_date", "status", "revision", "reason"];
+const RESULT_COLUMNS: [&str; 7] =
+    ["member", "currency", "settlement_date", "status", "revision", "reason", "discrepancy"];
+
+/// The number of leading [`RESULT_COLUMNS`] that CSV has.
+const RESULT_CSV_COLUMN_COUNT: usize = 5;
+
+const CHECK_COLUMNS: [&str; 5] =
+    ["member", "currency", "settlement_date", "expected_closing_balance", "discrepancy"];
 
 #[derive(Subcommand)]
 pub enum StatementCommand {
@@ -45,18 +52,27 @@ pub struct SubmitArguments {
     /// The longest wait for each statement
     #[arg(long, value_name = "SECONDS", default_value = "120", value_parser = parse_seconds)]
     timeout: Duration,
+    /// Only compare the balances with the member's audited totals; submit and cut off nothing
+    #[arg(long)]
+    dry_run: bool,
 }
 
 pub async fn run_statement_command(
     command: StatementCommand,
     format: Format,
 ) -> anyhow::Result<()> {
-    let StatementCommand::Submit(SubmitArguments { file, target, member, timeout }) = command;
+    let StatementCommand::Submit(SubmitArguments { file, target, member, timeout, dry_run }) =
+        command;
     let (file, gateways) = (file.open_file()?, target.open_gateways().await?);
     let own_name = gateways.get_only_member().and_then(|id| gateways.members().get_name(id));
     let member = member.or(own_name.map(str::to_owned));
+    if dry_run {
+        return print_checks(&gateways, read_groups(&gateways, &file, member)?, timeout, format)
+            .await;
+    }
     let results = submit_file(&gateways, &file, member, timeout).await?;
-    let column_count = RESULT_COLUMNS.len() - usize::from(format == Format::Csv);
+    let column_count =
+        if format == Format::Csv { RESULT_CSV_COLUMN_COUNT } else { RESULT_COLUMNS.len() };
     let mut writer = RowWriter::open_stdout(format, &RESULT_COLUMNS[..column_count])?;
     let mut refusals = RefusalCounts::default();
     for (member, result) in &results {
@@ -69,12 +85,16 @@ pub async fn run_statement_command(
                 result.status.into(),
                 is_accepted.then_some(u64::from(result.revision)).into(),
                 result.reason.into(),
+                result.check.as_ref().map(|check| Cell::Decimal(&check.discrepancy)).into(),
             ][..column_count],
         )?;
         refusals.record_reason(result.reason);
     }
     writer.finish()?;
     refusals.print_counts("statements");
+    let checks =
+        results.iter().filter_map(|(member, result)| Some((*member, result.check.as_ref()?)));
+    print_discrepancies(&gateways, checks);
     Ok(())
 }
 
@@ -85,31 +105,91 @@ pub async fn submit_file(
     member: Option<String>,
     timeout: Duration,
 ) -> anyhow::Result<Vec<(MemberId, StatementResult)>> {
-    let BalanceFile { statements, is_camt053, .. } = read_file(file, member)?;
-    let statement_count = statements.len() as u64;
-    let groups = group_by_member(gateways, file, statements).inspect_err(|_| {
-        if is_camt053 {
-            print_notice!("--member or --member-codes gives the member of a camt.053 statement.");
-        }
-    })?;
-    let dates = list_dates(groups.values().flat_map(|(_, records)| records));
-    cut_off_local_dates(gateways, dates, timeout).await?;
-    let bar = progress::create_bar("submitting", statement_count);
-    let submissions = groups.into_iter().map(async |(member, (lines, records))| {
+    let groups = read_groups(gateways, file, member)?;
+    let records = groups.values().flat_map(|(_, records)| records);
+    cut_off_local_dates(gateways, list_dates(records.clone()), timeout).await?;
+    let bar = progress::create_bar("submitting", records.count() as u64);
+    send_groups(gateways, groups, "submit", timeout, async |client, chunk| {
+        client.submit_statements(chunk, timeout).await.inspect(|_| bar.inc(chunk.len() as u64))
+    })
+    .await
+}
+
+/// Passes each member's records to `send` once its gateway knows their totals to be fixed, and returns
+/// the results in file order. Errors name the `action`.
+async fn send_groups<T>(
+    gateways: &Gateways,
+    groups: Groups,
+    action: &str,
+    timeout: Duration,
+    send: impl AsyncFn(&Client, &[StatementRecord]) -> Result<Vec<T>, ClientError>,
+) -> anyhow::Result<Vec<(MemberId, T)>> {
+    let requests = groups.into_iter().map(async |(member, (lines, records))| {
         let (client, mut results) = (gateways.get_client(member)?, Vec::new());
         for date in list_dates(&records) {
             wait_for_gateway(client, date, timeout, |status| status != DayStatus::CutOff).await;
         }
         for chunk in records.chunks(MAX_STATEMENT_COUNT) {
-            let describe = || format!("cannot submit the statements of {}", client.get_member());
-            results.extend(client.submit_statements(chunk, timeout).await.with_context(describe)?);
-            bar.inc(chunk.len() as u64);
+            let describe = || format!("cannot {action} the statements of {}", client.get_member());
+            results.extend(send(client, chunk).await.with_context(describe)?);
         }
         anyhow::Ok(lines.into_iter().zip(results.into_iter().map(move |result| (member, result))))
     });
-    let mut results: Vec<_> = try_join_all(submissions).await?.into_iter().flatten().collect();
+    let mut results: Vec<_> = try_join_all(requests).await?.into_iter().flatten().collect();
     results.sort_by_key(|(line, _)| *line);
     Ok(results.into_iter().map(|(_, result)| result).collect())
+}
+
+/// Prints the comparison of each statement of `groups` with its member's totals.
+async fn print_checks(
+    gateways: &Gateways,
+    groups: Groups,
+    timeout: Duration,
+    format: Format,
+) -> anyhow::Result<()> {
+    let send = async |client: &Client, chunk: &[_]| client.check_statements(chunk).await;
+    let checks = send_groups(gateways, groups, "check", timeout, send).await?;
+    let mut writer = RowWriter::open_stdout(format, &CHECK_COLUMNS)?;
+    for (member, check) in &checks {
+        writer.write_row(&[
+            gateways.members().get_name(*member).into(),
+            check.currency.to_string().as_str().into(),
+            check.settlement_date.to_string().as_str().into(),
+            Cell::Decimal(&check.expected_closing_balance),
+            Cell::Decimal(&check.discrepancy),
+        ])?;
+    }
+    writer.finish()?;
+    print_discrepancies(gateways, checks.iter().map(|(member, check)| (*member, check)));
+    Ok(())
+}
+
+fn print_discrepancies<'a>(
+    gateways: &Gateways,
+    checks: impl Iterator<Item = (MemberId, &'a StatementCheck)>,
+) {
+    for (member, check) in checks.filter(|(_, check)| !check.matches_totals) {
+        let name = gateways.members().get_name(member).unwrap_or_default();
+        let StatementCheck { currency, settlement_date: date, expected_closing_balance, .. } =
+            check;
+        print_notice!(
+            "warning: the {currency} statement of {name} would fail daily_conservation: its totals give a \
+             closing balance of {expected_closing_balance}. See `curlew day totals {date} --member {name}`."
+        );
+    }
+}
+
+fn read_groups(
+    gateways: &Gateways,
+    file: &PaymentFile,
+    member: Option<String>,
+) -> anyhow::Result<Groups> {
+    let BalanceFile { statements, is_camt053, .. } = read_file(file, member)?;
+    group_by_member(gateways, file, statements).inspect_err(|_| {
+        if is_camt053 {
+            print_notice!("--member or --member-codes gives the member of a camt.053 statement.");
+        }
+    })
 }
 
 fn list_dates<'a>(

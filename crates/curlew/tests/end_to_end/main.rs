@@ -22,4 +22,5 @@ mod reaudit;
 mod refusals;
 mod screening;
 mod statements;
+mod totals;
 mod verdicts;

@@ -10,4 +10,6 @@ mod moved_inputs;
 mod omissions;
 mod phases;
 mod progress;
+mod totals;
+mod totals_liars;
 mod verdicts;

@@ -14,7 +14,8 @@ use curlew_http::{
     Status, Submission, VerifiedAdvice,
 };
 use curlew_rules::{
-    Account, BalanceStatement, Currency, MemberId, Outcome, Payment, Policy, SettlementDate,
+    Account, BalanceStatement, CounterpartyTotal, Currency, MemberId, MemberTotals, Outcome,
+    Payment, Policy, SettlementDate,
 };
 use serde_json::{Value, json};
 use tokio::sync::{mpsc, watch};
@@ -274,6 +275,20 @@ impl GatewayBackend for TestBackend {
             statement_currencies: None,
             verdicts,
         })
+    }
+
+    /// On 2027-01-08, m01 has sent 1.00 EUR to m02 and received 90.01. Its yen are left out.
+    async fn get_totals(&self, date: SettlementDate) -> Result<MemberTotals, BackendError> {
+        match date.cmp(&"2027-01-08".parse().unwrap()) {
+            std::cmp::Ordering::Less => Err(BackendError::TotalsNotHeld(date)),
+            std::cmp::Ordering::Greater => Err(BackendError::TotalsNotFixed(date)),
+            std::cmp::Ordering::Equal => {
+                let totals = [(0, 0), (100, 9001)]
+                    .map(|(sent, received)| CounterpartyTotal { sent, received });
+                let currencies = [(Currency(*b"EUR"), totals.into())].into();
+                Ok(MemberTotals { currencies, left_out: vec![(MemberId(1), Currency(*b"JPY"))] })
+            }
+        }
     }
 
     async fn list_exposure_verdicts(

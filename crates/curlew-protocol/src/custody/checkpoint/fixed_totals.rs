@@ -87,8 +87,6 @@ impl FixedTotals {
 /// One holder's share of a member vector.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct TotalsShare {
-    /// The settlement date.
-    pub date: SettlementDate,
     /// The position of the row.
     pub position: u64,
     /// The generation of the row.
@@ -100,6 +98,8 @@ pub struct TotalsShare {
 }
 
 impl TotalsShare {
+    /// An auditor can hold a vector in the latest totals and in those that they were computed from.
+    pub const MAX_COPY_COUNT: usize = 2;
     /// An auditor ignores a member's request for this long after its previous one.
     pub const MIN_REPLY_INTERVAL_MS: u64 = 200;
 }

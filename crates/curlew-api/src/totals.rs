@@ -1,0 +1,110 @@
+//! A member's own audited totals of a day, and their comparison with its statements.
+
+use curlew_rules::{
+    BalanceStatement, Currency, MemberDirectory, MemberId, MemberTotals, SettlementDate,
+    format_amount,
+};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// What the gateway's member has sent and received on one day.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DayTotals {
+    /// The day.
+    #[schema(value_type = String, format = Date)]
+    pub settlement_date: SettlementDate,
+    /// Every other member in every currency of the day's payments, by member and then currency. The
+    /// member itself is listed where it has paid itself.
+    pub totals: Vec<AuditedTotal>,
+    /// The senders whose payments count as zero, here and in `daily_conservation`, because their totals
+    /// did not match their authenticators.
+    pub left_out: Vec<LeftOutSender>,
+}
+
+/// The sums of the accepted, well-formed payments with one counterparty.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AuditedTotal {
+    /// The name of the other member.
+    pub counterparty: String,
+    /// The currency.
+    #[schema(value_type = String, example = "EUR")]
+    pub currency: Currency,
+    /// The sum of the payments to the counterparty, as a decimal in major units.
+    #[schema(example = "18250.40")]
+    pub sent: String,
+    /// The sum of the payments from it.
+    #[schema(example = "0.01")]
+    pub received: String,
+}
+
+/// A member whose payments in one currency are in nobody's totals.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LeftOutSender {
+    /// The name of the member.
+    pub member: String,
+    /// The currency.
+    #[schema(value_type = String, example = "EUR")]
+    pub currency: Currency,
+}
+
+impl DayTotals {
+    /// Describes the `totals` of `member`.
+    pub fn new(
+        directory: &MemberDirectory,
+        member: MemberId,
+        settlement_date: SettlementDate,
+        totals: &MemberTotals,
+    ) -> Self {
+        let rows = directory.names().iter().enumerate().flat_map(|(index, name)| {
+            totals.currencies.iter().filter_map(move |(&currency, counterparties)| {
+                let total = counterparties.get(index)?;
+                let [sent, received] = [total.sent, total.received]
+                    .map(|sum| format_amount(sum.cast_signed(), currency));
+                (index != usize::from(member.0) || total.sent > 0).then(|| AuditedTotal {
+                    counterparty: name.clone(),
+                    currency,
+                    sent,
+                    received,
+                })
+            })
+        });
+        let left_out = totals.left_out.iter().filter_map(|&(sender, currency)| {
+            Some(LeftOutSender { member: directory.get_name(sender)?.to_owned(), currency })
+        });
+        Self { settlement_date, totals: rows.collect(), left_out: left_out.collect() }
+    }
+}
+
+/// The comparison of a balance statement with the member's audited totals.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StatementCheck {
+    /// The currency of the balances.
+    #[schema(value_type = String, example = "EUR")]
+    pub currency: Currency,
+    /// The day of the balances.
+    #[schema(value_type = String, format = Date)]
+    pub settlement_date: SettlementDate,
+    /// The opening balance plus what the member has received minus what it has sent.
+    #[schema(example = "1000.01")]
+    pub expected_closing_balance: String,
+    /// The stated closing balance minus the expected one.
+    #[schema(example = "-0.01")]
+    pub discrepancy: String,
+    /// Whether the discrepancy is zero. Otherwise the statement fails `daily_conservation`.
+    pub matches_totals: bool,
+}
+
+impl StatementCheck {
+    /// Compares `statement` with the `totals` of its member and date.
+    pub fn new(statement: &BalanceStatement, totals: &MemberTotals) -> Self {
+        let &BalanceStatement { currency, settlement_date, closing_balance, .. } = statement;
+        let discrepancy = totals.compute_discrepancy(statement);
+        Self {
+            currency,
+            settlement_date,
+            expected_closing_balance: format_amount(closing_balance - discrepancy, currency),
+            discrepancy: format_amount(discrepancy, currency),
+            matches_totals: discrepancy == 0,
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! The member's own totals, from the gateway's memory.
+
+use std::time::Duration;
+
+use curlew_http::BackendError;
+use curlew_protocol::gateway::TotalsError;
+use curlew_rules::{MemberTotals, SettlementDate};
+use tokio::time::{Instant, timeout_at};
+
+use super::backend::{Backend, create_unavailable_error};
+
+/// How long a request waits for totals that the gateway is fetching, as it is after a cut-off or a start.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) async fn get_totals(
+    backend: &Backend,
+    date: SettlementDate,
+) -> Result<MemberTotals, BackendError> {
+    let (deadline, mut changes) = (Instant::now() + FETCH_TIMEOUT, backend.driver.changes.clone());
+    loop {
+        changes.mark_unchanged();
+        match backend.call_driver(move |driver| Ok(driver.gateway.get_totals(date))).await? {
+            Ok(totals) => return Ok(totals),
+            Err(TotalsError::NotFixed) => return Err(BackendError::TotalsNotFixed(date)),
+            Err(TotalsError::NotHeld) => return Err(BackendError::TotalsNotHeld(date)),
+            Err(TotalsError::Fetching) if Instant::now() < deadline => {
+                let _ = timeout_at(deadline, changes.changed()).await;
+            }
+            Err(TotalsError::Fetching) => {
+                return Err(create_unavailable_error(&format!(
+                    "the gateway is still fetching the totals of {date}; it needs the ledger and 4 of \
+                     their holders"
+                )));
+            }
+        }
+    }
+}

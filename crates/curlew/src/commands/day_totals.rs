@@ -1,0 +1,50 @@
+//! `curlew day totals`.
+
+use anyhow::Context;
+use clap::Args;
+use curlew_client::api::LeftOutSender;
+use curlew_rules::SettlementDate;
+
+use super::arguments::TargetArguments;
+use crate::output::{Cell, Format, RowWriter};
+
+const TOTALS_COLUMNS: [&str; 4] = ["counterparty", "currency", "sent", "received"];
+
+#[derive(Args)]
+pub struct TotalsArguments {
+    /// The settlement date, as YYYY-MM-DD
+    date: SettlementDate,
+    #[command(flatten)]
+    target: TargetArguments,
+    /// The member whose gateway is asked [default: the member of --config]
+    #[arg(long, value_name = "NAME")]
+    member: Option<String>,
+}
+
+pub async fn print_totals(arguments: TotalsArguments, format: Format) -> anyhow::Result<()> {
+    let TotalsArguments { date, target, member } = arguments;
+    let gateways = target.open_gateways().await?;
+    let member = match member {
+        Some(name) => gateways.find_member(&name)?,
+        None => (gateways.get_only_member())
+            .context("totals are private to one member; name it with --member")?,
+    };
+    let day = gateways.get_client(member)?.get_day_totals(date).await?;
+    let mut writer = RowWriter::open_stdout(format, &TOTALS_COLUMNS)?;
+    for total in &day.totals {
+        writer.write_row(&[
+            total.counterparty.as_str().into(),
+            total.currency.to_string().as_str().into(),
+            Cell::Decimal(&total.sent),
+            Cell::Decimal(&total.received),
+        ])?;
+    }
+    writer.finish()?;
+    for LeftOutSender { member, currency } in &day.left_out {
+        print_notice!(
+            "warning: the {currency} payments of {member} do not match their authenticator. They count \
+             as zero, here and in every member's daily_conservation."
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,64 @@
+//! A member reconciles its books with its audited totals.
+
+use serde_json::json;
+
+use crate::harness::{TestCluster, select_columns};
+
+#[test]
+fn member_finds_an_unannounced_cent_and_passes_the_day() {
+    let cluster = TestCluster::start(1);
+    // m01 tells nobody of its two payments.
+    cluster.write_payments(
+        "payments.csv",
+        &[
+            "cent-1,m01,m02,D,C,0.01,EUR,2027-01-08",
+            "cent-2,m01,m03,D,C,0.01,EUR,2027-01-08",
+            "trade,m02,m03,D,C,182.50,EUR,2027-01-08",
+        ],
+    );
+    cluster.run_command("submit payments.csv --wait").expect_success();
+    let write_balances = |closing_balances: [&str; 3]| {
+        let rows = (1..).zip(closing_balances);
+        let rows =
+            rows.map(|(member, closing)| format!("m0{member},EUR,2027-01-08,1000,{closing}"));
+        cluster.write_balances("balances.csv", &Vec::from_iter(rows));
+    };
+    write_balances(["999.98", "817.50", "1182.50"]);
+
+    // A dry run cuts nothing off.
+    let dry_run = "statement submit balances.csv --dry-run";
+    cluster.run_command(dry_run).expect_error(&["2027-01-08", "not fixed", "cut-off"]);
+    let get_totals = || cluster.run_command("day totals 2027-01-08 --member m02 --output csv");
+    get_totals().expect_error(&["2027-01-08", "not fixed"]);
+    cluster.run_command("day totals 2027-01-08").expect_error(&["--member"]);
+
+    cluster.run_command("day cut-off 2027-01-08").expect_success();
+    let expected_totals =
+        ["counterparty,currency,sent,received", "m01,EUR,0.00,0.01", "m03,EUR,182.50,0.00"];
+    assert_eq!(Vec::from_iter(get_totals().expect_success().lines()), expected_totals);
+    let checks = cluster.run_command(dry_run).expect_rows();
+    assert_eq!(
+        json!(select_columns(&checks, &["expected_closing_balance", "discrepancy"])),
+        json!([["999.98", "0.00"], ["817.51", "-0.01"], ["1182.51", "-0.01"]])
+    );
+
+    // m02 corrects its books. m03 does not, and is told so again.
+    write_balances(["999.98", "817.51", "1182.50"]);
+    let submission = cluster.run_command("statement submit balances.csv");
+    let warnings = Vec::from_iter(submission.stderr.lines().filter(|it| it.starts_with("warning")));
+    assert!(
+        matches!(warnings[..], [it] if it.contains("m03") && it.contains("1182.51")),
+        "{warnings:?}"
+    );
+    assert_eq!(
+        json!(select_columns(&submission.expect_rows(), &["revision", "discrepancy"])),
+        json!([[0, "0.00"], [0, "0.00"], [0, "-0.01"]])
+    );
+    cluster.run_command("day close 2027-01-08").expect_success();
+    let report = cluster.run_command("day report 2027-01-08").expect_rows();
+    assert_eq!(select_columns(&report, &["daily_conservation"]), [["pass"], ["pass"], ["fail"]]);
+
+    cluster.run_command("cluster down").expect_success();
+    cluster.run_command("cluster up").expect_success();
+    assert_eq!(Vec::from_iter(get_totals().expect_success().lines()), expected_totals);
+}
