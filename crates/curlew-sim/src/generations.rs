@@ -7,9 +7,9 @@ use curlew_custody::vault::{Row, read_settled_rows};
 use curlew_history::{Event as HistoryEvent, PROMISED_HOLDER_COUNT, PROMISED_THRESHOLD};
 use curlew_protocol::custody::checkpoint::Completion;
 use curlew_protocol::custody::day::DayEvent;
-use curlew_protocol::custody::reshare::{Commit, ReshareEvent, Urgency};
+use curlew_protocol::custody::reshare::{Commit, Placement, ReshareEvent, Urgency};
 use curlew_protocol::custody::{CustodyEvent, JobId, TOTALS_START};
-use curlew_protocol::{AuditorId, Draw, NodeId};
+use curlew_protocol::{AuditorId, NodeId};
 use curlew_rules::Outcome;
 
 use crate::{Invariant, Simulation, reconstruct};
@@ -151,7 +151,7 @@ impl Simulation {
     fn check_commit(&mut self, commit: &Commit) {
         let mut stored = self.collect_shares(commit.generation);
         self.generations.moved_count += commit.positions.len();
-        let draw = Draw::new(self.network(), commit.beacon, &commit.excluded);
+        let placement = Placement::new(self.network(), commit.seed, &commit.excluded);
         let unverified: BTreeSet<_> = commit.unverified.iter().collect();
         let is_missing = |auditor, position| {
             commit
@@ -180,7 +180,7 @@ impl Simulation {
             if unverified.contains(&position) {
                 self.check_unverified_row(position, &previous, commit.generation);
             }
-            let seats = draw.get_committee(position).seats().map(|(_, auditor)| auditor);
+            let seats = placement.get_committee(position).seats().map(|(_, auditor)| auditor);
             let generation = Generation {
                 height: commit.generation,
                 holders: seats.filter(|&auditor| !is_missing(auditor, position)).collect(),

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use arrayvec::ArrayVec;
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Hasher, Seat, THRESHOLD};
-use curlew_protocol::custody::reshare::{Plan, Selector, Start};
-use curlew_protocol::{AuditorId, Committee, Draw};
+use curlew_protocol::custody::reshare::{Placement, Plan, Selector, Start};
+use curlew_protocol::{AuditorId, Committee};
 use serde::{Deserialize, Serialize};
 
 use crate::auditor_set::AuditorSet;
@@ -51,7 +51,7 @@ pub(super) struct Assignment<'a> {
     selector: &'a Selector,
     pub(super) generation: u64,
     beacon: Digest,
-    draw: Draw,
+    placement: Placement,
     holders: AuditorSet,
     /// [`Plan::partial_claims`].
     partial_claims: BTreeMap<AuditorId, Vec<u64>>,
@@ -76,13 +76,14 @@ impl<'a> Assignment<'a> {
                 Hasher::new("reshare/dealers").chain(beacon).chain([u8::from(seat)]).finish();
             u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes")) | 1
         });
+        let seed = if plan.is_redrawn(&start.selector) { beacon } else { job.network.id() };
         Self {
             auditor: job.auditor,
             plan,
             selector: &start.selector,
             generation,
             beacon,
-            draw: Draw::new(&job.network, beacon, &plan.excluded),
+            placement: Placement::new(&job.network, seed, &plan.excluded),
             holders: plan.holders.iter().copied().collect(),
             partial_claims: (plan.partial_claims.iter())
                 .map(|(auditor, claim)| (*auditor, claim.iter().collect()))
@@ -164,14 +165,14 @@ impl<'a> Assignment<'a> {
     pub(super) fn assign_old_row(&self, row: Row) -> Option<(OldRow, Seats)> {
         let (holders, dealers) = self.find_dealers(&row.info)?;
         holders.iter().find(|&&(_, holder)| holder == self.auditor)?;
-        let new_committee = self.draw.get_committee(row.info.position);
+        let new_committee = self.placement.get_committee(row.info.position);
         Some((OldRow { row, dealers, new_committee }, holders))
     }
 
     /// Returns those of the plan's `positions` whose new committee includes this auditor.
     pub(super) fn list_new_seats(&self, positions: Vec<u64>) -> Vec<(u64, Committee)> {
         match self.receivers.contains(&self.auditor) {
-            true => self.draw.list_committees_of(self.auditor, &positions),
+            true => self.placement.list_committees_of(self.auditor, &positions),
             false => Vec::new(),
         }
     }

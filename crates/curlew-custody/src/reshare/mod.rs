@@ -1,6 +1,6 @@
 //! An auditor's part in a resharing job, as an old holder, a dealer and a new holder.
 //!
-//! Four dealers share their weighted shares to a fresh committee, and a random mask to both
+//! Four dealers share their weighted shares to the new committee, and a random mask to both
 //! committees. Once these inputs are frozen, the ledger's beacon gives a challenge. Every holder
 //! then publishes a masked inner product with it, and a new holder keeps its share only if the old
 //! and the new values each lie on a cubic and the two cubics hide the same secret.

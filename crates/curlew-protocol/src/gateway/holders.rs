@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 use super::index::{Index, Row, Table};
 use crate::block::Header;
 use crate::codec::Stored;
-use crate::custody::reshare::{Commit, ReshareEvent};
+use crate::custody::reshare::{Commit, Placement, ReshareEvent};
 use crate::custody::{CustodyEvent, DiskFinding, DiskReport, PositionSet, TOTALS_START};
-use crate::{AuditorId, Draw, Network, NodeId};
+use crate::{AuditorId, Network, NodeId};
 
 /// The number of consecutive positions that are read together.
 const SEGMENT_LENGTH: u64 = 1 << 16;
@@ -29,7 +29,8 @@ pub type HolderHistogram = [u64; COMMITTEE_SIZE + 1];
 #[derive(Clone, Serialize, Deserialize)]
 struct DrawInput {
     generation: u64,
-    beacon: Digest,
+    /// A batch's beacon, or [`Commit::seed`].
+    seed: Digest,
     roster_version: u32,
     excluded: Vec<AuditorId>,
 }
@@ -118,8 +119,8 @@ fn split_commit(commit: &Commit, roster_version: u32) -> Vec<MoveRecord> {
             positions.chunk_by(|left, right| left / SEGMENT_LENGTH == right / SEGMENT_LENGTH);
         parts.map(|part| (part[0] / SEGMENT_LENGTH, PositionSet::from_ascending(part))).collect()
     };
-    let Commit { generation, beacon, .. } = *commit;
-    let draw = DrawInput { generation, beacon, roster_version, excluded: commit.excluded.clone() };
+    let Commit { generation, seed, .. } = *commit;
+    let draw = DrawInput { generation, seed, roster_version, excluded: commit.excluded.clone() };
     let mut missing: Vec<_> = commit.missing.iter().map(|(id, at)| (*id, split(at))).collect();
     let mut unverified = split(&commit.unverified);
     let build_record = |(segment, positions)| MoveRecord {
@@ -149,7 +150,7 @@ pub struct Holders {
 /// A draw, with those of its candidates that lack some of its shares.
 struct PreparedDraw {
     input: DrawInput,
-    draw: Draw,
+    draw: Placement,
     gaps: Vec<(AuditorId, Range<u64>)>,
 }
 
@@ -277,11 +278,11 @@ impl<'a> HolderReader<'a> {
             if batch.first_position >= positions.end {
                 break;
             }
-            let (generation, beacon, roster_version) =
+            let (generation, seed, roster_version) =
                 (batch.heights[0], batch.beacon, batch.roster_version);
             if batch_draw.as_ref().is_none_or(|draw| draw.input.generation != generation) {
                 let input =
-                    DrawInput { generation, beacon, roster_version, excluded: batch.suspended };
+                    DrawInput { generation, seed, roster_version, excluded: batch.suspended };
                 batch_draw = self.prepare_draw(input, &positions);
             }
             for index in (batch.accepted - batch.statements).iter().filter(|_| batch.is_closed) {
@@ -315,6 +316,10 @@ impl<'a> HolderReader<'a> {
                 && roster.is_current(NodeId::Auditor(loss.auditor))
         });
         let gaps = losses.map(|loss| (loss.auditor, loss.positions.clone())).collect();
-        Some(PreparedDraw { draw: Draw::new(roster, input.beacon, &input.excluded), gaps, input })
+        Some(PreparedDraw {
+            draw: Placement::new(roster, input.seed, &input.excluded),
+            gaps,
+            input,
+        })
     }
 }

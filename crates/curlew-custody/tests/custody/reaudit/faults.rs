@@ -2,7 +2,7 @@
 
 use curlew_protocol::custody::PostBody;
 use curlew_protocol::custody::reaudit::{Claim, ReauditPost, Vote};
-use curlew_protocol::custody::reshare::{Purpose, ResharePost};
+use curlew_protocol::custody::reshare::{Purpose, ReshareEvent, ResharePost};
 use curlew_protocol::message::JobFragment;
 use curlew_protocol::{AuditorId, NodeId};
 use curlew_rules::MemberId;
@@ -252,5 +252,29 @@ fn liar_loses_its_seat_although_only_one_firm_can_be_spared() {
         });
         assert_reaudit_is_exact(&mut simulation, Rule::CounterpartyLimit, 1);
         assert!((1..=8).contains(&count_moved(&simulation)), "seed {seed}");
+    }
+}
+
+#[test]
+fn rows_that_a_reaudit_finds_incomplete_after_a_report_are_not_drawn_again() {
+    let mut simulation = start_with_new_policy(Config::new(0, 12));
+    let crash = simulation.begin_fault(Fault::Crash(vec![NodeId::Auditor(LIAR)], DiskState::Empty));
+    simulation.end_fault(crash);
+    // No row moves until the re-audit has requested it.
+    simulation.set_fragment_filter(|_, _, fragment| fragment.round != 1);
+    simulation.run_for(2000);
+    let rule_version = get_latest_version(&simulation, Rule::CounterpartyLimit);
+    request_reaudit(&mut simulation, rule_version, ALL_POSITIONS).unwrap();
+    let list_requests = |simulation: &Simulation| {
+        simulation.get_status().campaigns.into_iter().filter(|it| it.purpose == Purpose::Request)
+    };
+    assert!(run_until(&mut simulation, TIMEOUT_MS, |it| list_requests(it).count() > 0));
+    simulation.set_fragment_filter(|_, _, _| true);
+    wait_until_finished(&mut simulation);
+    assert!(list_requests(&simulation).any(|request| request.moved_count > 0));
+    for event in simulation.list_custody_events() {
+        if let CustodyEvent::Reshare(_, ReshareEvent::Committed(commit)) = event {
+            assert_eq!(commit.seed, simulation.network().id());
+        }
     }
 }

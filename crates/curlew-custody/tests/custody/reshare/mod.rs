@@ -8,6 +8,7 @@ mod holders;
 mod ledger_nodes;
 mod lifecycle;
 mod masks;
+mod placement;
 mod progress;
 mod support;
 mod tags;

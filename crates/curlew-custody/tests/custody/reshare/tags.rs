@@ -1,5 +1,8 @@
 //! Resharing from exactly 4 holders, where only the authenticators' tags can show a lie.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use curlew_crypto::{Element, Extension};
 use curlew_custody::vault::{Change, Vault};
 use curlew_protocol::AuditorId;
@@ -70,6 +73,28 @@ fn row_whose_check_aborts_stays_and_is_checked_again() {
     let repair = get_repair(&network);
     assert_eq!((repair.moved_count, repair.unverified_count, repair.failed_tag_count), (1, 0, 0));
     network.assert_unchanged(7, &[]);
+}
+
+#[test]
+fn new_holder_that_aborts_every_check_stalls_no_row() {
+    for seed in 0..4 {
+        let (mut network, holders) = start_with_four_holders(seed);
+        let liar = Rc::new(Cell::new(None));
+        let selected = liar.clone();
+        network.simulation.set_fragment_filter(move |sender, _, fragment| {
+            if fragment.round == CHECK_ROUND + 5 && !holders.contains(&sender) {
+                selected.set(selected.get().or(Some(sender)));
+                if selected.get() == Some(sender) {
+                    fragment.bytes = vec![0; fragment.bytes.len()].into();
+                }
+            }
+            true
+        });
+        assert!(network.wait_for_campaigns(60_000), "seed {seed}");
+        assert_eq!(get_repair(&network).unverified_count, 0);
+        assert!(!network.list_holders().contains(&liar.get().unwrap()), "seed {seed}");
+        network.assert_unchanged(7, &[]);
+    }
 }
 
 #[test]

@@ -1,21 +1,20 @@
 //! One resharing job on the ledger, from the claims to the commit.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use curlew_crypto::{COMMITTEE_SIZE, Digest, THRESHOLD};
+use curlew_crypto::{Digest, THRESHOLD};
 use serde::{Deserialize, Serialize};
 
-use super::campaign::{Campaign, CampaignId, Piece, Progress};
+use super::campaign::{Campaign, CampaignId, Piece, Progress, Purpose};
 use super::evidence::Evidence;
-use super::planning::{Assignment, Planner};
+use super::planning::{Assignment, PLAN_HAS_SEED, Planner};
+use super::seats::NewSeats;
 use super::suspects::Suspects;
 use super::{Commit, ReshareEvent, ResharePost, Start, Stored, TagResults};
+use crate::AuditorId;
 use crate::custody::round::{Round, count_firms_by_position};
 use crate::custody::{Context, CustodyEvent, JobId, PositionSet};
 use crate::ledger::Instant;
-use crate::{ACCEPTANCE_QUORUM, AuditorId, Draw};
-
-const PLAN_HAS_BEACON: &str = "the beacon of the plan precedes the next block";
 
 #[derive(Serialize, Deserialize)]
 enum Step {
@@ -35,6 +34,7 @@ pub(super) struct Attempt {
     pub(super) campaign: CampaignId,
     pub(super) piece: Piece,
     planner: Planner,
+    repairs_missing_seats: bool,
     roster_version: u32,
     started_at: Instant,
     /// The time that two thirds of the auditors took for the rounds so far.
@@ -62,6 +62,7 @@ impl Attempt {
             campaign: campaign.status.id,
             piece,
             planner,
+            repairs_missing_seats: campaign.status.purpose == Purpose::MissingSeats,
             roster_version: context.network.roster_id().version,
             started_at: context.now,
             majority_ms: 0,
@@ -95,7 +96,7 @@ impl Attempt {
 
     pub(super) fn apply_beacon(&mut self, beacon: Digest) {
         if matches!(self.step, Step::Freezing(_)) {
-            self.assignment.beacon.get_or_insert(beacon);
+            self.assignment.seed.get_or_insert(beacon);
         }
     }
 
@@ -112,6 +113,10 @@ impl Attempt {
         progress.majority_ms = self.majority_ms;
         if progress.moved_count < progress.planned_count {
             progress.named_firms = self.evidence.count_reporters(context.network);
+        }
+        // The next job would give these rows the same committees.
+        if progress.moved_count < progress.planned_count || self.repairs_missing_seats {
+            suspects.obstructors.add_auditors(context, &self.evidence.obstructors);
         }
         // Scattered delays must not add up to an eviction, so only a failed retry counts.
         if self.piece.retries.attempt_count > 0 && 2 * progress.moved_count < progress.planned_count
@@ -165,13 +170,10 @@ impl Attempt {
                 let reports: Vec<_> = stored.iter().map(|(&id, post)| (id, &post.blame)).collect();
                 self.evidence.reports = suspects.record_blame(context, start_height, &reports);
                 let tagged = self.list_reported(context, &stored, |post| &post.tagged);
-                let (held, missing) = self.count_holders(context, &stored, &tagged);
-                let incomplete =
-                    BTreeSet::from_iter(missing.iter().flat_map(|(_, set)| set.iter()));
-                let positions: PositionSet =
-                    held.iter().filter(|position| !incomplete.contains(position)).collect();
+                let seats = NewSeats::new(context.network, &self.assignment, &stored);
+                let positions = seats.select_complete(&tagged);
                 if positions.is_empty() {
-                    return Some(self.commit(context, &stored, &tagged, &BTreeMap::new()));
+                    return Some(self.commit(context, &seats, &stored, &tagged, &BTreeMap::new()));
                 }
                 let participants: Vec<_> = stored.keys().copied().collect();
                 let round = Round::open(now, self.job, participants.iter().copied())
@@ -182,7 +184,8 @@ impl Attempt {
             Step::CheckingTags { stored, tagged, round } if round.is_closed(context) => {
                 let (stored, tagged) = (std::mem::take(stored), std::mem::take(tagged));
                 let results = std::mem::take(&mut round.posts);
-                return Some(self.commit(context, &stored, &tagged, &results));
+                let seats = NewSeats::new(context.network, &self.assignment, &stored);
+                return Some(self.commit(context, &seats, &stored, &tagged, &results));
             }
             _ => return None,
         };
@@ -212,70 +215,34 @@ impl Attempt {
         self.assignment.positions.iter().filter(is_reported).collect()
     }
 
-    /// Returns the `positions` that have at least 6 new holders, and the missing seventh holders.
-    fn count_holders(
-        &self,
-        context: &Context<'_>,
-        stored: &BTreeMap<AuditorId, Stored>,
-        positions: &PositionSet,
-    ) -> (PositionSet, Vec<(AuditorId, PositionSet)>) {
-        let Assignment { excluded, beacon, .. } = &self.assignment;
-        let has_stored_all = |auditor| {
-            excluded.binary_search(&auditor).is_ok()
-                || stored.get(&auditor).is_some_and(|post| post.failed.is_empty())
-        };
-        if context.network.auditors().all(has_stored_all) {
-            return (positions.clone(), Vec::new());
-        }
-        let draw = Draw::new(context.network, beacon.expect(PLAN_HAS_BEACON), excluded);
-        let mut failures: BTreeMap<_, _> =
-            stored.iter().map(|(&id, post)| (id, post.failed.to_cursor())).collect();
-        let (mut held, mut missing) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for position in positions.iter() {
-            let seats = draw.get_committee(position).seats().map(|(_, auditor)| auditor);
-            let absent: Vec<_> = seats
-                .filter(|&auditor| {
-                    failures.get_mut(&auditor).is_none_or(|has_failed| has_failed(position))
-                })
-                .collect();
-            if COMMITTEE_SIZE - absent.len() >= ACCEPTANCE_QUORUM {
-                held.push(position);
-                absent
-                    .into_iter()
-                    .for_each(|auditor| missing.entry(auditor).or_default().push(position));
-            }
-        }
-        let missing = missing
-            .into_iter()
-            .map(|(id, positions)| (id, PositionSet::from_ascending(&positions)));
-        (PositionSet::from_ascending(&held), missing.collect())
-    }
-
     fn commit(
-        &self,
+        &mut self,
         context: &mut Context<'_>,
+        seats: &NewSeats,
         stored: &BTreeMap<AuditorId, Stored>,
         tagged: &PositionSet,
         tag_results: &BTreeMap<AuditorId, TagResults>,
     ) -> Progress {
-        let Assignment { positions, excluded, generation, beacon, .. } = &self.assignment;
-        let beacon = beacon.expect(PLAN_HAS_BEACON);
+        let Assignment { positions, excluded, generation, seed, .. } = &self.assignment;
         let passed = self.list_reported(context, tag_results, |post| &post.passed);
         let forced = self.list_reported(context, stored, |post| &post.unverified).subtract(&passed);
         let rejected = tagged.subtract(&passed).subtract(&forced);
-        let (positions, missing) =
-            self.count_holders(context, stored, &positions.subtract(&rejected));
+        let (positions, missing) = seats.select_held(&positions.subtract(&rejected));
         let unverified = forced.subtract(&forced.subtract(&positions));
         let failed_tags = self.list_reported(context, tag_results, |post| &post.failed);
+        let aborted = seats.select_complete(tagged).subtract(&passed).subtract(&failed_tags);
+        self.evidence.obstructors = seats.list_obstructors(&aborted);
+        self.evidence.obstructors.retain(|&id| !context.is_silent(id) && !context.is_congested());
         let progress = Progress {
             unverified_count: unverified.len() as u64,
             failed_tag_count: failed_tags.len() as u64,
             has_missing_seats: !missing.is_empty(),
             ..self.summarize(positions.len())
         };
-        let (generation, excluded) = (*generation, excluded.clone());
+        let (generation, seed, excluded) =
+            (*generation, seed.expect(PLAN_HAS_SEED), excluded.clone());
         let commit =
-            Commit { generation, beacon, excluded, positions, missing, unverified, failed_tags };
+            Commit { generation, seed, excluded, positions, missing, unverified, failed_tags };
         context.emit(CustodyEvent::Reshare(self.job, ReshareEvent::Committed(Box::new(commit))));
         progress
     }

@@ -59,7 +59,7 @@ pub struct CampaignStatus {
     pub stranded_count: u64,
     /// The transactions that moved without a check that shows them unchanged.
     pub unverified_count: u64,
-    /// The most transactions in one job whose tags showed that a holder lies.
+    /// The transactions whose tags showed that a holder lies.
     pub failed_tag_count: u64,
     /// The ledger time of the start.
     pub start_time_ms: u64,
@@ -88,6 +88,8 @@ pub(super) struct Piece {
     pub(super) max_holder_count: u8,
     pub(super) retries: Retries,
     exception_count: u64,
+    /// The most rows whose tags have failed in one attempt.
+    failed_tag_count: u64,
 }
 
 /// What one job achieved.
@@ -123,6 +125,8 @@ pub(super) struct Campaign {
     /// The ranges not yet attempted, fewest holders first.
     untried: VecDeque<Piece>,
     retries: Vec<Piece>,
+    /// By pass, the sum of [`Piece::failed_tag_count`]. A later pass checks the same rows again.
+    failed_tag_counts: BTreeMap<u8, u64>,
     was_last_piece_stalled: bool,
     pub(super) window: Window,
     /// Whether a range had more rows than a job moves. Only then does the window limit the jobs.
@@ -155,6 +159,7 @@ impl Campaign {
                 max_holder_count,
                 retries: Retries::default(),
                 exception_count: 0,
+                failed_tag_count: 0,
             })
         });
         let untried: VecDeque<_> = passes.collect();
@@ -189,6 +194,7 @@ impl Campaign {
             spacing,
             untried,
             retries,
+            failed_tag_counts: BTreeMap::new(),
             was_last_piece_stalled: false,
             window: Window::default(),
             has_full_jobs: false,
@@ -323,7 +329,12 @@ impl Campaign {
         }
         if let Some(range) = progress.remainder.clone() {
             self.has_full_jobs = true;
-            self.untried.push_front(Piece { range, exception_count: 0, ..piece.clone() });
+            self.untried.push_front(Piece {
+                range,
+                exception_count: 0,
+                failed_tag_count: 0,
+                ..piece.clone()
+            });
         }
         if piece.retries.attempt_count == 0 && progress.remainder.is_some() | progress.is_complete {
             let spacing = 1000 * piece.len() / progress.planned_count.max(1);
@@ -332,8 +343,11 @@ impl Campaign {
         let status = &mut self.status;
         status.moved_count += progress.moved_count;
         status.unverified_count += progress.unverified_count;
-        // Each retry checks the same rows again.
-        status.failed_tag_count = status.failed_tag_count.max(progress.failed_tag_count);
+        let new_count = progress.failed_tag_count.saturating_sub(piece.failed_tag_count);
+        let pass_count = self.failed_tag_counts.entry(piece.max_holder_count).or_default();
+        piece.failed_tag_count += new_count;
+        *pass_count += new_count;
+        status.failed_tag_count = status.failed_tag_count.max(*pass_count);
         // The last pass covers all rows of the earlier ones, which therefore give up soon.
         let is_last_pass = piece.max_holder_count == self.scope.max_holder_count;
         let exception_count = if is_last_pass { progress.exception_count } else { 0 };

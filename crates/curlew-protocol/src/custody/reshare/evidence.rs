@@ -8,13 +8,15 @@ use super::Blame;
 use crate::custody::round::MAX_LYING_FIRM_COUNT;
 use crate::{AuditorId, FirmId, Network};
 
-/// A row fails only if 2 of its new holders do. If the liar is one of them, another draw avoids it.
+/// A row fails only if 2 of its new holders do.
 const MIN_REPORTER_COUNT: usize = 2;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Evidence {
     /// The auditors that reported to the ledger and yet let a step time out.
     pub(super) absent: BTreeSet<AuditorId>,
+    /// The new holders that left the most rows incomplete.
+    pub(super) obstructors: Vec<AuditorId>,
     /// The new holders' reports, unless the network was the likelier cause of the failures.
     pub(super) reports: Vec<(AuditorId, Blame)>,
 }
@@ -30,8 +32,13 @@ impl Evidence {
                 reporters.entry(firm).or_default().extend(network.get_firm(*reporter));
             }
         }
-        // Every firm sees an absence.
-        for firm in self.absent.iter().filter_map(|&auditor| network.get_firm(auditor)) {
+        // Every firm sees an absence or an obstruction.
+        for firm in self
+            .absent
+            .iter()
+            .chain(&self.obstructors)
+            .filter_map(|&auditor| network.get_firm(auditor))
+        {
             reporters.insert(firm, network.firms().collect());
         }
         reporters.retain(|_, firms| firms.len() >= MIN_REPORTER_COUNT);

@@ -36,7 +36,7 @@ pub struct Start {
     pub has_flows: bool,
 }
 
-/// What a job moves. The beacon of this event's block draws the new committees and the dealers.
+/// What a job moves. The beacon of this event's block draws the dealers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Plan {
@@ -44,7 +44,7 @@ pub struct Plan {
     pub positions: PositionSet,
     /// The auditors that take part as old holders, in ascending order.
     pub holders: Vec<AuditorId>,
-    /// The auditors left out of the draw, in ascending order.
+    /// The auditors that get no new seat, in ascending order.
     pub excluded: Vec<AuditorId>,
     /// Holders that deal only if too few others remain, in ascending order.
     pub suspects: Vec<AuditorId>,
@@ -55,7 +55,7 @@ pub struct Plan {
     /// The auditors whose claim is empty, in ascending order. By their own word they hold none of
     /// the positions, also where a row still names them.
     pub non_holders: Vec<AuditorId>,
-    /// The holders that have reported corrupt rows, each with the positions that it claimed. They
+    /// The auditors that have reported corrupt rows, each with the positions that it claimed. They
     /// hold none of the others.
     pub partial_claims: Vec<(AuditorId, PositionSet)>,
     /// The auditors that count as absent on evidence that 2 liars could have fabricated: some
@@ -65,6 +65,18 @@ pub struct Plan {
     pub urgency: Urgency,
     /// How long an auditor waits for the messages of one round.
     pub receive_timeout_ms: u64,
+}
+
+impl Plan {
+    /// Whether the plan's beacon draws the new committees. That is only for rows whose evaluation has
+    /// aborted, which a re-audit lists in `selector`. It lists incomplete rows too, so there is no
+    /// draw while an auditor's own report of a loss or of corruption can be the cause.
+    pub fn is_redrawn(&self, selector: &Selector) -> bool {
+        let Selector { positions, losses, .. } = selector;
+        positions.is_some()
+            && losses.iter().all(|(auditor, _)| losses.is_permanent(auditor))
+            && self.partial_claims.is_empty()
+    }
 }
 
 /// How far a job goes to move a row whose fifth holder is only away.
@@ -86,8 +98,8 @@ pub enum Urgency {
 pub struct Commit {
     /// The height of the plan, which is the generation of the new shares.
     pub generation: u64,
-    /// The beacon of the plan.
-    pub beacon: Digest,
+    /// That of the [`Placement`](super::Placement): the network's id, or the beacon of the plan.
+    pub seed: Digest,
     /// [`Plan::excluded`].
     pub excluded: Vec<AuditorId>,
     /// The positions that have at least 6 new holders.

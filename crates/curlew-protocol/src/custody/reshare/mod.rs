@@ -1,15 +1,19 @@
 //! Resharing on the ledger: it turns losses, departures and refreshes into campaigns, and runs their
 //! jobs, fewest holders first.
 //!
-//! A moved row gets a freshly drawn committee. The ledger can therefore count the new holders'
-//! acknowledgements without knowing the old committee, which only the holders remember.
+//! A moved row's committee follows from its position and the job's plan. The ledger can
+//! therefore count the new holders' acknowledgements without knowing the old committee, which only
+//! the holders remember.
 
 mod attempt;
 mod campaign;
 mod evidence;
 mod message;
+mod obstructors;
+mod placement;
 mod planning;
 mod retry;
+mod seats;
 mod summary;
 mod suspects;
 pub(super) mod version_1;
@@ -28,6 +32,7 @@ pub use self::campaign::{CampaignId, CampaignStatus, Purpose};
 pub use self::message::{
     Blame, Commit, Plan, ReshareEvent, ResharePost, Selector, Start, Stored, TagResults, Urgency,
 };
+pub use self::placement::Placement;
 use self::suspects::Suspects;
 use super::jobs::Access;
 use super::round::count_firms;

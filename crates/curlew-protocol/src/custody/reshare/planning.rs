@@ -9,11 +9,13 @@ use serde::{Deserialize, Serialize};
 use super::campaign::{Campaign, Piece};
 use super::retry::Strategy;
 use super::suspects::Suspects;
-use super::{Plan, Start, Urgency};
+use super::{Plan, Selector, Start, Urgency};
 use crate::custody::round::{count_firms, count_firms_by_position, is_credible_remnant};
 use crate::custody::{Context, PositionSet};
 use crate::roster::Status;
 use crate::{AuditorId, NodeId};
+
+pub(super) const PLAN_HAS_SEED: &str = "the beacon of the plan precedes the next block";
 
 pub(super) type Claims = BTreeMap<AuditorId, PositionSet>;
 
@@ -25,7 +27,8 @@ pub(super) struct Assignment {
     /// The holders and the receivers.
     pub(super) participants: Vec<AuditorId>,
     pub(super) generation: u64,
-    pub(super) beacon: Option<Digest>,
+    /// That of the placement, or `None` until the plan's beacon gives it.
+    pub(super) seed: Option<Digest>,
     /// Positions with too few claims that absent auditors could complete.
     pub(super) uncertain_count: u64,
     pub(super) stranded_count: u64,
@@ -40,7 +43,7 @@ pub(super) struct Assignment {
 pub(super) struct Planner {
     /// The auditors whose claims the job waits for.
     pub(super) expected: Vec<AuditorId>,
-    avoided: Vec<AuditorId>,
+    selector: Selector,
     lost: Vec<AuditorId>,
     /// The auditors that can hold a share and count as absent.
     evicted: Vec<AuditorId>,
@@ -78,7 +81,7 @@ impl Planner {
             .filter(|auditor| needs_evicted_receivers || !evicted.contains(auditor));
         Self {
             expected: expected.collect(),
-            avoided: selector.avoided.clone(),
+            selector: selector.clone(),
             lost: selector.losses.iter().map(|(auditor, _)| auditor).collect(),
             ambiguous: evicted.iter().copied().filter(|&id| suspects.is_ambiguous(id)).collect(),
             evicted,
@@ -117,7 +120,7 @@ impl Planner {
 
         let (holders, non_holders): (Vec<_>, _) =
             claims.keys().partition(|id| !claims[id].is_empty());
-        let partial_claims = (holders.iter().filter(|id| damaged.contains(id)))
+        let partial_claims = (claims.keys().filter(|id| damaged.contains(id)))
             .map(|&id| {
                 let mut is_planned = assignment.positions.to_cursor();
                 (id, claims[&id].iter().filter(|&position| is_planned(position)).collect())
@@ -137,6 +140,7 @@ impl Planner {
             urgency: if omitted.is_empty() { self.urgency } else { Urgency::Normal },
             receive_timeout_ms: retries.get_receive_timeout(),
         };
+        assignment.seed = (!plan.is_redrawn(&self.selector)).then(|| network.id());
         (assignment, Some(plan))
     }
 
@@ -174,8 +178,8 @@ impl Planner {
             }
         }
         // Only a leaver's own word keeps it from retiring, or any liar could.
-        if !self.avoided.is_empty() {
-            let held = self.avoided.iter().filter_map(|auditor| claims.get(auditor));
+        if !self.selector.avoided.is_empty() {
+            let held = self.selector.avoided.iter().filter_map(|auditor| claims.get(auditor));
             let held = held.flat_map(|set| set.iter_range(piece.range.clone()));
             assignment.stranded_count =
                 held.filter(|position| positions.binary_search(position).is_err()).count() as u64;
@@ -188,7 +192,7 @@ impl Planner {
         }
     }
 
-    /// Returns the auditors from which the new committees are drawn, unless they are too few.
+    /// Returns the auditors on which the new committees are placed, unless they are too few.
     fn select_receivers(
         &self,
         context: &Context<'_>,
@@ -201,7 +205,7 @@ impl Planner {
         // Each class gets seats only if the ones before it span too few firms.
         let get_class = |id: &AuditorId| match id {
             _ if self.evicted.contains(id) => 4,
-            _ if self.avoided.contains(id) => 3,
+            _ if self.selector.avoided.contains(id) => 3,
             _ if is_omitted(id) => 2,
             _ => usize::from(suspected.contains(id) || context.suspended.contains(id)),
         };
@@ -211,16 +215,24 @@ impl Planner {
         let mut receivers = (0..=last_class)
             .map(|class| active.clone().filter(|id| get_class(id) <= class).collect())
             .find(|receivers| can_form_committee(context, receivers))?;
+        let mut remove_if_dispensable = |is_removed: &dyn Fn(AuditorId) -> bool| {
+            let others =
+                BTreeSet::iter(&receivers).copied().filter(|&id| !is_removed(id)).collect();
+            if can_form_committee(context, &others) {
+                receivers = others;
+            }
+        };
         // Without its accusers, a holder that withholds its value must choose new ones, or send it.
         if piece.retries.failure_count > 0 && piece.retries.strategy != Strategy::Lenient {
             let holders = claims.iter().filter(|(_, set)| !set.is_empty());
             for firm in holders.flat_map(|(&holder, _)| suspects.list_complainants(holder)) {
-                let is_other = |&id: &AuditorId| context.network.get_firm(id) != Some(firm);
-                let others = receivers.iter().copied().filter(is_other).collect();
-                if can_form_committee(context, &others) {
-                    receivers = others;
-                }
+                remove_if_dispensable(&|id| context.network.get_firm(id) == Some(firm));
             }
+        }
+        for obstructor in suspects.obstructors.iter() {
+            let firm = context.network.get_firm(obstructor);
+            remove_if_dispensable(&|id| context.network.get_firm(id) == firm);
+            remove_if_dispensable(&|id| id == obstructor);
         }
         Some(receivers)
     }

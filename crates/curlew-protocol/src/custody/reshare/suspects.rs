@@ -12,12 +12,13 @@ use serde::{Deserialize, Serialize};
 
 use super::Blame;
 use super::evidence::Evidence;
+use super::obstructors::Obstructors;
 use crate::custody::Context;
 use crate::custody::round::{MAX_LYING_FIRM_COUNT, collect_confirmed, count_firms};
 use crate::{AuditorId, FirmId, Network};
 
 /// How long the ledger remembers an auditor after the last job that pointed to it.
-const SUSPICION_LIFETIME_MS: u64 = 600_000;
+pub(super) const SUSPICION_LIFETIME_MS: u64 = 600_000;
 /// An honest auditor that crashes within a job is accused once.
 const EVICTION_ACCUSATION_COUNT: u32 = 2;
 
@@ -51,6 +52,17 @@ struct Complaints {
 pub(super) struct Suspects {
     suspects: BTreeMap<AuditorId, Suspect>,
     complaints: BTreeMap<AuditorId, Complaints>,
+    pub(super) obstructors: Obstructors,
+}
+
+/// The fields of [`Suspects`] in format version 1.
+#[derive(Deserialize)]
+pub(super) struct SuspectsVersion1(BTreeMap<AuditorId, Suspect>, BTreeMap<AuditorId, Complaints>);
+
+impl From<SuspectsVersion1> for Suspects {
+    fn from(SuspectsVersion1(suspects, complaints): SuspectsVersion1) -> Self {
+        Self { suspects, complaints, obstructors: Obstructors::default() }
+    }
 }
 
 impl Suspects {
@@ -83,6 +95,7 @@ impl Suspects {
     }
 
     pub(super) fn expire(&mut self, now_ms: u64) {
+        self.obstructors.remove_expired(now_ms);
         self.complaints.retain(|_, complaints| now_ms < complaints.expiry_ms);
         self.suspects.retain(|_, suspect| now_ms < suspect.expiry_ms);
     }

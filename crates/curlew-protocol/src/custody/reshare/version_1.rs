@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::Deserialize;
 
 use super::CampaignStatus;
-use super::suspects::Suspects;
+use super::suspects::SuspectsVersion1;
 use crate::codec::Unfinished;
 use crate::custody::Losses;
 
@@ -20,7 +20,7 @@ pub(crate) struct Resharing {
     _campaigns: Vec<Unfinished>,
     finished: VecDeque<CampaignStatus>,
     _attempts: Vec<Unfinished>,
-    suspects: Suspects,
+    suspects: SuspectsVersion1,
     _missing_seats: [Option<Unfinished>; 2],
     missing_seats_due_ms: Option<u64>,
     last_refresh_ms: u64,
@@ -37,7 +37,7 @@ impl From<Resharing> for super::Resharing {
             campaigns: Default::default(),
             finished: old.finished,
             attempts: Default::default(),
-            suspects: old.suspects,
+            suspects: old.suspects.into(),
             missing_seats: Default::default(),
             missing_seats_due_ms: old.missing_seats_due_ms,
             last_refresh_ms: old.last_refresh_ms,

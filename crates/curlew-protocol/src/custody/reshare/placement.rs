@@ -1,0 +1,135 @@
+//! The committees of moved rows, by rendezvous hashing.
+//!
+//! Each position has one fixed order of all firms, and of the auditors of each firm. Its committee is
+//! the first receiver in each of the first 7 firms that have one. Any auditor can cause a repair, so
+//! with a draw for every job 4 firms would come to sit together on every row.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use curlew_crypto::{COMMITTEE_SIZE, Digest, Hasher};
+
+use crate::genesis::MAX_FIRM_COUNT;
+use crate::roster::Status;
+use crate::{AuditorId, Committee, Draw, Network};
+
+/// 128 pseudorandom bits of a position, a firm or an auditor.
+#[derive(Clone, Copy)]
+struct Key([u64; 2]);
+
+impl Key {
+    fn derive(hasher: &Hasher, domain: u8, index: u64) -> Self {
+        let digest = hasher.clone().chain([domain]).chain(index.to_le_bytes()).finish();
+        Self([0, 1].map(|half| u64::from_le_bytes(digest.0.as_chunks().0[half])))
+    }
+
+    /// Returns the score of this firm or auditor for `position`. The highest comes first.
+    #[inline]
+    fn compute_score(self, position: Self) -> u64 {
+        let [left, right] = [0, 1].map(|half| u128::from(self.0[half] ^ position.0[half]));
+        let product = left * right;
+        (product >> 64) as u64 ^ product as u64
+    }
+}
+
+struct Firm {
+    key: Key,
+    receivers: Vec<(AuditorId, Key)>,
+}
+
+impl Firm {
+    fn select_auditor(&self, position: Key) -> AuditorId {
+        let first = self.receivers.iter().max_by_key(|(_, key)| key.compute_score(position));
+        first.expect("a firm without a receiver is not listed").0
+    }
+}
+
+/// The new committees of one job.
+pub struct Placement(Method);
+
+enum Method {
+    Ranking(Ranking),
+    Draw(Draw),
+}
+
+impl Placement {
+    /// Places rows on the active auditors that are not in the sorted list `excluded`. If `seed` is the
+    /// network's id, it uses the fixed orders. Any other `seed` is the beacon of a draw.
+    pub fn new(network: &Network, seed: Digest, excluded: &[AuditorId]) -> Self {
+        Self(match seed == network.id() {
+            true => Method::Ranking(Ranking::new(network, excluded)),
+            false => Method::Draw(Draw::new(network, seed, excluded)),
+        })
+    }
+
+    /// Returns the committee of the row at `position`.
+    pub fn get_committee(&self, position: u64) -> Committee {
+        match &self.0 {
+            Method::Ranking(ranking) => ranking.select_committee(ranking.derive_key(position)),
+            Method::Draw(draw) => draw.get_committee(position),
+        }
+    }
+
+    /// Returns those of `positions` whose committees include `auditor`, with their committees.
+    pub fn list_committees_of(
+        &self,
+        auditor: AuditorId,
+        positions: &[u64],
+    ) -> Vec<(u64, Committee)> {
+        match &self.0 {
+            Method::Ranking(ranking) => ranking.list_committees_of(auditor, positions),
+            Method::Draw(draw) => draw.list_committees_of(auditor, positions),
+        }
+    }
+}
+
+struct Ranking {
+    hasher: Hasher,
+    firms: Vec<Firm>,
+}
+
+impl Ranking {
+    fn new(network: &Network, excluded: &[AuditorId]) -> Self {
+        let hasher = Hasher::new("placement").chain(network.id());
+        let mut firms = BTreeMap::<_, Vec<_>>::new();
+        for (id, auditor, status) in network.auditor_records() {
+            if status == Status::Active && excluded.binary_search(&id).is_err() {
+                firms
+                    .entry(auditor.firm)
+                    .or_default()
+                    .push((id, Key::derive(&hasher, b'a', id.0.into())));
+            }
+        }
+        assert!(firms.len() >= COMMITTEE_SIZE, "receivers span only {} firms", firms.len());
+        let firms = (firms.into_iter()).map(|(id, receivers)| Firm {
+            key: Key::derive(&hasher, b'f', id.0.into()),
+            receivers,
+        });
+        Self { firms: firms.collect(), hasher }
+    }
+
+    fn derive_key(&self, position: u64) -> Key {
+        Key::derive(&self.hasher, b'p', position)
+    }
+
+    fn list_committees_of(&self, auditor: AuditorId, positions: &[u64]) -> Vec<(u64, Committee)> {
+        let has_auditor = |firm: &&Firm| firm.receivers.iter().any(|&(id, _)| id == auditor);
+        let Some(firm) = self.firms.iter().find(has_auditor) else { return Vec::new() };
+        let find_committee = |&position: &u64| {
+            let key = self.derive_key(position);
+            let committee =
+                (firm.select_auditor(key) == auditor).then(|| self.select_committee(key))?;
+            committee.find_seat(auditor).map(|_| (position, committee))
+        };
+        positions.iter().filter_map(find_committee).collect()
+    }
+
+    fn select_committee(&self, position: Key) -> Committee {
+        let ranking = &mut [(Reverse(0), 0); MAX_FIRM_COUNT][..self.firms.len()];
+        for (index, (entry, firm)) in ranking.iter_mut().zip(&self.firms).enumerate() {
+            *entry = (Reverse(firm.key.compute_score(position)), index);
+        }
+        ranking.sort_unstable();
+        std::array::from_fn(|seat| self.firms[ranking[seat].1].select_auditor(position)).into()
+    }
+}
