@@ -29,16 +29,24 @@ impl FailureRates {
         has_verdicts: bool,
     ) {
         let undecided: Vec<_> = undecided.iter().collect();
-        for (&auditor, claim) in claims {
+        let count_failures = |claim: &PositionSet| match undecided.is_empty() {
+            true => 0,
+            false => {
+                claim.iter().filter(|position| undecided.binary_search(position).is_ok()).count()
+            }
+        };
+        let failure_counts = Vec::from_iter(claims.values().map(count_failures));
+        // Some rows are decided without a computation, so they do not count in favour of the only
+        // auditor that holds every undecided row.
+        let has_sole_suspect =
+            failure_counts.iter().filter(|&&count| count == undecided.len()).count() == 1;
+        for ((&auditor, claim), new_count) in claims.iter().zip(failure_counts) {
             let (claim_count, failure_count) = self.0.entry(auditor).or_default();
             let is_cleared = claim.is_empty() && !has_verdicts;
-            *claim_count += if is_cleared { undecided.len() } else { claim.len() } as u64;
-            if !undecided.is_empty() {
-                *failure_count += claim
-                    .iter()
-                    .filter(|position| undecided.binary_search(position).is_ok())
-                    .count() as u64;
-            }
+            let is_suspect = has_sole_suspect && new_count == undecided.len();
+            *claim_count +=
+                if is_cleared || is_suspect { undecided.len() } else { claim.len() } as u64;
+            *failure_count += new_count as u64;
         }
     }
 
