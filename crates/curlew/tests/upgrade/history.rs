@@ -189,6 +189,9 @@ fn close_open_day(cluster: &TestCluster) -> usize {
     }
     cluster.write_balances("balances.csv", &balances);
     cluster.run_command("statement submit balances.csv").expect_success();
+    // Equal balances are a new revision, so a new revision does not show who has received a payment.
+    cluster.write_balances("same.csv", &[format!("m02,USD,{OPEN_DATE},9750.00,9250.00")]);
+    assert_eq!(cluster.run_command("statement submit same.csv").expect_rows()[0]["revision"], 1);
     cluster.run_command(&format!("day close {OPEN_DATE}")).expect_success();
     let report = cluster.run_command(&format!("day report {OPEN_DATE}")).expect_rows();
     let keys = ["member", "currency", "daily_exposure", "daily_conservation"];
