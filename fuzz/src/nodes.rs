@@ -6,7 +6,7 @@ use bytes::Bytes;
 use curlew_api::PaymentState;
 use curlew_protocol::auditor::{Auditor, StoreCommand};
 use curlew_protocol::block::Event;
-use curlew_protocol::gateway::Gateway;
+use curlew_protocol::gateway::{Gateway, MemberKeys};
 use curlew_protocol::gateway::index::Index;
 use curlew_protocol::gateway::memory_store::MemoryStore;
 use curlew_protocol::{AuditorId, NodeId, codec};
@@ -88,7 +88,7 @@ pub(crate) fn run_gateway(store: Arc<MemoryStore>, frames: Frames) -> Gateway {
             _ => None,
         });
     let mut gateway =
-        Gateway::new(network.clone(), MEMBER, keystore.clone(), Index::new(store), nonce.unwrap())
+        Gateway::new(network.clone(), MEMBER, MemberKeys::from_first_key(keystore.clone()), Index::new(store), nonce.unwrap())
             .unwrap();
     network.nodes().for_each(|peer| gateway.handle_connection(peer, true));
     gateway.handle_timeout(0).unwrap();

@@ -6,7 +6,7 @@ use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use curlew_crypto::Digest;
+use curlew_crypto::{Digest, PublicKey};
 use curlew_protocol::Genesis;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -66,10 +66,15 @@ pub struct GatewayConfig {
     pub token_digests: Vec<Digest>,
     /// A loopback address on which the web page is also served, over plain HTTP.
     pub web_listen_address: Option<SocketAddr>,
-    /// After a rotation of `key_file`, the member's key of the genesis. Tags and advices still
-    /// derive from it.
+    /// After a rotation of `key_file`, the member's key of the genesis. Id tags still derive from it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tag_key_file: Option<PathBuf>,
+    /// The keys between `tag_key_file` and `key_file`, which the payments of their time still need.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_key_files: Vec<PathBuf>,
+    /// The former keys that no longer exist.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost_keys: Vec<PublicKey>,
     /// The second copy of the accepted advices, which belongs on another disk. The default is
     /// `advice-mirror` in `data_directory`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -150,6 +155,7 @@ impl ConfigFile for GatewayConfig {
         let mut paths = self.node.paths_mut();
         paths.extend([&mut self.tls_certificate_file, &mut self.tls_key_file]);
         paths.extend(&mut self.tag_key_file);
+        paths.extend(&mut self.former_key_files);
         paths.extend(&mut self.advice_mirror_directory);
         paths
     }

@@ -93,9 +93,8 @@ impl Simulation {
     fn add_payment(&mut self, record: PaymentRecord, resubmission_count: usize) -> MemberId {
         let payment = record.to_payment(&self.fixture.members).expect("the payment is valid");
         let member = payment.member;
-        let keystore = self.fixture.get_keystore(NodeId::Gateway(member));
-        let tagged =
-            TaggedPayment::new(&self.fixture.network, &*keystore, &record.payment_id, payment);
+        let keys = self.fixture.get_member_keys(member);
+        let tagged = TaggedPayment::new(&self.fixture.network, &keys, &record.payment_id, payment);
         let (state, is_due) = (None, true);
         self.client.payments.push(ClientPayment {
             record,

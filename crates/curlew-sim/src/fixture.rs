@@ -8,6 +8,7 @@ use curlew_beacon::SimulatedBeacon;
 use curlew_crypto::{Digest, Keystore, SoftwareKeystore};
 use curlew_protocol::block::PolicyId;
 use curlew_protocol::entry::EntryBody;
+use curlew_protocol::gateway::MemberKeys;
 use curlew_protocol::genesis::{self, GENESIS_VERSION, Parameters};
 use curlew_protocol::ledger::create_policy_entries;
 use curlew_protocol::roster::RosterChange;
@@ -98,6 +99,11 @@ impl Fixture {
     /// Returns the keystore of `node`.
     pub fn get_keystore(&self, node: NodeId) -> Arc<dyn Keystore> {
         self.keystores[&node].clone()
+    }
+
+    /// Returns the keys of `member`'s gateway.
+    pub fn get_member_keys(&self, member: MemberId) -> MemberKeys {
+        MemberKeys::from_first_key(self.get_keystore(NodeId::Gateway(member)))
     }
 
     /// Signs `body` as its author, and encodes the entry.

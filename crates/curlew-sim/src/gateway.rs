@@ -89,9 +89,9 @@ impl Simulation {
         if node.cheater.is_none() {
             node.cheater = self.config.faulty_members.get(&member).copied().map(FaultyMember::new);
         }
-        let keystore = self.fixture.get_keystore(NodeId::Gateway(member));
+        let keys = self.fixture.get_member_keys(member);
         let (network, nonce) = (self.fixture.network.clone(), Tag(self.scheduler.random.random()));
-        let machine = Gateway::new(network, member, keystore, node.get_index(), nonce);
+        let machine = Gateway::new(network, member, keys, node.get_index(), nonce);
         node.machine = Some(machine.expect("a prefix of the writes is a valid index"));
     }
 

@@ -17,6 +17,7 @@ use curlew_lsm::Store;
 use curlew_protocol::codec::Stored;
 use curlew_protocol::entry::Tag;
 use curlew_protocol::gateway::index::SessionRow;
+use curlew_protocol::gateway::{NONCE_PREFIX, create_session_nonce};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
@@ -30,8 +31,6 @@ const NONCE_TABLE: u8 = 1;
 const BITMAP_TABLE: u8 = 2;
 const BITMAP_BITS: u64 = 2048;
 
-/// Starts every nonce, which tells the sessions of this format from those of version 1.
-const NONCE_PREFIX: &[u8] = b"log2";
 /// Version 1 is this header and then one bit for each position.
 const VERSION_1_HEADER: &[u8] = b"curlew-advice-1\n";
 
@@ -111,9 +110,8 @@ impl AdviceLog {
     }
 
     /// Returns a random nonce for the next session, after recording it durably.
-    pub(super) fn create_nonce(&self) -> io::Result<Tag> {
-        let mut nonce = Tag::from_secret(&Secret::generate());
-        nonce.0[..NONCE_PREFIX.len()].copy_from_slice(NONCE_PREFIX);
+    pub(super) fn create_nonce(&self, rotation_count: u16) -> io::Result<Tag> {
+        let nonce = create_session_nonce(rotation_count, Tag::from_secret(&Secret::generate()));
         self.store.write([(NONCE_TABLE, nonce.0.to_vec(), Vec::new())]);
         let open_directories = self.directory_ids.clone();
         self.store_coverage(&Coverage { open_directories, ..self.get_coverage()? }).map(|()| nonce)

@@ -31,21 +31,24 @@ pub(super) async fn create_advice(
     };
     let tagged = backend.tag_payment(payment);
     let row = backend.read_index(move |index| index.get_payment(tagged.id_tag)).await?;
-    let row = (row.filter(|row| row.content_tag == tagged.content_tag))
+    let row = (row.filter(|row| tagged.find_content_key(&backend.keys, row.content_tag).is_some()))
         .ok_or(BackendError::Conflict { index: 0 })?;
     wait_for_verdict(backend, position).await?;
     let certificate = get_certificate(backend, position).await?;
     let policy = backend.policies.load_policy(certificate.claims.policy_version).await?;
-    let crate::process::Identity { network, keystore, .. } = &backend.identity;
+    let commitment = certificate.proof.inclusion.commitment;
     let opening = (tagged.create_opening(
-        network,
-        &**keystore,
+        &backend.identity.network,
+        &backend.keys,
         &policy,
-        row.session,
-        row.sequence,
-        &certificate.proof.inclusion.commitment,
+        &row,
+        commitment,
     ))
-    .map_err(|_| BackendError::Conflict { index: 0 })?;
+    .ok_or(BackendError::Conflict { index: 0 })?;
+    let transaction = AdvisedTransaction::from_certificate(&certificate);
+    transaction.check_opening(&policy, &tagged.payment, &opening).map_err(|error| {
+        BackendError::Mismatch(format!("{error} under any key that the gateway has"))
+    })?;
     let certificate = Some(serde_json::json!(certificate));
     Ok(AdviceProof { position, opening: opening.to_bytes(), certificate })
 }

@@ -20,7 +20,7 @@ use curlew_protocol::gateway::day_reports;
 use curlew_protocol::gateway::index::{BatchRecord, Index};
 use curlew_protocol::gateway::listing::read_page;
 pub(super) use curlew_protocol::gateway::recovery::INCOMPLETE_INDEX_REASON;
-use curlew_protocol::gateway::{GatewayError, Rejection, TaggedPayment, derive_id_tag};
+use curlew_protocol::gateway::{GatewayError, MemberKeys, Rejection, TaggedPayment, derive_id_tag};
 use curlew_protocol::{CertificateError, Network, NodeId};
 use curlew_rules::{
     Account, BalanceStatement, MemberId, MemberTotals, Payment, Policy, SettlementDate,
@@ -42,6 +42,7 @@ const NO_LEDGER_REASON: &str = "no ledger node has been reached";
 #[derive(Clone)]
 pub(super) struct Backend {
     pub(super) identity: Identity,
+    pub(super) keys: MemberKeys,
     pub(super) driver: DriverHandle,
     pub(super) index: Index,
     pub(super) ledger: Arc<LedgerQueries>,
@@ -127,7 +128,7 @@ impl Backend {
         &self,
         NewPayment { payment_id, payment }: NewPayment,
     ) -> TaggedPayment {
-        TaggedPayment::new(&self.identity.network, &*self.identity.keystore, &payment_id, payment)
+        TaggedPayment::new(&self.identity.network, &self.keys, &payment_id, payment)
     }
 
     /// Returns the batch of an accepted payment and its index there.
@@ -206,7 +207,7 @@ impl GatewayBackend for Backend {
     }
 
     async fn get_payment(&self, payment_id: String) -> Result<Option<PaymentState>, BackendError> {
-        let id_tag = derive_id_tag(&self.identity.network, &*self.identity.keystore, &payment_id);
+        let id_tag = derive_id_tag(&self.identity.network, &self.keys, &payment_id);
         self.read_index(move |index| index.prefetch_payments(&[id_tag])).await?;
         let lookup = self.call_driver(move |Driver { gateway, .. }| {
             let state = gateway.find_payment(id_tag)?.map(|(_, state)| state);

@@ -9,12 +9,12 @@ mod commitment_copy;
 mod driver;
 pub(crate) mod holders;
 mod index_store;
+mod keys;
 mod ledger_queries;
 mod overview;
 mod policy_archive;
 mod reaudits;
 mod storage;
-mod tag_key;
 mod totals;
 mod waiters;
 
@@ -24,7 +24,7 @@ use std::sync::Arc;
 
 use curlew_http::{ApiConfig, HttpMetrics, Limits};
 use curlew_protocol::NodeId;
-use curlew_protocol::gateway::Gateway;
+use curlew_protocol::gateway::{Gateway, MemberKeys};
 use curlew_rules::MemberId;
 use prometheus_client::registry::Registry;
 use tokio::runtime::{Builder, Runtime};
@@ -32,11 +32,11 @@ use tracing::info;
 
 use self::backend::Backend;
 use self::driver::Driver;
+use self::keys::open_member_keys;
 use self::ledger_queries::LedgerQueries;
 use self::policy_archive::PolicyArchive;
 pub use self::storage::restore_advices;
 use self::storage::{Storage, run_with_storage};
-use self::tag_key::attach_tag_key;
 use crate::behaviour::Hooks;
 use crate::config::GatewayConfig;
 use crate::links::start_endpoint;
@@ -54,13 +54,20 @@ pub fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
     let NodeId::Gateway(member) = identity.node else {
         return Err(identity.create_role_error("a member's gateway"));
     };
-    let identity = attach_tag_key(identity, member, config.tag_key_file.as_deref())?;
+    let keys = open_member_keys(&identity, member, &config)?;
     identity.claim_data_directory(&config.node.data_directory)?;
     // It outlives each runtime, so that a signal during a restart is not lost.
     let mut shutdown = pin!(wait_for_shutdown());
     run_with_storage(&config, &identity, member, |storage| {
         let (runtime, poll_interval) = build_runtime(config.thread_count.get().into())?;
-        let serve = serve_gateway(config.clone(), identity.clone(), member, storage, poll_interval);
+        let serve = serve_gateway(
+            config.clone(),
+            identity.clone(),
+            member,
+            keys.clone(),
+            storage,
+            poll_interval,
+        );
         runtime.block_on(async {
             tokio::select! {
                 result = serve => result,
@@ -85,12 +92,13 @@ async fn serve_gateway(
     config: GatewayConfig,
     identity: Identity,
     member: MemberId,
+    keys: MemberKeys,
     storage: Storage,
     poll_interval: Option<PollInterval>,
 ) -> anyhow::Result<()> {
     let Storage { index, advices, nonce, .. } = storage.clone();
-    let Identity { network, keystore, .. } = identity.clone();
-    let gateway = Gateway::new(network.clone(), member, keystore, index.clone(), nonce)?;
+    let network = identity.network.clone();
+    let gateway = Gateway::new(network.clone(), member, keys.clone(), index.clone(), nonce)?;
     info!(name = identity.get_name(), height = gateway.height(), "starting");
 
     let mut registry = Registry::default();
@@ -111,6 +119,7 @@ async fn serve_gateway(
         policies: Arc::new(PolicyArchive::new(config.node.data_directory.join("policies"))),
         commitments: Arc::default(),
         identity,
+        keys,
         driver: handle,
         index,
     };

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use curlew_crypto::Digest;
 use curlew_protocol::entry::Tag;
+use curlew_protocol::gateway::count_rotations;
 use curlew_protocol::gateway::index::Index;
 use curlew_protocol::{NodeId, codec};
 use curlew_rules::MemberId;
@@ -102,13 +103,16 @@ fn run_session(
     member: MemberId,
     serve: impl FnOnce(Storage) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
+    let rotation_count = count_rotations(&identity.network, member, identity.keystore.public_key());
     let origin = derive_origin("gateway/index", identity);
     let index_store = IndexStore::open(&config.node.data_directory.join("index"), origin);
     let index_store = Arc::new(index_store.context("cannot open the index")?);
     let advices = Arc::new(open_advice_log(config, identity)?);
     let storage = Storage {
         index: Index::new(index_store.clone()),
-        nonce: advices.create_nonce().context("cannot write the log of accepted advices")?,
+        nonce: advices
+            .create_nonce(rotation_count)
+            .context("cannot write the log of accepted advices")?,
         advices,
         member,
         maintenance_ended: Arc::default(),

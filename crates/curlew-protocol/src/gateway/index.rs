@@ -39,6 +39,8 @@ pub enum Table {
     Losses,
     /// The sessions, by member and number.
     Sessions,
+    /// The sessions that each of the member's groups has transactions of, by group and session.
+    Groups,
 }
 
 const CHECKPOINT_KEY: &[u8] = b"checkpoint";

@@ -12,7 +12,8 @@ use curlew_proof::{BlockChallenge, CommitError, CommittedPayment, CompiledPolicy
 use curlew_rules::Payment;
 
 use super::dealer::{Dealer, group_seats_by_holder};
-use super::tags::{SessionId, TaggedPayment, derive_group_key};
+use super::keys::GroupKeys;
+use super::tags::{SessionId, TaggedPayment};
 use crate::entry::{EntryBody, Submission, Tag, TransactionRecord};
 use crate::{AuditorId, Committee, Draw, Network, codec};
 
@@ -63,6 +64,7 @@ pub struct CommitJob {
     pub(crate) submission: Submission,
     pub(crate) session: SessionId,
     pub(crate) policy: Arc<CompiledPolicy>,
+    pub(super) group_keys: Arc<GroupKeys>,
     pub(crate) payments: Vec<TaggedPayment>,
 }
 
@@ -94,7 +96,7 @@ impl CommitJob {
         for tagged @ &TaggedPayment { id_tag, content_tag, .. } in &self.payments {
             let seed = tagged.derive_seed(keystore, session, sequence);
             let group_key = (group_keys.entry(tagged.get_group()))
-                .or_insert_with_key(|&group| derive_group_key(network, keystore, group));
+                .or_insert_with_key(|&group| self.group_keys.derive_key(network, keystore, group));
             let Ok(committed) = commit(&self.policy, &tagged.payment, &seed, group_key) else {
                 invalid_tags.push(id_tag);
                 continue;

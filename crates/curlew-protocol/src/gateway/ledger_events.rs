@@ -1,6 +1,7 @@
 //! Applies certified blocks and the holders' votes to the gateway's session, batches and index.
 
 use super::jobs::{DealJob, Job};
+use super::keys::GroupKeys;
 use super::own_batch::{EventReference, OwnBatch};
 use super::substitutes::Candidates;
 use super::{Gateway, GatewayError, Session, SessionId};
@@ -19,6 +20,7 @@ impl Gateway {
         let FollowedBlock { block, network, records, .. } = followed;
         self.network = self.follower.network().clone();
         let now = Now { height: block.result.header.height, ..self.follower.get_now(now_ms) };
+        let was_opening = matches!(self.session, Session::Opening { .. });
         let mut fed_records = records.iter();
         for (event_index, event) in block.result.events.iter().enumerate() {
             let reference = || EventReference(block.clone(), event_index);
@@ -85,7 +87,12 @@ impl Gateway {
         // Only verdicts from votes wait. A delayed acceptance or refusal could reach a client after
         // a lookup has shown it a later state.
         self.publication_due_ms = 0;
-        Ok(self.register.write_changes()?)
+        self.register.write_changes()?;
+        if was_opening && matches!(self.session, Session::Open(_)) {
+            self.group_keys =
+                GroupKeys::load(self.register.index(), &self.network, &self.keys)?.into();
+        }
+        Ok(())
     }
 
     /// An attestation counts only in a block, so each block is the time to try further substitutes.

@@ -13,6 +13,7 @@ pub(crate) mod dealer;
 pub mod holders;
 pub mod index;
 pub(crate) mod jobs;
+mod keys;
 mod ledger_events;
 pub mod listing;
 pub mod memory_store;
@@ -38,7 +39,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use curlew_api::{PaymentState, RefusalReason};
 use curlew_beacon::BeaconKeyCertificate;
-use curlew_crypto::Keystore;
+use curlew_crypto::PublicKey;
 use curlew_rules::MemberId;
 
 use self::activity::Activity;
@@ -46,6 +47,8 @@ pub use self::days::IndexedVerdict;
 use self::index::Index;
 use self::jobs::Output;
 pub use self::jobs::{CommitJob, DealJob, Job, JobOutput};
+use self::keys::GroupKeys;
+pub use self::keys::{MemberKeys, NONCE_PREFIX, count_rotations, create_session_nonce};
 use self::own_batch::OwnBatch;
 use self::payments::Payments;
 pub use self::payments::Rejection;
@@ -86,6 +89,12 @@ pub enum GatewayError {
         /// The height of the index's checkpoint.
         height: u64,
     },
+    /// An earlier session ordered transactions under a key that the gateway was not given.
+    #[error(
+        "earlier payments need the former key {0}; add its file to former_key_files or, if it no \
+         longer exists, the key to lost_keys"
+    )]
+    MissingKey(PublicKey),
     /// Another process uses the member's key.
     #[error("another gateway with this member's key is running")]
     Superseded,
@@ -112,7 +121,9 @@ enum Session {
 pub struct Gateway {
     network: Arc<Network>,
     member: MemberId,
-    keystore: Arc<dyn Keystore>,
+    keys: MemberKeys,
+    /// Loaded when the session opens.
+    group_keys: Arc<GroupKeys>,
     nonce: Tag,
     session: Session,
     recording_wait: Option<recovery::RecordingWait>,
@@ -135,11 +146,12 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// Creates the gateway over `index`. `nonce` is fresh and random for every start.
+    /// Creates the gateway over `index`. `nonce` is fresh and random for every start; the session
+    /// uses [`create_session_nonce`] of it.
     pub fn new(
         network: Arc<Network>,
         member: MemberId,
-        keystore: Arc<dyn Keystore>,
+        keys: MemberKeys,
         index: Index,
         nonce: Tag,
     ) -> Result<Self, GatewayError> {
@@ -151,11 +163,13 @@ impl Gateway {
         let next_height = register.checkpoint.height.max(FIRST_HEIGHT);
         let mut follower = Follower::new(network.clone(), member.0.into(), next_height);
         follower.set_records_member(Some(member), &mut outbox);
+        let rotation_count = count_rotations(&network, member, keys.current.public_key());
         Ok(Self {
             network,
             member,
-            keystore,
-            nonce,
+            nonce: create_session_nonce(rotation_count, nonce),
+            keys,
+            group_keys: Arc::default(),
             session: Session::Opening { due_ms: 0 },
             recording_wait: None,
             follower,
@@ -330,7 +344,7 @@ impl Gateway {
                 let session = SessionId { number, nonce: self.nonce };
                 let pipeline = &mut self.payments.pipeline;
                 let jobs = std::iter::from_fn(|| {
-                    pipeline.poll_commit_job(now, self.member, session, policy)
+                    pipeline.poll_commit_job(now, self.member, session, policy, &self.group_keys)
                 });
                 self.jobs.extend(jobs.map(Job::Commit));
             }
@@ -385,7 +399,7 @@ impl Gateway {
         }
         let session = self.register.checkpoint.session.map_or(1, |latest| latest.number + 1);
         let opening = SessionOpening { member: self.member, session, nonce: self.nonce };
-        let entry = EntryBody::SessionOpening(opening).sign(&self.network, &*self.keystore);
+        let entry = EntryBody::SessionOpening(opening).sign(&self.network, &*self.keys.current);
         self.follower.resubmit_entry(now_ms, &codec::encode(&entry), &mut self.outbox);
         self.session = Session::Opening { due_ms: now_ms + SESSION_RETRY_INTERVAL_MS };
     }

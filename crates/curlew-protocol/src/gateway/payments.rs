@@ -93,7 +93,7 @@ impl Gateway {
         let mut new_contents = HashMap::with_capacity(payments.len());
         for (index, payment) in payments.iter().enumerate() {
             // A permanent refusal frees the payment id for other content.
-            let known = self.find_payment(payment.id_tag)?.filter(|(_, state)| {
+            let known = self.find_attempt(payment)?.filter(|(_, state)| {
                 state.get_refusal_reason().is_none_or(RefusalReason::is_transient)
             });
             let (kind, date) = (payment.payment.kind, payment.payment.settlement_date);
@@ -132,6 +132,19 @@ impl Gateway {
             }
         }
         Ok(Ok(states))
+    }
+
+    /// Like [`Self::find_payment`], but an attempt with the content of `payment` has the content tag
+    /// of `payment`, even if it was made under a former key.
+    pub(super) fn find_attempt(
+        &self,
+        payment: &TaggedPayment,
+    ) -> Result<Option<(Tag, PaymentState)>, GatewayError> {
+        Ok(self.find_payment(payment.id_tag)?.map(|(tag, state)| {
+            let is_equal =
+                tag == payment.content_tag || payment.find_content_key(&self.keys, tag).is_some();
+            (if is_equal { payment.content_tag } else { tag }, state)
+        }))
     }
 
     /// Returns the content tag and the state of the payment with `id_tag`. It may be served only

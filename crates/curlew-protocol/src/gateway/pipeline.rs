@@ -4,12 +4,14 @@
 //! or can no longer order it, so no payment is accepted twice.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use curlew_proof::CommittedPayment;
 use curlew_rules::MemberId;
 use foldhash::HashMap;
 
 use super::jobs::{CommitJob, Committed};
+use super::keys::GroupKeys;
 use super::tags::{SessionId, TaggedPayment};
 use super::window::Window;
 use crate::block::Batch;
@@ -121,6 +123,7 @@ impl Pipeline {
         member: MemberId,
         session: SessionId,
         policy: &LoadedPolicy,
+        group_keys: &Arc<GroupKeys>,
     ) -> Option<CommitJob> {
         self.get_due_time(now.block_time_ms).filter(|&due_ms| now.time_ms >= due_ms)?;
         self.last_submission_ms = now.time_ms;
@@ -141,7 +144,8 @@ impl Pipeline {
             policy_version,
             records,
         };
-        Some(CommitJob { submission, session, policy: policy.compiled.clone(), payments })
+        let (policy, group_keys) = (policy.compiled.clone(), group_keys.clone());
+        Some(CommitJob { submission, session, policy, group_keys, payments })
     }
 
     /// Stores the output of a commit job, unless a policy change has voided its submission.

@@ -8,6 +8,7 @@ use curlew_api::{PaymentState, RefusalReason};
 
 use super::days::{self, Calendar};
 use super::index::{BatchRecord, Checkpoint, Index, PaymentRow, RevisionRow, Row, SessionRow};
+use super::keys::GroupRow;
 use super::{holders, reaudits};
 use crate::block::{Batch, CertifiedBlock, Event};
 use crate::custody::CustodyEvent;
@@ -69,6 +70,7 @@ impl Register {
             self.unwritten_rows.push(row.to_row(record.id_tag));
             self.unwritten_rows.extend(RevisionRow::build_row(record.terms));
         }
+        self.unwritten_rows.extend(GroupRow::build_rows(batch.member, session, records));
         self.checkpoint.unclosed_batches.insert(batch.first_position, batch.session);
     }
 

@@ -41,7 +41,7 @@ impl Gateway {
     }
 
     fn tag_statement(&self, statement: &BalanceStatement, revision: u16) -> [TaggedPayment; 4] {
-        let tag = |part| TaggedPayment::from_statement_part(&self.network, &*self.keystore, part);
+        let tag = |part| TaggedPayment::from_statement_part(&self.network, &self.keys, part);
         statement.to_transactions(revision).map(tag)
     }
 
@@ -75,7 +75,7 @@ impl Gateway {
         let is_early = |position| filing.is_some_and(|filing| position < filing.first_position);
         let mut is_equal = None;
         for part in self.tag_statement(statement, revision) {
-            if let Some((content_tag, state)) = self.find_payment(part.id_tag)? {
+            if let Some((content_tag, state)) = self.find_attempt(&part)? {
                 *is_equal.get_or_insert(true) &=
                     content_tag == part.content_tag && !state.get_position().is_some_and(is_early);
             }

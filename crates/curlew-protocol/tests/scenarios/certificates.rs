@@ -11,6 +11,7 @@ use curlew_protocol::byzantine::MemberBehaviour;
 use curlew_protocol::certificate::advice::{AdviceError, AdvisedTransaction, BlockLeaves};
 use curlew_protocol::codec::Stored;
 use curlew_protocol::gateway::SessionId;
+use curlew_protocol::gateway::index::PaymentRow;
 use curlew_protocol::{Certificate, CertificateError};
 use curlew_rules::{Currency, Outcome, Payment, SettlementDate};
 use curlew_sim::{Config, Simulation};
@@ -171,7 +172,7 @@ fn prepare_advice(simulation: &mut Simulation, payment: usize) -> ReceivedAdvice
     let transaction = AdvisedTransaction::from_certificate(&certificate);
     let policy = CompiledPolicy::new(Arc::new(simulation.policies()[0].clone()));
     let (batch, tagged) = (&simulation.batches()[&position].batch, simulation.get_payment(payment));
-    let keystore = simulation.fixture().get_keystore(GATEWAY);
+    let keys = simulation.fixture().get_member_keys(MEMBER);
     let session = list_events(simulation).find_map(|event| match *event {
         Event::SessionOpened(opened)
             if (opened.member, opened.session) == (MEMBER, batch.session) =>
@@ -181,16 +182,11 @@ fn prepare_advice(simulation: &mut Simulation, payment: usize) -> ReceivedAdvice
         _ => None,
     });
     let (network, sequence) = (&simulation.fixture().network, batch.parts[0].sequence);
-    let opening = tagged
-        .create_opening(
-            network,
-            &*keystore,
-            &policy,
-            session.unwrap(),
-            sequence,
-            &simulation.batches()[&position].records[0].commitment,
-        )
-        .unwrap();
+    let (content_tag, settlement_date) = (tagged.content_tag, tagged.payment.settlement_date);
+    let row =
+        PaymentRow { content_tag, position, settlement_date, session: session.unwrap(), sequence };
+    let commitment = certificate.proof.inclusion.commitment;
+    let opening = tagged.create_opening(network, &keys, &policy, &row, commitment).unwrap();
     ReceivedAdvice { transaction, policy, payment: tagged.payment.clone(), opening }
 }
 

@@ -117,7 +117,10 @@ impl LocalCluster {
             match node.role {
                 Role::Gateway => update_toml(&node.config_file(), |config: &mut GatewayConfig| {
                     let previous = std::mem::replace(&mut config.node.key_file, key_file);
-                    config.tag_key_file.get_or_insert(previous);
+                    match config.tag_key_file {
+                        None => config.tag_key_file = Some(previous),
+                        Some(_) => config.former_key_files.push(previous),
+                    }
                 }),
                 _ => update_toml(&node.config_file(), |config: &mut LedgerConfig| {
                     config.node.key_file = key_file;

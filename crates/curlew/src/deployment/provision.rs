@@ -110,6 +110,8 @@ pub fn provision_member(layout: &Layout, plan: &MemberPlan) -> anyhow::Result<Pu
         token_digests: vec![curlew_http::hash_token(&token)],
         web_listen_address: None,
         tag_key_file: None,
+        former_key_files: Vec::new(),
+        lost_keys: Vec::new(),
         // With a `data_root`, the directory of the configuration may be read-only.
         advice_mirror_directory: data_root.is_none().then(|| "advice-mirror".into()),
         thread_count: get_default_thread_count(),

@@ -1,5 +1,7 @@
 //! Auditors join and leave, keys rotate, and every transaction keeps its holders and certificate.
 
+mod gateway_keys;
+
 use std::net::TcpListener;
 
 use curlew::cluster::{Node, Role};

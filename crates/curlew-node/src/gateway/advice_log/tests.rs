@@ -33,7 +33,7 @@ impl Fixture {
 
     fn start_log(&mut self) -> io::Result<AdviceLog> {
         let log = self.open_log()?;
-        self.open_session(log.create_nonce()?);
+        self.open_session(log.create_nonce(0)?);
         log.verify_sessions(|first| self.sessions[first as usize - 1..].iter().copied().map(Ok))?;
         Ok(log)
     }
@@ -135,7 +135,7 @@ fn lost_or_older_log_refuses_earlier_positions_until_it_is_restored() {
         assert!(restore(&fixture).unwrap_err().to_string().contains("no loss"));
         fixture.replace_files(&older_files);
         // A crash before the comparison must not hide the loss.
-        let nonce = fixture.open_log().unwrap().create_nonce().unwrap();
+        let nonce = fixture.open_log().unwrap().create_nonce(0).unwrap();
         fixture.open_session(nonce);
         assert_eq!(fixture.run_session([2, 399, 400]), [Unknown, Unknown, First]);
         assert_eq!(fixture.run_session([2, 400, 401]), [Unknown, Repeated, First]);
@@ -166,7 +166,7 @@ fn copy_of_the_directories_is_complete_only_if_the_session_was_closed() {
 #[test]
 fn start_that_crashes_before_or_after_its_session_opens_is_no_loss() {
     let mut fixture = Fixture::create();
-    let nonces = [(); 2].map(|()| fixture.open_log().unwrap().create_nonce().unwrap());
+    let nonces = [(); 2].map(|()| fixture.open_log().unwrap().create_nonce(0).unwrap());
     fixture.open_session(nonces[0]);
     assert_eq!(fixture.run_session([1]), [First]);
 }
@@ -176,7 +176,7 @@ fn version_1_is_imported_across_a_crash_and_covers_only_its_own_sessions() {
     let mut fixture = Fixture::create();
     fixture.open_session(Tag([7; 16]));
     let path = fixture.write_version_1();
-    fixture.open_log().unwrap().create_nonce().unwrap();
+    fixture.open_log().unwrap().create_nonce(0).unwrap();
     assert!(path.exists());
     assert_eq!(fixture.run_session([8, 9]), [First, Repeated]);
     assert!(!path.exists());
