@@ -79,7 +79,9 @@ impl Store {
                 std::thread::Builder::new().name("merge".into()).spawn_scoped(
                     scope,
                     move || {
-                        let error = self.merge_runs(&inputs).err();
+                        // A cancelled merge is no failure, and must not prevent the last flush.
+                        let error = (self.merge_runs(&inputs).err())
+                            .filter(|error| error.kind() != io::ErrorKind::Interrupted);
                         let mut state = self.state.lock();
                         merges.lock().remove(&range);
                         state.failure = state.failure.take().or(error);
