@@ -6,9 +6,9 @@ use bytes::Bytes;
 use curlew_api::PaymentState;
 use curlew_protocol::auditor::{Auditor, StoreCommand};
 use curlew_protocol::block::Event;
-use curlew_protocol::gateway::{Gateway, MemberKeys};
 use curlew_protocol::gateway::index::Index;
 use curlew_protocol::gateway::memory_store::MemoryStore;
+use curlew_protocol::gateway::{Gateway, MemberKeys};
 use curlew_protocol::{AuditorId, NodeId, codec};
 
 use crate::ledger::HISTORY;
@@ -87,9 +87,14 @@ pub(crate) fn run_gateway(store: Arc<MemoryStore>, frames: Frames) -> Gateway {
             Event::SessionOpened(opening) if opening.member == MEMBER => Some(opening.nonce),
             _ => None,
         });
-    let mut gateway =
-        Gateway::new(network.clone(), MEMBER, MemberKeys::from_first_key(keystore.clone()), Index::new(store), nonce.unwrap())
-            .unwrap();
+    let mut gateway = Gateway::new(
+        network.clone(),
+        MEMBER,
+        MemberKeys::from_first_key(keystore.clone()),
+        Index::new(store),
+        nonce.unwrap(),
+    )
+    .unwrap();
     network.nodes().for_each(|peer| gateway.handle_connection(peer, true));
     gateway.handle_timeout(0).unwrap();
     let mut payments = Some(RECORDING.payments.clone());
