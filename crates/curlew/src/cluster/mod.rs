@@ -175,9 +175,13 @@ fn filter_stopped_nodes<'a>(
 
 /// Excludes other commands that create files or start processes, until the file is closed.
 async fn lock_cluster(layout: &Layout) -> anyhow::Result<File> {
-    let path = layout.lock_file();
+    lock_file(&layout.lock_file()).await
+}
+
+/// Creates the file at `path`, and waits for an exclusive lock on it.
+pub(crate) async fn lock_file(path: &Path) -> anyhow::Result<File> {
     let describe = || format!("cannot lock {}", path.display());
-    let file = File::create(&path).with_context(describe)?;
+    let file = File::create(path).with_context(describe)?;
     loop {
         match file.try_lock() {
             Ok(()) => return Ok(file),

@@ -15,6 +15,7 @@ use curlew_rules::{MemberId, SettlementDate};
 use futures::future::try_join_all;
 
 use super::arguments::{PaymentFileArguments, TargetArguments, parse_seconds};
+use crate::cluster::lock_file;
 use crate::day_phases::wait_for_gateway;
 use crate::gateways::Gateways;
 use crate::operators::{Operators, Refusal};
@@ -208,6 +209,8 @@ async fn cut_off_local_dates(
     // Fails at once with a hint if no gateway responds.
     let reader = gateways.select_reader().await?;
     let Some(cluster) = gateways.cluster() else { return Ok(()) };
+    // Concurrent commands would close each other's connections, since they use one operator key.
+    let _lock = lock_file(&cluster.layout().0.join("cut-off.lock")).await?;
     let (mut operators, mut cut_off_count) = (None, 0);
     for date in dates {
         let status = reader.get_day_report(date, &DayQuery::default()).await?.status;
