@@ -68,12 +68,13 @@ that were ordered before the loss is as safe, since no earlier process can have 
 
 ## Verdicts after a kill
 
-Syncing each verdict before serving it adds a disk write to every payment's latency, and still fails
-when that file is lost. So a restarted gateway answers 503 for its member's earlier payments until the
-ledger has their verdicts. The history checker no longer excuses a restart.
+| attempt | result |
+| --- | --- |
+| 503 for the member's earlier payments until the ledger has their verdicts | The simulator found runs in which a payment had lost too many holders. Its verdict never came, and the 503 hid every later verdict of that gateway's listing. |
+| That wait ends after 30 s in which at most 2 firms have an unreachable auditor | 600 seeds passed. But a large network seldom meets that condition, so later verdicts could still be hidden for long. |
+| Counted verdicts are written before they are served, and the wait ends after 30 s of a running ledger | Chosen. |
 
-At first that wait had no end. The simulator then found runs in which a payment had lost more holders
-than the promises allow: its verdict never came, and the 503 hid every later verdict of that gateway's
-listing. With the gateway's disk and the holders' votes both gone, nobody can tell whether the verdict
-was served. The wait now ends after 30 s during which the promised number of holders is reachable. A
-served verdict can be pending again only if the ledger then still lacks 4 of its votes.
+Neither half suffices alone: the write can be deleted, and the wait must end. The write is not synced,
+because 40 gateways would each flush the disk several times a block; I did not measure that. A write
+holds all counted verdicts of unsettled batches, so there is no log to truncate. The history checker no
+longer excuses a restart.

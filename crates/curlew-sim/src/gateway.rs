@@ -11,6 +11,7 @@ use curlew_protocol::gateway::Gateway;
 use curlew_protocol::gateway::index::{Index, KeyValueStore, Row, Table};
 use curlew_protocol::gateway::listing::read_page;
 use curlew_protocol::gateway::memory_store::MemoryStore;
+use curlew_protocol::gateway::verdict_journal::CountedVerdicts;
 use curlew_protocol::{Certificate, NodeId, codec};
 use curlew_rules::{MemberId, Outcome};
 use rand::Rng;
@@ -59,6 +60,7 @@ pub(crate) struct GatewayNode {
     /// `None` while the process is down.
     pub machine: Option<Gateway>,
     pub store: Arc<RecordingStore>,
+    journal: CountedVerdicts,
     /// It outlives the process, so that a member keeps its old policy across restarts.
     cheater: Option<FaultyMember>,
 }
@@ -67,6 +69,9 @@ impl GatewayNode {
     /// Ends the process and loses a suffix of the index's writes.
     pub fn crash(&mut self, disk_state: DiskState, random: &mut impl Rng) {
         self.machine = None;
+        if !matches!(disk_state, DiskState::Current) {
+            self.journal = CountedVerdicts::default();
+        }
         let mut writes = std::mem::take(&mut *self.store.lock_writes());
         self.store.rows.lock_rows().clear();
         let lost_count = match disk_state {
@@ -92,7 +97,8 @@ impl Simulation {
         let keys = self.fixture.get_member_keys(member);
         let (network, nonce) = (self.fixture.network.clone(), Tag(self.scheduler.random.random()));
         let machine = Gateway::new(network, member, keys, node.get_index(), nonce);
-        node.machine = Some(machine.expect("a prefix of the writes is a valid index"));
+        let machine = machine.expect("a prefix of the writes is a valid index");
+        node.machine.insert(machine).restore_journal(node.journal.clone());
     }
 
     pub(crate) fn handle_gateway_input(&mut self, member: MemberId, input: Input) {
@@ -111,6 +117,12 @@ impl Simulation {
             Input::Timer | Input::DiskSynced => {}
         }
         machine.handle_timeout(now_ms).expect("the gateway stopped");
+        // The write is not synced, so it takes no virtual time.
+        while let Some(verdicts) = machine.poll_journal_write() {
+            node.journal = verdicts.clone();
+            machine.handle_journal_write(verdicts);
+            machine.handle_timeout(now_ms).expect("the gateway stopped");
+        }
         let (network, keystore) = (&self.fixture.network, self.fixture.get_keystore(sender));
         let outputs = machine.poll_jobs().into_iter().map(|job| match &node.cheater {
             Some(cheater) => cheater.run_job(job, network, &*keystore),

@@ -99,6 +99,21 @@ fn write_during_flushes_and_merges_is_neither_hidden_nor_lost() {
 }
 
 #[test]
+fn stop_during_a_merge_is_no_failure_and_flushes() {
+    let directory = tempfile::tempdir().unwrap();
+    for round in 0..50_u8 {
+        let store = open_store(&[directory.path().into()]);
+        assert_eq!(store.scan(0, &[]).count(), 200 * usize::from(round));
+        store.write((0..200).map(|key| (0, vec![round, key], vec![0; 40])));
+        std::thread::scope(|scope| {
+            scope.spawn(|| store.run_maintenance(Duration::from_secs(60)).unwrap());
+            std::thread::sleep(Duration::from_micros(20 * u64::from(round)));
+            store.stop_maintenance();
+        });
+    }
+}
+
+#[test]
 fn write_performs_no_io_and_reports_a_full_buffer() {
     let (store, directory) = create_store();
     let write_count = (0..64).take_while(|&key| {

@@ -15,6 +15,7 @@ use curlew_transport::{Endpoint, Event, Events};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
+use super::journal_writer::JournalWriter;
 use super::waiters::Waiters;
 use crate::behaviour::Hooks;
 use crate::links::send_frames;
@@ -135,6 +136,7 @@ impl Driver {
     pub(super) async fn run(
         mut self,
         mut events: Events<NodeId>,
+        mut journal: JournalWriter,
         mut monitor: Monitor,
         poll_interval: Option<PollInterval>,
     ) -> Result<(), GatewayError> {
@@ -159,10 +161,14 @@ impl Driver {
                     let output = output.expect("a job neither panics nor is cancelled");
                     self.gateway.handle_job_output(self.clock.now_ms(), output);
                 }
+                Some(result) = journal.results.recv() => self.gateway.handle_journal_write(result?),
                 () = &mut timer => timer_due_ms = u64::MAX,
             }
             let now_ms = self.clock.now_ms();
             self.gateway.handle_timeout(now_ms)?;
+            if let Some(verdicts) = self.gateway.poll_journal_write() {
+                journal.request_write(verdicts);
+            }
             self.publish_output(now_ms, previous_height);
             if let Some(poll_interval) = &poll_interval {
                 let is_busy = self.gateway.pending_count() >= MIN_BUSY_PAYMENT_COUNT;

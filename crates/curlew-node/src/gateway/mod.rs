@@ -9,6 +9,7 @@ mod commitment_copy;
 mod driver;
 pub(crate) mod holders;
 mod index_store;
+mod journal_writer;
 mod keys;
 mod ledger_queries;
 mod overview;
@@ -32,6 +33,7 @@ use tracing::info;
 
 use self::backend::Backend;
 use self::driver::Driver;
+use self::journal_writer::JournalWriter;
 use self::keys::open_member_keys;
 use self::ledger_queries::LedgerQueries;
 use self::policy_archive::PolicyArchive;
@@ -98,7 +100,9 @@ async fn serve_gateway(
 ) -> anyhow::Result<()> {
     let Storage { index, advices, nonce, .. } = storage.clone();
     let network = identity.network.clone();
-    let gateway = Gateway::new(network.clone(), member, keys.clone(), index.clone(), nonce)?;
+    let mut gateway = Gateway::new(network.clone(), member, keys.clone(), index.clone(), nonce)?;
+    let (journal, verdicts) = JournalWriter::start(&config.node.data_directory)?;
+    gateway.restore_journal(verdicts);
     info!(name = identity.get_name(), height = gateway.height(), "starting");
 
     let mut registry = Registry::default();
@@ -141,7 +145,7 @@ async fn serve_gateway(
         curlew_http::serve(api_config, Arc::new(backend), http_metrics, monitor.get_encoder())
             .await?;
     tokio::select! {
-        result = tokio::spawn(driver.run(events, monitor, poll_interval)) => Ok(result??),
+        result = tokio::spawn(driver.run(events, journal, monitor, poll_interval)) => Ok(result??),
         result = storage.supervise_stores(has_complete_index) => result,
     }
 }

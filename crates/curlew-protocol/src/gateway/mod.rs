@@ -29,6 +29,7 @@ mod substitutes;
 pub mod summary;
 mod tags;
 mod totals;
+pub mod verdict_journal;
 mod votes;
 mod window;
 

@@ -1,17 +1,13 @@
 //! What a gateway may answer after a start.
 //!
-//! An earlier process may have served more than the index holds: the ledger's results since the
-//! last flush, and verdicts that it counted from the holders' votes before the ledger had them. The
-//! gateway gives no answer that could be behind one of those.
-
-use std::collections::BTreeSet;
+//! An earlier process may have served more than the disk holds: the ledger's results since the last
+//! flush and, if the verdict journal is old or damaged, verdicts that the ledger lacks so far. An old
+//! journal looks like a current one, so every start waits for the ledger to record those.
 
 use curlew_api::{Page, PaymentState};
-use curlew_crypto::THRESHOLD;
 use curlew_rules::MemberId;
 
 use super::{Gateway, GatewayError, TICK_INTERVAL_MS};
-use crate::ACCEPTANCE_QUORUM;
 use crate::block::CertifiedBlock;
 
 /// Why the gateway gives no answer that is not final.
@@ -19,9 +15,9 @@ pub const INCOMPLETE_INDEX_REASON: &str = "the gateway is rebuilding its index";
 /// Why the gateway does not call a verdict pending.
 pub const UNRECORDED_VERDICT_REASON: &str = "the gateway has restarted, and waits for the ledger to record the verdict of an earlier payment";
 
-/// Holders resend their votes until the ledger has them. A verdict that a live ledger still lacks
-/// after this long has lost more holders than the promises allow, and may never come. It must not
-/// hide later verdicts for the 60 s within which those are promised.
+/// Holders resend their votes until the ledger has them, so a verdict that it lacks after this long
+/// has fewer than 4 reachable holders. It must not hide later verdicts for the 60 s within which
+/// those are promised.
 const RECORDING_TIMEOUT_MS: u64 = 30_000;
 
 /// The wait for the ledger to record the verdicts that an earlier process may have counted.
@@ -111,17 +107,13 @@ impl Gateway {
         }
     }
 
-    /// Counts one tick if the ledger runs and 4 holders of every transaction are reachable, and
-    /// restarts the wait otherwise. A pause of the process therefore does not count.
+    /// Counts one tick if the ledger runs. Neither its stall nor a pause of the process counts.
     pub(super) fn advance_recording_wait(&mut self, now_ms: u64) {
-        let wait = self.recording_wait.as_mut().filter(|it| it.elapsed_ms < RECORDING_TIMEOUT_MS);
-        let Some(wait) = wait else { return };
-        let unreachable =
-            self.network.auditors().filter(|id| !self.connected_auditors.contains(id));
-        let firms: BTreeSet<_> = unreachable.map(|id| self.network.get_firm(id)).collect();
-        let is_live =
-            self.follower.is_synchronized(now_ms) && firms.len() <= ACCEPTANCE_QUORUM - THRESHOLD;
-        wait.elapsed_ms = if is_live { wait.elapsed_ms + TICK_INTERVAL_MS } else { 0 };
+        if let Some(wait) = &mut self.recording_wait
+            && self.follower.is_synchronized(now_ms)
+        {
+            wait.elapsed_ms += TICK_INTERVAL_MS;
+        }
     }
 
     /// Applies the blocks that have arrived. While the index's disk is behind, they wait in the
@@ -140,6 +132,9 @@ impl Gateway {
             if let super::Session::Open(_) = self.session {
                 let first_position = block.result.header.next_position;
                 self.recording_wait.get_or_insert(RecordingWait { first_position, elapsed_ms: 0 });
+            }
+            if self.has_complete_index() {
+                self.apply_restored_verdicts()?;
             }
         }
         Ok(())

@@ -9,6 +9,7 @@ use curlew_api::{PaymentState, RefusalReason};
 use super::days::{self, Calendar};
 use super::index::{BatchRecord, Checkpoint, Index, PaymentRow, RevisionRow, Row, SessionRow};
 use super::keys::GroupRow;
+use super::verdict_journal::VerdictJournal;
 use super::{holders, reaudits};
 use crate::block::{Batch, CertifiedBlock, Event};
 use crate::custody::CustodyEvent;
@@ -24,6 +25,7 @@ pub(super) struct Change<'a> {
 pub(super) struct Register {
     index: Index,
     pub(super) checkpoint: Checkpoint,
+    pub(super) journal: VerdictJournal,
     cache: BTreeMap<u64, BatchRecord>,
     changed_batches: BTreeSet<u64>,
     unwritten_rows: Vec<Row>,
@@ -34,6 +36,7 @@ impl Register {
         let (cache, changed_batches, unwritten_rows) = Default::default();
         Ok(Self {
             checkpoint: index.get_checkpoint()?,
+            journal: VerdictJournal::default(),
             index,
             cache,
             changed_batches,
@@ -93,6 +96,7 @@ impl Register {
             | Event::Voted { batch, .. }
             | Event::Barred { batch, .. } => batch,
             Event::Settled { batch } => {
+                self.journal.remove_batch(batch);
                 let record =
                     self.cache.remove(&batch).filter(|_| self.changed_batches.remove(&batch));
                 self.unwritten_rows.extend(record.as_ref().map(BatchRecord::to_row));
@@ -130,8 +134,11 @@ impl Register {
     }
 
     /// Adds the verdicts of accepted transactions that the gateway counted from the holders' votes.
+    /// Those that the journal has not written yet need another call afterwards.
     pub(super) fn add_verdicts(&mut self, batch: u64, verdicts: &Outcomes) -> Option<Change<'_>> {
         let record = self.cache.get_mut(&batch)?;
+        let missing = verdicts.select(verdicts.indices() - record.verdicts.indices());
+        let verdicts = self.journal.add_verdicts(batch, record.beacon, &missing);
         let indices = record.verdicts.merge(&verdicts.select(record.accepted));
         if indices.is_empty() {
             return None;
@@ -185,7 +192,7 @@ impl Register {
         !self.changed_batches.is_empty()
     }
 
-    fn modify_batch(&mut self, batch: u64) -> io::Result<&mut BatchRecord> {
+    pub(super) fn modify_batch(&mut self, batch: u64) -> io::Result<&mut BatchRecord> {
         let record = match self.cache.entry(batch) {
             Entry::Occupied(cached) => cached.into_mut(),
             Entry::Vacant(vacant) => vacant.insert(load_batch(&self.index, batch)?),

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use curlew_api::Wait;
+use curlew_api::{VerdictPage, Wait};
 use curlew_protocol::entry::{Entry, EntryBody, Tag};
 use curlew_protocol::gateway::index::{Index, KeyValueStore, Row, Table};
 use curlew_protocol::gateway::memory_store::MemoryStore;
@@ -15,8 +15,9 @@ use curlew_sim::{Config, DiskState, Fault, Simulation};
 
 use crate::support::*;
 
-#[test]
-fn verdict_that_the_ledger_lacks_is_never_pending_after_a_restart() {
+/// Restarts the gateway after it has served a verdict whose votes do not reach the ledger. Returns
+/// the position and the listing that it served.
+fn restart_after_unrecorded_verdict(disk_state: DiskState) -> (Simulation, u64, VerdictPage) {
     let mut simulation = start_simulation(Config::new(0, 7));
     capture_frames(&mut simulation, false, |message| {
         matches!(message, Message::Entry(entry) if matches!(codec::decode(entry),
@@ -25,18 +26,31 @@ fn verdict_that_the_ledger_lacks_is_never_pending_after_a_restart() {
     let payment = submit_payment(&mut simulation, MEMBER);
     let position = wait_for_state(&mut simulation, payment, Wait::Verdict).get_position().unwrap();
     let expected = simulation.request_listing(MEMBER, position).unwrap();
-    let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Empty));
+    let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], disk_state));
     simulation.end_fault(crash);
     simulation.run_for(5000);
     assert!(simulation.is_gateway_ready(MEMBER));
+    (simulation, position, expected)
+}
+
+#[test]
+fn verdict_that_the_ledger_lacks_is_served_after_every_kill() {
+    let (mut simulation, position, expected) = restart_after_unrecorded_verdict(DiskState::Current);
+    for _ in 0..3 {
+        assert_eq!(simulation.request_listing(MEMBER, position).as_ref(), Some(&expected));
+        let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Current));
+        simulation.end_fault(crash);
+        simulation.run_for(2000);
+    }
+    assert_clean(simulation);
+}
+
+#[test]
+fn verdict_that_the_ledger_lacks_is_withheld_after_a_disk_loss() {
+    let (mut simulation, position, expected) = restart_after_unrecorded_verdict(DiskState::Empty);
     assert_eq!(simulation.request_listing(MEMBER, position), None);
     assert!(simulation.request_listing(MEMBER, position + 1).is_some());
     assert!(simulation.request_listing(OTHER_MEMBER, position).is_some());
-    (0..3).for_each(|id| _ = crash_auditor(&mut simulation, AuditorId(id)));
-    // Longer than the wait for the ledger, which must not run while 3 firms are unreachable.
-    simulation.run_for(40_000);
-    assert_eq!(simulation.request_listing(MEMBER, position), None);
-    simulation.end_all_faults();
     deliver_all_frames(&mut simulation);
     simulation.run_for(20_000);
     assert_eq!(simulation.request_listing(MEMBER, position), Some(expected));

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use curlew::cluster::{Node, Role};
-use curlew_client::api::{ProblemKind, Wait};
+use curlew_client::api::Wait;
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -201,10 +201,7 @@ async fn verdict_is_not_pending_again_after_a_kill() {
     cluster
         .run_command(&format!("cluster start {}", Vec::from_iter(names).join(" ")))
         .expect_success();
-    match cluster.create_client("m01").get_payment("a").await {
-        Ok(actual) => assert_eq!(actual, Some(expected[0])),
-        Err(error) => assert_eq!(error.get_problem().unwrap().kind, ProblemKind::Unavailable),
-    }
+    assert_eq!(cluster.create_client("m01").get_payment("a").await.unwrap(), Some(expected[0]));
     cluster.run_command("cluster up").expect_success();
     assert_eq!(submit().await.unwrap(), expected);
 }
