@@ -1,7 +1,7 @@
 //! Saves a reading of all records, and compares a later reading with it.
 //!
 //! The file has, in ledger order, each transaction's position, its generation and a digest of its
-//! record. The digest covers the secret repair key, so it confirms no guess of a payment.
+//! record. The digest covers the authenticator's key, so it confirms no guess of a payment.
 
 use std::fmt;
 use std::fs::File;

@@ -35,7 +35,7 @@ pub struct StoredRecord {
     pub info: RowInfo,
     /// The number of auditors with a current row of that generation.
     pub holder_count: usize,
-    /// The record and its repair key and tag, if at least 4 shares exist and all agree.
+    /// The record and its authenticator, if at least 4 shares exist and all agree.
     pub record: Option<Vec<Extension>>,
     /// The auditors that can decrypt a share of any other generation, or a staged one.
     pub stale_holders: Vec<AuditorId>,

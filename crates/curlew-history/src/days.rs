@@ -70,7 +70,13 @@ fn list_errors(
             true => finals.get(&(member, currency)).map(|it| (it.exposure, Some(it.conservation))),
             false => Some((evaluator.evaluate_exposure(policy, date, (member, currency)), None)),
         };
+        // A cheating member can fail its own rules, but can never make one pass.
+        let is_own_fault = verdict.unauthenticated.is_set()
+            && !verdict.exposure
+            && verdict.conservation != Some(true)
+            && facts.is_byzantine(&facts.members.names()[usize::from(member.0)]);
         if expected != Some((verdict.exposure, verdict.conservation))
+            && !is_own_fault
             && facts.is_guaranteed(verdict.unverified.is_set())
         {
             errors.push(format!("has {verdict:?}, expected {expected:?}"));

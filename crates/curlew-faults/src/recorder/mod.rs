@@ -242,7 +242,11 @@ impl Recorder {
     }
 
     fn is_honest(&self, client: &Client) -> bool {
-        !self.cheaters.iter().any(|name| name == client.get_member())
+        !self.is_cheater(client.get_member())
+    }
+
+    pub(crate) fn is_cheater(&self, member: &str) -> bool {
+        self.cheaters.iter().any(|name| name == member)
     }
 
     fn generate_payment(&self, index: usize) -> PaymentRecord {

@@ -14,6 +14,7 @@ use curlew_rules::{
 };
 use futures::future::try_join_all;
 
+use super::byzantine::get_cheater;
 use crate::recorder::VERDICT_TIMEOUT;
 use crate::testbed::{Testbed, wait_until};
 
@@ -31,6 +32,9 @@ pub const LIES: [&str; 11] = [
     "false-posts",
     "withheld-posts",
 ];
+
+/// What a member can deal wrongly for later jobs.
+pub const CHEATS: [&str; 2] = ["wrong-authenticators", "mixed-group-keys"];
 
 /// The most days that are closed until a draw suits the scenario.
 const MAX_DAY_COUNT: usize = 48;
@@ -60,6 +64,24 @@ pub async fn run_liar(testbed: &mut Testbed, lie: &str) -> anyhow::Result<()> {
         }
     }
     bail!("no liar had an occasion for {lie} in {MAX_DAY_COUNT} days")
+}
+
+/// A member cheats and an auditor has wrong shares. One firm goes down once the payments are stored,
+/// so rows of every member move from 5 holders and need the check of their tags.
+pub async fn run_cheater(testbed: &mut Testbed, cheat: &str) -> anyhow::Result<()> {
+    let (liar, absent) = (&testbed.list_auditors([0])[..1], &testbed.list_auditors([1]));
+    let (cheater, date) = (&[get_cheater(testbed)], get_date(0)?);
+    testbed.start_behaviour(cheater, cheat).await?;
+    testbed.start_behaviour(liar, "wrong-shares").await?;
+    let (last_position, _) = submit_payments(testbed, date).await?;
+    testbed.kill_nodes(absent).await?;
+    expect_breach(testbed, date, last_position).await?;
+    close_day(testbed, date).await?;
+    ensure!(testbed.has_lied(liar), "the liar read no share");
+    let campaigns = testbed.get_custody_status().await?.campaigns;
+    ensure!(campaigns.iter().any(|campaign| campaign.moved_count > 0), "no row has moved");
+    testbed.stop_behaviour(&[liar, cheater].concat()).await?;
+    testbed.restart_nodes(absent).await
 }
 
 /// Two firms shift their shares alike. The day need not close before they stop.
@@ -276,10 +298,12 @@ async fn close_day(
     Ok(certificate)
 }
 
+/// Records the report of `date`, and returns it without the verdicts of a cheating member.
 async fn record_report(testbed: &Testbed, date: SettlementDate) -> anyhow::Result<DayReport> {
     let (reader, start_ms) = (testbed.get_reader(), testbed.recorder.now_ms());
-    let report = reader.get_day_report(date, &DayQuery::default()).await?;
+    let mut report = reader.get_day_report(date, &DayQuery::default()).await?;
     let event = Event::DayReport { gateway: reader.get_member().into(), report: report.clone() };
     testbed.recorder.add_record(start_ms, event);
+    report.verdicts.retain(|row| !testbed.recorder.is_cheater(&row.member));
     Ok(report)
 }

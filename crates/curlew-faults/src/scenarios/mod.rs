@@ -48,6 +48,7 @@ enum Kind {
     FourHolders,
     ResharingLiar(&'static str),
     DailyLiar(&'static str),
+    DailyCheater(&'static str),
     TwoLyingFirms,
     LostCommittee,
     Reaudit(Option<&'static str>),
@@ -105,6 +106,9 @@ impl Scenario {
         for lie in daily::LIES {
             add(format!("daily/{lie}"), Kind::DailyLiar(lie));
         }
+        for cheat in daily::CHEATS {
+            add(format!("daily/{cheat}"), Kind::DailyCheater(cheat));
+        }
         add("daily/two-lying-firms".into(), Kind::TwoLyingFirms);
         add("daily/lost-committee".into(), Kind::LostCommittee);
         add("reaudit/lost-holders".into(), Kind::Reaudit(None));
@@ -159,7 +163,13 @@ impl Scenario {
     }
 
     pub(crate) fn has_cheater(&self) -> bool {
-        matches!(self.kind, Kind::Collusion(..) | Kind::CheatingMember(_) | Kind::ForgedPass)
+        matches!(
+            self.kind,
+            Kind::Collusion(..)
+                | Kind::CheatingMember(_)
+                | Kind::DailyCheater(_)
+                | Kind::ForgedPass
+        )
     }
 
     pub(crate) async fn run(&self, testbed: &mut Testbed) -> anyhow::Result<()> {
@@ -189,6 +199,7 @@ impl Scenario {
             Kind::FourHolders => churn::run_four_holders(testbed).await,
             Kind::ResharingLiar(lie) => churn::run_liar(testbed, lie).await,
             Kind::DailyLiar(lie) => daily::run_liar(testbed, lie).await,
+            Kind::DailyCheater(cheat) => daily::run_cheater(testbed, cheat).await,
             Kind::TwoLyingFirms => daily::run_two_lying_firms(testbed).await,
             Kind::LostCommittee => daily::run_lost_committee(testbed).await,
             Kind::Reaudit(lie) => reaudit::run_reaudits(testbed, lie).await,

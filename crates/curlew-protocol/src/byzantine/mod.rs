@@ -14,6 +14,7 @@ use std::str::FromStr;
 
 pub use auditor::{AuditorBehaviour, FaultyAuditor};
 pub use collusion::ACCOMPLICE_FIRMS;
+use curlew_proof::authenticator::TaggedVector;
 pub use job::{FaultyCustodian, JobLie};
 pub use member::{FaultyMember, MemberBehaviour};
 
@@ -34,7 +35,7 @@ impl Behaviour {
     ];
 
     /// Every behaviour that a node can follow alone, with its name.
-    pub const ALL: [(&str, Self); 13] = [
+    pub const ALL: [(&str, Self); 15] = [
         ("wrong-answers", Self::Auditor(AuditorBehaviour::WrongAnswers)),
         ("wrong-votes", Self::Auditor(AuditorBehaviour::WrongVotes)),
         ("equivocating-votes", Self::Auditor(AuditorBehaviour::EquivocatingVotes)),
@@ -48,6 +49,11 @@ impl Behaviour {
         ("old-challenge", Self::Member(MemberBehaviour::OldChallenge)),
         ("withheld-shares", Self::Member(MemberBehaviour::WithheldShares)),
         ("abandoned-draws", Self::Member(MemberBehaviour::AbandonedDraws)),
+        (
+            "wrong-authenticators",
+            Self::Member(MemberBehaviour::WrongAuthenticators(TaggedVector::Record)),
+        ),
+        ("mixed-group-keys", Self::Member(MemberBehaviour::MixedGroupKeys)),
     ];
 }
 
