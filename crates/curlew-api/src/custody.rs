@@ -61,7 +61,7 @@ pub struct CampaignSummary {
     pub stranded_transactions: u64,
     /// The transactions that moved from 4 holders without a check.
     pub unverified_transactions: u64,
-    /// The transactions whose repair tag showed that one of their 4 holders lies.
+    /// The transactions whose authenticators showed in a repair that one of their holders lies.
     pub failed_repair_tags: u64,
     /// The ledger time from its start until its end, or until now.
     pub elapsed_seconds: f64,

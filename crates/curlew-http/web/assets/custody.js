@@ -27,7 +27,7 @@ function listProblems(campaign) {
     [campaign.awaiting_retry, "Awaiting a retry"],
     [campaign.stranded_transactions, "Stranded with fewer than 4 holders"],
     [campaign.unverified_transactions, "Moved from 4 holders without a check"],
-    [campaign.failed_repair_tags, "Failed their repair tags"],
+    [campaign.failed_repair_tags, "Do not match their authenticators"],
   ];
   return problems.flatMap(([count, label]) => (count > 0 ? `${label}: ${formatCount(count)}` : []));
 }

@@ -198,7 +198,7 @@ fn space_follows_the_live_rows() {
     (0..ROW_COUNT).step_by(500).for_each(|start| insert_rows(&vault, start..start + 500));
     vault.apply(1, &[Change::DropFlows(ROW_COUNT)]).unwrap();
     let full_bytes = count_bytes(&disk);
-    assert!(full_bytes < 93 * ROW_COUNT as usize, "{full_bytes} bytes");
+    assert!(full_bytes < 60 * ROW_COUNT as usize, "{full_bytes} bytes");
 
     vault.apply(2, &[create_move((0..ROW_COUNT).step_by(9))]).unwrap();
     let written_bytes = count_bytes(&disk) - full_bytes;

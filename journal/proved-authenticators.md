@@ -1,0 +1,74 @@
+# Proved authenticators
+
+## Problem
+
+A member dealt three things that nobody checked at submission: authenticators, repair tags, and the hashes
+of the repair keys. A model's review showed what follows, and I reproduced the first two in the simulator.
+
+| who | effect |
+| --- | --- |
+| one auditor | It leaves the totals with 6 holders and lies in their repair. Every daily verdict is `unverified`. |
+| a member with a wrong repair tag, and one auditor | Another member's breach showed after 710 s of virtual time, against 33 to 34 s. |
+| a member with a wrong authenticator | Its payments pass, and no re-audit can evaluate them once they have moved. |
+
+Take a row with 6 holders, of which 5 agree. Either the sixth lies, or 2 of the 5 do. If the tag then fails,
+either the member cheated and the row must move, or it is honest and the row must stay. The two cases give the
+same messages, so no timeout is right for both. Only a proof at submission separates them.
+
+## Options
+
+Only the last was built. The other figures are computed, for 40 members and 2 keys.
+
+| option | sent bytes | why not |
+| --- | --- | --- |
+| move a row with failed tags after 30 s | 0 | Two liars and one absent firm then change an honest record at once. It does not help re-audits. |
+| test each authenticator by computation after the verdict | 6,700 for the record alone | It needs all 7 holders and 18 rounds for every payment. |
+| prove the record's tag only | about 180 | The repair key's hash cannot be proved cheaply, so the stall remains. |
+| prove both tags by Horner's rule | about 2,150 | The flow takes 80 words. |
+| **the same, using that a flow has one entry** | 505, measured | |
+
+- All steps of Horner's rule share the point as a factor, so a random combination makes them one row.
+- A flow cut into blocks is the sum of its blocks, shifted. Two short polynomials and a product give its tag in
+  26 words. Square-and-multiply on the counterparty's bits came to 23 to 28 words and more rows.
+- The proof's messages now depend on the keys, so the masks moved to the hidden section. That costs no byte, but it
+  changes the commitment. An opening has a version, and the old sharing remains for old advices.
+- The group key is not proved to be the same in all flows. A move tests each flow under its own key, so mixed keys
+  fail only that member's daily verdicts.
+
+The new holders test the tags before the commit, with the circuit that re-audits use. That replaces the repair
+keys, their tags and hashes, and the states "spent" and "failed" in every vault. Its price is that all 7 new holders
+must finish, where the old check tolerated one. [placement.md](placement.md) says how a retry avoids the cause.
+
+## Totals
+
+The review's fix was to leave doubtful totals unmoved and compute them again from the previous ones. A liar can
+take a seat from two successive checkpoints, and that fix would then wait 10 minutes; the test has this case.
+Totals therefore move as before. The checkpoint tests their authenticator anyway, which is the same check as
+that of a move, so a match clears the mark.
+
+## Cost
+
+`cargo bench -p curlew-proof -- 40 100000 2`, 20 alternating runs at a load average of 67. The new build also has
+the larger size classes.
+
+| | before | after |
+| --- | --- | --- |
+| µs for the dealer and 7 holders: best, median and worst run | 62, 76, 97 | 69, 88, 107 |
+| of the best run: commit, prove, holders | 11.5, 14.7, 34.0 | 13.1, 16.6, 37.7 |
+| sent (B) | 16,933 | 17,438 |
+| stored before the verdict (B) | 4,761 | 4,293 |
+| retained, with the flow (B) | 3,326 | 2,858 |
+
+A reshared record takes 61 bytes in a vault instead of 108. I did not time a whole cluster.
+
+## Wrong guesses
+
+- I expected rows of version 1 to need a flag for "not proved". Without one, such a row with a wrong tag waits as
+  it did with a wrong repair tag, so there is none.
+- Deleting the hash left totals and seeded flows with no bytes, which the store reads as erased. The test against
+  the memory vault found the first. Each now has one zero byte.
+
+## What remains
+
+A member knows its keys. With one liar among 4 holders, or 2 among 6, it can change its own row without a mark.
+The repair tags had the same limit.
