@@ -25,8 +25,7 @@ A firm that makes itself unavailable is replaced by one other, which never adds 
 ## What the draw had done for progress
 
 - A new holder that refuses its rows, or aborts the check of the tags, used to be avoided by chance. The ledger now
-  takes the seats from the most frequent ones. With the draw, a single row behind such a holder had not moved after
-  60 s in one of 4 seeds; now it has in all 4.
+  takes the seats from the most frequent ones.
 - **Wrong guess: re-audits need no draw either.** They avoid auditors by failure rate. With fixed committees the rates
   are confounded: 1 of 400 random runs did not finish. Unseating the most frequent holders of the aborted rows fixed that
   run and failed the test with 3 lying firms. A re-audit's request therefore keeps the draw, but not while a reported

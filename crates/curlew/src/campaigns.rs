@@ -17,7 +17,10 @@ fn print_warnings(campaign: &CampaignSummary) {
     for (count, problem) in [
         (campaign.stranded_transactions, "have fewer than 4 holders and cannot move"),
         (campaign.unverified_transactions, "moved from 4 holders without a check"),
-        (campaign.failed_repair_tags, "do not match their authenticators, so one of their holders lies"),
+        (
+            campaign.failed_repair_tags,
+            "do not match their authenticators, so one of their holders lies",
+        ),
     ] {
         if count > 0 {
             print_notice!("warning: campaign {}: {count} transactions {problem}", campaign.id);

@@ -17,12 +17,10 @@ pub const AUDITOR_BEHAVIOURS: [&str; 6] = [
 ];
 
 /// The behaviours that get a member throttled come last, so that the others have the full load.
-pub const MEMBER_BEHAVIOURS: [&str; 9] = [
+pub const MEMBER_BEHAVIOURS: [&str; 7] = [
     "withheld-shares",
     "old-policy",
     "false-outcome",
-    "wrong-authenticators",
-    "mixed-group-keys",
     "inconsistent-shares",
     "two-proof-roots",
     "abandoned-draws",

@@ -34,8 +34,8 @@ impl Behaviour {
         ("forged-pass", Self::Member(MemberBehaviour::ForgedPass)),
     ];
 
-    /// Every behaviour that a node can follow alone, with its name.
-    pub const ALL: [(&str, Self); 15] = [
+    /// Every behaviour that a node can follow alone on the main path, with its name.
+    pub const ALL: [(&str, Self); 13] = [
         ("wrong-answers", Self::Auditor(AuditorBehaviour::WrongAnswers)),
         ("wrong-votes", Self::Auditor(AuditorBehaviour::WrongVotes)),
         ("equivocating-votes", Self::Auditor(AuditorBehaviour::EquivocatingVotes)),
@@ -49,6 +49,10 @@ impl Behaviour {
         ("old-challenge", Self::Member(MemberBehaviour::OldChallenge)),
         ("withheld-shares", Self::Member(MemberBehaviour::WithheldShares)),
         ("abandoned-draws", Self::Member(MemberBehaviour::AbandonedDraws)),
+    ];
+
+    /// What a member can deal wrongly for the jobs on stored shares.
+    const AGAINST_JOBS: [(&str, Self); 2] = [
         (
             "wrong-authenticators",
             Self::Member(MemberBehaviour::WrongAuthenticators(TaggedVector::Record)),
@@ -66,15 +70,22 @@ impl FromStr for Behaviour {
     type Err = UnknownBehaviour;
 
     fn from_str(text: &str) -> Result<Self, UnknownBehaviour> {
-        let found = Self::ALL.into_iter().chain(Self::FORGERY).find(|&(name, _)| name == text);
+        let found = Self::ALL
+            .into_iter()
+            .chain(Self::FORGERY)
+            .chain(Self::AGAINST_JOBS)
+            .find(|&(name, _)| name == text);
         found.map(|(_, behaviour)| behaviour).ok_or_else(|| UnknownBehaviour(text.to_owned()))
     }
 }
 
 impl fmt::Display for Behaviour {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let found =
-            Self::ALL.into_iter().chain(Self::FORGERY).find(|(_, behaviour)| behaviour == self);
+        let found = Self::ALL
+            .into_iter()
+            .chain(Self::FORGERY)
+            .chain(Self::AGAINST_JOBS)
+            .find(|(_, behaviour)| behaviour == self);
         formatter.write_str(found.expect("ALL lists every behaviour").0)
     }
 }
