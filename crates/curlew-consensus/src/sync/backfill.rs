@@ -36,13 +36,15 @@ struct Gap {
 struct Window {
     request_count: usize,
     range_length: u64,
+    /// A moving average, because neighbouring blocks can differ in size by any factor.
+    record_bytes: usize,
     min_latency: Duration,
 }
 
 impl Window {
     fn new() -> Self {
-        let range_length = MAX_RESPONSE_ITEMS as u64;
-        Self { request_count: 1, range_length, min_latency: Duration::MAX }
+        let record_bytes = TARGET_RESPONSE_BYTES;
+        Self { request_count: 1, range_length: 1, record_bytes, min_latency: Duration::MAX }
     }
 
     fn handle_response(&mut self, latency: Duration, records: &[Record]) {
@@ -51,8 +53,10 @@ impl Window {
             true => (self.request_count + 1).min(MAX_HISTORY_REQUESTS),
             false => self.request_count.div_ceil(2),
         };
-        let byte_count: usize = records.iter().map(Record::count_payload_bytes).sum();
-        let record_count = TARGET_RESPONSE_BYTES * records.len() / byte_count.max(1);
+        for record in records {
+            self.record_bytes = (7 * self.record_bytes + record.count_payload_bytes()) / 8;
+        }
+        let record_count = TARGET_RESPONSE_BYTES.div_ceil(self.record_bytes.max(1));
         self.range_length = record_count.clamp(1, MAX_RESPONSE_ITEMS) as u64;
     }
 }
@@ -180,12 +184,12 @@ mod tests {
 
     #[test]
     fn window_grows_at_any_distance_and_shrinks_with_queueing() {
-        let entries = vec![vec![0; TARGET_RESPONSE_BYTES / 10].into()];
+        let entries = vec![vec![0; TARGET_RESPONSE_BYTES / 8].into()];
         let block = Block { entries, ..Block::create_genesis(Digest([0; 32])) };
         let (mut window, records) = (Window::new(), [Record { block, commit: None }]);
         let round_trip = Duration::from_millis(300);
-        (0..10).for_each(|_| window.handle_response(round_trip, &records));
-        assert_eq!((window.request_count, window.range_length), (MAX_HISTORY_REQUESTS, 10));
+        (0..100).for_each(|_| window.handle_response(round_trip, &records));
+        assert_eq!((window.request_count, window.range_length), (MAX_HISTORY_REQUESTS, 8));
         window.handle_response(round_trip + 2 * MAX_QUEUEING_DELAY, &records);
         assert_eq!(window.request_count, MAX_HISTORY_REQUESTS / 2);
     }

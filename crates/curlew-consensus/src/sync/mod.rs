@@ -30,8 +30,10 @@ use crate::storage::{Record, SnapshotInfo};
 /// The most requests that backfill has in flight.
 const MAX_HISTORY_REQUESTS: usize = 6;
 const MAX_RESPONSE_ITEMS: usize = 128;
-/// A response stops growing at this size.
+/// How much a node asks for in one request.
 const TARGET_RESPONSE_BYTES: usize = 1 << 20;
+/// History takes no further record at this size, so a range near the target is seldom cut short.
+pub const FULL_RESPONSE_BYTES: usize = 3 * TARGET_RESPONSE_BYTES;
 
 #[derive(Serialize, Deserialize)]
 pub struct Envelope<T> {

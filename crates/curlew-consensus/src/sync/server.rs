@@ -8,7 +8,8 @@ use curlew_crypto::Digest;
 use tokio::sync::Semaphore;
 
 use super::{
-    Envelope, MAX_HISTORY_REQUESTS, MAX_RESPONSE_ITEMS, Request, Response, TARGET_RESPONSE_BYTES,
+    Envelope, FULL_RESPONSE_BYTES, MAX_HISTORY_REQUESTS, MAX_RESPONSE_ITEMS, Request, Response,
+    TARGET_RESPONSE_BYTES,
 };
 use crate::ConsensusError;
 use crate::block::HashedBlock;
@@ -60,7 +61,7 @@ fn create_response(node: &Node, peer: &PeerKey, request: Request) -> io::Result<
         }
         Request::Ancestors { digest, height, lowest_height } => {
             let mut next = (digest, height);
-            collect_records(lowest_height, || {
+            collect_records(lowest_height, TARGET_RESPONSE_BYTES, || {
                 let record = find_block(node, next.0, next.1)?;
                 if let Some(Record { block, .. }) = &record {
                     next = (block.header.parent, block.header.height.checked_sub(1));
@@ -68,11 +69,13 @@ fn create_response(node: &Node, peer: &PeerKey, request: Request) -> io::Result<
                 Ok(record)
             })?
         }
-        Request::History { mut height, lowest_height } => collect_records(lowest_height, || {
-            let pair = node.read_record(height)?;
-            height = height.saturating_sub(1);
-            Ok(pair.map(|(block, commit)| Record { block, commit: Some(commit) }))
-        })?,
+        Request::History { mut height, lowest_height } => {
+            collect_records(lowest_height, FULL_RESPONSE_BYTES, || {
+                let pair = node.read_record(height)?;
+                height = height.saturating_sub(1);
+                Ok(pair.map(|(block, commit)| Record { block, commit: Some(commit) }))
+            })?
+        }
         Request::Signatures { height } => {
             let mut signatures = Vec::new();
             for height in height..height.saturating_add(MAX_RESPONSE_ITEMS as u64) {
@@ -94,11 +97,12 @@ fn create_response(node: &Node, peer: &PeerKey, request: Request) -> io::Result<
 /// Collects records of descending height until one is missing or the response is full.
 fn collect_records(
     lowest_height: u64,
+    full_bytes: usize,
     mut read_next: impl FnMut() -> io::Result<Option<Record>>,
 ) -> io::Result<Response> {
     let (mut records, mut byte_count) = (Vec::new(), 0);
     while records.len() < MAX_RESPONSE_ITEMS
-        && byte_count < TARGET_RESPONSE_BYTES
+        && byte_count < full_bytes
         && let Some(record) = read_next()?
     {
         byte_count += record.count_payload_bytes();
