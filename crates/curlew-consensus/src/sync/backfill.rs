@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use curlew_crypto::Digest;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
+use tokio::sync::mpsc;
 
 use super::{MAX_HISTORY_REQUESTS, MAX_RESPONSE_ITEMS, Request, Response, TARGET_RESPONSE_BYTES};
 use crate::ConsensusError;
@@ -106,10 +107,29 @@ fn find_gap(node: &Node, end_height: u64) -> io::Result<Option<Gap>> {
 }
 
 /// Fills `gap` from the top, and returns whether the peers had all of it.
+async fn fill_gap(node: &Arc<Node>, gap: Gap) -> io::Result<bool> {
+    let (sender, mut receiver) = mpsc::channel(MAX_HISTORY_REQUESTS);
+    // The responses that arrive during one sync of the archive share the next.
+    let write = async {
+        let mut responses = Vec::new();
+        while receiver.recv_many(&mut responses, MAX_HISTORY_REQUESTS).await > 0 {
+            let (node, history) = (node.clone(), Vec::from_iter(responses.drain(..).flatten()));
+            run_blocking(move || node.archive.insert_history(&history)).await?;
+        }
+        Ok(())
+    };
+    Ok(tokio::try_join!(download_gap(node, gap, sender), write)?.0)
+}
+
+/// Sends the verified records of `gap` to `output`, and returns whether the peers had all of them.
 ///
 /// Only the range above it authenticates a range. Ranges are requested ahead of that, and whatever
 /// such a response lacks or falsifies is requested again with the digest at hand.
-async fn fill_gap(node: &Arc<Node>, gap: Gap) -> io::Result<bool> {
+async fn download_gap(
+    node: &Node,
+    gap: Gap,
+    output: mpsc::Sender<Vec<(Block, Commit)>>,
+) -> io::Result<bool> {
     let Gap { heights: mut unrequested, commit_digest: Some(mut commit_digest) } = gap else {
         return Ok(false);
     };
@@ -142,8 +162,7 @@ async fn fill_gap(node: &Arc<Node>, gap: Gap) -> io::Result<bool> {
             history.retain(|(_, commit)| range.contains(&commit.height));
             let (_, lowest) = history.last().expect("the first commit is the highest of `range`");
             (range.end, commit_digest) = (lowest.height, lowest.previous);
-            let node = node.clone();
-            run_blocking(move || node.archive.insert_history(&history)).await?;
+            output.send(history).await.expect("the receiver outlives the download");
         }
     }
 }
