@@ -8,6 +8,7 @@ use curlew::operators::Operators;
 use curlew::policy::PolicyUpdate;
 use curlew::workload::policy::generate_limit_rows;
 use curlew_history::Event;
+use curlew_protocol::NodeId;
 use curlew_protocol::custody::Status;
 use serde::de::DeserializeOwned;
 use tokio::process::Command;
@@ -69,6 +70,21 @@ impl Testbed {
 
     pub async fn get_custody_status(&self) -> anyhow::Result<Status> {
         self.connect_operators().await?.get_status().await
+    }
+
+    /// Returns the names of the auditors that stored each checkpoint, oldest first.
+    pub async fn list_checkpoint_signers(&self) -> anyhow::Result<Vec<Vec<String>>> {
+        let mut ledger = self.connect_operators().await?.session.ledger;
+        let (mut signers, mut height) = (Vec::new(), 0);
+        while let blocks @ [.., last] = &ledger.get_custody_blocks(height).await[..] {
+            height = last.result.header.height;
+            let events = blocks.iter().flat_map(|block| &block.result.events);
+            for completion in events.filter_map(|event| event.get_checkpoint_completion()) {
+                let nodes = completion.votes.iter().map(|vote| NodeId::Auditor(vote.auditor));
+                signers.push(nodes.map(|node| ledger.network().get_name(node)).collect());
+            }
+        }
+        Ok(signers)
     }
 
     /// Puts the synthetic policy in force with `update` and with a tenth of each transaction limit,

@@ -105,38 +105,27 @@ pub async fn run_two_lying_firms(testbed: &mut Testbed) -> anyhow::Result<()> {
 
 /// The 7 holders of the latest totals stay down while a day closes that is in those totals.
 ///
-/// Seven auditors can include 3 holders of the previous totals or of a later transaction, which no
-/// promise covers. Days of one payment are therefore closed until a committee does not.
+/// Seven auditors can include 3 holders of the previous totals, which no promise covers. Unused dates
+/// are therefore closed until a committee does not.
 pub async fn run_lost_committee(testbed: &mut Testbed) -> anyhow::Result<()> {
     testbed.recorder.pause_load().await?;
     let date = get_date(MAX_DAY_COUNT)?;
     let (_, books) = submit_payments(testbed, date).await?;
     submit_statements(testbed, date, &books, &mut Balances::new()).await?;
     for index in 0..MAX_DAY_COUNT {
-        let earlier_date = get_date(index)?;
-        let payment = create_payment(testbed, earlier_date, MemberId(0), "USD".parse()?, 0, 1);
-        let position = testbed.recorder.submit_records(0, vec![payment]).await?;
-        let claims = close_day(testbed, earlier_date).await?.claims;
-        // The checkpoint that fixed the totals, unless a periodic one has followed it.
-        let (member, currency) = (testbed.cluster.members().names()[0].clone(), "USD".parse()?);
-        let query =
-            DailyCertificateQuery { member, currency, checkpoint: Some(claims.checkpoint - 1) };
-        let previous = testbed
-            .get_reader()
-            .get_daily_certificate::<DailyCertificate>(earlier_date, &query)
-            .await;
-        let holders = testbed.get_reader().get_holders(position).await?.live_holders;
-        let is_covered = |holders: &[String]| {
-            let survivors = holders.iter().filter(|name| !claims.signers.contains(name));
-            survivors.count() >= COMMITTEE_SIZE - MAX_LOST_HOLDER_COUNT
-        };
-        if claims.signers.len() == COMMITTEE_SIZE
-            && previous.is_ok_and(|previous| is_covered(&previous.claims.signers))
-            && is_covered(&holders)
+        let close = format!("day close {}", get_date(index)?);
+        testbed.command_line.run_command::<serde_json::Value>(&close).await?;
+        let committees = testbed.list_checkpoint_signers().await?;
+        let [.., previous, latest] = &committees[..] else { continue };
+        let survivors = previous.iter().filter(|name| !latest.contains(name));
+        // After two checkpoints, the previous totals include every transaction.
+        if index > 0
+            && latest.len() == COMMITTEE_SIZE
+            && survivors.count() >= COMMITTEE_SIZE - MAX_LOST_HOLDER_COUNT
         {
-            let committee = &testbed.cluster.select_nodes(&claims.signers)?;
+            let committee = &testbed.cluster.select_nodes(latest)?;
             testbed.kill_nodes(committee).await?;
-            testbed.notes.push(format!("{:?} are down", claims.signers));
+            testbed.notes.push(format!("{latest:?} are down"));
             close_day(testbed, date).await?;
             testbed.restart_nodes(committee).await?;
             testbed.recorder.resume_load();
