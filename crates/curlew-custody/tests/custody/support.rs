@@ -45,3 +45,11 @@ pub fn search_bound(bit_count: u32, mut is_within: impl FnMut(u64) -> bool) -> u
     let candidates = (0..bit_count).rev().map(|bit| 1u64 << bit);
     candidates.fold(0, |bound, step| if is_within(bound + step) { bound + step } else { bound })
 }
+
+/// Runs `test` with `seeds` and with those below `CURLEW_SEED_COUNT`, and names every seed that fails.
+pub fn sweep_seeds(seeds: &[u64], test: fn(u64)) {
+    let seed_count = std::env::var("CURLEW_SEED_COUNT").map_or(0, |text| text.parse().unwrap());
+    let has_failed = |&seed: &u64| std::panic::catch_unwind(|| test(seed)).is_err();
+    let failed: Vec<_> = seeds.iter().copied().chain(0..seed_count).filter(has_failed).collect();
+    assert!(failed.is_empty(), "the seeds {failed:?} fail");
+}

@@ -9,7 +9,7 @@ use curlew_rules::MemberId;
 use curlew_sim::{DiskState, Fault};
 
 use super::*;
-use crate::support::crash_auditors;
+use crate::support::{crash_auditors, sweep_seeds};
 
 const LIAR: AuditorId = AuditorId(2);
 
@@ -38,6 +38,10 @@ fn reaudit_needs_no_gateway_and_survives_two_lost_holders() {
 
 #[test]
 fn liar_that_aborts_every_evaluation_loses_its_seats() {
+    sweep_seeds(&[11], assert_aborted_rows_move_once);
+}
+
+fn assert_aborted_rows_move_once(seed: u64) {
     let attacks: [fn(&mut JobFragment) -> bool; 2] = [
         |_| false,
         |fragment| {
@@ -46,7 +50,7 @@ fn liar_that_aborts_every_evaluation_loses_its_seats() {
         },
     ];
     for (attack, rule) in attacks.into_iter().zip(Rule::ALL) {
-        let mut simulation = start_with_new_policy(Config::new(11, 8));
+        let mut simulation = start_with_new_policy(Config::new(seed, 8));
         let held_count = count_held(&simulation, LIAR);
         simulation.set_fragment_filter(move |sender, _, fragment| {
             sender != LIAR || !ATTACKED_ROUNDS.contains(&fragment.round) || attack(fragment)
@@ -59,21 +63,30 @@ fn liar_that_aborts_every_evaluation_loses_its_seats() {
 
 #[test]
 fn liar_that_is_silent_to_one_peer_spoils_no_lane_without_it() {
+    sweep_seeds(&[12], assert_only_rows_of_the_liar_move);
+}
+
+fn assert_only_rows_of_the_liar_move(seed: u64) {
     let mut simulation =
-        start_with_new_policy(Config { auditor_counts: vec![2; 8], ..Config::new(12, 8) });
+        start_with_new_policy(Config { auditor_counts: vec![2; 8], ..Config::new(seed, 8) });
     let held_count = count_held(&simulation, LIAR);
     simulation.set_fragment_filter(|sender, recipient, fragment| {
         (sender, recipient, fragment.round) != (LIAR, AuditorId(9), ATTACKED_ROUNDS[1])
     });
     assert_reaudit_is_exact(&mut simulation, Rule::Sanctions, PAYMENT_COUNT);
-    assert!((1..=held_count).contains(&count_moved(&simulation)));
+    let moved_count = count_moved(&simulation);
+    assert!((1..=held_count).contains(&moved_count), "{moved_count} moves of {held_count} rows");
 }
 
 #[test]
 fn three_firms_cannot_record_or_invent_a_verdict() {
+    sweep_seeds(&[13], assert_reaudit_is_exact_despite_false_votes);
+}
+
+fn assert_reaudit_is_exact_despite_false_votes(seed: u64) {
     let mut simulation = start_with_new_policy(Config {
         auditor_counts: vec![3, 2, 2, 1, 1, 1, 1, 1, 1, 1, 1],
-        ..Config::new(13, 11)
+        ..Config::new(seed, 11).with_short_day_windows()
     });
     let rule_version = get_latest_version(&simulation, Rule::Sanctions);
     let network = simulation.fixture().network.clone();

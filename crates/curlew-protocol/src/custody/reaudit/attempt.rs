@@ -6,8 +6,8 @@ use std::ops::Range;
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
 use serde::{Deserialize, Serialize};
 
-use super::blame::{FailureRates, select_dispensable};
-use super::vote::tally_votes;
+use super::blame::{Blame, select_dispensable};
+use super::vote::{Tally, tally_votes};
 use super::{
     Claim, Plan, ReauditEvent, ReauditPost, Recorded, RuleVersion, Start, Verdict, Verdicts, Vote,
 };
@@ -135,7 +135,7 @@ impl Attempt {
     pub(super) fn advance(
         &mut self,
         context: &mut Context<'_>,
-        rates: &mut FailureRates,
+        blame: &mut Blame,
     ) -> Option<Progress> {
         match &mut self.step {
             Step::Claiming(round) if round.is_closed(context) => {
@@ -145,12 +145,12 @@ impl Attempt {
                     return Some(Progress::default());
                 }
                 let claims = std::mem::take(&mut round.posts);
-                self.plan_evaluation(context, rates, claims, absent_firm_count)
+                self.plan_evaluation(context, blame, claims, absent_firm_count)
             }
             Step::Voting(round, _) if !round.is_closed(context) => None,
             Step::Voting(round, assignment) => Some(record_verdicts(
                 context,
-                rates,
+                blame,
                 self.job,
                 self.rule_version,
                 round,
@@ -163,7 +163,7 @@ impl Attempt {
     fn plan_evaluation(
         &mut self,
         context: &mut Context<'_>,
-        rates: &mut FailureRates,
+        blame: &mut Blame,
         claims: BTreeMap<AuditorId, Claim>,
         absent_firm_count: usize,
     ) -> Option<Progress> {
@@ -181,7 +181,7 @@ impl Attempt {
         let claims: BTreeMap<_, _> =
             claims.into_iter().map(|(id, claim)| (id, restrict_claim(claim))).collect();
         let excluded =
-            select_dispensable(network, claims.keys().copied(), self.suspects.iter().copied());
+            select_dispensable(network, claims.keys().copied(), &[], self.suspects.iter().copied());
         let count_claims = |excluded: &[AuditorId]| {
             let sets =
                 claims.iter().filter(|(id, _)| !excluded.contains(id)).map(|(&id, set)| (id, set));
@@ -217,7 +217,7 @@ impl Attempt {
             planned_at_ms: context.now.time_ms,
         };
         if assignment.planned.is_empty() {
-            return Some(assignment.summarize(context, rates, self.job, &[]));
+            return Some(assignment.summarize(context, blame, self.job, &[], Vec::new()));
         }
         let round = Round::open(context.now, self.job, participants.iter().copied())
             .with_timeout(VOTE_TIMEOUT_MS);
@@ -239,7 +239,7 @@ fn find_budget_end(network: &Network, claims: &BTreeMap<AuditorId, Claim>) -> Op
 
 fn record_verdicts(
     context: &mut Context<'_>,
-    rates: &mut FailureRates,
+    blame: &mut Blame,
     job: JobId,
     rule_version: RuleVersion,
     round: &Round<Ballot>,
@@ -248,7 +248,8 @@ fn record_verdicts(
     let network = context.network;
     let votes =
         round.posts.iter().filter_map(|(&id, ballot)| Some((network.get_firm(id)?, &ballot.vote)));
-    let verdicts = tally_votes(votes, &assignment.planned);
+    let Tally { verdicts, false_voters } = tally_votes(votes, &assignment.planned);
+    blame.false_voters.extend(false_voters);
     let vote_heights: BTreeSet<_> = round.posts.values().map(|ballot| ballot.height).collect();
     for verdicts in Verdicts::from_ascending(&verdicts) {
         let vote_heights = vote_heights.iter().copied().collect();
@@ -267,27 +268,33 @@ fn record_verdicts(
         _ => Pace::Unknown,
     };
     let silent = if pace == Pace::Overloaded { Vec::new() } else { silent.into_iter().collect() };
-    Progress { silent, pace, ..assignment.summarize(context, rates, job, &verdicts) }
+    Progress { pace, ..assignment.summarize(context, blame, job, &verdicts, silent) }
 }
 
 impl Assignment {
     fn summarize(
         &self,
         context: &Context<'_>,
-        rates: &mut FailureRates,
+        blame: &mut Blame,
         job: JobId,
         verdicts: &[Verdict],
+        silent: Vec<AuditorId>,
     ) -> Progress {
         let mut decided = verdicts.iter().map(|verdict| verdict.position).peekable();
         let undecided: PositionSet =
             self.held.iter().filter(|position| decided.next_if_eq(position).is_none()).collect();
-        rates.record_job(&self.claims, &undecided, !verdicts.is_empty());
-        let suspects = rates.rank_outliers(job, self.claims.keys().copied());
+        blame.rates.record_job(&self.claims, &undecided, !verdicts.is_empty());
         Progress {
             verdict_count: verdicts.len() as u64,
             failure_count: verdicts.iter().filter(|verdict| !verdict.passes).count() as u64,
             stranded_count: self.stranded_count,
-            avoided: select_dispensable(context.network, self.claims.keys().copied(), suspects),
+            avoided: blame.select_avoided(
+                context.network,
+                job,
+                self.claims.keys().copied(),
+                &silent,
+            ),
+            silent,
             undecided: Some(undecided),
             ..Progress::default()
         }

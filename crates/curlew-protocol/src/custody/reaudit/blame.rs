@@ -10,10 +10,37 @@ use serde::{Deserialize, Serialize};
 use crate::custody::round::count_firms;
 use crate::custody::{JobId, PositionSet};
 use crate::roster::Status;
-use crate::{AuditorId, Network, NodeId, codec};
+use crate::{AuditorId, FirmId, Network, NodeId, codec};
 
 /// Failure rates are in millionths.
 const FULL_RATE: u64 = 1_000_000;
+
+/// The evidence of all jobs of one re-audit.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Blame {
+    pub(super) rates: FailureRates,
+    /// The firms that have signed a false verdict. With 3 of them nearly every committee fails, so
+    /// the rates do not separate them from honest firms.
+    pub(super) false_voters: BTreeSet<FirmId>,
+}
+
+impl Blame {
+    /// Returns, in ascending order, those of `auditors` that get no seat after `job`: the false voters,
+    /// then the `silent` ones, then those that fail most often.
+    pub(super) fn select_avoided(
+        &self,
+        network: &Network,
+        job: JobId,
+        auditors: impl Iterator<Item = AuditorId> + Clone,
+        silent: &[AuditorId],
+    ) -> Vec<AuditorId> {
+        let (liars, others): (Vec<_>, Vec<_>) = auditors.clone().partition(|&auditor| {
+            network.get_firm(auditor).is_some_and(|firm| self.false_voters.contains(&firm))
+        });
+        let outliers = self.rates.rank_outliers(job, others.into_iter());
+        select_dispensable(network, auditors, &liars, silent.iter().copied().chain(outliers))
+    }
+}
 
 /// For each auditor, the number of its claims so far, and how many of them got no verdict.
 #[derive(Default, Serialize, Deserialize)]
@@ -54,7 +81,7 @@ impl FailureRates {
     /// rate first. All lanes that a liar spoils are its own, and only some are any other auditor's.
     /// An auditor without a claim has shown no success. The order of equal rates differs in every
     /// `job`.
-    pub(super) fn rank_outliers(
+    fn rank_outliers(
         &self,
         job: JobId,
         auditors: impl Iterator<Item = AuditorId>,
@@ -82,11 +109,12 @@ impl FailureRates {
     }
 }
 
-/// Returns, in ascending order, the first `suspects` that can be taken from the `available`
-/// auditors while 7 firms and half of the auditors remain.
+/// Returns, in ascending order, the first `liars` and `suspects` that can be taken from the `available`
+/// auditors while 7 firms remain. The suspects are at most half of the auditors.
 pub(super) fn select_dispensable(
     network: &Network,
     available: impl Iterator<Item = AuditorId>,
+    liars: &[AuditorId],
     suspects: impl IntoIterator<Item = AuditorId>,
 ) -> Vec<AuditorId> {
     let mut remaining: BTreeSet<_> = available
@@ -97,8 +125,8 @@ pub(super) fn select_dispensable(
         let others = remaining.iter().copied().filter(|auditor| auditor != suspect);
         count_firms(network, others) >= COMMITTEE_SIZE && remaining.remove(suspect)
     };
-    let selected: BTreeSet<_> =
-        suspects.into_iter().filter(&mut is_dispensable).take(max_count).collect();
+    let mut selected: BTreeSet<_> = liars.iter().copied().filter(&mut is_dispensable).collect();
+    selected.extend(suspects.into_iter().filter(&mut is_dispensable).take(max_count));
     selected.into_iter().collect()
 }
 

@@ -9,7 +9,7 @@ use curlew_crypto::COMMITTEE_SIZE;
 use serde::{Deserialize, Serialize};
 
 use super::attempt::{Attempt, Pace, Progress};
-use super::blame::FailureRates;
+use super::blame::Blame;
 use super::{PolicyHistory, ReauditPost, ReauditStatus, RuleVersion, Start};
 use crate::AuditorId;
 use crate::custody::jobs::Access;
@@ -69,7 +69,7 @@ pub(super) struct Task {
     waiting: BTreeMap<u64, Piece>,
     running: BTreeMap<JobId, (Piece, Attempt)>,
     multiplication_budget: u64,
-    failure_rates: FailureRates,
+    blame: Blame,
     /// The auditors that were silent, with the time until which they are left out.
     suspects: BTreeMap<AuditorId, u64>,
 }
@@ -92,7 +92,7 @@ impl Task {
             waiting: BTreeMap::new(),
             running: BTreeMap::new(),
             multiplication_budget: INITIAL_MULTIPLICATION_BUDGET,
-            failure_rates: FailureRates::default(),
+            blame: Blame::default(),
             suspects: BTreeMap::new(),
         }
     }
@@ -172,7 +172,7 @@ impl Task {
     pub(super) fn advance_jobs(&mut self, context: &mut Context<'_>, resharing: &mut Resharing) {
         let job_count = self.running.len();
         for (job, (mut piece, mut attempt)) in std::mem::take(&mut self.running) {
-            let progress = attempt.advance(context, &mut self.failure_rates);
+            let progress = attempt.advance(context, &mut self.blame);
             if let Some(remainder) = (attempt.range.end < piece.range.end)
                 .then(|| piece.split_off(attempt.range.end))
                 .flatten()

@@ -3,9 +3,11 @@
 //! An auditor signs the Merkle root of its segments, so a certificate holds one segment of each
 //! signer and not a whole job.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use curlew_crypto::merkle::{self, MerkleTree};
-use curlew_crypto::{COMMITTEE_SIZE, Digest, InvalidSignature, Keystore, Signature};
+use curlew_crypto::{COMMITTEE_SIZE, Digest, InvalidSignature, Keystore, Signature, THRESHOLD};
 use curlew_rules::MemberId;
 use serde::{Deserialize, Serialize};
 
@@ -186,12 +188,21 @@ impl SignedVerdicts {
     }
 }
 
-/// Returns the verdicts of `positions` on which the `votes` of 7 firms agree, in ascending order.
-/// At least 4 of those firms are honest, and an honest auditor votes only on rows that it holds.
+/// What the votes of one job show.
+#[derive(Default)]
+pub(super) struct Tally {
+    /// Those on which 7 firms agree, in ascending order. At least 4 of those firms are honest, and an
+    /// honest auditor votes only on rows that it holds.
+    pub(super) verdicts: Vec<Verdict>,
+    /// The firms that signed a position outside the plan, or contradict 4 firms and so an honest one.
+    pub(super) false_voters: BTreeSet<FirmId>,
+}
+
+/// Counts the `votes` on the planned `positions`.
 pub(super) fn tally_votes<'a>(
     votes: impl Iterator<Item = (FirmId, &'a Vote)>,
     positions: &PositionSet,
-) -> Vec<Verdict> {
+) -> Tally {
     let mut ballots: Vec<_> = votes
         .flat_map(|(firm, vote)| {
             vote.segments.iter().flat_map(Verdicts::iter).map(move |verdict| (verdict, firm))
@@ -200,13 +211,20 @@ pub(super) fn tally_votes<'a>(
     // Each vote is an ascending run, which the stable sort merges.
     ballots.sort();
     ballots.dedup();
-    let mut is_planned = positions.to_cursor();
-    let mut verdicts: Vec<_> = (ballots.chunk_by(|left, right| left.0 == right.0))
-        .filter(|ballots| ballots.len() >= COMMITTEE_SIZE && is_planned(ballots[0].0.position))
-        .map(|ballots| ballots[0].0)
-        .collect();
-    verdicts.dedup_by_key(|verdict| verdict.position);
-    verdicts
+    let (mut tally, mut is_planned) = (Tally::default(), positions.to_cursor());
+    for ballots in ballots.chunk_by(|left, right| left.0.position == right.0.position) {
+        if !is_planned(ballots[0].0.position) {
+            tally.false_voters.extend(ballots.iter().map(|&(_, firm)| firm));
+            continue;
+        }
+        let majority = ballots.chunk_by(|left, right| left.0 == right.0).max_by_key(|it| it.len());
+        let Some(majority) = majority.filter(|it| it.len() >= THRESHOLD) else { continue };
+        let (verdict, _) = majority[0];
+        tally.verdicts.extend((majority.len() >= COMMITTEE_SIZE).then_some(verdict));
+        let dissenting = ballots.iter().filter(|ballot| ballot.0 != verdict);
+        tally.false_voters.extend(dissenting.map(|&(_, firm)| firm));
+    }
+    tally
 }
 
 fn build_tree(segments: &[Verdicts]) -> MerkleTree {
