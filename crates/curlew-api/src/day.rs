@@ -32,6 +32,8 @@ pub enum DailyMark {
     Unverified,
     /// An input does not match its authenticator. Its member has cheated, or auditors have changed it.
     Unauthenticated,
+    /// The rule was not evaluated, and so does not pass, because a transaction is written off.
+    WrittenOff,
 }
 
 /// Writes the name that the mark has in JSON.

@@ -17,7 +17,7 @@ pub struct DayTotals {
     /// member itself is listed where it has paid itself.
     pub totals: Vec<AuditedTotal>,
     /// The senders whose payments count as zero, here and in `daily_conservation`, because their totals
-    /// did not match their authenticators.
+    /// did not match their authenticators or lack a written-off payment.
     pub left_out: Vec<LeftOutSender>,
 }
 
@@ -45,6 +45,9 @@ pub struct LeftOutSender {
     /// The currency.
     #[schema(value_type = String, example = "EUR")]
     pub currency: Currency,
+    /// Present if one of those payments is written off.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub written_off: bool,
 }
 
 impl DayTotals {
@@ -69,7 +72,11 @@ impl DayTotals {
             })
         });
         let left_out = totals.left_out.iter().filter_map(|&(sender, currency)| {
-            Some(LeftOutSender { member: directory.get_name(sender)?.to_owned(), currency })
+            Some(LeftOutSender {
+                member: directory.get_name(sender)?.to_owned(),
+                currency,
+                written_off: totals.written_off.contains(&(sender, currency)),
+            })
         });
         Self { settlement_date, totals: rows.collect(), left_out: left_out.collect() }
     }
@@ -92,19 +99,26 @@ pub struct StatementCheck {
     pub discrepancy: String,
     /// Whether the discrepancy is zero. Otherwise the statement fails `daily_conservation`.
     pub matches_totals: bool,
+    /// Present if a payment in the currency is written off. No statement is then compared, and every
+    /// discrepancy is zero.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub written_off: bool,
 }
 
 impl StatementCheck {
     /// Compares `statement` with the `totals` of its member and date.
     pub fn new(statement: &BalanceStatement, totals: &MemberTotals) -> Self {
         let &BalanceStatement { currency, settlement_date, closing_balance, .. } = statement;
-        let discrepancy = totals.compute_discrepancy(statement);
+        // Only the sender's receivers would have a discrepancy, and their corrections are public.
+        let written_off = totals.has_write_off(currency);
+        let discrepancy = if written_off { 0 } else { totals.compute_discrepancy(statement) };
         Self {
             currency,
             settlement_date,
             expected_closing_balance: format_amount(closing_balance - discrepancy, currency),
             discrepancy: format_amount(discrepancy, currency),
             matches_totals: discrepancy == 0,
+            written_off,
         }
     }
 }

@@ -25,7 +25,7 @@ use curlew_rules::Policy;
 use crate::chain::Chain;
 use crate::job::{Job, JobEvent, Shared};
 use crate::vault::{Change, Vault};
-use crate::{checkpoint, reaudit, reshare};
+use crate::{census, checkpoint, reaudit, reshare};
 
 /// How long a ledger node has to send a policy or skipped blocks before the next one is asked.
 const REQUEST_TIMEOUT_MS: u64 = 1000;
@@ -77,6 +77,7 @@ fn create_task(job: Job, event: &CustodyEvent) -> Option<Task> {
         CustodyEvent::Reaudit(_, ReauditEvent::Started(start)) => {
             Some(Box::pin(reaudit::run_job(job, (**start).clone())))
         }
+        CustodyEvent::Census(_, start) => Some(Box::pin(census::run_job(job, (**start).clone()))),
         _ => None,
     }
 }

@@ -5,6 +5,7 @@
 //! reads from top to bottom and still touches no socket and no clock.
 
 mod auditor_set;
+mod census;
 mod chain;
 mod checkpoint;
 mod cubic;

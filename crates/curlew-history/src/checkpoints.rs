@@ -103,6 +103,7 @@ impl Merger<'_> {
                 conservation,
                 unverified: find_rules(DailyMark::Unverified),
                 unauthenticated: find_rules(DailyMark::Unauthenticated),
+                written_off: find_rules(DailyMark::WrittenOff),
             };
             if [row.unverified, row.unauthenticated]
                 != [verdict.unverified, verdict.unauthenticated].map(RuleMarks::is_set)

@@ -12,16 +12,16 @@ use curlew_api::{
     DayReport, DayStatus, ExposurePage, ListedTransaction, Page, PaymentState, TransactionHolders,
 };
 use curlew_protocol::block::CertifiedBlock;
-use curlew_protocol::custody::CustodyEvent;
 use curlew_protocol::custody::checkpoint::{CheckpointEvent, DailyCertificate};
 use curlew_protocol::custody::day::Group;
+use curlew_protocol::custody::{CustodyEvent, LostTransaction};
 use curlew_protocol::follower::FIRST_HEIGHT;
 use curlew_protocol::gateway::day_reports;
 use curlew_protocol::gateway::listing::read_page;
 use curlew_protocol::gateway::replay::Replay;
 use curlew_protocol::message::MAX_BLOCK_COUNT;
 use curlew_protocol::{AuditorId, Certificate, Network};
-use curlew_rules::{MemberId, SettlementDate};
+use curlew_rules::{MemberId, Outcome, SettlementDate};
 
 use crate::gateway::holders::{count_holders, get_holders};
 use crate::session::{LedgerSession, wait_for_response};
@@ -103,6 +103,27 @@ impl LedgerReader {
             Some((_, PaymentState::Accepted { .. } | PaymentState::Pending)) => Ok(None),
             _ => anyhow::bail!("no accepted transaction has position {position}"),
         }
+    }
+
+    /// Returns the accepted payment or part of a statement at `position`, as a write-off names it.
+    pub async fn describe_lost_transaction(
+        &mut self,
+        position: u64,
+    ) -> anyhow::Result<LostTransaction> {
+        self.load_batches(position..position.saturating_add(1)).await?;
+        let batch = self.replay.index().get_batch(position)?.filter(|batch| {
+            matches!(batch.get_state(position), PaymentState::Accepted { outcome, .. } if outcome != Some(Outcome::IllFormed))
+        });
+        let batch = batch.with_context(|| {
+            format!("no accepted, well-formed transaction has position {position}")
+        })?;
+        let terms = wait_for_response(self.session.get_terms(&batch, position)).await?;
+        Ok(LostTransaction { position, member: batch.member, terms })
+    }
+
+    /// Returns the wrapped session.
+    pub fn into_session(self) -> LedgerSession {
+        self.session
     }
 
     /// Counts the retained payments by their live holders outside `lost`, and calls

@@ -16,6 +16,7 @@ use curlew_protocol::follower::{FIRST_HEIGHT, FollowedBlock, Follower, LoadedPol
 use curlew_protocol::gateway::index::BatchRecord;
 use curlew_protocol::message::{EvidenceRequest, Message, Outbox};
 use curlew_protocol::{Certificate, Network, NodeId, codec};
+use curlew_rules::PublicTerms;
 use curlew_transport::{Config, Endpoint, Event, Events};
 use prometheus_client::registry::Registry;
 
@@ -209,6 +210,22 @@ impl LedgerSession {
                 _ => self.request_index += 1,
             }
         }
+    }
+
+    /// Returns the verified terms of `position` in `batch`.
+    pub(crate) async fn get_terms(&mut self, batch: &BatchRecord, position: u64) -> PublicTerms {
+        let index = (position - batch.first_position) as usize;
+        let request = EvidenceRequest::split(batch.first_position, index, &batch.heights[..1])
+            .into_iter()
+            .next();
+        let message = Message::GetEvidence(request.expect("a block has ordered the batch"));
+        self.request(&message, |follower, reply| {
+            let Received::Evidence(evidence) = reply else { return None };
+            let inclusion = evidence.inclusion?;
+            inclusion.verify(follower.network(), follower.beacon_key()?.1, position).ok()?;
+            Some(inclusion.terms)
+        })
+        .await
     }
 
     /// Returns the verified certificate of `position`, if `recording` has its re-audit verdict.

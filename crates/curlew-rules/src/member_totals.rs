@@ -19,8 +19,10 @@ pub struct MemberTotals {
     /// For each currency of the date's payments, the totals by the counterparty's index.
     pub currencies: BTreeMap<Currency, Vec<CounterpartyTotal>>,
     /// The senders whose payments in a currency count as zero, since their totals did not match
-    /// their authenticators. This list is public.
+    /// their authenticators or lack a written-off payment. This list is public.
     pub left_out: Vec<Account>,
+    /// Those among them with a written-off payment.
+    pub written_off: Vec<Account>,
 }
 
 impl MemberTotals {
@@ -28,6 +30,11 @@ impl MemberTotals {
     pub fn compute_net_inflow(&self, currency: Currency) -> i128 {
         let totals = self.currencies.get(&currency).into_iter().flatten();
         totals.map(|total| total.received.cast_signed() - total.sent.cast_signed()).sum()
+    }
+
+    /// Whether a payment in `currency` is written off, so that no statement in it is evaluated.
+    pub fn has_write_off(&self, currency: Currency) -> bool {
+        self.written_off.iter().any(|account| account.1 == currency)
     }
 
     /// Returns by how much the closing balance of `statement` exceeds its opening balance plus the net

@@ -18,7 +18,10 @@ pub(super) async fn authenticate_slots<E: Exchange>(
     shares: &[Extension],
 ) -> Result<BTreeMap<usize, bool>, Abort> {
     let plan = layout.plan;
-    let payment_slots = plan.list_subjects().filter_map(|group| layout.find_payment_slot(group));
+    let payment_slots = plan
+        .list_subjects()
+        .filter(|&group| !plan.is_written_off(group))
+        .filter_map(|group| layout.find_payment_slot(group));
     let final_slots = plan.finals.iter().flat_map(|check| layout.list_conservation_slots(check));
     let (mut slots, mut sums) = (Vec::new(), Vec::new());
     for slot in BTreeSet::from_iter(payment_slots.chain(final_slots)) {

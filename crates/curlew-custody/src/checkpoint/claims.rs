@@ -31,7 +31,8 @@ impl Claim {
 }
 
 /// Returns whether 4 firms claim each row of `inputs`. One of them is then honest, so all honest
-/// holders fold the row. Two liars cannot change the result, because a folded row has 6 holders.
+/// holders fold the row. Two liars cannot change the result, because a folded row has 6 holders. Claims
+/// of a position that the ledger skips replace no other.
 pub(super) fn has_claims_for_all_rows<'a>(
     network: &Network,
     inputs: &Inputs,
@@ -40,7 +41,11 @@ pub(super) fn has_claims_for_all_rows<'a>(
     let count_rows = |range: &Range<u64>, get_set: fn(&Claim) -> &PositionSet| {
         let sets = claims.clone().map(|(auditor, claim)| (auditor, get_set(claim)));
         let firm_counts = count_firms_by_position(network, range.clone(), sets);
-        firm_counts.into_iter().filter(|&count| usize::from(count) >= THRESHOLD).count() as u64
+        let mut is_skipped = inputs.skipped.to_cursor();
+        let is_claimed = |&(position, count): &(u64, u8)| {
+            usize::from(count) >= THRESHOLD && !is_skipped(position)
+        };
+        range.clone().zip(firm_counts).filter(is_claimed).count() as u64
     };
     count_rows(&inputs.flows, |claim| &claim.flows)
         + count_rows(&inputs.totals, |claim| &claim.totals)

@@ -92,12 +92,14 @@ impl Folder<'_> {
         mut visit: impl FnMut(&Holders, &Row),
     ) -> io::Result<Shortfall> {
         let inputs = &self.start.inputs;
+        let skipped = Vec::from_iter(inputs.skipped.iter());
         let mut scan = |range, is_short: &mut bool| {
             let mut select = |info: &RowInfo| {
                 let holders = self.quorums.find_holders(info);
-                let is_well_formed = info.outcome != Outcome::IllFormed;
-                *is_short |= is_well_formed && !holders.can_avoid_any_pair();
-                is_well_formed && holders.can_avoid_any_pair() && is_needed(&holders, info.position)
+                let is_input = info.outcome != Outcome::IllFormed
+                    && skipped.binary_search(&info.position).is_err();
+                *is_short |= is_input && !holders.can_avoid_any_pair();
+                is_input && holders.can_avoid_any_pair() && is_needed(&holders, info.position)
             };
             let mut visit_row = |row: Row| visit(&self.quorums.find_holders(&row.info), &row);
             self.vault.scan(range, Columns::Flow, &mut select, &mut visit_row)

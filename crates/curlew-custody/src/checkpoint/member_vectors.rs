@@ -40,8 +40,7 @@ fn collect_entries(totals: &Totals<'_>, fixed: &FixedTotals, member: MemberId) -
     let (layout, mut words) = (totals.layout, create_zeros(fixed.count_elements(member)));
     let entries = Extension::from_words_mut(&mut words).iter_mut();
     for (entry, (sender, receiver)) in entries.zip(fixed.list_entries(member)) {
-        let slot = layout.find_payment_slot(fixed.get_group(sender));
-        if let Some(slot) = slot.filter(|&slot| totals.is_authenticated(slot)) {
+        if let Some(slot) = totals.find_complete_slot(fixed.get_group(sender)) {
             *entry = layout.get_totals(totals.shares, slot)[usize::from(receiver.0)];
         }
     }

@@ -117,8 +117,7 @@ impl<'a> Totals<'a> {
         let layout = self.layout;
         let (mut totals, mut limits) = (Vec::new(), Vec::new());
         for group in layout.plan.list_subjects() {
-            let slot = layout.find_payment_slot(group).filter(|&slot| self.is_authenticated(slot));
-            let Some(slot) = slot else { continue };
+            let Some(slot) = self.find_complete_slot(group) else { continue };
             totals.extend_from_slice(layout.get_totals(self.shares, slot));
             // A policy for fewer members has no limit for the others, which allows them nothing.
             limits.extend_from_slice(policy.get_daily_limits(group.member, group.currency));
@@ -131,8 +130,8 @@ impl<'a> Totals<'a> {
             }
         };
         let evaluate = |group| {
-            let slot = layout.find_payment_slot(group);
-            slot.is_none_or(|slot| self.is_authenticated(slot) && passes.next() == Some(true))
+            layout.find_payment_slot(group).is_none()
+                || self.find_complete_slot(group).is_some() && passes.next() == Some(true)
         };
         Ok(layout.plan.list_subjects().map(evaluate).collect())
     }
@@ -141,7 +140,8 @@ impl<'a> Totals<'a> {
     /// all inputs are authenticated. Liars can change none of them, so every attempt at the close gives
     /// the same verdict or none, and they cannot test guesses of a discrepancy.
     fn list_differences(&self, check: &FinalCheck) -> Option<Vec<Digits>> {
-        if self.create_conservation_outcome(check, false).is_unauthenticated {
+        if check.is_written_off || self.create_conservation_outcome(check, false).is_unauthenticated
+        {
             return None;
         }
         let group = check.group;
@@ -172,7 +172,13 @@ impl<'a> Totals<'a> {
         }))
     }
 
-    pub(super) fn is_authenticated(&self, slot: usize) -> bool {
+    /// Returns the slot of the totals of `group`, if they are authenticated and lack no payment.
+    pub(super) fn find_complete_slot(&self, group: Group) -> Option<usize> {
+        let slot = self.layout.find_payment_slot(group)?;
+        (self.is_authenticated(slot) && !self.layout.plan.is_written_off(group)).then_some(slot)
+    }
+
+    fn is_authenticated(&self, slot: usize) -> bool {
         !self.unauthenticated_slots.contains(&slot)
     }
 

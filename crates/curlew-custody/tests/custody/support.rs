@@ -1,5 +1,6 @@
 //! Steps that the tests of all jobs share.
 
+use curlew_protocol::custody::Motion;
 use curlew_protocol::{AuditorId, NodeId};
 use curlew_rules::MemberId;
 use curlew_sim::{Config, DiskState, Fault, FaultId, Simulation};
@@ -32,6 +33,19 @@ pub fn run_until(
         simulation.run_for(25);
     }
     condition(simulation)
+}
+
+/// Has a quorum approve `motion`, and returns the ledger's decision.
+pub fn decide_motion(simulation: &mut Simulation, motion: &Motion) -> Result<(), String> {
+    let height = simulation.get_status().height;
+    simulation.approve_motion(motion);
+    let find_decision = |simulation: &Simulation| {
+        let mut decisions = simulation.get_status().decisions.into_iter();
+        decisions
+            .find(|decision| decision.height > height && decision.motion == motion.compute_digest())
+    };
+    assert!(run_until(simulation, TIMEOUT_MS, |simulation| find_decision(simulation).is_some()));
+    find_decision(simulation).unwrap().result.map(drop)
 }
 
 pub fn crash_auditors(simulation: &mut Simulation, auditors: &[AuditorId]) -> FaultId {

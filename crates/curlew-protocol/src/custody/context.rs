@@ -20,6 +20,15 @@ pub(crate) struct UnsettledBatch {
     pub(crate) ordered_at: Instant,
 }
 
+/// An accepted transaction of a stuck batch that has no verdict.
+pub(crate) struct UndecidedTransaction {
+    pub(crate) position: u64,
+    /// The height of the block that ordered it.
+    pub(crate) generation: u64,
+    /// The auditors that acknowledged its shares.
+    pub(crate) holders: Vec<AuditorId>,
+}
+
 impl UnsettledBatch {
     pub(crate) fn is_stuck(&self, now: Instant) -> bool {
         now.time_ms - self.ordered_at.time_ms > STUCK_BATCH_AGE_MS
@@ -35,6 +44,8 @@ pub(crate) struct MainPath<'a> {
     pub(crate) next_position: u64,
     /// By ascending position.
     pub(crate) unsettled: Vec<UnsettledBatch>,
+    /// The first ones, as many as one write-off takes.
+    pub(crate) undecided: Vec<UndecidedTransaction>,
     /// The auditors that are left out of draws, in ascending order.
     pub(crate) suspended: Vec<AuditorId>,
     /// Those among them that do not report.

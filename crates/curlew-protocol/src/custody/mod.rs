@@ -18,7 +18,9 @@ pub mod reshare;
 mod retention;
 mod round;
 mod schedule;
+mod services;
 pub(crate) mod version_1;
+mod write_off;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -30,23 +32,25 @@ use serde::{Deserialize, Serialize};
 use self::checkpoint::{
     CheckpointEvent, CheckpointPost, CheckpointStatus, Checkpoints, Completion, FixedTotals,
 };
-pub(crate) use self::context::{Context, MainPath, UnsettledBatch};
+pub(crate) use self::context::{Context, MainPath, UndecidedTransaction, UnsettledBatch};
 use self::day::{BarReason, DayEvent, Days, DaysStatus, TimeAttestation};
 use self::disk::Disks;
 pub use self::disk::{DiskCounter, DiskFinding, DiskReport};
 pub use self::jobs::JobId;
 use self::jobs::Jobs;
 pub use self::losses::Losses;
+use self::membership::Membership;
 pub use self::membership::{AuditorChange, Departure};
-use self::membership::{Membership, MembershipError};
 use self::motion::Motions;
 pub use self::motion::{Approval, Decision, Motion};
 pub use self::position_set::PositionSet;
 use self::reaudit::{ReauditEvent, ReauditPost, ReauditStatus, Reaudits, Recorded};
-use self::reshare::{CampaignId, CampaignStatus, ReshareEvent, ResharePost, Resharing};
+use self::reshare::{CampaignStatus, ReshareEvent, ResharePost, Resharing};
 use self::retention::Retention;
 pub use self::round::count_firms_by_position;
 pub use self::schedule::{DayWindows, Schedule, Setting};
+use self::write_off::WriteOffs;
+pub use self::write_off::{Blockage, CensusStart, LostTransaction, MAX_WRITE_OFF_COUNT};
 use crate::genesis::Parameters;
 use crate::roster::RosterChange;
 use crate::{AuditorId, FirmId, IndexSet, Outcomes};
@@ -74,6 +78,8 @@ pub enum PostBody {
     Checkpoint(CheckpointPost),
     /// For a re-audit job.
     Reaudit(ReauditPost),
+    /// For a census: the rows that the auditor holds.
+    Census(PositionSet),
 }
 
 impl PostBody {
@@ -117,13 +123,20 @@ pub enum CustodyEvent {
     ReauditAdvanced(Box<ReauditStatus>),
     /// From now on, the auditors hold the member vectors of exactly these dates.
     TotalsHeld(Vec<FixedTotals>),
+    /// The only step of a job that counts the holders of rows.
+    Census(JobId, Box<CensusStart>),
+    /// These transactions are in no total. Those without a verdict never get one.
+    WrittenOff(PositionSet),
 }
 
 impl CustodyEvent {
     /// The job whose task receives the event.
     pub fn get_job(&self) -> Option<JobId> {
         match *self {
-            Self::Reshare(job, _) | Self::Checkpoint(job, _) | Self::Reaudit(job, _) => Some(job),
+            Self::Reshare(job, _)
+            | Self::Checkpoint(job, _)
+            | Self::Reaudit(job, _)
+            | Self::Census(job, _) => Some(job),
             _ => None,
         }
     }
@@ -150,6 +163,8 @@ pub struct Status {
     pub decisions: Vec<Decision>,
     /// The progress of checkpoints.
     pub checkpoints: CheckpointStatus,
+    /// The transactions that hold them back.
+    pub blockage: Blockage,
     /// The phases of settlement dates.
     pub days: DaysStatus,
     /// The latest re-audits, oldest first.
@@ -178,6 +193,7 @@ struct Services {
     days: Days,
     checkpoints: Checkpoints,
     reaudits: Reaudits,
+    write_offs: WriteOffs,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -225,12 +241,12 @@ impl Custody {
         self.services.days.admit_batch(member_count, member, first_position, terms)
     }
 
-    /// Records the `verdicts` of the batch at `first_position`, which is settled.
-    pub(crate) fn settle_batch(&mut self, first_position: u64, verdicts: &Outcomes) {
+    /// Records the `verdicts` of the `size` transactions of the settled batch at `first_position`.
+    pub(crate) fn settle_batch(&mut self, first_position: u64, size: usize, verdicts: &Outcomes) {
         let Services { days, checkpoints, .. } = &mut self.services;
         let window_start = checkpoints.find_window_start(first_position);
-        let well_formed_count = days.settle_batch(first_position, window_start, verdicts);
-        checkpoints.record_settlement(first_position, well_formed_count);
+        let well_formed = days.settle_batch(first_position, window_start, verdicts);
+        checkpoints.record_settlement(first_position, size, well_formed);
     }
 
     /// Applies the entries of a block, and returns the events and the valid changes of the roster.
@@ -295,84 +311,10 @@ impl Custody {
             pending_motions: motions.list_pending(),
             decisions: motions.decisions.iter().cloned().collect(),
             checkpoints: self.services.checkpoints.get_status(&self.services.days),
+            blockage: self.services.write_offs.blockage.clone(),
             days: self.services.days.get_status(main_path),
             reaudits: self.services.reaudits.list_statuses(),
             daily_limit_delay_ms,
         }
-    }
-}
-
-impl Services {
-    fn apply_post(&mut self, context: &Context<'_>, Post { auditor, job, body }: Post) {
-        // The disk was checked without this post, so it may lack the rows that the post acknowledges.
-        if context.jobs.has_left(job, auditor) {
-            return;
-        }
-        if let Some(counter) = body.get_disk_counter() {
-            self.disks.record_counter(auditor, counter);
-        }
-        match body {
-            PostBody::Checkpoint(post) => self.checkpoints.apply_post(context, job, auditor, post),
-            PostBody::Reaudit(post) => self.reaudits.apply_post(context, job, auditor, post),
-            PostBody::Reshare(post) => self.resharing.apply_post(context, job, auditor, post),
-        }
-    }
-
-    fn apply_approval(&mut self, context: &mut Context<'_>, approval: Approval) {
-        if self.motions.add_approval(context, &approval) {
-            let (motion, height) = (approval.motion.compute_digest(), context.now.height);
-            let result = self.apply_motion(context, approval.motion);
-            let firms = self.motions.list_approvers(context, motion);
-            let decision = Decision { motion, height, firms, result };
-            context.emit(CustodyEvent::Decided(decision.clone()));
-            self.motions.record_decision(decision);
-        }
-    }
-
-    /// Returns the [`Decision::result`].
-    fn apply_motion(
-        &mut self,
-        context: &mut Context<'_>,
-        motion: Motion,
-    ) -> Result<Option<u64>, String> {
-        let to_result = |result: Result<Option<CampaignId>, MembershipError>| {
-            result.map(|campaign| campaign.map(|id| id.0)).map_err(|error| error.to_string())
-        };
-        match motion {
-            Motion::Refresh => Ok(Some(self.resharing.refresh(context).0)),
-            Motion::CutOffDay(date) => self.days.cut_off_date(context, date).map(|()| None),
-            Motion::CloseDay(date) => self.days.request_close(context, date).map(|()| None),
-            Motion::ChangeSchedule(settings) => {
-                (context.schedule, self.days.windows) =
-                    Setting::apply_all(&settings, (context.schedule, self.days.windows))?;
-                Ok(None)
-            }
-            Motion::ChangeRoster(changes) => {
-                to_result(self.membership.change_roster(context, &mut self.resharing, &changes.0))
-            }
-            Motion::ChangeAuditors(change) => {
-                to_result(self.membership.change_auditors(context, &mut self.resharing, change))
-            }
-            Motion::Reaudit(request) => {
-                self.reaudits.add_request(context, &self.resharing, request).map(|()| None)
-            }
-            Motion::SetSchedule(schedule) => {
-                schedule.validate()?;
-                context.schedule = schedule;
-                Ok(None)
-            }
-        }
-    }
-
-    fn advance(&mut self, context: &mut Context<'_>) {
-        self.resharing.advance_jobs(context);
-        self.days.advance(context);
-        self.checkpoints.advance(context, &mut self.days, &mut self.resharing);
-        self.resharing.start_priority_jobs(context);
-        self.reaudits.advance(context, &mut self.resharing);
-        self.retention.advance(context, &mut self.resharing);
-        // Other resharing starts last, so that it cannot keep readers from a range.
-        self.resharing.start_jobs(context);
-        context.jobs.clear_waiting();
     }
 }

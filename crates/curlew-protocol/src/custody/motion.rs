@@ -7,7 +7,9 @@ use curlew_crypto::bounded::deserialize_bounded;
 use curlew_rules::SettlementDate;
 use serde::{Deserialize, Serialize};
 
-use super::{AuditorChange, Context, Schedule, Setting, reaudit};
+use super::{
+    AuditorChange, Context, LostTransaction, MAX_WRITE_OFF_COUNT, Schedule, Setting, reaudit,
+};
 use crate::roster::RosterChanges;
 use crate::{FirmId, codec};
 
@@ -41,6 +43,12 @@ pub enum Motion {
     ChangeSchedule(
         #[serde(deserialize_with = "deserialize_bounded::<{ Setting::MAX_COUNT }, _, _>")]
         Vec<Setting>,
+    ),
+    /// Lets checkpoints continue without transactions that the ledger has found lost. Their positions
+    /// ascend.
+    WriteOff(
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_WRITE_OFF_COUNT, _, _>")]
+        Vec<LostTransaction>,
     ),
 }
 

@@ -55,6 +55,7 @@ impl From<Services> for super::Services {
             days: old.days.into(),
             checkpoints: old.checkpoints.into(),
             reaudits: old.reaudits.into(),
+            write_offs: Default::default(),
         }
     }
 }

@@ -61,6 +61,7 @@ fn list_marks(verdict: &DailyVerdict, rule: DailyRule) -> Vec<DailyMark> {
     let marks = [
         (DailyMark::Unverified, verdict.unverified),
         (DailyMark::Unauthenticated, verdict.unauthenticated),
+        (DailyMark::WrittenOff, verdict.written_off),
     ];
     marks.into_iter().filter(|(_, rules)| rules.covers(rule)).map(|(mark, _)| mark).collect()
 }

@@ -216,6 +216,9 @@ fn read_totals(fixed: &FixedTotals, member: MemberId, words: &[Element]) -> Memb
         }
         if receiver == member {
             counterparties[usize::from(sender.member.0)].received = amount;
+            totals
+                .written_off
+                .extend(sender.is_written_off.then_some((sender.member, sender.currency)));
             totals.left_out.extend(sender.is_left_out.then_some((sender.member, sender.currency)));
         }
     }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Instant;
 use crate::block::Acceptance;
+use crate::custody::UndecidedTransaction;
 use crate::report::{Acknowledgement, SeatSet, Tally, Vote};
 use crate::substitution::{Attestation, SeatMap, is_outside_committee};
 use crate::{ACCEPTANCE_QUORUM, AuditorId, Committee, Draw, IndexSet, Network, Outcomes};
@@ -56,6 +57,8 @@ pub(super) struct OpenBatch {
     is_closed: bool,
     tallies: Vec<Tally>,
     pub(super) verdicts: Outcomes,
+    /// The accepted transactions that never get a verdict.
+    pub(super) written_off: IndexSet,
     false_voters: BTreeSet<AuditorId>,
     // The next 4 fields track what events have not yet announced.
     announced_accepted_count: usize,
@@ -96,6 +99,7 @@ impl OpenBatch {
             is_closed: false,
             tallies: vec![Tally::default(); size],
             verdicts: Outcomes::default(),
+            written_off: IndexSet::default(),
             false_voters: BTreeSet::new(),
             announced_accepted_count: 0,
             announced_verdicts: IndexSet::default(),
@@ -213,7 +217,10 @@ impl OpenBatch {
             return;
         };
         // A vote that agrees with a verdict changes nothing.
-        let outcomes = vote.outcomes.select(acceptance.indices).exclude_matches(&self.verdicts);
+        let outcomes = vote
+            .outcomes
+            .select(acceptance.indices - self.written_off)
+            .exclude_matches(&self.verdicts);
         for (index, outcome) in outcomes.iter() {
             let (committee, tally) = (&self.committees[index], &mut self.tallies[index]);
             if !committee.find_seat(auditor).is_some_and(|seat| tally.insert(seat, outcome)) {
@@ -243,7 +250,28 @@ impl OpenBatch {
     }
 
     pub(super) fn is_settled(&self) -> bool {
-        self.is_closed && self.get_accepted() == self.verdicts.indices()
+        self.is_closed && self.get_undecided().is_empty()
+    }
+
+    fn get_undecided(&self) -> IndexSet {
+        self.get_accepted() - self.verdicts.indices() - self.written_off
+    }
+
+    /// Returns the transactions that keep the batch at `first_position` unsettled after its closing.
+    pub(super) fn list_undecided(&self, first_position: u64) -> Vec<UndecidedTransaction> {
+        let Some(chosen) = self.get_chosen_candidate().filter(|_| self.is_closed) else {
+            return Vec::new();
+        };
+        let describe = |index: usize| {
+            let seats = self.committees[index].seats();
+            let holders = seats.filter(|&(seat, _)| chosen.seats[index].contains(seat));
+            UndecidedTransaction {
+                position: first_position + index as u64,
+                generation: self.ordered_at.height,
+                holders: holders.map(|(_, auditor)| auditor).collect(),
+            }
+        };
+        self.get_undecided().iter().map(describe).collect()
     }
 
     /// Whether a transaction is not refused and has fewer than 6 acknowledgements.

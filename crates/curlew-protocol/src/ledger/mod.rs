@@ -10,6 +10,7 @@ mod deadline;
 mod governance;
 mod member;
 mod membership;
+mod settlement;
 mod suspension;
 mod upgrade;
 mod version_1;
@@ -32,7 +33,7 @@ use self::suspension::Suspensions;
 pub use self::upgrade::IdleError;
 use crate::block::{Batch, BatchPart, BlockResult, Event, Header, PolicyId};
 use crate::codec::{DecodeError, Stored};
-use crate::custody::{Custody, CustodyEntries, MainPath, Status, UnsettledBatch};
+use crate::custody::{Custody, CustodyEntries, Status};
 use crate::entry::{Entry, EntryBody, Submission, TransactionRecord};
 use crate::report::Report;
 use crate::roster::RosterChanges;
@@ -89,26 +90,6 @@ impl Stored<'_> for State {
     fn from_earlier_version(version: u8, record: &[u8]) -> Option<Result<Self, DecodeError>> {
         (version == 1)
             .then(|| crate::codec::decode_idle::<version_1::State>(record).map(Self::from))
-    }
-}
-
-impl State {
-    fn describe_main_path<'a>(&self, network: &'a Network) -> MainPath<'a> {
-        let unsettled = self.batches.iter().map(|(&first_position, batch)| UnsettledBatch {
-            positions: first_position..first_position + batch.size as u64,
-            ordered_at: batch.ordered_at,
-        });
-        let (silent, slow) = self.suspensions.list_silent_and_slow(self.now);
-        MainPath {
-            network,
-            now: self.now,
-            policy: self.governance.policy().map(|(policy, _)| policy),
-            next_position: self.next_position,
-            unsettled: unsettled.collect(),
-            suspended: self.suspensions.list_suspended(),
-            silent,
-            slow,
-        }
     }
 }
 
@@ -192,7 +173,9 @@ impl Ledger {
         let custody_events = self.execute_custody(custody_entries);
         // Auditors report after either, so both show who is silent.
         let is_report_due = has_new_batch || !custody_events.is_empty();
+        let settlements = self.state.apply_write_offs(&custody_events);
         events.extend(custody_events.into_iter().map(|event| Event::Custody(Box::new(event))));
+        events.extend(settlements);
         self.state.suspensions.advance(&self.network, self.state.now, is_report_due);
         let header = Header {
             height: block.height,
@@ -291,8 +274,9 @@ impl Ledger {
     fn advance_batches(&mut self, mut changed_batches: BTreeSet<u64>, events: &mut Vec<Event>) {
         let expired_batches = self.state.expire_batches(&self.network);
         changed_batches.extend(&expired_batches);
-        let State { batches, unclosed, members, suspensions, custody, now, .. } = &mut self.state;
         for first_position in changed_batches {
+            let State { batches, unclosed, members, suspensions, custody, now, .. } =
+                &mut self.state;
             let Some(batch) = batches.get_mut(&first_position) else {
                 events.push(Event::Settled { batch: first_position });
                 continue;
@@ -333,12 +317,9 @@ impl Ledger {
                 suspensions.penalize(auditor, *now);
                 events.push(Event::FalseVote { batch: first_position, auditor });
             }
-            if batch.is_settled() {
-                custody.settle_batch(first_position, &batch.verdicts);
-                batches.remove(&first_position);
-                events.push(Event::Settled { batch: first_position });
-            }
+            events.extend(self.state.settle_batch(first_position));
         }
+        let State { batches, unclosed, .. } = &mut self.state;
         events.extend(unclosed.iter().filter_map(|&batch| {
             Some(Event::LateSeats { batch, seats: batches.get_mut(&batch)?.take_late_seats()? })
         }));

@@ -13,6 +13,7 @@ use super::arguments::OperatorArguments;
 use super::auditor::ChangeArguments;
 use super::day::describe_days;
 use super::schedule::describe_schedule;
+use super::write_off::describe_blockage;
 use crate::campaigns::follow_campaigns;
 use crate::output::{Format, print_object};
 
@@ -79,6 +80,7 @@ pub async fn run_status(arguments: OperatorArguments, format: Format) -> anyhow:
             "count": checkpoints.checkpoint_count,
             "end_position": checkpoints.end_position,
             "running_attempt": checkpoints.attempt_count,
+            "blocked_by": describe_blockage(network, &status.blockage),
             "open_dates": format_dates(&checkpoints.open_dates),
             "closing_dates": format_dates(&checkpoints.closing_dates),
         },

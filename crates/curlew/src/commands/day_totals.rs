@@ -40,7 +40,14 @@ pub async fn print_totals(arguments: TotalsArguments, format: Format) -> anyhow:
         ])?;
     }
     writer.finish()?;
-    for LeftOutSender { member, currency } in &day.left_out {
+    for LeftOutSender { member, currency, written_off } in &day.left_out {
+        if *written_off {
+            print_notice!(
+                "warning: a {currency} payment of {member} is written off. All its {currency} payments count \
+                 as zero here, and daily_conservation is not evaluated in {currency}."
+            );
+            continue;
+        }
         print_notice!(
             "warning: the {currency} payments of {member} do not match their authenticator. They count \
              as zero, here and in every member's daily_conservation."

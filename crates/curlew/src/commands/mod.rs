@@ -25,6 +25,7 @@ mod screen;
 mod statement;
 mod verdicts;
 mod web;
+mod write_off;
 
 use std::io::{self, IsTerminal, Write};
 use std::path::Path;
@@ -94,6 +95,8 @@ enum Command {
     Schedule(schedule::ScheduleCommand),
     /// Show the ledger's roster, resharing campaigns and motions
     Status(arguments::OperatorArguments),
+    /// Let checkpoints continue without transactions that have lost their holders
+    WriteOff(write_off::WriteOffArguments),
     /// Submit a file of payments
     Submit(payments::SubmitArguments),
     /// Check a payments or balances file without a cluster and print what it holds
@@ -212,6 +215,7 @@ async fn run_client_command(command: Command, output: Option<Format>) -> anyhow:
         Command::Reaudit(arguments) => reaudit::run_reaudit(arguments, output).await,
         Command::Refresh(arguments) => custody::run_refresh(arguments, table).await,
         Command::Schedule(command) => schedule::run_schedule_command(command, table).await,
+        Command::WriteOff(arguments) => write_off::run_write_off(arguments, table).await,
         Command::Status(arguments) => custody::run_status(arguments, table).await,
         Command::Auditor(AuditorCommand::Node(_))
         | Command::Ledger(_)

@@ -9,7 +9,7 @@ use curlew_api::{PaymentState, PaymentStatus};
 use curlew_crypto::{Digest, Element, Extension};
 use curlew_proof::authenticator::create_authenticator;
 use curlew_protocol::custody::checkpoint::{
-    CheckpointEvent, Completion, DailyReport, DailyVerdict, Selection,
+    CheckpointEvent, Completion, DailyReport, DailyRule, DailyVerdict, Selection,
 };
 use curlew_protocol::custody::day::Group;
 use curlew_protocol::custody::{CustodyEvent, JobId, Motion};
@@ -382,7 +382,15 @@ impl Harness {
             } else {
                 (self.evaluator.evaluate_exposure(policy, date, (member, currency)), None)
             };
-            if verdict.unauthenticated.is_set() {
+            if verdict.written_off.is_set() {
+                let mut events = self.simulation.list_custody_events().into_iter();
+                assert!(events.any(|event| matches!(event, CustodyEvent::WrittenOff(_))));
+                let exposure = outcome.0 && !verdict.written_off.covers(DailyRule::Exposure);
+                assert_eq!(
+                    (verdict.exposure, verdict.conservation),
+                    (exposure, outcome.1.map(|_| false))
+                );
+            } else if verdict.unauthenticated.is_set() {
                 assert!(self.unauthenticated_members.contains(&member), "{verdict:?}");
             } else {
                 assert_eq!((verdict.exposure, verdict.conservation), outcome, "{verdict:?}");

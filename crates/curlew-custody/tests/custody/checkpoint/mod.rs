@@ -13,3 +13,4 @@ mod progress;
 mod totals;
 mod totals_liars;
 mod verdicts;
+mod write_offs;

@@ -14,7 +14,7 @@ use curlew_protocol::custody::{CustodyEvent, Motion};
 use curlew_rules::{LimitRow, Outcome, Payment, Policy, ScreeningKey, SizeClass};
 use curlew_sim::{Config, Simulation};
 
-use crate::support::{TIMEOUT_MS, run_until, start_with_payments};
+use crate::support::{TIMEOUT_MS, decide_motion, run_until, start_with_payments};
 
 const PAYMENT_COUNT: usize = 40;
 const ALL_POSITIONS: Range<u64> = 0..u64::MAX;
@@ -70,16 +70,7 @@ fn request_reaudit(
     rule_version: RuleVersion,
     range: Range<u64>,
 ) -> Result<(), String> {
-    let (motion, height) =
-        (Motion::Reaudit(Request { rule_version, range }), simulation.get_status().height);
-    simulation.approve_motion(&motion);
-    let find_decision = |simulation: &Simulation| {
-        let mut decisions = simulation.get_status().decisions.into_iter();
-        decisions
-            .find(|decision| decision.height > height && decision.motion == motion.compute_digest())
-    };
-    assert!(run_until(simulation, TIMEOUT_MS, |simulation| find_decision(simulation).is_some()));
-    find_decision(simulation).unwrap().result.map(drop)
+    decide_motion(simulation, &Motion::Reaudit(Request { rule_version, range }))
 }
 
 fn wait_until_finished(simulation: &mut Simulation) -> ReauditStatus {

@@ -286,7 +286,11 @@ impl GatewayBackend for TestBackend {
                 let totals = [(0, 0), (100, 9001)]
                     .map(|(sent, received)| CounterpartyTotal { sent, received });
                 let currencies = [(Currency(*b"EUR"), totals.into())].into();
-                Ok(MemberTotals { currencies, left_out: vec![(MemberId(1), Currency(*b"JPY"))] })
+                Ok(MemberTotals {
+                    currencies,
+                    left_out: vec![(MemberId(1), Currency(*b"JPY"))],
+                    written_off: Vec::new(),
+                })
             }
         }
     }

@@ -41,6 +41,9 @@ pub struct DailyClaims {
     pub unverified: RuleMarks,
     /// [`super::DailyVerdict::unauthenticated`].
     pub unauthenticated: RuleMarks,
+    /// [`super::DailyVerdict::written_off`].
+    #[serde(default, skip_serializing_if = "RuleMarks::is_empty")]
+    pub written_off: RuleMarks,
     /// The names of the checkpoint's committee, by seat.
     pub committee: Vec<String>,
     /// The names of the committee members that signed the verdicts.
@@ -158,6 +161,7 @@ impl DailyProof {
             daily_conservation: verdict.conservation.map(FinalVerdict::from),
             unverified: verdict.unverified,
             unauthenticated: verdict.unauthenticated,
+            written_off: verdict.written_off,
             committee: committee.seats().map(|(_, auditor)| get_name(auditor)).collect(),
             signers: completion.votes.iter().map(|vote| get_name(vote.auditor)).collect(),
         })

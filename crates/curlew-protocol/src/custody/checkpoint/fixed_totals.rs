@@ -29,8 +29,11 @@ pub struct Sender {
     pub currency: Currency,
     /// The member.
     pub member: MemberId,
-    /// Whether its totals did not match their authenticator. Its entries are then zero.
+    /// Whether its totals did not match their authenticator, or are written off. Its entries are then zero
+    /// for every receiver.
     pub is_left_out: bool,
+    /// Whether one of its payments is written off.
+    pub is_written_off: bool,
 }
 
 /// The public description of the member vectors of one date.
@@ -124,6 +127,11 @@ impl HeldTotals {
         [&self.open[..], &self.closed].concat()
     }
 
+    /// Has the vectors of a date that is not fixed yet computed again.
+    pub(super) fn discard_tagged(&mut self) {
+        self.tagged = None;
+    }
+
     /// Sets the vectors that the next attempt at `plan` copies and tags. `first_position` is that of
     /// its first row.
     pub(super) fn prepare_attempt(
@@ -140,7 +148,12 @@ impl HeldTotals {
         }
         let groups = plan.payments.iter().filter(|group| group.date == date);
         let senders = (groups.clone())
-            .map(|&Group { currency, member, .. }| Sender { currency, member, is_left_out: false })
+            .map(|group @ &Group { currency, member, .. }| Sender {
+                currency,
+                member,
+                is_left_out: false,
+                is_written_off: plan.is_written_off(*group),
+            })
             .collect();
         plan.tagged_totals = Some(FixedTotals { date, first_position, member_count, senders });
         // The committee checks the authenticator of every subject, and its verdict bears the mark.
@@ -156,7 +169,7 @@ impl HeldTotals {
         if let Some(tagged) = &mut self.tagged {
             let verdicts = report.verdicts.iter().filter(|it| it.group.date == tagged.date);
             for (sender, verdict) in tagged.senders.iter_mut().zip(verdicts) {
-                sender.is_left_out = verdict.unauthenticated.is_set();
+                sender.is_left_out = sender.is_written_off || verdict.unauthenticated.is_set();
             }
             plan.fixed_date = None;
         }
@@ -187,8 +200,12 @@ mod tests {
     #[test]
     fn closed_dates_are_bounded_by_number_and_size_but_the_latest_stays() {
         let count_dates = |(member_count, sender_count)| {
-            let sender =
-                Sender { currency: Currency(*b"EUR"), member: MemberId(0), is_left_out: false };
+            let sender = Sender {
+                currency: Currency(*b"EUR"),
+                member: MemberId(0),
+                is_left_out: false,
+                is_written_off: false,
+            };
             let (date, senders) = (SettlementDate(0), vec![sender; sender_count]);
             let totals = FixedTotals { date, first_position: 0, member_count, senders };
             count_retained_dates(&vec![totals; 50])

@@ -17,10 +17,11 @@ pub enum DailyRule {
 ///
 /// In JSON it is `false`, `true` or the name of a rule. Format version 1 had a boolean here, so the
 /// first two variants also have the binary encoding of one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub enum RuleMarks {
     /// No verdict.
+    #[default]
     None,
     /// Every verdict that the group has at the checkpoint.
     All,
@@ -42,6 +43,10 @@ impl RuleMarks {
     /// Whether any verdict has the mark.
     pub fn is_set(self) -> bool {
         self != Self::None
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        !self.is_set()
     }
 
     /// Whether the verdict of `rule`, if there is one, has the mark.

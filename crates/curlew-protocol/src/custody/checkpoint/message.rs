@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{DailyOutcomes, Plan, Predecessor, StatementId};
 use crate::block::PolicyId;
 use crate::custody::day::{Group, PartPositions};
-use crate::custody::{DiskCounter, Losses, TOTALS_START};
+use crate::custody::{DiskCounter, Losses, PositionSet, TOTALS_START};
 use crate::genesis::{MAX_AUDITOR_COUNT, MAX_FIRM_COUNT};
 use crate::{AuditorId, Committee, Draw, FirmId, Network};
 
@@ -22,7 +22,9 @@ pub struct Inputs {
     pub totals: Range<u64>,
     /// The transactions since that checkpoint.
     pub flows: Range<u64>,
-    /// The number of well-formed rows in both ranges.
+    /// The positions among `flows` that are refused, ill-formed or written off.
+    pub skipped: PositionSet,
+    /// The number of the other rows in both ranges.
     pub row_count: u64,
 }
 

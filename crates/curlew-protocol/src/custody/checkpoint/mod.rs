@@ -6,6 +6,7 @@ mod attempt;
 mod blame;
 mod certificate;
 mod fixed_totals;
+mod inputs;
 mod marks;
 mod message;
 mod plan;
@@ -25,6 +26,7 @@ use self::blame::Blame;
 pub use self::certificate::{DailyCertificate, DailyClaims, DailyProof};
 use self::fixed_totals::HeldTotals;
 pub use self::fixed_totals::{FixedTotals, MEMBER_VECTOR_CURRENCY, Sender, TotalsShare};
+use self::inputs::SkippedPositions;
 pub use self::marks::{DailyRule, RuleMarks};
 pub use self::message::{
     CheckpointEvent, CheckpointPost, Failure, Inputs, Selection, Shortfall, Start, StartV1,
@@ -39,6 +41,7 @@ use super::jobs::Access;
 use super::reshare::{CampaignId, Resharing};
 use super::{Context, CustodyEvent, JobId, TOTALS_START};
 use crate::AuditorId;
+use crate::block::PolicyId;
 
 /// The attempts that keep their rows locked. After each later one, a waiting repair gets its turn.
 const EXCLUSIVE_ATTEMPT_COUNT: u32 = 4;
@@ -111,6 +114,8 @@ pub(crate) struct Checkpoints {
     task: Option<Task>,
     blame: Blame,
     held_totals: HeldTotals,
+    /// From the end of `fallback` on.
+    skipped: SkippedPositions,
 }
 
 impl Default for Checkpoints {
@@ -128,6 +133,7 @@ impl Default for Checkpoints {
             task: None,
             blame: Blame::default(),
             held_totals: HeldTotals::default(),
+            skipped: SkippedPositions::default(),
         }
     }
 }
@@ -137,11 +143,6 @@ impl Checkpoints {
     /// `first_position`.
     pub(super) fn find_window_start(&self, first_position: u64) -> u64 {
         self.windows.find_start(first_position)
-    }
-
-    /// Counts the well-formed transactions of the settled batch at `first_position`.
-    pub(super) fn record_settlement(&mut self, first_position: u64, well_formed_count: u64) {
-        self.windows.record_settlement(first_position, well_formed_count);
     }
 
     pub(super) fn apply_post(
@@ -208,14 +209,25 @@ impl Checkpoints {
             self.sealed_ms = context.now.time_ms;
         }
         let Some(start) = self.windows.take_settled(context.get_settled_end()) else { return };
+        self.task =
+            Some(self.create_task(context, days, start..self.windows.start.position, policy));
+    }
+
+    fn create_task(
+        &self,
+        context: &Context<'_>,
+        days: &Days,
+        positions: Range<u64>,
+        policy: PolicyId,
+    ) -> Task {
         let plan = days.create_plan(
             context.network.genesis().members.len(),
             self.checkpoint_count + 1,
-            start..self.windows.start.position,
+            positions,
             policy,
-            is_policy_new,
+            policy.version != self.policy_version,
         );
-        self.task = Some(Task {
+        Task {
             plan,
             attempt: None,
             attempt_count: 0,
@@ -224,7 +236,7 @@ impl Checkpoints {
             uses_fallback: false,
             repair: None,
             due_ms: 0,
-        });
+        }
     }
 
     fn start_attempt(&mut self, context: &mut Context<'_>, days: &Days, resharing: &mut Resharing) {
@@ -277,19 +289,6 @@ impl Checkpoints {
             task.attempt_count += 1;
         }
         self.task = Some(task);
-    }
-
-    fn get_base(&self, uses_fallback: bool) -> &Base {
-        if uses_fallback { &self.fallback } else { &self.latest }
-    }
-
-    fn get_inputs(&self, uses_fallback: bool) -> Inputs {
-        let (Base { totals, end: start }, end) = (self.get_base(uses_fallback), self.windows.start);
-        Inputs {
-            totals: totals.clone(),
-            flows: start.position..end.position,
-            row_count: totals.end - totals.start + end.well_formed_count - start.well_formed_count,
-        }
     }
 
     fn advance_attempt(
@@ -354,6 +353,7 @@ impl Checkpoints {
         let totals = first_total..first_total + task.plan.count_stored_rows();
         self.fallback = self.get_base(task.uses_fallback).clone();
         self.latest = Base { totals: totals.clone(), end: self.windows.start };
+        self.skipped.remove_below(self.fallback.end.position);
         resharing.flow_start = self.fallback.end.position;
         resharing.totals = self.fallback.totals.start..totals.end;
         self.checkpoint_count = task.plan.checkpoint;

@@ -41,6 +41,9 @@ pub struct FinalCheck {
     pub revision: Option<u16>,
     /// The previous closing balance.
     pub predecessor: Predecessor,
+    /// Whether `daily_conservation` is not evaluated, because the statement or any member's payment in
+    /// the currency is written off. Only that payment's receiver would fail.
+    pub is_written_off: bool,
 }
 
 /// The totals and verdicts of one checkpoint. Every list of groups ascends.
@@ -60,6 +63,8 @@ pub struct Plan {
     pub payments: Vec<Group>,
     /// For each of those groups, the number of payments in its totals.
     pub payment_counts: Vec<u64>,
+    /// Those among them with a written-off payment. No rule reads their totals.
+    pub written_off: Vec<Group>,
     /// The statements to hold, with the position of each part that has arrived.
     pub statements: Vec<(StatementId, PartPositions)>,
     /// The groups that get an intraday `daily_exposure` verdict.
@@ -73,6 +78,11 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// Whether a payment of `group` is written off.
+    pub fn is_written_off(&self, group: Group) -> bool {
+        self.written_off.binary_search(&group).is_ok()
+    }
+
     /// The subjects of the verdicts: the intraday ones, then the final ones.
     pub fn list_subjects(&self) -> impl Iterator<Item = Group> {
         self.intraday.iter().copied().chain(self.finals.iter().map(|check| check.group))
@@ -94,9 +104,10 @@ impl Plan {
     /// Pairs the subjects with `outcomes`, or returns `None` if their numbers differ.
     pub fn create_report(&self, outcomes: &DailyOutcomes) -> Option<DailyReport> {
         let verdicts = self.list_subjects().zip(outcomes.iter()).map(|(group, outcome)| {
-            let is_final = Some(group.date) == self.closed_date;
+            let index = self.finals.binary_search_by_key(&group, |check| check.group);
+            let check = index.ok().map(|index| self.finals[index]);
             let SubjectOutcome { exposure, conservation } = outcome;
-            let conservation = is_final.then_some(conservation);
+            let conservation = check.map(|_| conservation);
             let get_marks = |is_marked: fn(RuleOutcome) -> bool| {
                 RuleMarks::new(is_marked(exposure), conservation.map(is_marked))
             };
@@ -106,6 +117,10 @@ impl Plan {
                 conservation: conservation.map(|rule| rule.is_pass),
                 unverified: get_marks(|rule| rule.is_unverified),
                 unauthenticated: get_marks(|rule| rule.is_unauthenticated),
+                written_off: RuleMarks::new(
+                    self.is_written_off(group),
+                    check.map(|check| check.is_written_off),
+                ),
             }
         });
         (outcomes.iter().len() == self.intraday.len() + self.finals.len()).then(|| DailyReport {

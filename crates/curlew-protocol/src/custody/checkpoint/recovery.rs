@@ -23,7 +23,8 @@ impl Checkpoints {
         task.shortfall_count += 1;
         // No move checks a total's tag, so recomputing them is safer than resharing them from 4
         // holders. Later attempts alternate, since either base can be beyond repair.
-        let switches_base = shortfall.in_totals && task.shortfall_count % 2 == 1;
+        let switches_base =
+            (shortfall.in_totals || task.uses_fallback) && task.shortfall_count % 2 == 1;
         task.uses_fallback ^= switches_base;
         let Inputs { totals, flows, .. } = self.get_inputs(task.uses_fallback);
         let ranges = [(shortfall.in_totals && !switches_base, totals), (shortfall.in_flows, flows)];

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use curlew_crypto::{Digest, InvalidSignature, Signature};
 use curlew_rules::SettlementDate;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::RuleMarks;
 use crate::custody::JobId;
@@ -70,7 +70,7 @@ impl FromIterator<SubjectOutcome> for DailyOutcomes {
 
 /// The verdicts of one group at one checkpoint; `true` is a pass.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct DailyVerdict {
     /// The subject.
     pub group: Group,
@@ -87,6 +87,47 @@ pub struct DailyVerdict {
     /// match their authenticators. The member has cheated, or auditors have changed them.
     #[serde(rename = "is_unauthenticated")]
     pub unauthenticated: RuleMarks,
+    /// The rules that were not evaluated, and so do not pass, because a transaction is written off.
+    #[serde(default, skip_serializing_if = "RuleMarks::is_empty")]
+    pub written_off: RuleMarks,
+}
+
+/// The binary form of [`DailyVerdict::exposure`] and [`DailyVerdict::written_off`]. Format version 1 had a
+/// boolean here, whose encoding the first two variants have.
+#[derive(Serialize, Deserialize)]
+enum ExposureField {
+    Fail,
+    Pass,
+    WrittenOff(bool, RuleMarks),
+}
+
+impl Serialize for DailyVerdict {
+    fn serialize<S: Serializer>(&self, sink: S) -> Result<S::Ok, S::Error> {
+        let exposure = match (self.exposure, self.written_off) {
+            _ if sink.is_human_readable() => return Self::serialize(self, sink),
+            (false, RuleMarks::None) => ExposureField::Fail,
+            (true, RuleMarks::None) => ExposureField::Pass,
+            (exposure, marks) => ExposureField::WrittenOff(exposure, marks),
+        };
+        (self.group, exposure, self.conservation, self.unverified, self.unauthenticated)
+            .serialize(sink)
+    }
+}
+
+impl<'de> Deserialize<'de> for DailyVerdict {
+    fn deserialize<D: Deserializer<'de>>(source: D) -> Result<Self, D::Error> {
+        if source.is_human_readable() {
+            return Self::deserialize(source);
+        }
+        let (group, exposure, conservation, unverified, unauthenticated) =
+            Deserialize::deserialize(source)?;
+        let (exposure, written_off) = match exposure {
+            ExposureField::Fail => (false, RuleMarks::None),
+            ExposureField::Pass => (true, RuleMarks::None),
+            ExposureField::WrittenOff(exposure, marks) => (exposure, marks),
+        };
+        Ok(Self { group, exposure, conservation, unverified, unauthenticated, written_off })
+    }
 }
 
 /// The verdicts of one checkpoint.

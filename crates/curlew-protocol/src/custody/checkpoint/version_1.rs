@@ -34,6 +34,8 @@ impl From<Checkpoints> for super::Checkpoints {
             task: None,
             blame: old.blame,
             held_totals: HeldTotals::default(),
+            // The refused positions are unknown, so the unfolded range is checked by its row count.
+            skipped: Default::default(),
         }
     }
 }

@@ -74,6 +74,15 @@ impl Closings {
         history.and_modify(|history| history.first_date = history.first_date.min(group.date));
     }
 
+    /// Forgets the closing of `group` if a part of its statement is at `position`.
+    pub(super) fn remove_part(&mut self, group: Group, position: u64) {
+        if let Some(history) = self.0.get_mut(&(group.currency, group.member)) {
+            history.closings.retain(|_, closing| {
+                closing.revision.is_none_or(|(_, parts)| !parts.contains(&Some(position)))
+            });
+        }
+    }
+
     /// Keeps the latest closing of each account, and each one for which `can_close` holds with the
     /// dates that have it as their predecessor.
     pub(super) fn retain_needed(&mut self, can_close: impl Fn(Range<SettlementDate>) -> bool) {

@@ -10,6 +10,7 @@ mod planning;
 #[cfg(test)]
 mod tests;
 pub(super) mod version_1;
+mod write_offs;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,6 +25,7 @@ use self::group::GroupState;
 pub use self::group::{Group, PartPositions};
 use self::phases::Progress;
 pub use self::phases::{DateStatus, DaysStatus};
+use self::write_offs::WrittenOffGroups;
 use super::DayWindows;
 use crate::{IndexSet, Outcomes};
 
@@ -43,6 +45,7 @@ struct PendingBatch {
     member: MemberId,
     /// `None` for a barred transaction.
     terms: Vec<Option<PublicTerms>>,
+    written_off_payments: IndexSet,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -58,6 +61,7 @@ pub(crate) struct Days {
     /// [`DaysStatus::windows`].
     pub(super) windows: Option<DayWindows>,
     closings: Closings,
+    written_off: WrittenOffGroups,
 }
 
 fn get_group_limit(member_count: usize) -> usize {
@@ -83,34 +87,42 @@ impl Days {
             admission.map_err(|reason| barred.entry(reason).or_default().insert(index)).ok()
         };
         let terms = terms.enumerate().map(admit).collect();
-        self.batches.insert(first_position, PendingBatch { member, terms });
+        self.batches.insert(
+            first_position,
+            PendingBatch { member, terms, written_off_payments: IndexSet::default() },
+        );
         barred
     }
 
     /// Records the `verdicts` of a settled batch in the checkpoint's range from `window_start`, and
-    /// returns how many are well-formed.
+    /// returns the well-formed transactions.
     pub(super) fn settle_batch(
         &mut self,
         first_position: u64,
         window_start: u64,
         verdicts: &Outcomes,
-    ) -> u64 {
-        let Some(PendingBatch { member, terms }) = self.batches.remove(&first_position) else {
-            return 0;
+    ) -> IndexSet {
+        let mut well_formed = IndexSet::default();
+        let Some(PendingBatch { member, terms, written_off_payments }) =
+            self.batches.remove(&first_position)
+        else {
+            return well_formed;
         };
-        let mut well_formed_count = 0;
         for (index, terms) in terms.into_iter().enumerate() {
             let Some(terms) = terms else { continue };
             let group = Group::new(member, terms);
             let state = self.groups.get_mut(&group).expect("a pending transaction has a group");
             let counts = verdicts.get(index).is_some_and(|outcome| outcome != Outcome::IllFormed);
+            if counts {
+                well_formed.insert(index);
+            }
+            let counts = counts || written_off_payments.contains(index);
             state.settle(terms.kind, first_position + index as u64, window_start, counts);
-            well_formed_count += u64::from(counts);
             if state.is_empty() {
                 self.remove_group(group);
             }
         }
-        well_formed_count
+        well_formed
     }
 
     /// The dates that have transactions and lack final verdicts.

@@ -61,6 +61,11 @@ impl Days {
             policy,
             closed_date,
             fixed_date,
+            written_off: payments
+                .iter()
+                .copied()
+                .filter(|it| self.written_off.payments.contains(it))
+                .collect(),
             payments,
             payment_counts,
             statements,
@@ -89,6 +94,7 @@ impl Days {
 
     fn record_close(&mut self, date: SettlementDate, finals: &[FinalCheck]) {
         self.progress.remove(&date);
+        self.written_off.remove_date(date);
         self.calendar.record_close(date);
         let mut later_phases = self.calendar.phases.range(date..).skip(1);
         let next_closed_date = later_phases.find(|it| *it.1 == Phase::Closed).map(|it| *it.0);
@@ -119,10 +125,15 @@ impl Days {
         let stated = self.list_groups(date).filter(|it| it.1.get_complete_revision().is_some());
         let mut groups: BTreeSet<_> = stated.map(|(&group, _)| group).collect();
         groups.extend(Group::list_all(date, &self.list_currencies(date), member_count));
-        let create_check = |group| FinalCheck {
-            group,
-            revision: self.groups.get(&group).and_then(|state| state.get_complete_revision()),
-            predecessor: self.closings.get_predecessor(group),
+        groups.extend(self.written_off.list_stated(date));
+        let create_check = |group| {
+            let revision = self.groups.get(&group).and_then(|state| state.get_complete_revision());
+            FinalCheck {
+                group,
+                revision,
+                predecessor: self.closings.get_predecessor(group),
+                is_written_off: self.written_off.covers_conservation(group, revision),
+            }
         };
         groups.into_iter().map(create_check).collect()
     }

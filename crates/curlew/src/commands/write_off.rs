@@ -1,0 +1,81 @@
+//! `curlew write-off`.
+
+use std::collections::BTreeSet;
+
+use anyhow::{bail, ensure};
+use clap::Args;
+use curlew_node::ledger_reader::LedgerReader;
+use curlew_protocol::custody::{Blockage, LostTransaction, MAX_WRITE_OFF_COUNT, Motion};
+use curlew_protocol::{Network, NodeId};
+use curlew_rules::TransactionKind;
+use serde_json::{Value, json};
+
+use super::arguments::OperatorArguments;
+use crate::output::{Format, RowWriter};
+
+const COLUMNS: [&str; 5] = ["position", "member", "kind", "currency", "settlement_date"];
+
+#[derive(Args)]
+pub struct WriteOffArguments {
+    /// The lost positions that `curlew status` lists. Every firm names the same ones
+    #[arg(value_name = "POSITION", required = true)]
+    positions: Vec<u64>,
+    #[command(flatten)]
+    operators: OperatorArguments,
+}
+
+pub async fn run_write_off(arguments: WriteOffArguments, format: Format) -> anyhow::Result<()> {
+    let positions = BTreeSet::from_iter(arguments.positions);
+    let count = positions.len();
+    ensure!(
+        count <= MAX_WRITE_OFF_COUNT,
+        "position count is {count}, expected at most {MAX_WRITE_OFF_COUNT}"
+    );
+    let mut operators = arguments.operators.connect_operators().await?;
+    if let Some(position) =
+        positions.difference(&operators.get_status().await?.blockage.lost).next()
+    {
+        bail!(
+            "position {position} is not lost, or is already written off; `curlew status` lists the \
+             positions that hold back checkpoints"
+        );
+    }
+    let (mut reader, mut transactions) = (LedgerReader::new(operators.session.ledger), Vec::new());
+    for position in positions {
+        transactions.push(reader.describe_lost_transaction(position).await?);
+    }
+    operators.session.ledger = reader.into_session();
+    operators.approve_motion(Motion::WriteOff(transactions.clone())).await?;
+    let mut rows = RowWriter::open_stdout(format, &COLUMNS)?;
+    for LostTransaction { position, member, terms } in transactions {
+        rows.write_row(&[
+            position.into(),
+            operators.network().get_name(NodeId::Gateway(member)).as_str().into(),
+            if terms.kind == TransactionKind::Payment { "payment" } else { "statement" }.into(),
+            terms.currency.to_string().as_str().into(),
+            terms.settlement_date.to_string().as_str().into(),
+        ])?;
+    }
+    Ok(rows.finish()?)
+}
+
+/// Returns the positions that hold back checkpoints and the operators' next step, if there are any.
+pub fn describe_blockage(network: &Network, blockage: &Blockage) -> Option<Value> {
+    let Blockage { lost, waiting, absent, .. } = blockage;
+    let absent = Vec::from_iter(absent.iter().map(|&id| network.get_name(NodeId::Auditor(id))));
+    let remedy = if !lost.is_empty() {
+        format!("curlew write-off {}", Vec::from_iter(lost.iter().map(u64::to_string)).join(" "))
+    } else if waiting.is_empty() {
+        return None;
+    } else if absent.is_empty() {
+        "wait for the holders' votes or for the repair".into()
+    } else {
+        format!("start the absent auditors, or run: curlew auditor replace {} --lost", absent[0])
+    };
+    Some(json!({
+        "lost_positions": lost,
+        "waiting_positions": waiting,
+        "absent_auditors": absent,
+        "remedy": remedy,
+    }))
+}
