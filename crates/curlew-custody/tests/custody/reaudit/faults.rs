@@ -42,6 +42,8 @@ fn liar_that_aborts_every_evaluation_loses_its_seats() {
 }
 
 fn assert_aborted_rows_move_once(seed: u64) {
+    // Of 40 rows, an honest auditor sometimes holds all that abort, and nothing tells it from the liar.
+    const PAYMENT_COUNT: usize = 160;
     let attacks: [fn(&mut JobFragment) -> bool; 2] = [
         |_| false,
         |fragment| {
@@ -50,7 +52,8 @@ fn assert_aborted_rows_move_once(seed: u64) {
         },
     ];
     for (attack, rule) in attacks.into_iter().zip(Rule::ALL) {
-        let mut simulation = start_with_new_policy(Config::new(seed, 8));
+        let mut simulation =
+            change_policy(start_with_payments(Config::new(seed, 8), PAYMENT_COUNT));
         let held_count = count_held(&simulation, LIAR);
         simulation.set_fragment_filter(move |sender, _, fragment| {
             sender != LIAR || !ATTACKED_ROUNDS.contains(&fragment.round) || attack(fragment)
@@ -63,15 +66,18 @@ fn assert_aborted_rows_move_once(seed: u64) {
 
 #[test]
 fn liar_that_is_silent_to_one_peer_spoils_no_lane_without_it() {
-    sweep_seeds(&[12], assert_only_rows_of_the_liar_move);
+    sweep_seeds(&[4, 5, 12], assert_only_rows_of_the_liar_move);
 }
 
 fn assert_only_rows_of_the_liar_move(seed: u64) {
     let mut simulation =
         start_with_new_policy(Config { auditor_counts: vec![2; 8], ..Config::new(seed, 8) });
     let held_count = count_held(&simulation, LIAR);
-    simulation.set_fragment_filter(|sender, recipient, fragment| {
-        (sender, recipient, fragment.round) != (LIAR, AuditorId(9), ATTACKED_ROUNDS[1])
+    let mut rows = simulation.list_rows().into_values().flatten();
+    let (_, row) = rows.find(|(id, row)| *id == LIAR && row.info.outcome.to_bits()[2]).unwrap();
+    let peer = row.info.committee.auditors().into_iter().find(|&id| id != LIAR).unwrap();
+    simulation.set_fragment_filter(move |sender, recipient, fragment| {
+        (sender, recipient, fragment.round) != (LIAR, peer, ATTACKED_ROUNDS[1])
     });
     assert_reaudit_is_exact(&mut simulation, Rule::Sanctions, PAYMENT_COUNT);
     let moved_count = count_moved(&simulation);
@@ -80,7 +86,7 @@ fn assert_only_rows_of_the_liar_move(seed: u64) {
 
 #[test]
 fn three_firms_cannot_record_or_invent_a_verdict() {
-    sweep_seeds(&[13], assert_reaudit_is_exact_despite_false_votes);
+    sweep_seeds(&[2, 13], assert_reaudit_is_exact_despite_false_votes);
 }
 
 fn assert_reaudit_is_exact_despite_false_votes(seed: u64) {

@@ -21,9 +21,13 @@ const ALL_POSITIONS: Range<u64> = 0..u64::MAX;
 
 /// Returns a simulation with settled payments and a second policy that changes their verdicts.
 fn start_with_new_policy(config: Config) -> Simulation {
-    let mut simulation = start_with_payments(config, PAYMENT_COUNT);
+    change_policy(start_with_payments(config, PAYMENT_COUNT))
+}
+
+fn change_policy(mut simulation: Simulation) -> Simulation {
     let payments = list_payments(&simulation, PAYMENT_COUNT);
-    let added_keys = payments.iter().step_by(3).map(|payment| payment.screening_keys[1]);
+    let added_keys =
+        payments.iter().step_by(3).map(|payment| *payment.screening_keys.last().unwrap());
     let keys =
         simulation.policies()[0].sanctions_keys().iter().copied().chain(added_keys).collect();
     let limit_rows = create_limits(&simulation, |counterparty| {

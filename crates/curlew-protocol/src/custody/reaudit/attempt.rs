@@ -260,13 +260,15 @@ fn record_verdicts(
         })));
     }
     let reports = round.posts.iter().map(|(&id, ballot)| (id, ballot.silent.as_slice()));
-    let mut silent = collect_confirmed(network, THRESHOLD, reports);
+    let mut silent = collect_confirmed(network, THRESHOLD, reports.clone());
     silent.extend(round.list_absent());
     let pace = match count_firms(network, silent.iter().copied()) {
         0 => Pace::Measured(context.now.time_ms - assignment.planned_at_ms),
         count if count >= THRESHOLD || context.is_congested() => Pace::Overloaded,
         _ => Pace::Unknown,
     };
+    let disputes = reports.filter_map(|(reporter, peers)| Some((reporter, *peers.first()?)));
+    blame.record_disputes(disputes.filter(|_| pace != Pace::Overloaded), !verdicts.is_empty());
     let silent = if pace == Pace::Overloaded { Vec::new() } else { silent.into_iter().collect() };
     Progress { pace, ..assignment.summarize(context, blame, job, &verdicts, silent) }
 }

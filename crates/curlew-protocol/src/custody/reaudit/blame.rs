@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::custody::round::count_firms;
 use crate::custody::{JobId, PositionSet};
+use crate::genesis::MAX_AUDITOR_COUNT;
 use crate::roster::Status;
 use crate::{AuditorId, FirmId, Network, NodeId, codec};
 
@@ -22,11 +23,47 @@ pub(super) struct Blame {
     /// The firms that have signed a false verdict. With 3 of them nearly every committee fails, so
     /// the rates do not separate them from honest firms.
     pub(super) false_voters: BTreeSet<FirmId>,
+    /// The pairs of which one found the other silent, in both orders. Either may be the liar, and no
+    /// committee with both succeeds.
+    disputes: BTreeSet<(AuditorId, AuditorId)>,
+}
+
+impl From<FailureRates> for Blame {
+    fn from(rates: FailureRates) -> Self {
+        Self { rates, ..Self::default() }
+    }
 }
 
 impl Blame {
+    /// Records which peer each auditor of a job found silent first. A job without verdicts replaces the
+    /// earlier disputes, or a stale one could use up the only spare firm.
+    pub(super) fn record_disputes(
+        &mut self,
+        reports: impl Iterator<Item = (AuditorId, AuditorId)>,
+        has_verdicts: bool,
+    ) {
+        if !has_verdicts || self.disputes.len() > 2 * MAX_AUDITOR_COUNT {
+            self.disputes.clear();
+        }
+        self.disputes
+            .extend(reports.flat_map(|(reporter, peer)| [(reporter, peer), (peer, reporter)]));
+    }
+
+    /// Returns one side of each dispute: the one that comes first in `ranking`.
+    fn select_disputants(&self, ranking: &[(u64, AuditorId)]) -> Vec<AuditorId> {
+        let mut selected = Vec::new();
+        for &(_, auditor) in ranking {
+            let mut disputes =
+                self.disputes.range((auditor, AuditorId(0))..=(auditor, AuditorId(u16::MAX)));
+            if disputes.any(|(_, peer)| !selected.contains(peer)) {
+                selected.push(auditor);
+            }
+        }
+        selected
+    }
+
     /// Returns, in ascending order, those of `auditors` that get no seat after `job`: the false voters,
-    /// then the `silent` ones, then those that fail most often.
+    /// the `silent` ones, one side of each dispute, then those that fail most often.
     pub(super) fn select_avoided(
         &self,
         network: &Network,
@@ -37,8 +74,10 @@ impl Blame {
         let (liars, others): (Vec<_>, Vec<_>) = auditors.clone().partition(|&auditor| {
             network.get_firm(auditor).is_some_and(|firm| self.false_voters.contains(&firm))
         });
-        let outliers = self.rates.rank_outliers(job, others.into_iter());
-        select_dispensable(network, auditors, &liars, silent.iter().copied().chain(outliers))
+        let ranking = self.rates.rank_auditors(job, others.into_iter());
+        let suspects =
+            [silent, &self.select_disputants(&ranking), &select_outliers(&ranking)].concat();
+        select_dispensable(network, auditors, &liars, suspects)
     }
 }
 
@@ -63,29 +102,28 @@ impl FailureRates {
             }
         };
         let failure_counts = Vec::from_iter(claims.values().map(count_failures));
-        // Some rows are decided without a computation, so they do not count in favour of the only
-        // auditor that holds every undecided row.
-        let has_sole_suspect =
-            failure_counts.iter().filter(|&&count| count == undecided.len()).count() == 1;
+        // Some rows are decided without a computation, so they do not count in favour of the few
+        // auditors that hold every undecided row.
+        let has_few_suspects =
+            failure_counts.iter().filter(|&&count| count == undecided.len()).count()
+                < COMMITTEE_SIZE;
         for ((&auditor, claim), new_count) in claims.iter().zip(failure_counts) {
             let (claim_count, failure_count) = self.0.entry(auditor).or_default();
             let is_cleared = claim.is_empty() && !has_verdicts;
-            let is_suspect = has_sole_suspect && new_count == undecided.len();
+            let is_suspect = has_few_suspects && new_count == undecided.len();
             *claim_count +=
                 if is_cleared || is_suspect { undecided.len() } else { claim.len() } as u64;
             *failure_count += new_count as u64;
         }
     }
 
-    /// Returns those of `auditors` that fail most often or far more often than the median, highest
-    /// rate first. All lanes that a liar spoils are its own, and only some are any other auditor's.
-    /// An auditor without a claim has shown no success. The order of equal rates differs in every
-    /// `job`.
-    fn rank_outliers(
+    /// Returns `auditors` with their rates, highest first. An auditor without a claim has shown no
+    /// success. The order of equal rates differs in every `job`.
+    fn rank_auditors(
         &self,
         job: JobId,
         auditors: impl Iterator<Item = AuditorId>,
-    ) -> Vec<AuditorId> {
+    ) -> Vec<(u64, AuditorId)> {
         let get_rate = |auditor| {
             let (claim_count, failure_count) = self.0.get(&auditor).copied().unwrap_or_default();
             (FULL_RATE * failure_count).checked_div(claim_count).unwrap_or(FULL_RATE)
@@ -94,19 +132,21 @@ impl FailureRates {
         rates.sort_by_cached_key(|&(rate, auditor)| {
             (Reverse(rate), codec::hash("reaudit/rank", &(job, auditor)))
         });
-        let (Some(&(highest, _)), Some(&(lowest, _))) = (rates.first(), rates.last()) else {
-            return Vec::new();
-        };
-        let (median, _) = rates[rates.len() / 2];
-        let outlier_rate = (2 * median + 1).min(median.midpoint(FULL_RATE + 1));
-        // Equal rates are no evidence, and unrestricted draws find a working committee soonest.
-        let min_rate = outlier_rate.min(highest).max(lowest + 1);
         rates
-            .into_iter()
-            .take_while(|&(rate, _)| rate >= min_rate)
-            .map(|(_, auditor)| auditor)
-            .collect()
     }
+}
+
+/// Returns those in the ranking `rates` that fail most often or far more often than the median. All lanes
+/// that a liar spoils are its own, and only some are any other auditor's.
+fn select_outliers(rates: &[(u64, AuditorId)]) -> Vec<AuditorId> {
+    let (Some(&(highest, _)), Some(&(lowest, _))) = (rates.first(), rates.last()) else {
+        return Vec::new();
+    };
+    let (median, _) = rates[rates.len() / 2];
+    let outlier_rate = (2 * median + 1).min(median.midpoint(FULL_RATE + 1));
+    // Equal rates are no evidence, and unrestricted draws find a working committee soonest.
+    let min_rate = outlier_rate.min(highest).max(lowest + 1);
+    rates.iter().take_while(|&&(rate, _)| rate >= min_rate).map(|&(_, auditor)| auditor).collect()
 }
 
 /// Returns, in ascending order, the first `liars` and `suspects` that can be taken from the `available`
@@ -143,7 +183,9 @@ mod tests {
         let undecided = (0..1).collect();
         // By chance, the only row of an honest auditor is the one that failed.
         rates.record_job(&create_claims(|index| if index == 0 { 1 } else { 2 }), &undecided, true);
-        let rank = |rates: &FailureRates| rates.rank_outliers(JobId(1), (0..8).map(AuditorId));
+        let rank = |rates: &FailureRates| {
+            select_outliers(&rates.rank_auditors(JobId(1), (0..8).map(AuditorId)))
+        };
         assert_eq!(rank(&rates), [avoided]);
         rates.record_job(&create_claims(|index| u64::from(index > 0)), &undecided, false);
         assert!(!rank(&rates).is_empty() && !rank(&rates).contains(&avoided));

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use crate::AuditorId;
 use crate::codec::Unfinished;
 use crate::custody::reaudit::ReauditStatus;
-use crate::custody::reaudit::blame::{Blame, FailureRates};
+use crate::custody::reaudit::blame::FailureRates;
 
 #[derive(Deserialize)]
 pub(crate) struct Task {
@@ -28,7 +28,7 @@ impl From<Task> for super::Task {
             waiting: Default::default(),
             running: Default::default(),
             multiplication_budget: old.multiplication_budget,
-            blame: Blame { rates: old.failure_rates, ..Blame::default() },
+            blame: old.failure_rates.into(),
             suspects: old.suspects,
         }
     }
