@@ -215,9 +215,8 @@ impl LedgerSession {
     /// Returns the verified terms of `position` in `batch`.
     pub(crate) async fn get_terms(&mut self, batch: &BatchRecord, position: u64) -> PublicTerms {
         let index = (position - batch.first_position) as usize;
-        let request = EvidenceRequest::split(batch.first_position, index, &batch.heights[..1])
-            .into_iter()
-            .next();
+        let request =
+            EvidenceRequest::split(batch.first_position, index, &batch.heights[..1]).next();
         let message = Message::GetEvidence(request.expect("a block has ordered the batch"));
         self.request(&message, |follower, reply| {
             let Received::Evidence(evidence) = reply else { return None };

@@ -78,7 +78,8 @@ impl<'a> Totals<'a> {
         let mut outcome = self.create_outcome(is_pass, slots);
         outcome.is_unverified |= check.predecessor == Predecessor::Forgotten;
         outcome.is_unauthenticated |= (self.layout.find_member_slot(check.group))
-            .is_some_and(|(fixed, _)| fixed.is_left_out(check.group));
+            .is_some_and(|(fixed, _)| fixed.is_left_out(check.group))
+            && !self.layout.plan.is_written_off(check.group);
         outcome
     }
 

@@ -61,16 +61,21 @@ pub async fn run_write_off(arguments: WriteOffArguments, format: Format) -> anyh
 
 /// Returns the positions that hold back checkpoints and the operators' next step, if there are any.
 pub fn describe_blockage(network: &Network, blockage: &Blockage) -> Option<Value> {
-    let Blockage { lost, waiting, absent, .. } = blockage;
-    let absent = Vec::from_iter(absent.iter().map(|&id| network.get_name(NodeId::Auditor(id))));
+    let Blockage { lost, waiting, claimants, absent, .. } = blockage;
+    let get_name = |&auditor| network.get_name(NodeId::Auditor(auditor));
+    let absent = Vec::from_iter(absent.iter().map(get_name));
+    let first_position = lost.first().or(waiting.first())?;
     let remedy = if !lost.is_empty() {
         format!("curlew write-off {}", Vec::from_iter(lost.iter().map(u64::to_string)).join(" "))
-    } else if waiting.is_empty() {
-        return None;
-    } else if absent.is_empty() {
-        "wait for the holders' votes or for the repair".into()
+    } else if let Some(name) = absent.first() {
+        format!("start {name}, or if its disk is gone, run `curlew auditor replace {name} --lost`")
+    } else if claimants.is_empty() {
+        "wait for the holders' votes, and check the links between them".into()
     } else {
-        format!("start the absent auditors, or run: curlew auditor replace {} --lost", absent[0])
+        format!(
+            "only {} claim position {first_position}; if no repair follows, declare its other holders lost",
+            Vec::from_iter(claimants.iter().map(get_name)).join(", ")
+        )
     };
     Some(json!({
         "lost_positions": lost,

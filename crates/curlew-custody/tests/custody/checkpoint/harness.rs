@@ -383,7 +383,7 @@ impl Harness {
                 (self.evaluator.evaluate_exposure(policy, date, (member, currency)), None)
             };
             if verdict.written_off.is_set() {
-                let mut events = self.simulation.list_custody_events().into_iter();
+                let mut events = self.simulation.list_custody_events();
                 assert!(events.any(|event| matches!(event, CustodyEvent::WrittenOff(_))));
                 let exposure = outcome.0 && !verdict.written_off.covers(DailyRule::Exposure);
                 assert_eq!(

@@ -91,7 +91,16 @@ fn day_closes_after_the_write_off_of_payments_that_accomplices_discarded() {
         undecided.extend(indices.iter().map(|index| first_position + index as u64));
     }
     assert_write_off_is_refused(&mut harness, &undecided);
-    let verdicts = close_with_write_off(&mut harness, &undecided);
+    harness.wait_until(|it| it.simulation.get_status().blockage.lost.iter().eq(&undecided));
+    write_off(&mut harness, &undecided).unwrap();
+    assert!(harness.simulation.batches().values().all(|batch| batch.is_settled));
+    // They have also discarded their shares of the other payments, which keep 4 holders.
+    harness.simulation.change_auditors(
+        0,
+        &[1, 2, 3].map(AuditorId),
+        Departure::Loss { is_forced: true },
+    );
+    let verdicts = harness.close_day(DATE);
     assert_receiver_is_hidden(&mut harness, &verdicts);
     let rows = harness.simulation.list_rows();
     assert!(!undecided.iter().any(|position| rows.contains_key(position)));

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Base, Checkpoints, Inputs, Task};
+use super::{Base, Checkpoints, EXCLUSIVE_ATTEMPT_COUNT, Inputs, Task};
 use crate::IndexSet;
 use crate::custody::day::Days;
 use crate::custody::reshare::Resharing;
@@ -67,13 +67,16 @@ impl Checkpoints {
         if uses_fallback { &self.fallback } else { &self.latest }
     }
 
-    /// Whether the running checkpoint has lacked rows again after its first recovery.
-    pub(in crate::custody) fn is_short_of_rows(&self) -> bool {
-        self.task.as_ref().is_some_and(|task| task.shortfall_count > 1)
+    /// Whether the running checkpoint has lacked rows again after its first recovery, or keeps failing.
+    /// Holders that have discarded their shares cause no shortfall, but runs that disagree.
+    pub(in crate::custody) fn is_stalled(&self) -> bool {
+        self.task.as_ref().is_some_and(|task| {
+            task.shortfall_count > 1 || task.attempt_count > EXCLUSIVE_ATTEMPT_COUNT
+        })
     }
 
-    /// Plans the running checkpoint again without the settled `positions`. No attempt that lacked their
-    /// rows has reached its evaluation, so the earlier plan has opened no verdict.
+    /// Plans the running checkpoint again without the settled `positions`. No rule that would read
+    /// their rows is evaluated, so the two plans open no difference.
     pub(in crate::custody) fn write_off(
         &mut self,
         context: &mut Context<'_>,

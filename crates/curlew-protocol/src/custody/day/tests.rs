@@ -39,7 +39,7 @@ fn order(days: &mut Days, member: MemberId, position: u64, terms: PublicTerms) -
 fn settle(days: &mut Days, position: u64, outcome: Option<Outcome>) -> u64 {
     let mut verdicts = Outcomes::default();
     outcome.inspect(|&outcome| verdicts.insert(0, outcome));
-    days.settle_batch(position, position / 100 * 100 + 1, &verdicts)
+    days.settle_batch(position, position / 100 * 100 + 1, &verdicts).len() as u64
 }
 
 fn create_terms(date: u16) -> PublicTerms {
@@ -215,8 +215,13 @@ fn largest_plan_fits_in_a_block_result() {
     let statement = StatementId { group, revision: u16::MAX };
     let statement_bytes = codec::encode(&(statement, [Some(1u64 << 41); 4])).len();
     let predecessor = Predecessor::Statement(statement);
-    let check_bytes =
-        codec::encode(&FinalCheck { group, revision: Some(u16::MAX), predecessor }).len();
+    let check_bytes = codec::encode(&FinalCheck {
+        group,
+        revision: Some(u16::MAX),
+        predecessor,
+        is_written_off: true,
+    })
+    .len();
     // A group has payments and their count, an intraday verdict and 4 revisions.
     let count_bytes = codec::encode(&MAX_TOTAL_PAYMENT_COUNT).len();
     let group_bytes = 2 * codec::encode(&group).len() + count_bytes + 4 * statement_bytes;

@@ -64,12 +64,16 @@ impl Census {
         context.end_job(job);
         self.remaining.start = range.end;
         self.blockage.absent.extend(round.list_absent());
-        let mut short_rows = list_short_rows(context, &round, range);
+        let mut short_rows = list_short_rows(context, &round, range.clone());
         if self.has_counted_totals {
             let skipped = checkpoints.get_inputs(self.blockage.are_totals_lost).skipped;
             let mut is_skipped = skipped.to_cursor();
             for (position, is_lost) in short_rows.filter(|row| !is_skipped(row.0)) {
                 self.blockage.add_position(position, is_lost);
+            }
+            if let Some(&first) = self.blockage.waiting.first().filter(|it| range.contains(it)) {
+                let claims = round.posts.iter().filter(|(_, held)| held.to_cursor()(first));
+                self.blockage.claimants = claims.map(|(&auditor, _)| auditor).collect();
             }
             return self.remaining.is_empty();
         }
@@ -77,7 +81,7 @@ impl Census {
         if self.remaining.is_empty() {
             self.has_counted_totals = true;
             self.classify_undecided(context, losses, previously_attended);
-            if checkpoints.is_short_of_rows() {
+            if checkpoints.is_stalled() {
                 self.remaining = checkpoints.get_inputs(self.blockage.are_totals_lost).flows;
             }
         }

@@ -40,6 +40,8 @@ pub struct Blockage {
     pub lost: BTreeSet<u64>,
     /// The positions that can still get enough holders, by a repair or by the return of an auditor.
     pub waiting: BTreeSet<u64>,
+    /// The auditors that claim the first of those, if it is settled.
+    pub claimants: Vec<AuditorId>,
     /// The auditors that did not answer and are not declared lost.
     pub absent: BTreeSet<AuditorId>,
     /// Whether the latest totals are lost, so that checkpoints need the flows in them again.
@@ -85,7 +87,7 @@ impl WriteOffs {
         losses: &Losses,
     ) {
         let is_stored = |event: &CustodyEvent| matches!(event, CustodyEvent::Checkpointed(_));
-        if !checkpoints.is_short_of_rows() && context.undecided.is_empty()
+        if !checkpoints.is_stalled() && context.undecided.is_empty()
             || context.events.iter().any(is_stored)
         {
             self.end_census(context);
