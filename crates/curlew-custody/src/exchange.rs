@@ -9,9 +9,13 @@ use curlew_protocol::AuditorId;
 use crate::job::Job;
 use crate::pacing::PacedSender;
 
+/// An empty message of a round with this bit says that its sender is waiting in that round.
+const DELAY_NOTICE_BIT: u32 = 1 << 30;
+
 pub(crate) struct JobExchange<'a> {
     job: &'a Job,
     round: u32,
+    previous_round: u32,
     timeout_ms: u64,
     /// If present, most of each round's duration is deducted from `timeout_ms`, and this is added.
     round_allowance_ms: Option<u64>,
@@ -29,6 +33,7 @@ impl<'a> JobExchange<'a> {
         Self {
             job,
             round: first_round,
+            previous_round: u32::MAX,
             timeout_ms,
             round_allowance_ms: None,
             paced_sender: Some(sender),
@@ -45,6 +50,7 @@ impl<'a> JobExchange<'a> {
         Self {
             job,
             round: 0,
+            previous_round: u32::MAX,
             timeout_ms,
             round_allowance_ms: Some(round_allowance_ms),
             paced_sender: None,
@@ -55,6 +61,27 @@ impl<'a> JobExchange<'a> {
     pub(crate) fn skip_to_round(&mut self, round: u32) {
         assert!(round >= self.round, "round {round} has been used");
         self.round = round;
+    }
+
+    /// Waits for the messages of `round`. A peer that itself waits for a silent one gets a quarter more
+    /// time, because its timeout ends late if its clock is slow.
+    async fn wait_for_peers(&self, round: u32, peers: &BTreeSet<AuditorId>) {
+        let (job, timeout_ms) = (self.job, self.timeout_ms);
+        let awaited =
+            job.wait_for_messages(round, peers.iter().copied().collect(), timeout_ms / 2).await;
+        if awaited.is_empty() {
+            return;
+        }
+        peers.iter().for_each(|&peer| job.send(peer, DELAY_NOTICE_BIT | round, Vec::new()));
+        let mut awaited = job.wait_for_messages(round, awaited, timeout_ms / 2).await;
+        awaited.retain(|&peer| {
+            job.shared.borrow().mailbox.has_message(
+                job.id,
+                DELAY_NOTICE_BIT | self.previous_round,
+                peer,
+            )
+        });
+        job.wait_for_messages(round, awaited, timeout_ms / 4).await;
     }
 }
 
@@ -74,14 +101,18 @@ impl Exchange for JobExchange<'_> {
                 outgoing.into_iter().for_each(|(peer, message)| self.job.send(peer, round, message))
             }
         }
+        let Some(allowance_ms) = self.round_allowance_ms else {
+            return self
+                .job
+                .receive_messages(round, expected.iter().copied(), self.timeout_ms)
+                .await;
+        };
         let start_ms = self.job.shared.borrow().now_ms;
-        let incoming =
-            self.job.receive_messages(round, expected.iter().copied(), self.timeout_ms).await;
-        if let Some(allowance_ms) = self.round_allowance_ms {
-            let duration_ms = self.job.shared.borrow().now_ms - start_ms;
-            // The remaining quarter covers a peer whose clock is slower.
-            self.timeout_ms = self.timeout_ms.saturating_sub(duration_ms * 3 / 4) + allowance_ms;
-        }
-        incoming
+        self.wait_for_peers(round, expected).await;
+        self.previous_round = round;
+        let duration_ms = self.timeout_ms.min(self.job.shared.borrow().now_ms - start_ms);
+        // The remaining quarter covers a peer whose clock is slower.
+        self.timeout_ms = self.timeout_ms.saturating_sub(duration_ms * 3 / 4) + allowance_ms;
+        self.job.take_messages(round, expected.iter().copied())
     }
 }

@@ -132,8 +132,29 @@ impl Job {
         timeout_ms: u64,
     ) -> BTreeMap<AuditorId, Bytes> {
         let senders: Vec<_> = senders.into_iter().collect();
+        self.wait_for_messages(round, senders.clone(), timeout_ms).await;
+        self.take_messages(round, senders)
+    }
+
+    /// Removes the messages of `round` from `senders`, and returns the complete ones.
+    pub(crate) fn take_messages(
+        &self,
+        round: u32,
+        senders: impl IntoIterator<Item = AuditorId>,
+    ) -> BTreeMap<AuditorId, Bytes> {
+        let mailbox = &mut self.shared.borrow_mut().mailbox;
+        let take = |sender| Some((sender, mailbox.take_message(self.id, round, sender)?));
+        senders.into_iter().filter_map(take).collect()
+    }
+
+    /// Waits like [`Self::receive_messages`], and returns the `awaited` senders that have timed out.
+    pub(crate) async fn wait_for_messages(
+        &self,
+        round: u32,
+        mut awaited: Vec<AuditorId>,
+        timeout_ms: u64,
+    ) -> Vec<AuditorId> {
         let (mut start_ms, mut is_first_poll) = (None, true);
-        let mut awaited = senders.clone();
         poll_fn(|_| {
             let shared = &mut *self.shared.borrow_mut();
             awaited.retain(|&sender| !shared.mailbox.has_message(self.id, round, sender));
@@ -156,9 +177,7 @@ impl Job {
                 shared.wake_ms = shared.wake_ms.min(deadline_ms);
                 return Poll::Pending;
             }
-            let mut take =
-                |sender| Some((sender, shared.mailbox.take_message(self.id, round, sender)?));
-            Poll::Ready(senders.iter().filter_map(|&sender| take(sender)).collect())
+            Poll::Ready(std::mem::take(&mut awaited))
         })
         .await
     }
