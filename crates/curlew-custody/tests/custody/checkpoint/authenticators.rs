@@ -126,7 +126,7 @@ fn three_firms_find_a_total_only_with_the_key_of_its_group() {
             );
 
             // The search leaves no trace in the totals.
-            oracle.errors.take();
+            assert!(oracle.query(0, oracle.group_key).outcome.exposure.is_pass);
             oracle.harness.simulation.set_post_filter(|_| true);
             oracle.harness.wait_until(|harness| !harness.reports.is_empty());
             assert!(oracle.harness.reports[0].verdicts[0].exposure);
