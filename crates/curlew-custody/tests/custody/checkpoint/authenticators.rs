@@ -1,9 +1,10 @@
 //! Three lying firms that search for a total, and members whose authenticators are wrong.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use curlew_crypto::{Element, Extension};
+use curlew_crypto::{Element, Extension, THRESHOLD};
 use curlew_proof::authenticator::create_authenticator;
 use curlew_protocol::byzantine::MemberBehaviour;
 use curlew_protocol::custody::checkpoint::{CheckpointPost, DailyVerdict, Failure, SubjectOutcome};
@@ -20,6 +21,8 @@ use crate::support::{crash_auditors, search_bound};
 /// The firms 0 to 2 lie. Each has 2 auditors, since a simulated liar cannot change its messages to
 /// itself: the one without a seat changes its dealings.
 const LYING_FIRM_COUNT: u8 = 3;
+/// The sums avoid the first two firms, so this one changes them.
+const DEALING_FIRM: FirmId = FirmId(2);
 const SEARCH_BIT_COUNT: u32 = 6;
 
 /// What the liars on the committee see of one attempt.
@@ -39,13 +42,30 @@ struct Oracle {
     group_key: Element,
 }
 
+/// Pays 1 at a time until each auditor of [`DEALING_FIRM`] is in the quorum that sums some flow, and
+/// returns the total. An auditor without such a flow deals no share of the total, and cannot change it.
+fn pay_until_both_auditors_deal(harness: &mut Harness) -> u64 {
+    let network = harness.simulation.fixture().network.clone();
+    let get_firm = |auditor| network.get_firm(auditor).unwrap();
+    let (mut dealers, mut paid_amount) = (BTreeSet::new(), 0);
+    while dealers.len() < 2 {
+        let position = harness.pay([(GROUP, 1, 1)])[0];
+        paid_amount += 1;
+        let holders = harness.simulation.list_rows()[&position][0].1.info.committee.auditors();
+        let quorum = holders.into_iter().filter(|&id| get_firm(id) >= DEALING_FIRM).take(THRESHOLD);
+        dealers.extend(quorum.filter(|&id| get_firm(id) == DEALING_FIRM));
+    }
+    paid_amount
+}
+
 impl Oracle {
     /// Starts with a total that is `margin` below its limit.
     fn start(margin: u64, has_outage: bool) -> Self {
         let mut config = create_config(0, 7 + usize::from(has_outage));
         config.auditor_counts[..LYING_FIRM_COUNT.into()].fill(2);
         let mut harness = Harness::start(config);
-        let position = harness.pay_total(DAILY_LIMIT - margin)[0];
+        let paid_amount = pay_until_both_auditors_deal(&mut harness);
+        let position = harness.pay_total(DAILY_LIMIT - margin - paid_amount)[0];
         let group_key = harness.reconstruct_flow(position)[harness.count_members()].real;
         let network = harness.simulation.fixture().network.clone();
         if has_outage {
@@ -59,8 +79,8 @@ impl Oracle {
             let attempt = &attempts[&fragment.job];
             round.set(fragment.round);
             if !attempt.list_members().contains(&sender) {
-                // The sums avoid the first two firms, and every run includes one of any three.
-                let shifts_sum = firm == FirmId(2);
+                // Every run includes one of any three firms.
+                let shifts_sum = firm == DEALING_FIRM;
                 let shifts_run = |pair: [FirmId; 2]| {
                     (0..LYING_FIRM_COUNT).map(FirmId).find(|it| !pair.contains(it)) == Some(firm)
                 };
