@@ -49,6 +49,8 @@ pub struct ReauditSummary {
     pub failure_count: u64,
     /// The transactions that await a resharing and another attempt.
     pub retry_count: u64,
+    /// The positions that were pending when the re-audit was cancelled, and so have no verdict.
+    pub cancelled_count: u64,
     /// The transactions that have fewer than 4 holders, and so get no verdict.
     pub stranded_count: u64,
 }

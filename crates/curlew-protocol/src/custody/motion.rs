@@ -50,6 +50,8 @@ pub enum Motion {
         #[serde(deserialize_with = "deserialize_bounded::<MAX_WRITE_OFF_COUNT, _, _>")]
         Vec<LostTransaction>,
     ),
+    /// Stops a re-audit. Its verdicts stay, and a later request resumes it.
+    CancelReaudit(reaudit::RuleVersion),
 }
 
 impl Motion {

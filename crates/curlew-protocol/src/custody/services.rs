@@ -59,6 +59,10 @@ impl Services {
             Motion::Reaudit(request) => {
                 self.reaudits.add_request(context, &self.resharing, request).map(|()| None)
             }
+            Motion::CancelReaudit(rule_version) => self
+                .reaudits
+                .cancel_request(context, &mut self.resharing, rule_version)
+                .map(|()| None),
             Motion::WriteOff(transactions) => {
                 let Self { write_offs, days, checkpoints, resharing, .. } = self;
                 write_offs

@@ -1,18 +1,18 @@
 //! `curlew reaudit`. It talks to the ledger nodes only, so it needs no gateway.
 
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use curlew_client::api;
 use curlew_node::session::wait_for_response;
-use curlew_protocol::Network;
 use curlew_protocol::custody::reaudit::{
     ReauditCertificate, ReauditStatus, Recorded, Request, Rule, RuleVersion, list_gaps,
 };
 use curlew_protocol::custody::{Motion, Status};
+use curlew_protocol::{Network, NodeId};
 
 use super::arguments::OperatorArguments;
 use crate::operators::Operators;
@@ -25,6 +25,8 @@ const COLUMNS: [&str; 7] =
     ["position", "member", "rule", "policy_version", "verdict", "unverified", "unauthenticated"];
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// After this long without a new verdict, `--wait` names the cause.
+const STALL_WARNING_DELAY: Duration = Duration::from_secs(20);
 
 #[derive(Args)]
 pub struct ReauditArguments {
@@ -46,6 +48,9 @@ pub struct ReauditArguments {
     /// Request nothing, and export the certificate of this position's verdict
     #[arg(long, value_name = "POSITION", conflicts_with_all = ["from", "to", "wait"])]
     certificate: Option<u64>,
+    /// Stop the re-audit under the policy in force, or under --policy-version. Its verdicts stay
+    #[arg(long, conflicts_with_all = ["from", "to", "wait", "certificate"])]
+    cancel: bool,
     #[command(flatten)]
     operators: OperatorArguments,
 }
@@ -61,7 +66,7 @@ pub async fn run_reaudit(
     arguments: ReauditArguments,
     output: Option<Format>,
 ) -> anyhow::Result<()> {
-    let ReauditArguments { rule, from, to, wait, policy_version, certificate, operators } =
+    let ReauditArguments { rule, from, to, wait, policy_version, certificate, cancel, operators } =
         arguments;
     let last = to.unwrap_or(u64::MAX);
     ensure!(from <= last, "--from is {from}, expected at most --to, which is {last}");
@@ -75,6 +80,9 @@ pub async fn run_reaudit(
         return Ok(print_object(output.unwrap_or(Format::Json), &certificate)?);
     }
     let format = output.unwrap_or(Format::Table);
+    if cancel {
+        return cancel_reaudit(&mut operators, rule, version, format).await;
+    }
     if policy_version.is_none()
         && !request_reaudit(&mut operators, RuleVersion { rule, policy }, range.clone()).await?
     {
@@ -89,7 +97,58 @@ pub async fn run_reaudit(
     if let count @ 1.. = status.stranded_count {
         print_notice!("warning: {count} positions have fewer than 4 holders, and so no verdict");
     }
+    if let count @ 1.. = status.count_cancelled() {
+        let message =
+            format!("the re-audit is cancelled, and {count} positions were not evaluated");
+        ensure!(!wait, message);
+        print_notice!("warning: {message}");
+    }
     Ok(())
+}
+
+async fn cancel_reaudit(
+    operators: &mut Operators,
+    rule: Rule,
+    version: u64,
+    format: Format,
+) -> anyhow::Result<()> {
+    let status = operators.get_status().await?;
+    let pending = find_status(&status, rule, version).filter(|it| !it.pending.is_empty());
+    let pending = pending.with_context(|| {
+        format!("no position is pending for {} under policy version {version}", rule.name())
+    })?;
+    operators.approve_motion(Motion::CancelReaudit(pending.rule_version)).await?;
+    let status = operators.get_status().await?;
+    Ok(print_object(format, &find_status(&status, rule, version).map(ReauditStatus::summarize))?)
+}
+
+/// Returns why the re-audit with `status` gets no verdict, and what the operators can do.
+fn explain_stall(operators: &Operators, status: &ReauditStatus) -> String {
+    let suspended = operators.session.ledger.header().suspended.iter();
+    let names =
+        Vec::from_iter(suspended.map(|&id| operators.network().get_name(NodeId::Auditor(id))));
+    let cause = match (status.retry_count, names.is_empty()) {
+        (_, false) => format!(
+            "an evaluation needs 7 running holders, and {} are suspended. Start them, or run \
+             `curlew auditor replace NAME --lost`",
+            names.join(", ")
+        ),
+        (0, true) => {
+            "a transaction is unsettled, which `curlew status` shows, or the auditors lack a \
+                      policy, which their logs show"
+                .into()
+        }
+        (count, true) => format!(
+            "the evaluations of {count} transactions abort, or their resharing fails; `curlew status` \
+             shows the suspects and campaigns"
+        ),
+    };
+    let RuleVersion { rule, policy } = status.rule_version;
+    format!(
+        "{cause}. `curlew reaudit --rule {} --policy-version {} --cancel` stops the re-audit",
+        rule.name(),
+        policy.version
+    )
 }
 
 async fn open_reader(
@@ -121,9 +180,9 @@ async fn request_reaudit(
     let earlier = find_status(&status, rule_version.rule, rule_version.policy.version);
     if stored.is_empty() {
         print_notice!("no stored transaction is in the range");
-    } else if earlier
-        .is_some_and(|earlier| list_gaps(&earlier.requested, stored.clone()).is_empty())
-    {
+    } else if earlier.is_some_and(|earlier| {
+        earlier.count_cancelled() == 0 && list_gaps(&earlier.requested, stored.clone()).is_empty()
+    }) {
         print_notice!("the range is already decided or pending for {rule_version}");
     } else {
         operators.approve_motion(Motion::Reaudit(Request { rule_version, range })).await?;
@@ -150,6 +209,7 @@ async fn print_verdicts(
     let bar = progress::create_estimating_bar("re-auditing");
     let mut notice_timer = progress::NoticeTimer::start();
     let start_height = operators.session.ledger.header().height;
+    let (mut known_verdict_count, mut progress_time) = (0, Instant::now());
     loop {
         let blocks =
             wait_for_response(operators.session.ledger.get_custody_blocks(reader.height)).await?;
@@ -187,6 +247,17 @@ async fn print_verdicts(
             print_notice!(
                 "{rule_version}: {verdict_count} verdicts, {pending_count} positions pending, {retry_count} await a retry"
             );
+        }
+        if let Some(status) = reader.status() {
+            if status.verdict_count != known_verdict_count {
+                (known_verdict_count, progress_time) = (status.verdict_count, Instant::now());
+            } else if progress_time.elapsed() >= STALL_WARNING_DELAY {
+                progress_time = Instant::now();
+                let cause = explain_stall(operators, status);
+                bar.suspend(|| {
+                    print_notice!("warning: no verdict in {STALL_WARNING_DELAY:?}: {cause}")
+                });
+            }
         }
         if blocks.is_empty() {
             operators.session.ledger.follow_ledger(POLL_INTERVAL).await;

@@ -4,6 +4,7 @@ mod authenticators;
 mod certificates;
 mod faults;
 mod requests;
+mod scheduling;
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -337,6 +337,7 @@ impl GatewayBackend for TestBackend {
             verdict_count: 4,
             failure_count: 1,
             retry_count: 0,
+            cancelled_count: 0,
             stranded_count: 0,
         }])
     }

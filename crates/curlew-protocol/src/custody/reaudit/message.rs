@@ -124,13 +124,19 @@ pub struct ReauditStatus {
     pub verdict_count: u64,
     /// Those that are `fail`.
     pub failure_count: u64,
-    /// The transactions that await a resharing and another attempt.
+    /// The transactions that await a resharing and another attempt. If nothing is pending, it is
+    /// [`Self::count_cancelled`].
     pub retry_count: u64,
     /// The transactions that fewer than 4 firms claimed, so that they get no verdict.
     pub stranded_count: u64,
 }
 
 impl ReauditStatus {
+    /// Returns the number of positions that a cancellation has left without an evaluation.
+    pub fn count_cancelled(&self) -> u64 {
+        if self.pending.is_empty() { self.retry_count } else { 0 }
+    }
+
     /// Returns the form that the API and the command line show.
     pub fn summarize(&self) -> ReauditSummary {
         let &Self {
@@ -154,7 +160,8 @@ impl ReauditStatus {
             pending_count: count_positions(&self.pending),
             verdict_count,
             failure_count,
-            retry_count,
+            retry_count: retry_count - self.count_cancelled(),
+            cancelled_count: self.count_cancelled(),
             stranded_count,
         }
     }

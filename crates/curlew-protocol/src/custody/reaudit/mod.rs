@@ -5,6 +5,7 @@ mod attempt;
 mod blame;
 mod certificate;
 mod message;
+mod ranges;
 mod task;
 pub(super) mod version_1;
 mod vote;
@@ -18,8 +19,8 @@ pub use self::certificate::{ReauditCertificate, ReauditClaims, ReauditProof, Vot
 pub use self::message::{
     Claim, Plan, ReauditEvent, ReauditPost, ReauditStatus, Recorded, Request, RuleVersion, Start,
 };
+pub use self::ranges::list_gaps;
 use self::task::Task;
-pub use self::task::list_gaps;
 pub use self::vote::{SEGMENT_LENGTH, SignedVerdicts, Verdict, Verdicts, Vote};
 use super::reshare::Resharing;
 use super::{Context, JobId};
@@ -98,6 +99,12 @@ impl Reaudits {
         if range.is_empty() {
             return Err("no stored transaction is in the range".into());
         }
+        let others = self.tasks.iter().filter(|task| task.rule_version() != rule_version);
+        if others.filter(|task| !task.is_finished()).count() >= MAX_UNFINISHED_COUNT {
+            return Err(format!(
+                "{MAX_UNFINISHED_COUNT} re-audits are unfinished, which is the limit; cancel one first"
+            ));
+        }
         if let Some(task) = self.tasks.iter_mut().find(|task| task.rule_version() == rule_version) {
             return task.add_range(context, range);
         }
@@ -118,6 +125,20 @@ impl Reaudits {
         Ok(())
     }
 
+    /// Stops the work on the pending positions of `rule_version`. Its verdicts stay.
+    pub(super) fn cancel_request(
+        &mut self,
+        context: &mut Context<'_>,
+        resharing: &mut Resharing,
+        rule_version: RuleVersion,
+    ) -> Result<(), String> {
+        let task =
+            self.tasks.iter_mut().find(|it| it.rule_version() == rule_version && !it.is_finished());
+        task.ok_or_else(|| format!("no position is pending for {rule_version}"))?
+            .cancel(context, resharing);
+        Ok(())
+    }
+
     fn check_rate_limit(&self, context: &Context<'_>, rule: Rule) -> Result<(), String> {
         let (max_count, day_count) = get_rate_limit(rule);
         let is_counted =
@@ -127,11 +148,6 @@ impl Reaudits {
             return Err(format!(
                 "{name} was re-audited under {max_count} policy versions within {} hours, which is the limit",
                 24 * day_count
-            ));
-        }
-        if self.tasks.iter().filter(|task| !task.is_finished()).count() >= MAX_UNFINISHED_COUNT {
-            return Err(format!(
-                "{MAX_UNFINISHED_COUNT} re-audits are unfinished, which is the limit"
             ));
         }
         Ok(())
@@ -155,9 +171,7 @@ impl Reaudits {
         self.tasks.iter_mut().for_each(|task| task.advance_jobs(context, resharing));
         let max_job_count = if context.is_congested() { 1 } else { MAX_RUNNING_JOB_COUNT };
         if self.tasks.iter().map(Task::running_job_count).sum::<usize>() < max_job_count {
-            let mut unfinished: Vec<_> =
-                self.tasks.iter_mut().filter(|task| !task.is_finished()).collect();
-            unfinished.sort_by_key(|task| task.running_job_count());
+            let unfinished = Task::rank_unfinished(&mut self.tasks);
             unfinished.into_iter().any(|task| task.start_job(context, resharing, &self.policies));
         }
     }

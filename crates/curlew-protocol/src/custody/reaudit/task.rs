@@ -1,5 +1,6 @@
 //! All requests for one rule under one policy version, which are worked off in pieces.
 
+mod scheduling;
 pub(super) mod version_1;
 
 use std::collections::BTreeMap;
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::attempt::{Attempt, Pace, Progress};
 use super::blame::Blame;
+use super::ranges::{list_gaps, merge_ranges};
 use super::{PolicyHistory, ReauditPost, ReauditStatus, RuleVersion, Start};
 use crate::AuditorId;
 use crate::custody::jobs::Access;
@@ -48,6 +50,10 @@ struct Piece {
 }
 
 impl Piece {
+    fn count_positions(&self) -> u64 {
+        self.positions.as_ref().map_or(self.range.end - self.range.start, |set| set.len() as u64)
+    }
+
     /// Returns the part from `position` on, if there is one, and keeps the rest.
     fn split_off(&mut self, position: u64) -> Option<Self> {
         let range = position..std::mem::replace(&mut self.range.end, position);
@@ -68,6 +74,11 @@ pub(super) struct Task {
     /// By first position.
     waiting: BTreeMap<u64, Piece>,
     running: BTreeMap<JobId, (Piece, Attempt)>,
+    /// Whether the waiting pieces get no job until the next request.
+    is_cancelled: bool,
+    last_job: Option<JobId>,
+    /// Whether the latest job that ended gave no verdict and left positions pending.
+    is_stalled: bool,
     multiplication_budget: u64,
     blame: Blame,
     /// The auditors that were silent, with the time until which they are left out.
@@ -91,6 +102,9 @@ impl Task {
             start_time_ms: context.now.time_ms,
             waiting: BTreeMap::new(),
             running: BTreeMap::new(),
+            is_cancelled: false,
+            last_job: None,
+            is_stalled: false,
             multiplication_budget: INITIAL_MULTIPLICATION_BUDGET,
             blame: Blame::default(),
             suspects: BTreeMap::new(),
@@ -106,11 +120,15 @@ impl Task {
     }
 
     pub(super) fn is_finished(&self) -> bool {
-        self.waiting.is_empty() && self.running.is_empty()
+        self.is_cancelled || self.waiting.is_empty() && self.running.is_empty()
     }
 
     pub(super) fn get_status(&self) -> ReauditStatus {
         let pieces = || self.waiting.values().chain(self.running.values().map(|(piece, _)| piece));
+        if self.is_cancelled {
+            let retry_count = pieces().map(Piece::count_positions).sum();
+            return ReauditStatus { retry_count, ..self.status.clone() };
+        }
         ReauditStatus {
             pending: merge_ranges(pieces().map(|piece| piece.range.clone()).collect()),
             retry_count: pieces()
@@ -121,7 +139,7 @@ impl Task {
         }
     }
 
-    /// Takes on the positions of `range` that are neither decided nor pending.
+    /// Takes on the positions of `range` that are neither decided nor pending, and all cancelled ones.
     pub(super) fn add_range(
         &mut self,
         context: &mut Context<'_>,
@@ -129,7 +147,7 @@ impl Task {
     ) -> Result<(), String> {
         let Self { status: ReauditStatus { requested, rule_version, .. }, waiting, .. } = self;
         let gaps = list_gaps(requested, range.clone());
-        if gaps.is_empty() {
+        if gaps.is_empty() && !self.is_cancelled {
             let (first, last) = (range.start, range.end - 1);
             return Err(format!(
                 "positions {first} to {last} are already decided or pending for {rule_version}"
@@ -141,7 +159,7 @@ impl Task {
                 "{rule_version} already has {MAX_REQUESTED_RANGE_COUNT} separate ranges"
             ));
         }
-        *requested = merged;
+        (*requested, self.is_cancelled) = (merged, false);
         waiting.extend(
             gaps.into_iter().map(|range| (range.start, Piece { range, ..Piece::default() })),
         );
@@ -253,6 +271,7 @@ impl Task {
                 resharing.list_damaged(),
             );
             self.running.insert(job, (piece, attempt));
+            self.last_job = Some(job);
             return true;
         }
         false
@@ -300,6 +319,7 @@ impl Task {
         let may_shrink = self.multiplication_budget > MIN_MULTIPLICATION_BUDGET;
         self.multiplication_budget = adapt_budget(self.multiplication_budget, pace);
 
+        self.is_stalled = verdict_count == 0 && undecided.as_ref().is_none_or(|it| !it.is_empty());
         piece.failure_count = if verdict_count == 0 { piece.failure_count + 1 } else { 0 };
         piece.due_ms = now_ms + get_retry_delay_ms(piece.failure_count);
         if let Some(undecided) = undecided {
@@ -350,27 +370,6 @@ fn get_retry_delay_ms(failure_count: u32) -> u64 {
         0 => 0,
         exponent => compute_retry_delay_ms(exponent),
     }
-}
-
-/// Returns the parts of `range` outside the ascending and disjoint `covered` ranges.
-pub fn list_gaps(covered: &[Range<u64>], range: Range<u64>) -> Vec<Range<u64>> {
-    let starts = [0].into_iter().chain(covered.iter().map(|part| part.end));
-    let ends = covered.iter().map(|part| part.start).chain([u64::MAX]);
-    let gaps = starts.zip(ends).map(|(start, end)| start.max(range.start)..end.min(range.end));
-    gaps.filter(|gap| !gap.is_empty()).collect()
-}
-
-/// Returns the union of `ranges` as ascending ranges that do not touch.
-fn merge_ranges(mut ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
-    ranges.sort_unstable_by_key(|range| range.start);
-    ranges.dedup_by(|next, previous| {
-        let is_joined = next.start <= previous.end;
-        if is_joined {
-            previous.end = previous.end.max(next.end);
-        }
-        is_joined
-    });
-    ranges
 }
 
 #[cfg(test)]

@@ -1,0 +1,73 @@
+//! Re-audits that cannot progress, beside others and until they are cancelled.
+
+use curlew_protocol::codec;
+use curlew_protocol::message::Message;
+use curlew_rules::MemberId;
+
+use super::*;
+
+/// Returns a simulation with 3 payments under the first policy, which no auditor can fetch, and 3 under
+/// the second.
+fn start_without_first_policy() -> Simulation {
+    let mut simulation = start_with_payments(Config::new(0, 7), 3);
+    list_party(&mut simulation, "FIRST");
+    simulation.run_for(1000);
+    simulation.submit_payments(MemberId(0), 3, 3);
+    simulation.run_for(2000);
+    simulation.set_frame_filter(|_, _, frame| {
+        !matches!(codec::decode(frame), Ok(Message::GetPolicy { version: 1 }))
+    });
+    simulation
+}
+
+fn list_party(simulation: &mut Simulation, name: &str) -> RuleVersion {
+    let limit_rows = create_limits(simulation, |_| 1);
+    put_policy_in_force(simulation, limit_rows, vec![ScreeningKey::from_identifier(name)]);
+    get_latest_version(simulation, Rule::Sanctions)
+}
+
+#[test]
+fn stalled_requests_starve_no_other_and_a_cancellation_makes_room() {
+    let mut simulation = start_without_first_policy();
+    let mut stalled = Vec::new();
+    for index in 0..16 {
+        stalled.push(list_party(&mut simulation, &format!("PARTY{index}")));
+        request_reaudit(&mut simulation, stalled[index], 1..4).unwrap();
+    }
+    let rule_version = list_party(&mut simulation, "LAST");
+    assert!(
+        request_reaudit(&mut simulation, rule_version, 4..7).unwrap_err().contains("unfinished")
+    );
+    decide_motion(&mut simulation, &Motion::CancelReaudit(stalled[15])).unwrap();
+    request_reaudit(&mut simulation, rule_version, 4..7).unwrap();
+    // A stalled job ends after 30 s.
+    assert!(
+        run_until(&mut simulation, 40_000, |it| it.list_reaudit_verdicts(rule_version).len() == 3)
+    );
+}
+
+#[test]
+fn cancelled_reaudit_keeps_its_verdicts_and_resumes_without_repeating_one() {
+    let mut simulation = start_without_first_policy();
+    let rule_version = list_party(&mut simulation, "SECOND");
+    request_reaudit(&mut simulation, rule_version, ALL_POSITIONS).unwrap();
+    simulation.run_for(3000);
+    let cancellation = Motion::CancelReaudit(rule_version);
+    decide_motion(&mut simulation, &cancellation).unwrap();
+    assert!(
+        decide_motion(&mut simulation, &cancellation)
+            .unwrap_err()
+            .contains("no position is pending")
+    );
+    simulation.set_frame_filter(|_, _, _| true);
+    simulation.run_for(40_000);
+    let summary = simulation.get_status().reaudits[0].summarize();
+    assert_eq!((summary.verdict_count, summary.pending_count, summary.cancelled_count), (3, 0, 3));
+
+    request_reaudit(&mut simulation, rule_version, ALL_POSITIONS).unwrap();
+    assert_eq!(wait_until_finished(&mut simulation).count_cancelled(), 0);
+    assert_eq!(
+        simulation.list_reaudit_verdicts(rule_version),
+        evaluate_plaintext(&simulation, 6, rule_version)
+    );
+}
