@@ -1,5 +1,6 @@
 //! Derives a row's verdict under the current policy from its verdict under its original policy, and
-//! evaluates on shares only what that leaves open. The result equals a complete evaluation.
+//! evaluates on shares only what that leaves open. The result equals a complete evaluation if the
+//! original verdict is right.
 
 use std::cell::OnceCell;
 use std::collections::BTreeMap;

@@ -92,6 +92,7 @@ fn reaudit_is_exact_without_gateways_after_a_replacement_and_two_losses() {
         select_columns(&claims, &["position", "member", "rule", "policy_version", "verdict"])[0],
         [position.clone(), json!("m02"), json!("sanctions"), json!(3), json!("fail")]
     );
+    assert_eq!(claims[0]["scope"], "changes_since_first_verdict");
     let mut forged = certificate.clone();
     forged["claims"]["verdict"] = json!("pass");
     verify(&forged).expect_error(&["claims differ"]);

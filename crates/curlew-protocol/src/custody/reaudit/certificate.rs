@@ -38,8 +38,20 @@ pub struct ReauditClaims {
     pub unverified: bool,
     /// [`super::Verdict::is_unauthenticated`].
     pub unauthenticated: bool,
+    /// What the signers vouch for.
+    #[serde(default)]
+    pub scope: ReauditScope,
     /// The names of the auditors that signed the verdict.
     pub signers: Vec<String>,
+}
+
+/// What a re-audit has evaluated.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReauditScope {
+    /// The verdict is right if the transaction's first verdict is, which the signers did not check.
+    #[default]
+    ChangesSinceFirstVerdict,
 }
 
 /// The signed material from which [`ReauditClaims`] follow.
@@ -196,6 +208,7 @@ impl ReauditProof {
             verdict: verdict.passes.into(),
             unverified: verdict.is_unverified,
             unauthenticated: verdict.is_unauthenticated,
+            scope: ReauditScope::ChangesSinceFirstVerdict,
             signers,
         })
     }

@@ -15,7 +15,9 @@ use std::collections::BTreeMap;
 pub use curlew_api::ReauditRule as Rule;
 use serde::{Deserialize, Serialize};
 
-pub use self::certificate::{ReauditCertificate, ReauditClaims, ReauditProof, VoteRequest};
+pub use self::certificate::{
+    ReauditCertificate, ReauditClaims, ReauditProof, ReauditScope, VoteRequest,
+};
 pub use self::message::{
     Claim, Plan, ReauditEvent, ReauditPost, ReauditStatus, Recorded, Request, RuleVersion, Start,
 };
