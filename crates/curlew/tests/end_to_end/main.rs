@@ -24,3 +24,4 @@ mod screening;
 mod statements;
 mod totals;
 mod verdicts;
+mod write_off;

@@ -5,9 +5,13 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use curlew_crypto::Extension;
+use curlew_custody::vault::{Change, Vault};
+use curlew_protocol::byzantine::MemberBehaviour;
 use curlew_protocol::custody::checkpoint::{CheckpointPost, Failure};
+use curlew_protocol::custody::day::Group;
 use curlew_protocol::custody::{Motion, PositionSet, PostBody};
 use curlew_protocol::{AuditorId, FirmId};
+use curlew_rules::MemberId;
 use curlew_sim::Config;
 
 use super::dealings::{RUN_ROUND, replace_claimed_flows, shift_dealing};
@@ -72,6 +76,30 @@ fn three_firms_that_forge_the_row_count_get_no_verdict_without_the_row() {
         let expected = vec![CheckpointPost::Abort(Failure::MissingRows); 7];
         assert_eq!(observe_close(honest_holder_count), expected, "{honest_holder_count} holders");
     }
+}
+
+#[test]
+fn row_at_a_refused_position_replaces_no_accepted_one() {
+    let mut config = create_config(0, 7);
+    config.faulty_members.extend([(MemberId(2), MemberBehaviour::OldChallenge)]);
+    let mut harness = Harness::start(config);
+    let position = harness.pay([(GROUP, 1, 1)])[0];
+    harness.submit_payment(Group { member: MemberId(2), ..GROUP }, 1, 1);
+    harness.wait_until(|it| {
+        it.simulation.batches().get(&(position + 1)).is_some_and(|it| it.is_settled)
+    });
+    assert!(harness.simulation.batches()[&(position + 1)].get_accepted().is_empty());
+    for (holder, mut row) in harness.simulation.list_rows().remove(&position).unwrap() {
+        let vault = harness.simulation.get_vault(holder);
+        vault.apply(0, &[Change::Erase(position..position + 1)]).unwrap();
+        row.info.position += 1;
+        vault.insert_row(row);
+    }
+    harness.simulation.approve_motion(&Motion::CutOffDay(DATE));
+    harness.wait_until(|it| {
+        !it.reports.is_empty() || it.simulation.get_status().blockage.lost.contains(&position)
+    });
+    assert_eq!(harness.reports, []);
 }
 
 #[test]

@@ -222,9 +222,9 @@ fn largest_plan_fits_in_a_block_result() {
         is_written_off: true,
     })
     .len();
-    // A group has payments and their count, an intraday verdict and 4 revisions.
+    // A group has payments and their count, a write-off, an intraday verdict and 4 revisions.
     let count_bytes = codec::encode(&MAX_TOTAL_PAYMENT_COUNT).len();
-    let group_bytes = 2 * codec::encode(&group).len() + count_bytes + 4 * statement_bytes;
+    let group_bytes = 3 * codec::encode(&group).len() + count_bytes + 4 * statement_bytes;
     for member_count in 1..=MAX_MEMBER_COUNT {
         let account_bytes = CURRENCY_COUNT * (statement_bytes + check_bytes)
             + MAX_EARLIER_BALANCE_COUNT * statement_bytes;
