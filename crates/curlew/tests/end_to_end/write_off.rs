@@ -14,9 +14,8 @@ fn day_closes_after_the_write_off_that_the_status_names() {
 
     let names = ["f01-a1", "f02-a1", "f03-a1", "f04-a1"];
     cluster.run_command(&format!("cluster stop {}", names.join(" "))).expect_success();
-    for name in names {
-        std::fs::remove_dir_all(cluster.open_cluster().find_node(name).unwrap().data_directory())
-            .unwrap();
+    for node in cluster.open_cluster().nodes().iter().filter(|it| names.contains(&&*it.name)) {
+        std::fs::remove_dir_all(node.data_directory()).unwrap();
     }
     cluster.run_command(&format!("cluster start {}", names.join(" "))).expect_success();
     cluster.run_command("day close 2027-01-08").expect_success();

@@ -6,11 +6,10 @@ use std::rc::Rc;
 
 use curlew_crypto::Extension;
 use curlew_custody::vault::{Change, Vault};
-use curlew_protocol::byzantine::MemberBehaviour;
 use curlew_protocol::custody::checkpoint::{CheckpointPost, Failure};
 use curlew_protocol::custody::day::Group;
 use curlew_protocol::custody::{Motion, PositionSet, PostBody};
-use curlew_protocol::{AuditorId, FirmId};
+use curlew_protocol::{AuditorId, FirmId, NodeId};
 use curlew_rules::MemberId;
 use curlew_sim::Config;
 
@@ -80,9 +79,10 @@ fn three_firms_that_forge_the_row_count_get_no_verdict_without_the_row() {
 
 #[test]
 fn row_at_a_refused_position_replaces_no_accepted_one() {
-    let mut config = create_config(0, 7);
-    config.faulty_members.extend([(MemberId(2), MemberBehaviour::OldChallenge)]);
-    let mut harness = Harness::start(config);
+    let mut harness = Harness::start(create_config(0, 7));
+    harness.simulation.set_frame_filter(|sender, recipient, _| {
+        !matches!((sender, recipient), (NodeId::Gateway(MemberId(2)), NodeId::Auditor(_)))
+    });
     let position = harness.pay([(GROUP, 1, 1)])[0];
     harness.submit_payment(Group { member: MemberId(2), ..GROUP }, 1, 1);
     harness.wait_until(|it| {

@@ -6,13 +6,13 @@ use crate::custody::reshare::Resharing;
 
 impl Task {
     /// Returns the unfinished `tasks` in the order in which they are offered a job. The stalled ones
-    /// together get no more jobs than the others, and within each kind they take turns.
+    /// together get no more jobs than the others, and within each kind they take turns, the newest first.
     pub(in crate::custody::reaudit) fn rank_unfinished(tasks: &mut [Self]) -> Vec<&mut Self> {
         let mut job_counts = [0; 2];
         tasks
             .iter()
             .for_each(|task| job_counts[usize::from(task.is_stalled)] += task.running.len());
-        let mut tasks = Vec::from_iter(tasks.iter_mut().filter(|task| !task.is_finished()));
+        let mut tasks = Vec::from_iter(tasks.iter_mut().rev().filter(|task| !task.is_finished()));
         tasks.sort_by_key(|task| {
             (job_counts[usize::from(task.is_stalled)], task.running.len(), task.last_job)
         });
