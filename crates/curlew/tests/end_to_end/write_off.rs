@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::harness::{TestCluster, select_columns, wait_until};
+use crate::harness::{Execution, TestCluster, select_columns, wait_until};
 
 #[test]
 fn day_closes_after_the_write_off_that_the_status_names() {
@@ -18,7 +18,8 @@ fn day_closes_after_the_write_off_that_the_status_names() {
         std::fs::remove_dir_all(node.data_directory()).unwrap();
     }
     cluster.run_command(&format!("cluster start {}", names.join(" "))).expect_success();
-    cluster.run_command("day close 2027-01-08").expect_success();
+    let mut close_command = cluster.build_cluster_command("day close 2027-01-08");
+    let close = std::thread::spawn(move || Execution::from_command(&mut close_command));
     let remedy = wait_until("the status names a write-off", || {
         let status = cluster.run_command("status").expect_json();
         Some(
@@ -30,7 +31,8 @@ fn day_closes_after_the_write_off_that_the_status_names() {
     });
     let rows = cluster.run_command(&remedy).expect_rows();
     assert_eq!(select_columns(&rows, &["position", "member"]), [[json!(1), json!("m01")]]);
-    let report = cluster.run_command("day close 2027-01-08 --wait").expect_rows();
+    close.join().unwrap().expect_success();
+    let report = cluster.run_command("day report 2027-01-08").expect_rows();
     assert_eq!(select_columns(&report, &["daily_conservation_marks"]), [["written_off"]; 3]);
     assert_eq!(select_columns(&report, &["daily_exposure"]), [["fail"], ["pass"], ["pass"]]);
 }
