@@ -49,9 +49,15 @@ pub fn check_client_lines(input: &[u8]) -> Option<()> {
 /// A stream of verdicts.
 pub fn create_client_lines_seeds() -> Vec<Vec<u8>> {
     let verdicts = Some(Outcome::PASS).into();
-    let transaction =
-        Transaction { position: 1, member: "m01".into(), policy_version: 1, verdicts };
-    let event = VerdictEvent { transaction: Some(transaction), cursor: 2 };
+    let transaction = Transaction {
+        position: 1,
+        member: "m01".into(),
+        policy_version: 1,
+        verdicts,
+        reaudits: Default::default(),
+    };
+    let event =
+        VerdictEvent { transaction: Some(transaction), cursor: 2, reaudit_verdict_count: None };
     let line = serde_json::to_string(&event).unwrap() + "\n";
     vec![[&[7], line.repeat(2).as_bytes()].concat()]
 }

@@ -29,16 +29,17 @@ pub use network::{
 };
 pub use overview::{
     ActivityInterval, ActivitySeries, FirmHealth, HolderSnapshot, MAX_VIEWER_TOKEN_SECONDS,
-    NodeHealth, Overview, OverviewQuery, TimeRange, TransactionCounts, ViewerToken,
-    ViewerTokenQuery,
+    NodeHealth, Overview, OverviewQuery, ReauditFailures, TimeRange, TransactionCounts,
+    ViewerToken, ViewerTokenQuery,
 };
 pub use payment::{
-    PaymentQuery, PaymentResult, PaymentState, PaymentStatus, PaymentUpdate, RefusalReason,
-    SubmitQuery, Wait,
+    PaymentLookup, PaymentQuery, PaymentResult, PaymentState, PaymentStatus, PaymentUpdate,
+    RefusalReason, SubmitQuery, Wait,
 };
 pub use problem::{Problem, ProblemKind};
 pub use reaudit::{
-    ReauditCertificateQuery, ReauditPage, ReauditQuery, ReauditRule, ReauditSummary, ReauditVerdict,
+    LatestReaudit, LatestReaudits, ReauditCertificateQuery, ReauditPage, ReauditQuery, ReauditRule,
+    ReauditSummary, ReauditVerdict,
 };
 pub use statement::{StatementQuery, StatementResult};
 pub use totals::{AuditedTotal, DayTotals, LeftOutSender, StatementCheck};

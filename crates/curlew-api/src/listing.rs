@@ -2,7 +2,7 @@
 
 use curlew_rules::{MemberId, Outcome};
 
-use crate::Transaction;
+use crate::{LatestReaudits, Transaction};
 
 /// An accepted transaction of any member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,13 +15,15 @@ pub struct ListedTransaction {
     pub policy_version: u64,
     /// The verdicts, or `None` while they are pending.
     pub outcome: Option<Outcome>,
+    /// The latest re-audit verdicts.
+    pub reaudits: LatestReaudits,
 }
 
 impl ListedTransaction {
     /// Returns the transaction as the API shows it, with the name of its `member`.
     pub fn to_transaction(self, member: String) -> Transaction {
-        let Self { position, policy_version, outcome, .. } = self;
-        Transaction { position, member, policy_version, verdicts: outcome.into() }
+        let Self { position, policy_version, outcome, reaudits, .. } = self;
+        Transaction { position, member, policy_version, verdicts: outcome.into(), reaudits }
     }
 }
 
@@ -33,4 +35,6 @@ pub struct Page {
     /// The first position that the page does not cover. It equals `from` exactly when the
     /// acceptance of `from` is undecided.
     pub next: u64,
+    /// The number of verdicts of all re-audits, at any position. The page reflects at least these.
+    pub reaudit_verdict_count: u64,
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{CustodySnapshot, Status, Transaction};
+use crate::{CustodySnapshot, ReauditRule, Status, Transaction};
 
 /// The longest validity of a viewer token, in seconds.
 pub const MAX_VIEWER_TOKEN_SECONDS: u64 = 366 * 86_400;
@@ -45,18 +45,37 @@ pub struct Overview {
     pub not_ready_reason: Option<String>,
     /// The number of ledger nodes that the ledger needs to make progress.
     pub ledger_quorum: usize,
+    /// Whether the gateway follows the ledger's end. If not, totals and violations may be incomplete.
+    pub is_current: bool,
     /// The transactions of all members since the genesis.
     pub totals: TransactionCounts,
     /// The recent transactions of all members.
     pub activity: ActivitySeries,
-    /// The latest 20 violations of each rule, by descending position.
+    /// The last 10 intervals of 1 second, oldest first, for every `range`.
+    pub recent_intervals: Vec<ActivityInterval>,
+    /// The latest 20 violations of each rule in the first audit, by descending position.
     pub violations: Vec<Transaction>,
+    /// The violations that re-audits have found, for each rule that they can evaluate.
+    pub reaudit_failures: Vec<ReauditFailures>,
     /// The audit firms and their nodes.
     pub firms: Vec<FirmHealth>,
     /// The latest holder count, or null until the first has finished.
     pub holders: Option<HolderSnapshot>,
     /// The latest report on resharing, checkpoints and re-audits, or null until a ledger node has answered.
     pub custody: Option<CustodySnapshot>,
+}
+
+/// The `fail` verdicts of all re-audits of one rule.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReauditFailures {
+    /// The rule.
+    pub rule: ReauditRule,
+    /// The number of verdicts. A transaction counts once for each policy version that it fails under.
+    pub failure_count: u64,
+    /// The latest 20 transactions with such a verdict, by descending position.
+    pub transactions: Vec<Transaction>,
+    /// Whether there are further transactions.
+    pub is_truncated: bool,
 }
 
 /// Numbers of transactions, without the parts of balance statements.
@@ -95,6 +114,9 @@ pub struct ActivitySeries {
 /// until it had the verdicts, and is null in an interval without verdicts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ActivityInterval {
+    /// The part of the interval that the counts cover. The gateway measures nothing while it is
+    /// paused, has no blocks, or catches up with the ledger.
+    pub measured_ms: u64,
     /// The transactions that got their verdicts.
     pub verdict_count: u64,
     /// Those among them that fail a rule.

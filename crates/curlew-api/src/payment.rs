@@ -4,7 +4,7 @@ use curlew_rules::Outcome;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::Verdicts;
+use crate::{LatestReaudits, Verdicts};
 
 /// The progress of a payment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -200,6 +200,17 @@ pub struct PaymentResult {
     #[serde(flatten)]
     #[schema(value_type = StateDocument)]
     pub state: PaymentState,
+}
+
+/// The state of a payment, and what re-audits have found since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PaymentLookup {
+    /// What a submission of the payment returns.
+    #[serde(flatten)]
+    pub result: PaymentResult,
+    /// The latest re-audit verdicts, which can differ from `verdicts`. Absent if there is none.
+    #[serde(default, skip_serializing_if = "LatestReaudits::is_empty")]
+    pub reaudits: LatestReaudits,
 }
 
 /// A new state of one payment of a submission.

@@ -88,6 +88,49 @@ pub struct ReauditVerdict {
     pub unauthenticated: bool,
 }
 
+/// The verdict of one rule under the highest policy version that a transaction was re-audited under.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LatestReaudit {
+    /// The policy that the rule was evaluated under.
+    pub policy_version: u64,
+    /// `pass` or `fail`.
+    pub verdict: Verdict,
+    /// Whether the record was reshared from 4 holders without a check.
+    pub unverified: bool,
+    /// Whether the rule fails because the reshared record does not match its authenticator.
+    pub unauthenticated: bool,
+}
+
+/// The latest re-audit verdicts of a transaction. A rule without one is absent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LatestReaudits {
+    /// Whether the amount is at most the transaction limit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub counterparty_limit: Option<LatestReaudit>,
+    /// Whether no named party is listed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sanctions: Option<LatestReaudit>,
+    /// Present if the gateway has not followed the ledger to its end since its start, and so may
+    /// lack a re-audit verdict.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub incomplete: bool,
+}
+
+impl LatestReaudits {
+    /// Whether the transaction is known to have no re-audit verdict.
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Returns the field of `rule`.
+    pub fn get_mut(&mut self, rule: ReauditRule) -> &mut Option<LatestReaudit> {
+        match rule {
+            ReauditRule::CounterpartyLimit => &mut self.counterparty_limit,
+            ReauditRule::Sanctions => &mut self.sanctions,
+        }
+    }
+}
+
 /// Consecutive verdicts of a re-audit. A page ends before the first pending position.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ReauditPage {

@@ -4,6 +4,8 @@ use curlew_rules::Outcome;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use crate::LatestReaudits;
+
 /// The result of one rule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -68,8 +70,11 @@ pub struct Transaction {
     pub member: String,
     /// The policy version that the transaction is audited against.
     pub policy_version: u64,
-    /// The results of the rules.
+    /// The results of the rules under `policy_version`.
     pub verdicts: Verdicts,
+    /// The latest re-audit verdicts, which can differ from `verdicts`. Absent if there is none.
+    #[serde(default, skip_serializing_if = "LatestReaudits::is_empty")]
+    pub reaudits: LatestReaudits,
 }
 
 impl Transaction {
@@ -124,4 +129,9 @@ pub struct VerdictEvent {
     /// A new transaction, or the verdicts of one that was sent as pending. A keep-alive has none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub transaction: Option<Transaction>,
+    /// The number of verdicts of all re-audits. A line without a transaction has it when it has
+    /// changed, from 0 at the start of the stream. Transactions that were sent before may then have
+    /// other `reaudits`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reaudit_verdict_count: Option<u64>,
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use curlew_api::{
     Advice, AdviceReceipt, HolderCounts, HolderQuery, MemberList, Overview, OverviewQuery,
-    POLICY_VERSION_HEADER, PaymentQuery, PaymentRecord, PaymentResult, PaymentState, PolicySummary,
+    POLICY_VERSION_HEADER, PaymentLookup, PaymentQuery, PaymentRecord, PaymentState, PolicySummary,
     ProblemKind, Status, TimeRange, TransactionHolders, VerdictPage, VerdictQuery, ViewerToken,
     ViewerTokenQuery,
 };
@@ -56,9 +56,17 @@ impl Client {
     /// Returns the state of this member's payment `payment_id`, or `None` if the gateway does not
     /// know it. A gateway that restarts discards the payments that were pending.
     pub async fn get_payment(&self, payment_id: &str) -> Result<Option<PaymentState>, ClientError> {
+        Ok(self.get_payment_with_reaudits(payment_id).await?.map(|lookup| lookup.result.state))
+    }
+
+    /// Like [`Self::get_payment`], and also returns the payment's latest re-audit verdicts.
+    pub async fn get_payment_with_reaudits(
+        &self,
+        payment_id: &str,
+    ) -> Result<Option<PaymentLookup>, ClientError> {
         let target = format_target("/v1/payments", &PaymentQuery { payment_id: payment_id.into() });
-        match self.fetch_json::<PaymentResult>(&target, None).await {
-            Ok(result) => Ok(Some(result.state)),
+        match self.fetch_json(&target, None).await {
+            Ok(lookup) => Ok(Some(lookup)),
             Err(ClientError::Rejected { problem, .. }) if problem.kind == ProblemKind::NotFound => {
                 Ok(None)
             }

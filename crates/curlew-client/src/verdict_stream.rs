@@ -20,10 +20,11 @@ impl Client {
     /// Follows the accepted transactions from `query.from`, in batches of events.
     ///
     /// Each transaction appears first in ledger order. If it is pending then, it appears once more,
-    /// with its verdicts. An event without a transaction only advances the cursor.
+    /// with its verdicts. An event without a transaction advances the cursor, or reports the number of
+    /// re-audit verdicts after a change or a reconnection.
     ///
-    /// The stream reconnects for as long as it is polled, and neither repeats nor misses an event.
-    /// It ends only after an error that is not [transient](ClientError::is_transient).
+    /// The stream reconnects for as long as it is polled, and neither repeats nor misses a
+    /// transaction. It ends only after an error that is not [transient](ClientError::is_transient).
     pub fn stream_verdicts(
         &self,
         query: VerdictStreamQuery,
@@ -102,6 +103,8 @@ impl Follower {
             true
         });
         let previous_cursor = std::mem::replace(&mut self.query.from, event.cursor);
-        event.transaction.is_some() || event.cursor != previous_cursor
+        event.transaction.is_some()
+            || event.reaudit_verdict_count.is_some()
+            || event.cursor != previous_cursor
     }
 }

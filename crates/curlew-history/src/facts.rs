@@ -229,7 +229,7 @@ impl<'a> Facts<'a> {
     }
 
     fn add_transaction(&mut self, time: Interval, gateway: &'a str, transaction: &'a Transaction) {
-        let &Transaction { position, ref member, policy_version, verdicts } = transaction;
+        let &Transaction { position, ref member, policy_version, verdicts, .. } = transaction;
         let outcome = verdicts.to_outcome();
         self.add_observation(
             position,

@@ -58,7 +58,7 @@ pub async fn serve<B: GatewayBackend>(
         if !address.ip().is_loopback() {
             return Err(ServerError::WebAddress(address));
         }
-        let router = routes::add_fallbacks(build_page_router(TokenKind::Viewer));
+        let router = web_page::add_fallbacks(build_page_router(TokenKind::Viewer));
         let limits = Limits { connection_count: WEB_CONNECTION_COUNT, ..limits };
         let endpoint = Endpoint { router, tls: None, limits, metrics: HttpMetrics::default() };
         let server = endpoint.start_server(address)?;
@@ -71,7 +71,7 @@ pub async fn serve<B: GatewayBackend>(
         .merge(build_page_router(TokenKind::Any))
         .route("/openapi.json", get(openapi::get_description))
         .merge(monitoring::build_router(check_readiness, encode_metrics));
-    let endpoint = Endpoint { router: routes::add_fallbacks(router), tls, limits, metrics };
+    let endpoint = Endpoint { router: web_page::add_fallbacks(router), tls, limits, metrics };
     let mut server = endpoint.start_server(listen_address)?;
     server.companion = companion;
     Ok(server)

@@ -67,16 +67,20 @@ pub(crate) fn build_router<B: GatewayBackend>() -> Router<Arc<Gateway<B>>> {
         .route("/v1/holders/{position}", get(network::get_holders))
 }
 
+pub(crate) fn create_unknown_path_error() -> ApiError {
+    ApiError::new(ProblemKind::NotFound, "no endpoint has this path")
+}
+
 /// Gives unknown paths and methods a problem document.
 pub(crate) fn add_fallbacks(router: Router) -> Router {
-    router
-        .fallback(async || ApiError::new(ProblemKind::NotFound, "no endpoint has this path"))
-        .method_not_allowed_fallback(async |method: Method| {
+    router.fallback(async || create_unknown_path_error()).method_not_allowed_fallback(
+        async |method: Method| {
             ApiError::new(
                 ProblemKind::MethodNotAllowed,
                 format!("this path has no {method} method"),
             )
-        })
+        },
+    )
 }
 
 /// Encodes `documents` as one chunk of newline-delimited JSON.

@@ -1,11 +1,15 @@
 //! The static files of the web page. They hold no data, so they need no token.
 
 use axum::Router;
-use axum::http::HeaderName;
 use axum::http::header::{
-    CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, REFERRER_POLICY, X_CONTENT_TYPE_OPTIONS,
+    ACCEPT, CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, REFERRER_POLICY,
+    X_CONTENT_TYPE_OPTIONS,
 };
+use axum::http::{HeaderMap, HeaderName, Method, Uri};
+use axum::response::Redirect;
 use axum::routing::get;
+
+use crate::routes;
 
 /// Only the page's own files load, and no string can become markup or script.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
@@ -38,9 +42,24 @@ const ASSETS: &[(&str, &str, &str)] = embed_assets! {
     "image/svg+xml": ["icon.svg"],
     "text/javascript": [
         "api.js", "chart.js", "custody.js", "dom.js", "format.js", "health.js", "lookup.js",
-        "main.js", "transactions.js"
+        "main.js", "token.js", "transactions.js", "verdicts.js", "violations.js"
     ],
 };
+
+/// Like [`routes::add_fallbacks`], but redirects a browser from an unknown path outside the API to
+/// the page. The browser keeps the fragment, so an intact viewer token still signs in.
+pub(crate) fn add_fallbacks(router: Router) -> Router {
+    routes::add_fallbacks(router).fallback(async |method: Method, uri: Uri, headers: HeaderMap| {
+        let accept = headers.get(ACCEPT).and_then(|value| value.to_str().ok()).unwrap_or_default();
+        if method != Method::GET || !accept.contains("text/html") || uri.path().starts_with("/v1/")
+        {
+            return Err(routes::create_unknown_path_error());
+        }
+        // A relative target also works behind a proxy that adds a path prefix.
+        let depth = uri.path().matches('/').skip(1).count();
+        Ok(Redirect::to(&format!("./{}?unknown-path", "../".repeat(depth))))
+    })
+}
 
 pub(crate) fn build_router() -> Router {
     ASSETS.iter().fold(Router::new(), |router, &(path, media_type, content)| {

@@ -41,12 +41,20 @@ pub struct LedgerReader {
     first_position: u64,
     /// The next block to apply, unless no batch has been read.
     next_height: Option<u64>,
+    /// The replay has the re-audit verdicts of its batches up to this block.
+    reaudit_height: u64,
 }
 
 impl LedgerReader {
     /// Wraps a `session` that is synchronized.
     pub fn new(session: LedgerSession) -> Self {
-        Self { session, replay: Replay::default(), first_position: 0, next_height: None }
+        Self {
+            session,
+            replay: Replay::default(),
+            first_position: 0,
+            next_height: None,
+            reaudit_height: 0,
+        }
     }
 
     /// The network at the roster of the latest block.
@@ -78,6 +86,7 @@ impl LedgerReader {
         retained_position: u64,
     ) -> anyhow::Result<Page> {
         self.load_batches(retained_position..positions.end).await?;
+        self.load_reaudits().await?;
         let limit = (positions.end - positions.start) as usize;
         let mut page = read_page(self.replay.index(), positions.start, limit)?;
         page.transactions.retain(|transaction| transaction.position < positions.end);
@@ -203,7 +212,11 @@ impl LedgerReader {
         self.first_position = positions.start;
         let mut height = match self.next_height {
             Some(height) => height,
-            None => self.find_ordering_height(positions.start).await?,
+            None => {
+                // A transaction is re-audited after the block that ordered it.
+                self.reaudit_height = self.find_ordering_height(positions.start).await?;
+                self.reaudit_height
+            }
         };
         let latest_height = self.session.header().height;
         while height <= latest_height && self.replay.get_first_unsettled_position() < positions.end
@@ -232,6 +245,18 @@ impl LedgerReader {
             }
         }
         Ok(low)
+    }
+
+    /// Applies the re-audit events after `reaudit_height`.
+    async fn load_reaudits(&mut self) -> anyhow::Result<()> {
+        let is_selected = |event: &CustodyEvent| {
+            matches!(event, CustodyEvent::Reaudited(_) | CustodyEvent::ReauditAdvanced(_))
+        };
+        let (replay, latest_height) = (&mut self.replay, self.session.header().height);
+        let apply = |block| Ok(replay.apply_custody_events(&block, is_selected)?);
+        self.session.visit_custody_blocks(self.reaudit_height, apply).await?;
+        self.reaudit_height = latest_height;
+        Ok(())
     }
 
     /// Applies every move, loss and expiry, and returns the first retained position.

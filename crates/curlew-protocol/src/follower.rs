@@ -148,6 +148,11 @@ impl Follower {
         self.backlog_count == 0 && self.queue.is_empty()
     }
 
+    /// Returns how many blocks that the follower knows of [`Self::poll_block`] has yet to return.
+    pub(crate) fn count_outstanding_blocks(&self) -> u64 {
+        self.backlog_count.saturating_add(self.queue.len() as u64)
+    }
+
     /// Handles the start or the end of a connection to the ledger node of `firm`.
     pub fn handle_connection(&mut self, firm: FirmId, is_connected: bool, outbox: &mut Outbox) {
         self.sources.handle_connection(firm, is_connected);

@@ -9,8 +9,8 @@ use axum::http::HeaderMap;
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use curlew_api::{
-    MAX_WAIT, NDJSON, PaymentQuery, PaymentRecord, PaymentResult, PaymentUpdate, Problem,
-    ProblemKind, RefusalReason, SubmitQuery,
+    LatestReaudits, MAX_WAIT, NDJSON, PaymentLookup, PaymentQuery, PaymentRecord, PaymentResult,
+    PaymentUpdate, Problem, ProblemKind, RefusalReason, SubmitQuery,
 };
 use curlew_rules::{MemberId, Policy};
 use tokio::sync::mpsc;
@@ -74,18 +74,26 @@ pub(crate) async fn submit_payments<B: GatewayBackend>(
 }
 
 /// Get the state of a payment
+///
+/// `verdicts` are those of the first audit, and `reaudits` has those of the latest re-audits.
 #[utoipa::path(get, path = "/v1/payments", tag = "payments", params(PaymentQuery), responses(
-    (status = 200, description = "The current state", body = PaymentResult),
+    (status = 200, description = "The current state", body = PaymentLookup),
     (status = 404, description = "The payment is unknown; submit it again"),
 ))]
 pub(crate) async fn get_payment<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
     query: QueryResult<PaymentQuery>,
-) -> Result<Json<PaymentResult>, ApiError> {
+) -> Result<Json<PaymentLookup>, ApiError> {
     let Query(PaymentQuery { payment_id }) = query?;
     let state = gateway.await_backend(gateway.backend.get_payment(payment_id.clone())).await?;
     let unknown = || ApiError::new(ProblemKind::NotFound, "no known payment has this payment_id");
-    Ok(Json(PaymentResult { payment_id, state: state.ok_or_else(unknown)? }))
+    let state = state.ok_or_else(unknown)?;
+    let mut reaudits = LatestReaudits::default();
+    if let Some(position) = state.get_outcome().and(state.get_position()) {
+        let page = gateway.await_backend(gateway.backend.list_transactions(position, 1)).await?;
+        reaudits = page.transactions.first().map_or(reaudits, |listed| listed.reaudits);
+    }
+    Ok(Json(PaymentLookup { result: PaymentResult { payment_id, state }, reaudits }))
 }
 
 pub(super) fn parse_wait_timeout(timeout_ms: Option<u64>) -> Result<Duration, ApiError> {

@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_api::KEEP_ALIVE_INTERVAL;
+use curlew_api::{KEEP_ALIVE_INTERVAL, VerdictEvent};
 use futures::Stream;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::verdicts::MemberFilter;
+use super::verdicts::{MemberFilter, describe_transaction};
 use crate::gateway::Gateway;
 use crate::{BackendError, GatewayBackend, ListedTransaction, Page};
 
@@ -25,9 +25,6 @@ const MIN_RECHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// pending verdicts cannot make a stream occupy the backend.
 const RECHECK_IDLE_FACTOR: u32 = 4;
 
-/// A cursor and the transaction, if any, that is sent with it.
-type Event = (u64, Option<ListedTransaction>);
-
 /// The position of one client in the listing.
 pub(super) struct Follower<B> {
     gateway: Arc<Gateway<B>>,
@@ -39,6 +36,8 @@ pub(super) struct Follower<B> {
     /// The other positions that were sent as pending. During a recheck they precede
     /// `unchecked_positions`. Both are ascending.
     pending_positions: VecDeque<u64>,
+    /// The last count that was sent.
+    reaudit_verdict_count: u64,
 }
 
 impl<B: GatewayBackend> Follower<B> {
@@ -49,11 +48,12 @@ impl<B: GatewayBackend> Follower<B> {
             next_position: from,
             unchecked_positions: VecDeque::new(),
             pending_positions: VecDeque::new(),
+            reaudit_verdict_count: 0,
         }
     }
 
     /// Yields non-empty batches of events until the backend fails or stops.
-    pub fn into_stream(mut self) -> impl Stream<Item = Result<Vec<Event>, BackendError>> {
+    pub fn into_stream(mut self) -> impl Stream<Item = Result<Vec<VerdictEvent>, BackendError>> {
         async_stream::try_stream! {
             let mut changes = self.gateway.backend.watch_changes();
             let (mut recheck_time, mut keep_alive_time) = (Instant::now(), Instant::now());
@@ -78,7 +78,7 @@ impl<B: GatewayBackend> Follower<B> {
                 let previous_position = self.next_position;
                 let mut events = self.read_new_page().await?;
                 if events.is_empty() && Instant::now() >= keep_alive_time {
-                    events.push((self.get_cursor(), None));
+                    events.push(self.create_event(None));
                 }
                 if !events.is_empty() {
                     keep_alive_time = Instant::now() + KEEP_ALIVE_INTERVAL;
@@ -99,6 +99,12 @@ impl<B: GatewayBackend> Follower<B> {
         first_pending.copied().unwrap_or(self.next_position)
     }
 
+    fn create_event(&self, entry: Option<ListedTransaction>) -> VerdictEvent {
+        let directory = &self.gateway.config.directory;
+        let transaction = entry.map(|entry| describe_transaction(directory, &entry));
+        VerdictEvent { cursor: self.get_cursor(), transaction, reaudit_verdict_count: None }
+    }
+
     async fn list_page(&self, from: u64, limit: usize) -> Result<Page, BackendError> {
         // A backend that answers from memory never suspends this task.
         tokio::task::coop::consume_budget().await;
@@ -106,7 +112,7 @@ impl<B: GatewayBackend> Follower<B> {
     }
 
     /// Reads the transactions that follow those already sent.
-    async fn read_new_page(&mut self) -> Result<Vec<Event>, BackendError> {
+    async fn read_new_page(&mut self) -> Result<Vec<VerdictEvent>, BackendError> {
         if self.pending_positions.len() >= MAX_PENDING_COUNT {
             return Ok(Vec::new());
         }
@@ -118,15 +124,22 @@ impl<B: GatewayBackend> Follower<B> {
                 if entry.outcome.is_none() {
                     self.pending_positions.push_back(entry.position);
                 }
-                events.push((self.get_cursor(), Some(entry)));
+                events.push(self.create_event(Some(entry)));
             }
         }
         self.next_position = self.next_position.max(page.next);
+        let count = page.reaudit_verdict_count;
+        if std::mem::replace(&mut self.reaudit_verdict_count, count) != count {
+            events.push(VerdictEvent {
+                reaudit_verdict_count: Some(count),
+                ..self.create_event(None)
+            });
+        }
         Ok(events)
     }
 
     /// Reads the unchecked positions within one page of the first, and returns their new verdicts.
-    async fn recheck_page(&mut self) -> Result<Vec<Event>, BackendError> {
+    async fn recheck_page(&mut self) -> Result<Vec<VerdictEvent>, BackendError> {
         let first = self.unchecked_positions[0];
         let count = self.unchecked_positions.partition_point(|p| p - first < PAGE_LENGTH as u64);
         let span = self.unchecked_positions[count - 1] - first + 1;
@@ -139,7 +152,7 @@ impl<B: GatewayBackend> Follower<B> {
         {
             while entries.next_if(|entry| entry.position < position).is_some() {}
             match entries.next_if(|entry| entry.position == position && entry.outcome.is_some()) {
-                Some(entry) => events.push((self.get_cursor(), Some(entry))),
+                Some(entry) => events.push(self.create_event(Some(entry))),
                 None => self.pending_positions.push_back(position),
             }
         }

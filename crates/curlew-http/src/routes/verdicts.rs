@@ -67,7 +67,8 @@ pub(crate) async fn list_verdicts<B: GatewayBackend>(
 ///
 /// Sends every accepted transaction in ledger order, one event a line, and does not end. A
 /// transaction that is sent as pending is sent again with its verdicts. An event without a
-/// transaction is sent at least every 5 s while there is no other.
+/// transaction is sent at least every 5 s while there is no other. A transaction has the re-audit
+/// verdicts that exist when it is sent, and `reaudit_verdict_count` announces later ones.
 #[utoipa::path(get, path = "/v1/verdicts/stream", tag = "verdicts", params(VerdictStreamQuery),
     responses((
         status = 200, description = "The events", body = VerdictEvent,
@@ -83,14 +84,8 @@ pub(crate) async fn stream_verdicts<B: GatewayBackend>(
     let permit = gateway.verdict_streams.reserve_units(1)?;
     // A backend that cannot list fails here, while the status code can still report it.
     gateway.await_backend(gateway.backend.list_transactions(query.from, 1)).await?;
-    let batches = Follower::new(gateway.clone(), query.from, filter).into_stream();
-    let chunks = batches.map_ok(move |events| {
-        let directory = &gateway.config.directory;
-        encode_lines(events.into_iter().map(|(cursor, entry)| VerdictEvent {
-            cursor,
-            transaction: entry.map(|entry| describe_transaction(directory, &entry)),
-        }))
-    });
+    let batches = Follower::new(gateway, query.from, filter).into_stream();
+    let chunks = batches.map_ok(|events| encode_lines(events.into_iter()));
     let response = ([(CONTENT_TYPE, NDJSON)], Body::from_stream(chunks)).into_response();
     Ok(attach_permit(response, permit))
 }
@@ -145,6 +140,9 @@ pub(super) fn resolve_member(
     directory.get_id(name).ok_or_else(|| problem.with_field("member").into())
 }
 
-fn describe_transaction(directory: &MemberDirectory, entry: &ListedTransaction) -> Transaction {
+pub(super) fn describe_transaction(
+    directory: &MemberDirectory,
+    entry: &ListedTransaction,
+) -> Transaction {
     entry.to_transaction(directory.get_name(entry.member).expect("only members submit").to_owned())
 }

@@ -22,7 +22,7 @@ async fn read_batch(events: &mut Events) -> Vec<VerdictEvent> {
 async fn read_transactions(events: &mut Events, count: usize) -> Vec<(u64, Option<Outcome>, u64)> {
     let mut rows = Vec::new();
     while rows.len() < count {
-        for VerdictEvent { cursor, transaction } in read_batch(events).await {
+        for VerdictEvent { cursor, transaction, .. } in read_batch(events).await {
             rows.extend(transaction.map(|t| (t.position, t.verdicts.to_outcome(), cursor)));
         }
     }

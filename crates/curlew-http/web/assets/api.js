@@ -1,17 +1,34 @@
-// The gateway's read-only endpoints and the viewer token that opens them. The types mirror the
-// schemas of the same names in /openapi.json.
+// The gateway's read-only endpoints. The types mirror the schemas in /openapi.json.
+
+import { getToken } from "./token.js";
 
 /**
  * @typedef {"well_formed" | "counterparty_limit" | "sanctions"} Rule
  * @typedef {"pass" | "fail" | "pending"} Verdict
+ *
+ * @typedef {object} LatestReaudit
+ * @property {number} policy_version
+ * @property {Verdict} verdict
+ * @property {boolean} unverified
+ * @property {boolean} unauthenticated
  *
  * @typedef {object} Transaction
  * @property {number} position
  * @property {string} member
  * @property {number} policy_version
  * @property {Record<Rule, Verdict>} verdicts
+ * @property {Partial<Record<Rule, LatestReaudit>> & { incomplete?: boolean }} [reaudits]
+ *
+ * @typedef {Pick<Transaction, "verdicts" | "reaudits">} Audits
+ *
+ * @typedef {object} ReauditFailures
+ * @property {Rule} rule
+ * @property {number} failure_count
+ * @property {Transaction[]} transactions
+ * @property {boolean} is_truncated
  *
  * @typedef {object} ActivityInterval
+ * @property {number} measured_ms
  * @property {number} verdict_count
  * @property {number} violation_count
  * @property {number} refused_count
@@ -83,16 +100,16 @@
  * @property {{ member: string, ledger_height: number, policy_version: number }} status
  * @property {string | null} not_ready_reason
  * @property {number} ledger_quorum
+ * @property {boolean} is_current
  * @property {TransactionCounts} totals
  * @property {ActivitySeries} activity
+ * @property {ActivityInterval[]} recent_intervals
  * @property {Transaction[]} violations
+ * @property {ReauditFailures[]} reaudit_failures
  * @property {FirmHealth[]} firms
  * @property {HolderSnapshot | null} holders
  * @property {CustodySnapshot | null} custody
  */
-
-const TOKEN_KEY = "curlew-viewer-token";
-const VIEWER_TOKEN_PATTERN = /curlew_viewer_\d+_[0-9a-f]+/;
 
 /** An error response. The message is the `detail` of its problem document. */
 export class ApiError extends Error {
@@ -103,33 +120,14 @@ export class ApiError extends Error {
   }
 }
 
-/**
- * Keeps the viewer token in `text` until the tab closes, and returns whether there is one. An API
- * token is never kept: it could submit payments.
- * @param {string} text
- */
-export function storeToken(text) {
-  const token = VIEWER_TOKEN_PATTERN.exec(text)?.[0];
-  if (token) sessionStorage.setItem(TOKEN_KEY, token);
-  return Boolean(token);
-}
-
-export function hasToken() {
-  return sessionStorage.getItem(TOKEN_KEY) !== null;
-}
-
 /** @param {string} path @param {Record<string, string>} query @param {number} timeoutMs */
 async function fetchText(path, query, timeoutMs) {
-  const token = sessionStorage.getItem(TOKEN_KEY);
   const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, {
-    headers: { authorization: `Bearer ${token}` },
+    headers: { authorization: `Bearer ${getToken()}` },
     cache: "no-store",
     signal: AbortSignal.timeout(timeoutMs),
   });
   if (response.ok) return response.text();
-  if (response.status === 401 && token === sessionStorage.getItem(TOKEN_KEY)) {
-    sessionStorage.removeItem(TOKEN_KEY);
-  }
   const isProblem = response.headers.get("content-type") === "application/problem+json";
   const detail = isProblem ? (await response.json()).detail : `HTTP status ${response.status}`;
   throw new ApiError(response.status, detail);
@@ -147,7 +145,7 @@ export function fetchOverview(range) {
 
 /**
  * @param {string} paymentId
- * @returns {Promise<{ status: "pending" | "refused" } | { status: "accepted" } & Omit<Transaction, "member">>}
+ * @returns {Promise<{ status: "pending" } | { status: "refused", reason: string } | { status: "accepted", position: number }>}
  */
 export function fetchPayment(paymentId) {
   return fetchJson("payments", { payment_id: paymentId });

@@ -10,7 +10,7 @@ import { formatTime } from "./format.js";
  * @typedef {object} Line
  * @property {string} label
  * @property {string} className
- * @property {(interval: ActivityInterval, seconds: number) => number | null} getValue
+ * @property {(interval: ActivityInterval) => number | null} getValue
  */
 
 const HEIGHT = 168;
@@ -76,8 +76,7 @@ export class Chart {
 
   /** Returns the values of `line`, the latest first. @param {Line} line */
   #listValues(line) {
-    const { intervals, interval_ms } = this.#series;
-    return intervals.map((interval) => line.getValue(interval, interval_ms / 1000)).reverse();
+    return this.#series.intervals.map(line.getValue).reverse();
   }
 
   #render() {
@@ -138,12 +137,13 @@ export class Chart {
       const text = createElement("b", {}, value === null ? "–" : this.#formatValue(value));
       return createElement("li", { class: line.className }, `${line.label} `, text);
     });
-    const time = formatTime(this.#endUnixMs - this.#selectedAge * this.#series.interval_ms);
+    const { interval_ms } = this.#series;
+    const endUnixMs = this.#endUnixMs - this.#selectedAge * interval_ms;
+    const bounds = interval_ms > 1000 ? [endUnixMs - interval_ms, endUnixMs] : [endUnixMs];
+    const hasInterval = this.#series.intervals.length > 0;
+    const time = hasInterval ? bounds.map(formatTime).join(" to ") : "no full interval yet";
     updateChildren(this.#legend, ...entries, createElement("li", { class: "time" }, time));
     const readings = entries.map((entry) => entry.textContent).join(", ");
-    this.#plot.setAttribute(
-      "aria-label",
-      `Plot. At ${time}: ${readings}. Arrow keys move in time.`,
-    );
+    this.#plot.setAttribute("aria-label", `Plot, ${time}: ${readings}. Arrow keys move in time.`);
   }
 }

@@ -39,12 +39,12 @@ function describeTime({ finished, elapsed_seconds, estimated_seconds_left }) {
   return `about ${formatDuration(1000 * estimated_seconds_left)} left`;
 }
 
-/** @param {{ title: string, percent: number, finished: boolean, facts: string[], problems: string[] }} task */
-function createTask({ title, percent, finished, facts, problems }) {
+/** @param {{ title: string, percent: number, finished: boolean, facts: string[], problems: string[], hasViolations?: boolean }} task */
+function createTask({ title, percent, finished, facts, problems, hasViolations }) {
   const progressClass = finished ? "good" : "primary";
   return createElement(
     "div",
-    { class: `task ${problems.length > 0 ? "critical" : progressClass}` },
+    { class: `task ${hasViolations || problems.length > 0 ? "critical" : progressClass}` },
     createElement("span", {}, title),
     createElement("progress", { value: percent, max: 100, "aria-hidden": "true" }),
     createElement("small", {}, [`${percent}%`, ...facts].join(" · ")),
@@ -68,6 +68,7 @@ function createReaudit(reaudit) {
     title: `Re-audit of ${reaudit.rule} under policy version ${reaudit.policy_version}`,
     percent: finished ? 100 : Math.floor((100 * (position_count - pending_count)) / position_count),
     finished,
+    hasViolations: reaudit.failure_count > 0,
     facts: [
       formatQuantity(reaudit.verdict_count, "verdict"),
       formatQuantity(reaudit.failure_count, "violation"),
@@ -128,6 +129,7 @@ function createCheckpoints(checkpoints) {
 /** @param {CustodySnapshot | null} custody */
 export function renderCustody(custody) {
   if (!custody) {
+    getElement("custody-source").textContent = "";
     for (const id of ["campaigns", "checkpoints"]) {
       updateChildren(getElement(id), createNote("No ledger node has answered yet."));
     }
@@ -136,9 +138,12 @@ export function renderCustody(custody) {
   const age = custody.age_ms >= STALE_AGE_MS ? ` ${formatAge(custody.age_ms)}` : "";
   getElement("custody-source").textContent = `reported by ${custody.source}${age}`;
   const tasks = [...createCampaigns(custody.campaigns), ...createReaudits(custody.reaudits)];
+  const omittedCount = custody.campaigns.length + custody.reaudits.length - tasks.length;
+  const omission = omittedCount > 0 ? [createNote("Earlier finished ones are not listed.")] : [];
   updateChildren(
     getElement("campaigns"),
-    ...(tasks.length > 0 ? tasks : [createNote("None so far.")]),
+    ...(tasks.length > 0 ? [...tasks, ...omission] : [createNote("None so far.")]),
   );
-  updateChildren(getElement("checkpoints"), createCheckpoints(custody.checkpoints));
+  const ageNote = age ? [createNote(`As reported${age}.`)] : [];
+  updateChildren(getElement("checkpoints"), createCheckpoints(custody.checkpoints), ...ageNote);
 }

@@ -36,3 +36,8 @@ export function formatAge(ageMs) {
 export function formatTime(unixMs) {
   return new Date(unixMs).toLocaleTimeString("en-GB");
 }
+
+/** Formats a date and a time in the browser's time zone. @param {number} unixMs */
+export function formatDateTime(unixMs) {
+  return new Date(unixMs).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" });
+}

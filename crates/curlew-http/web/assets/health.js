@@ -75,7 +75,13 @@ function listImpairedNodes(firm) {
 /** @param {Overview} overview */
 function renderSummary(overview) {
   const outages = listOutages(overview);
-  if (outages.length > 0) return renderBanner("critical", "Outage.", outages.join(" "));
+  const height = formatCount(overview.status.ledger_height);
+  const lag = overview.is_current
+    ? []
+    : [`Totals and violations are only those up to block ${height}.`];
+  if (outages.length > 0)
+    return renderBanner("critical", "Outage.", [...outages, ...lag].join(" "));
+  if (lag[0]) return renderBanner("warning", "The gateway is behind the ledger.", lag[0]);
   const impairedFirms = overview.firms.filter((firm) => listImpairedNodes(firm).length > 0);
   if (impairedFirms.length === 0) {
     return renderBanner("good", "Healthy.", "Every auditor and ledger node is connected.");

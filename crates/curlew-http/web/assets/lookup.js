@@ -2,35 +2,88 @@
 
 import { ApiError, describeError, fetchCertificate, fetchListing, fetchPayment } from "./api.js";
 import { createElement, createFacts, createNote, createTable, getElement } from "./dom.js";
-import { RULE_LABELS, createVerdict } from "./transactions.js";
+import { formatTime } from "./format.js";
+import { RULE_LABELS, createRuleVerdicts } from "./verdicts.js";
 
-/** @import { Rule, Transaction, Verdict } from "./api.js" */
+/** @import { Transaction } from "./api.js" */
 /** @import { Child } from "./dom.js" */
 
 /**
- * @typedef {object} CommitteeClaims
+ * @typedef {object} Claims
+ * @property {number} position
  * @property {string} network_id
  * @property {string[]} committee
  * @property {string[]} signers
  * @property {number} acknowledgement_count
- * @typedef {Omit<Transaction, "verdicts"> & Record<Rule, Verdict> & CommitteeClaims} Claims
+ * @property {boolean} [provisional]
  */
+
+/** @type {Record<string, string>} */
+const REFUSAL_EXPLANATIONS = {
+  too_few_auditors: "too few auditors were reached, so it can be submitted again",
+  policy_changed: "the policy has changed and no longer covers it",
+  day_closed: "its settlement date is closed",
+  day_cut_off: "its settlement date is cut off",
+  date_outside_window: "its settlement date is too far from today",
+  group_limit: "its member has too many open currencies and dates",
+  payment_limit: "its member has too many payments in that currency on that date",
+  unknown_currency: "its currency has no minor units in ISO 4217",
+};
+
+const PROVISIONAL_WARNING =
+  "The ledger has not recorded the verdicts yet, so a third party cannot tell this certificate from a forgery. Look it up again later.";
 
 const dialog = /** @type {HTMLDialogElement} */ (getElement("lookup-dialog"));
 
 /** Identifies the latest lookup, so that a slower, earlier one cannot replace its result. */
 let lookupCount = 0;
+let ownMember = "";
 
-/** @param {Omit<Transaction, "member"> & { member?: string }} transaction */
-function createTransaction({ position, member, policy_version, verdicts }) {
+/** @param {string} member The member that runs the gateway. */
+export function setOwnMember(member) {
+  ownMember = member;
+}
+
+/** @param {string} text */
+function createMessage(text) {
+  return [createElement("p", {}, text)];
+}
+
+/** @param {string} text */
+function createWarning(text) {
+  return createElement("p", { class: "notice warning" }, text);
+}
+
+/** @param {Transaction} transaction */
+function createTransaction(transaction) {
+  const { position, member, policy_version, reaudits } = transaction;
   /** @type {[string, Child][]} */
-  const ruleFacts = RULE_LABELS.map(([rule, label]) => [label, createVerdict(verdicts[rule])]);
-  return createFacts([
+  const ruleFacts = RULE_LABELS.map(([rule, label]) => [
+    label,
+    createRuleVerdicts(transaction, rule),
+  ]);
+  const facts = createFacts([
     ["Position", String(position)],
-    ["Sent by", member ?? "this gateway's member"],
+    ["Sent by", member],
     ["Policy version", String(policy_version)],
     ...ruleFacts,
   ]);
+  if (!reaudits?.incomplete) return [facts];
+  return [
+    createWarning("The gateway is rebuilding its index, so a re-audit verdict may be missing."),
+    facts,
+  ];
+}
+
+/** Names the commands that export the certificates of re-audits. @param {Transaction} transaction */
+function createReauditCommands({ position, reaudits }) {
+  const commands = RULE_LABELS.flatMap(([rule]) => {
+    const version = reaudits?.[rule]?.policy_version;
+    const command = `curlew certificate ${position} --rule ${rule} --policy-version ${version}`;
+    return version ? createElement("p", {}, createElement("code", {}, command)) : [];
+  });
+  if (commands.length === 0) return [];
+  return [createNote("A re-audit has a certificate of its own. To export it, run:"), ...commands];
 }
 
 /** @param {string} text The certificate as the gateway sent it. */
@@ -46,8 +99,12 @@ function createCertificate(text) {
   const href = `data:application/json;charset=utf-8,${encodeURIComponent(text)}`;
   const summary = `It proves that ${claims.acknowledgement_count} holders stored their shares and ${claims.signers.length} signed the verdicts.`;
   return [
-    createTransaction({ ...claims, verdicts: claims }),
-    createElement("h3", {}, "Certificate"),
+    createElement(
+      "h3",
+      {},
+      `${claims.provisional ? "Provisional" : "Final"} certificate of the first audit`,
+    ),
+    ...(claims.provisional ? [createWarning(PROVISIONAL_WARNING)] : []),
     createElement("p", {}, summary),
     createTable(["Seat", "Auditor", "Signature"], rows),
     createFacts([["Network", createElement("code", {}, claims.network_id)]]),
@@ -61,65 +118,120 @@ function createCertificate(text) {
   ];
 }
 
-/**
- * A certificate can need a ledger node, so the gateway's own index is the fallback.
- * @param {number} position
- * @param {Omit<Transaction, "member">} [knownTransaction]
- */
-async function describePosition(position, knownTransaction) {
+/** Returns the certificate's part of the dialog. @param {number} position */
+async function describeCertificate(position) {
   try {
     return createCertificate(await fetchCertificate(position));
   } catch (error) {
-    if (!(error instanceof ApiError)) throw error;
-    const { transactions, next } = await fetchListing(position);
-    const transaction =
-      transactions.find((listed) => listed.position === position) ?? knownTransaction;
-    if (!transaction && next > position) {
-      return [
-        createElement(
-          "p",
-          {},
-          "This position holds a refused attempt or a part of a balance statement.",
-        ),
-      ];
-    }
-    if (!transaction) throw error;
-    return [createTransaction(transaction), createNote(`No certificate yet: ${error.message}.`)];
+    return [createNote(`No certificate yet: ${describeError(error)}.`)];
   }
 }
 
-/** @param {string} text */
-async function describePositionText(text) {
-  // Positions of up to 15 digits are exact as numbers.
-  const digits = text.replace(/[\s,]/g, "");
-  if (/^\d{1,15}$/.test(digits)) return describePosition(Number(digits));
-  return [
-    createElement("p", {}, "A position is a whole number. For other text, select Payment ID."),
-  ];
+/**
+ * Fetches only on request: interest in another member's transaction suggests to the ledger node
+ * that this member is its receiver.
+ * @param {number} position
+ */
+function createCertificateRequest(position) {
+  const note = createNote(
+    "Fetching the certificate shows one audit firm your interest in this position. The advice of a payment that you received already has it.",
+  );
+  const button = createElement("button", {}, "Fetch certificate");
+  const container = createElement("div", { tabindex: -1 }, note, button);
+  button.addEventListener("click", async () => {
+    container.focus();
+    container.replaceChildren(createNote("Fetching the certificate…"));
+    container.replaceChildren(...(await describeCertificate(position)));
+  });
+  return container;
 }
 
-/** @param {string} paymentId */
-async function describePayment(paymentId) {
-  const payment = await fetchPayment(paymentId).catch((error) => {
-    if (error instanceof ApiError && error.status === 404) return null;
-    throw error;
-  });
-  if (payment?.status === "accepted") return describePosition(payment.position, payment);
-  const text = payment
-    ? `The payment is ${payment.status}.`
-    : "This gateway knows no such payment. It knows only those of its own member.";
-  return [createElement("p", {}, text)];
+/**
+ * Yields the successive contents of the dialog. The verdicts come from the listing, which has the
+ * re-audits and needs no ledger node.
+ * @param {number} position
+ */
+async function* describePosition(position) {
+  const { transactions, next } = await fetchListing(position);
+  const transaction = transactions.find((listed) => listed.position === position);
+  if (!transaction) {
+    yield createMessage(
+      next > position
+        ? "No payment has this position. Refused attempts and balance statements leave such gaps."
+        : `As far as this gateway knows, no accepted transaction has position ${position}.`,
+    );
+    return;
+  }
+  const verdicts = [
+    ...createTransaction(transaction),
+    createNote(`As of ${formatTime(Date.now())}.`),
+  ];
+  const commands = createReauditCommands(transaction);
+  if (transaction.member !== ownMember) {
+    yield [...verdicts, createCertificateRequest(position), ...commands];
+    return;
+  }
+  yield [...verdicts, createNote("Fetching the certificate…")];
+  yield [...verdicts, ...(await describeCertificate(position)), ...commands];
+}
+
+/** Removes the spaces, invisible characters and quotes that copying adds. @param {string} text */
+function trimPastedText(text) {
+  return text.replace(/^[\s\p{Cf}"'`“”‘’]+|[\s\p{Cf}"'`“”‘’]+$/gu, "");
+}
+
+/** @param {string} text */
+async function* describePositionText(text) {
+  const digits = trimPastedText(text).replace(/(?<=\d)[\s,](?=\d{3}(?!\d))/g, "");
+  // Positions of up to 15 digits are exact as numbers.
+  if (/^\d{1,15}$/.test(digits)) return yield* describePosition(Number(digits));
+  yield createMessage("A position is a whole number. For other text, select Payment ID.");
+}
+
+/** A `payment_id` can itself have spaces or quotes, so the exact text is first. @param {string} text */
+async function findPayment(text) {
+  for (const paymentId of new Set([text, text.trim(), trimPastedText(text)])) {
+    try {
+      return await fetchPayment(paymentId);
+    } catch (error) {
+      if (!(error instanceof ApiError && error.status === 404)) throw error;
+    }
+  }
+  return null;
+}
+
+/** @param {string} text */
+async function* describePayment(text) {
+  const payment = await findPayment(text);
+  if (!payment) {
+    yield createMessage(
+      "This gateway knows no such payment. It knows only those of its own member, and none that it refused at submission.",
+    );
+  } else if (payment.status === "accepted") {
+    yield* describePosition(payment.position);
+  } else if (payment.status === "refused") {
+    const explanation = REFUSAL_EXPLANATIONS[payment.reason] ?? "see its reason";
+    yield createMessage(`The payment is refused: ${explanation} (${payment.reason}).`);
+  } else {
+    yield createMessage(`The payment is pending as of ${formatTime(Date.now())}.`);
+  }
 }
 
 /** @param {string} kind "position" or "payment_id". @param {string} text */
 export async function showLookup(kind, text) {
   const lookupNumber = ++lookupCount;
+  /** @param {Element[]} content */
+  const showContent = (content) => {
+    if (lookupNumber === lookupCount) getElement("lookup-result").replaceChildren(...content);
+  };
   const isPosition = kind === "position";
   getElement("lookup-title").textContent = `${isPosition ? "Position" : "Payment"} ${text}`;
-  getElement("lookup-result").replaceChildren(createNote("Looking up…"));
+  showContent([createNote("Looking up…")]);
   dialog.showModal();
-  const content = await (isPosition ? describePositionText(text) : describePayment(text)).catch(
-    (error) => [createElement("p", {}, `No result: ${describeError(error)}.`)],
-  );
-  if (lookupNumber === lookupCount) getElement("lookup-result").replaceChildren(...content);
+  try {
+    const contents = isPosition ? describePositionText(text) : describePayment(text);
+    for await (const content of contents) showContent(content);
+  } catch (error) {
+    showContent(createMessage(`No result: ${describeError(error)}.`));
+  }
 }

@@ -1,28 +1,26 @@
-// The headline figures, the plots, the verdict totals and the latest violations.
+// The headline figures, the plots and the verdict totals.
 
 import { Chart } from "./chart.js";
-import {
-  createElement,
-  createNote,
-  createTable,
-  getElement,
-  getValue,
-  updateChildren,
-} from "./dom.js";
-import { formatCount, formatDuration, formatRate } from "./format.js";
+import { createElement, createNote, createTable, getElement, updateChildren } from "./dom.js";
+import { formatCount, formatDuration, formatQuantity, formatRate } from "./format.js";
 import { isAvailable } from "./health.js";
+import { RULE_LABELS } from "./verdicts.js";
 
-/** @import { Overview, Rule, Transaction, TransactionCounts, Verdict } from "./api.js" */
+/** @import { ActivityInterval, Overview } from "./api.js" */
 
-/** @type {[Rule, string][]} */
-export const RULE_LABELS = [
-  ["well_formed", "Well formed"],
-  ["counterparty_limit", "Counterparty limit"],
-  ["sanctions", "Sanctions"],
-];
+/** Verdicts arrive block by block, so a shorter measurement gives no rate. */
+const MIN_MEASURED_MS = 1000;
 
-/** The time that the headline rate and latency cover, if the intervals are shorter. */
-const RECENT_MS = 10_000;
+/**
+ * Returns the count per second of measured time, or null if there is too little of it.
+ * @param {ActivityInterval[]} intervals
+ * @param {"verdict_count" | "violation_count" | "refused_count"} counter
+ */
+function computeRate(intervals, counter) {
+  const measuredMs = intervals.reduce((sum, interval) => sum + interval.measured_ms, 0);
+  const count = intervals.reduce((sum, interval) => sum + interval[counter], 0);
+  return measuredMs >= MIN_MEASURED_MS ? (1000 * count) / measuredMs : null;
+}
 
 const throughputChart = new Chart(
   getElement("throughput"),
@@ -30,17 +28,17 @@ const throughputChart = new Chart(
     {
       label: "Verdicts",
       className: "primary",
-      getValue: (interval, seconds) => interval.verdict_count / seconds,
+      getValue: (interval) => computeRate([interval], "verdict_count"),
     },
     {
       label: "Violations",
       className: "critical",
-      getValue: (interval, seconds) => interval.violation_count / seconds,
+      getValue: (interval) => computeRate([interval], "violation_count"),
     },
     {
       label: "Refused",
       className: "secondary",
-      getValue: (interval, seconds) => interval.refused_count / seconds,
+      getValue: (interval) => computeRate([interval], "refused_count"),
     },
   ],
   formatRate,
@@ -55,28 +53,20 @@ const latencyChart = new Chart(
   formatDuration,
 );
 
-/** @param {Verdict} verdict */
-export function createVerdict(verdict) {
-  return createElement("span", { class: `verdict ${verdict}` }, verdict);
-}
-
 /** @param {Overview} overview */
-function createFigures({ activity, totals, firms, ledger_quorum }) {
-  const recent = activity.intervals.slice(-Math.ceil(RECENT_MS / activity.interval_ms));
-  const recentMs = recent.length * activity.interval_ms;
-  const period = recentMs > 0 ? `last ${formatDuration(recentMs)}` : "no full interval yet";
-  const verdictCount = recent.reduce((sum, interval) => sum + interval.verdict_count, 0);
+function createFigures({ recent_intervals, totals, reaudit_failures, firms, ledger_quorum }) {
+  const gapIndex = recent_intervals.findLastIndex((it) => it.measured_ms < MIN_MEASURED_MS);
+  const recent = recent_intervals.slice(gapIndex + 1);
+  const period = recent.length > 0 ? `last ${recent.length} s` : "not measured now";
+  const rate = computeRate(recent, "verdict_count");
+  const reauditFailureCount = reaudit_failures.reduce((sum, it) => sum + it.failure_count, 0);
   const latenciesMs = recent.flatMap((interval) => interval.p99_ms ?? []);
   const auditors = firms.flatMap((firm) => firm.auditors);
   const ledgerCount = firms.filter((firm) => firm.ledger.is_connected).length;
   const violationPercent = (100 * totals.violation_count) / Math.max(totals.verdict_count, 1);
   /** @type {[string, string, string][]} */
   const figures = [
-    [
-      "Verdicts per second",
-      recentMs > 0 ? formatRate((1000 * verdictCount) / recentMs) : "–",
-      period,
-    ],
+    ["Verdicts per second", rate === null ? "–" : formatRate(rate), period],
     [
       "Highest p99 latency",
       latenciesMs.length > 0 ? formatDuration(Math.max(...latenciesMs)) : "–",
@@ -90,7 +80,9 @@ function createFigures({ activity, totals, firms, ledger_quorum }) {
     [
       "Violations",
       formatCount(totals.violation_count),
-      `${formatRate(violationPercent)}% of audited`,
+      reauditFailureCount > 0
+        ? `and ${formatQuantity(reauditFailureCount, "failure")} in re-audits`
+        : `${formatRate(violationPercent)}% of audited`,
     ],
     [
       "Auditors",
@@ -110,34 +102,24 @@ function createFigures({ activity, totals, firms, ledger_quorum }) {
   );
 }
 
-/** @param {TransactionCounts} totals */
-function createTotals(totals) {
+/** @param {Overview} overview */
+function createTotals({ totals, reaudit_failures }) {
   const rows = RULE_LABELS.map(([rule, label]) => {
     const failureCount = totals[`${rule}_failure_count`];
     return [label, formatCount(totals.verdict_count - failureCount), formatCount(failureCount)];
   });
+  const reauditNotes = RULE_LABELS.flatMap(([rule, label]) => {
+    const count = reaudit_failures.find((failures) => failures.rule === rule)?.failure_count;
+    if (!count) return [];
+    const text = `${label}: ${formatQuantity(count, "failure")} in re-audits, not counted above.`;
+    return createElement("p", { class: "notice critical" }, text);
+  });
   const [accepted, refused] = [totals.accepted_count, totals.refused_count].map(formatCount);
   return [
     createTable(["Rule", "Pass", "Fail"], rows),
+    ...reauditNotes,
     createNote(`${accepted} accepted; ${refused} refused, retried attempts included.`),
   ];
-}
-
-/** Shows the `violations` of the selected rule. @param {Transaction[]} violations */
-export function renderViolations(violations) {
-  const selectedRule = /** @type {Rule | ""} */ (getValue("rule-filter"));
-  const selected = violations.filter(
-    ({ verdicts }) => !selectedRule || verdicts[selectedRule] === "fail",
-  );
-  const rows = selected.map(({ position, member, policy_version, verdicts }) => [
-    createElement("button", { class: "link", value: position }, String(position)),
-    member,
-    String(policy_version),
-    ...RULE_LABELS.map(([rule]) => createVerdict(verdicts[rule])),
-  ]);
-  const headings = ["Position", "Member", "Policy", ...RULE_LABELS.map(([, label]) => label)];
-  const content = rows.length > 0 ? createTable(headings, rows) : createNote("None so far.");
-  updateChildren(getElement("violations"), content);
 }
 
 /** @param {Overview} overview */
@@ -145,9 +127,5 @@ export function renderTransactions(overview) {
   updateChildren(getElement("figures"), ...createFigures(overview));
   throughputChart.setSeries(overview.activity);
   latencyChart.setSeries(overview.activity);
-  updateChildren(getElement("verdicts"), ...createTotals(overview.totals));
-  // Rows must not move while the operator points at one or tabs through them.
-  if (!getElement("violations").querySelector("tbody:hover, :focus-visible")) {
-    renderViolations(overview.violations);
-  }
+  updateChildren(getElement("verdicts"), ...createTotals(overview));
 }

@@ -4,14 +4,9 @@ import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
 import { after, before, test } from "node:test";
 
-import axe from "axe-core";
-
 import { Cluster, launchBrowser, runCurlew } from "./cluster.js";
+import { TIMEOUT_MS, assertAccessible, getFigure, submitLookup, waitForText } from "./page.js";
 
-/** @import { Locator } from "playwright-core" */
-
-/** Bounds every wait, so that a broken test fails instead of hanging. */
-const TIMEOUT_MS = 120_000;
 const MARKUP = "<img src=x onerror=alert(1)><b>&amp;</b>";
 
 const cluster = await Cluster.create();
@@ -48,35 +43,9 @@ function testStep(name, run) {
   });
 }
 
-/** @param {Locator} locator @param {string | RegExp} text */
-function waitForText(locator, text) {
-  return locator.filter({ hasText: text }).first().waitFor();
-}
-
 /** @param {string} label @param {number} count */
 function waitForFigure(label, count) {
-  const figure = page.locator("#figures > div", { has: page.getByText(label, { exact: true }) });
-  return figure.getByText(count.toLocaleString("en"), { exact: true }).waitFor();
-}
-
-/** @param {"Position" | "Payment ID"} kind @param {string} text */
-async function submitLookup(kind, text) {
-  await page.keyboard.press("Escape");
-  await page.getByLabel("Look up by").selectOption(kind);
-  await page.getByLabel("Position or payment ID").fill(text);
-  await page.keyboard.press("Enter");
-}
-
-/** Checks the page against the accessibility rules of axe-core, in both colour schemes. */
-async function assertAccessible() {
-  await page.evaluate(axe.source);
-  for (const colorScheme of /** @type {const} */ (["dark", "light"])) {
-    await page.emulateMedia({ colorScheme });
-    /** @type {axe.AxeResults} */
-    const { violations } = await page.evaluate("axe.run({ preload: false })");
-    const actual = violations.map(({ id, nodes }) => `${id}: ${nodes[0]?.html}`);
-    assert.deepEqual(actual, [], colorScheme);
-  }
+  return getFigure(page, label).getByText(count.toLocaleString("en"), { exact: true }).waitFor();
 }
 
 /** Waits until the page's totals equal those of the listing, which scans the gateway's index. */
@@ -174,12 +143,12 @@ testStep("plots fill under load, and totals equal the listing", async () => {
 });
 
 testStep("lookup shows a certificate that verifies offline", async () => {
-  await submitLookup("Payment ID", "one-cent-above-limit");
-  await waitForText(dialog, /Sent bym01.*Counterparty limitfail/);
+  await submitLookup(page, "Payment ID", "one-cent-above-limit");
+  await waitForText(dialog, /Sent bym01.*Counterparty limitfail.*Final certificate/);
   assert.equal(await dialog.locator("tbody tr").count(), 7);
   assert.ok((await dialog.getByText("✓ signed").count()) >= 4);
   assert.doesNotMatch(await page.content(), /250000\.01|25000001|XIMPDEFF|XEXPFRPP/);
-  await assertAccessible();
+  await assertAccessible(page);
   const [download] = await Promise.all([
     page.waitForEvent("download"),
     dialog.getByRole("link", { name: "Download certificate" }).click(),
@@ -190,9 +159,9 @@ testStep("lookup shows a certificate that verifies offline", async () => {
 });
 
 testStep("lookup explains what it cannot find", async () => {
-  await submitLookup("Position", "99,999,999");
+  await submitLookup(page, "Position", "99,999,999");
   await waitForText(dialog, "no accepted transaction has position 99999999");
-  await submitLookup("Payment ID", "yen");
+  await submitLookup(page, "Payment ID", "yen");
   await waitForText(dialog, "only those of its own member");
 });
 
@@ -205,7 +174,7 @@ testStep("markup in the input stays text", async () => {
     ["Payment ID", "Download certificate"],
     ["Position", "A position is a whole number"],
   ])) {
-    await submitLookup(kind, MARKUP);
+    await submitLookup(page, kind, MARKUP);
     await waitForText(dialog, expected);
     assert.ok((await page.locator("#lookup-title").innerText()).endsWith(MARKUP));
     assert.equal(await dialog.locator("img, b").count(), 0);
@@ -219,7 +188,7 @@ testStep("stopped auditor shows under its firm and in the holder count", async (
   await waitForText(banner, /Degraded.*f03/);
   await waitForText(page.locator("#holders"), "without 1 unreachable auditor");
   await waitForText(page.locator("#holders .bar"), /^6 holders[1-9]/);
-  await assertAccessible();
+  await assertAccessible(page);
 });
 
 testStep("page outlives a restart of its gateway, whose totals persist", async () => {
@@ -251,7 +220,7 @@ testStep("replacement shows its campaign and the new auditor", async () => {
 testStep("checkpoint shows with its open day", async () => {
   await cluster.runCommand("schedule", "set", "--checkpoint-interval", "1s");
   await waitForText(page.locator("#checkpoints"), /Latestnumber \d+.*Open days\d/);
-  await assertAccessible();
+  await assertAccessible(page);
 });
 
 testStep("re-audit shows its verdicts and violations", async () => {
@@ -272,7 +241,7 @@ testStep("verdicts are still shown without a ledger", async () => {
   const ledgerNodes = [1, 2, 3, 4, 5, 6, 7].map((number) => `f0${number}-ledger`);
   await cluster.runCommand("cluster", "stop", ...ledgerNodes);
   await waitForText(banner, /Outage.*Reachable ledger nodes: 0; the ledger needs 5/);
-  await submitLookup("Payment ID", "one-cent-above-limit");
+  await submitLookup(page, "Payment ID", "one-cent-above-limit");
   await waitForText(dialog, /Counterparty limitfail.*No certificate yet/);
 });
 

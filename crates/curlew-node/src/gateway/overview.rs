@@ -1,12 +1,17 @@
 //! Assembles the overview that the web page shows.
 
+use std::io;
+
 use curlew_api::{
-    CheckpointSummary, CustodySnapshot, FirmHealth, HolderSnapshot, NodeHealth, Overview,
-    TimeRange, Transaction,
+    CheckpointSummary, CustodySnapshot, FirmHealth, HolderSnapshot, LatestReaudits,
+    ListedTransaction, NodeHealth, Overview, ReauditFailures, ReauditRule, TimeRange, Transaction,
 };
 use curlew_http::{BackendError, GatewayBackend};
 use curlew_protocol::custody::reaudit::ReauditStatus;
 use curlew_protocol::gateway::Gateway;
+use curlew_protocol::gateway::index::Index;
+use curlew_protocol::gateway::listing::{add_reaudits, read_transactions};
+use curlew_protocol::gateway::summary::Summary;
 use curlew_protocol::roster::Status;
 use curlew_protocol::{Network, NodeId, custody};
 use curlew_rules::SettlementDate;
@@ -37,21 +42,26 @@ pub(super) async fn get_overview(
 ) -> Result<Overview, BackendError> {
     let status = backend.get_status().await?;
     let not_ready_reason = backend.get_policy().err().map(|error| error.to_string());
-    let overview = backend.call_driver(move |Driver { gateway, endpoint, .. }| {
-        Ok(Overview {
+    let overview = backend.call_driver(move |Driver { gateway, endpoint, clock, .. }| {
+        let overview = Overview {
             status,
             not_ready_reason,
             ledger_quorum: gateway.network().firm_quorum(),
+            is_current: gateway.is_current(clock.now_ms()),
             totals: gateway.summary().totals,
             activity: gateway.activity().get_series(range),
-            violations: list_violations(gateway),
+            recent_intervals: gateway.activity().list_recent_intervals(),
             firms: list_firms(gateway, endpoint),
-            holders: None,
-            custody: None,
-        })
+            ..Overview::default()
+        };
+        Ok((overview, gateway.network().clone(), gateway.summary().clone()))
     });
-    let overview = overview.await?;
+    let (overview, network, summary) = overview.await?;
+    let (violations, reaudit_failures) =
+        backend.read_index(move |index| read_violations(index, &network, &summary)).await?;
     Ok(Overview {
+        violations,
+        reaudit_failures,
         holders: get_holders(backend, &overview.firms),
         custody: get_custody(backend, overview.status.ledger_height),
         ..overview
@@ -115,14 +125,34 @@ fn summarize_custody(
     }
 }
 
-fn list_violations(gateway: &Gateway) -> Vec<Transaction> {
-    let transactions = gateway.summary().list_violations().map(|violation| Transaction {
+/// Returns the violations that `summary` names, each with its latest re-audit verdicts.
+fn read_violations(
+    index: &Index,
+    network: &Network,
+    summary: &Summary,
+) -> io::Result<(Vec<Transaction>, Vec<ReauditFailures>)> {
+    let describe_all = |transactions: Vec<ListedTransaction>| {
+        let get_name = |member| network.get_name(NodeId::Gateway(member));
+        transactions.iter().map(|listed| listed.to_transaction(get_name(listed.member))).collect()
+    };
+    let violations = summary.list_violations().map(|violation| ListedTransaction {
         position: violation.position,
-        member: gateway.network().get_name(NodeId::Gateway(violation.member)),
+        member: violation.member,
         policy_version: violation.policy_version,
-        verdicts: Some(violation.outcome).into(),
+        outcome: Some(violation.outcome),
+        reaudits: LatestReaudits::default(),
     });
-    transactions.collect()
+    let mut reaudit_failures = Vec::new();
+    for (rule, tally) in ReauditRule::ALL.into_iter().zip(&summary.reaudit_tallies) {
+        let positions: Vec<_> = tally.positions.iter().rev().copied().collect();
+        reaudit_failures.push(ReauditFailures {
+            rule,
+            failure_count: tally.failure_count,
+            transactions: describe_all(read_transactions(index, &positions)?),
+            is_truncated: tally.is_truncated,
+        });
+    }
+    Ok((describe_all(add_reaudits(index, violations.collect())?), reaudit_failures))
 }
 
 fn list_firms(gateway: &Gateway, endpoint: &Endpoint<NodeId>) -> Vec<FirmHealth> {

@@ -1,6 +1,10 @@
 //! Bounded time series of the whole network's throughput and latency, in memory.
+//!
+//! A block carries no time, so its arrival stands for it. Blocks that arrive late would show a peak
+//! that the network never had, so the series leave them out, together with the time that they cover.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use curlew_api::{ActivityInterval, ActivitySeries, TimeRange};
 use foldhash::HashMap;
@@ -12,12 +16,19 @@ use crate::block::Event;
 /// The interval length and the interval count of each [`TimeRange`].
 const RESOLUTIONS: [(u64, usize); 3] = [(1000, 300), (10_000, 360), (300_000, 288)];
 const LATENCY_SIGNIFICANT_DIGITS: u8 = 2;
+const RECENT_INTERVAL_COUNT: usize = 10;
+/// The gateway sets the time at every tick, so a longer step means that its process was paused.
+const MAX_TIME_STEP_MS: u64 = 1000;
+/// The time for reading the blocks in socket buffers, which do not show that they are late.
+const RESUMPTION_DELAY_MS: u64 = 2000;
 
 /// The series of every [`TimeRange`].
 pub struct Activity {
     now_ms: u64,
-    /// When each unsettled batch was ordered. A replayed batch is absent: counting the gateway's
-    /// catch-up would show a peak that the network never had.
+    last_block_ms: u64,
+    /// When the measurement has resumed, or will resume.
+    measurement_start_ms: u64,
+    /// When each unsettled batch was ordered, if that was after `measurement_start_ms`.
     ordering_times_ms: HashMap<u64, u64>,
     series: [Series; 3],
 }
@@ -25,7 +36,13 @@ pub struct Activity {
 impl Default for Activity {
     fn default() -> Self {
         let series = RESOLUTIONS.map(|(interval_ms, capacity)| Series::new(interval_ms, capacity));
-        Self { now_ms: 0, ordering_times_ms: HashMap::default(), series }
+        Self {
+            now_ms: 0,
+            last_block_ms: 0,
+            measurement_start_ms: 0,
+            ordering_times_ms: HashMap::default(),
+            series,
+        }
     }
 }
 
@@ -41,15 +58,48 @@ impl Activity {
         }
     }
 
-    /// Sets the time of the following events and changes.
-    pub(super) fn advance_time(&mut self, now_ms: u64) {
-        self.now_ms = now_ms;
-        self.series.iter_mut().for_each(|series| series.finish_intervals(now_ms));
+    /// Returns the latest intervals of the finest series.
+    pub fn list_recent_intervals(&self) -> Vec<ActivityInterval> {
+        let finished = &self.series[0].finished;
+        finished.range(finished.len().saturating_sub(RECENT_INTERVAL_COUNT)..).copied().collect()
     }
 
-    pub(super) fn record_event(&mut self, event: &Event, is_replayed: bool) {
+    /// Sets the time of the following blocks, events and changes.
+    pub(super) fn advance_time(&mut self, now_ms: u64) {
+        if now_ms > self.now_ms + MAX_TIME_STEP_MS {
+            self.suspend_measurement();
+            self.measurement_start_ms = now_ms + RESUMPTION_DELAY_MS;
+        }
+        let measured = self.measurement_start_ms.max(self.now_ms)..now_ms;
+        self.now_ms = now_ms;
+        for series in &mut self.series {
+            series.finish_intervals(now_ms);
+            series.update_measured_time(&measured, u64::saturating_add);
+        }
+    }
+
+    /// Stops measuring for [`RESUMPTION_DELAY_MS`]. The time since the last block counts as not
+    /// measured either, because its blocks are still to come.
+    pub(super) fn suspend_measurement(&mut self) {
+        let unmeasured = self.measurement_start_ms.max(self.last_block_ms)..self.now_ms;
+        for series in &mut self.series {
+            series.update_measured_time(&unmeasured, u64::saturating_sub);
+        }
+        self.measurement_start_ms = self.now_ms + RESUMPTION_DELAY_MS;
+        self.ordering_times_ms.clear();
+    }
+
+    /// Precedes the events of a block. `is_current` is false for a block of a backlog.
+    pub(super) fn record_block(&mut self, is_current: bool) {
+        if !is_current {
+            self.suspend_measurement();
+        }
+        self.last_block_ms = self.now_ms;
+    }
+
+    pub(super) fn record_event(&mut self, event: &Event) {
         match event {
-            Event::Ordered(batch) if !is_replayed => {
+            Event::Ordered(batch) if self.is_measuring() => {
                 self.ordering_times_ms.insert(batch.first_position, self.now_ms);
             }
             Event::Settled { batch } => drop(self.ordering_times_ms.remove(batch)),
@@ -58,17 +108,25 @@ impl Activity {
     }
 
     pub(super) fn record_change(&mut self, Change { record, indices }: &Change<'_>) {
-        let Some(ordered_ms) = self.ordering_times_ms.get(&record.first_position) else { return };
+        if !self.is_measuring() {
+            return;
+        }
+        let ordered_ms = self.ordering_times_ms.get(&record.first_position);
+        let latency_ms = ordered_ms.map(|ordered_ms| self.now_ms - ordered_ms);
         let indices = *indices - record.statements;
         let verdicts = record.verdicts.select(indices);
         let [verdict_count, violation_count, refused_count] =
             [verdicts.indices(), verdicts.get_violations(), indices - record.accepted]
                 .map(|indices| indices.len() as u64);
         for series in &mut self.series {
-            series.record_verdicts(verdict_count, self.now_ms - ordered_ms);
+            series.record_verdicts(verdict_count, latency_ms);
             series.current.violation_count += violation_count;
             series.current.refused_count += refused_count;
         }
+    }
+
+    fn is_measuring(&self) -> bool {
+        self.now_ms >= self.measurement_start_ms
     }
 }
 
@@ -89,10 +147,25 @@ impl Series {
         Self { interval_ms, capacity, start_ms, current, latencies_ms, finished }
     }
 
-    fn record_verdicts(&mut self, count: u64, latency_ms: u64) {
-        if count > 0 {
-            self.current.verdict_count += count;
+    fn record_verdicts(&mut self, count: u64, latency_ms: Option<u64>) {
+        self.current.verdict_count += count;
+        if let Some(latency_ms) = latency_ms.filter(|_| count > 0) {
             self.latencies_ms.record_n(latency_ms, count).expect("the histogram resizes");
+        }
+    }
+
+    /// Applies `operation` to each interval's `measured_ms` and its overlap with `period_ms`.
+    fn update_measured_time(&mut self, period_ms: &Range<u64>, operation: fn(u64, u64) -> u64) {
+        let mut end_ms = self.start_ms.unwrap_or(0) + self.interval_ms;
+        for interval in [&mut self.current].into_iter().chain(self.finished.iter_mut().rev()) {
+            if end_ms <= period_ms.start {
+                break;
+            }
+            let start_ms = end_ms - self.interval_ms;
+            let overlap_ms =
+                end_ms.min(period_ms.end).saturating_sub(start_ms.max(period_ms.start));
+            interval.measured_ms = operation(interval.measured_ms, overlap_ms);
+            end_ms = start_ms;
         }
     }
 
@@ -122,13 +195,33 @@ mod tests {
     fn percentiles_are_weighted_by_transaction_and_absent_when_idle() {
         let mut series = Series::new(1000, 10);
         series.finish_intervals(500);
-        series.record_verdicts(98, 100);
-        series.record_verdicts(2, 200);
+        series.record_verdicts(98, Some(100));
+        series.record_verdicts(2, Some(200));
         series.finish_intervals(2500);
         let (verdict_count, p50_ms, p99_ms) = (100, Some(100), Some(200));
         let idle = ActivityInterval::default();
         let expected = [ActivityInterval { verdict_count, p50_ms, p99_ms, ..idle }, idle];
         assert_eq!(series.finished, expected);
+    }
+
+    #[test]
+    fn pauses_and_backlogs_are_not_measured_but_a_ledger_stall_is() {
+        let mut activity = Activity::default();
+        // The process is paused from 2 s to 5 s. No block arrives from 8 s to 10 s and from 11 s to
+        // 13 s, and only the second gap ends with a backlog.
+        for now_ms in (0..=2000).chain(5000..=16_000).filter(|now_ms| now_ms % 100 == 0) {
+            activity.advance_time(now_ms);
+            if !matches!(now_ms, 8001..10_000 | 11_001..13_000) {
+                activity.record_block(now_ms != 13_000);
+            }
+        }
+        let list_measured_ms = |range| -> Vec<_> {
+            activity.get_series(range).intervals.iter().map(|it| it.measured_ms).collect()
+        };
+        let expected =
+            [1, 1, 0, 0, 0, 0, 0, 1, 1, 1, 1, 0, 0, 0, 0, 1].map(|seconds| seconds * 1000);
+        assert_eq!(list_measured_ms(TimeRange::FiveMinutes), expected);
+        assert_eq!(list_measured_ms(TimeRange::Hour), [5000]);
     }
 
     #[test]

@@ -21,6 +21,7 @@ impl Gateway {
         self.network = self.follower.network().clone();
         let now = Now { height: block.result.header.height, ..self.follower.get_now(now_ms) };
         let was_opening = matches!(self.session, Session::Opening { .. });
+        self.activity.record_block(self.is_current(now_ms));
         let mut fed_records = records.iter();
         for (event_index, event) in block.result.events.iter().enumerate() {
             let reference = || EventReference(block.clone(), event_index);
@@ -51,7 +52,7 @@ impl Gateway {
                 Event::Settled { batch } => drop(self.own_batches.remove(batch)),
                 _ => {}
             }
-            self.activity.record_event(event, !self.follower.is_synchronized(now_ms));
+            self.activity.record_event(event);
             let Some(change) = self.register.apply_event(&block, event)? else { continue };
             self.activity.record_change(&change);
             if change.record.member != self.member {

@@ -330,6 +330,9 @@ impl Gateway {
         if now_ms >= self.tick_due_ms {
             self.tick_due_ms = now_ms + TICK_INTERVAL_MS;
             self.advance_recording_wait(now_ms);
+            if !self.follower.is_synchronized(now_ms) {
+                self.activity.suspend_measurement();
+            }
             self.follower.handle_timeout(now_ms, &mut self.outbox);
             self.totals.send_requests(now_ms, &self.network, &mut self.outbox);
             for entry in self.payments.pipeline.poll_resubmissions(now) {

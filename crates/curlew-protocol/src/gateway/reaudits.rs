@@ -2,6 +2,7 @@
 
 use std::io;
 
+use curlew_api::{LatestReaudit, ListedTransaction};
 use serde::{Deserialize, Serialize};
 
 use super::index::{Index, Row, Table};
@@ -107,6 +108,59 @@ impl Index {
         }
         verdicts.sort();
         Ok(Some((verdicts, end)))
+    }
+
+    /// Sets the latest re-audit verdicts of `transactions`, whose positions ascend. `statuses` is the
+    /// result of [`Self::list_reaudits`]. An older version is read only where the later ones leave
+    /// a requested position without a verdict.
+    pub(super) fn add_latest_reaudits(
+        &self,
+        statuses: &[ReauditStatus],
+        transactions: &mut [ListedTransaction],
+    ) -> io::Result<()> {
+        for status in statuses.iter().rev() {
+            let RuleVersion { rule, policy } = status.rule_version;
+            for range in &status.requested {
+                let [start, end] = [range.start, range.end]
+                    .map(|bound| transactions.partition_point(|listed| listed.position < bound));
+                let mut missing: Vec<_> = (transactions[start..end].iter_mut())
+                    .map(|listed| (listed.position, listed.reaudits.get_mut(rule)))
+                    .filter(|(_, latest)| latest.is_none())
+                    .collect();
+                self.read_verdicts(rule, policy.version, &mut missing)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sets each of `targets`, whose positions ascend, if its position has a verdict.
+    fn read_verdicts(
+        &self,
+        rule: Rule,
+        policy_version: u64,
+        targets: &mut [(u64, &mut Option<LatestReaudit>)],
+    ) -> io::Result<()> {
+        let Some((&(first, _), &(last, _))) = targets.first().zip(targets.last()) else {
+            return Ok(());
+        };
+        for recording in self.scan_recordings(rule, policy_version, first) {
+            let (segment_start, recording) = recording?;
+            if segment_start > last {
+                break;
+            }
+            let recorded = Recorded::from_event(&recording.event);
+            for verdict in recorded.into_iter().flat_map(|it| it.verdicts.iter()) {
+                if let Ok(index) = targets.binary_search_by_key(&verdict.position, |it| it.0) {
+                    *targets[index].1 = Some(LatestReaudit {
+                        policy_version,
+                        verdict: verdict.passes.into(),
+                        unverified: verdict.is_unverified,
+                        unauthenticated: verdict.is_unauthenticated,
+                    });
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns the event that recorded the re-audit verdict of `position`.

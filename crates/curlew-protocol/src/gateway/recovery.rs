@@ -20,6 +20,9 @@ pub const UNRECORDED_VERDICT_REASON: &str = "the gateway has restarted, and wait
 /// those are promised.
 const RECORDING_TIMEOUT_MS: u64 = 30_000;
 
+/// Ledger nodes finalize a block at slightly different times, so a backlog this short is no lag.
+const MAX_CURRENT_BACKLOG_COUNT: u64 = 4;
+
 /// The wait for the ledger to record the verdicts that an earlier process may have counted.
 #[derive(Clone, Copy)]
 pub(super) struct RecordingWait {
@@ -80,9 +83,13 @@ impl Recovery {
     }
 
     /// Cuts `page`, which starts at position `from` and was read after `self`, before the first entry
-    /// that the gateway may not serve. Fails with the reason if it then covers no position.
+    /// that the gateway may not serve. Fails with the reason if it then covers no position. An
+    /// incomplete index marks the re-audit verdicts of the other entries as incomplete.
     pub fn truncate_page(self, mut page: Page, from: u64) -> Result<Page, &'static str> {
         let mut reason = self.check_absence().err();
+        if self == Self::IncompleteIndex {
+            page.transactions.iter_mut().for_each(|listed| listed.reaudits.incomplete = true);
+        }
         let withheld = page.transactions.iter().enumerate().find_map(|(index, listed)| {
             let result = self.check_pending_verdict(listed.member, listed.position);
             Some((index, result.err().filter(|_| listed.outcome.is_none())?))
@@ -105,6 +112,13 @@ impl Gateway {
             }
             None => Recovery::IncompleteIndex,
         }
+    }
+
+    /// Whether the gateway receives blocks as the ledger finalizes them.
+    pub fn is_current(&self, now_ms: u64) -> bool {
+        matches!(self.session, super::Session::Open(_))
+            && self.follower.is_synchronized(now_ms)
+            && self.follower.count_outstanding_blocks() <= MAX_CURRENT_BACKLOG_COUNT
     }
 
     /// Counts one tick if the ledger runs. Neither its stall nor a pause of the process counts.
@@ -160,9 +174,19 @@ mod tests {
     fn page_ends_before_the_first_pending_verdict_that_may_have_been_served() {
         let transactions = [(1, true), (3, false), (4, true)].map(|(position, has_verdict)| {
             let outcome = has_verdict.then_some(Outcome::PASS);
-            ListedTransaction { position, member: MemberId(0), policy_version: 1, outcome }
+            ListedTransaction {
+                position,
+                member: MemberId(0),
+                policy_version: 1,
+                outcome,
+                reaudits: Default::default(),
+            }
         });
-        let create_page = |listed: &[_], next| Page { transactions: listed.to_vec(), next };
+        let create_page = |listed: &[_], next| Page {
+            transactions: listed.to_vec(),
+            next,
+            reaudit_verdict_count: 0,
+        };
         let complete = |member, first_position| Recovery::CompleteIndex {
             member: MemberId(member),
             first_position,
@@ -170,7 +194,9 @@ mod tests {
         let page = create_page(&transactions, 5);
         for recovery in [Recovery::IncompleteIndex, complete(0, 4)] {
             let actual = recovery.truncate_page(page.clone(), 1);
-            assert_eq!(actual, Ok(create_page(&transactions[..1], 3)));
+            let mut expected = transactions[0];
+            expected.reaudits.incomplete = recovery == Recovery::IncompleteIndex;
+            assert_eq!(actual, Ok(create_page(&[expected], 3)));
             assert!(recovery.truncate_page(create_page(&transactions[1..], 5), 3).is_err());
         }
         assert!(Recovery::IncompleteIndex.truncate_page(create_page(&[], 5), 5).is_err());

@@ -161,6 +161,9 @@ impl Register {
         event_index: usize,
         event: &CustodyEvent,
     ) -> io::Result<()> {
+        if let CustodyEvent::Reaudited(recorded) = event {
+            self.checkpoint.summary.record_reaudit(recorded);
+        }
         let rows = &mut self.unwritten_rows;
         rows.extend(days::apply_event(&self.index, calendar, block, event_index, event)?);
         rows.extend(super::totals::build_row(event));

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::register::Change;
 use crate::AuditorId;
+use crate::custody::reaudit::Recorded;
 
 /// The violations that are kept for each rule, so that a frequent kind displaces no rare one.
 const MAX_VIOLATION_COUNT: usize = 20;
@@ -26,6 +27,17 @@ pub struct Violation {
     pub outcome: Outcome,
 }
 
+/// The `fail` verdicts of all re-audits of one rule.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReauditTally {
+    /// The number of verdicts.
+    pub failure_count: u64,
+    /// The highest of their positions.
+    pub positions: BTreeSet<u64>,
+    /// Whether they have further positions.
+    pub is_truncated: bool,
+}
+
 /// What the index holds, in a bounded number of bytes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Summary {
@@ -35,6 +47,8 @@ pub struct Summary {
     pub false_vote_counts: BTreeMap<AuditorId, u64>,
     /// By the index of the rule in [`Outcome::to_bits`].
     violations_by_rule: [BTreeSet<Violation>; 3],
+    /// In the order of [`curlew_api::ReauditRule::ALL`].
+    pub reaudit_tallies: [ReauditTally; 2],
 }
 
 impl Summary {
@@ -58,6 +72,14 @@ impl Summary {
         }
     }
 
+    pub(super) fn record_reaudit(&mut self, recorded: &Recorded) {
+        let tally = &mut self.reaudit_tallies[recorded.rule_version.rule as usize];
+        for verdict in recorded.verdicts.iter().filter(|verdict| !verdict.passes) {
+            tally.failure_count += 1;
+            tally.is_truncated |= insert_bounded(&mut tally.positions, verdict.position);
+        }
+    }
+
     fn record_violation(&mut self, violation: Violation) {
         let totals = &mut self.totals;
         totals.violation_count += 1;
@@ -70,13 +92,16 @@ impl Summary {
         for ((failure_count, latest), passes) in rules.zip(violation.outcome.to_bits()) {
             if !passes {
                 *failure_count += 1;
-                latest.insert(violation);
-                if latest.len() > MAX_VIOLATION_COUNT {
-                    latest.pop_first();
-                }
+                insert_bounded(latest, violation);
             }
         }
     }
+}
+
+/// Inserts `value`, and returns whether that has evicted the lowest value.
+fn insert_bounded<T: Ord>(values: &mut BTreeSet<T>, value: T) -> bool {
+    values.insert(value);
+    values.len() > MAX_VIOLATION_COUNT && values.pop_first().is_some()
 }
 
 #[cfg(test)]

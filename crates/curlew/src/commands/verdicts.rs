@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use clap::Args;
 use curlew_client::api::{
-    MAX_PAGE_LENGTH, Transaction, VerdictPage, VerdictQuery, VerdictStreamQuery,
+    LatestReaudits, MAX_PAGE_LENGTH, Transaction, VerdictPage, VerdictQuery, VerdictStreamQuery,
 };
 use futures::{Stream, TryStreamExt};
 
@@ -15,9 +15,20 @@ use super::wait_for_signal;
 use crate::ledger_listing::LedgerListing;
 use crate::output::{Format, RowWriter};
 
-/// Only JSON has the last column.
-const COLUMNS: [&str; 6] =
-    ["position", "member", "well_formed", "counterparty_limit", "sanctions", "policy_version"];
+const COLUMNS: [&str; 10] = [
+    "position",
+    "member",
+    "well_formed",
+    "counterparty_limit",
+    "sanctions",
+    "counterparty_limit_reaudit",
+    "sanctions_reaudit",
+    "policy_version",
+    "counterparty_limit_reaudit_version",
+    "sanctions_reaudit_version",
+];
+/// Only JSON has the columns from this index on.
+const FIRST_JSON_COLUMN: usize = 7;
 
 /// How long a transaction is held back before it is printed as pending. Its sender learns the
 /// verdict from the auditors, slightly before the ledger records it for everyone else.
@@ -43,22 +54,37 @@ pub struct VerdictArguments {
 struct TransactionWriter {
     rows: RowWriter,
     column_count: usize,
+    has_reported_incomplete_reaudits: bool,
 }
 
 impl TransactionWriter {
     fn open_stdout(format: Format) -> std::io::Result<Self> {
-        let column_count = COLUMNS.len() - usize::from(format != Format::Json);
-        Ok(Self { rows: RowWriter::open_stdout(format, &COLUMNS[..column_count])?, column_count })
+        let column_count = if format == Format::Json { COLUMNS.len() } else { FIRST_JSON_COLUMN };
+        Ok(Self {
+            rows: RowWriter::open_stdout(format, &COLUMNS[..column_count])?,
+            column_count,
+            has_reported_incomplete_reaudits: false,
+        })
     }
 
     fn write_transaction(&mut self, transaction: &Transaction) -> std::io::Result<()> {
+        let LatestReaudits { counterparty_limit, sanctions, incomplete } = transaction.reaudits;
+        if incomplete && !std::mem::replace(&mut self.has_reported_incomplete_reaudits, true) {
+            print_notice!(
+                "The gateway is rebuilding its index, so re-audit verdicts may be missing."
+            );
+        }
         let cells = [
             transaction.position.into(),
             transaction.member.as_str().into(),
             transaction.verdicts.well_formed.into(),
             transaction.verdicts.counterparty_limit.into(),
             transaction.verdicts.sanctions.into(),
+            counterparty_limit.map(|latest| latest.verdict).into(),
+            sanctions.map(|latest| latest.verdict).into(),
             transaction.policy_version.into(),
+            counterparty_limit.map(|latest| latest.policy_version).into(),
+            sanctions.map(|latest| latest.policy_version).into(),
         ];
         self.rows.write_row(&cells[..self.column_count])
     }
@@ -181,7 +207,13 @@ mod tests {
         let mut exchange = |position, outcome: Option<Outcome>, now| {
             let (member, verdicts) = ("m01".into(), outcome.into());
             buffer.insert_transaction(
-                Transaction { position, member, policy_version: 1, verdicts },
+                Transaction {
+                    position,
+                    member,
+                    policy_version: 1,
+                    verdicts,
+                    reaudits: Default::default(),
+                },
                 now,
             );
             let released = std::iter::from_fn(|| buffer.pop_transaction(now));

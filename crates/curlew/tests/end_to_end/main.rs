@@ -19,6 +19,7 @@ mod offline;
 mod operator_reads;
 mod privacy;
 mod reaudit;
+mod reaudit_listing;
 mod refusals;
 mod screening;
 mod statements;

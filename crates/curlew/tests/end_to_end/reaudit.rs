@@ -107,7 +107,7 @@ fn reaudit_is_exact_without_gateways_after_a_replacement_and_two_losses() {
 
     // A re-audit adds verdicts and changes none.
     cluster.run_command("cluster start m01").expect_success();
-    assert_eq!(cluster.wait_for_listing(PAYMENT_COUNT), original);
+    crate::reaudit_listing::check_listings(&cluster, original, [&rows, &expected]);
 
     // The restarted gateway serves the verdicts that it missed.
     let client = cluster.create_client("m01");

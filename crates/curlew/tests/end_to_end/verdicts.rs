@@ -95,7 +95,10 @@ fn listing_is_in_ledger_order_and_resumes_from_any_position() {
     let expected: Vec<_> = listed.iter().filter(|row| row["member"] == "m02").cloned().collect();
     assert_eq!(cluster.run_command("verdicts --member m02").expect_rows(), expected);
     let header = cluster.run_command("verdicts --from 99999999 --output csv").expect_success();
-    assert_eq!(header, "position,member,well_formed,counterparty_limit,sanctions\n");
+    assert_eq!(
+        header,
+        "position,member,well_formed,counterparty_limit,sanctions,counterparty_limit_reaudit,sanctions_reaudit\n"
+    );
 
     // The follower's gateway restarts in the middle of the stream.
     let arguments =

@@ -53,7 +53,13 @@ impl State {
     fn append_transaction(&mut self, member: MemberId, outcome: Option<Outcome>) -> u64 {
         let position = self.get_end_position();
         let policy_version = POLICY_VERSION;
-        self.transactions.push(ListedTransaction { position, member, policy_version, outcome });
+        self.transactions.push(ListedTransaction {
+            position,
+            member,
+            policy_version,
+            outcome,
+            reaudits: Default::default(),
+        });
         position
     }
 
@@ -254,7 +260,7 @@ impl GatewayBackend for TestBackend {
         let remaining = &state.transactions[start..];
         let next = remaining.get(limit).map_or(state.get_end_position(), |entry| entry.position);
         let transactions = remaining.iter().take(limit).copied().collect();
-        Ok(Page { transactions, next: next.max(from) })
+        Ok(Page { transactions, next: next.max(from), reaudit_verdict_count: 0 })
     }
 
     async fn get_certificate(&self, position: u64) -> Result<Value, BackendError> {
