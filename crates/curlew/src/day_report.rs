@@ -32,6 +32,17 @@ pub struct VerdictWriter<W: io::Write> {
 /// Writes `report`. Tables and CSV have the columns of the marks only if a verdict has one.
 pub fn write_report(sink: impl io::Write, format: Format, report: &DayReport) -> io::Result<()> {
     let has_marks = report.verdicts.iter().flat_map(list_marks).any(|marks| !marks.is_empty());
+    if report
+        .verdicts
+        .iter()
+        .flat_map(list_marks)
+        .any(|marks| marks.contains(&DailyMark::WrittenOff))
+    {
+        print_notice!(
+            "warning: rules marked written_off were not evaluated, because a transaction has lost its \
+             holders. Their `fail` is no finding against the member."
+        );
+    }
     let mut writer = VerdictWriter::new(sink, format, |column| {
         format == Format::Json
             || !SOURCE_COLUMNS.contains(column) && (has_marks || !column.ends_with("_marks"))
