@@ -26,6 +26,8 @@ A firm that makes itself unavailable is replaced by one other, which never adds 
 
 - A new holder that refuses its rows, or aborts the check of the tags, used to be avoided by chance. The ledger now
   takes the seats from the most frequent ones.
+- **Wrong guess: reports of silent peers find the cause of an abort sooner.** Other holders also time out on the liar's
+  victim, so the victim was named most, and the liar kept its seat for good. Ties are now broken at random.
 - **Wrong guess: re-audits need no draw either.** They avoid auditors by failure rate. With fixed committees the rates
   are confounded: 1 of 400 random runs did not finish. Unseating the most frequent holders of the aborted rows fixed that
   run and failed the test with 3 lying firms. A re-audit's request therefore keeps the draw, but not while a reported

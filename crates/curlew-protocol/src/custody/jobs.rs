@@ -26,14 +26,23 @@ pub(crate) enum Access {
     Write,
 }
 
+type Lock = (Access, Vec<Range<u64>>);
+
+fn is_conflict((access, ranges): &Lock, (other_access, other_ranges): &Lock) -> bool {
+    let overlaps = |other: &Range<u64>| {
+        ranges.iter().any(|range| range.start.max(other.start) < range.end.min(other.end))
+    };
+    [access, other_access].contains(&&Access::Write) && other_ranges.iter().any(overlaps)
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Jobs {
     last_id: u64,
-    locks: BTreeMap<JobId, (Access, Vec<Range<u64>>)>,
+    locks: BTreeMap<JobId, Lock>,
     /// The locks that were refused in the current block. They go before later requests, or staggered
     /// small jobs could starve a large one.
     #[serde(skip)]
-    waiting: Vec<(Access, Vec<Range<u64>>)>,
+    waiting: Vec<Lock>,
     /// The auditors whose start was recorded while a job ran.
     restarts: BTreeSet<(JobId, AuditorId)>,
 }
@@ -45,19 +54,21 @@ impl Jobs {
 
     /// Returns a new job, unless a running or waiting one conflicts with it.
     pub(super) fn start(&mut self, access: Access, ranges: Vec<Range<u64>>) -> Option<JobId> {
-        let overlaps = |locked: &Range<u64>| {
-            ranges.iter().any(|range| range.start.max(locked.start) < range.end.min(locked.end))
-        };
-        let has_conflict = self.locks.values().chain(&self.waiting).any(|(other, locked)| {
-            (access == Access::Write || *other == Access::Write) && locked.iter().any(overlaps)
-        });
+        let lock = (access, ranges);
+        let has_conflict =
+            self.locks.values().chain(&self.waiting).any(|other| is_conflict(&lock, other));
         if has_conflict {
-            self.waiting.push((access, ranges));
+            self.waiting.push(lock);
             return None;
         }
         self.last_id += 1;
-        self.locks.insert(JobId(self.last_id), (access, ranges));
+        self.locks.insert(JobId(self.last_id), lock);
         Some(JobId(self.last_id))
+    }
+
+    /// Whether a request of this block waits for the lock of `job`.
+    pub(super) fn is_blocking(&self, job: JobId) -> bool {
+        self.waiting.iter().any(|request| is_conflict(&self.locks[&job], request))
     }
 
     /// Ends a block. A job that still waits repeats its request in the next one.

@@ -30,6 +30,14 @@ fn skip_roll_calls(harness: &mut Harness) {
     });
 }
 
+/// Leaves the payments of [`CHEATER`] without their seats at the first auditor.
+fn withhold_one_seat(harness: &mut Harness) {
+    harness.simulation.set_frame_filter(|sender, recipient, frame| {
+        (sender, recipient) != (NodeId::Gateway(CHEATER), NodeId::Auditor(AuditorId(0)))
+            || !matches!(codec::decode(frame), Ok(Message::Deal(_)))
+    });
+}
+
 /// Closes the day, and asserts the breach of [`GROUP`] and that only `cheater` ever has a mark.
 #[track_caller]
 fn assert_unmarked_close(mut harness: Harness, cheater: Option<MemberId>, case: &str) {
@@ -74,32 +82,35 @@ fn remove_seats_of_totals(harness: &mut Harness, count: usize) {
     }
 }
 
+/// Has [`LIAR`] use wrong shares of totals with 6 holders, and returns whether they moved unchecked.
+fn run_attack_on_totals(seed: u64, checkpoint_count: usize, interval_ms: u64) -> bool {
+    let mut config = Config::new(seed, 12).with_short_day_windows();
+    config.schedule.checkpoint_interval_ms = interval_ms;
+    let mut harness = Harness::start(config);
+    remove_seats_of_totals(&mut harness, checkpoint_count);
+    let vault = harness.simulation.get_vault(LIAR);
+    for row in vault.list_all_rows().iter().filter(|row| row.info.position >= TOTALS_START) {
+        vault.edit_row(row.info.position, |row| row.flow[0] += Extension::ONE);
+    }
+    skip_roll_calls(&mut harness);
+    let (start_ms, report_count) = (harness.simulation.now_ms(), harness.reports.len());
+    harness.pay([(GROUP, 1, 1)]);
+    harness.wait_until(|harness| harness.reports.len() > report_count);
+    let case = format!("{checkpoint_count} checkpoints, seed {seed}");
+    assert!(harness.simulation.now_ms() - start_ms < 30_000, "{case}");
+    let campaigns = harness.simulation.get_status().campaigns;
+    assert_unmarked_close(harness, None, &case);
+    campaigns.iter().any(|campaign| campaign.unverified_count > 0)
+}
+
 #[test]
 fn liar_among_six_holders_of_the_totals_marks_no_verdict() {
     // Two checkpoints within the delay of a missing-seat repair leave no complete fallback either.
     for (checkpoint_count, interval_ms) in [(1, 25_000), (2, 2000)] {
-        for seed in list_seeds() {
-            let mut config = Config::new(seed, 12).with_short_day_windows();
-            config.schedule.checkpoint_interval_ms = interval_ms;
-            let mut harness = Harness::start(config);
-            remove_seats_of_totals(&mut harness, checkpoint_count);
-            let vault = harness.simulation.get_vault(LIAR);
-            for row in vault.list_all_rows().iter().filter(|row| row.info.position >= TOTALS_START)
-            {
-                vault.edit_row(row.info.position, |row| row.flow[0] += Extension::ONE);
-            }
-            skip_roll_calls(&mut harness);
-            let has_unverified_move = |harness: &Harness| {
-                harness.simulation.get_status().campaigns.iter().any(|it| it.unverified_count > 0)
-            };
-            let (start_ms, report_count) = (harness.simulation.now_ms(), harness.reports.len());
-            harness.pay([(GROUP, 1, 1)]);
-            harness.wait_until(|harness| harness.reports.len() > report_count);
-            let case = format!("{checkpoint_count} checkpoints, seed {seed}");
-            assert!(harness.simulation.now_ms() - start_ms < 30_000, "{case}");
-            assert!(has_unverified_move(&harness), "{case}");
-            assert_unmarked_close(harness, None, &case);
-        }
+        // An earlier repair can restore the seventh holder first. Such a run does not count.
+        let seeds = (0..8 * list_seeds().end)
+            .filter(|&seed| run_attack_on_totals(seed, checkpoint_count, interval_ms));
+        assert_eq!(seeds.take(list_seeds().count()).count(), list_seeds().count());
     }
 }
 
@@ -113,10 +124,7 @@ fn assert_breach_shows_in_time(seed: u64, liar: JobLiar, behaviour: Option<Membe
     let mut harness = Harness::start(config);
     harness.unauthenticated_members = vec![CHEATER];
     skip_roll_calls(&mut harness);
-    harness.simulation.set_frame_filter(|sender, recipient, frame| {
-        (sender, recipient) != (NodeId::Gateway(CHEATER), NodeId::Auditor(AuditorId(0)))
-            || !matches!(codec::decode(frame), Ok(Message::Deal(_)))
-    });
+    withhold_one_seat(&mut harness);
     let start_ms = harness.simulation.now_ms();
     harness.pay_total(DAILY_LIMIT + 1);
     harness.pay((0..16).map(|_| (get_group(CHEATER.0), 1, 1)));
@@ -145,4 +153,17 @@ fn member_and_liar_delay_no_other_breach_and_mark_no_other_verdict() {
     for behaviour in wrong_tags.into_iter().chain([MemberBehaviour::MixedGroupKeys]) {
         list_seeds().for_each(|seed| assert_breach_shows_in_time(seed, liar, Some(behaviour)));
     }
+}
+
+#[test]
+fn failing_repair_of_missing_seats_delays_no_checkpoint() {
+    let mut harness = Harness::start(Config::new(0, 12).with_short_day_windows());
+    withhold_one_seat(&mut harness);
+    let attempts = harness.attempts.clone();
+    harness.simulation.set_fragment_filter(move |_, _, it| attempts.borrow().contains_key(&it.job));
+    harness.pay((0..16).map(|_| (get_group(CHEATER.0), 1, 1)));
+    harness.wait_until(|harness| !harness.reports.is_empty());
+    let status = harness.simulation.get_status();
+    assert!(status.campaigns[0].exception_count > 0);
+    assert!(status.time_ms < status.schedule.checkpoint_interval_ms + 3000, "{status:?}");
 }

@@ -8,6 +8,7 @@ use curlew_protocol::custody::reshare::{ReshareEvent, ResharePost};
 use curlew_protocol::custody::{CustodyEvent, DiskFinding, DiskReport, PostBody};
 use curlew_protocol::entry::EntryBody;
 use curlew_protocol::{AuditorId, NodeId};
+use curlew_rules::MemberId;
 use curlew_sim::{Config, DiskState, Fault};
 
 use super::support::*;
@@ -199,7 +200,14 @@ fn row_with_one_holder_left_is_stranded() {
 #[test]
 fn rows_that_cannot_move_starve_no_other_repair() {
     let config = Config { auditor_counts: vec![2; 10], block_interval_ms: 25, ..create_config(5) };
-    let mut network = Network::from_config(config, 100);
+    let mut network = Network::from_config(config, 0);
+    // Each payment has a block of its own, so that the committees are independent.
+    for _ in 0..100 {
+        network.simulation.submit_payments(MemberId(0), 1, 3);
+        network.simulation.run_for(100);
+    }
+    network.simulation.run_for(2000);
+    assert_eq!(network.simulation.list_rows().len(), 100);
     let lost = [2, 4, 6, 8, 10, 12, 14, 16].map(AuditorId);
     // A holder that sends nothing makes every job wait, and stops the rows of which it is one of 4.
     network.edit_messages(|message| message.sender != AuditorId(0));

@@ -98,6 +98,23 @@ fn new_holder_that_aborts_every_check_stalls_no_row() {
 }
 
 #[test]
+fn new_holder_that_withholds_one_message_of_the_check_stalls_no_row() {
+    for seed in 0..6 {
+        let (mut network, holders) = start_with_four_holders(seed);
+        let (mut liar, mut last_job) = (None, None);
+        network.simulation.set_fragment_filter(move |sender, _, fragment| {
+            fragment.round != CHECK_ROUND + 5
+                || holders.contains(&sender)
+                || sender != *liar.get_or_insert(sender)
+                || last_job.replace(fragment.job) == Some(fragment.job)
+        });
+        assert!(network.wait_for_campaigns(TIMEOUT_MS));
+        assert!(network.list_commits()[0].positions.is_empty(), "seed {seed}");
+        network.assert_unchanged(7, &[]);
+    }
+}
+
+#[test]
 fn liar_among_five_holders_changes_nothing() {
     for seed in 0..4 {
         let mut network = Network::start(seed, 1);

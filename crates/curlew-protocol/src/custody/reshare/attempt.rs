@@ -34,7 +34,7 @@ pub(super) struct Attempt {
     pub(super) campaign: CampaignId,
     pub(super) piece: Piece,
     planner: Planner,
-    repairs_missing_seats: bool,
+    pub(super) repairs_missing_seats: bool,
     roster_version: u32,
     started_at: Instant,
     /// The time that two thirds of the auditors took for the rounds so far.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
 use serde::{Deserialize, Serialize};
 
-use super::retry::Retries;
+use super::retry::{Retries, Strategy};
 use super::window::Window;
 use super::{Selector, Start, Urgency};
 use crate::custody::{Context, Losses, PositionSet, TOTALS_START};
@@ -203,6 +203,11 @@ impl Campaign {
         }
     }
 
+    /// Makes the first attempt at each piece omit `firm`.
+    pub(super) fn omit_firm_first(&mut self, firm: FirmId) {
+        self.untried.iter_mut().for_each(|piece| piece.retries.strategy = Strategy::Omitting(firm));
+    }
+
     pub(super) fn is_finished(&self) -> bool {
         self.untried.is_empty() && self.retries.is_empty() && self.running_job_count == 0
     }
@@ -315,6 +320,12 @@ impl Campaign {
         // Flows are dropped at checkpoint boundaries, which can come to lie inside a retried piece.
         let has_flows = piece.range.end > flow_start.min(TOTALS_START);
         Start { range: piece.range.clone(), selector, has_flows }
+    }
+
+    /// Takes back the `piece` of a preempted job. Its attempt does not count.
+    pub(super) fn return_piece(&mut self, piece: Piece) {
+        self.running_job_count -= 1;
+        self.retries.push(piece);
     }
 
     /// Records the end of a job on `piece`, and schedules a retry unless it is complete.

@@ -99,7 +99,16 @@ fn cover_ranges(known: Option<Range<u64>>, range: Range<u64>) -> Range<u64> {
 impl Resharing {
     /// Moves the rows of `scope` ahead of all other resharing.
     pub(crate) fn request_repair(&mut self, context: &Context<'_>, scope: Scope) -> CampaignId {
-        self.start_campaign(context, Purpose::Request, scope, Losses::default())
+        // A running suspect that a checkpoint lacks could also stretch the repair to its timeouts.
+        let is_lacking = |id: &AuditorId| {
+            scope.deadline.is_some() && scope.avoided.contains(id) && !context.is_silent(*id)
+        };
+        let suspect = self.suspects.list().into_iter().find(is_lacking);
+        let id = self.start_campaign(context, Purpose::Request, scope, Losses::default());
+        if let Some(firm) = suspect.and_then(|suspect| context.network.get_firm(suspect)) {
+            self.campaigns.entry(id).and_modify(|campaign| campaign.omit_firm_first(firm));
+        }
+        id
     }
 
     /// Whether `campaign` has ended, or waits only for absent auditors.
@@ -244,6 +253,19 @@ impl Resharing {
     /// Starts the jobs that go before re-audits: those of the repair that a checkpoint waits for,
     /// and of starved campaigns.
     pub(super) fn start_priority_jobs(&mut self, context: &mut Context<'_>) {
+        // Only a checkpoint has asked for a lock so far. A liar can stretch a retry to several
+        // timeouts, and the checkpoint requests those of its rows that it needs.
+        let is_preempted = |&job: &JobId, attempt: &mut Attempt| {
+            attempt.repairs_missing_seats
+                && attempt.piece.retries.attempt_count > 0
+                && context.jobs.is_blocking(job)
+        };
+        for (job, attempt) in Vec::from_iter(self.attempts.extract_if(.., is_preempted)) {
+            context.end_job(job);
+            if let Some(campaign) = self.campaigns.get_mut(&attempt.campaign) {
+                campaign.return_piece(attempt.piece);
+            }
+        }
         self.start_campaign_jobs(context, true);
     }
 
