@@ -183,7 +183,8 @@ fn power_loss_ends_the_running_job_at_once() {
 #[test]
 fn restarts_under_load_are_never_a_loss() {
     let mut network = Network::start(3, 1);
-    for index in 0..40 {
+    // Most restarts come before the ledger has recorded the previous one.
+    for index in 0..80 {
         network.simulation.submit_payments(MemberId(0), 5, 40);
         network.simulation.run_for(index * 7 % 150);
         restart_auditor(&mut network.simulation, DiskState::Current, index * 137 % 1500);
