@@ -284,8 +284,11 @@ impl Policy {
         self.get_payment_limit(payment)?;
         let key_count =
             self.get_screening_keys(payment).len().max(self.minimum_size_class.key_count());
-        let size_class = SizeClass::find_smallest(key_count)
-            .expect("the largest size class holds every payment");
+        let size_class = match SizeClass::find_smallest(key_count) {
+            // Commitments bind the class, and version 1 had none between 6 and 12 keys.
+            Some(SizeClass::Eight) if self.encoding_version == 1 => SizeClass::Twelve,
+            size_class => size_class.expect("the largest size class holds every payment"),
+        };
         let Payment { kind, currency, settlement_date, .. } = *payment;
         Ok(PublicTerms { kind, currency, settlement_date, size_class })
     }

@@ -1,5 +1,6 @@
 //! Pins the formats of release 0.1.0 with its fixtures. No node runs.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
@@ -10,7 +11,7 @@ use curlew_protocol::codec::{self, Stored};
 use curlew_protocol::custody::checkpoint::DailyCertificate;
 use curlew_protocol::custody::reaudit::ReauditCertificate;
 use curlew_protocol::entry::Entry;
-use curlew_rules::Policy;
+use curlew_rules::{MemberDirectory, Policy, PublicTerms};
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;
 
@@ -142,4 +143,30 @@ fn advices_decode() {
         let advice: curlew_api::Advice = read_json(&format!("advices/{name}.json"));
         assert!(curlew_proof::Opening::from_bytes(&advice.opening).is_some(), "{name}");
     }
+}
+
+/// A line of `openings/advices.jsonl`.
+#[derive(serde::Deserialize)]
+struct OpenedCommitment {
+    advice: curlew_api::Advice,
+    terms: PublicTerms,
+    commitment: curlew_crypto::Digest,
+}
+
+#[test]
+fn advice_with_any_number_of_screening_keys_opens_its_commitment() {
+    let read_file = |name| fs::read(format!("{FIXTURE_DIRECTORY}/openings/{name}")).unwrap();
+    let policy = Policy::decode(&read_file("policy")).unwrap();
+    let policy = curlew_proof::CompiledPolicy::new(Arc::new(policy));
+    let directory = MemberDirectory::new(["m01", "m02", "m03"]).unwrap();
+    let mut key_counts = BTreeSet::new();
+    for line in serde_json::Deserializer::from_slice(&read_file("advices.jsonl")).into_iter() {
+        let OpenedCommitment { advice, terms, commitment } = line.unwrap();
+        let payment = advice.payment.to_payment(&directory).unwrap();
+        let opening = curlew_proof::Opening::from_bytes(&advice.opening).unwrap();
+        let actual = opening.compute_commitment(&policy, &payment).unwrap();
+        assert_eq!(actual, (terms, commitment), "{}", advice.payment.payment_id);
+        key_counts.insert(payment.screening_keys.exact_keys().len());
+    }
+    assert!(key_counts.into_iter().eq(1..=12));
 }
