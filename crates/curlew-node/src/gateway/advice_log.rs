@@ -5,16 +5,20 @@
 //! the ledger that the log lacks proves that both copies were lost or replaced with older ones. A
 //! backup from within the latest session shows by the identity of its directories. The log then
 //! accepts no position that was ordered before the loss, until the member restores it.
+//!
+//! A position would tell a reader of either copy that this member received that payment, so the log
+//! stores keyed tags.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::SystemTime;
 
-use curlew_crypto::{Digest, Secret};
+use curlew_crypto::{Digest, Keystore, Secret};
 use curlew_lsm::Store;
-use curlew_protocol::codec::Stored;
+use curlew_protocol::codec::{self, Stored};
 use curlew_protocol::entry::Tag;
 use curlew_protocol::gateway::index::SessionRow;
 use curlew_protocol::gateway::{NONCE_PREFIX, create_session_nonce};
@@ -27,9 +31,8 @@ use tracing::error;
 const COVERAGE_TABLE: u8 = 0;
 /// An empty value for each nonce.
 const NONCE_TABLE: u8 = 1;
-/// A bitmap for each range of [`BITMAP_BITS`] positions that has an accepted one.
-const BITMAP_TABLE: u8 = 2;
-const BITMAP_BITS: u64 = 2048;
+/// An empty value for the tag of each accepted position.
+const POSITION_TABLE: u8 = 2;
 
 /// Version 1 is this header and then one bit for each position.
 const VERSION_1_HEADER: &[u8] = b"curlew-advice-1\n";
@@ -65,21 +68,25 @@ pub(super) enum Presentation {
 
 pub(super) struct AdviceLog {
     pub(super) store: Store,
+    origin: Digest,
+    first_key: Arc<dyn Keystore>,
     directory_ids: Vec<DirectoryId>,
     version_1_path: PathBuf,
     has_imported_version_1: bool,
     /// Set by [`Self::verify_sessions`].
     first_complete_position: SetOnce<u64>,
-    /// Serializes the updates of bitmaps.
-    bitmap_lock: Mutex<()>,
+    /// Makes the lookup and the write of a position atomic.
+    insertion_lock: Mutex<()>,
 }
 
 impl AdviceLog {
-    /// Opens both copies, and imports the log of version 1 if there is one.
+    /// Opens both copies, and imports the log of version 1 if there is one. `first_key` must be the
+    /// member's key of the genesis; under any other, every position would be new.
     pub(super) fn open(
         data_directory: &Path,
         mirror_directory: Option<PathBuf>,
         origin: Digest,
+        first_key: Arc<dyn Keystore>,
     ) -> io::Result<Self> {
         let directories = vec![
             data_directory.join("accepted-advices"),
@@ -89,11 +96,13 @@ impl AdviceLog {
         let read_id = |path: &PathBuf| path.metadata().map(|it| (it.ino(), it.created().ok()));
         let mut log = Self {
             store,
+            origin,
+            first_key,
             directory_ids: directories.iter().map(read_id).collect::<Result<_, _>>()?,
             version_1_path: data_directory.join("advices"),
             has_imported_version_1: false,
             first_complete_position: SetOnce::new(),
-            bitmap_lock: Mutex::new(()),
+            insertion_lock: Mutex::new(()),
         };
         let coverage = log.get_coverage()?;
         let is_backup_of_open_log = !coverage.open_directories.is_empty()
@@ -198,18 +207,16 @@ impl AdviceLog {
     }
 
     fn mark_position(&self, position: u64, is_covered: bool) -> io::Result<Presentation> {
-        let key = (position / BITMAP_BITS).to_be_bytes();
-        let (index, mask) = ((position % BITMAP_BITS / 8) as usize, 1 << (position % 8));
-        let _guard = self.bitmap_lock.lock();
-        let stored = self.store.get(BITMAP_TABLE, &key)?;
-        let mut bitmap = stored.map_or_else(|| vec![0; BITMAP_BITS as usize / 8], Vec::from);
-        if bitmap[index] & mask != 0 {
+        let input = codec::encode(&(self.origin, position));
+        let Tag(tag) =
+            Tag::from_secret(&self.first_key.derive_secret("gateway/advice-tag", &input));
+        let _guard = self.insertion_lock.lock();
+        if self.store.get(POSITION_TABLE, &tag)?.is_some() {
             return Ok(Presentation::Repeated);
         } else if !is_covered {
             return Ok(Presentation::Unknown);
         }
-        bitmap[index] |= mask;
-        self.store.write([(BITMAP_TABLE, key.to_vec(), bitmap)]);
+        self.store.write([(POSITION_TABLE, tag.to_vec(), Vec::new())]);
         Ok(Presentation::First)
     }
 

@@ -18,6 +18,7 @@ use tracing::warn;
 
 use super::advice_log::AdviceLog;
 use super::index_store::IndexStore;
+use super::keys::open_member_keys;
 use crate::config::GatewayConfig;
 use crate::process::Identity;
 
@@ -87,10 +88,10 @@ pub fn restore_advices(
     positions: impl Iterator<Item = anyhow::Result<u64>>,
 ) -> anyhow::Result<()> {
     let identity = Identity::load_or_join(&config.node)?.context("interrupted")?;
-    let NodeId::Gateway(_) = identity.node else {
+    let NodeId::Gateway(member) = identity.node else {
         return Err(identity.create_role_error("a member's gateway"));
     };
-    open_advice_log(config, &identity)?.restore_positions(positions)
+    open_advice_log(config, &identity, member)?.restore_positions(positions)
 }
 
 fn is_corruption(error: &anyhow::Error) -> bool {
@@ -107,7 +108,7 @@ fn run_session(
     let origin = derive_origin("gateway/index", identity);
     let index_store = IndexStore::open(&config.node.data_directory.join("index"), origin);
     let index_store = Arc::new(index_store.context("cannot open the index")?);
-    let advices = Arc::new(open_advice_log(config, identity)?);
+    let advices = Arc::new(open_advice_log(config, identity, member)?);
     let storage = Storage {
         index: Index::new(index_store.clone()),
         nonce: advices
@@ -154,9 +155,15 @@ fn scrub_periodically(advices: &AdviceLog, stop_receiver: mpsc::Receiver<()>) {
     }
 }
 
-fn open_advice_log(config: &GatewayConfig, identity: &Identity) -> anyhow::Result<AdviceLog> {
+fn open_advice_log(
+    config: &GatewayConfig,
+    identity: &Identity,
+    member: MemberId,
+) -> anyhow::Result<AdviceLog> {
     let origin = derive_origin("gateway/advices", identity);
-    AdviceLog::open(&config.node.data_directory, config.advice_mirror_directory.clone(), origin)
+    let first_key = open_member_keys(identity, member, config)?.first;
+    let mirror_directory = config.advice_mirror_directory.clone();
+    AdviceLog::open(&config.node.data_directory, mirror_directory, origin, first_key)
         .context("cannot open the log of accepted advices")
 }
 

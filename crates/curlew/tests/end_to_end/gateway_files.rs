@@ -25,6 +25,12 @@ const FAULTS: [Fault; 3] = [
     },
 ];
 
+fn apply_fault(fault: Fault, path: &Path) {
+    println!("modifying {}", path.display());
+    let content = fault(fs::read(path).unwrap());
+    content.map_or_else(|| fs::remove_file(path), |it| fs::write(path, it)).unwrap();
+}
+
 fn list_files(path: &Path) -> Vec<PathBuf> {
     let entries = walkdir::WalkDir::new(path).sort_by_file_name().into_iter().map(Result::unwrap);
     entries.filter(|entry| entry.file_type().is_file()).map(|entry| entry.into_path()).collect()
@@ -102,15 +108,41 @@ fn fault_in_any_file_changes_no_answer() {
         for fault in FAULTS {
             fixture.restart_gateway(|| {
                 let files = read_files(&entry).into_iter();
-                let Some((path, content)) = files.max_by_key(|file| file.1.len()) else { return };
-                println!("modifying {}", path.display());
-                fault(content)
-                    .map_or_else(|| fs::remove_file(&path), |it| fs::write(&path, it))
-                    .unwrap();
+                if let Some((path, _)) = files.max_by_key(|file| file.1.len()) {
+                    apply_fault(fault, &path);
+                }
             });
             fixture.verify_advice("first").expect_error(&["was presented before"]);
         }
     }
+    fixture.verify_advice("second").expect_success();
+}
+
+#[test]
+fn fault_in_a_former_key_or_in_the_configuration_stops_the_gateway() {
+    let mut fixture = Fixture::start();
+    let rotate_key = || fixture.cluster.run_command("gateway rotate-key m01").expect_success();
+    rotate_key();
+    fixture.cluster.write_payments("p.csv", &["rotated,m01,m02,D,C,5.00,EUR,2027-01-08"]);
+    fixture.cluster.run_command("submit p.csv --wait").expect_success();
+    rotate_key();
+    fixture.expected_listing = fixture.cluster.wait_for_listing(304);
+    fixture.restart_gateway(|| {
+        // A flipped bit can leave a valid certificate or configuration.
+        let key_files = ["node.key", "node-1.key"].map(|name| (name, &FAULTS[..]));
+        let other_files = ["tls.key", "tls.crt", "config.toml"].map(|name| (name, &FAULTS[..2]));
+        for (name, faults) in key_files.into_iter().chain(other_files) {
+            let path = fixture.gateway.directory.join(name);
+            let content = fs::read(&path).unwrap();
+            for &fault in faults {
+                apply_fault(fault, &path);
+                let arguments = "gateway run --config cluster/nodes/m01/config.toml";
+                fixture.cluster.run_offline(arguments).expect_error(&["file"]);
+                fs::write(&path, &content).unwrap();
+            }
+        }
+    });
+    fixture.verify_advice("first").expect_error(&["was presented before"]);
     fixture.verify_advice("second").expect_success();
 }
 

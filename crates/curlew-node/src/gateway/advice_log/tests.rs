@@ -1,5 +1,6 @@
 use std::collections::BTreeMap;
 
+use curlew_crypto::SoftwareKeystore;
 use curlew_protocol::gateway::SessionId;
 use curlew_rules::MemberId;
 use tempfile::TempDir;
@@ -14,15 +15,17 @@ type Files = BTreeMap<PathBuf, Vec<u8>>;
 struct Fixture {
     directory: TempDir,
     sessions: Vec<SessionRow>,
+    key_seed: [u8; 32],
 }
 
 impl Fixture {
     fn create() -> Self {
-        Self { directory: tempfile::tempdir().unwrap(), sessions: Vec::new() }
+        Self { directory: tempfile::tempdir().unwrap(), sessions: Vec::new(), key_seed: [1; 32] }
     }
 
     fn open_log(&self) -> io::Result<AdviceLog> {
-        AdviceLog::open(self.directory.path(), None, Digest([0; 32]))
+        let first_key = Arc::new(SoftwareKeystore::from_seed(&self.key_seed.into()));
+        AdviceLog::open(self.directory.path(), None, Digest([0; 32]), first_key)
     }
 
     fn open_session(&mut self, nonce: Tag) {
@@ -77,6 +80,22 @@ fn each_position_is_new_once_across_restarts() {
     for expected in [First, Repeated] {
         assert_eq!(fixture.run_session([9, 8, 3_000_000_000, 1]), [expected; 4]);
     }
+}
+
+#[test]
+fn files_reveal_no_position_without_the_members_key() {
+    let (mut fixture, position) = (Fixture::create(), 0x0123_4567_89ab_cdef);
+    assert_eq!(fixture.run_session([position]), [First]);
+    for encoding in
+        [&position.to_be_bytes()[..], &position.to_le_bytes(), &codec::encode(&position)]
+    {
+        let has_encoding = |file: &Vec<u8>| file.windows(encoding.len()).any(|it| it == encoding);
+        assert!(!fixture.read_files().values().any(has_encoding));
+    }
+    fixture.key_seed = [2; 32];
+    assert_eq!(fixture.open_log().unwrap().insert(position).unwrap(), Unknown);
+    fixture.key_seed = [1; 32];
+    assert_eq!(fixture.open_log().unwrap().insert(position).unwrap(), Repeated);
 }
 
 #[test]
