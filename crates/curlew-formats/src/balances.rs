@@ -2,6 +2,7 @@
 
 mod camt053;
 mod csv_reader;
+mod period;
 
 use std::collections::HashMap;
 use std::io::Read;
@@ -28,7 +29,7 @@ pub struct BalanceOptions {
 /// The content of a balance file. Each record comes with the line on which it starts.
 #[derive(Debug, Default)]
 pub struct BalanceFile {
-    /// Every row or `Stmt` element.
+    /// Every row, or every day of each `Stmt` element.
     pub rows: Vec<(u64, StatementRecord)>,
     /// One statement for each member, currency and date. Repetitions are left out, and camt.053
     /// statements that continue one another are combined.
@@ -94,13 +95,19 @@ fn combine_rows(
     rows: &[BalanceRow],
     warnings: &mut Vec<String>,
 ) -> Result<Vec<BalanceRow>, InputError> {
-    let mut statements = Vec::new();
+    let mut statements: Vec<BalanceRow> = Vec::new();
     let mut indices_by_key = HashMap::new();
     for row in rows {
         let key = (row.member.to_ascii_lowercase(), row.currency, row.date);
         let index = *indices_by_key.entry(key).or_insert(statements.len());
         let Some(first) = statements.get_mut(index) else {
-            statements.push(row.clone());
+            let mut row = row.clone();
+            if let Some(previous) =
+                statements.last_mut().filter(|it| it.has_page_break_before(&row))
+            {
+                (previous.is_intermediate[1], row.is_intermediate[0]) = (false, false);
+            }
+            statements.push(row);
             continue;
         };
         let (line, first_line) = (row.line, first.line);
@@ -129,6 +136,15 @@ fn combine_rows(
 }
 
 impl BalanceRow {
+    /// Whether this day ends a page, and the later day `next` starts the following page.
+    fn has_page_break_before(&self, next: &Self) -> bool {
+        self.is_intermediate[1]
+            && next.is_intermediate[0]
+            && self.date < next.date
+            && (&self.account, self.currency, self.balances[1])
+                == (&next.account, next.currency, next.balances[0])
+    }
+
     fn to_record(&self) -> (u64, StatementRecord) {
         (self.line, StatementRecord::new(&self.member, self.currency, self.date, self.balances))
     }

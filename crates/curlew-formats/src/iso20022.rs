@@ -5,6 +5,34 @@ use curlew_rules::{Currency, PartyKind, SettlementDate};
 use crate::InputError;
 use crate::xml::Element;
 
+/// The most elements in a header, which is searched once for each transaction or statement.
+const MAX_HEADER_ELEMENT_COUNT: usize = 1000;
+
+pub(crate) fn check_header_size(header: &Element) -> Result<(), InputError> {
+    let mut element_count = 0;
+    header.visit_descendants(&mut |_, _| element_count += 1);
+    if element_count > MAX_HEADER_ELEMENT_COUNT {
+        let cause = format!("has more than {MAX_HEADER_ELEMENT_COUNT} elements");
+        return Err(header.build_error(&header.name, cause));
+    }
+    Ok(())
+}
+
+/// Fails if `text`, which is `field` of `parent`, has more than `max_length` characters.
+pub(crate) fn check_text_length(
+    parent: &Element,
+    field: &str,
+    text: &str,
+    max_length: usize,
+) -> Result<(), InputError> {
+    let length = text.chars().count();
+    if length > max_length {
+        let cause = format!("has {length} characters, expected at most {max_length}");
+        return Err(parent.build_error(field, cause));
+    }
+    Ok(())
+}
+
 /// Returns the element at `path`, which must have text and occur once.
 pub(crate) fn get_required<'a>(parent: &'a Element, path: &str) -> Result<&'a Element, InputError> {
     if parent.get_children(path).count() > 1 {

@@ -4,7 +4,9 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, Cursor, Read};
 use std::path::Path;
 
+use encoding_rs::{Encoding, UTF_8};
 use encoding_rs_io::DecodeReaderBytesBuilder;
+use quick_xml::events::Event;
 
 use crate::InputError;
 
@@ -28,9 +30,14 @@ impl<'a> Source<'a> {
         Self::new(File::open(path)?)
     }
 
-    pub(crate) fn new(reader: impl Read + Send + 'a) -> Result<Self, InputError> {
-        let mut remainder =
-            DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(reader);
+    pub(crate) fn new(mut reader: impl Read + Send + 'a) -> Result<Self, InputError> {
+        let mut raw_prefix = Vec::new();
+        reader.by_ref().take(PREFIX_BYTES).read_to_end(&mut raw_prefix)?;
+        let mut remainder = DecodeReaderBytesBuilder::new()
+            .encoding(find_declared_encoding(&raw_prefix))
+            .utf8_passthru(true)
+            .strip_bom(true)
+            .build(Cursor::new(raw_prefix).chain(reader));
         let mut prefix = Vec::new();
         remainder.by_ref().take(PREFIX_BYTES).read_to_end(&mut prefix)?;
         if prefix.trim_ascii().is_empty() {
@@ -61,6 +68,24 @@ impl<'a> Source<'a> {
         let remainder = BufReader::with_capacity(BUFFER_BYTES, self.remainder);
         Box::new(Cursor::new(self.prefix).chain(remainder))
     }
+}
+
+/// Returns the encoding that the XML declaration in `raw_prefix` names, unless the text is Unicode.
+fn find_declared_encoding(raw_prefix: &[u8]) -> Option<&'static Encoding> {
+    // An editor that saves as UTF-8 keeps the declaration. Obeying it would garble names, and a
+    // listed party would pass.
+    let utf8_length = match str::from_utf8(raw_prefix) {
+        Ok(text) => text.len(),
+        Err(error) if error.error_len().is_none() => error.valid_up_to(),
+        Err(_) => 0,
+    };
+    if !raw_prefix[..utf8_length].is_ascii() || Encoding::for_bom(raw_prefix).is_some() {
+        return None;
+    }
+    let event = quick_xml::Reader::from_reader(raw_prefix.trim_ascii_start()).read_event();
+    let Ok(Event::Decl(declaration)) = event else { return None };
+    let encoding = Encoding::for_label(declaration.encoding()?.ok()?.as_bytes())?;
+    (encoding.output_encoding() != UTF_8).then_some(encoding)
 }
 
 /// Counts CR, LF and CR LF as one line break each.

@@ -27,7 +27,7 @@ pub(crate) struct Element {
 
 impl Element {
     pub(crate) fn text(&self) -> &str {
-        self.text.trim()
+        &self.text
     }
 
     /// Returns the attribute `name`, or an empty string.
@@ -111,6 +111,9 @@ impl<'a> XmlReader<'a> {
         while let Tag::Start(child) = self.read_tag(&mut element.text)? {
             element.children.push(self.read_content(child)?);
         }
+        // Trimming on each access would repeat a header's work for every transaction.
+        element.text.truncate(element.text.trim_end().len());
+        element.text.drain(..element.text.len() - element.text.trim_start().len());
         Ok(element)
     }
 

@@ -137,3 +137,41 @@ proptest! {
         prop_assert_eq!(read_records(bytes).map_or(2, |records| records.len()), 2);
     }
 }
+
+#[test]
+fn header_text_that_each_payment_copies_is_bounded() {
+    let long_text = "M".repeat(100_000);
+    let message = PACS008.replacen("<MsgId>", &format!("<MsgId>{long_text}"), 1);
+    assert_error(read_records(message), "MsgId: has 100");
+    for content in [
+        format!("<Nm>{long_text}</Nm>"),
+        format!("<BICFI>{long_text}</BICFI>"),
+        format!("<PstlAdr><AdrLine>{long_text}</AdrLine></PstlAdr>"),
+        format!("<PstlAdr>{}</PstlAdr>", "<AdrLine>a</AdrLine>".repeat(900)),
+    ] {
+        let agent = format!("<InstgAgt><FinInstnId>{content}</FinInstnId></InstgAgt></GrpHdr>");
+        assert_error(read_records(PACS008.replacen("</GrpHdr>", &agent, 1)), "GrpHdr: has ");
+    }
+}
+
+#[test]
+fn declared_encoding_gives_the_same_payments_as_utf_8() {
+    let body = PACS008
+        .split_once("?>")
+        .map_or(PACS008, |(_, body)| body)
+        .replace(|it: char| !it.is_ascii(), "");
+    for (label, name) in [
+        ("ISO-8859-1", "Müller Søn"),
+        ("iso-8859-15", "Œuvre €"),
+        ("windows-1251", "Кулик"),
+        ("Shift_JIS", "千鳥"),
+    ] {
+        let body = body.replacen("<Nm>", &format!("<Nm>{name} "), 1);
+        let expected = read_records(&body).unwrap();
+        assert!(expected.iter().flat_map(|it| it.iter_parties()).any(|it| it.2.starts_with(name)));
+        let text = format!("<?xml version='1.0' encoding='{label}'?>{body}");
+        let (bytes, ..) = encoding_rs::Encoding::for_label(label.as_bytes()).unwrap().encode(&text);
+        assert_eq!(read_records(bytes).unwrap(), expected, "{label}");
+        assert_eq!(read_records(&text).unwrap(), expected, "{label} saved as UTF-8");
+    }
+}

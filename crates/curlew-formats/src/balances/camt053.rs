@@ -1,11 +1,15 @@
 //! Reads the booked balances of ISO 20022 bank-to-customer statements (camt.053).
 
-use curlew_rules::{Currency, MAX_BALANCE, PartyKind, SettlementDate, parse_balance};
+use curlew_rules::{Currency, MAX_PARTY_LENGTH, PartyKind, SettlementDate, parse_balance};
 
+use super::period::{EntrySums, split_into_days};
 use super::{BalanceOptions, BalanceRow};
 use crate::InputError;
 use crate::identifier::get_institution_bic;
-use crate::iso20022::{collect_texts, get_required, parse_currency, parse_date_element};
+use crate::iso20022::{
+    check_header_size, check_text_length, collect_texts, get_required, parse_currency,
+    parse_date_element,
+};
 use crate::source::Source;
 use crate::xml::{Element, XmlReader};
 
@@ -29,10 +33,10 @@ pub(super) fn read_rows(
     let (mut addressee, mut recipient) = (None, None);
     while let Some(element) = reader.enter_element()? {
         match element.name.as_str() {
-            "AppHdr" => addressee = take_child(reader.read_content(element)?, "To"),
+            "AppHdr" => addressee = take_child(reader.read_content(element)?, "To")?,
             MESSAGE_ELEMENT => (is_in_message, has_message) = (true, true),
             "GrpHdr" if std::mem::take(&mut is_in_message) => {
-                recipient = take_child(reader.read_content(element)?, "MsgRcpt");
+                recipient = take_child(reader.read_content(element)?, "MsgRcpt")?;
             }
             "GrpHdr" => {
                 return Err(
@@ -42,17 +46,16 @@ pub(super) fn read_rows(
             "Stmt" if has_message => {
                 let (statement, entries) = read_statement(&mut reader, element)?;
                 let member = resolve_member(&statement, [&recipient, &addressee], options)?;
-                let row = convert_statement(&statement, member)?;
-                if entries
-                    .get_net_amount(row.currency)
-                    .is_some_and(|net| row.balances[0] + net != row.balances[1])
-                {
+                let opening = find_opening_balance(&statement)?;
+                let row = convert_statement(&statement, opening, member)?;
+                if entries.reconcile_balances(&row) == Some(false) {
                     warnings.push(format!(
                         "line {}: the booked entries do not lead from the opening to the closing balance",
                         row.line
                     ));
                 }
-                add_row(row)?;
+                let rows = split_into_days(&statement, opening, &entries, row, warnings)?;
+                rows.into_iter().try_for_each(&mut add_row)?;
             }
             _ => {}
         }
@@ -60,51 +63,25 @@ pub(super) fn read_rows(
     has_message.then_some(()).ok_or_else(|| InputError::new("the XML holds no camt.053 message"))
 }
 
-fn take_child(parent: Element, name: &str) -> Option<Element> {
-    parent.children.into_iter().find(|child| child.name == name)
-}
-
-/// The sum of a statement's booked entries.
-enum EntrySum {
-    Empty,
-    Net(Currency, i128),
-    /// The entries have several currencies, or one is invalid.
-    Unknown,
-}
-
-impl EntrySum {
-    fn add_entry(&mut self, entry: &Element) {
-        if ![entry.get_text("Sts"), entry.get_text("Sts/Cd")].contains(&"BOOK") {
-            return;
-        }
-        *self = match (&*self, parse_signed_amount(entry)) {
-            (Self::Empty, Ok((amount, currency))) => Self::Net(currency, amount),
-            (&Self::Net(currency, net), Ok((amount, other)))
-                if currency == other && net.abs() <= MAX_BALANCE =>
-            {
-                Self::Net(currency, net + amount)
-            }
-            _ => Self::Unknown,
-        };
-    }
-
-    fn get_net_amount(&self, expected: Currency) -> Option<i128> {
-        match *self {
-            Self::Net(currency, net) if currency == expected => Some(net),
-            _ => None,
-        }
-    }
+fn take_child(header: Element, name: &str) -> Result<Option<Element>, InputError> {
+    let child = header.children.into_iter().find(|child| child.name == name);
+    child.as_ref().map(check_header_size).transpose()?;
+    Ok(child)
 }
 
 /// Completes `statement` without its entries, so that their number does not bound its size.
 fn read_statement(
     reader: &mut XmlReader,
     mut statement: Element,
-) -> Result<(Element, EntrySum), InputError> {
-    let mut entries = EntrySum::Empty;
+) -> Result<(Element, EntrySums), InputError> {
+    let (mut entries, mut closing_date) = (EntrySums::default(), None);
     while let Some(child) = reader.read_child()? {
         if child.name == "Ntry" {
-            entries.add_entry(&child);
+            // The schema puts the balances before the entries.
+            let date = closing_date.get_or_insert_with(|| {
+                find_date(&statement, find_balance(&statement, "CLBD").ok()??).ok()
+            });
+            entries.add_entry(&child, *date)?;
         } else if statement.children.len() < MAX_CHILD_COUNT {
             statement.children.push(child);
         } else {
@@ -115,16 +92,27 @@ fn read_statement(
     Ok((statement, entries))
 }
 
-fn convert_statement(statement: &Element, member: String) -> Result<BalanceRow, InputError> {
+fn find_opening_balance(statement: &Element) -> Result<&Element, InputError> {
     // PRCD is the closing balance of the previous statement, which some banks send instead of OPBD.
     let opening = match find_balance(statement, "OPBD")? {
         Some(opening) => Some(opening),
         None => find_balance(statement, "PRCD")?,
     };
-    let build_error = |name| statement.build_error("Bal", format!("the statement has no {name}"));
-    let opening = opening.ok_or_else(|| build_error("opening booked balance (OPBD or PRCD)"))?;
-    let closing = find_balance(statement, "CLBD")?;
-    let closing = closing.ok_or_else(|| build_error("closing booked balance (CLBD)"))?;
+    let cause = "the statement has no opening booked balance (OPBD or PRCD)";
+    opening.ok_or_else(|| statement.build_error("Bal", cause))
+}
+
+fn convert_statement(
+    statement: &Element,
+    opening: &Element,
+    member: String,
+) -> Result<BalanceRow, InputError> {
+    let cause = "the statement has no closing booked balance (CLBD)";
+    let closing =
+        find_balance(statement, "CLBD")?.ok_or_else(|| statement.build_error("Bal", cause))?;
+    // The row of each day gets a copy.
+    let account = get_account(statement).unwrap_or_default();
+    check_text_length(statement, "Acct/Id", account, MAX_PARTY_LENGTH)?;
     let ((opening_balance, currency), (closing_balance, closing_currency)) =
         (parse_signed_amount(opening)?, parse_signed_amount(closing)?);
     if currency != closing_currency {
@@ -138,7 +126,7 @@ fn convert_statement(statement: &Element, member: String) -> Result<BalanceRow, 
         date: find_date(statement, closing)?,
         balances: [opening_balance, closing_balance],
         is_intermediate: [opening, closing].map(is_intermediate),
-        account: Some(get_account(statement).unwrap_or_default().to_owned()),
+        account: Some(account.to_owned()),
     })
 }
 
@@ -160,7 +148,7 @@ fn find_date(statement: &Element, closing: &Element) -> Result<SettlementDate, I
 }
 
 /// Returns the amount of a balance or an entry, negative for a debit, and its currency.
-fn parse_signed_amount(parent: &Element) -> Result<(i128, Currency), InputError> {
+pub(super) fn parse_signed_amount(parent: &Element) -> Result<(i128, Currency), InputError> {
     let amount = get_required(parent, "Amt")?;
     let currency = parse_currency(amount)?;
     let magnitude =

@@ -5,9 +5,11 @@ mod totals;
 
 use std::collections::{HashMap, VecDeque};
 
-use curlew_rules::{Currency, PaymentRecord, parse_amount};
+use curlew_rules::{Currency, MAX_PAYMENT_ID_LENGTH, PaymentRecord, parse_amount};
 
-use crate::iso20022::{get_required, parse_currency, parse_date_element};
+use crate::iso20022::{
+    check_header_size, check_text_length, get_required, parse_currency, parse_date_element,
+};
 use crate::source::Source;
 use crate::xml::{Element, XmlReader};
 use crate::{InputError, MemberCodes};
@@ -19,8 +21,8 @@ const MESSAGE_ELEMENTS: [&str; 3] = ["FIToFICstmrCdtTrf", "FICdtTrf", "FinInstnC
 /// The most transactions in one message. They are held until the group header has been checked.
 const MAX_TRANSACTION_COUNT: usize = 500_000;
 
-/// The most elements in a group header, which is searched once for each transaction.
-const MAX_HEADER_ELEMENT_COUNT: usize = 1000;
+/// A payment id also has a `/` and at least 1 character of `EndToEndId`.
+const MAX_MESSAGE_ID_LENGTH: usize = MAX_PAYMENT_ID_LENGTH - 2;
 
 /// The messages of one file.
 pub(super) struct IsoPayments<'a> {
@@ -76,13 +78,11 @@ impl<'a> IsoPayments<'a> {
         let header = (self.reader.read_child()?)
             .filter(|child| child.name == "GrpHdr")
             .ok_or_else(|| message.build_error("GrpHdr", "is missing"))?;
-        let mut element_count = 0;
-        header.visit_descendants(&mut |_, _| element_count += 1);
-        if element_count > MAX_HEADER_ELEMENT_COUNT {
-            let cause = format!("has more than {MAX_HEADER_ELEMENT_COUNT} elements");
-            return Err(header.build_error("GrpHdr", cause));
-        }
+        // Every payment gets a copy of the header's id and parties.
+        check_header_size(&header)?;
+        parties::check_header_parties(&header)?;
         let message_id = get_required(&header, "MsgId")?.text();
+        check_text_length(&header, "MsgId", message_id, MAX_MESSAGE_ID_LENGTH)?;
         let mut totals = Totals::default();
         let mut payment_error = None;
         let mut counts_by_reference = HashMap::new();

@@ -2,12 +2,37 @@
 
 use std::collections::HashSet;
 
-use curlew_rules::{PartyKind, PaymentRecord, is_placeholder};
+use curlew_rules::{GUARANTEED_PARTY_COUNT, PartyKind, PaymentRecord, is_placeholder};
 
 use crate::identifier::get_institution_bic;
 use crate::iso20022::collect_texts;
 use crate::xml::Element;
 use crate::{InputError, MemberCodes};
+
+/// The most bytes in the party values of a group header together.
+const MAX_HEADER_PARTY_BYTES: usize = 2048;
+
+/// The most party values in a group header, repetitions included.
+const MAX_HEADER_PARTY_COUNT: usize = 2 * GUARANTEED_PARTY_COUNT;
+
+/// Bounds what [`collect_parties`] copies from `header` to each payment.
+pub(super) fn check_header_parties(header: &Element) -> Result<(), InputError> {
+    let kinds = [PartyKind::Identifier, PartyKind::Name];
+    let texts = kinds.into_iter().flat_map(|kind| collect_texts(Some(header), kind));
+    let mut lengths: Vec<_> = texts.map(str::len).collect();
+    header.visit_descendants(&mut |_, party| {
+        lengths.extend(collect_address_names(party).iter().map(String::len));
+    });
+    let (value_count, byte_count) = (lengths.len(), lengths.iter().sum::<usize>());
+    if value_count > MAX_HEADER_PARTY_COUNT || byte_count > MAX_HEADER_PARTY_BYTES {
+        let cause = format!(
+            "has {value_count} names (Nm, AdrLine) and identifiers of {byte_count} bytes together, \
+             expected at most {MAX_HEADER_PARTY_COUNT} of {MAX_HEADER_PARTY_BYTES} bytes"
+        );
+        return Err(header.build_error("GrpHdr", cause));
+    }
+    Ok(())
+}
 
 /// Returns a record with only its party fields set.
 pub(super) fn collect_parties(header: &Element, transaction: &Element) -> PaymentRecord {
