@@ -1,5 +1,6 @@
 //! The changes that firms approve with their operator keys.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -10,7 +11,7 @@ use curlew_protocol::custody::{Approval, CustodyEvent, Decision, Motion};
 use curlew_protocol::entry::EntryBody;
 use curlew_protocol::ledger::create_policy_entries;
 use curlew_protocol::{FirmId, NodeId, codec};
-use curlew_rules::Policy;
+use curlew_rules::{Policy, PolicyDifference};
 
 use crate::config::OperatorConfig;
 use crate::membership::{load_network, store_ledger_nodes};
@@ -124,6 +125,9 @@ impl Session {
 
     /// Uploads `policy`, approves it as the next version for each firm, and returns its version once
     /// it is in force. A policy that is in force already keeps its version.
+    ///
+    /// If another version comes into force meanwhile, only the parts that `policy` changed are proposed
+    /// on top of it. It is an error if that version gave one of them another content.
     pub async fn set_policy(&mut self, policy: &Policy) -> anyhow::Result<u64> {
         let (actual, expected) =
             (policy.member_count(), self.ledger.network().genesis().members.len());
@@ -133,10 +137,28 @@ impl Session {
         let revision = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
         // The version that was proposed last, and when to repeat the proposal.
         let mut proposal = (0, 0);
+        let mut base = self.ledger.policy().map(|loaded| loaded.compiled.policy().clone());
+        let mut policy = Cow::Borrowed(policy);
         loop {
             self.ledger.poll().await;
             self.ledger.synchronize().await;
             let LedgerSession { follower, clock, outbox, .. } = &mut self.ledger;
+            if let Some(loaded) = follower.policy()
+                && loaded.id.digest != policy.digest()
+                && base.as_ref().is_none_or(|base| base.digest() != loaded.id.digest)
+            {
+                let current = loaded.compiled.policy();
+                let [own, applied] = [&*policy, current]
+                    .map(|next| PolicyDifference::compute(base.as_deref(), next));
+                let remainder = own.subtract_applied(&applied).with_context(|| {
+                    format!(
+                        "the approval is void: policy version {} changed the same part meanwhile ({applied})",
+                        loaded.id.version
+                    )
+                })?;
+                policy = Cow::Owned(remainder.merge_policies(&policy, current)?);
+                base = Some(current.clone());
+            }
             let (in_force, now_ms) = (follower.policy().map(|loaded| loaded.id), clock.now_ms());
             if let Some(in_force) = in_force.filter(|id| id.digest == policy.digest()) {
                 return Ok(in_force.version);

@@ -1,12 +1,14 @@
 //! A policy: the limits and the sanctions list that payments are audited against.
 
 mod codec;
+mod difference;
 mod exemptions;
 
 use std::collections::BTreeMap;
 use std::fmt;
 
 use curlew_crypto::{Digest, Hasher};
+pub use difference::{PartDifference, PolicyDifference, PolicyPart};
 pub use exemptions::{Exemption, MAX_EXEMPT_KEY_COUNT};
 
 use crate::{

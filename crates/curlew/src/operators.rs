@@ -112,7 +112,7 @@ impl Operators {
         version.ok().with_context(|| {
             format!(
                 "policy {} is not in force after {timeout:?}: it needs a running ledger and the \
-                 approval of over two thirds of the firms",
+                 approval of over two thirds of the firms. `curlew status` shows the approvals so far",
                 policy.digest()
             )
         })?

@@ -1,6 +1,7 @@
 //! Changes to the policy in force.
 
-use std::collections::BTreeMap;
+mod preview;
+
 use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -10,7 +11,8 @@ use anyhow::{Context, ensure};
 use curlew_formats::{ListDifference, SanctionsList, read_sanctions};
 use curlew_protocol::ledger::MAX_DAILY_LIMIT_CHANGE_COUNT;
 use curlew_rules::{
-    LimitRow, MemberDirectory, MemberId, Policy, ScreeningKey, SizeClass, format_amount,
+    LimitRow, MemberDirectory, MemberId, Policy, PolicyDifference, PolicyPart, ScreeningKey,
+    SizeClass, format_amount,
 };
 use futures::future::join_all;
 use serde::Serialize;
@@ -37,6 +39,8 @@ pub struct PolicyUpdate {
     pub exempt_keys: Option<Vec<ScreeningKey>>,
     /// The smallest size class.
     pub minimum_size_class: Option<SizeClass>,
+    /// Whether more than a tenth of a list of official size may be removed.
+    pub allows_large_removal: bool,
 }
 
 impl PolicyUpdate {
@@ -64,7 +68,8 @@ impl PolicyUpdate {
         let limit_rows = limit_rows.iter().copied();
         let policy =
             Policy::new(member_count, limit_rows, keys, size_class.unwrap_or(SizeClass::Two))?;
-        let exempt_keys = self.exempt_keys.clone().or_else(|| current.map(get_exempt_keys));
+        let exempt_keys =
+            self.exempt_keys.clone().or_else(|| Some(current?.iter_exempt_keys().collect()));
         Ok(policy.replace_exemptions(exempt_keys.unwrap_or_default())?)
     }
 
@@ -77,24 +82,22 @@ impl PolicyUpdate {
     }
 }
 
-fn get_exempt_keys(policy: &Policy) -> Vec<ScreeningKey> {
-    policy.exemptions().iter().map(|exemption| exemption.key).collect()
-}
-
 /// The output of `curlew policy set`.
 #[derive(Debug, Serialize)]
 pub struct PolicyChange {
     version: u64,
     digest: String,
+    change: String,
+    description: String,
     limit_row_count: usize,
     sanctions_key_count: usize,
     minimum_size_class: usize,
     #[serde(flatten)]
-    difference: Option<PolicyDifference>,
+    difference: Option<ChangeCounts>,
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize)]
-struct PolicyDifference {
+struct ChangeCounts {
     previous_version: u64,
     added_limit_rows: usize,
     changed_limit_rows: usize,
@@ -105,68 +108,115 @@ struct PolicyDifference {
     removed_exempt_keys: usize,
 }
 
-impl PolicyDifference {
-    fn compute(previous_version: u64, previous: &Policy, next: &Policy) -> Self {
-        let previous_rows: BTreeMap<_, _> =
-            previous.limit_rows().iter().map(|row| (row.scope(), row)).collect();
-        let (mut kept_count, mut changed_limit_rows) = (0, 0);
-        for row in next.limit_rows() {
-            if let Some(&previous_row) = previous_rows.get(&row.scope()) {
-                kept_count += 1;
-                changed_limit_rows += usize::from(previous_row != row);
-            }
-        }
-        let keys = ListDifference::compute(previous.sanctions_keys(), next.sanctions_keys());
-        let exempt_keys =
-            ListDifference::compute(&get_exempt_keys(previous), &get_exempt_keys(next));
+impl ChangeCounts {
+    fn new(previous_version: u64, difference: &PolicyDifference) -> Self {
+        let get_counts = |part| {
+            difference.get_part(part).map_or([0; 3], |it| {
+                [it.added_count, it.changed_count, it.removed_count].map(|count| count as usize)
+            })
+        };
+        let [added_limit_rows, changed_limit_rows, removed_limit_rows] =
+            get_counts(PolicyPart::Limits);
+        let [added_sanctions_keys, _, removed_sanctions_keys] =
+            get_counts(PolicyPart::SanctionsList);
+        let [added_exempt_keys, _, removed_exempt_keys] = get_counts(PolicyPart::Exemptions);
         Self {
             previous_version,
-            added_limit_rows: next.limit_rows().len() - kept_count,
+            added_limit_rows,
             changed_limit_rows,
-            removed_limit_rows: previous_rows.len() - kept_count,
-            added_sanctions_keys: keys.added_key_count,
-            removed_sanctions_keys: keys.removed_key_count,
-            added_exempt_keys: exempt_keys.added_key_count,
-            removed_exempt_keys: exempt_keys.removed_key_count,
+            removed_limit_rows,
+            added_sanctions_keys,
+            removed_sanctions_keys,
+            added_exempt_keys,
+            removed_exempt_keys,
+        }
+    }
+}
+
+/// An update applied to the policy in force, before any firm has approved it.
+pub struct PolicyPlan {
+    /// The version and policy in force.
+    previous: Option<(u64, Arc<Policy>)>,
+    policy: Policy,
+    difference: PolicyDifference,
+    /// Why the policy must not be proposed.
+    pub refusal: Option<anyhow::Error>,
+}
+
+impl PolicyPlan {
+    /// Applies and checks `update`, and proposes nothing. For the first policy, `update` has to be complete.
+    pub async fn prepare_update(
+        operators: &mut Operators,
+        update: &PolicyUpdate,
+    ) -> anyhow::Result<Self> {
+        // This request advances the session, so it precedes the read of the policy in force.
+        let minute_count = operators.get_status().await?.daily_limit_delay_ms.div_ceil(60_000);
+        let previous = operators.session.ledger.policy();
+        let previous = previous.map(|loaded| (loaded.id.version, loaded.compiled.policy().clone()));
+        let current = previous.as_ref().map(|(_, policy)| &**policy);
+        let policy =
+            update.apply_to_policy(operators.network().genesis().members.len(), current)?;
+        let check_change = |current: &Policy| {
+            ensure!(
+                minute_count == 0
+                    || current.compute_daily_limits_digest()
+                        == policy.compute_daily_limits_digest(),
+                "the daily limits changed {MAX_DAILY_LIMIT_CHANGE_COUNT} times within 24 hours, which is the \
+                 limit. They can change again in {minute_count} minutes, and the other parts of the policy at once"
+            );
+            if update.allows_large_removal {
+                Ok(())
+            } else {
+                preview::check_removals(current, &policy)
+            }
+        };
+        let refusal = current.and_then(|current| check_change(current).err());
+        Ok(Self {
+            difference: PolicyDifference::compute(current, &policy),
+            previous,
+            policy,
+            refusal,
+        })
+    }
+
+    fn summarize_change(&self, version: u64) -> PolicyChange {
+        let Self { previous, policy, difference, .. } = self;
+        PolicyChange {
+            version,
+            digest: policy.digest().to_string(),
+            change: difference.compute_digest().to_string(),
+            description: difference.to_string(),
+            limit_row_count: policy.limit_rows().len(),
+            sanctions_key_count: policy.sanctions_keys().len(),
+            minimum_size_class: policy.minimum_size_class().key_count(),
+            difference: previous
+                .as_ref()
+                .map(|(version, _)| ChangeCounts::new(*version, difference)),
         }
     }
 }
 
 /// Applies `update` to the policy in force, and returns when the result is in force and the running
-/// gateways of a local cluster have loaded it. For the first policy, `update` has to be complete.
+/// gateways of a local cluster have loaded it.
 pub async fn change_policy(
     operators: &mut Operators,
     update: &PolicyUpdate,
 ) -> anyhow::Result<PolicyChange> {
-    let previous = operators.session.ledger.policy();
-    let previous = previous.map(|loaded| (loaded.id.version, loaded.compiled.policy().clone()));
-    let member_count = operators.network().genesis().members.len();
-    let policy =
-        update.apply_to_policy(member_count, previous.as_ref().map(|(_, policy)| &**policy))?;
-    let has_other_limits = |(_, previous): &(_, Arc<Policy>)| {
-        previous.compute_daily_limits_digest() != policy.compute_daily_limits_digest()
-    };
-    if previous.as_ref().is_some_and(has_other_limits) {
-        let minute_count = operators.get_status().await?.daily_limit_delay_ms.div_ceil(60_000);
-        ensure!(
-            minute_count == 0,
-            "the daily limits changed {MAX_DAILY_LIMIT_CHANGE_COUNT} times within 24 hours, which is the \
-             limit. They can change again in {minute_count} minutes, and the other parts of the policy at once"
-        );
+    let mut plan = PolicyPlan::prepare_update(operators, update).await?;
+    if let Some(refusal) = plan.refusal {
+        return Err(refusal);
     }
-    let version = operators.approve_policy(&policy).await?;
+    print_notice!("approving change {}: {}", plan.difference.compute_digest(), plan.difference);
+    let version = operators.approve_policy(&plan.policy).await?;
+    // Other parts may have changed while the approvals were collected.
+    if let Some(loaded) = operators.session.ledger.policy() {
+        plan.policy = Policy::clone(loaded.compiled.policy());
+    }
     if let Some(cluster) = &operators.cluster {
         let gateways = Gateways::from_cluster(LocalCluster::open(&cluster.layout().0)?)?;
         wait_for_version(&gateways, version).await;
     }
-    Ok(PolicyChange {
-        version,
-        digest: policy.digest().to_string(),
-        limit_row_count: policy.limit_rows().len(),
-        sanctions_key_count: policy.sanctions_keys().len(),
-        minimum_size_class: policy.minimum_size_class().key_count(),
-        difference: previous.map(|(number, old)| PolicyDifference::compute(number, &old, &policy)),
-    })
+    Ok(plan.summarize_change(version))
 }
 
 /// A gateway that lags only delays its own payments, so the timeout is not an error.
@@ -195,6 +245,10 @@ pub fn read_sanctions_lists(paths: &[PathBuf]) -> anyhow::Result<Vec<SanctionsLi
     paths.iter().map(read_list).collect()
 }
 
+fn get_member_name(members: &MemberDirectory, id: Option<MemberId>) -> &str {
+    id.and_then(|id| members.get_name(id)).unwrap_or("*")
+}
+
 /// Writes `rows` with the columns of a limits file.
 pub fn write_limit_rows(
     sink: impl Write,
@@ -204,7 +258,7 @@ pub fn write_limit_rows(
 ) -> std::io::Result<()> {
     let columns = ["member", "counterparty", "currency", "transaction_limit", "daily_limit"];
     let mut writer = RowWriter::new(sink, format, &columns)?;
-    let get_name = |id: Option<MemberId>| id.and_then(|id| members.get_name(id)).unwrap_or("*");
+    let get_name = |id| get_member_name(members, id);
     for row in rows {
         let [transaction_limit, daily_limit] = [row.transaction_limit, row.daily_limit]
             .map(|limit| format_amount(limit, row.currency));
@@ -231,7 +285,7 @@ mod tests {
         let next = update.apply_to_policy(3, Some(&previous)).unwrap();
         assert_eq!(next.sanctions_keys(), previous.sanctions_keys());
         assert_eq!(next.minimum_size_class(), SizeClass::Six);
-        let expected = PolicyDifference {
+        let expected = ChangeCounts {
             previous_version: 4,
             added_limit_rows: 1,
             changed_limit_rows: 1,
@@ -241,7 +295,10 @@ mod tests {
             added_exempt_keys: 0,
             removed_exempt_keys: 0,
         };
-        assert_eq!(PolicyDifference::compute(4, &previous, &next), expected);
+        assert_eq!(
+            ChangeCounts::new(4, &PolicyDifference::compute(Some(&previous), &next)),
+            expected
+        );
         assert!(update.apply_to_policy(3, None).is_err());
     }
 

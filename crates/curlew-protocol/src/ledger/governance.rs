@@ -1,14 +1,20 @@
 //! Policy versions: uploads, approvals and activation by a quorum of firms.
+//!
+//! A firm proposes a whole policy, and thereby approves its difference from the one in force. A
+//! version comes into force when a quorum has approved its difference and one firm has uploaded it
+//! whole, so the archive holds the content of every version.
 
+mod approvals;
 pub(super) mod version_1;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use curlew_crypto::{Digest, Keystore};
-use curlew_rules::{MAX_POLICY_BYTES, Policy};
+use curlew_rules::{MAX_POLICY_BYTES, Policy, PolicyDifference};
 use serde::{Deserialize, Serialize};
 
+use self::approvals::Approvals;
 use super::Instant;
 use crate::block::PolicyId;
 use crate::entry::{EntryBody, POLICY_CHUNK_BYTES, PolicyChunk, PolicyProposal};
@@ -43,13 +49,13 @@ pub fn create_policy_entries(
 #[derive(Serialize, Deserialize)]
 enum Upload {
     Partial(BTreeMap<u16, Bytes>),
-    Valid { content: Bytes, daily_limits: Digest },
+    Valid { content: Bytes, daily_limits: Digest, difference: PolicyDifference },
     Invalid,
 }
 
 /// A firm's latest proposal for the next version.
 #[derive(Serialize, Deserialize)]
-struct Approval {
+struct Proposal {
     revision: u64,
     policy: PolicyId,
     upload: Upload,
@@ -58,7 +64,8 @@ struct Approval {
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Governance {
     in_force: Option<(PolicyId, Bytes)>,
-    approvals: BTreeMap<FirmId, Approval>,
+    proposals: BTreeMap<FirmId, Proposal>,
+    approvals: Approvals,
     /// The digest of the daily limits in force.
     daily_limits: Option<Digest>,
     /// The confirmed times of their latest changes, oldest first.
@@ -77,6 +84,16 @@ impl Governance {
             .map_or(0, |time_ms| (time_ms + DAILY_LIMIT_WINDOW_MS).saturating_sub(now.confirmed_ms))
     }
 
+    /// Returns the approving firms of each change that is not in force.
+    pub(super) fn list_pending(
+        &self,
+        network: &Network,
+        now: Instant,
+    ) -> Vec<(PolicyDifference, Vec<FirmId>)> {
+        let groups = self.approvals.group_by_change(network, now.confirmed_ms);
+        groups.into_iter().map(|(difference, firms)| (difference.clone(), firms)).collect()
+    }
+
     pub(super) fn apply_proposal(
         &mut self,
         network: &Network,
@@ -87,31 +104,42 @@ impl Governance {
         if policy.version != self.policy().map_or(1, |(current, _)| current.version + 1) {
             return;
         }
-        let create_approval = || Approval { revision, policy, upload: Upload::Partial([].into()) };
-        let approval = self.approvals.entry(firm).or_insert_with(create_approval);
-        if approval.policy == policy {
-            approval.revision = approval.revision.max(revision);
-        } else if revision > approval.revision {
-            *approval = create_approval();
+        let create_proposal = || Proposal { revision, policy, upload: Upload::Partial([].into()) };
+        let is_uploaded = self.find_upload(policy).is_some();
+        let proposal = self.proposals.entry(firm).or_insert_with(create_proposal);
+        if proposal.policy == policy {
+            proposal.revision = proposal.revision.max(revision);
+        } else if revision > proposal.revision {
+            *proposal = create_proposal();
         } else {
             return;
         }
-        if let Some(chunk) = chunk {
-            approval.add_chunk(network, chunk);
+        if let Some(chunk) = chunk.filter(|_| !is_uploaded) {
+            proposal.add_chunk(network, self.in_force.as_ref(), chunk);
         }
-        self.approvals.retain(|&firm, _| network.is_current(NodeId::Operator(firm)));
-        let matching = || self.approvals.values().filter(|approval| approval.policy == policy);
-        let upload = matching().find_map(|approval| match &approval.upload {
-            Upload::Valid { content, daily_limits } => Some((content.clone(), *daily_limits)),
-            _ => None,
+        self.proposals.retain(|&firm, _| network.is_current(NodeId::Operator(firm)));
+        let Some((content, daily_limits, difference)) = self.find_upload(policy) else { return };
+        for (&firm, proposal) in self.proposals.iter().filter(|(_, it)| it.policy == policy) {
+            self.approvals.add_approval(firm, proposal.revision, &difference);
+        }
+        let has_quorum = (self.list_pending(network, now).iter()).any(|(approved, firms)| {
+            *approved == difference && firms.len() >= network.firm_quorum()
         });
-        if let Some((content, daily_limits)) = upload
-            && matching().count() >= network.firm_quorum()
-            && self.admit_daily_limits(now, daily_limits)
-        {
+        if has_quorum && self.admit_daily_limits(now, daily_limits) {
             self.in_force = Some((policy, content));
-            self.approvals.clear();
+            self.proposals.clear();
+            self.approvals.carry_over(&difference, now.confirmed_ms);
         }
+    }
+
+    /// Returns the fields of any firm's valid upload of `policy`.
+    fn find_upload(&self, policy: PolicyId) -> Option<(Bytes, Digest, PolicyDifference)> {
+        self.proposals.values().find_map(|proposal| match &proposal.upload {
+            Upload::Valid { content, daily_limits, difference } if proposal.policy == policy => {
+                Some((content.clone(), *daily_limits, difference.clone()))
+            }
+            _ => None,
+        })
     }
 
     /// Puts `daily_limits` in force unless they have changed too often, and returns whether they are.
@@ -138,8 +166,18 @@ impl PolicyChunk {
     }
 }
 
-impl Approval {
-    fn add_chunk(&mut self, network: &Network, chunk: PolicyChunk) {
+fn compute_difference(in_force: Option<&(PolicyId, Bytes)>, next: &Policy) -> PolicyDifference {
+    let previous = in_force.and_then(|(_, content)| Policy::decode(content).ok());
+    PolicyDifference::compute(previous.as_ref(), next)
+}
+
+impl Proposal {
+    fn add_chunk(
+        &mut self,
+        network: &Network,
+        in_force: Option<&(PolicyId, Bytes)>,
+        chunk: PolicyChunk,
+    ) {
         let Upload::Partial(chunks) = &mut self.upload else { return };
         let chunk_count = usize::from(chunk.chunk_count);
         if !chunk.is_within_limits() {
@@ -153,10 +191,13 @@ impl Approval {
         let policy = (Policy::compute_digest(&content) == self.policy.digest)
             .then(|| Policy::decode(&content).ok())
             .flatten()
+            // No approval covers the encoding version, and an old one would disable variant keys.
+            .filter(Policy::has_current_encoding)
             .filter(|policy| policy.member_count() == network.genesis().members.len());
         self.upload = policy.map_or(Upload::Invalid, |policy| Upload::Valid {
             content: content.into(),
             daily_limits: policy.compute_daily_limits_digest(),
+            difference: compute_difference(in_force, &policy),
         });
     }
 }

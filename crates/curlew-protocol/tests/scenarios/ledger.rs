@@ -31,7 +31,7 @@ fn draw_policy(seed: u64) -> Policy {
 }
 
 impl Chain {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let fixture = Fixture::new(&Config::new(0, 12));
         Self { ledger: Ledger::new(fixture.network.clone()), fixture, height: 0 }
     }
@@ -57,7 +57,7 @@ impl Chain {
     }
 
     /// Returns the version and digest in force afterwards.
-    fn approve_policy(
+    pub fn approve_policy(
         &mut self,
         firms: Range<u8>,
         version: u64,

@@ -13,6 +13,7 @@ mod hostile_peers;
 mod late_deals;
 mod ledger;
 mod membership;
+mod policy_approvals;
 mod policy_recovery;
 mod relay;
 mod restarts;

@@ -31,7 +31,26 @@ const _: () = assert!(
         <= MAX_POLICY_BYTES
 );
 
+pub(super) fn encode_limit_row(row: &LimitRow, bytes: &mut Vec<u8>) {
+    bytes.extend(row.currency.0);
+    for member in [row.member, row.counterparty] {
+        bytes.extend(member.map_or(0, |id| u16::from(id.0) + 1).to_le_bytes());
+    }
+    bytes.extend(row.transaction_limit.to_le_bytes());
+    bytes.extend(row.daily_limit.to_le_bytes());
+}
+
+pub(super) fn encode_key(key: &ScreeningKey, bytes: &mut Vec<u8>) {
+    bytes.extend(key.bucket.to_le_bytes());
+    bytes.extend(key.fingerprint.to_le_bytes());
+}
+
 impl Policy {
+    /// Whether the policy has the encoding version that [`Policy::new`] gives.
+    pub fn has_current_encoding(&self) -> bool {
+        self.encoding_version == VERSION
+    }
+
     /// Returns the policy's only encoding, of at most [`MAX_POLICY_BYTES`].
     pub fn encode(&self) -> Vec<u8> {
         let length = compute_encoded_length(
@@ -44,14 +63,7 @@ impl Policy {
         bytes.extend((self.member_count as u16).to_le_bytes());
         bytes.push(self.minimum_size_class.key_count() as u8);
         bytes.extend((self.limit_rows.len() as u32).to_le_bytes());
-        for row in &self.limit_rows {
-            bytes.extend(row.currency.0);
-            for member in [row.member, row.counterparty] {
-                bytes.extend(member.map_or(0, |id| u16::from(id.0) + 1).to_le_bytes());
-            }
-            bytes.extend(row.transaction_limit.to_le_bytes());
-            bytes.extend(row.daily_limit.to_le_bytes());
-        }
+        self.limit_rows.iter().for_each(|row| encode_limit_row(row, &mut bytes));
         let mut remaining_keys = self.sanctions_keys.as_slice();
         for bucket in 0..BUCKET_COUNT as u16 {
             let key_count = remaining_keys.partition_point(|key| key.bucket == bucket);
@@ -66,8 +78,7 @@ impl Policy {
         }
         bytes.extend((self.exemptions.len() as u32).to_le_bytes());
         for Exemption { key, is_listed } in &self.exemptions {
-            bytes.extend(key.bucket.to_le_bytes());
-            bytes.extend(key.fingerprint.to_le_bytes());
+            encode_key(key, &mut bytes);
             bytes.push((*is_listed).into());
         }
         debug_assert_eq!(bytes.len(), length);

@@ -45,6 +45,11 @@ impl Policy {
         &self.exemptions
     }
 
+    /// Returns the keys of the exemptions, sorted.
+    pub fn iter_exempt_keys(&self) -> impl Iterator<Item = ScreeningKey> {
+        self.exemptions.iter().map(|exemption| exemption.key)
+    }
+
     /// Returns the keys of the sanctions lists as they were loaded, exempt keys included, unsorted.
     pub fn iter_list_keys(&self) -> impl Iterator<Item = ScreeningKey> {
         let listed_exemptions = self.exemptions.iter().filter(|exemption| exemption.is_listed);

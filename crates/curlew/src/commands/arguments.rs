@@ -7,7 +7,9 @@ use anyhow::ensure;
 use clap::builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser};
 use clap::{ArgGroup, Args};
 use curlew_crypto::COMMITTEE_SIZE;
-use curlew_formats::{PaymentOptions, read_exemptions, read_limits, read_member_codes};
+use curlew_formats::{
+    PaymentOptions, SanctionsList, read_exemptions, read_limits, read_member_codes,
+};
 use curlew_node::config::{ConfigFile, OperatorConfig, load_genesis};
 use curlew_node::ledger_reader::LedgerReader;
 use curlew_protocol::genesis::{MAX_AUDITOR_COUNT, MAX_FIRM_COUNT};
@@ -170,18 +172,35 @@ pub struct PolicyArguments {
     /// The fewest screening keys that a transaction carries, which hides how many parties it names
     #[arg(long, value_name = "KEYS", value_parser = parse_size_class())]
     minimum_size_class: Option<SizeClass>,
+    /// Allow the removal of more than a tenth of a sanctions list of 1,000 or more keys
+    #[arg(long)]
+    allow_large_removal: bool,
 }
 
 impl PolicyArguments {
     /// Reads the files.
     pub fn read_update(&self, members: &MemberDirectory) -> anyhow::Result<PolicyUpdate> {
-        let lists = read_sanctions_lists(&self.sanctions)?;
+        self.create_update(members, &self.read_lists()?)
+    }
+
+    /// Reads the sanctions lists.
+    pub fn read_lists(&self) -> anyhow::Result<Vec<SanctionsList>> {
+        read_sanctions_lists(&self.sanctions)
+    }
+
+    /// Reads the other files, and combines them with the result of [`Self::read_lists`].
+    pub fn create_update(
+        &self,
+        members: &MemberDirectory,
+        lists: &[SanctionsList],
+    ) -> anyhow::Result<PolicyUpdate> {
         Ok(PolicyUpdate {
             limit_rows: self.limits.as_ref().map(|path| read_limits(path, members)).transpose()?,
             sanctions_keys: (!lists.is_empty())
                 .then(|| lists.iter().flat_map(|list| list.keys()).copied().collect()),
             exempt_keys: self.exempt.as_ref().map(read_exemptions).transpose()?,
             minimum_size_class: self.minimum_size_class,
+            allows_large_removal: self.allow_large_removal,
         })
     }
 }

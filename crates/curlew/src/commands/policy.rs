@@ -6,7 +6,7 @@ use curlew_client::api::PolicySummary;
 
 use super::arguments::{OperatorArguments, PolicyArguments, TargetArguments};
 use crate::output::{Format, print_object};
-use crate::policy::{change_policy, write_limit_rows};
+use crate::policy::{PolicyPlan, change_policy, write_limit_rows};
 
 #[derive(Subcommand)]
 pub enum PolicyCommand {
@@ -25,6 +25,9 @@ pub struct SetArguments {
     policy: PolicyArguments,
     #[command(flatten)]
     operators: OperatorArguments,
+    /// Print the differences from the policy in force, and propose nothing
+    #[arg(long)]
+    dry_run: bool,
 }
 
 #[derive(Args)]
@@ -38,7 +41,20 @@ pub struct ShowArguments {
 
 pub async fn run_policy_command(command: PolicyCommand, format: Format) -> anyhow::Result<()> {
     match command {
-        PolicyCommand::Set(SetArguments { policy, operators }) => {
+        PolicyCommand::Set(SetArguments { policy, operators, dry_run: true }) => {
+            let (members, lists) = (operators.load_members()?, policy.read_lists()?);
+            let update = policy.create_update(&members, &lists)?;
+            let plan =
+                PolicyPlan::prepare_update(&mut operators.connect_operators().await?, &update)
+                    .await?;
+            print_object(format, &plan.create_preview(&members, &lists))?;
+            if let Some(refusal) = plan.refusal {
+                print_notice!("warning: {refusal}");
+            }
+            print_notice!("Dry run: nothing was proposed.");
+            Ok(())
+        }
+        PolicyCommand::Set(SetArguments { policy, operators, dry_run: false }) => {
             let update = policy.read_update(&operators.load_members()?)?;
             let change = change_policy(&mut operators.connect_operators().await?, &update).await?;
             Ok(print_object(format, &change)?)
