@@ -141,7 +141,7 @@ proptest! {
 #[test]
 fn header_text_that_each_payment_copies_is_bounded() {
     let long_text = "M".repeat(100_000);
-    let message = PACS008.replacen("<MsgId>", &format!("<MsgId>{long_text}"), 1);
+    let message = TRANSFERS.replacen("<MsgId>", &format!("<MsgId>{long_text}"), 1);
     assert_error(read_records(message), "MsgId: has 100");
     for content in [
         format!("<Nm>{long_text}</Nm>"),
@@ -150,15 +150,15 @@ fn header_text_that_each_payment_copies_is_bounded() {
         format!("<PstlAdr>{}</PstlAdr>", "<AdrLine>a</AdrLine>".repeat(900)),
     ] {
         let agent = format!("<InstgAgt><FinInstnId>{content}</FinInstnId></InstgAgt></GrpHdr>");
-        assert_error(read_records(PACS008.replacen("</GrpHdr>", &agent, 1)), "GrpHdr: has ");
+        assert_error(read_records(TRANSFERS.replacen("</GrpHdr>", &agent, 1)), "GrpHdr: has ");
     }
 }
 
 #[test]
 fn declared_encoding_gives_the_same_payments_as_utf_8() {
-    let body = PACS008
+    let body = TRANSFERS
         .split_once("?>")
-        .map_or(PACS008, |(_, body)| body)
+        .map_or(TRANSFERS, |(_, body)| body)
         .replace(|it: char| !it.is_ascii(), "");
     for (label, name) in [
         ("ISO-8859-1", "Müller Søn"),

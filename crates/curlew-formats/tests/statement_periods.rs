@@ -43,7 +43,9 @@ fn read_statements(statements: &[String]) -> Result<BalanceFile, InputError> {
 fn format_days(file: &BalanceFile) -> Vec<String> {
     let records = file.statements.iter().map(|(_, record)| record);
     records
-        .map(|it| format!("{} {} {}", &it.date[8..], it.opening_balance, it.closing_balance))
+        .map(|it| {
+            format!("{} {} {}", &it.settlement_date[8..], it.opening_balance, it.closing_balance)
+        })
         .collect()
 }
 
