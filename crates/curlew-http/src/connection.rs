@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use axum::Router;
+use axum::{Router, middleware};
 use futures::TryFutureExt;
 use hyper::Request;
 use hyper::body::Incoming;
@@ -20,6 +20,7 @@ use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use crate::query::reject_unexpected_query;
 use crate::wire::MeteredSocket;
 use crate::{HttpMetrics, Limits, ServerError};
 
@@ -90,7 +91,8 @@ pub(crate) struct Endpoint {
 
 impl Endpoint {
     /// Listens on `address` and serves connections in a task of the current runtime.
-    pub fn start_server(self, address: SocketAddr) -> Result<Server, ServerError> {
+    pub fn start_server(mut self, address: SocketAddr) -> Result<Server, ServerError> {
+        self.router = self.router.route_layer(middleware::from_fn(reject_unexpected_query));
         let (listener, local_address) =
             bind_listener(address).map_err(|error| ServerError::Listen { address, error })?;
         Ok(Server {

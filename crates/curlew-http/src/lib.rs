@@ -16,6 +16,7 @@ mod metrics;
 mod monitoring;
 mod openapi;
 mod parsing;
+mod query;
 mod quota;
 mod routes;
 mod tls;

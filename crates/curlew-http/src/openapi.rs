@@ -54,7 +54,7 @@ use crate::routes::{
     components(schemas(Problem)),
     security(("bearer_token" = [])),
 )]
-struct Description;
+pub(crate) struct Description;
 
 /// One payment, or an array of up to 4,096.
 #[derive(serde::Serialize, ToSchema)]
@@ -117,10 +117,9 @@ pub(crate) async fn get_description() -> Json<openapi::OpenApi> {
 fn add_error_responses(operation: &mut Operation) {
     let needs_token = operation.security.is_none();
     let has_body = operation.request_body.is_some();
-    let has_input = has_body || operation.parameters.is_some();
     let responses = &mut operation.responses.responses;
     for (applies, status, description) in [
-        (has_input, "400", "The query, path or body is malformed"),
+        (true, "400", "The query, path or body is malformed"),
         (needs_token, "401", "The bearer token is missing or unknown"),
         (has_body, "408", "The body did not arrive in time"),
         (has_body, "413", "The body has too many bytes or rows"),

@@ -159,3 +159,18 @@ async fn every_v1_operation_requires_token() {
         checker.check_exchange(request, if needs_token { 401 } else { 200 }).await;
     }
 }
+
+#[tokio::test]
+async fn every_operation_rejects_an_unknown_query_parameter() {
+    let fixture = Fixture::start().await;
+    for (path, method, _) in Checker::new(&fixture).await.list_operations() {
+        let target = path.replace("{position}", "0").replace("{date}", DATE) + "?version=1";
+        let response = match method.as_str() {
+            "get" => fixture.send_get(&target).await,
+            _ => fixture.send_post(&target, &json!([])).await,
+        };
+        assert_eq!(response.status(), 400, "{method} {target}");
+        let detail = read_problem(response).await.detail;
+        assert!(detail.contains("`version`"), "{method} {target}: {detail}");
+    }
+}
