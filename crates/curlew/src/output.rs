@@ -300,6 +300,11 @@ pub fn print_object(format: Format, object: &impl Serialize) -> io::Result<()> {
     writer.finish()
 }
 
+/// Prints `object` for a command that has no result on stdout unless `--output` is given.
+pub fn print_if_requested(output: Option<Format>, object: &impl Serialize) -> io::Result<()> {
+    output.map_or(Ok(()), |format| print_object(format, object))
+}
+
 fn write_leaves(
     writer: &mut RowWriter<impl Write>,
     key: &str,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use curlew_formats::{ListDifference, SanctionsList, read_sanctions};
+use curlew_formats::{SanctionsList, read_sanctions};
 use curlew_protocol::ledger::MAX_DAILY_LIMIT_CHANGE_COUNT;
 use curlew_rules::{
     LimitRow, MemberDirectory, MemberId, Policy, PolicyDifference, PolicyPart, ScreeningKey,

@@ -26,7 +26,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use curlew_crypto::Digest;
-use curlew_rules::{MemberId, PublicTerms};
+use curlew_rules::{MemberId, PolicyDifference, PublicTerms};
 use serde::{Deserialize, Serialize};
 
 use self::checkpoint::{
@@ -171,6 +171,10 @@ pub struct Status {
     pub reaudits: Vec<ReauditStatus>,
     /// The time until a policy with other daily limits can come into force.
     pub daily_limit_delay_ms: u64,
+    /// The changes of the policy that are not in force, with their approving firms.
+    pub pending_policy_changes: Vec<(PolicyDifference, Vec<FirmId>)>,
+    /// The motions of `pending_motions` and `decisions` in words, except those that version 1 recorded.
+    pub motion_descriptions: BTreeMap<Digest, String>,
 }
 
 /// The custody entries of one block.
@@ -299,7 +303,12 @@ impl Custody {
         self.services.checkpoints.apply_beacon(beacon);
     }
 
-    pub(crate) fn get_status(&self, main_path: &MainPath<'_>, daily_limit_delay_ms: u64) -> Status {
+    pub(crate) fn get_status(
+        &self,
+        main_path: &MainPath<'_>,
+        daily_limit_delay_ms: u64,
+        pending_policy_changes: Vec<(PolicyDifference, Vec<FirmId>)>,
+    ) -> Status {
         let Services { motions, resharing, .. } = &self.services;
         Status {
             height: main_path.now.height,
@@ -315,6 +324,8 @@ impl Custody {
             days: self.services.days.get_status(main_path),
             reaudits: self.services.reaudits.list_statuses(),
             daily_limit_delay_ms,
+            pending_policy_changes,
+            motion_descriptions: motions.describe_motions(main_path.network),
         }
     }
 }

@@ -1,6 +1,9 @@
 //! Changes that take effect when a quorum of firms has approved them.
 
-use std::collections::{BTreeMap, VecDeque};
+mod description;
+pub(super) mod version_1;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use curlew_crypto::Digest;
 use curlew_crypto::bounded::deserialize_bounded;
@@ -11,7 +14,7 @@ use super::{
     AuditorChange, Context, LostTransaction, MAX_WRITE_OFF_COUNT, Schedule, Setting, reaudit,
 };
 use crate::roster::RosterChanges;
-use crate::{FirmId, codec};
+use crate::{FirmId, Network, codec};
 
 /// The most undecided approvals of one firm. A further one replaces its oldest.
 const MAX_APPROVAL_COUNT: usize = 16;
@@ -102,6 +105,8 @@ pub(super) struct Motions {
     pub(super) decisions: VecDeque<Decision>,
     /// The height of the latest decision that is no longer remembered.
     forgotten_height: u64,
+    /// The motions of `approvals` and `decisions`, except those that version 1 recorded.
+    contents: BTreeMap<Digest, Motion>,
 }
 
 impl Motions {
@@ -124,6 +129,11 @@ impl Motions {
             height: approval.height,
             time_ms: now.time_ms,
         });
+        let approved = self.approvals.values().flatten().map(|approval| approval.motion);
+        let known: BTreeSet<_> =
+            approved.chain(self.decisions.iter().map(|it| it.motion)).collect();
+        self.contents.retain(|digest, _| known.contains(digest));
+        self.contents.insert(motion, approval.motion.clone());
         self.list_approvers(context, motion).len() >= context.network.firm_quorum()
     }
 
@@ -146,6 +156,13 @@ impl Motions {
                 .for_each(|approval| firms.entry(approval.motion).or_default().push(firm));
         }
         firms.into_iter().collect()
+    }
+
+    pub(super) fn describe_motions(&self, network: &Network) -> BTreeMap<Digest, String> {
+        self.contents
+            .iter()
+            .map(|(&digest, motion)| (digest, motion.format_description(network)))
+            .collect()
     }
 
     pub(super) fn list_approvers(&self, context: &Context<'_>, motion: Digest) -> Vec<FirmId> {

@@ -7,7 +7,7 @@ use super::day::version_1::Days;
 use super::disk::Disks;
 use super::jobs::Jobs;
 use super::membership::Membership;
-use super::motion::Motions;
+use super::motion::version_1::Motions;
 use super::reaudit::version_1::Reaudits;
 use super::reshare::version_1::Resharing;
 use super::retention::Retention;
@@ -48,7 +48,7 @@ impl From<Services> for super::Services {
     fn from(old: Services) -> Self {
         Self {
             membership: old.membership,
-            motions: old.motions,
+            motions: old.motions.into(),
             resharing: old.resharing.into(),
             retention: old.retention,
             disks: old.disks,

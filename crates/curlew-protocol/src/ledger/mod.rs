@@ -211,8 +211,12 @@ impl Ledger {
 
     /// Summarizes the work on stored shares.
     pub fn get_status(&self) -> Status {
-        let delay_ms = self.state.governance.get_daily_limit_delay_ms(self.state.now);
-        self.state.custody.get_status(&self.state.describe_main_path(&self.network), delay_ms)
+        let State { governance, custody, now, .. } = &self.state;
+        custody.get_status(
+            &self.state.describe_main_path(&self.network),
+            governance.get_daily_limit_delay_ms(*now),
+            governance.list_pending(&self.network, *now),
+        )
     }
 
     /// The policy in force and its encoded content.

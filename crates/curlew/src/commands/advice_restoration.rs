@@ -8,6 +8,8 @@ use anyhow::Context;
 use clap::Args;
 use curlew_node::config::ConfigFile;
 
+use crate::output::{Format, print_if_requested};
+
 #[derive(Args)]
 pub struct RestoreArguments {
     /// The position of every advice that the member has accepted, one a line
@@ -17,14 +19,17 @@ pub struct RestoreArguments {
     config: PathBuf,
 }
 
-pub fn run_restoration(RestoreArguments { file, config }: RestoreArguments) -> anyhow::Result<()> {
+pub fn run_restoration(
+    RestoreArguments { file, config }: RestoreArguments,
+    output: Option<Format>,
+) -> anyhow::Result<()> {
     // A pipe would be empty the second time, and the log would count as complete without it.
     anyhow::ensure!(file.is_file(), "{} is not a regular file", file.display());
     let count =
         read_positions(&file)?.try_fold(0_u64, |count, position| position.map(|_| count + 1))?;
     curlew_node::restore_advices(&ConfigFile::load(&config)?, read_positions(&file)?)?;
     print_notice!("restored positions: {count}");
-    Ok(())
+    Ok(print_if_requested(output, &serde_json::json!({ "restored_position_count": count }))?)
 }
 
 /// Skips empty lines and the header `position`.

@@ -13,7 +13,7 @@ use super::run_until_signal;
 use super::schedule::ScheduleOptions;
 use crate::cluster::{ClusterStatus, LocalCluster, Topology, stop_nodes};
 use crate::operators::Operators;
-use crate::output::{Format, RowWriter, print_json};
+use crate::output::{Format, RowWriter, print_if_requested, print_json};
 use crate::progress;
 use crate::workload::policy::generate_member_names;
 
@@ -62,25 +62,39 @@ pub struct NodeArguments {
     names: Vec<String>,
 }
 
-pub async fn run_cluster_command(command: ClusterCommand, format: Format) -> anyhow::Result<()> {
-    match command {
-        ClusterCommand::Up(arguments) => run_until_signal(run_up(arguments)).await,
-        ClusterCommand::Status(directory) => {
-            Ok(print_status(&LocalCluster::open(&directory.path)?.get_status().await?, format)?)
+pub async fn run_cluster_command(
+    command: ClusterCommand,
+    output: Option<Format>,
+) -> anyhow::Result<()> {
+    let (directory, names, state) = match command {
+        ClusterCommand::Up(arguments) => {
+            run_until_signal(run_up(&arguments)).await?;
+            (arguments.directory, None, "running")
         }
-        ClusterCommand::Start(arguments) => run_until_signal(run_start(arguments)).await,
+        ClusterCommand::Status(directory) => {
+            let status = LocalCluster::open(&directory.path)?.get_status().await?;
+            return Ok(print_status(&status, output.unwrap_or(Format::Json))?);
+        }
+        ClusterCommand::Start(arguments) => {
+            run_until_signal(run_start(&arguments)).await?;
+            (arguments.directory, Some(arguments.names), "running")
+        }
         ClusterCommand::Stop(NodeArguments { directory, names }) => {
-            stop_nodes(&LocalCluster::open(&directory.path)?.select_nodes(&names)?)
+            stop_nodes(&LocalCluster::open(&directory.path)?.select_nodes(&names)?)?;
+            (directory, Some(names), "stopped")
         }
         ClusterCommand::Down(directory) => {
             let cluster = LocalCluster::open(&directory.path)?;
             let _spinner = progress::create_spinner("stopping nodes");
-            cluster.stop_all_nodes()
+            cluster.stop_all_nodes()?;
+            (directory, None, "stopped")
         }
-    }
+    };
+    let result = serde_json::json!({ "cluster": directory.path.to_string_lossy(), "nodes": names, "state": state });
+    Ok(print_if_requested(output, &result)?)
 }
 
-async fn run_up(arguments: UpArguments) -> anyhow::Result<()> {
+async fn run_up(arguments: &UpArguments) -> anyhow::Result<()> {
     let directory = &arguments.directory.path;
     let existing =
         LocalCluster::exists(directory).then(|| LocalCluster::open(directory)).transpose()?;
@@ -112,9 +126,9 @@ async fn run_up(arguments: UpArguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn run_start(NodeArguments { directory, names }: NodeArguments) -> anyhow::Result<()> {
+async fn run_start(NodeArguments { directory, names }: &NodeArguments) -> anyhow::Result<()> {
     let cluster = LocalCluster::open(&directory.path)?;
-    for node in cluster.start_nodes(&cluster.select_nodes(&names)?).await? {
+    for node in cluster.start_nodes(&cluster.select_nodes(names)?).await? {
         print_notice!("warning: {} is running but not ready yet", node.name);
     }
     Ok(())

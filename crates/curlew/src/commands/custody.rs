@@ -47,12 +47,31 @@ pub async fn run_status(arguments: OperatorArguments, format: Format) -> anyhow:
         suspects.map(|(auditor, _)| get_name(auditor)).collect()
     };
     let campaigns = status.campaigns.iter().map(|it| it.summarize(network, status.time_ms));
+    let list_firms = |firms: &[FirmId]| Vec::from_iter(firms.iter().map(get_firm_name));
+    let describe_motion = |motion| {
+        status
+            .motion_descriptions
+            .get(motion)
+            .map_or("a motion from before the upgrade", String::as_str)
+    };
     let pending_motions = status.pending_motions.iter().map(|(motion, firms)| {
-        json!({ "motion": motion, "approvals": firms.iter().map(get_firm_name).collect::<Vec<_>>() })
+        json!({ "motion": motion, "description": describe_motion(motion), "approvals": list_firms(firms) })
+    });
+    let pending_policy_changes = status.pending_policy_changes.iter().map(|(difference, firms)| {
+        json!({
+            "change": difference.compute_digest(),
+            "description": difference.to_string(),
+            "approvals": list_firms(firms),
+        })
     });
     let decisions = status.decisions.iter().rev().map(|decision| {
         let refusal = decision.result.as_ref().err();
-        json!({ "motion": decision.motion, "height": decision.height, "refusal": refusal })
+        json!({
+            "motion": decision.motion,
+            "description": describe_motion(&decision.motion),
+            "height": decision.height,
+            "refusal": refusal,
+        })
     });
     let reaudits = status.reaudits.iter().map(ReauditStatus::summarize);
     let checkpoints = &status.checkpoints;
@@ -86,6 +105,7 @@ pub async fn run_status(arguments: OperatorArguments, format: Format) -> anyhow:
         },
         "campaigns": campaigns.collect::<Vec<_>>(),
         "reaudits": reaudits.collect::<Vec<_>>(),
+        "pending_policy_changes": pending_policy_changes.collect::<Vec<_>>(),
         "pending_motions": pending_motions.collect::<Vec<_>>(),
         "decisions": decisions.collect::<Vec<_>>(),
     });

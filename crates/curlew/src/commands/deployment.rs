@@ -22,7 +22,7 @@ use crate::deployment::{
     FirmPlan, Interfaces, MemberPlan, PublicAddress, PublicPart, assemble_genesis,
     ensure_disjoint_ports, provision_auditor, provision_firm, provision_member,
 };
-use crate::output::{Format, print_json, print_object};
+use crate::output::{Format, print_if_requested, print_object};
 
 #[derive(Subcommand)]
 pub enum InitCommand {
@@ -113,7 +113,7 @@ pub enum GenesisCommand {
     },
 }
 
-pub fn run_init_command(command: InitCommand) -> anyhow::Result<()> {
+pub fn run_init_command(command: InitCommand, output: Option<Format>) -> anyhow::Result<()> {
     match command {
         InitCommand::Firm { party, ledger, auditors } => {
             let (layout, interfaces, data_root) = party.resolve_paths()?;
@@ -123,14 +123,14 @@ pub fn run_init_command(command: InitCommand) -> anyhow::Result<()> {
             let plan = FirmPlan { name: party.name, ledger, auditors, data_root };
             ensure_disjoint_ports(plan.ledger.iter().chain(plan.auditors.iter().flatten()))?;
             ensure_absent(&[layout.public_part_file(), layout.genesis_file()])?;
-            publish_part(&layout.public_part_file(), &provision_firm(&layout, &plan)?)
+            publish_part(&layout.public_part_file(), &provision_firm(&layout, &plan)?, output)
         }
         InitCommand::Member { party, gateway } => {
             let (layout, interfaces, data_root) = party.resolve_paths()?;
             let gateway = interfaces.create_endpoints(&gateway)?;
             let plan = MemberPlan { name: party.name, gateway, data_root };
             ensure_absent(&[layout.public_part_file(), layout.genesis_file()])?;
-            publish_part(&layout.public_part_file(), &provision_member(&layout, &plan)?)
+            publish_part(&layout.public_part_file(), &provision_member(&layout, &plan)?, output)
         }
         InitCommand::Auditor { party, address } => {
             let (layout, interfaces, data_root) = party.resolve_paths()?;
@@ -146,11 +146,16 @@ pub fn run_init_command(command: InitCommand) -> anyhow::Result<()> {
                 || layout.describe_ledger(&identity.name).name == node.name;
             ensure_absent(&[if is_initial { node.config_file() } else { part_file.clone() }])?;
             let endpoints = interfaces.create_endpoints(&address)?;
-            publish_part(&part_file, &provision_auditor(node, &endpoints, &data_root)?)
+            publish_part(&part_file, &provision_auditor(node, &endpoints, &data_root)?, output)
         }
         InitCommand::Key { file, ledger } => {
             let keystore = SoftwareKeystore::create(&file)?;
             let consensus_key = ledger.then(|| curlew_node::derive_consensus_key(&keystore));
+            if let Some(format) = output {
+                let keys =
+                    json!({ "public_key": keystore.public_key(), "consensus_key": consensus_key });
+                return Ok(print_object(format, &keys)?);
+            }
             let mut keys = [keystore.public_key()].into_iter().chain(consensus_key);
             Ok(keys.try_for_each(|key| writeln!(std::io::stdout(), "{key}"))?)
         }
@@ -175,13 +180,17 @@ fn ensure_absent(files: &[PathBuf]) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn publish_part(part_file: &Path, part: &impl Serialize) -> anyhow::Result<()> {
+fn publish_part(
+    part_file: &Path,
+    part: &impl Serialize,
+    output: Option<Format>,
+) -> anyhow::Result<()> {
     write_json(part_file, part)?;
     print_notice!("Publish {}. Keep the other files private.", part_file.display());
-    Ok(())
+    Ok(print_if_requested(output, &json!({ "public_part_file": part_file.to_string_lossy() }))?)
 }
 
-pub fn run_genesis_command(command: GenesisCommand, format: Format) -> anyhow::Result<()> {
+pub fn run_genesis_command(command: GenesisCommand, output: Option<Format>) -> anyhow::Result<()> {
     match command {
         GenesisCommand::Assemble { parts, acceptance_timeout_ms, silence_timeout_ms, schedule } => {
             let parts = parts.iter().map(|file| read_public_part(file));
@@ -191,7 +200,7 @@ pub fn run_genesis_command(command: GenesisCommand, format: Format) -> anyhow::R
             let timeouts =
                 Parameters { acceptance_timeout_ms, silence_timeout_ms, ..Parameters::default() };
             let parameters = schedule.override_parameters(timeouts)?;
-            Ok(print_json(&assemble_genesis(parts, parameters)?)?)
+            Ok(print_object(output.unwrap_or(Format::Json), &assemble_genesis(parts, parameters)?)?)
         }
         GenesisCommand::Install { file, directory, join } => {
             let genesis = load_genesis(&file)?;
@@ -203,7 +212,7 @@ pub fn run_genesis_command(command: GenesisCommand, format: Format) -> anyhow::R
                 "auditor_count": genesis.auditors.len(),
                 "member_count": genesis.members.len(),
             });
-            Ok(print_object(format, &summary)?)
+            Ok(print_object(output.unwrap_or(Format::Table), &summary)?)
         }
     }
 }

@@ -7,16 +7,17 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use clap::Args;
-use curlew_formats::PaymentWriter;
+use curlew_formats::PAYMENT_COLUMNS;
 use curlew_rules::{
     DailyEvaluator, MAX_MEMBER_COUNT, MemberDirectory, MemberId, SettlementDate, SizeClass,
     StatementRecord,
 };
 
 use super::arguments::{parse_count, parse_size_class};
+use super::payments::write_payment_row;
 use super::statement::write_balances;
 use crate::cluster::Topology;
-use crate::output::Format;
+use crate::output::{Format, RowWriter};
 use crate::policy::{PolicyUpdate, write_limit_rows};
 use crate::progress;
 use crate::workload::policy::{LISTED_PARTY_COUNT, format_listed_party, generate_member_names};
@@ -54,7 +55,7 @@ pub struct GenerateArguments {
     write_balances: Option<PathBuf>,
 }
 
-pub fn run_generate(arguments: &GenerateArguments) -> anyhow::Result<()> {
+pub fn run_generate(arguments: &GenerateArguments, format: Format) -> anyhow::Result<()> {
     let members = MemberDirectory::new(generate_member_names(arguments.members))?;
     let policy = PolicyUpdate::default().apply_to_synthetic_policy(arguments.members)?;
     if let Some(path) = &arguments.write_limits {
@@ -78,10 +79,10 @@ pub fn run_generate(arguments: &GenerateArguments) -> anyhow::Result<()> {
     let (date, currencies) = (options.settlement_date, policy.currencies().to_vec());
     let workload = Workload::new(members.clone(), Arc::new(policy), options)?;
     let mut evaluator = DailyEvaluator::default();
-    let mut writer = PaymentWriter::new(io::stdout())?;
+    let mut writer = RowWriter::open_stdout(format, &PAYMENT_COLUMNS)?;
     for index in progress::create_bar("generating", arguments.count).wrap_iter(0..arguments.count) {
         let record = workload.generate_payment(index);
-        writer.write_payment(&record)?;
+        write_payment_row(&mut writer, &record)?;
         if arguments.write_balances.is_some() {
             evaluator.add_transaction(&record.to_payment(&members)?);
         }
@@ -96,7 +97,7 @@ pub fn run_generate(arguments: &GenerateArguments) -> anyhow::Result<()> {
         }
         write_file(path, |file| write_balances(file, Format::Csv, &records))?;
     }
-    Ok(writer.finish()?.flush()?)
+    Ok(writer.finish()?)
 }
 
 fn write_file(

@@ -93,7 +93,7 @@ enum Command {
     /// Change or show the refresh and checkpoint intervals and the retention period
     #[command(subcommand)]
     Schedule(schedule::ScheduleCommand),
-    /// Show the ledger's roster, resharing campaigns and motions
+    /// Show the ledger's roster, resharing campaigns, pending policy changes and motions
     Status(arguments::OperatorArguments),
     /// Let checkpoints continue without transactions that have lost their holders
     WriteOff(write_off::WriteOffArguments),
@@ -136,17 +136,33 @@ enum Command {
     },
 }
 
+impl Command {
+    fn has_result(&self) -> bool {
+        !matches!(
+            self,
+            Self::Auditor(AuditorCommand::Node(_))
+                | Self::Ledger(_)
+                | Self::Gateway(GatewayCommand::Node(_))
+                | Self::Completions { .. }
+        )
+    }
+}
+
 /// Runs the command in the process's arguments. The status is 0 if it is done, 1 after an error,
 /// and 2 for wrong usage.
 pub fn run_command_line() -> ExitCode {
     let CommandLine { command, output } = CommandLine::parse();
+    if output.is_some() && !command.has_result() {
+        let message = "--output does not apply to this command, which has no result to format";
+        CommandLine::command().error(clap::error::ErrorKind::ArgumentConflict, message).exit();
+    }
     raise_open_file_limit();
     let result = match command {
         Command::Auditor(AuditorCommand::Node(command)) => node::run_node(Role::Auditor, command),
         Command::Ledger(command) => node::run_node(Role::Ledger, command),
         Command::Gateway(GatewayCommand::Node(command)) => node::run_node(Role::Gateway, command),
         Command::Gateway(GatewayCommand::RestoreAdvices(arguments)) => {
-            advice_restoration::run_restoration(arguments)
+            advice_restoration::run_restoration(arguments, output)
         }
         command => run_in_runtime(run_client_command(command, output)),
     };
@@ -183,9 +199,9 @@ async fn run_client_command(command: Command, output: Option<Format>) -> anyhow:
     let (table, json) = (output.unwrap_or(Format::Table), output.unwrap_or(Format::Json));
     match command {
         Command::Demo(arguments) => run_until_signal(demo::run_demo(arguments, table)).await,
-        Command::Cluster(command) => cluster::run_cluster_command(command, json).await,
-        Command::Init(command) => deployment::run_init_command(command),
-        Command::Genesis(command) => deployment::run_genesis_command(command, table),
+        Command::Cluster(command) => cluster::run_cluster_command(command, output).await,
+        Command::Init(command) => deployment::run_init_command(command, output),
+        Command::Genesis(command) => deployment::run_genesis_command(command, output),
         Command::Submit(arguments) => payments::run_submit(arguments, table).await,
         Command::Validate(arguments) => payments::run_validate(arguments, table).await,
         Command::Verdicts(arguments) => verdicts::run_verdicts(arguments, table).await,
@@ -197,9 +213,11 @@ async fn run_client_command(command: Command, output: Option<Format>) -> anyhow:
         Command::Policy(command) => policy::run_policy_command(command, table).await,
         Command::Screen(arguments) => screen::run_screen(&arguments, table),
         Command::Holders(arguments) => holders::run_holders(arguments, json).await,
-        Command::Web(arguments) => web::run_web(arguments).await,
+        Command::Web(arguments) => web::run_web(arguments, output).await,
         Command::Bench(arguments) => bench::run_bench_command(arguments, json).await,
-        Command::Generate(arguments) => generate::run_generate(&arguments),
+        Command::Generate(arguments) => {
+            generate::run_generate(&arguments, output.unwrap_or(Format::Csv))
+        }
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut CommandLine::command(), "curlew", &mut script);

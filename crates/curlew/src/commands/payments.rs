@@ -7,7 +7,7 @@ use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use curlew_client::api::{PaymentState, Verdicts, Wait};
 use curlew_formats::{PAYMENT_COLUMNS, is_balance_file};
-use curlew_rules::format_amount;
+use curlew_rules::{PaymentRecord, format_amount};
 
 use super::arguments::{PaymentFileArguments, TargetArguments, parse_rate, parse_seconds};
 use super::statement::print_balances;
@@ -132,26 +132,37 @@ pub async fn run_validate(arguments: PaymentFileArguments, format: Format) -> an
         file.ensure_unchanged()?;
         for (line, record) in rows {
             let fields = record.validate().with_context(|| format!("line {line}"))?;
-            writer.write_row(&[
-                record.payment_id.as_str().into(),
-                record.member.as_str().into(),
-                record.counterparty.as_str().into(),
-                record.debtor.as_str().into(),
-                record.creditor.as_str().into(),
-                format_amount(fields.amount, fields.currency).as_str().into(),
-                fields.currency.to_string().as_str().into(),
-                fields.settlement_date.to_string().as_str().into(),
-                record.debtor_name.as_deref().into(),
-                record.creditor_name.as_deref().into(),
-                record.debtor_agent.as_deref().into(),
-                record.creditor_agent.as_deref().into(),
-                record.other_identifiers.join(";").as_str().into(),
-                record.other_names.join(";").as_str().into(),
-                record.address_lines.join(";").as_str().into(),
-            ])?;
+            let record = PaymentRecord {
+                amount: format_amount(fields.amount, fields.currency),
+                currency: fields.currency.to_string(),
+                settlement_date: fields.settlement_date.to_string(),
+                ..record
+            };
+            write_payment_row(&mut writer, &record)?;
         }
     }
     Ok(writer.finish()?)
+}
+
+/// Writes the [`PAYMENT_COLUMNS`] of `record`.
+pub fn write_payment_row(writer: &mut RowWriter, record: &PaymentRecord) -> std::io::Result<()> {
+    writer.write_row(&[
+        record.payment_id.as_str().into(),
+        record.member.as_str().into(),
+        record.counterparty.as_str().into(),
+        record.debtor.as_str().into(),
+        record.creditor.as_str().into(),
+        record.amount.as_str().into(),
+        record.currency.as_str().into(),
+        record.settlement_date.as_str().into(),
+        record.debtor_name.as_deref().into(),
+        record.creditor_name.as_deref().into(),
+        record.debtor_agent.as_deref().into(),
+        record.creditor_agent.as_deref().into(),
+        record.other_identifiers.join(";").as_str().into(),
+        record.other_names.join(";").as_str().into(),
+        record.address_lines.join(";").as_str().into(),
+    ])
 }
 
 fn report_duplicates(file: &PaymentFile, summary: &FileSummary) {

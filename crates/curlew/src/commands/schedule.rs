@@ -1,12 +1,9 @@
 //! `curlew schedule`, and the options of the schedule in other commands.
 
-use std::time::Duration;
-
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use curlew_protocol::custody::{DayWindows, Motion, Setting, Status};
 use curlew_protocol::genesis::Parameters;
-use serde_json::json;
 
 use super::arguments::OperatorArguments;
 use crate::operators::Operators;
@@ -95,22 +92,13 @@ fn parse_units<T: TryFrom<u64>>(
 
 /// Returns the schedule of `status`, each value as its option takes it.
 pub fn describe_schedule(status: &Status) -> serde_json::Value {
-    let format = |duration_ms: Option<u64>| match duration_ms {
-        Some(duration_ms) if duration_ms % DAY_MS == 0 => format!("{}d", duration_ms / DAY_MS),
-        Some(it) => humantime::format_duration(Duration::from_millis(it)).to_string(),
-        None => "never".to_owned(),
-    };
-    let format_days = |count: Option<u16>| count.map_or("unlimited".into(), |it| format!("{it}d"));
-    let (schedule, windows) = (status.schedule, status.days.windows.unwrap_or_default());
-    json!({
-        "checkpoint_interval": format(Some(schedule.checkpoint_interval_ms)),
-        "refresh_interval": format(schedule.refresh_interval_ms),
-        "retention": format(schedule.retention_ms),
-        "day_cut_off": format(schedule.day_cut_off_minutes.map(|it| u64::from(it) * MINUTE_MS)),
-        "statement_window": format(Some(windows.statement_window_ms)),
-        "date_window_back": format_days(windows.past_day_count),
-        "date_window_ahead": format_days(windows.future_day_count),
-    })
+    let windows = status.days.windows.unwrap_or_default();
+    let settings = status.schedule.list_settings().into_iter().chain([
+        Setting::StatementWindow(windows.statement_window_ms),
+        Setting::PastDays(windows.past_day_count),
+        Setting::FutureDays(windows.future_day_count),
+    ]);
+    settings.map(|setting| setting.format_option()).collect()
 }
 
 pub async fn run_schedule_command(command: ScheduleCommand, format: Format) -> anyhow::Result<()> {

@@ -8,6 +8,7 @@ use clap::Args;
 use curlew_client::api::MAX_VIEWER_TOKEN_SECONDS;
 
 use super::arguments::{TargetArguments, parse_count};
+use crate::output::{Format, print_object};
 
 const HOUR_SECONDS: u64 = 3600;
 const MAX_VALID_HOURS: usize = (MAX_VIEWER_TOKEN_SECONDS / HOUR_SECONDS) as usize;
@@ -25,7 +26,7 @@ pub struct WebArguments {
     valid_hours: usize,
 }
 
-pub async fn run_web(arguments: WebArguments) -> anyhow::Result<()> {
+pub async fn run_web(arguments: WebArguments, output: Option<Format>) -> anyhow::Result<()> {
     let WebArguments { target, member, valid_hours } = arguments;
     let gateways = target.open_gateways().await?;
     let client = match member {
@@ -44,5 +45,8 @@ pub async fn run_web(arguments: WebArguments) -> anyhow::Result<()> {
     print_notice!(
         "This link to the gateway of {member} is read-only and valid for {valid_hours} h:"
     );
-    Ok(writeln!(io::stdout(), "{origin}/#token={}", viewer.token)?)
+    let url = format!("{origin}/#token={}", viewer.token);
+    let Some(format) = output else { return Ok(writeln!(io::stdout(), "{url}")?) };
+    let link = serde_json::json!({ "url": url, "member": member, "valid_hours": valid_hours });
+    Ok(print_object(format, &link)?)
 }

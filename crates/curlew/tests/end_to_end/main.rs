@@ -17,6 +17,7 @@ mod interruption;
 mod membership;
 mod offline;
 mod operator_reads;
+mod policy;
 mod privacy;
 mod reaudit;
 mod reaudit_listing;

@@ -87,3 +87,34 @@ fn wrong_usage_exits_with_2_and_an_error_with_1() {
     assert!(!workspace.get_path("c").exists());
     assert!(workspace.run_offline("completions bash").expect_success().contains("verdicts"));
 }
+
+#[test]
+fn output_format_is_honoured_or_rejected() {
+    for (format, expected_start) in [("json", "{\n"), ("csv", "key,value\n"), ("table", "key  ")] {
+        let workspace = Workspace::create();
+        let mut commands = Vec::from_iter((1..=7).map(|it| {
+            format!("init firm f{it} --directory f{it} --ledger 127.0.0.1:{it}100 --auditor 127.0.0.1:{it}200")
+        }));
+        let parts = String::from_iter((1..=7).map(|it| format!(" f{it}/public.json")));
+        commands.extend([
+            "init key a.key --ledger".into(),
+            "init member m1 --directory m1 --gateway 127.0.0.1:8100".into(),
+            "init auditor f1-a9 --directory f1 --address 127.0.0.1:8200".into(),
+            format!("genesis assemble m1/public.json{parts}"),
+        ]);
+        for command in commands {
+            let text =
+                workspace.run_offline(&format!("{command} --output {format}")).expect_success();
+            assert!(text.starts_with(expected_start), "{command}: {text}");
+        }
+    }
+    let workspace = Workspace::create();
+    assert!(
+        workspace.run_offline("init key a.key --output json").expect_json()["public_key"]
+            .is_string()
+    );
+    assert_eq!(workspace.run_offline("generate 3 --output json").expect_rows().len(), 3);
+    for command in ["completions bash --output json", "ledger run --config a.toml --output csv"] {
+        assert_eq!(workspace.run_offline(command).exit_code, Some(2), "{command}");
+    }
+}
