@@ -46,6 +46,17 @@ take a seat from two successive checkpoints, and that fix would then wait 10 min
 Totals therefore move as before. The checkpoint tests their authenticator anyway, which is the same check as
 that of a move, so a match clears the mark.
 
+## The time until a breach shows
+
+I ran 8 kinds of lying and cheating over 40 seeds, with 30 s between checkpoints. The slowest was always a liar among
+6 holders that withholds 30% of its messages, and so stretches every job to its timeouts.
+
+| step | worst of 320 runs (virtual s) |
+| --- | --- |
+| proved tags | 61.8 |
+| a checkpoint also preempts the retry of a missing-seat repair | 62.9; the runs near 53 s fell to about 45 s |
+| its own repair also omits a running suspect at once, which no longer spends a key | 37.8 |
+
 ## Cost
 
 `cargo bench -p curlew-proof -- 40 100000 2`, 20 alternating runs at a load average of 67. The new build also has
