@@ -32,4 +32,7 @@ while it was not "synchronized", which tolerates 100 blocks.
 | Record the measured time of each interval | Chosen. A rate is a count over that time, and an interval without any is a gap, not a zero. |
 
 Blocks that waited in a socket buffer each claim to be the latest, so a backlog count does not reveal a
-pause. The gateway detects that from the step of its own clock. Only the chosen options were built.
+pause. The gateway detects that from the step of its own clock.
+
+A first version also waited 2 s after every start, which hid the first payments of a new cluster. The block
+after the session opening needs no such wait. Only the chosen options were built.

@@ -261,6 +261,9 @@ test("certificate of another member's payment is fetched only on request", async
 test("restarted gateway does not plot the verdicts that it missed", async () => {
   await cluster.runCommand("cluster", "stop", "m01");
   await submitPayments("during-stop", 100, UNLISTED, "m02");
+  // The sender has its verdicts before the ledger, and so before any other gateway.
+  const otherPage = await openPage({}, await cluster.runCommand("web", "--member", "m03"));
+  await waitForText(getFigure(otherPage, "Audited").locator(".value"), /^152$/);
   await cluster.runCommand("cluster", "start", "m01");
   await assertIdlePlot(await openPage());
 });

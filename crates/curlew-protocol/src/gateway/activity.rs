@@ -26,6 +26,8 @@ const RESUMPTION_DELAY_MS: u64 = 2000;
 pub struct Activity {
     now_ms: u64,
     last_block_ms: u64,
+    /// Whether the process has neither had a current block nor been paused.
+    is_starting: bool,
     /// When the measurement has resumed, or will resume.
     measurement_start_ms: u64,
     /// When each unsettled batch was ordered, if that was after `measurement_start_ms`.
@@ -39,6 +41,7 @@ impl Default for Activity {
         Self {
             now_ms: 0,
             last_block_ms: 0,
+            is_starting: true,
             measurement_start_ms: 0,
             ordering_times_ms: HashMap::default(),
             series,
@@ -68,7 +71,7 @@ impl Activity {
     pub(super) fn advance_time(&mut self, now_ms: u64) {
         if now_ms > self.now_ms + MAX_TIME_STEP_MS {
             self.suspend_measurement();
-            self.measurement_start_ms = now_ms + RESUMPTION_DELAY_MS;
+            (self.measurement_start_ms, self.is_starting) = (now_ms + RESUMPTION_DELAY_MS, false);
         }
         let measured = self.measurement_start_ms.max(self.now_ms)..now_ms;
         self.now_ms = now_ms;
@@ -93,6 +96,9 @@ impl Activity {
     pub(super) fn record_block(&mut self, is_current: bool) {
         if !is_current {
             self.suspend_measurement();
+        } else if std::mem::take(&mut self.is_starting) {
+            // The block follows this process's session opening, so no socket holds an old one.
+            self.measurement_start_ms = self.now_ms;
         }
         self.last_block_ms = self.now_ms;
     }
@@ -222,6 +228,16 @@ mod tests {
             [1, 1, 0, 0, 0, 0, 0, 1, 1, 1, 1, 0, 0, 0, 0, 1].map(|seconds| seconds * 1000);
         assert_eq!(list_measured_ms(TimeRange::FiveMinutes), expected);
         assert_eq!(list_measured_ms(TimeRange::Hour), [5000]);
+    }
+
+    #[test]
+    fn measurement_starts_with_the_first_current_block() {
+        let mut activity = Activity::default();
+        for now_ms in (0..=1000).step_by(100) {
+            activity.advance_time(now_ms);
+            activity.record_block(now_ms >= 300);
+        }
+        assert_eq!(activity.list_recent_intervals()[0].measured_ms, 700);
     }
 
     #[test]
