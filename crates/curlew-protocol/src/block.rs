@@ -242,15 +242,6 @@ impl BlockResult {
         if has_event { self.header.height } else { self.header.previous_custody_height }
     }
 
-    /// The number of transactions that the block ordered.
-    pub(crate) fn count_ordered(&self) -> usize {
-        let sizes = self.events.iter().map(|event| match event {
-            Event::Ordered(batch) => batch.size(),
-            _ => 0,
-        });
-        sizes.sum()
-    }
-
     /// The custody events, in order.
     pub fn list_custody_events(&self) -> impl Iterator<Item = &CustodyEvent> {
         self.events.iter().filter_map(Event::as_custody)

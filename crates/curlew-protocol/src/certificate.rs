@@ -19,7 +19,7 @@ pub use self::error::CertificateError;
 use crate::block::{Batch, CertifiedEvent, Event, PolicyId};
 use crate::report::{SeatSet, SignedVote};
 use crate::roster::RosterChanges;
-use crate::{ACCEPTANCE_QUORUM, Committee, Draw, Genesis, Network, NodeId, entry};
+use crate::{ACCEPTANCE_QUORUM, Committee, Genesis, LaneDraws, Network, NodeId, entry};
 
 /// The format version of a transaction's certificate. Version 1 has no [`Proof::recording`].
 pub const TRANSACTION_CERTIFICATE_VERSION: u32 = 2;
@@ -157,7 +157,8 @@ impl Inclusion {
         let network = (network.to_version(header.roster.version))
             .filter(|network| network.roster_id() == header.roster)
             .ok_or(CertificateError::Roster(header.roster.version))?;
-        let draw = Draw::new(&network, signature.to_beacon(), &header.suspended);
+        let mut draws = LaneDraws::from_header(&network, header, signature.to_beacon());
+        let draw = draws.get_draw(batch.first_position);
         Ok(OrderedTransaction { batch, index, policy, committee: draw.get_committee(position) })
     }
 }

@@ -41,8 +41,6 @@ pub(crate) struct Confirmations {
     /// Whether the last block was confirmed in time. If not, the next one does not wait.
     is_timely: bool,
     waiting_frames: Vec<(FirmId, Bytes)>,
-    /// Added to the timeout by an owner that reads its messages late.
-    pub(crate) input_delay_ms: u64,
 }
 
 impl Confirmations {
@@ -77,7 +75,7 @@ impl Confirmations {
         }
         if self.awaited.is_none_or(|(awaited, _)| awaited != digest) {
             self.is_timely &= self.awaited.is_none();
-            self.awaited = Some((digest, now_ms + CONFIRMATION_TIMEOUT_MS + self.input_delay_ms));
+            self.awaited = Some((digest, now_ms + CONFIRMATION_TIMEOUT_MS));
         }
         let is_deferred =
             self.is_timely && self.waiting_frames.iter().all(|&(sender, _)| sender != firm);

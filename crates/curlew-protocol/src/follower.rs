@@ -111,11 +111,6 @@ impl Follower {
         self.skip_limit = height;
     }
 
-    /// Lets a block wait `delay_ms` longer for confirmations, because the owner reads them that late.
-    pub(crate) fn set_input_delay(&mut self, delay_ms: u64) {
-        self.confirmations.input_delay_ms = delay_ms;
-    }
-
     /// Requires each block to come with the records of `member`'s batches, or ends that.
     pub(crate) fn set_records_member(&mut self, member: Option<MemberId>, outbox: &mut Outbox) {
         self.records_member = member;

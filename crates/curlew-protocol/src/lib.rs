@@ -31,7 +31,7 @@ mod roster_tracker;
 pub mod substitution;
 
 pub use certificate::{Certificate, CertificateError};
-pub use draw::{Committee, Draw};
+pub use draw::{Assignment, Committee, Draw, LaneDraws};
 pub use genesis::{AuditorId, FirmId, Genesis};
 pub use index_set::{IndexSet, MAX_BATCH_SIZE, Outcomes};
 pub use network::{Network, NodeId};

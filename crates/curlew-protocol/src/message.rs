@@ -5,7 +5,7 @@ use curlew_beacon::{BeaconKeyCertificate, BeaconSignature};
 use curlew_crypto::Digest;
 use curlew_crypto::bounded::deserialize_bounded;
 use curlew_proof::ANSWER_LENGTH;
-use curlew_rules::{MemberId, PublicTerms, SettlementDate};
+use curlew_rules::{PublicTerms, SettlementDate};
 use serde::{Deserialize, Serialize};
 
 use crate::block::{CertifiedEvent, MAX_RESULT_ITEM_COUNT, SignedResult};
@@ -15,11 +15,10 @@ use crate::custody::reaudit::{SignedVerdicts, VoteRequest};
 use crate::custody::{JobId, Status};
 use crate::entry::TransactionRecord;
 use crate::evidence::Evidence;
-use crate::genesis::MAX_AUDITOR_COUNT;
 use crate::report::SignedVote;
 use crate::roster::RosterChanges;
 use crate::substitution::SeatMap;
-use crate::{AuditorId, Committee, FirmId, IndexSet, Network, NodeId, codec};
+use crate::{IndexSet, Network, NodeId, codec};
 
 /// A message, borrowing its bulk data from the frame that it was decoded from.
 #[derive(Serialize, Deserialize)]
@@ -63,26 +62,15 @@ pub enum Message<'a> {
     SubstituteDeal(SeatMap, #[serde(borrow)] Deal<'a>),
     /// From a gateway to an auditor that may be cut off from the ledger: an acceptance.
     Acceptance(Box<CertifiedEvent>),
-    /// Between auditors: answers of the sender's firm for accepted transactions of the recipient.
+    /// Between auditors: the sender's answers for accepted transactions of the recipient.
     Answers(#[serde(with = "crate::answer_list")] Vec<Answer>),
     /// From a holder that lacks answers to another holder: asks for its answers, by batch.
     GetAnswers(
         #[serde(deserialize_with = "deserialize_bounded::<MAX_REQUESTED_BATCH_COUNT, _, _>")]
         Vec<(u64, IndexSet)>,
     ),
-    /// From an auditor to a gateway: its firm's votes on that member's transactions.
+    /// From an auditor to a gateway: its votes on that member's transactions.
     Votes(Vec<SignedVote>),
-    /// To the relay of the sender's firm: answers, each for the other holders on a committee.
-    RelayAnswers(Vec<(Committee, Answer)>),
-    /// Between the relays of two firms: answers of the sender's firm, by recipient.
-    InboundAnswers(
-        #[serde(deserialize_with = "deserialize_bounded::<MAX_AUDITOR_COUNT, _, _>")]
-        Vec<(AuditorId, Vec<Answer>)>,
-    ),
-    /// From the relay of the recipient's firm: answers, each of another firm's holder.
-    ForwardedAnswers(Vec<(FirmId, Answer)>),
-    /// To the relay of the sender's firm: votes, each for a member's gateway.
-    RelayVotes(Vec<(MemberId, SignedVote)>),
     /// To a ledger node: asks for the changes that lead from one roster version to a later one.
     GetRoster {
         /// The version that the sender has.

@@ -116,6 +116,11 @@ impl Network {
         self.roster.epoch.nodes != self.list_ledger_nodes()
     }
 
+    /// Whether new transactions are drawn in lanes. Those of release 0.1.0 were not.
+    pub(crate) fn has_lanes(&self) -> bool {
+        self.roster.has_lanes
+    }
+
     /// Returns every identity key that the ledger node of `firm` has had, oldest first.
     pub fn list_ledger_keys(&self, firm: FirmId) -> Vec<PublicKey> {
         self.roster.list_ledger_keys(&self.genesis.firms, firm)
@@ -160,11 +165,6 @@ impl Network {
     /// Returns the firm of `auditor`, retired or not.
     pub fn get_firm(&self, auditor: AuditorId) -> Option<FirmId> {
         self.get_auditor_record(auditor).map(|auditor| auditor.firm)
-    }
-
-    /// Whether both auditors are known and in one firm.
-    pub(crate) fn is_same_firm(&self, auditor: AuditorId, other: AuditorId) -> bool {
-        self.get_firm(auditor).is_some_and(|firm| self.get_firm(other) == Some(firm))
     }
 
     /// Returns the status of `node`, or `None` if it was never admitted.

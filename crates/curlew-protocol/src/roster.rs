@@ -122,6 +122,8 @@ pub enum RosterChange {
     /// Records that the roster's ledger nodes have taken over in this epoch of consensus, and retires
     /// the leaving firms that are not among them. Only the ledger makes this change.
     StartEpoch(u64),
+    /// Makes a network with a genesis of version 1 draw in lanes. Only the ledger makes this change.
+    StartLanes,
 }
 
 /// Consecutive changes, of a length that is bounded when they are decoded.
@@ -203,6 +205,7 @@ pub(crate) struct Roster {
     pub(crate) auditors: Vec<(Auditor, Status)>,
     pub(crate) members: Vec<Member>,
     pub(crate) epoch: Epoch,
+    pub(crate) has_lanes: bool,
     /// The firms whose addresses a change has set.
     addressed_firms: BTreeSet<FirmId>,
     /// Every name and key there has been.
@@ -218,6 +221,7 @@ impl Roster {
             auditors: genesis.auditors.iter().map(|it| (it.clone(), Status::Active)).collect(),
             members: genesis.members.clone(),
             epoch: Epoch::default(),
+            has_lanes: genesis.version > 1,
             addressed_firms: BTreeSet::new(),
             labels: genesis.list_labels().collect(),
         };
@@ -264,6 +268,7 @@ impl Roster {
                 self.rotate_ledger_keys(*firm, [*ledger_key, *consensus_key])?;
             }
             RosterChange::StartEpoch(number) => self.start_epoch(*number),
+            RosterChange::StartLanes => self.has_lanes = true,
         }
         self.id = self.id.append_change(change);
         self.changes.push(change.clone());

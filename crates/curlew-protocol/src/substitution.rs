@@ -2,23 +2,18 @@
 //!
 //! A proof is sound only if 4 honest auditors verify it, so a member with 3 accomplices on its
 //! committee must not be able to skip a seat. When 6 holders have acknowledged a transaction and the
-//! seventh is late, an auditor of a firm outside the committee verifies that seat's share instead.
+//! seventh is late, the lane's auditor of a firm outside the committee verifies that share instead.
 //! This substitute stores nothing and is no holder. See journal/seven-verifiers.md.
 
 use curlew_crypto::bounded::deserialize_bounded;
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Seat, THRESHOLD};
 use serde::{Deserialize, Serialize};
 
-use crate::{AuditorId, Committee, FirmId, IndexSet, Network, codec};
+use crate::{AuditorId, IndexSet, Network, codec};
 
 /// With this many firms, 3 faulty ones cannot withhold both a seat and all its substitutes. A smaller
 /// network accepts at 6 verified seats, and tolerates 2 accomplices, as its ledger does.
 pub const MIN_SUBSTITUTION_FIRM_COUNT: usize = COMMITTEE_SIZE + THRESHOLD - 1;
-
-/// Whether `firm` has no seat on `committee`, so that its auditors can be substitutes.
-pub(crate) fn is_outside_committee(network: &Network, committee: &Committee, firm: FirmId) -> bool {
-    committee.auditors().into_iter().all(|holder| network.get_firm(holder) != Some(firm))
-}
 
 /// One seat for each of some transactions of a batch. It holds the transactions by seat.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

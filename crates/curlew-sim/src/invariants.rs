@@ -124,11 +124,7 @@ impl Simulation {
     pub(crate) fn check_sent_votes(&mut self, auditor: AuditorId, frame: &Bytes) {
         let votes = match codec::decode(frame) {
             _ if !self.is_honest(auditor) => return,
-            // A relay passes on the votes of its firm's other auditors unchecked.
-            Ok(Message::Votes(votes)) => (votes.iter().filter(|signed| signed.auditor == auditor))
-                .map(|signed| signed.vote)
-                .collect(),
-            Ok(Message::RelayVotes(votes)) => votes.iter().map(|(_, signed)| signed.vote).collect(),
+            Ok(Message::Votes(votes)) => votes.iter().map(|signed| signed.vote).collect(),
             Ok(Message::Entry(entry)) => match codec::decode(entry) {
                 Ok(Entry { body: EntryBody::Report(report), .. }) => report.votes,
                 _ => return,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use curlew_protocol::block::{Acceptance, Batch, Event};
 use curlew_protocol::entry::TransactionRecord;
 use curlew_protocol::evidence::extract_member_records;
-use curlew_protocol::{AuditorId, Committee, Draw, IndexSet, Network, Outcomes};
+use curlew_protocol::{AuditorId, Committee, IndexSet, LaneDraws, Network, Outcomes};
 
 use crate::Block;
 
@@ -92,13 +92,13 @@ impl Truth {
         let mut candidates =
             extract_member_records(batch.member, result, &block.entries).into_iter();
         let records = candidates.find(|records| batch.matches_records(records));
-        let draw = Draw::new(network, block.certified.beacon(), &result.header.suspended);
-        let positions = (batch.first_position..).take(batch.size());
+        let mut draws = LaneDraws::from_header(network, &result.header, block.certified.beacon());
+        let draw = draws.get_draw(batch.first_position);
         let truth = BatchTruth {
             batch: batch.clone(),
             height: result.header.height,
             records: records.expect("a block holds the records of its batches"),
-            committees: positions.map(|position| draw.get_committee(position)).collect(),
+            committees: draw.assign_batch(batch.first_position, batch.size()).committees,
             acceptance: None,
             verdicts: Outcomes::default(),
             is_closed: false,

@@ -21,7 +21,6 @@ use crate::config::AuditorConfig;
 use crate::links::{send_frames, start_endpoint};
 use crate::membership::{RosterUpdater, store_roster};
 use crate::monitoring::{Monitor, NodeStatus, Sample};
-use crate::poll_interval::PollInterval;
 use crate::process::{Clock, Identity, wait_for_shutdown};
 
 /// The most transport events handled before the auditor sends what is due.
@@ -43,10 +42,9 @@ pub fn run_auditor(config: AuditorConfig) -> anyhow::Result<()> {
     let nonce = Secret::generate().expose().first_chunk().copied().map(u64::from_le_bytes);
     auditor.start_disk_check(store.counter(), nonce.expect("a secret is longer than a nonce"));
     let mut builder = tokio::runtime::Builder::new_current_thread();
-    let poll_interval = PollInterval::install(&mut builder);
     builder.enable_all().build()?.block_on(async {
         tokio::select! {
-            result = tokio::spawn(drive_auditor(config, identity, auditor, store, poll_interval)) => result?,
+            result = tokio::spawn(drive_auditor(config, identity, auditor, store)) => result?,
             result = wait_for_shutdown() => result,
         }
     })
@@ -57,7 +55,6 @@ async fn drive_auditor(
     identity: Identity,
     mut auditor: Auditor,
     store: ShareStore,
-    poll_interval: PollInterval,
 ) -> anyhow::Result<()> {
     let mut registry = Registry::default();
     let NodeId::Auditor(id) = identity.node else { unreachable!("the role is checked") };
@@ -116,7 +113,6 @@ async fn drive_auditor(
             return Ok(store_roster(auditor.network(), &config.node.data_directory)?);
         }
         send_frames(&endpoint, hooks.filter_frames(auditor.poll_frames()));
-        poll_interval.set_interval(auditor.get_poll_interval(now_ms));
         monitor.refresh(now_ms, || describe_status(&auditor, now_ms));
     }
 }

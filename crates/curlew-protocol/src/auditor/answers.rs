@@ -8,47 +8,32 @@ use tracing::warn;
 
 use super::{Auditor, AuditorStatistics};
 use crate::message::{Answer, MAX_REQUESTED_BATCH_COUNT, Message};
-use crate::{AuditorId, FirmId, IndexSet, Network, NodeId};
+use crate::{AuditorId, IndexSet, Network, NodeId};
+
+/// The number of seats, cyclically after its own, that a holder sends its answer to.
+const RECIPIENT_COUNT: usize = 5;
 
 impl Auditor {
-    /// Handles `answers` from their holder, or from the relay of the holder's firm.
-    pub(super) fn handle_answers(&mut self, sender: AuditorId, answers: &[Answer]) {
-        let Some(firm) = self.network.get_firm(sender) else { return };
-        self.add_answers(Some(sender), answers.iter().map(|answer| (firm, answer)));
-    }
-
-    /// Handles `answers` from the relay of this auditor's firm.
-    pub(super) fn handle_forwarded_answers(&mut self, answers: &[(FirmId, Answer)]) {
-        self.add_answers(None, answers.iter().map(|(firm, answer)| (*firm, answer)));
-    }
-
-    /// Adds each answer for the seat of its firm. One batch's answers are usually consecutive.
-    fn add_answers<'a>(
-        &mut self,
-        sender: Option<AuditorId>,
-        answers: impl Iterator<Item = (FirmId, &'a Answer)>,
-    ) {
-        let mut answers = answers.peekable();
-        while let Some(first @ (_, &Answer { position, .. })) = answers.next() {
+    /// Adds the `answers` of `holder`. One batch's answers are usually consecutive.
+    pub(super) fn handle_answers(&mut self, holder: AuditorId, answers: &[Answer]) {
+        let mut answers = answers.iter().peekable();
+        while let Some(first @ &Answer { position, .. }) = answers.next() {
             let Some((&batch, tracked)) = self.batches.range_mut(..=position).next_back() else {
                 continue;
             };
             let accepted = tracked.get_accepted();
             let Some(shares) = &mut tracked.shares else { continue };
             let positions = batch..batch + shares.get_index_limit() as u64;
-            let others =
-                from_fn(|| answers.next_if(|(_, next)| positions.contains(&next.position)));
-            for (firm, answer) in once(first).chain(others) {
+            let others = from_fn(|| answers.next_if(|next| positions.contains(&next.position)));
+            for answer in once(first).chain(others) {
                 let Ok(index) = usize::try_from(answer.position - batch) else { continue };
-                match shares.add_answer(&self.network, index, firm, &answer.bytes) {
+                match shares.add_answer(index, holder, &answer.bytes) {
                     Ok(true) => {
                         self.statistics.evaluated_count += 1;
-                        self.schedule.pending.voted.insert(batch);
+                        self.schedule.voted.insert(batch);
                     }
-                    // Under another proof root than the accepted one, honest answers fail too. A
-                    // relayed answer does not show who altered it, but every auditor is the relay
-                    // in turn.
-                    Err((holder, error)) if Some(holder) == sender && accepted.contains(index) => {
+                    // Under another proof root than the accepted one, honest answers fail too.
+                    Err(error) if accepted.contains(index) => {
                         self.statistics.count_invalid_answer(&self.network, holder, answer, error);
                     }
                     Ok(false) | Err(_) => {}
@@ -58,22 +43,32 @@ impl Auditor {
     }
 
     /// Sends the answers of newly accepted transactions.
-    pub(super) fn send_answers(&mut self, now_ms: u64) {
-        let mut answers = Vec::new();
+    pub(super) fn send_answers(&mut self) {
+        let mut answers = BTreeMap::<AuditorId, Vec<Answer>>::new();
         for batch in std::mem::take(&mut self.answers_due) {
             let Some(tracked) = self.batches.get_mut(&batch) else { continue };
             let indices = tracked.take_unanswered();
-            if let Some(shares) = tracked.shares.as_ref().filter(|_| !indices.is_empty()) {
-                // Answers that arrived before the acceptance may have completed an evaluation.
-                self.schedule.pending.voted.insert(batch);
-                answers
-                    .extend(shares.select(indices).map(|it| (it.committee, it.to_answer(batch))));
+            let Some(shares) = tracked.shares.as_ref().filter(|_| !indices.is_empty()) else {
+                continue;
+            };
+            // Answers that arrived before the acceptance may have completed an evaluation.
+            if !(shares.outcomes.indices() & indices).is_empty() {
+                self.schedule.voted.insert(batch);
+            }
+            for share in shares.select(indices) {
+                let (answer, holders) = (share.to_answer(batch), share.committee.auditors());
+                let following = holders.into_iter().chain(holders).skip_while(|&id| id != self.id);
+                for holder in following.skip(1).take(RECIPIENT_COUNT) {
+                    answers.entry(holder).or_default().push(answer);
+                }
             }
         }
-        self.route_answers(now_ms, answers);
+        for (holder, answers) in answers {
+            self.outbox.send(NodeId::Auditor(holder), &Message::Answers(answers));
+        }
     }
 
-    /// Asks the other holders directly for the answers that `batches` lack.
+    /// Asks the other holders for the answers that `batches` lack.
     pub(super) fn request_answers(&mut self, batches: &[u64]) {
         let mut requests = BTreeMap::<AuditorId, BTreeMap<u64, IndexSet>>::new();
         for &batch in batches {

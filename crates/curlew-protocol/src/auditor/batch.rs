@@ -1,10 +1,8 @@
 //! An auditor's progress on one batch, from its ordering until it is settled.
 
-use std::sync::Arc;
-
-use super::shares::{BlockContext, ShareSet};
+use super::shares::{Ordering, ShareSet};
 use super::substitute::Substitution;
-use crate::block::{Acceptance, Batch};
+use crate::block::Acceptance;
 use crate::pacing::{Now, Timeout};
 use crate::report::{Acknowledgement, Vote};
 use crate::substitution::Attestation;
@@ -17,7 +15,7 @@ const MAX_RETRY_INTERVAL_MS: u64 = 4000;
 #[derive(Default)]
 pub(super) struct TrackedBatch {
     /// What deals are verified with, from the ordering until the batch closes.
-    pub(super) ordering: Option<(Batch, Arc<BlockContext>)>,
+    pub(super) ordering: Option<Ordering>,
     /// Whether the one deal that the auditor considers as a holder has arrived.
     pub(super) has_deal: bool,
     pub(super) substitution: Substitution,
@@ -84,9 +82,8 @@ impl TrackedBatch {
         Some(Vote { batch, proof_root, policy_version, outcomes })
     }
 
-    /// Whether [`Self::start_vote_retry`] has returned `true`.
-    pub(super) fn has_retried_votes(&self) -> bool {
-        self.vote_retry.interval_ms > MIN_RETRY_INTERVAL_MS
+    pub(super) fn get_ordering_height(&self) -> Option<u64> {
+        Some(self.ordering.as_ref()?.context.height)
     }
 
     /// Returns the attestation of the shares verified as a substitute, while the ledger needs it.
@@ -103,7 +100,7 @@ impl TrackedBatch {
     }
 
     /// Returns whether it is time to ask for missing answers and to vote again. This timer starts at
-    /// the acceptance, so that a slow ledger does not make the holders bypass their relays.
+    /// the acceptance.
     pub(super) fn start_vote_retry(&mut self, now: Now) -> bool {
         let is_waiting = self.is_closed || !self.get_undecided().is_empty();
         let is_due = is_waiting && self.vote_retry.poll_expiry(now);

@@ -1,71 +1,36 @@
 //! Receives the gateways' deals, queues those that arrive before their block, and stores them in
 //! groups.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
-use curlew_crypto::COMMITTEE_SIZE;
 use curlew_rules::MemberId;
 use tracing::warn;
 
-use super::shares::{DealError, ShareSet};
+use super::shares::{DealError, Ordering, ShareSet};
 use super::{Auditor, AuditorStatistics, StoreCommand};
-use crate::block::{Batch, Event};
+use crate::block::Batch;
 use crate::message::Deal;
+use crate::pacing::Now;
 use crate::{Network, NodeId};
 
 /// The most bytes of one member's deals that wait for their block; the oldest are dropped.
 const MAX_EARLY_DEAL_BYTES: usize = 8 << 20;
 
-/// Verified deals that wait for the other deals of their block. Each group costs one commit and one
-/// report, which every ledger node verifies.
-#[derive(Default)]
-pub(super) struct UnstoredDeals {
-    commands: Vec<(u64, StoreCommand)>,
-    /// When the first of `commands` was added.
-    start_ms: u64,
-    /// When the previous group was stored.
-    last_group_ms: u64,
-    /// The latest block's batches without a deal, each with the expected number of its seats that
-    /// this auditor has, up to 1. Exact numbers would take a draw for every transaction.
-    awaited: Vec<(u64, f32)>,
-}
-
-impl UnstoredDeals {
-    pub(super) fn expect_deals(&mut self, events: &[Event], network: &Network) {
-        let seat_probability = COMMITTEE_SIZE as f32 / network.auditors().count() as f32;
-        self.awaited.clear();
-        for event in events {
-            if let Event::Ordered(batch) = event {
-                let seat_count = batch.size() as f32 * seat_probability;
-                self.awaited.push((batch.first_position, seat_count.min(1.0)));
-            }
-        }
-    }
-
-    fn add_record(&mut self, now_ms: u64, batch: u64, record: Vec<u8>) {
-        if self.commands.is_empty() {
-            self.start_ms = now_ms;
-        }
-        self.commands.push((batch, StoreCommand::Put(record)));
-        self.awaited.retain(|&(other, _)| other != batch);
-    }
-}
-
 impl Auditor {
-    /// Returns when to call [`Self::store_deals`]. A report follows each group, so groups have the
-    /// pace of ledger entries.
-    pub(super) fn get_store_time(&self) -> Option<u64> {
-        let UnstoredDeals { commands, start_ms, last_group_ms, awaited } = &self.unstored;
-        commands.first()?;
-        let deal_count: f32 = awaited.iter().map(|&(_, seat_count)| seat_count).sum();
-        let entry_ms =
-            self.schedule.get_next_report_time(self.follower.get_block_time(), *last_group_ms);
-        Some(entry_ms.max(start_ms + self.lingers.get_store_linger_ms(deal_count as u64)))
-    }
-
-    pub(super) fn store_deals(&mut self, now_ms: u64) {
-        if !self.unstored.commands.is_empty() {
-            self.unstored.last_group_ms = now_ms;
-            self.store_commands.append(&mut self.unstored.commands);
+    /// Hands the verified shares to the store once their blocks owe no further deal.
+    pub(super) fn store_deals(&mut self, now: Now) {
+        let is_complete = |batches: &BTreeSet<u64>| {
+            let get_height = |batch| self.batches.get(batch)?.get_ordering_height();
+            let heights: BTreeSet<_> = batches.iter().map(get_height).collect();
+            !self.awaited_deals.iter().any(|batch| heights.contains(&get_height(batch)))
+        };
+        for batch in self.schedule.unstored.poll_batches(now, is_complete) {
+            // A closed batch's record is written at its closing.
+            let tracked = self.batches.get(&batch).filter(|tracked| !tracked.is_closed);
+            if let Some(shares) = tracked.and_then(|tracked| tracked.shares.as_ref()) {
+                self.store_commands.push((batch, StoreCommand::Put(shares.to_open_record())));
+            }
         }
     }
 
@@ -92,20 +57,22 @@ impl Auditor {
         }
     }
 
-    pub(super) fn handle_deal(&mut self, now_ms: u64, member: MemberId, deal: &Deal<'_>) {
+    pub(super) fn handle_deal(&mut self, member: MemberId, deal: &Deal<'_>) {
         // The batch's closing or its verdicts may be among the skipped blocks.
         let is_followed = !self.follower.has_queued_gap();
         let Some(tracked) = self.batches.get_mut(&deal.batch).filter(|_| is_followed) else {
             return;
         };
-        let Some((batch, context)) = &tracked.ordering else { return };
+        let Some(ordering @ Ordering { batch, .. }) = &tracked.ordering else { return };
         // One deal per batch: an auditor never holds or acknowledges two proofs of one commitment.
         if batch.member != member || std::mem::replace(&mut tracked.has_deal, true) {
             return;
         }
-        let result = ShareSet::verify(context, batch, deal, |_, drawn| drawn.find_seat(self.id));
+        self.awaited_deals.remove(&deal.batch);
+        let result =
+            ShareSet::verify(ordering, deal, |index| ordering.assignment.find_seat(index, self.id));
         if let Some(shares) = self.statistics.count_deal(&self.network, batch, result) {
-            self.unstored.add_record(now_ms, deal.batch, shares.to_open_record());
+            self.schedule.unstored.insert(deal.batch);
             tracked.shares = Some(shares);
             self.answers_due.extend(tracked.acceptance.map(|_| deal.batch));
             self.update_skip_limit();

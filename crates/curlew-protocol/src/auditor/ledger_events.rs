@@ -5,11 +5,11 @@ use std::sync::{Arc, OnceLock};
 use curlew_rules::MemberId;
 
 use super::batch::TrackedBatch;
-use super::shares::BlockContext;
+use super::shares::{BlockContext, Ordering};
 use super::{Auditor, StoreCommand};
-use crate::block::{Acceptance, CertifiedEvent, Event};
+use crate::block::{Acceptance, Batch, CertifiedEvent, Event};
 use crate::follower::FollowedBlock;
-use crate::{AuditorId, Draw, IndexSet};
+use crate::{AuditorId, Draw, IndexSet, LaneDraws};
 
 impl Auditor {
     pub(super) fn apply_block(&mut self, followed: &FollowedBlock) {
@@ -20,12 +20,10 @@ impl Auditor {
             self.batches.retain(|_, tracked| tracked.shares.is_some());
         }
         let is_first = std::mem::replace(&mut self.height, header.height) == 0;
-        self.update_relays(&block.result);
-        self.unstored.expect_deals(&block.result.events, network);
-        self.schedule.set_auditor_count(network.auditors().count());
         self.is_suspended = header.suspended.contains(&self.id);
         self.schedule.is_progress_due |= self.is_suspended;
-        let mut context = None;
+        let (mut context, mut draws) =
+            (None, LaneDraws::from_header(network, header, block.beacon()));
         for event in &block.result.events {
             if let Some((batch, acceptance)) = event.get_acceptance() {
                 self.apply_acceptance(batch, acceptance);
@@ -37,7 +35,6 @@ impl Auditor {
                         Arc::new(BlockContext {
                             height: header.height,
                             beacon: block.beacon(),
-                            draw: Draw::new(network, block.beacon(), &header.suspended),
                             policy: policy.clone(),
                             holder_policy: self
                                 .holder_policy
@@ -45,8 +42,7 @@ impl Auditor {
                             challenge: OnceLock::new(),
                         })
                     });
-                    let tracked = self.batches.entry(batch.first_position).or_default();
-                    tracked.ordering = Some((batch.clone(), context.clone()));
+                    self.track_batch(batch, draws.get_draw(batch.first_position), context);
                     self.schedule.is_progress_due = true;
                 }
                 Event::Closed { batch, missing, .. } => self.close_batch(*batch, missing),
@@ -59,8 +55,25 @@ impl Auditor {
                 _ => {}
             }
         }
+        self.awaited_deals.retain(|batch| self.batches.contains_key(batch));
         self.update_skip_limit();
         self.forward_block(followed, is_first || *follows_gap);
+    }
+
+    /// Prepares for the deals of `batch`, if this auditor is in the lane of its `draw`.
+    fn track_batch(&mut self, batch: &Batch, draw: &Draw, context: &Arc<BlockContext>) {
+        if !draw.lane_auditors().contains(&self.id) {
+            return;
+        }
+        let assignment = draw.assign_batch(batch.first_position, batch.size());
+        let tracked = self.batches.entry(batch.first_position).or_default();
+        if !tracked.has_deal
+            && assignment.committees.iter().any(|it| it.find_seat(self.id).is_some())
+        {
+            self.awaited_deals.insert(batch.first_position);
+        }
+        tracked.ordering =
+            Some(Ordering { batch: batch.clone(), assignment, context: context.clone() });
     }
 
     /// The auditor must see the events of every batch that it holds shares of, and needs no other
@@ -104,7 +117,7 @@ impl Auditor {
         let accepted = tracked.get_accepted();
         match &mut tracked.shares {
             Some(shares) if !accepted.is_empty() => {
-                if shares.retain(accepted) {
+                if shares.retain(accepted) || !tracked.is_durable {
                     self.store_commands.push((batch, StoreCommand::Put(shares.to_open_record())));
                 }
             }

@@ -11,8 +11,6 @@ mod custody;
 mod deals;
 mod disk;
 mod ledger_events;
-mod linger;
-mod relay;
 mod reports;
 mod schedule;
 mod shares;
@@ -20,7 +18,6 @@ mod substitute;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_crypto::Keystore;
@@ -29,11 +26,8 @@ use curlew_rules::MemberId;
 use self::batch::TrackedBatch;
 use self::custody::CustodyLink;
 pub use self::custody::{CustodyBlock, CustodyInput};
-use self::deals::UnstoredDeals;
 use self::disk::DiskReporter;
-use self::linger::Lingers;
-use self::relay::Relay;
-use self::schedule::ReportSchedule;
+use self::schedule::Schedule;
 use self::shares::{HolderPolicyCache, ShareSet};
 pub use self::shares::{ShareSetHeader, StoredShares, StoredSharesError};
 use crate::follower::{FIRST_HEIGHT, Follower};
@@ -85,11 +79,10 @@ pub struct Auditor {
     batches: BTreeMap<u64, Box<TrackedBatch>>,
     /// Deals that arrived before their block, with its height.
     early_deals: BTreeMap<MemberId, VecDeque<(u64, Bytes)>>,
-    unstored: UnstoredDeals,
+    /// The batches in which the auditor has a seat, and whose deal has not arrived.
+    awaited_deals: BTreeSet<u64>,
     answers_due: BTreeSet<u64>,
-    lingers: Lingers,
-    relay: Relay,
-    schedule: ReportSchedule,
+    schedule: Schedule,
     tick_due_ms: u64,
     outbox: Outbox,
     store_commands: Vec<(u64, StoreCommand)>,
@@ -119,11 +112,9 @@ impl Auditor {
             height: 0,
             is_suspended: false,
             early_deals: BTreeMap::new(),
-            unstored: UnstoredDeals::default(),
+            awaited_deals: BTreeSet::new(),
             answers_due: BTreeSet::new(),
-            lingers: Lingers::default(),
-            relay: Relay::default(),
-            schedule: ReportSchedule::default(),
+            schedule: Schedule::default(),
             tick_due_ms: 0,
             outbox: Outbox::default(),
             store_commands: Vec::new(),
@@ -173,7 +164,6 @@ impl Auditor {
             self.follower.handle_connection(firm, is_connected, &mut self.outbox);
         } else if let NodeId::Auditor(auditor) = peer {
             self.custody.set_connection(auditor, is_connected);
-            self.relay.set_connection(auditor, is_connected);
         }
     }
 
@@ -203,9 +193,7 @@ impl Auditor {
             {
                 self.queue_early_deal(member, deal.height, frame.clone());
             }
-            (NodeId::Gateway(member), Message::Deal(deal)) => {
-                self.handle_deal(now_ms, member, &deal)
-            }
+            (NodeId::Gateway(member), Message::Deal(deal)) => self.handle_deal(member, &deal),
             (NodeId::Gateway(member), Message::SubstituteDeal(seats, deal)) => {
                 self.handle_substitute_deal(member, &seats, &deal);
             }
@@ -218,34 +206,12 @@ impl Auditor {
             (NodeId::Auditor(sender), Message::GetAnswers(batches)) => {
                 self.repeat_answers(sender, &batches);
             }
-            (NodeId::Auditor(sender), Message::InboundAnswers(groups)) => {
-                self.relay_inbound_answers(now_ms, sender, groups);
-            }
-            (NodeId::Auditor(sender), Message::ForwardedAnswers(answers))
-                if self.is_in_own_firm(sender) =>
-            {
-                self.handle_forwarded_answers(&answers);
-            }
-            (NodeId::Auditor(sender), Message::RelayAnswers(answers))
-                if self.is_in_own_firm(sender) =>
-            {
-                self.relay_answers(now_ms, sender, answers);
-            }
-            (NodeId::Auditor(sender), Message::RelayVotes(votes))
-                if self.is_in_own_firm(sender) =>
-            {
-                self.relay_votes(now_ms, sender, votes);
-            }
             _ => {}
         }
     }
 
     fn apply_blocks(&mut self, now_ms: u64) {
         while let Some(block) = self.follower.poll_block() {
-            // The block's events may replace or erase these records.
-            self.store_deals(now_ms);
-            self.lingers.record_block(now_ms, block.block.result.count_ordered());
-            self.follower.set_input_delay(2 * self.get_poll_interval(now_ms).as_millis() as u64);
             self.apply_block(&block);
             self.replay_early_deals(now_ms);
         }
@@ -255,7 +221,7 @@ impl Auditor {
     pub fn handle_stored(&mut self, batch: u64) {
         if let Some(tracked) = self.batches.get_mut(&batch) {
             tracked.is_durable = true;
-            self.schedule.pending.acknowledged.insert(batch);
+            self.schedule.acknowledged.insert(batch);
         }
     }
 
@@ -269,21 +235,17 @@ impl Auditor {
             self.follower.handle_timeout(now_ms, &mut self.outbox);
             self.start_retries(now);
         }
-        if self.get_store_time().is_some_and(|due_ms| now_ms >= due_ms) {
-            self.store_deals(now_ms);
-        }
-        self.send_answers(now_ms);
-        self.flush_relay(now_ms);
+        self.store_deals(now);
+        self.send_answers();
         self.send_disk_report(now_ms);
-        if let Some(batches) = self.schedule.poll_attestations(now) {
-            self.send_attestations(now_ms, &batches);
-        }
-        let is_evaluating =
-            |batch| self.batches.get(&batch).is_some_and(|it| !it.get_unevaluated().is_empty());
-        let is_progress_due = self.schedule.is_progress_due;
-        let vote_linger_ms = self.lingers.get_vote_linger_ms();
-        if let Some(due) = self.schedule.poll_report(now, vote_linger_ms, is_evaluating) {
-            self.send_reports(now_ms, &due, is_progress_due);
+        // A substitute cannot know which gateways will deal to it.
+        let attested = self.schedule.attested.poll_batches(now, |_| false);
+        self.send_attestations(now_ms, &attested);
+        let is_evaluating = |batch: &u64| {
+            self.batches.get(batch).is_some_and(|it| !it.get_unevaluated().is_empty())
+        };
+        if let Some(due) = self.schedule.poll_report(now, is_evaluating) {
+            self.send_reports(now_ms, &due);
         }
     }
 
@@ -293,8 +255,8 @@ impl Auditor {
             let is_vote_due = tracked.start_vote_retry(now);
             unanswered_batches.extend(is_vote_due.then_some(batch));
             if tracked.start_acknowledgement_retry(now) || is_vote_due {
-                self.schedule.pending.retried.insert(batch);
-                self.schedule.attested.extend(tracked.get_attestation().map(|_| batch));
+                self.schedule.retried.insert(batch);
+                self.schedule.attested.insert(batch);
             }
         }
         self.request_answers(&unanswered_batches);
@@ -302,20 +264,8 @@ impl Auditor {
 
     /// Returns when to call [`Self::handle_timeout`] if no input arrives.
     pub fn poll_timeout(&self) -> u64 {
-        let report_ms = self.schedule.get_due_time(self.follower.get_block_time());
-        let due_times = [
-            report_ms,
-            self.schedule.get_attestation_time(self.follower.get_block_time()),
-            self.follower.poll_block_timeout(),
-            self.relay.get_due_time(),
-            self.get_store_time(),
-        ];
+        let due_times = [self.schedule.get_due_time(), self.follower.poll_block_timeout()];
         due_times.into_iter().flatten().fold(self.tick_due_ms, u64::min)
-    }
-
-    /// Returns how long input may wait for further input. It is zero unless the network is busy.
-    pub fn get_poll_interval(&self, now_ms: u64) -> Duration {
-        self.lingers.get_poll_interval(now_ms)
     }
 
     /// Removes and returns the frames to send.

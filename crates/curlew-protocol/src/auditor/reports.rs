@@ -1,17 +1,20 @@
 //! Signs and sends the auditor's acknowledgements and votes.
 
+use std::collections::BTreeMap;
+
 use super::Auditor;
 use super::schedule::DueReport;
-use crate::codec;
 use crate::entry::EntryBody;
 use crate::follower::Follower;
+use crate::message::Message;
 use crate::report::Report;
+use crate::{NodeId, codec};
 
 /// The most acknowledgements, and the most votes, in one report, so that it fits in an entry.
 const MAX_REPORT_ITEM_COUNT: usize = 512;
 
 impl Auditor {
-    pub(super) fn send_reports(&mut self, now_ms: u64, due: &DueReport, is_progress_due: bool) {
+    pub(super) fn send_reports(&mut self, now_ms: u64, due: &DueReport) {
         let mut acknowledgements: Vec<_> = (due.acknowledged.union(&due.retried))
             .filter(|_| self.disk.may_acknowledge())
             .filter_map(|&batch| self.batches.get(&batch)?.create_acknowledgement(batch))
@@ -25,7 +28,7 @@ impl Auditor {
                 (is_status_query || !vote.outcomes.indices().is_empty()).then_some(vote)
             })
             .collect();
-        let mut is_required = is_progress_due;
+        let mut is_required = due.is_required;
         while std::mem::take(&mut is_required) || !acknowledgements.is_empty() || !votes.is_empty()
         {
             let report = Report {
@@ -46,13 +49,15 @@ impl Auditor {
         let submit = if is_retry { Follower::resubmit_entry } else { Follower::submit_entry };
         submit(&mut self.follower, now_ms, &codec::encode(&entry), &mut self.outbox);
         let EntryBody::Report(report) = &entry.body else { return };
-        let votes = report.detach_votes(entry.signature).filter_map(|signed| {
-            Some((self.batches[&signed.vote.batch].shares.as_ref()?.header.member, signed))
-        });
-        let (repeated_votes, votes) =
-            votes.partition(|(_, signed)| self.batches[&signed.vote.batch].has_retried_votes());
-        self.route_votes(now_ms, votes);
-        self.deliver_votes(repeated_votes);
+        let mut votes = BTreeMap::<_, Vec<_>>::new();
+        for signed in report.detach_votes(entry.signature) {
+            if let Some(shares) = &self.batches[&signed.vote.batch].shares {
+                votes.entry(shares.header.member).or_default().push(signed);
+            }
+        }
+        for (member, votes) in votes {
+            self.outbox.send(NodeId::Gateway(member), &Message::Votes(votes));
+        }
     }
 }
 

@@ -14,17 +14,23 @@ use crate::block::Batch;
 use crate::codec::{DecodeError, Stored};
 use crate::follower::LoadedPolicy;
 use crate::message::{Answer, Deal};
-use crate::{AuditorId, Committee, Draw, FirmId, IndexSet, Network, Outcomes, entry};
+use crate::{Assignment, AuditorId, Committee, IndexSet, Outcomes, entry};
 
 /// What the batches of one block are verified with.
 pub(super) struct BlockContext {
     pub(super) height: u64,
     pub(super) beacon: Digest,
-    pub(super) draw: Draw,
     pub(super) policy: LoadedPolicy,
     pub(super) holder_policy: Arc<HolderPolicy>,
     /// Computed at the first deal, because a block may have none for this auditor.
     pub(super) challenge: OnceLock<HolderChallenge>,
+}
+
+/// What the deals of one batch are verified with.
+pub(super) struct Ordering {
+    pub(super) batch: Batch,
+    pub(super) assignment: Assignment,
+    pub(super) context: Arc<BlockContext>,
 }
 
 /// The auditor's private projection of the latest policy that it has verified shares under.
@@ -139,12 +145,11 @@ pub(super) struct ShareSet {
 
 impl ShareSet {
     /// Checks every share and its proof, and that the commitments are those of `batch`. `find_seat`
-    /// gives the seat to verify for a transaction's index and committee.
+    /// gives the seat to verify for a transaction's index.
     pub(super) fn verify(
-        context: &BlockContext,
-        batch: &Batch,
+        Ordering { batch, assignment, context }: &Ordering,
         deal: &Deal<'_>,
-        find_seat: impl Fn(usize, &Committee) -> Option<Seat>,
+        find_seat: impl Fn(usize) -> Option<Seat>,
     ) -> Result<Self, DealError> {
         let challenge = (context.challenge)
             .get_or_init(|| HolderChallenge::new(&context.holder_policy, &context.beacon));
@@ -155,8 +160,8 @@ impl ShareSet {
         for dealt in &deal.shares[..share_count] {
             let (index, terms) = (usize::from(dealt.index), dealt.terms);
             let position = batch.first_position + index as u64;
-            let committee = context.draw.get_committee(position);
-            let seat = find_seat(index, &committee).ok_or(DealError::NoSeat(position))?;
+            let drawn = assignment.committees.get(index).zip(find_seat(index));
+            let (&committee, seat) = drawn.ok_or(DealError::NoSeat(position))?;
             let statement = Statement { position, member: batch.member, terms };
             let verified = verify_share(challenge, &statement, seat, dealt.bytes)
                 .map_err(|error| DealError::Share(position, error))?;
@@ -239,27 +244,22 @@ impl ShareSet {
         self.shares.last().map_or(0, |share| share.index + 1)
     }
 
-    /// Adds the answer of the seat that `firm` has for transaction `index`, and returns whether it
-    /// completed the evaluation. An error comes with the holder of that seat.
+    /// Adds the answer of `holder` for transaction `index`, and returns whether it completed the
+    /// evaluation.
     pub(super) fn add_answer(
         &mut self,
-        network: &Network,
         index: usize,
-        firm: FirmId,
+        holder: AuditorId,
         answer: &[u8],
-    ) -> Result<bool, (AuditorId, AnswerError)> {
+    ) -> Result<bool, AnswerError> {
         if self.outcomes.indices().contains(index) {
             return Ok(false);
         }
         // The shares are those of the header's indices, in order.
         let Some(share_index) = self.header.indices.find_rank(index) else { return Ok(false) };
         let share = &mut self.shares[share_index];
-        let is_in_firm = |&(_, holder): &_| network.get_firm(holder) == Some(firm);
-        let Some((seat, holder)) = share.committee.seats().find(is_in_firm) else {
-            return Ok(false);
-        };
-        let outcome = share.evaluation.add_answer(seat, answer).map_err(|error| (holder, error))?;
-        let Some(outcome) = outcome else { return Ok(false) };
+        let Some(seat) = share.committee.find_seat(holder) else { return Ok(false) };
+        let Some(outcome) = share.evaluation.add_answer(seat, answer)? else { return Ok(false) };
         self.outcomes.insert(index, outcome);
         Ok(true)
     }

@@ -28,16 +28,16 @@ impl Auditor {
         deal: &Deal<'_>,
     ) {
         let Some(tracked) = self.batches.get_mut(&deal.batch) else { return };
-        let ordering = tracked.ordering.as_ref().filter(|(batch, _)| batch.member == member);
-        let Some((batch, context)) = ordering else { return };
+        let ordering = tracked.ordering.as_ref().filter(|it| it.batch.member == member);
+        let Some(ordering) = ordering else { return };
         let Substitution { considered, attestation } = &mut tracked.substitution;
         let indices = seats.indices();
         if indices.is_empty() || !(indices & *considered).is_empty() {
             return;
         }
         *considered |= indices;
-        let result = ShareSet::verify(context, batch, deal, |index, _| seats.get(index));
-        let shares = self.statistics.count_deal(&self.network, batch, result);
+        let result = ShareSet::verify(ordering, deal, |index| seats.get(index));
+        let shares = self.statistics.count_deal(&self.network, &ordering.batch, result);
         let Some(header) = shares.map(|shares| shares.header) else { return };
         let attestation = attestation.get_or_insert_with(|| Attestation {
             batch: deal.batch,

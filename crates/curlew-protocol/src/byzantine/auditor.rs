@@ -99,36 +99,10 @@ impl FaultyAuditor {
         };
         match (self.behaviour, codec::decode(&frame).ok()?) {
             (SelectiveSilence, _) if has_odd_index => None,
-            (
-                DiscardedShares,
-                Message::Answers(_) | Message::InboundAnswers(_) | Message::Votes(_),
-            ) => None,
-            (
-                DiscardedShares | SelectiveSilence,
-                Message::RelayAnswers(_) | Message::ForwardedAnswers(_) | Message::RelayVotes(_),
-            ) => None,
+            (DiscardedShares, Message::Answers(_) | Message::Votes(_)) => None,
             (WrongAnswers, Message::Answers(mut answers)) => {
                 answers.iter_mut().for_each(falsify_answer);
                 Some(Message::Answers(answers).to_frame())
-            }
-            (WrongAnswers, Message::RelayAnswers(mut answers)) => {
-                answers.iter_mut().for_each(|(_, answer)| falsify_answer(answer));
-                Some(Message::RelayAnswers(answers).to_frame())
-            }
-            (WrongAnswers, Message::InboundAnswers(mut groups)) => {
-                groups.iter_mut().flat_map(|(_, answers)| answers).for_each(falsify_answer);
-                Some(Message::InboundAnswers(groups).to_frame())
-            }
-            (WrongAnswers, Message::ForwardedAnswers(mut answers)) => {
-                answers.iter_mut().for_each(|(_, answer)| falsify_answer(answer));
-                Some(Message::ForwardedAnswers(answers).to_frame())
-            }
-            (WrongVotes | EquivocatingVotes, Message::RelayVotes(votes)) => {
-                let rewritten = votes.into_iter().flat_map(|(member, signed)| {
-                    let votes = self.rewrite_direct_votes(&[signed]).into_iter().flatten();
-                    votes.map(move |signed| (member, signed))
-                });
-                Some(Message::RelayVotes(rewritten.collect()).to_frame())
             }
             (WrongVotes | EquivocatingVotes, Message::Votes(votes)) => {
                 Some(Message::Votes(self.rewrite_direct_votes(&votes)?).to_frame())
@@ -146,7 +120,6 @@ impl FaultyAuditor {
         }
     }
 
-    /// As a relay, it thereby also forges the votes of its firm's other auditors.
     fn rewrite_direct_votes(&self, votes: &[SignedVote]) -> Option<Vec<SignedVote>> {
         let entry = self.rewrite_report(Report {
             auditor: votes.first()?.auditor,

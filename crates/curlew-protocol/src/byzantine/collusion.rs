@@ -60,7 +60,7 @@ pub(super) fn deal_forgeries(mut job: DealJob, network: &Network) -> Dealt {
         });
     }
     let mut dealt = Dealt { frames: Vec::new(), ..job.encode_deals(dealings) };
-    for (holder, mut seats) in group_seats_by_holder(&dealt.committees) {
+    for (holder, mut seats) in group_seats_by_holder(&dealt.assignment.committees) {
         seats.retain(|(index, seat)| forged.get(index).is_some_and(|(skipped, _)| skipped != seat));
         if seats.is_empty() {
             continue;
@@ -76,7 +76,7 @@ pub(super) fn deal_forgeries(mut job: DealJob, network: &Network) -> Dealt {
         };
         for (index, seat) in seats {
             let (position, bytes) = (job.batch + index as u64, forged[&index].1[seat.index()]);
-            let holders = dealt.committees[index].auditors().into_iter();
+            let holders = dealt.assignment.committees[index].auditors().into_iter();
             for recipient in holders.filter(|&id| !is_accomplice(id)) {
                 forgery.answers.entry(recipient).or_default().push(Answer { position, bytes });
             }

@@ -16,7 +16,7 @@ use crate::block::Header;
 use crate::codec::Stored;
 use crate::custody::reshare::{Commit, Placement, ReshareEvent};
 use crate::custody::{CustodyEvent, DiskFinding, DiskReport, PositionSet, TOTALS_START};
-use crate::{AuditorId, Network, NodeId};
+use crate::{AuditorId, Draw, Network, NodeId};
 
 /// The number of consecutive positions that are read together.
 const SEGMENT_LENGTH: u64 = 1 << 16;
@@ -33,6 +33,8 @@ struct DrawInput {
     seed: Digest,
     roster_version: u32,
     excluded: Vec<AuditorId>,
+    /// `None` for the draw of a job.
+    lane: Option<u64>,
 }
 
 /// The part of a [`Commit`] in one segment.
@@ -120,7 +122,13 @@ fn split_commit(commit: &Commit, roster_version: u32) -> Vec<MoveRecord> {
         parts.map(|part| (part[0] / SEGMENT_LENGTH, PositionSet::from_ascending(part))).collect()
     };
     let Commit { generation, seed, .. } = *commit;
-    let draw = DrawInput { generation, seed, roster_version, excluded: commit.excluded.clone() };
+    let draw = DrawInput {
+        generation,
+        seed,
+        roster_version,
+        excluded: commit.excluded.clone(),
+        lane: None,
+    };
     let mut missing: Vec<_> = commit.missing.iter().map(|(id, at)| (*id, split(at))).collect();
     let mut unverified = split(&commit.unverified);
     let build_record = |(segment, positions)| MoveRecord {
@@ -280,9 +288,13 @@ impl<'a> HolderReader<'a> {
             }
             let (generation, seed, roster_version) =
                 (batch.heights[0], batch.beacon, batch.roster_version);
-            if batch_draw.as_ref().is_none_or(|draw| draw.input.generation != generation) {
+            let lane = Some(batch.lane);
+            if batch_draw
+                .as_ref()
+                .is_none_or(|draw| (draw.input.generation, draw.input.lane) != (generation, lane))
+            {
                 let input =
-                    DrawInput { generation, seed, roster_version, excluded: batch.suspended };
+                    DrawInput { generation, seed, roster_version, excluded: batch.suspended, lane };
                 batch_draw = self.prepare_draw(input, &positions);
             }
             for index in (batch.accepted - batch.statements).iter().filter(|_| batch.is_closed) {
@@ -316,10 +328,10 @@ impl<'a> HolderReader<'a> {
                 && roster.is_current(NodeId::Auditor(loss.auditor))
         });
         let gaps = losses.map(|loss| (loss.auditor, loss.positions.clone())).collect();
-        Some(PreparedDraw {
-            draw: Placement::new(roster, input.seed, &input.excluded),
-            gaps,
-            input,
-        })
+        let draw = match input.lane {
+            Some(lane) => Draw::for_lane(roster, input.seed, &input.excluded, lane).into(),
+            None => Placement::new(roster, input.seed, &input.excluded),
+        };
+        Some(PreparedDraw { draw, gaps, input })
     }
 }

@@ -178,6 +178,8 @@ pub struct BatchRecord {
     pub beacon: Digest,
     /// The roster of the draw.
     pub roster_version: u32,
+    /// The lane of the draw.
+    pub lane: u64,
     /// The auditors left out of the draw.
     pub suspended: Vec<AuditorId>,
     /// The blocks that hold parts of the certificates, starting with the ordering block.

@@ -15,7 +15,7 @@ use super::dealer::{Dealer, group_seats_by_holder};
 use super::keys::GroupKeys;
 use super::tags::{SessionId, TaggedPayment};
 use crate::entry::{EntryBody, Submission, Tag, TransactionRecord};
-use crate::{AuditorId, Committee, Draw, Network, codec};
+use crate::{Assignment, AuditorId, Draw, Network, codec};
 
 /// A larger batch is dealt on several threads, so that its acknowledgements can make the next block.
 const MAX_TRANSACTIONS_PER_THREAD: usize = 128;
@@ -135,7 +135,7 @@ pub struct DealJob {
 pub(crate) struct Dealt {
     pub(crate) batch: u64,
     pub(crate) dealer: Box<Dealer>,
-    pub(crate) committees: Vec<Committee>,
+    pub(crate) assignment: Assignment,
     pub(crate) frames: Vec<(AuditorId, Bytes)>,
 }
 
@@ -151,14 +151,13 @@ impl DealJob {
 
     /// Encodes each holder's deal from the `dealings` of the batch's transactions.
     pub(crate) fn encode_deals(&self, dealings: Vec<Dealing>) -> Dealt {
-        let positions = (self.batch..).take(dealings.len());
-        let committees: Vec<_> = positions.map(|at| self.draw.get_committee(at)).collect();
+        let assignment = self.draw.assign_batch(self.batch, dealings.len());
         let dealer = Box::new(Dealer::new(self, dealings));
-        let holders = group_seats_by_holder(&committees).into_iter().collect();
+        let holders = group_seats_by_holder(&assignment.committees).into_iter().collect();
         let encode_frame =
             |(holder, seats): (AuditorId, Vec<_>)| (holder, dealer.encode_holder_deal(&seats));
         let frames = map_in_parallel(holders, self.count_threads(), encode_frame);
-        Dealt { batch: self.batch, frames, dealer, committees }
+        Dealt { batch: self.batch, frames, dealer, assignment }
     }
 
     fn count_threads(&self) -> usize {

@@ -3,13 +3,13 @@
 use super::jobs::{DealJob, Job};
 use super::keys::GroupKeys;
 use super::own_batch::{EventReference, OwnBatch};
-use super::substitutes::Candidates;
+use super::substitutes::Availability;
 use super::{Gateway, GatewayError, Session, SessionId};
 use crate::block::{Batch, CertifiedBlock, Event};
 use crate::entry::SessionOpening;
 use crate::follower::FollowedBlock;
 use crate::pacing::Now;
-use crate::{Draw, Network};
+use crate::{LaneDraws, Network};
 
 impl Gateway {
     pub(super) fn apply_block(
@@ -46,7 +46,7 @@ impl Gateway {
                 }
                 Event::LateSeats { batch, seats } => {
                     if let Some(own_batch) = self.own_batches.get_mut(batch) {
-                        own_batch.add_late_seats(now_ms, &self.network, seats);
+                        own_batch.add_late_seats(now_ms, seats);
                     }
                 }
                 Event::Settled { batch } => drop(self.own_batches.remove(batch)),
@@ -98,14 +98,10 @@ impl Gateway {
 
     /// An attestation counts only in a block, so each block is the time to try further substitutes.
     fn send_substitute_deals(&mut self, now: Now) {
-        let candidates = Candidates {
-            network: &self.network,
-            connected: &self.connected_auditors,
-            suspended: &self.suspended,
-            rotation: now.height as usize,
-        };
+        let availability =
+            Availability { connected: &self.connected_auditors, suspended: &self.suspended };
         for batch in self.own_batches.values_mut() {
-            batch.send_substitute_deals(now.time_ms, &candidates, &mut self.outbox);
+            batch.send_substitute_deals(now.time_ms, &availability, &mut self.outbox);
         }
     }
 
@@ -150,7 +146,9 @@ impl Gateway {
             height: header.height,
             batch: batch.first_position,
             beacon,
-            draw: Draw::new(network, beacon, &header.suspended),
+            draw: LaneDraws::from_header(network, header, beacon)
+                .get_draw(batch.first_position)
+                .clone(),
             batch_count: self.count_own_batches(block),
             policy: policy.compiled.clone(),
             records,

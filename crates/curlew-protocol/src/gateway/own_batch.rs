@@ -7,7 +7,7 @@ use curlew_crypto::Digest;
 
 use super::dealer::{Dealer, group_seats_by_holder};
 use super::jobs::Dealt;
-use super::substitutes::{Candidates, Substitutes};
+use super::substitutes::{Availability, Substitutes};
 use crate::block::{CertifiedBlock, CertifiedEvent};
 use crate::certificate::Inclusion;
 use crate::entry::TransactionRecord;
@@ -16,7 +16,7 @@ use crate::message::{Message, Outbox};
 use crate::pacing::Now;
 use crate::report::{SignedVote, Tally, Vote};
 use crate::substitution::SeatMap;
-use crate::{AuditorId, Committee, IndexSet, Network, NodeId, Outcomes};
+use crate::{Assignment, AuditorId, Committee, IndexSet, NodeId, Outcomes};
 
 /// How long an accepted transaction may lack its verdict before the gateway tells the holders of
 /// the acceptance itself, and how often it repeats that.
@@ -63,7 +63,7 @@ pub(super) struct OwnBatch {
     acceptance: Option<(EventReference, IndexSet)>,
     /// Known once the deal job has finished.
     proof_root: Option<Digest>,
-    committees: Vec<Committee>,
+    assignment: Assignment,
     /// Kept while a transaction is undecided, for substitutes and for holders that reconnect.
     dealer: Option<Box<Dealer>>,
     substitutes: Substitutes,
@@ -90,7 +90,7 @@ impl OwnBatch {
             ordering,
             acceptance: None,
             proof_root: None,
-            committees: Vec::new(),
+            assignment: Assignment::default(),
             dealer: None,
             substitutes: Substitutes::default(),
             votes: Vec::new(),
@@ -101,7 +101,7 @@ impl OwnBatch {
     }
 
     pub(super) fn send_deals(&mut self, dealt: Dealt, outbox: &mut Outbox) {
-        (self.proof_root, self.committees) = (Some(dealt.dealer.proof_root()), dealt.committees);
+        (self.proof_root, self.assignment) = (Some(dealt.dealer.proof_root()), dealt.assignment);
         self.dealer = Some(dealt.dealer);
         for (holder, frame) in dealt.frames {
             outbox.send_frame(NodeId::Auditor(holder), frame);
@@ -110,27 +110,32 @@ impl OwnBatch {
 
     pub(super) fn resend_deal(&self, auditor: AuditorId, outbox: &mut Outbox) {
         if let Some(dealer) = &self.dealer
-            && let Some(seats) = group_seats_by_holder(&self.committees).get(&auditor)
+            && let Some(seats) = group_seats_by_holder(&self.assignment.committees).get(&auditor)
         {
             outbox.send_frame(NodeId::Auditor(auditor), dealer.encode_holder_deal(seats));
         }
     }
 
-    pub(super) fn add_late_seats(&mut self, now_ms: u64, network: &Network, seats: &SeatMap) {
+    pub(super) fn add_late_seats(&mut self, now_ms: u64, seats: &SeatMap) {
         let age_ms = now_ms - self.ordered_at.time_ms;
-        self.substitutes.add_late_seats(network, &self.committees, seats, age_ms);
+        self.substitutes.add_late_seats(&self.assignment, seats, age_ms);
     }
 
     /// Deals the late seats that have no substitute, or whose substitutes have timed out.
     pub(super) fn send_substitute_deals(
         &mut self,
         now_ms: u64,
-        candidates: &Candidates<'_>,
+        availability: &Availability<'_>,
         outbox: &mut Outbox,
     ) {
         let Some(dealer) = &self.dealer else { return };
         let accepted = self.acceptance.as_ref().map(|&(_, accepted)| accepted).unwrap_or_default();
-        let deals = self.substitutes.poll_deals(now_ms, candidates, &self.committees, accepted);
+        let deals = self.substitutes.poll_deals(
+            now_ms,
+            (&self.assignment, self.ordered_at.height),
+            availability,
+            accepted,
+        );
         for (substitute, seats) in deals {
             outbox.send_frame(NodeId::Auditor(substitute), dealer.encode_substitute_deal(&seats));
         }
@@ -166,12 +171,12 @@ impl OwnBatch {
     /// Adds `signed` to `count` for the transactions without a verdict, and returns whether that
     /// changed any.
     pub(super) fn tally_vote(&self, signed: &SignedVote, count: &mut VoteCount) -> bool {
-        self.is_relevant(&signed.vote) && count.add_vote(&self.committees, signed)
+        self.is_relevant(&signed.vote) && count.add_vote(&self.assignment.committees, signed)
     }
 
     /// Counts `signed`, which is relevant and whose signature the caller has checked.
     pub(super) fn add_verified_vote(&mut self, signed: SignedVote) {
-        self.count.add_vote(&self.committees, &signed);
+        self.count.add_vote(&self.assignment.committees, &signed);
         self.votes.push(signed);
     }
 
@@ -184,7 +189,7 @@ impl OwnBatch {
         }
         self.relay_due_ms = None;
         let overdue = *accepted - self.count.verdicts.indices();
-        let committees = overdue.iter().filter_map(|index| self.committees.get(index));
+        let committees = overdue.iter().filter_map(|index| self.assignment.committees.get(index));
         let holders: BTreeSet<_> =
             committees.flat_map(Committee::seats).map(|(_, holder)| holder).collect();
         let frame = Message::Acceptance(Box::new(event.prove())).to_frame();

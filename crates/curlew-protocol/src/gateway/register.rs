@@ -214,6 +214,7 @@ fn create_record(block: &CertifiedBlock, batch: &Batch) -> BatchRecord {
         policy_version: header.policy.map_or(0, |policy| policy.version),
         beacon: block.beacon(),
         roster_version: header.roster.version,
+        lane: crate::draw::get_lane(batch.first_position, header.next_position),
         suspended: header.suspended.clone(),
         heights: Vec::new(),
         statements: batch.statements,

@@ -34,8 +34,7 @@ impl Gateway {
         sender: AuditorId,
         mut votes: Vec<SignedVote>,
     ) {
-        // The sender is the voter or the relay of the voter's firm.
-        votes.retain(|signed| self.network.is_same_firm(signed.auditor, sender));
+        votes.retain(|signed| signed.auditor == sender);
         for signed in votes {
             let queue = &mut self.vote_queue;
             if queue.forgers.contains(&signed.auditor) {

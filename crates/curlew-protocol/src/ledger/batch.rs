@@ -1,6 +1,7 @@
 //! The ledger's count of acknowledgements and votes for one batch.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Seat};
 use curlew_rules::MemberId;
@@ -10,8 +11,8 @@ use super::Instant;
 use crate::block::Acceptance;
 use crate::custody::UndecidedTransaction;
 use crate::report::{Acknowledgement, SeatSet, Tally, Vote};
-use crate::substitution::{Attestation, SeatMap, is_outside_committee};
-use crate::{ACCEPTANCE_QUORUM, AuditorId, Committee, Draw, IndexSet, Network, Outcomes};
+use crate::substitution::{Attestation, SeatMap};
+use crate::{ACCEPTANCE_QUORUM, Assignment, AuditorId, IndexSet, Outcomes};
 
 /// The acknowledgements that name one proof root.
 #[derive(Serialize, Deserialize)]
@@ -51,7 +52,7 @@ pub(super) struct OpenBatch {
     pub(super) size: usize,
     barred: IndexSet,
     policy_version: u64,
-    committees: Vec<Committee>,
+    assignment: Arc<Assignment>,
     /// Once a candidate has a stored transaction, it is the only one.
     candidates: Vec<Candidate>,
     is_closed: bool,
@@ -94,7 +95,7 @@ impl OpenBatch {
             size,
             barred,
             policy_version,
-            committees: Vec::new(),
+            assignment: Arc::default(),
             candidates: Vec::new(),
             is_closed: false,
             tallies: vec![Tally::default(); size],
@@ -109,12 +110,11 @@ impl OpenBatch {
         }
     }
 
-    pub(super) fn draw_committees(&mut self, draw: &Draw, first_position: u64) {
-        let positions = (first_position..).take(self.size);
-        self.committees = positions.map(|position| draw.get_committee(position)).collect();
-        if draw.requires_seven_verifiers() {
+    pub(super) fn assign(&mut self, assignment: Assignment) {
+        if assignment.requires_seven_verifiers() {
             self.verification.incomplete = (0..self.size).collect();
         }
+        self.assignment = Arc::new(assignment);
     }
 
     pub(super) fn acceptance(&self) -> Option<Acceptance> {
@@ -163,7 +163,8 @@ impl OpenBatch {
         candidate.backers.insert(auditor);
         let mut complete = IndexSet::default();
         for index in (indices - self.barred).iter() {
-            let Some(seat) = self.committees.get(index).and_then(|drawn| drawn.find_seat(auditor))
+            let Some(seat) =
+                self.assignment.committees.get(index).and_then(|drawn| drawn.find_seat(auditor))
             else {
                 continue;
             };
@@ -185,16 +186,15 @@ impl OpenBatch {
     /// seats, verified by 7 distinct firms under one proof root.
     pub(super) fn apply_attestation(
         &mut self,
-        network: &Network,
         substitute: AuditorId,
         Attestation { proof_root, seats, .. }: &Attestation,
     ) {
         let chosen = self.get_chosen_candidate();
         let chosen = chosen.filter(|chosen| chosen.proof_root == *proof_root && !self.is_closed);
-        let Some((chosen, firm)) = chosen.zip(network.get_firm(substitute)) else { return };
+        let Some(chosen) = chosen else { return };
         let complete = (self.get_waiting() & seats.indices()).iter().filter(|&index| {
             seats.get(index) == chosen.find_missing_seat(index)
-                && is_outside_committee(network, &self.committees[index], firm)
+                && self.assignment.is_substitute(index, substitute)
         });
         self.verification.incomplete = self.verification.incomplete - complete.collect();
     }
@@ -222,7 +222,7 @@ impl OpenBatch {
             .select(acceptance.indices - self.written_off)
             .exclude_matches(&self.verdicts);
         for (index, outcome) in outcomes.iter() {
-            let (committee, tally) = (&self.committees[index], &mut self.tallies[index]);
+            let (committee, tally) = (&self.assignment.committees[index], &mut self.tallies[index]);
             if !committee.find_seat(auditor).is_some_and(|seat| tally.insert(seat, outcome)) {
                 continue;
             }
@@ -283,7 +283,7 @@ impl OpenBatch {
     /// transaction has the other 6.
     pub(super) fn list_missing_holders(&self) -> impl Iterator<Item = (AuditorId, bool)> {
         let best = self.find_best_candidate();
-        self.committees.iter().enumerate().flat_map(move |(index, committee)| {
+        self.assignment.committees.iter().enumerate().flat_map(move |(index, committee)| {
             let seats = best.map(|candidate| candidate.seats[index]).unwrap_or_default();
             let missing = committee.seats().filter(move |&(seat, _)| !seats.contains(seat));
             missing.map(move |(_, auditor)| (auditor, seats.len() >= ACCEPTANCE_QUORUM))
@@ -300,7 +300,7 @@ impl OpenBatch {
         let (best, accepted) = (self.find_best_candidate(), self.get_accepted());
         let mut closing = Closing::default();
         let mut missing = BTreeMap::<AuditorId, IndexSet>::new();
-        for (index, committee) in self.committees.iter().enumerate() {
+        for (index, committee) in self.assignment.committees.iter().enumerate() {
             let seats = best.map(|candidate| candidate.seats[index]).unwrap_or_default();
             let absent = committee.seats().filter(|&(seat, _)| !seats.contains(seat));
             if seats.len() == COMMITTEE_SIZE {

@@ -36,9 +36,9 @@ use crate::codec::{DecodeError, Stored};
 use crate::custody::{Custody, CustodyEntries, Status};
 use crate::entry::{Entry, EntryBody, Submission, TransactionRecord};
 use crate::report::Report;
-use crate::roster::RosterChanges;
+use crate::roster::{RosterChange, RosterChanges};
 use crate::substitution::SubstituteReport;
-use crate::{AuditorId, Draw, MAX_BATCH_SIZE, Network};
+use crate::{AuditorId, LaneDraws, MAX_BATCH_SIZE, Network};
 
 /// The most batches that expire in one block; the others follow. With the next limit, it keeps a
 /// block's result within what followers decode.
@@ -169,6 +169,10 @@ impl Ledger {
         self.advance_batches(reported.batches, &mut events);
         // Submissions come last, so the header's policy and suspensions hold for all of them.
         let has_new_batch = self.order_submissions(submissions, &mut events);
+        if has_new_batch && !self.network.has_lanes() {
+            // The blocks of release 0.1.0 that this release executes again order no batch.
+            let _ = self.apply_roster_changes(&[RosterChange::StartLanes]);
+        }
         let previous_custody_height = self.state.custody.event_height;
         let custody_events = self.execute_custody(custody_entries);
         // Auditors report after either, so both show who is silent.
@@ -191,16 +195,14 @@ impl Ledger {
     /// Draws the committees of the last executed block from its `beacon`.
     pub fn apply_beacon(&mut self, beacon: Digest) {
         self.state.custody.apply_beacon(beacon);
-        let State { batches, suspensions, now, .. } = &mut self.state;
-        let mut draw = None;
+        let State { batches, suspensions, now, next_position, .. } = &mut self.state;
+        let mut draws =
+            LaneDraws::new(&self.network, beacon, suspensions.list_suspended(), *next_position);
         let newest_first = batches.iter_mut().rev();
         for (&first_position, batch) in
             newest_first.take_while(|(_, batch)| batch.ordered_at.height == now.height)
         {
-            let draw = draw.get_or_insert_with(|| {
-                Draw::new(&self.network, beacon, &suspensions.list_suspended())
-            });
-            batch.draw_committees(draw, first_position);
+            batch.assign(draws.get_draw(first_position).assign_batch(first_position, batch.size));
         }
     }
 
@@ -268,7 +270,7 @@ impl Ledger {
     fn apply_attestations(&mut self, report: &SubstituteReport, reported: &mut ReportedBatches) {
         for attestation in &report.attestations {
             if let Some(batch) = self.state.batches.get_mut(&attestation.batch) {
-                batch.apply_attestation(&self.network, report.auditor, attestation);
+                batch.apply_attestation(report.auditor, attestation);
                 reported.batches.insert(attestation.batch);
             }
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use curlew_crypto::Digest;
-use curlew_protocol::{AuditorId, Draw, Network};
+use curlew_protocol::{AuditorId, Committee, Draw, Network};
 use curlew_sim::{Config, Fixture};
 
 /// Returns 12 firms of 5 auditors; firm `n` has the auditors `5 * n..5 * n + 5`.
@@ -15,8 +15,12 @@ fn create_network() -> Arc<Network> {
 /// Draws `draw_count` committees, checks their firms, and counts each auditor's draws by seat.
 fn count_seats(suspended: &[AuditorId], draw_count: u64) -> [[u64; 7]; 60] {
     let draw = Draw::new(&create_network(), Digest([1; 32]), suspended);
+    count_seats_of((0..draw_count).map(|position| draw.get_committee(position)))
+}
+
+fn count_seats_of(committees: impl Iterator<Item = Committee>) -> [[u64; 7]; 60] {
     let mut counts = [[0; 7]; 60];
-    for committee in (0..draw_count).map(|position| draw.get_committee(position)) {
+    for committee in committees {
         let firms: BTreeSet<_> = committee.seats().map(|(_, auditor)| auditor.0 / 5).collect();
         assert_eq!(firms.len(), 7, "{committee:?}");
         committee.seats().for_each(|(seat, id)| counts[usize::from(id.0)][seat.index()] += 1);
@@ -26,8 +30,43 @@ fn count_seats(suspended: &[AuditorId], draw_count: u64) -> [[u64; 7]; 60] {
 
 #[test]
 fn every_auditor_is_equally_likely_in_every_seat() {
-    let deviations =
-        count_seats(&[], 60_000).into_iter().flatten().map(|count| count as f64 - 1000.0);
+    assert_uniform(count_seats(&[], 60_000));
+}
+
+#[test]
+fn committee_of_a_lane_has_the_distribution_of_the_independent_draw() {
+    let network = create_network();
+    let draw_committee = |height: u64| {
+        let beacon = Digest::compute("test/beacon", height.to_le_bytes());
+        Draw::for_lane(&network, beacon, &[], height % 7).get_committee(1)
+    };
+    let committees: Vec<_> = (0..60_000).map(draw_committee).collect();
+    assert_uniform(count_seats_of(committees.iter().copied()));
+    // The holders of 4 seats are independent within their firms: 625 cells of 96 draws.
+    let mut counts = [0.0; 625];
+    for committee in committees {
+        let holders = &committee.auditors()[..4];
+        counts[holders.iter().fold(0, |cell, id| 5 * cell + usize::from(id.0 % 5))] += 1.0;
+    }
+    let chi_squared: f64 = counts.iter().map(|count| (count - 96.0f64).powi(2) / 96.0).sum();
+    assert!((483.0..765.0).contains(&chi_squared), "{chi_squared}");
+}
+
+#[test]
+fn lanes_of_a_block_take_turns_among_the_eligible_auditors_of_each_firm() {
+    let (network, suspended) = (create_network(), [AuditorId(0)]);
+    let list_auditors = |lane_count| -> BTreeSet<_> {
+        let draws =
+            (0..lane_count).map(|lane| Draw::for_lane(&network, Digest([1; 32]), &suspended, lane));
+        draws.flat_map(|draw| draw.lane_auditors().to_vec()).collect()
+    };
+    assert_eq!(list_auditors(4).len(), 4 * 12);
+    assert!(list_auditors(5).into_iter().eq((1..60).map(AuditorId)));
+}
+
+#[track_caller]
+fn assert_uniform(counts: [[u64; 7]; 60]) {
+    let deviations = counts.into_iter().flatten().map(|count| count as f64 - 1000.0);
     let chi_squared: f64 = deviations.map(|deviation| deviation * deviation / 1000.0).sum();
     // With 413 degrees of freedom the standard deviation is 29, so this is 4 of them either way.
     assert!((297.0..529.0).contains(&chi_squared), "{chi_squared}");

@@ -33,7 +33,7 @@ fn batch_without_verdicts_stays_and_the_jobs_after_it_keep_their_size() {
     let mut network = Network::from_config(config, 0);
     network.simulation.set_frame_filter(|_, _, frame| {
         let Ok(Message::Answers(answers)) = codec::decode(frame) else {
-            return !matches!(codec::decode(frame), Ok(Message::RelayAnswers(_)));
+            return true;
         };
         answers.iter().all(|answer| answer.position != 1)
     });

@@ -52,6 +52,12 @@ enum Method {
     Draw(Draw),
 }
 
+impl From<Draw> for Placement {
+    fn from(draw: Draw) -> Self {
+        Self(Method::Draw(draw))
+    }
+}
+
 impl Placement {
     /// Places rows on the active auditors that are not in the sorted list `excluded`. If `seed` is the
     /// network's id, it uses the fixed orders. Any other `seed` is the beacon of a draw.
