@@ -48,6 +48,11 @@ impl PacedClock {
         Self(watch::Sender::new(Rate { base_time, base_instant, slowdown: Some(1) }))
     }
 
+    /// Moves the clock forward by `duration` at once.
+    pub fn skip_time(&self, duration: Duration) {
+        self.0.send_modify(|rate| rate.base_time += duration);
+    }
+
     /// Runs the clock `slowdown` times slower than real time, or pauses it.
     pub fn set_slowdown(&self, slowdown: Option<u32>) {
         self.0.send_if_modified(|rate| {

@@ -62,6 +62,12 @@ impl Handle {
         self.node.scheduler.submit(entry)
     }
 
+    /// Like [`Self::submit`], for an `entry` that its author has sent to every node. This node does not
+    /// forward it, and proposes it in its own turn if no earlier leader has.
+    pub fn submit_broadcast(&self, entry: Bytes) -> Result<(), SubmitError> {
+        self.node.scheduler.submit_broadcast(entry)
+    }
+
     /// Watches the highest certified height, which is 0 before the first block. It jumps when the
     /// node installs a snapshot, and starts from 0 again in a new process.
     pub fn watch_height(&self) -> watch::Receiver<u64> {

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use curlew_http::{Server, serve_monitoring};
+use curlew_protocol::stages::{StageTimes, StageTotal};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
@@ -19,7 +20,8 @@ type Encoder = Arc<dyn Fn() -> String + Send + Sync>;
 enum Value {
     Gauge(u64),
     Counter(u64),
-    CounterByNode(Vec<(String, u64)>),
+    /// The name of a label, and the count for each of its values.
+    LabelledCounter(&'static str, Vec<(String, u64)>),
 }
 
 /// The current value of one metric. Its name gets the prefix `curlew_`.
@@ -44,7 +46,20 @@ impl Sample {
         help: &'static str,
         values: impl Iterator<Item = (String, u64)>,
     ) -> Self {
-        Self { name, help, value: Value::CounterByNode(values.collect()) }
+        Self { name, help, value: Value::LabelledCounter("node", values.collect()) }
+    }
+
+    pub(crate) fn from_stage_times(times: &StageTimes) -> [Self; 2] {
+        let create = |name, help, get_value: fn(StageTotal) -> u64| {
+            let values = times.iter().map(|(stage, total)| (stage.to_owned(), get_value(total)));
+            Self { name, help, value: Value::LabelledCounter("stage", values.collect()) }
+        };
+        [
+            create("stage_transactions", "Transactions that finished a stage", |it| {
+                it.transaction_count
+            }),
+            create("stage_milliseconds", "The sum of their times in it", |it| it.duration_ms),
+        ]
     }
 
     pub(crate) fn from_height(height: u64) -> Self {
@@ -76,9 +91,9 @@ impl Collector for StatusCollector {
                 Value::Counter(value) => {
                     metric.encode_counter::<NoLabelSet, _, u64>(value, None)?
                 }
-                Value::CounterByNode(values) => {
-                    for (node, value) in values {
-                        (metric.encode_family(&[("node", node.as_str())])?)
+                Value::LabelledCounter(label, values) => {
+                    for (label_value, value) in values {
+                        (metric.encode_family(&[(*label, label_value.as_str())])?)
                             .encode_counter::<NoLabelSet, _, u64>(value, None)?;
                     }
                 }

@@ -5,9 +5,9 @@
 
 mod certified;
 
+use curlew_crypto::Digest;
 use curlew_crypto::bounded::{deserialize_bounded, deserialize_nested};
 use curlew_crypto::merkle::MerkleTree;
-use curlew_crypto::{COMMITTEE_SIZE, Digest};
 use curlew_rules::MemberId;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -18,7 +18,6 @@ use crate::custody::day::BarReason;
 use crate::entry::{SessionOpening, TransactionRecord};
 use crate::genesis::MAX_AUDITOR_COUNT;
 use crate::roster::RosterId;
-use crate::substitution::SeatMap;
 use crate::{AuditorId, IndexSet, Outcomes};
 
 /// The most events and missing holders in one result. A follower decodes a result before it can
@@ -169,14 +168,6 @@ pub enum Event {
     },
     /// Something happened to stored shares.
     Custody(Box<CustodyEvent>),
-    /// Transactions have had exactly 6 acknowledgements since an earlier block, and need a
-    /// [substitute](crate::substitution) for the seventh seat.
-    LateSeats {
-        /// The batch.
-        batch: u64,
-        /// The seat that each of those transactions lacks.
-        seats: SeatMap,
-    },
     /// Why some transactions of the preceding [`Self::Ordered`] are never accepted.
     Barred {
         /// The batch.
@@ -221,7 +212,6 @@ pub struct BlockResult {
 fn deserialize_events<'de, D: Deserializer<'de>>(source: D) -> Result<Vec<Event>, D::Error> {
     deserialize_nested(source, MAX_RESULT_ITEM_COUNT, |event| match event {
         Event::Closed { missing, .. } => missing.len(),
-        Event::LateSeats { .. } => COMMITTEE_SIZE,
         _ => 0,
     })
 }

@@ -173,8 +173,10 @@ pub struct Proof {
     pub roster_changes: RosterChanges,
     /// The commitment's position, and the beacon that drew its committee.
     pub inclusion: Inclusion,
-    /// An `Accepted` or `Closed` event that names the transaction and the accepted proof root.
-    pub acceptance: CertifiedEvent,
+    /// An `Accepted` or `Closed` event that names the transaction and the accepted proof root. A
+    /// provisional certificate lacks it if the holders voted on receipts and no block has followed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub acceptance: Option<CertifiedEvent>,
     /// The matching votes of at least 4 holders.
     pub votes: Vec<SignedVote>,
     /// The `Voted` event in which the ledger recorded the verdicts.
@@ -225,13 +227,20 @@ impl Proof {
         if self.inclusion.terms.kind != TransactionKind::Payment {
             return Err(CertificateError::NotPayment(position));
         }
-        self.acceptance.verify(&verifier)?;
-        let (_, acceptance) = (self.acceptance.event.get_acceptance())
-            .filter(|(id, accepted)| {
-                *id == batch.first_position && accepted.indices.contains(index)
-            })
-            .ok_or(CertificateError::NotAccepted(position))?;
-        let outcome = self.verify_votes(network, &transaction, acceptance.proof_root)?;
+        let proof_root = match &self.acceptance {
+            Some(certified) => {
+                certified.verify(&verifier)?;
+                let acceptance = certified.event.get_acceptance().filter(|(id, accepted)| {
+                    *id == batch.first_position && accepted.indices.contains(index)
+                });
+                acceptance.map(|(_, acceptance)| acceptance.proof_root)
+            }
+            None => {
+                self.votes.first().filter(|_| self.recording.is_none()).map(|it| it.vote.proof_root)
+            }
+        };
+        let proof_root = proof_root.ok_or(CertificateError::NotAccepted(position))?;
+        let outcome = self.verify_votes(network, &transaction, proof_root)?;
         if let Some(recording) = &self.recording {
             recording.verify(&verifier)?;
             if recording.event.get_verdict(batch.first_position, index) != Some(outcome) {
@@ -240,7 +249,7 @@ impl Proof {
         }
         let [well_formed, counterparty_limit, sanctions] =
             outcome.to_bits().map(FinalVerdict::from);
-        let has_every_holder = matches!(&self.acceptance.event, Event::Closed { missing, .. }
+        let has_every_holder = matches!(self.acceptance.as_ref().map(|it| &it.event), Some(Event::Closed { missing, .. })
             if missing.iter().all(|(_, indices)| !indices.contains(index)));
         let get_name = |auditor| network.get_name(NodeId::Auditor(auditor));
         Ok(Claims {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::block::PolicyId;
 use crate::custody::day::TimeAttestation;
 use crate::custody::{Approval, DiskReport, Post};
+use crate::ledger::witness::Seal;
 use crate::report::Report;
 use crate::substitution::SubstituteReport;
 use crate::{FirmId, IndexSet, Network, NodeId, codec};
@@ -152,6 +153,8 @@ pub enum EntryBody {
     SubstituteReport(SubstituteReport),
     /// From a ledger node.
     Time(TimeAttestation),
+    /// From a ledger node.
+    Seal(Seal),
 }
 
 impl EntryBody {
@@ -164,12 +167,38 @@ impl EntryBody {
             Self::PolicyProposal(proposal) => NodeId::Operator(proposal.firm),
             Self::DiskReport(report) => NodeId::Auditor(report.auditor),
             Self::SubstituteReport(report) => NodeId::Auditor(report.auditor),
+            Self::Seal(seal) => NodeId::Ledger(seal.firm),
             Self::Post(post) => NodeId::Auditor(post.auditor),
             Self::Approval(approval) => NodeId::Operator(approval.firm),
             &Self::CutOffV1(firm, _) | &Self::Time(TimeAttestation { firm, .. }) => {
                 NodeId::Ledger(firm)
             }
         }
+    }
+
+    /// Whether the entry is on the path of a payment. Its author sends it to every ledger node, so it
+    /// reaches the next leader, and each witness, in one hop.
+    pub fn is_broadcast(&self) -> bool {
+        match self {
+            Self::Submission(_) => true,
+            Self::Report(report) if !report.votes.is_empty() => true,
+            _ => self.is_evidence(),
+        }
+    }
+
+    /// Whether the entry acknowledges or attests a share.
+    pub fn is_evidence(&self) -> bool {
+        self.list_verified_batches().next().is_some()
+    }
+
+    /// The batches that the entry acknowledges or attests.
+    pub(crate) fn list_verified_batches(&self) -> impl Iterator<Item = u64> {
+        let (acknowledgements, attestations): (&[_], &[_]) = match self {
+            Self::Report(report) => (&report.acknowledgements, &[]),
+            Self::SubstituteReport(report) => (&[], &report.attestations),
+            _ => (&[], &[]),
+        };
+        acknowledgements.iter().map(|it| it.batch).chain(attestations.iter().map(|it| it.batch))
     }
 
     /// Signs the entry as its author.
@@ -202,11 +231,11 @@ impl Entry {
     }
 
     /// Decodes and verifies the entries of a block together. An invalid one gives `None`, and so
-    /// does one by a retired author.
+    /// does one by a retired author, unless it may be the evidence of a receipt.
     pub(crate) fn authenticate_all(network: &Network, entries: &[Bytes]) -> Vec<Option<EntryBody>> {
         let decode = |bytes: &Bytes| {
             let entry = codec::decode::<Self>(bytes).ok()?;
-            let is_current = network.is_current(entry.body.author());
+            let is_current = network.is_current(entry.body.author()) || entry.body.is_evidence();
             Some((entry.to_claim(network).filter(|_| is_current)?, entry.body))
         };
         let decoded: Vec<_> = entries.iter().map(decode).collect();

@@ -127,10 +127,13 @@ impl Evidence {
         beacon_key: &BeaconKeyCertificate,
         position: u64,
     ) -> Option<Certificate> {
-        let (inclusion, acceptance) = (self.inclusion.clone()?, self.acceptance.clone()?);
+        let (inclusion, acceptance) = (self.inclusion.clone()?, self.acceptance.clone());
         let verifier = network.verify_beacon_key(beacon_key).ok()?;
         let transaction = inclusion.verify(network, &verifier, position).ok()?;
-        let proof_root = acceptance.event.get_acceptance()?.1.proof_root;
+        let proof_root = match &acceptance {
+            Some(certified) => certified.event.get_acceptance()?.1.proof_root,
+            None => self.votes.first()?.vote.proof_root,
+        };
         let mut tally = Tally::default();
         let mut counted = Vec::new();
         for signed in &self.votes {

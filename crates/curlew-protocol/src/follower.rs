@@ -296,6 +296,15 @@ impl Follower {
         self.stall_due_ms.get_or_insert(now_ms + STALL_TIMEOUT_MS);
     }
 
+    /// Sends an entry that [is broadcast](crate::entry::EntryBody::is_broadcast) to every ledger node.
+    pub(crate) fn broadcast_entry(&mut self, now_ms: u64, entry: &[u8], outbox: &mut Outbox) {
+        let frame = Message::Entry(entry).to_frame();
+        for firm in self.network().firms() {
+            outbox.send_frame(NodeId::Ledger(firm), frame.clone());
+        }
+        self.stall_due_ms.get_or_insert(now_ms + STALL_TIMEOUT_MS);
+    }
+
     /// Sends an entry that had no effect to the sources and to further ledger nodes: at least
     /// one, and enough that not all recipients are Byzantine.
     pub fn resubmit_entry(&mut self, now_ms: u64, entry: &[u8], outbox: &mut Outbox) {

@@ -62,6 +62,18 @@ impl IndexSet {
         })
     }
 
+    /// Returns the indices that are in at least `count` of `sets`. `count` is positive.
+    pub(crate) fn find_common(sets: impl IntoIterator<Item = Self>, count: usize) -> Self {
+        // Element `n` has the indices that were in more than `n` sets.
+        let mut levels = vec![Self::default(); count];
+        for set in sets {
+            levels
+                .iter_mut()
+                .fold(set, |carried, level| std::mem::replace(level, *level | carried) & carried);
+        }
+        levels[count - 1]
+    }
+
     fn combine(self, other: Self, operation: impl Fn(u64, u64) -> u64) -> Self {
         Self(std::array::from_fn(|index| operation(self.0[index], other.0[index])))
     }

@@ -28,6 +28,7 @@ pub mod policy_upload;
 pub mod report;
 pub mod roster;
 mod roster_tracker;
+pub mod stages;
 pub mod substitution;
 
 pub use certificate::{Certificate, CertificateError};

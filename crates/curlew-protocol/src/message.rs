@@ -8,7 +8,7 @@ use curlew_proof::ANSWER_LENGTH;
 use curlew_rules::{PublicTerms, SettlementDate};
 use serde::{Deserialize, Serialize};
 
-use crate::block::{CertifiedEvent, MAX_RESULT_ITEM_COUNT, SignedResult};
+use crate::block::{Acceptance, CertifiedEvent, MAX_RESULT_ITEM_COUNT, SignedResult};
 use crate::certificate::advice::BlockLeaves;
 use crate::custody::checkpoint::TotalsShare;
 use crate::custody::reaudit::{SignedVerdicts, VoteRequest};
@@ -60,6 +60,14 @@ pub enum Message<'a> {
     Deal(#[serde(borrow)] Deal<'a>),
     /// From a gateway to a substitute: the shares of one batch for the named seats.
     SubstituteDeal(SeatMap, #[serde(borrow)] Deal<'a>),
+    /// From a [witness](crate::ledger::witness) to the holders: by batch, the transactions whose
+    /// evidence it has stored.
+    Receipts(
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_REQUESTED_BATCH_COUNT, _, _>")]
+        Vec<(u64, Acceptance)>,
+    ),
+    /// From a witness to a gateway: the seats of a batch that are late after 6 acknowledgements.
+    LateSeats(u64, SeatMap),
     /// From a gateway to an auditor that may be cut off from the ledger: an acceptance.
     Acceptance(Box<CertifiedEvent>),
     /// Between auditors: the sender's answers for accepted transactions of the recipient.
@@ -152,7 +160,8 @@ pub enum Message<'a> {
 /// The most blocks in one message.
 pub const MAX_BLOCK_COUNT: usize = 64;
 
-/// The most batches in [`Message::GetAnswers`]. The reply then has at most 3 MiB.
+/// The most batches in [`Message::Receipts`], and in [`Message::GetAnswers`], whose reply then has at
+/// most 3 MiB.
 pub(crate) const MAX_REQUESTED_BATCH_COUNT: usize = 128;
 
 /// A part of the one message that an auditor sends another in one round of a job.

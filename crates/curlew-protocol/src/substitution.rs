@@ -30,6 +30,16 @@ impl SeatMap {
         Seat::ALL.into_iter().find(|seat| self.0[seat.index()].contains(index))
     }
 
+    /// Returns the transactions and seats that at least `count` of `maps` agree on.
+    pub(crate) fn find_common<'a>(
+        maps: impl Iterator<Item = &'a Self> + Clone,
+        count: usize,
+    ) -> Self {
+        let find =
+            |seat_index| IndexSet::find_common(maps.clone().map(|map| map.0[seat_index]), count);
+        Self(Box::new(std::array::from_fn(find)))
+    }
+
     /// The transactions that have a seat.
     pub fn indices(&self) -> IndexSet {
         self.0.iter().fold(IndexSet::default(), |union, &indices| union | indices)

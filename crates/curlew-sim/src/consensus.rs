@@ -89,6 +89,11 @@ impl Consensus {
 }
 
 impl Simulation {
+    /// Drops the entries that wait for a block, as a power loss of every ledger node does.
+    pub fn clear_mempool(&mut self) {
+        self.consensus.mempool.clear();
+    }
+
     /// Gives the next proposer its turn if there is work, and schedules the following turn.
     pub(crate) fn handle_proposal(&mut self) {
         let (consensus, now_ms) = (&mut self.consensus, self.scheduler.now_ms);

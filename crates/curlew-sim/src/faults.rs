@@ -5,7 +5,7 @@ use curlew_protocol::{AuditorId, NodeId};
 
 use crate::Simulation;
 
-/// The disk with which a crashed auditor or gateway returns.
+/// The disk with which a crashed node returns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskState {
     /// Without some or all of the unsynced writes.
@@ -146,7 +146,10 @@ impl Simulation {
                 self.gateways[usize::from(member.0)].crash(disk_state, random);
                 self.client.handle_gateway_crash(member, random);
             }
-            NodeId::Ledger(firm) => self.subscriptions[usize::from(firm.0)].clear(),
+            NodeId::Ledger(firm) => {
+                self.subscriptions[usize::from(firm.0)].clear();
+                self.witnesses[usize::from(firm.0)].crash(disk_state, random);
+            }
             NodeId::Operator(_) => {}
         }
     }

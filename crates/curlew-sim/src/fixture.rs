@@ -79,9 +79,8 @@ impl Fixture {
             .collect();
         let directory = MemberDirectory::new(members.iter().map(|member| &member.name));
         let Config { schedule, day_windows, .. } = *config;
-        let version = day_windows.map_or(1, |_| GENESIS_VERSION);
         let parameters = Parameters { schedule, day_windows, ..Parameters::default() };
-        let genesis = Genesis { version, firms, auditors, members, parameters };
+        let genesis = Genesis { version: GENESIS_VERSION, firms, auditors, members, parameters };
         let network = Arc::new(Network::new(genesis).expect("config describes a valid network"));
         let attesters = network.firms().take(network.max_faulty_firm_count() + 1);
         let attesters: Vec<_> = attesters.map(|firm| &*keystores[&NodeId::Ledger(firm)]).collect();

@@ -120,7 +120,7 @@ impl Simulation {
         // The write is not synced, so it takes no virtual time.
         while let Some(verdicts) = machine.poll_journal_write() {
             node.journal = verdicts.clone();
-            machine.handle_journal_write(verdicts);
+            machine.handle_journal_write(now_ms, verdicts);
             machine.handle_timeout(now_ms).expect("the gateway stopped");
         }
         let (network, keystore) = (&self.fixture.network, self.fixture.get_keystore(sender));

@@ -5,6 +5,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use curlew_api::{PaymentState, Wait};
+use curlew_crypto::Digest;
 use curlew_history::{PROMISED_HOLDER_COUNT, PROMISED_THRESHOLD, Promise};
 use curlew_protocol::block::Event;
 use curlew_protocol::entry::{Entry, EntryBody, Tag};
@@ -25,8 +26,8 @@ pub enum Invariant {
     DurableAcceptance,
     /// The ledger accepts one transaction for each payment.
     SingleAcceptance,
-    /// Honest auditors sign one outcome for a transaction, only after its acceptance and under the
-    /// accepted proof root. Three liars therefore never complete a second set of 4 votes.
+    /// Honest auditors sign one outcome for a transaction, and only if the ledger accepts it under
+    /// that proof root. Three liars therefore never complete a second set of 4 votes.
     ConsistentVotes,
     /// No honest auditor keeps a share of a refused transaction.
     RefusedSharesErased,
@@ -70,7 +71,7 @@ pub(crate) struct Monitor {
     pub violations: Vec<Violation>,
     accepted_tags: BTreeSet<Tag>,
     /// The first honest vote on each position.
-    honest_votes: BTreeMap<u64, Outcome>,
+    honest_votes: BTreeMap<u64, (Digest, Outcome)>,
 }
 
 impl Simulation {
@@ -98,8 +99,13 @@ impl Simulation {
             Event::FalseVote { auditor, .. } if self.is_honest(auditor) => Some(auditor),
             _ => None,
         });
+        let closed_batches =
+            Vec::from_iter(block.certified.result.events.iter().filter_map(|event| {
+                if let Event::Closed { batch, .. } = *event { Some(batch) } else { None }
+            }));
         let accepted =
             self.truth.apply_block(self.consensus.ledger.network(), block, self.scheduler.now_ms);
+        closed_batches.into_iter().for_each(|batch| self.check_voted_positions(batch));
         if let Some(auditor) = accused {
             let description = format!("the ledger accuses honest {auditor:?} of a false vote");
             self.report_violation(Invariant::ConsistentVotes, description);
@@ -132,21 +138,37 @@ impl Simulation {
             _ => return,
         };
         for vote in votes {
-            let acceptance = self.truth.batches[&vote.batch].acceptance;
             for (index, outcome) in vote.outcomes.iter() {
-                let position = vote.batch + index as u64;
-                let is_accepted = acceptance.is_some_and(|accepted| {
-                    accepted.proof_root == vote.proof_root && accepted.indices.contains(index)
-                });
-                let first = *self.monitor.honest_votes.entry(position).or_insert(outcome);
-                if !is_accepted || first != outcome {
+                let (position, voted) = (vote.batch + index as u64, (vote.proof_root, outcome));
+                if !self.monitor.honest_votes.contains_key(&position) {
+                    self.check_durability(vote.batch, index);
+                }
+                let first = *self.monitor.honest_votes.entry(position).or_insert(voted);
+                if first != voted {
                     let description = format!(
-                        "{auditor:?} votes {outcome:?} on position {position}; the first honest \
-                         vote is {first:?}, and acceptance under this proof root is {is_accepted}"
+                        "{auditor:?} votes {voted:?} on position {position}; the first honest vote \
+                         is {first:?}"
                     );
                     self.report_violation(Invariant::ConsistentVotes, description);
                 }
             }
+            self.check_voted_positions(vote.batch);
+        }
+    }
+
+    /// Checks that a closed `batch` has accepted each position with an honest vote, under its root.
+    fn check_voted_positions(&mut self, batch: u64) {
+        let truth = &self.truth.batches[&batch];
+        let is_refused = |&(&position, &(proof_root, _)): &(&u64, &(Digest, Outcome))| {
+            !truth.acceptance.is_some_and(|accepted| {
+                accepted.proof_root == proof_root
+                    && accepted.indices.contains((position - batch) as usize)
+            })
+        };
+        let mut votes = self.monitor.honest_votes.range(batch..batch + truth.records.len() as u64);
+        if let Some((position, _)) = votes.find(is_refused).filter(|_| truth.is_closed) {
+            let description = format!("position {position} has an honest vote and is refused");
+            self.report_violation(Invariant::ConsistentVotes, description);
         }
     }
 

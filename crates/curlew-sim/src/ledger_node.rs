@@ -42,8 +42,12 @@ pub(crate) type Subscriptions = BTreeMap<NodeId, Subscription>;
 impl Simulation {
     pub(crate) fn handle_ledger_input(&mut self, firm: FirmId, input: Input) {
         let behaviour = self.config.faulty_ledger_nodes.get(&firm).copied();
+        if behaviour == Some(FeedBehaviour::Silent) {
+            return;
+        }
+        self.handle_witness_input(firm, &input);
         match input {
-            _ if behaviour == Some(FeedBehaviour::Silent) => {}
+            Input::DiskSynced => {}
             Input::Connection(peer, _) => {
                 self.subscriptions[usize::from(firm.0)].remove(&peer);
             }

@@ -32,6 +32,7 @@ mod simulation;
 mod totals;
 mod truth;
 mod vault;
+mod witness;
 mod workload;
 
 pub use config::{Config, PlantedBug};

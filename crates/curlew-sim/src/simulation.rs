@@ -21,6 +21,7 @@ use crate::ledger_node::Subscriptions;
 use crate::links::Links;
 use crate::scheduler::{Event, Input, Process, Scheduler};
 use crate::truth::Truth;
+use crate::witness::WitnessNode;
 use crate::{BatchTruth, Block, Config, Fixture, Invariant, Violation, create_policy};
 
 /// How long the network may take to finish its work after the last fault. It exceeds the promised
@@ -39,6 +40,7 @@ pub struct Simulation {
     pub(crate) processes: BTreeMap<NodeId, Process>,
     pub(crate) consensus: Consensus,
     pub(crate) subscriptions: Vec<Subscriptions>,
+    pub(crate) witnesses: Vec<WitnessNode>,
     pub(crate) auditors: Vec<AuditorNode>,
     pub(crate) gateways: Vec<GatewayNode>,
     pub(crate) client: Client,
@@ -86,6 +88,7 @@ impl Simulation {
             processes: nodes.map(|node| (node, Process::default())).collect(),
             consensus: Consensus::new(&network),
             subscriptions: network.firms().map(|_| Subscriptions::new()).collect(),
+            witnesses: network.firms().map(|_| WitnessNode::default()).collect(),
             auditors: extended.auditors().map(AuditorNode::new).collect(),
             gateways: (0..config.member_count).map(|_| GatewayNode::default()).collect(),
             client: Client::default(),
@@ -290,7 +293,8 @@ impl Simulation {
                 // Clients reconnect before the gateway has caught up.
                 self.request_states(member);
             }
-            _ => {}
+            NodeId::Ledger(firm) => self.start_witness(firm),
+            NodeId::Operator(_) => {}
         }
         self.set_timer(node, self.scheduler.now_ms);
     }

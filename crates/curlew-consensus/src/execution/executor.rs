@@ -164,7 +164,7 @@ impl<M: StateMachine> Executor<M> {
             let source = Source::Network { is_catching_up: path.len() > CATCH_UP_BACKLOG };
             let started_at = Instant::now();
             let commit = self.execute_block(&block, source).await?;
-            node.scheduler.lock().pacer.handle_execution(started_at.elapsed());
+            node.scheduler.lock().record_execution_time(started_at.elapsed());
             node.archive.append_commit(node.chain.store(&candidate, &node.archive)?, &commit)?;
             self.finish_block(commit).await?;
             if self.position.height.is_multiple_of(ARCHIVE_SYNC_INTERVAL_BLOCKS) {

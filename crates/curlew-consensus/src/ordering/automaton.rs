@@ -83,7 +83,9 @@ async fn propose_block(adapter: Adapter, context: Context) -> Option<sha256::Dig
     let parent = obtain_block(&node, Digest(context.parent.1.0), None).await;
     node.scheduler.wait_until_due().await;
 
-    let elapsed_ms = parent.received_at.elapsed().as_millis().min(MAX_ELAPSED_MS.into()) as u32;
+    let elapsed =
+        parent.received_at.elapsed() + node.scheduler.lock().get_proposal_delay(parent.header.view);
+    let elapsed_ms = elapsed.as_millis().min(MAX_ELAPSED_MS.into()) as u32;
     let header = create_header(&committee, &context, &parent, elapsed_ms);
     let key_message = node.key_message.lock().clone();
     let accepts_entries = node.beacon.get().is_some()

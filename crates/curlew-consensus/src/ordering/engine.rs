@@ -25,7 +25,7 @@ use crate::network::{EpochChannels, SimplexChannels};
 use crate::node::Node;
 
 /// How long a proposal may be overdue before the next leader takes over. The pacer lengthens it.
-const LEADER_TIMEOUT: Duration = Duration::from_millis(150);
+pub(super) const LEADER_TIMEOUT: Duration = Duration::from_millis(150);
 
 /// The names sort in the order of their epochs.
 fn get_partition(epoch: u64) -> String {

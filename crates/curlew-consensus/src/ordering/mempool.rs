@@ -2,7 +2,8 @@
 //!
 //! The node to which an entry is submitted, its origin, keeps it until a block with the entry has
 //! been executed, and forwards it to one leader after another. A leader keeps what it receives for
-//! one view only, and takes entries from each origin in turn.
+//! one view only, and takes entries from each origin in turn. An entry that its author has sent to
+//! every node is not forwarded: the next leader has it already.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -54,6 +55,7 @@ impl Size {
 struct LocalEntry {
     entry: Entry,
     forwarded_view: u64,
+    is_broadcast: bool,
 }
 
 /// What one origin has forwarded for `view`.
@@ -81,6 +83,24 @@ pub struct Mempool {
 
 impl Mempool {
     pub fn submit(&mut self, entry: Entry, now: Instant) -> Result<(), SubmitError> {
+        if self.local_digests.contains(&entry.digest) {
+            let copies = self.local.iter_mut().filter(|local| local.entry.digest == entry.digest);
+            copies.for_each(|local| local.is_broadcast = false);
+        }
+        self.add_local_entry(entry, false, now)
+    }
+
+    /// Queues `entry` for this node's own proposals only.
+    pub fn submit_broadcast(&mut self, entry: Entry, now: Instant) -> Result<(), SubmitError> {
+        self.add_local_entry(entry, true, now)
+    }
+
+    fn add_local_entry(
+        &mut self,
+        entry: Entry,
+        is_broadcast: bool,
+        now: Instant,
+    ) -> Result<(), SubmitError> {
         if entry.bytes.len() > MAX_ENTRY_BYTES {
             return Err(SubmitError::EntryTooLarge { byte_count: entry.bytes.len() });
         }
@@ -91,7 +111,7 @@ impl Mempool {
             return Err(SubmitError::MempoolFull);
         }
         self.local_digests.insert(entry.digest);
-        self.local.push_back(LocalEntry { entry, forwarded_view: 0 });
+        self.local.push_back(LocalEntry { entry, forwarded_view: 0, is_broadcast });
         Ok(())
     }
 
@@ -109,7 +129,7 @@ impl Mempool {
 
     /// Returns whether a submitted entry is in no block yet.
     pub fn has_waiting_entries(&self) -> bool {
-        self.local.iter().any(|local| !self.proposed.contains_key(&local.entry.digest))
+        self.local.iter().rev().any(|local| !self.proposed.contains_key(&local.entry.digest))
     }
 
     /// Returns the oldest waiting entries that the leader of `view` has not been sent.
@@ -122,7 +142,10 @@ impl Mempool {
         let limit = Size { byte_count, ..BLOCK_LIMIT };
         let mut entries = Vec::new();
         for local in &mut self.local {
-            if local.forwarded_view < view && !self.proposed.contains_key(&local.entry.digest) {
+            if !local.is_broadcast
+                && local.forwarded_view < view
+                && !self.proposed.contains_key(&local.entry.digest)
+            {
                 if !self.forwarded.1.try_add(&local.entry, limit) {
                     break;
                 }
@@ -152,6 +175,8 @@ impl Mempool {
         let mut inboxes: Vec<_> = self.inboxes.drain().filter(|(_, i)| i.view == view).collect();
         inboxes.sort_by_key(|(origin, _)| *origin);
         let mut queues: Vec<_> = inboxes.into_iter().map(|(_, inbox)| (0, inbox.entries)).collect();
+        let broadcast = self.local.iter().filter(|local| local.is_broadcast);
+        queues.push((0, broadcast.map(|local| local.entry.clone()).collect()));
         let (mut entries, mut digests, mut size) =
             (Vec::new(), HashSet::default(), Size::default());
         while let Some((cost, queue)) =
@@ -181,7 +206,8 @@ impl Mempool {
             self.proposed.entry(*digest).or_insert(view);
         }
         let is_included = |entry: &&Entry| self.proposed.get(&entry.digest) == Some(&view);
-        let included = self.local.iter().map(|local| &local.entry).filter(is_included);
+        let forwarded = self.local.iter().filter(|local| !local.is_broadcast);
+        let included = forwarded.map(|local| &local.entry).filter(is_included);
         self.last_proposed_bytes = included.map(|entry| entry.bytes.len()).sum();
     }
 

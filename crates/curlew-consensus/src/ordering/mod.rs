@@ -1,6 +1,7 @@
 //! Agreement on the order of blocks.
 
 mod automaton;
+mod distances;
 mod engine;
 mod guard;
 mod journal;

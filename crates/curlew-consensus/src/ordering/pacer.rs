@@ -27,7 +27,7 @@ pub struct Pacer {
     node_count: u64,
     view: u64,
     view_entered_at: Instant,
-    /// The latest view with a proposal, and when this node saw it.
+    /// The latest view with a proposal, and when its leader sent it.
     proposal: (u64, Instant),
     earliest_due_at: Instant,
     finalized_view: u64,
@@ -155,6 +155,11 @@ impl Pacer {
             HEARTBEAT_INTERVAL
         };
         (self.proposal.1 + interval).max(self.earliest_due_at)
+    }
+
+    /// The factor by which failed views have lengthened the timeouts.
+    pub fn slowdown(&self) -> u32 {
+        self.slowdown
     }
 
     /// Returns how many times slower than real time Simplex's clock runs at `now`, or `None` while it

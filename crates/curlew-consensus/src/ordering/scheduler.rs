@@ -8,13 +8,15 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use super::distances::Distances;
+use super::engine::LEADER_TIMEOUT;
 use super::mempool::{Entry, Mempool};
 use super::pacer::Pacer;
 use crate::block::HashedBlock;
 use crate::codec::deserialize_bounded;
 use crate::committee::Committee;
 use crate::context::PacedClock;
-use crate::network::Receiver;
+use crate::network::{PeerKey, Receiver};
 use crate::node::Node;
 use crate::{Config, ConsensusError, MAX_BLOCK_ENTRIES, SubmitError};
 
@@ -40,6 +42,7 @@ pub struct State {
     pub is_voting: bool,
     pub mempool: Mempool,
     pub pacer: Pacer,
+    pub distances: Distances,
     /// A timer or this node's own proposal will take new entries, so they need not wake a task.
     is_forward_scheduled: bool,
 }
@@ -64,8 +67,33 @@ impl State {
 
     pub fn handle_proposal(&mut self, block: &HashedBlock) {
         self.mempool.handle_proposal(block.block.header.view, &block.entry_digests);
-        self.pacer.handle_proposal(block.block.header.view, Instant::now());
+        // The block interval counts from the sending, so that distance does not lengthen it.
+        let view = block.block.header.view;
+        self.pacer.handle_proposal(view, Instant::now() - self.get_proposal_delay(view));
         self.pacer.record_block_size(block.block.count_entry_bytes());
+    }
+
+    /// Returns how long the proposal of `view` takes to reach this node.
+    pub fn get_proposal_delay(&self, view: u64) -> Duration {
+        self.distances.get_bounded_delay(self.committee.get_leader_index(view))
+    }
+
+    /// Records the time from the start of a block's execution to its certificate. The signature
+    /// shares' way here is no sign of load.
+    pub fn record_execution_time(&mut self, duration: Duration) {
+        self.pacer.handle_execution(duration.saturating_sub(self.distances.quorum_delay()));
+    }
+
+    pub fn record_round_trip(&mut self, peer: PeerKey, duration: Duration) {
+        self.distances.record_round_trip(&self.committee, peer, duration);
+    }
+
+    /// Whether the leader of the current view is so much farther away than a quorum that its proposal
+    /// would arrive after the timeout. That holds for at most f nodes.
+    fn is_leader_too_distant(&self) -> bool {
+        let delay =
+            self.distances.get_delay(self.committee.get_leader_index(self.pacer.get_view()));
+        delay > self.distances.quorum_delay() + LEADER_TIMEOUT * self.pacer.slowdown()
     }
 }
 
@@ -84,6 +112,7 @@ impl Scheduler {
                 is_voting: false,
                 mempool: Mempool::default(),
                 pacer,
+                distances: Distances::default(),
                 is_forward_scheduled: false,
             }),
             changes: watch::Sender::new(()),
@@ -121,6 +150,17 @@ impl Scheduler {
         Ok(())
     }
 
+    pub fn submit_broadcast(&self, bytes: Bytes) -> Result<(), SubmitError> {
+        let entry = Entry::new(bytes);
+        let mut state = self.lock();
+        let was_waiting = state.mempool.has_waiting_entries();
+        state.mempool.submit_broadcast(entry, Instant::now())?;
+        if !was_waiting {
+            self.changes.send_replace(());
+        }
+        Ok(())
+    }
+
     pub async fn wait_until_due(&self) {
         let mut changes = self.changes.subscribe();
         loop {
@@ -142,7 +182,8 @@ async fn wait_for_change(changes: &mut watch::Receiver<()>, deadline: Option<Ins
 /// Forwards entries to leaders, announces overdue blocks and steers Simplex's clock.
 pub async fn run_scheduler(node: Arc<Node>) -> Result<(), ConsensusError> {
     let mut changes = node.scheduler.changes.subscribe();
-    let mut driver = Driver { next_forward_at: Instant::now(), announced: (0, 0, false) };
+    let mut driver =
+        Driver { next_forward_at: Instant::now(), announced: (0, 0, false), skipped: (0, 0) };
     loop {
         let wake_time = driver.run_step(&node);
         wait_for_change(&mut changes, wake_time).await;
@@ -153,6 +194,8 @@ struct Driver {
     next_forward_at: Instant,
     /// The latest epoch and view that were announced, and whether to every node.
     announced: (u64, u64, bool),
+    /// The latest epoch and view whose leader timeout was cut short.
+    skipped: (u64, u64),
 }
 
 impl Driver {
@@ -169,6 +212,14 @@ impl Driver {
         let (epoch, leader_index) = (committee.epoch, committee.get_leader_index(view));
         // The entries of a node outside the committee wait for an epoch that includes it.
         let is_leader = leader_index == committee.own_index?;
+        if view == state.pacer.get_view()
+            && state.is_leader_too_distant()
+            && self.skipped < (epoch, view)
+        {
+            self.skipped = (epoch, view);
+            scheduler.clock.skip_time(node.config.min_block_interval + LEADER_TIMEOUT);
+        }
+        let announce_at = due_time + state.get_proposal_delay(view) + DEMAND_DELAY;
         let leader = &committee.keys[leader_index];
         let has_waiting_entries = state.mempool.has_waiting_entries();
         let mut forward_at = self.next_forward_at;
@@ -190,7 +241,6 @@ impl Driver {
 
         // An origin tells every node, so that their clocks run and they replace a dead leader. The
         // others tell the leader, so that a demand hidden from it cannot make it time out.
-        let announce_at = due_time + DEMAND_DELAY;
         if now >= announce_at && self.announced < (epoch, view, has_waiting_entries) {
             self.announced = (epoch, view, has_waiting_entries);
             let demand = Forward { epoch, view, entries: Vec::new() };

@@ -123,6 +123,17 @@ impl Log {
         Ok(location)
     }
 
+    /// Makes `payload` durable as the first record of a new segment, and deletes the earlier segments.
+    pub fn replace_records(&self, payload: &[u8]) -> io::Result<()> {
+        let segment = self.get_end().segment + 1;
+        *self.writer.lock() = create_segment(&self.directory, segment)?;
+        self.sync_through(self.append(payload)?)?;
+        let numbers = list_numbered_files(&self.directory)?.into_iter();
+        let mut earlier = numbers.filter(|&number| number < u64::from(segment));
+        earlier
+            .try_for_each(|number| std::fs::remove_file(get_numbered_path(&self.directory, number)))
+    }
+
     /// Makes the record at `location` and every earlier one durable.
     pub fn sync_through(&self, location: Location) -> io::Result<()> {
         let mut synced_end = self.synced_end.lock();

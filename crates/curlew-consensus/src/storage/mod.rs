@@ -10,6 +10,7 @@
 //! | `peer-votes/` | the latest vote of each peer |
 //! | `runtime/` | a lock file of the runtime |
 
+mod application_log;
 mod archive;
 mod frame;
 mod log;
@@ -23,6 +24,7 @@ use std::path::{Path, PathBuf};
 use curlew_crypto::PublicKey;
 use curlew_crypto::marker::{decode_marker, encode_marker};
 
+pub use application_log::ApplicationLog;
 pub use archive::{Archive, Certification, Commit, Record};
 pub use log::Location;
 pub use register::Register;

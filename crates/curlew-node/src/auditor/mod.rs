@@ -124,7 +124,7 @@ fn describe_status(auditor: &Auditor, now_ms: u64) -> NodeStatus {
         .map(|(&member, &count)| (get_name(NodeId::Gateway(member)), count));
     let invalid_answers = (statistics.invalid_answer_counts.iter())
         .map(|(&sender, &count)| (get_name(NodeId::Auditor(sender)), count));
-    let samples = vec![
+    let mut samples = vec![
         Sample::from_height(auditor.height()),
         Sample::gauge(
             "open_batches",
@@ -153,5 +153,6 @@ fn describe_status(auditor: &Auditor, now_ms: u64) -> NodeStatus {
             invalid_answers,
         ),
     ];
+    samples.extend(Sample::from_stage_times(&statistics.stage_times));
     NodeStatus { readiness: auditor.check_readiness(now_ms), samples }
 }

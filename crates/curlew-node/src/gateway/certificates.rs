@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use curlew_api::Wait;
 use curlew_http::{BackendError, GatewayBackend};
 use curlew_protocol::Certificate;
 use curlew_protocol::evidence::Evidence;
@@ -20,6 +21,14 @@ pub(super) async fn get_certificate(
 ) -> Result<Certificate, BackendError> {
     let (mut changes, deadline) = (backend.watch_changes(), Instant::now() + RECORDING_TIMEOUT);
     loop {
+        // The sender's gateway has a verdict before the ledger, and so before this one.
+        let batch = backend.read_index(move |index| index.get_batch(position)).await?;
+        let is_open =
+            batch.is_some_and(|batch| !batch.get_state(position).satisfies(Wait::Verdict));
+        if is_open && Instant::now() < deadline {
+            let _ = timeout_at(deadline, changes.changed()).await;
+            continue;
+        }
         let (local, beacon_key) = backend.collect_local_evidence(position).await?;
         let (batch, index) =
             backend.find_accepted(position).await?.ok_or(BackendError::NotFound)?;

@@ -161,7 +161,7 @@ impl Driver {
                     let output = output.expect("a job neither panics nor is cancelled");
                     self.gateway.handle_job_output(self.clock.now_ms(), output);
                 }
-                Some(result) = journal.results.recv() => self.gateway.handle_journal_write(result?),
+                Some(result) = journal.results.recv() => self.gateway.handle_journal_write(self.clock.now_ms(), result?),
                 () = &mut timer => timer_due_ms = u64::MAX,
             }
             let now_ms = self.clock.now_ms();
@@ -258,7 +258,7 @@ impl Driver {
 
 fn describe_status(gateway: &Gateway, now_ms: u64) -> NodeStatus {
     let statistics = gateway.statistics();
-    let samples = vec![
+    let mut samples = vec![
         Sample::from_height(gateway.height()),
         Sample::gauge(
             "pending_payments",
@@ -286,5 +286,6 @@ fn describe_status(gateway: &Gateway, now_ms: u64) -> NodeStatus {
             statistics.verdict_count,
         ),
     ];
+    samples.extend(Sample::from_stage_times(gateway.stage_times()));
     NodeStatus { readiness: gateway.check_readiness(now_ms).map(drop), samples }
 }

@@ -8,6 +8,7 @@ mod policy_history;
 mod server;
 mod upgrade;
 mod wall_clock;
+mod witness;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,19 +19,21 @@ use curlew_crypto::Digest;
 use curlew_protocol::codec::Stored;
 use curlew_protocol::custody::Status;
 use curlew_protocol::genesis::MAX_FIRM_COUNT;
+use curlew_protocol::ledger::witness::LedgerView;
 use curlew_protocol::ledger::{BlockInput, Ledger};
 use curlew_protocol::{Network, NodeId};
 use prometheus_client::registry::Registry;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tracing::info;
 
 use self::custody_blocks::CustodyBlocks;
 use self::load::LoadEstimate;
-use self::peers::{configure_consensus, find_next_peers};
+use self::peers::{configure_consensus, describe_peer};
 use self::policies::PolicyFiles;
 use self::policy_history::PolicyHistory;
 use self::server::Server;
 use self::wall_clock::attest_time;
+use self::witness::WitnessDriver;
 use crate::behaviour::Hooks;
 use crate::config::LedgerConfig;
 use crate::links::start_endpoint;
@@ -62,7 +65,9 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
     let ledger = Ledger::new(identity.network.clone());
     let (network_sender, network) = watch::channel(ledger.network().clone());
     let (status_sender, status) = watch::channel(ledger.get_status());
+    let (view_sender, views) = watch::channel(Arc::new(ledger.create_view()));
     let replica = Replica {
+        views: view_sender,
         ledger,
         status: status_sender,
         network: network_sender,
@@ -80,16 +85,37 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
         tokio::spawn(report_status(consensus.clone(), monitor));
         let roster = RosterUpdater::start(&identity, endpoint.clone(), &config.node.data_directory);
         tokio::spawn(roster.follow_ledger(network.clone()));
+        let (witness_entries, entries) = mpsc::channel(witness::MAX_QUEUED_ENTRY_COUNT);
+        let witness = WitnessDriver {
+            views,
+            entries,
+            endpoint: endpoint.clone(),
+            consensus: consensus.clone(),
+        };
+        let witness =
+            witness.run(identity.clone(), firm, config.node.data_directory.join("witness"));
         let Identity { network: genesis, keystore, .. } = identity;
         tokio::spawn(attest_time(firm, genesis, keystore, status.clone(), consensus.clone()));
         let history = PolicyHistory { consensus: consensus.clone(), network: network.clone() };
         tokio::spawn(policies.clone().run_repair(history));
         let custody_blocks = CustodyBlocks::default();
         tokio::spawn(
-            Server { firm, network, consensus, endpoint, policies, status, custody_blocks }
-                .serve(events),
+            Server {
+                firm,
+                network,
+                consensus,
+                endpoint,
+                policies,
+                status,
+                custody_blocks,
+                witness_entries,
+            }
+            .serve(events),
         );
-        wait_for_shutdown().await
+        tokio::select! {
+            Err(error) = witness => Err(error),
+            result = wait_for_shutdown() => result,
+        }
     })?
 }
 
@@ -119,6 +145,7 @@ async fn report_status(consensus: Handle, mut monitor: Monitor) {
 struct Replica {
     ledger: Ledger,
     status: watch::Sender<Status>,
+    views: watch::Sender<Arc<LedgerView>>,
     network: watch::Sender<Arc<Network>>,
     policies: PolicyFiles,
     load: LoadEstimate,
@@ -144,7 +171,6 @@ impl StateMachine for Replica {
 
     fn execute(&mut self, block: &OrderedBlock) -> Execution {
         let OrderedBlock { height, epoch, proposer, elapsed_ms, ref entries } = *block;
-        let previous_network = self.ledger.network().clone();
         self.ledger.enter_epoch(epoch);
         let result = self.ledger.execute(BlockInput { height, proposer, elapsed_ms, entries });
         self.load.record_block(elapsed_ms, &result.events);
@@ -152,12 +178,14 @@ impl StateMachine for Replica {
         Execution {
             digest: result.compute_digest(),
             result: result.to_stored().into(),
-            next_peers: find_next_peers(&previous_network, self.ledger.network()),
+            next_peers: (self.ledger.take_epoch_request())
+                .map(|nodes| nodes.into_iter().map(describe_peer).collect()),
         }
     }
 
     fn apply_beacon(&mut self, beacon: Digest) {
         self.ledger.apply_beacon(beacon);
+        self.views.send_replace(Arc::new(self.ledger.create_view()));
         self.status.send_replace(self.ledger.get_status());
     }
 

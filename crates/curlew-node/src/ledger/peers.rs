@@ -26,13 +26,6 @@ pub(super) fn configure_consensus(
     consensus_config
 }
 
-/// Returns the peers to request if a block has changed the roster from `previous` to `current`.
-pub(super) fn find_next_peers(previous: &Network, current: &Network) -> Option<Vec<Peer>> {
-    let is_changed = previous.roster_id() != current.roster_id()
-        && previous.list_ledger_nodes() != current.list_ledger_nodes();
-    is_changed.then(|| current.list_ledger_nodes().into_iter().map(describe_peer).collect())
-}
-
 /// Returns the ledger nodes with the addresses at which this node reaches them.
 fn list_local_peers(network: &Network) -> Vec<Peer> {
     let peers = network.list_ledger_nodes().into_iter().filter_map(|node| {
@@ -42,7 +35,7 @@ fn list_local_peers(network: &Network) -> Vec<Peer> {
     peers.collect()
 }
 
-fn describe_peer(node: LedgerNode) -> Peer {
+pub(super) fn describe_peer(node: LedgerNode) -> Peer {
     Peer {
         id: node.firm.0.into(),
         identity: node.ledger_key,

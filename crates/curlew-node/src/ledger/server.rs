@@ -17,7 +17,7 @@ use curlew_protocol::evidence::{Evidence, extract_member_records};
 use curlew_protocol::message::{EvidenceRequest, FeedItem, Message, Subscription};
 use curlew_protocol::{FirmId, Network, NodeId};
 use curlew_transport::{Endpoint, Event, Events};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::AbortHandle;
 
 use super::custody_blocks::{CustodyBlocks, read_signed_results};
@@ -74,6 +74,7 @@ pub(super) struct Server {
     pub(super) policies: PolicyFiles,
     pub(super) status: watch::Receiver<Status>,
     pub(super) custody_blocks: CustodyBlocks,
+    pub(super) witness_entries: mpsc::Sender<(Entry, Bytes)>,
 }
 
 impl Server {
@@ -114,14 +115,24 @@ impl Server {
         }
     }
 
+    /// The author retransmits an entry that a full queue drops.
+    fn submit_entry(&self, peer: NodeId, bytes: Bytes) {
+        let entry = codec::decode::<Entry>(&bytes).ok().filter(|entry| is_author(peer, entry));
+        let Some(entry) = entry else { return };
+        let submit =
+            if entry.body.is_broadcast() { Handle::submit_broadcast } else { Handle::submit };
+        let _ = submit(&self.consensus, bytes.clone());
+        if entry.body.is_evidence() {
+            let _ = self.witness_entries.try_send((entry, bytes));
+        }
+    }
+
     fn handle_frame(&self, clock: Clock, peer: NodeId, state: &mut PeerState, frame: &Bytes) {
         match codec::decode(frame) {
             Ok(Message::Entry(entry))
-                if state.charge_entry(peer, clock.now_ms() / 1000, entry.len())
-                    && is_author(peer, entry) =>
+                if state.charge_entry(peer, clock.now_ms() / 1000, entry.len()) =>
             {
-                // The author retransmits an entry that a full mempool drops.
-                let _ = self.consensus.submit(Bytes::copy_from_slice(entry));
+                self.submit_entry(peer, Bytes::copy_from_slice(entry));
             }
             Ok(Message::Subscribe(subscription)) => {
                 let task = subscription.map(|subscription| {
@@ -271,9 +282,9 @@ impl Server {
 }
 
 /// Whether `peer` may submit `entry`. An operator may deliver the approvals of other firms.
-fn is_author(peer: NodeId, entry: &[u8]) -> bool {
-    codec::decode::<Entry>(entry).is_ok_and(|entry| match (entry.body.author(), peer) {
+fn is_author(peer: NodeId, entry: &Entry) -> bool {
+    match (entry.body.author(), peer) {
         (NodeId::Operator(_), NodeId::Operator(_)) => true,
         (author, peer) => author == peer,
-    })
+    }
 }

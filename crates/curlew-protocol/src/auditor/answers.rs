@@ -8,6 +8,7 @@ use tracing::warn;
 
 use super::{Auditor, AuditorStatistics};
 use crate::message::{Answer, MAX_REQUESTED_BATCH_COUNT, Message};
+use crate::stages::Stage;
 use crate::{AuditorId, IndexSet, Network, NodeId};
 
 /// The number of seats, cyclically after its own, that a holder sends its answer to.
@@ -43,14 +44,20 @@ impl Auditor {
     }
 
     /// Sends the answers of newly accepted transactions.
-    pub(super) fn send_answers(&mut self) {
+    pub(super) fn send_answers(&mut self, now_ms: u64) {
         let mut answers = BTreeMap::<AuditorId, Vec<Answer>>::new();
         for batch in std::mem::take(&mut self.answers_due) {
             let Some(tracked) = self.batches.get_mut(&batch) else { continue };
             let indices = tracked.take_unanswered();
-            let Some(shares) = tracked.shares.as_ref().filter(|_| !indices.is_empty()) else {
+            if indices.is_empty() {
                 continue;
-            };
+            }
+            self.statistics.stage_times.record(
+                Stage::Acceptance,
+                indices.len(),
+                tracked.finish_stage(now_ms),
+            );
+            let Some(shares) = &tracked.shares else { continue };
             // Answers that arrived before the acceptance may have completed an evaluation.
             if !(shares.outcomes.indices() & indices).is_empty() {
                 self.schedule.voted.insert(batch);

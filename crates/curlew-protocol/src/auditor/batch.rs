@@ -1,12 +1,14 @@
 //! An auditor's progress on one batch, from its ordering until it is settled.
 
+use std::collections::BTreeMap;
+
 use super::shares::{Ordering, ShareSet};
 use super::substitute::Substitution;
 use crate::block::Acceptance;
 use crate::pacing::{Now, Timeout};
 use crate::report::{Acknowledgement, Vote};
 use crate::substitution::Attestation;
-use crate::{AuditorId, IndexSet, Outcomes};
+use crate::{AuditorId, FirmId, IndexSet, Outcomes};
 
 /// The delay before the first retransmission; it doubles up to [`MAX_RETRY_INTERVAL_MS`].
 const MIN_RETRY_INTERVAL_MS: u64 = 600;
@@ -21,6 +23,9 @@ pub(super) struct TrackedBatch {
     pub(super) substitution: Substitution,
     pub(super) shares: Option<ShareSet>,
     pub(super) is_durable: bool,
+    /// Each witness's latest receipt.
+    pub(super) receipts: BTreeMap<FirmId, Acceptance>,
+    /// What the ledger has accepted, or is certain to accept by a quorum of receipts.
     pub(super) acceptance: Option<Acceptance>,
     pub(super) is_closed: bool,
     /// The seats that were not acknowledged when the batch closed.
@@ -29,6 +34,8 @@ pub(super) struct TrackedBatch {
     pub(super) verdicts: Outcomes,
     /// Whether the member relayed an acceptance that the ledger did not certify.
     pub(super) has_forged_relay: bool,
+    /// When the batch last finished a stage.
+    pub(super) stage_start_ms: u64,
     answered: IndexSet,
     voted: IndexSet,
     acknowledgement_retry: RetryTimer,
@@ -80,6 +87,11 @@ impl TrackedBatch {
         self.voted |= outcomes.indices();
         let (proof_root, policy_version) = (header.proof_root, header.policy_version);
         Some(Vote { batch, proof_root, policy_version, outcomes })
+    }
+
+    /// Starts the batch's next stage, and returns the duration of the previous one.
+    pub(super) fn finish_stage(&mut self, now_ms: u64) -> u64 {
+        now_ms - std::mem::replace(&mut self.stage_start_ms, now_ms)
     }
 
     pub(super) fn get_ordering_height(&self) -> Option<u64> {

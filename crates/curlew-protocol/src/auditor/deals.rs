@@ -12,6 +12,7 @@ use super::{Auditor, AuditorStatistics, StoreCommand};
 use crate::block::Batch;
 use crate::message::Deal;
 use crate::pacing::Now;
+use crate::stages::Stage;
 use crate::{Network, NodeId};
 
 /// The most bytes of one member's deals that wait for their block; the oldest are dropped.
@@ -57,7 +58,7 @@ impl Auditor {
         }
     }
 
-    pub(super) fn handle_deal(&mut self, member: MemberId, deal: &Deal<'_>) {
+    pub(super) fn handle_deal(&mut self, now_ms: u64, member: MemberId, deal: &Deal<'_>) {
         // The batch's closing or its verdicts may be among the skipped blocks.
         let is_followed = !self.follower.has_queued_gap();
         let Some(tracked) = self.batches.get_mut(&deal.batch).filter(|_| is_followed) else {
@@ -72,6 +73,11 @@ impl Auditor {
         let result =
             ShareSet::verify(ordering, deal, |index| ordering.assignment.find_seat(index, self.id));
         if let Some(shares) = self.statistics.count_deal(&self.network, batch, result) {
+            self.statistics.stage_times.record(
+                Stage::Delivery,
+                shares.header.indices.len(),
+                tracked.finish_stage(now_ms),
+            );
             self.schedule.unstored.insert(deal.batch);
             tracked.shares = Some(shares);
             self.answers_due.extend(tracked.acceptance.map(|_| deal.batch));

@@ -9,10 +9,11 @@ use super::shares::{BlockContext, Ordering};
 use super::{Auditor, StoreCommand};
 use crate::block::{Acceptance, Batch, CertifiedEvent, Event};
 use crate::follower::FollowedBlock;
-use crate::{AuditorId, Draw, IndexSet, LaneDraws};
+use crate::ledger::witness::{get_witness_quorum, list_witnesses};
+use crate::{AuditorId, Draw, FirmId, IndexSet, LaneDraws};
 
 impl Auditor {
-    pub(super) fn apply_block(&mut self, followed: &FollowedBlock) {
+    pub(super) fn apply_block(&mut self, now_ms: u64, followed: &FollowedBlock) {
         let FollowedBlock { block, network, follows_gap, .. } = followed;
         self.network = self.follower.network().clone();
         let header = &block.result.header;
@@ -35,6 +36,7 @@ impl Auditor {
                         Arc::new(BlockContext {
                             height: header.height,
                             beacon: block.beacon(),
+                            witnesses: list_witnesses(network),
                             policy: policy.clone(),
                             holder_policy: self
                                 .holder_policy
@@ -42,10 +44,12 @@ impl Auditor {
                             challenge: OnceLock::new(),
                         })
                     });
-                    self.track_batch(batch, draws.get_draw(batch.first_position), context);
+                    self.track_batch(now_ms, batch, draws.get_draw(batch.first_position), context);
                     self.schedule.is_progress_due = true;
                 }
-                Event::Closed { batch, missing, .. } => self.close_batch(*batch, missing),
+                Event::Closed { batch, acceptance, missing } => {
+                    self.close_batch(*batch, *acceptance, missing)
+                }
                 Event::Voted { batch, verdicts } => {
                     if let Some(tracked) = self.batches.get_mut(batch) {
                         tracked.verdicts.merge(verdicts);
@@ -61,12 +65,19 @@ impl Auditor {
     }
 
     /// Prepares for the deals of `batch`, if this auditor is in the lane of its `draw`.
-    fn track_batch(&mut self, batch: &Batch, draw: &Draw, context: &Arc<BlockContext>) {
+    fn track_batch(
+        &mut self,
+        now_ms: u64,
+        batch: &Batch,
+        draw: &Draw,
+        context: &Arc<BlockContext>,
+    ) {
         if !draw.lane_auditors().contains(&self.id) {
             return;
         }
         let assignment = draw.assign_batch(batch.first_position, batch.size());
         let tracked = self.batches.entry(batch.first_position).or_default();
+        tracked.stage_start_ms = now_ms;
         if !tracked.has_deal
             && assignment.committees.iter().any(|it| it.find_seat(self.id).is_some())
         {
@@ -86,9 +97,29 @@ impl Auditor {
 
     fn apply_acceptance(&mut self, batch: u64, acceptance: Acceptance) {
         let Some(tracked) = self.batches.get_mut(&batch) else { return };
-        // A relayed event may be older or newer than the feed.
+        tracked.acceptance.take_if(|known| known.proof_root != acceptance.proof_root);
+        // Receipts and a relayed event may be older or newer than the feed.
         tracked.acceptance.get_or_insert(acceptance).indices |= acceptance.indices;
         self.answers_due.insert(batch);
+    }
+
+    /// Treats the transactions that a quorum of their batch's witnesses has receipted as accepted.
+    pub(super) fn handle_receipts(&mut self, witness: FirmId, receipts: Vec<(u64, Acceptance)>) {
+        for (batch, receipt @ Acceptance { proof_root, .. }) in receipts {
+            let Some(tracked) = self.batches.get_mut(&batch) else { continue };
+            let witnesses = tracked.ordering.as_ref().map(|ordering| &ordering.context.witnesses);
+            let Some(witnesses) = witnesses.filter(|all| all.contains(&witness)) else { continue };
+            let quorum = get_witness_quorum(witnesses.len());
+            tracked.receipts.insert(witness, receipt);
+            if tracked.receipts.len() < quorum {
+                continue;
+            }
+            let matching = tracked.receipts.values().filter(|other| other.proof_root == proof_root);
+            let indices = IndexSet::find_common(matching.map(|other| other.indices), quorum);
+            if !indices.is_empty() {
+                self.apply_acceptance(batch, Acceptance { proof_root, indices });
+            }
+        }
     }
 
     /// Verification takes a pairing, so a member gets at most one failed attempt for each own batch.
@@ -111,9 +142,15 @@ impl Auditor {
     }
 
     /// Erases the shares of refused transactions.
-    fn close_batch(&mut self, batch: u64, missing: &[(AuditorId, IndexSet)]) {
+    fn close_batch(
+        &mut self,
+        batch: u64,
+        acceptance: Option<Acceptance>,
+        missing: &[(AuditorId, IndexSet)],
+    ) {
         let Some(tracked) = self.batches.get_mut(&batch) else { return };
         (tracked.is_closed, tracked.missing, tracked.ordering) = (true, missing.to_vec(), None);
+        tracked.acceptance = acceptance;
         let accepted = tracked.get_accepted();
         match &mut tracked.shares {
             Some(shares) if !accepted.is_empty() => {

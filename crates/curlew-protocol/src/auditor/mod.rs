@@ -33,6 +33,7 @@ pub use self::shares::{ShareSetHeader, StoredShares, StoredSharesError};
 use crate::follower::{FIRST_HEIGHT, Follower};
 use crate::message::{Message, Outbox};
 use crate::pacing::Now;
+use crate::stages::StageTimes;
 use crate::{AuditorId, Network, NodeId, codec};
 
 /// How often retransmissions and the follower's timers are checked.
@@ -63,6 +64,8 @@ pub struct AuditorStatistics {
     pub invalid_deal_counts: BTreeMap<MemberId, u64>,
     /// Answers that contradict the accepted proof, by the holder that sent them itself.
     pub invalid_answer_counts: BTreeMap<AuditorId, u64>,
+    /// The time that shares have spent in a holder's stages.
+    pub stage_times: StageTimes,
 }
 
 /// The state machine.
@@ -177,6 +180,9 @@ impl Auditor {
             (NodeId::Gateway(member), Message::GetTotals) => {
                 self.custody.inputs.push(CustodyInput::TotalsRequest(member));
             }
+            (NodeId::Ledger(firm), Message::Receipts(receipts)) => {
+                self.handle_receipts(firm, receipts);
+            }
             (NodeId::Auditor(sender), Message::JobFragment(fragment)) => {
                 self.custody.inputs.push(CustodyInput::Fragment(sender, fragment));
             }
@@ -193,7 +199,9 @@ impl Auditor {
             {
                 self.queue_early_deal(member, deal.height, frame.clone());
             }
-            (NodeId::Gateway(member), Message::Deal(deal)) => self.handle_deal(member, &deal),
+            (NodeId::Gateway(member), Message::Deal(deal)) => {
+                self.handle_deal(now_ms, member, &deal)
+            }
             (NodeId::Gateway(member), Message::SubstituteDeal(seats, deal)) => {
                 self.handle_substitute_deal(member, &seats, &deal);
             }
@@ -212,7 +220,7 @@ impl Auditor {
 
     fn apply_blocks(&mut self, now_ms: u64) {
         while let Some(block) = self.follower.poll_block() {
-            self.apply_block(&block);
+            self.apply_block(now_ms, &block);
             self.replay_early_deals(now_ms);
         }
     }
@@ -236,7 +244,7 @@ impl Auditor {
             self.start_retries(now);
         }
         self.store_deals(now);
-        self.send_answers();
+        self.send_answers(now_ms);
         self.send_disk_report(now_ms);
         // A substitute cannot know which gateways will deal to it.
         let attested = self.schedule.attested.poll_batches(now, |_| false);

@@ -8,6 +8,7 @@ use crate::entry::EntryBody;
 use crate::follower::Follower;
 use crate::message::Message;
 use crate::report::Report;
+use crate::stages::Stage;
 use crate::{NodeId, codec};
 
 /// The most acknowledgements, and the most votes, in one report, so that it fits in an entry.
@@ -28,6 +29,19 @@ impl Auditor {
                 (is_status_query || !vote.outcomes.indices().is_empty()).then_some(vote)
             })
             .collect();
+        let stored = acknowledgements.iter().map(|it| (Stage::Storage, it.batch, it.indices));
+        let evaluated = votes.iter().map(|it| (Stage::Evaluation, it.batch, it.outcomes.indices()));
+        for (stage, batch, indices) in stored.chain(evaluated) {
+            if let Some(tracked) =
+                self.batches.get_mut(&batch).filter(|_| !due.retried.contains(&batch))
+            {
+                self.statistics.stage_times.record(
+                    stage,
+                    indices.len(),
+                    tracked.finish_stage(now_ms),
+                );
+            }
+        }
         let mut is_required = due.is_required;
         while std::mem::take(&mut is_required) || !acknowledgements.is_empty() || !votes.is_empty()
         {
@@ -46,7 +60,11 @@ impl Auditor {
     /// no further block for their verdicts.
     fn send_report(&mut self, now_ms: u64, report: Report, is_retry: bool) {
         let entry = EntryBody::Report(report).sign(&self.network, &*self.keystore);
-        let submit = if is_retry { Follower::resubmit_entry } else { Follower::submit_entry };
+        let submit = match is_retry {
+            _ if entry.body.is_broadcast() => Follower::broadcast_entry,
+            true => Follower::resubmit_entry,
+            false => Follower::submit_entry,
+        };
         submit(&mut self.follower, now_ms, &codec::encode(&entry), &mut self.outbox);
         let EntryBody::Report(report) = &entry.body else { return };
         let mut votes = BTreeMap::<_, Vec<_>>::new();

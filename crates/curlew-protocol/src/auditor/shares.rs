@@ -14,12 +14,13 @@ use crate::block::Batch;
 use crate::codec::{DecodeError, Stored};
 use crate::follower::LoadedPolicy;
 use crate::message::{Answer, Deal};
-use crate::{Assignment, AuditorId, Committee, IndexSet, Outcomes, entry};
+use crate::{Assignment, AuditorId, Committee, FirmId, IndexSet, Outcomes, entry};
 
 /// What the batches of one block are verified with.
 pub(super) struct BlockContext {
     pub(super) height: u64,
     pub(super) beacon: Digest,
+    pub(super) witnesses: Vec<FirmId>,
     pub(super) policy: LoadedPolicy,
     pub(super) holder_policy: Arc<HolderPolicy>,
     /// Computed at the first deal, because a block may have none for this auditor.

@@ -52,8 +52,7 @@ impl Auditor {
         }
     }
 
-    /// Signs and submits the attestations of `batches`. They serve transactions that a fault has
-    /// delayed already, so they go to enough ledger nodes to include an honest one.
+    /// Signs and submits the attestations of `batches`.
     pub(super) fn send_attestations(&mut self, now_ms: u64, batches: &BTreeSet<u64>) {
         let attestations: Vec<_> = (batches.iter())
             .filter_map(|batch| self.batches.get(batch)?.get_attestation().cloned())
@@ -61,7 +60,7 @@ impl Auditor {
         for attestations in attestations.chunks(MAX_ATTESTATION_COUNT) {
             let report = SubstituteReport { auditor: self.id, attestations: attestations.to_vec() };
             let entry = EntryBody::SubstituteReport(report).sign(&self.network, &*self.keystore);
-            self.follower.resubmit_entry(now_ms, &codec::encode(&entry), &mut self.outbox);
+            self.follower.broadcast_entry(now_ms, &codec::encode(&entry), &mut self.outbox);
         }
     }
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use curlew_crypto::Keystore;
 use curlew_rules::{MemberId, Outcome};
 
-use super::collusion::{self, ACCOMPLICE_FIRMS, AccompliceOutput};
+use super::collusion::{self, AccompliceOutput};
 use crate::auditor::StoreCommand;
 use crate::entry::{Entry, EntryBody};
 use crate::message::{Answer, Message};
@@ -71,7 +71,7 @@ impl FaultyAuditor {
         for body in entries {
             let entry = codec::encode(&body.sign(&self.network, &*self.keystore));
             let frame = Message::Entry(&entry).to_frame();
-            frames.extend(ACCOMPLICE_FIRMS.map(|firm| (NodeId::Ledger(firm), frame.clone())));
+            frames.extend(self.network.firms().map(|firm| (NodeId::Ledger(firm), frame.clone())));
         }
         frames
     }

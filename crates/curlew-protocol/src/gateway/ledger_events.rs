@@ -3,12 +3,12 @@
 use super::jobs::{DealJob, Job};
 use super::keys::GroupKeys;
 use super::own_batch::{EventReference, OwnBatch};
-use super::substitutes::Availability;
 use super::{Gateway, GatewayError, Session, SessionId};
 use crate::block::{Batch, CertifiedBlock, Event};
 use crate::entry::SessionOpening;
 use crate::follower::FollowedBlock;
 use crate::pacing::Now;
+use crate::stages::Stage;
 use crate::{LaneDraws, Network};
 
 impl Gateway {
@@ -44,11 +44,6 @@ impl Gateway {
                     let calendar = &mut self.payments.calendar;
                     self.register.apply_custody_event(calendar, &block, event_index, event)?;
                 }
-                Event::LateSeats { batch, seats } => {
-                    if let Some(own_batch) = self.own_batches.get_mut(batch) {
-                        own_batch.add_late_seats(now_ms, seats);
-                    }
-                }
                 Event::Settled { batch } => drop(self.own_batches.remove(batch)),
                 _ => {}
             }
@@ -75,16 +70,15 @@ impl Gateway {
                 }
             }
             self.payments.apply_change(change, own_batch.as_deref());
-            self.apply_counted_verdicts(first_position);
+            self.apply_counted_verdicts(now, first_position);
         }
-        self.payments.pipeline.record_block(now_ms, self.count_own_batches(&block) > 0);
+        self.payments.pipeline.record_block(now_ms);
         let header = &block.result.header;
         if let Some(policy) = header.policy {
             self.payments.pipeline.void_outdated_submissions(policy.version);
         }
         self.suspended.clone_from(&header.suspended);
         self.register.checkpoint.height = header.height;
-        self.send_substitute_deals(now);
         // Only verdicts from votes wait. A delayed acceptance or refusal could reach a client after
         // a lookup has shown it a later state.
         self.publication_due_ms = 0;
@@ -94,15 +88,6 @@ impl Gateway {
                 GroupKeys::load(self.register.index(), &self.network, &self.keys)?.into();
         }
         Ok(())
-    }
-
-    /// An attestation counts only in a block, so each block is the time to try further substitutes.
-    fn send_substitute_deals(&mut self, now: Now) {
-        let availability =
-            Availability { connected: &self.connected_auditors, suspended: &self.suspended };
-        for batch in self.own_batches.values_mut() {
-            batch.send_substitute_deals(now.time_ms, &availability, &mut self.outbox);
-        }
     }
 
     fn count_own_batches(&self, block: &CertifiedBlock) -> usize {
@@ -133,7 +118,8 @@ impl Gateway {
         batch: &Batch,
         ordering: EventReference,
     ) -> Result<(), GatewayError> {
-        let ordered = self.payments.pipeline.take_ordered(batch).zip(self.follower.policy());
+        let ordered =
+            self.payments.pipeline.take_ordered(now.time_ms, batch).zip(self.follower.policy());
         let ((records, payments), policy) = ordered.ok_or(GatewayError::Superseded)?;
         // A copy of this process, resumed from a memory snapshot, has the same session and sequence
         // numbers. Dealing its batch would report other payments as accepted.
@@ -158,10 +144,21 @@ impl Gateway {
         Ok(())
     }
 
-    pub(super) fn apply_counted_verdicts(&mut self, batch: u64) {
-        if let Some(own_batch) = self.own_batches.get(&batch)
-            && let Some(change) = self.register.add_verdicts(batch, &own_batch.count.verdicts)
-        {
+    pub(super) fn apply_counted_verdicts(&mut self, now: Now, batch: u64) {
+        let Some(own_batch) = self.own_batches.get_mut(&batch) else { return };
+        if let Some(change) = self.register.add_acceptances(batch, &own_batch.count.verdicts) {
+            own_batch.discard_deals_if_complete(change.record.accepted);
+            self.payments.pipeline.record_delay(change.indices.len(), own_batch.ordered_at, now);
+            self.activity.record_change(&change);
+            self.payments.apply_change(change, Some(own_batch));
+        }
+        if let Some(change) = self.register.add_verdicts(batch, &own_batch.count.verdicts) {
+            let duration_ms = now.time_ms - own_batch.dealt_ms;
+            self.payments.pipeline.stage_times.record(
+                Stage::Audit,
+                change.indices.len(),
+                duration_ms,
+            );
             self.activity.record_change(&change);
             self.payments.apply_change(change, Some(own_batch));
         }

@@ -65,6 +65,7 @@ use crate::entry::{EntryBody, SessionOpening, Tag};
 use crate::evidence::Evidence;
 use crate::follower::{FIRST_HEIGHT, Follower, LoadedPolicy};
 use crate::message::{Message, Outbox};
+use crate::stages::{Stage, StageTimes};
 use crate::{AuditorId, Network, NodeId, codec};
 
 /// How often retransmissions and the follower's timers are checked.
@@ -227,6 +228,11 @@ impl Gateway {
         self.payments.statistics
     }
 
+    /// The time that payments have spent in the gateway's stages.
+    pub fn stage_times(&self) -> &StageTimes {
+        &self.payments.pipeline.stage_times
+    }
+
     /// The totals and latest violations of all members.
     pub fn summary(&self) -> &Summary {
         &self.register.checkpoint.summary
@@ -281,6 +287,9 @@ impl Gateway {
     ) -> Result<(), GatewayError> {
         self.activity.advance_time(now_ms);
         match (sender, message) {
+            (NodeId::Ledger(firm), Message::LateSeats(batch, seats)) => {
+                self.handle_late_seats(now_ms, firm, batch, seats);
+            }
             (NodeId::Ledger(firm), message) => {
                 self.follower.handle_message(now_ms, firm, message, &mut self.outbox);
                 self.apply_blocks(now_ms)?;
@@ -309,11 +318,15 @@ impl Gateway {
                     if !output.invalid_tags.is_empty() {
                         self.publication_due_ms = 0;
                     }
-                    self.follower.submit_entry(now_ms, &output.entry, &mut self.outbox);
+                    self.follower.broadcast_entry(now_ms, &output.entry, &mut self.outbox);
                 }
             }
             Output::Dealt(dealt) => {
                 if let Some(batch) = self.own_batches.get_mut(&dealt.batch) {
+                    let (count, duration_ms) =
+                        (batch.records.len(), now_ms - batch.ordered_at.time_ms);
+                    self.payments.pipeline.stage_times.record(Stage::Proof, count, duration_ms);
+                    batch.dealt_ms = now_ms;
                     batch.send_deals(dealt, &mut self.outbox);
                 }
             }
@@ -336,7 +349,7 @@ impl Gateway {
             self.follower.handle_timeout(now_ms, &mut self.outbox);
             self.totals.send_requests(now_ms, &self.network, &mut self.outbox);
             for entry in self.payments.pipeline.poll_resubmissions(now) {
-                self.follower.resubmit_entry(now_ms, entry, &mut self.outbox);
+                self.follower.broadcast_entry(now_ms, entry, &mut self.outbox);
             }
             for batch in self.own_batches.values_mut() {
                 batch.relay_acceptance(now_ms, &mut self.outbox);
@@ -355,7 +368,7 @@ impl Gateway {
             _ => {}
         }
         if self.get_vote_due_time().is_some_and(|due_ms| now_ms >= due_ms) {
-            self.count_queued_votes();
+            self.count_queued_votes(now_ms);
         }
         if !self.payments.updates.is_empty() && now_ms >= self.publication_due_ms {
             self.publication_due_ms = now_ms + PUBLICATION_INTERVAL_MS;

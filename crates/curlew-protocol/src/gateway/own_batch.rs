@@ -7,7 +7,7 @@ use curlew_crypto::Digest;
 
 use super::dealer::{Dealer, group_seats_by_holder};
 use super::jobs::Dealt;
-use super::substitutes::{Availability, Substitutes};
+use super::substitutes::Substitutes;
 use crate::block::{CertifiedBlock, CertifiedEvent};
 use crate::certificate::Inclusion;
 use crate::entry::TransactionRecord;
@@ -15,7 +15,6 @@ use crate::evidence::Evidence;
 use crate::message::{Message, Outbox};
 use crate::pacing::Now;
 use crate::report::{SignedVote, Tally, Vote};
-use crate::substitution::SeatMap;
 use crate::{Assignment, AuditorId, Committee, IndexSet, NodeId, Outcomes};
 
 /// How long an accepted transaction may lack its verdict before the gateway tells the holders of
@@ -58,15 +57,16 @@ impl VoteCount {
 pub(super) struct OwnBatch {
     pub(super) records: Vec<TransactionRecord>,
     pub(super) ordered_at: Now,
+    pub(super) dealt_ms: u64,
     policy_version: u64,
     ordering: EventReference,
     acceptance: Option<(EventReference, IndexSet)>,
     /// Known once the deal job has finished.
     proof_root: Option<Digest>,
-    assignment: Assignment,
+    pub(super) assignment: Assignment,
     /// Kept while a transaction is undecided, for substitutes and for holders that reconnect.
-    dealer: Option<Box<Dealer>>,
-    substitutes: Substitutes,
+    pub(super) dealer: Option<Box<Dealer>>,
+    pub(super) substitutes: Substitutes,
     votes: Vec<SignedVote>,
     /// The events that recorded verdicts, with their transactions.
     recordings: Vec<(EventReference, IndexSet)>,
@@ -86,6 +86,7 @@ impl OwnBatch {
         Self {
             records,
             ordered_at,
+            dealt_ms: ordered_at.time_ms,
             policy_version,
             ordering,
             acceptance: None,
@@ -116,33 +117,12 @@ impl OwnBatch {
         }
     }
 
-    pub(super) fn add_late_seats(&mut self, now_ms: u64, seats: &SeatMap) {
-        let age_ms = now_ms - self.ordered_at.time_ms;
-        self.substitutes.add_late_seats(&self.assignment, seats, age_ms);
-    }
-
-    /// Deals the late seats that have no substitute, or whose substitutes have timed out.
-    pub(super) fn send_substitute_deals(
-        &mut self,
-        now_ms: u64,
-        availability: &Availability<'_>,
-        outbox: &mut Outbox,
-    ) {
-        let Some(dealer) = &self.dealer else { return };
-        let accepted = self.acceptance.as_ref().map(|&(_, accepted)| accepted).unwrap_or_default();
-        let deals = self.substitutes.poll_deals(
-            now_ms,
-            (&self.assignment, self.ordered_at.height),
-            availability,
-            accepted,
-        );
-        for (substitute, seats) in deals {
-            outbox.send_frame(NodeId::Auditor(substitute), dealer.encode_substitute_deal(&seats));
-        }
-    }
-
     pub(super) fn record_acceptance(&mut self, event: EventReference, accepted: IndexSet) {
         self.acceptance = Some((event, accepted));
+        self.discard_deals_if_complete(accepted);
+    }
+
+    pub(super) fn discard_deals_if_complete(&mut self, accepted: IndexSet) {
         if accepted.len() == self.records.len() {
             self.discard_deals();
         }

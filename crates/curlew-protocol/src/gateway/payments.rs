@@ -124,7 +124,7 @@ impl Gateway {
         }
         for (payment, &state) in payments.into_iter().zip(&states) {
             if state == PaymentState::Pending && new_contents.remove(&payment.id_tag).is_some() {
-                self.payments.pipeline.add_payment(payment);
+                self.payments.pipeline.add_payment(now_ms, payment);
             } else if let PaymentState::Accepted { position, outcome: None, .. } = state
                 && self.find_own_batch(position).is_none()
             {

@@ -18,6 +18,7 @@ use crate::block::Batch;
 use crate::entry::{MAX_SUBMISSION_SIZE, Submission, Tag, TransactionRecord};
 use crate::follower::LoadedPolicy;
 use crate::pacing::{Now, Timeout, get_next_entry_time};
+use crate::stages::{Stage, StageTimes};
 
 /// The most undecided payments; further ones are declined.
 pub const MAX_PENDING_COUNT: usize = 49_152;
@@ -25,18 +26,21 @@ pub const MAX_PENDING_COUNT: usize = 49_152;
 const MAX_ATTEMPT_COUNT: u8 = 3;
 /// How often a submission is sent until the ledger orders it.
 const RESUBMISSION_INTERVAL_MS: u64 = 500;
-/// After a block with an own batch, the next submission waits for this part of the block interval.
-/// It still makes the next block and is the only one in it, so ledger nodes check fewer signatures.
-const DEFERRAL_PERCENT: u64 = 55;
-const MAX_DEFERRAL_MS: u64 = 165;
+/// A payment waits for its submission and then for a block. More submissions shorten the first wait,
+/// and each costs every ledger node a message and a signature check.
+const SUBMISSIONS_PER_BLOCK: u64 = 2;
+/// Longer intervals are those of an idle or stalled ledger.
+const MAX_BLOCK_INTERVAL_MS: u64 = 300;
 
 struct PendingPayment {
     tagged: TaggedPayment,
     refusal_count: u8,
+    admitted_ms: u64,
 }
 
 struct OutstandingSubmission {
     policy_version: u64,
+    start_ms: u64,
     id_tags: Vec<Tag>,
     /// The output of the commit job, and when to send it again.
     committed: Option<(Committed, Timeout)>,
@@ -50,11 +54,10 @@ pub(super) struct Pipeline {
     submissions: BTreeMap<u64, OutstandingSubmission>,
     next_sequence: u64,
     last_submission_ms: u64,
-    /// When the last 2 blocks arrived, in that order.
-    block_times_ms: [u64; 2],
-    /// Until when a submission that is not full waits for more payments.
-    deferral_end_ms: u64,
+    /// When the last 3 blocks arrived, in that order.
+    block_times_ms: [u64; 3],
     window: Window,
+    pub(super) stage_times: StageTimes,
 }
 
 impl Pipeline {
@@ -66,9 +69,12 @@ impl Pipeline {
         self.payments.get(&id_tag).map(|pending| pending.tagged.content_tag)
     }
 
-    pub(super) fn add_payment(&mut self, tagged: TaggedPayment) {
+    pub(super) fn add_payment(&mut self, now_ms: u64, tagged: TaggedPayment) {
         self.queue.push_back(tagged.id_tag);
-        self.payments.insert(tagged.id_tag, PendingPayment { tagged, refusal_count: 0 });
+        self.payments.insert(
+            tagged.id_tag,
+            PendingPayment { tagged, refusal_count: 0, admitted_ms: now_ms },
+        );
     }
 
     pub(super) fn remove_payment(&mut self, id_tag: Tag) {
@@ -98,13 +104,15 @@ impl Pipeline {
         self.window.record_delay(accepted_count, self.count_in_flight(), ordered_at, now);
     }
 
-    /// Records the arrival of a block, and whether it ordered any of these payments.
-    pub(super) fn record_block(&mut self, now_ms: u64, has_own_batch: bool) {
-        let [earlier_ms, previous_ms] = self.block_times_ms;
-        self.block_times_ms = [previous_ms, now_ms];
-        let interval_ms = (previous_ms - earlier_ms).min(now_ms - previous_ms);
-        let deferral_ms = (interval_ms * DEFERRAL_PERCENT / 100).min(MAX_DEFERRAL_MS);
-        self.deferral_end_ms = if has_own_batch { now_ms + deferral_ms } else { 0 };
+    pub(super) fn record_block(&mut self, now_ms: u64) {
+        self.block_times_ms = [self.block_times_ms[1], self.block_times_ms[2], now_ms];
+    }
+
+    /// Follows the shorter of the last two block intervals, since the other may be an idle period.
+    fn get_submission_interval_ms(&self) -> u64 {
+        let [first_ms, second_ms, third_ms] = self.block_times_ms;
+        (second_ms - first_ms).min(third_ms - second_ms).min(MAX_BLOCK_INTERVAL_MS)
+            / SUBMISSIONS_PER_BLOCK
     }
 
     /// Returns when [`Self::poll_commit_job`] yields a job without further input. Neither a full
@@ -113,7 +121,11 @@ impl Pipeline {
         let is_full = self.queue.len() >= MAX_SUBMISSION_SIZE;
         (!self.queue.is_empty() && self.count_in_flight() < self.window.size()).then(|| {
             let paced_ms = get_next_entry_time(block_time_ms, self.last_submission_ms);
-            if is_full { 0 } else { paced_ms.max(self.deferral_end_ms) }
+            if is_full {
+                0
+            } else {
+                paced_ms.max(self.last_submission_ms + self.get_submission_interval_ms())
+            }
         })
     }
 
@@ -130,10 +142,22 @@ impl Pipeline {
         let id_tags: Vec<_> =
             self.queue.drain(..self.queue.len().min(MAX_SUBMISSION_SIZE)).collect();
         let payments = id_tags.iter().map(|id_tag| self.payments[id_tag].tagged.clone()).collect();
+        for id_tag in &id_tags {
+            self.stage_times.record(
+                Stage::Queue,
+                1,
+                now.time_ms - self.payments[id_tag].admitted_ms,
+            );
+        }
         let (sequence, policy_version) = (self.next_sequence, policy.id.version);
         self.next_sequence += 1;
         let sequence_floor = self.submissions.keys().next().copied().unwrap_or(sequence);
-        let outstanding = OutstandingSubmission { policy_version, id_tags, committed: None };
+        let outstanding = OutstandingSubmission {
+            policy_version,
+            start_ms: now.time_ms,
+            id_tags,
+            committed: None,
+        };
         self.submissions.insert(sequence, outstanding);
         let records = Vec::new();
         let submission = Submission {
@@ -185,11 +209,18 @@ impl Pipeline {
     /// Removes the submissions that make up `batch` and returns their transactions.
     pub(super) fn take_ordered(
         &mut self,
+        now_ms: u64,
         batch: &Batch,
     ) -> Option<(Vec<TransactionRecord>, Vec<CommittedPayment>)> {
         let (mut records, mut payments) = (Vec::new(), Vec::new());
         for part in &batch.parts {
-            let (output, _) = self.submissions.remove(&part.sequence)?.committed?;
+            let submission = self.submissions.remove(&part.sequence)?;
+            let (output, _) = submission.committed?;
+            self.stage_times.record(
+                Stage::Ordering,
+                output.records.len(),
+                now_ms - submission.start_ms,
+            );
             records.extend(output.records);
             payments.extend(output.payments);
         }
@@ -202,15 +233,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn deferral_follows_the_shorter_of_the_last_two_block_intervals() {
+    fn submission_interval_follows_the_shorter_of_the_last_two_block_intervals() {
         let mut pipeline = Pipeline::default();
-        pipeline.record_block(1000, false);
+        pipeline.record_block(1000);
         // The last block ends an idle period, which says nothing about the next interval.
-        for (now_ms, has_own_batch, expected_ms) in
-            [(1200, false, 0), (1400, true, 1510), (1440, true, 1462), (2440, true, 2462)]
-        {
-            pipeline.record_block(now_ms, has_own_batch);
-            assert_eq!(pipeline.deferral_end_ms, expected_ms);
+        for (now_ms, expected_ms) in [(1200, 100), (1400, 100), (1440, 20), (2440, 20)] {
+            pipeline.record_block(now_ms);
+            assert_eq!(pipeline.get_submission_interval_ms(), expected_ms);
         }
     }
 }

@@ -110,7 +110,7 @@ impl Register {
                 self.unwritten_rows.push(SessionRow::build_row(opening, header.next_position));
                 return Ok(None);
             }
-            Event::Custody(_) | Event::LateSeats { .. } => {
+            Event::Custody(_) => {
                 return Ok(None);
             }
         };
@@ -133,6 +133,21 @@ impl Register {
         Ok(Some(self.summarize_change(batch, indices)))
     }
 
+    /// Marks the transactions with `verdicts` as accepted. One of 4 voters is honest, and votes only
+    /// on a transaction that the ledger has accepted or is certain to accept.
+    pub(super) fn add_acceptances(
+        &mut self,
+        batch: u64,
+        verdicts: &Outcomes,
+    ) -> Option<Change<'_>> {
+        let record = self.cache.get_mut(&batch).filter(|record| !record.is_closed)?;
+        // An acceptance that is published alone would delay the publication of its verdict.
+        let indices =
+            self.journal.add_verdicts(batch, record.beacon, verdicts).indices() - record.accepted;
+        record.accepted |= indices;
+        self.record_counted_change(batch, indices)
+    }
+
     /// Adds the verdicts of accepted transactions that the gateway counted from the holders' votes.
     /// Those that the journal has not written yet need another call afterwards.
     pub(super) fn add_verdicts(&mut self, batch: u64, verdicts: &Outcomes) -> Option<Change<'_>> {
@@ -140,6 +155,10 @@ impl Register {
         let missing = verdicts.select(verdicts.indices() - record.verdicts.indices());
         let verdicts = self.journal.add_verdicts(batch, record.beacon, &missing);
         let indices = record.verdicts.merge(&verdicts.select(record.accepted));
+        self.record_counted_change(batch, indices)
+    }
+
+    fn record_counted_change(&mut self, batch: u64, indices: IndexSet) -> Option<Change<'_>> {
         if indices.is_empty() {
             return None;
         }

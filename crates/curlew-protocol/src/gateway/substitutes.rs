@@ -8,15 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_crypto::Seat;
 
+use super::Gateway;
+use super::own_batch::OwnBatch;
 use crate::substitution::SeatMap;
-use crate::{Assignment, AuditorId, IndexSet};
-
-/// What the gateway knows about the availability of auditors.
-pub(super) struct Availability<'a> {
-    pub(super) connected: &'a BTreeSet<AuditorId>,
-    /// In ascending order.
-    pub(super) suspended: &'a [AuditorId],
-}
+use crate::{AuditorId, FirmId, NodeId};
 
 struct LateSeat {
     seat: Seat,
@@ -26,74 +21,70 @@ struct LateSeat {
 
 #[derive(Default)]
 pub(super) struct Substitutes {
+    /// Each witness's latest notice.
+    notices: BTreeMap<FirmId, SeatMap>,
     /// By transaction index.
     late_seats: BTreeMap<usize, LateSeat>,
-    late_holders: BTreeSet<AuditorId>,
     /// How long the first holders took from the ordering until a seat was late. A substitute has as
     /// long before further ones are tried.
     timeout_ms: Option<u64>,
 }
 
-impl Substitutes {
-    /// Adds the `seats` that were found late, `age_ms` after the batch's ordering.
-    pub(super) fn add_late_seats(&mut self, assignment: &Assignment, seats: &SeatMap, age_ms: u64) {
-        self.timeout_ms.get_or_insert(age_ms);
-        for (index, seat) in seats.iter() {
-            let Some(committee) = assignment.committees.get(index) else { break };
-            self.late_seats.entry(index).or_insert(LateSeat { seat, tried: Vec::new(), due_ms: 0 });
-            self.late_holders.insert(committee.auditors()[seat.index()]);
-        }
-    }
-
-    /// Returns the lane's connected auditors, the most promising first. The order starts at the
-    /// ordering block's `height`, so that a block has few substitutes and thus few further entries.
-    fn rank_auditors(
-        &self,
-        assignment: &Assignment,
-        availability: &Availability<'_>,
-        height: u64,
-    ) -> Vec<AuditorId> {
-        let mut auditors = assignment.lane_auditors.clone();
-        auditors.rotate_left(
-            (height as usize).checked_rem(assignment.lane_auditors.len()).unwrap_or_default(),
-        );
-        auditors.retain(|auditor| availability.connected.contains(auditor));
-        auditors.sort_by_key(|id| {
-            (availability.suspended.binary_search(id).is_ok(), self.late_holders.contains(id))
-        });
-        auditors
-    }
-
-    /// Returns the seats to deal now, by substitute. The number of firms that have a seat doubles at
-    /// each of its timeouts, until its transaction is among the `accepted` ones.
-    pub(super) fn poll_deals(
+impl Gateway {
+    /// Handles the notice of `witness`, and deals the seats that f + 1 witnesses have found late.
+    /// Witnesses repeat their notices, and each timeout doubles the number of a seat's substitutes.
+    pub(super) fn handle_late_seats(
         &mut self,
         now_ms: u64,
-        (assignment, height): (&Assignment, u64),
-        availability: &Availability<'_>,
-        accepted: IndexSet,
-    ) -> BTreeMap<AuditorId, Vec<(usize, Seat)>> {
+        witness: FirmId,
+        batch: u64,
+        seats: SeatMap,
+    ) {
+        let Some(OwnBatch { dealer: Some(dealer), assignment, substitutes, ordered_at, .. }) =
+            self.own_batches.get_mut(&batch)
+        else {
+            return;
+        };
+        let Substitutes { notices, late_seats, timeout_ms } = substitutes;
+        notices.insert(witness, seats);
+        let seats =
+            SeatMap::find_common(notices.values(), self.network.max_faulty_firm_count() + 1);
+        let get_holder = |(index, seat): (usize, Seat)| {
+            Some(assignment.committees.get(index)?.auditors()[seat.index()])
+        };
+        let late_holders: BTreeSet<_> = seats.iter().filter_map(get_holder).collect();
+
+        // Every gateway starts at the same auditor, so a block has few substitutes and attestations.
+        let mut ranked = assignment.lane_auditors.clone();
+        ranked.rotate_left(
+            (ordered_at.height as usize)
+                .checked_rem(assignment.lane_auditors.len())
+                .unwrap_or_default(),
+        );
+        ranked.retain(|auditor| self.connected_auditors.contains(auditor));
+        ranked.sort_by_key(|id| {
+            (self.suspended.binary_search(id).is_ok(), late_holders.contains(id))
+        });
+
         let mut deals = BTreeMap::<_, Vec<_>>::new();
-        if self.late_seats.is_empty() {
-            return deals;
-        }
-        let ranked = self.rank_auditors(assignment, availability, height);
-        for (&index, LateSeat { seat, tried, due_ms }) in &mut self.late_seats {
-            if now_ms < *due_ms || accepted.contains(index) {
+        for (index, seat) in seats.iter() {
+            let LateSeat { seat, tried, due_ms } =
+                late_seats.entry(index).or_insert(LateSeat { seat, tried: Vec::new(), due_ms: 0 });
+            if now_ms < *due_ms {
                 continue;
             }
-            *due_ms = now_ms + self.timeout_ms.unwrap_or_default();
-            let max_count = 2 * tried.len() + 1;
-            for &auditor in &ranked {
-                if tried.len() < max_count
-                    && !tried.contains(&auditor)
-                    && assignment.is_substitute(index, auditor)
-                {
-                    tried.push(auditor);
-                    deals.entry(auditor).or_default().push((index, *seat));
-                }
+            *due_ms = now_ms + *timeout_ms.get_or_insert(now_ms - ordered_at.time_ms);
+            let untried = ranked.iter().copied().filter(|id| !tried.contains(id));
+            let chosen =
+                untried.filter(|&id| assignment.is_substitute(index, id)).take(tried.len() + 1);
+            for substitute in Vec::from_iter(chosen) {
+                tried.push(substitute);
+                deals.entry(substitute).or_default().push((index, *seat));
             }
         }
-        deals
+        for (substitute, seats) in deals {
+            self.outbox
+                .send_frame(NodeId::Auditor(substitute), dealer.encode_substitute_deal(&seats));
+        }
     }
 }

@@ -63,11 +63,12 @@ impl Gateway {
     }
 
     /// Serves `verdicts`, which came from [`Self::poll_journal_write`] and are now stored.
-    pub fn handle_journal_write(&mut self, verdicts: CountedVerdicts) {
+    pub fn handle_journal_write(&mut self, now_ms: u64, verdicts: CountedVerdicts) {
         let batches: Vec<_> = verdicts.0.keys().copied().collect();
         let journal = &mut self.register.journal;
         (journal.written, journal.is_writing) = (verdicts, false);
-        batches.into_iter().for_each(|batch| self.apply_counted_verdicts(batch));
+        let now = self.follower.get_now(now_ms);
+        batches.into_iter().for_each(|batch| self.apply_counted_verdicts(now, batch));
     }
 
     /// Adds the restored verdicts to the index, which is complete.

@@ -39,7 +39,7 @@ impl Gateway {
             let queue = &mut self.vote_queue;
             if queue.forgers.contains(&signed.auditor) {
                 // A message then costs at most one signature check that fails.
-                if self.count_votes(vec![signed]) {
+                if self.count_votes(now_ms, vec![signed]) {
                     continue;
                 }
                 return;
@@ -55,7 +55,7 @@ impl Gateway {
             }
             queue.votes.push(signed);
             if queue.votes.len() >= MAX_QUEUED_VOTE_COUNT {
-                self.count_queued_votes();
+                self.count_queued_votes(now_ms);
             }
         }
     }
@@ -72,16 +72,16 @@ impl Gateway {
         (!votes.is_empty()).then_some(due_ms)
     }
 
-    pub(super) fn count_queued_votes(&mut self) {
+    pub(super) fn count_queued_votes(&mut self, now_ms: u64) {
         self.vote_queue.unverified_counts.clear();
         let mut votes = std::mem::take(&mut self.vote_queue.votes);
         // Large votes leave more of the others redundant.
         votes.sort_by_cached_key(|signed| Reverse(signed.vote.outcomes.indices().len()));
-        self.count_votes(votes);
+        self.count_votes(now_ms, votes);
     }
 
     /// Verifies and counts the `votes` that contribute to a verdict. Returns whether all were valid.
-    fn count_votes(&mut self, mut votes: Vec<SignedVote>) -> bool {
+    fn count_votes(&mut self, now_ms: u64, mut votes: Vec<SignedVote>) -> bool {
         let batches: BTreeSet<_> = votes.iter().map(|signed| signed.vote.batch).collect();
         let mut has_forgery = false;
         loop {
@@ -95,7 +95,8 @@ impl Gateway {
             votes.retain(|signed| !forgers.contains(&signed.auditor));
             self.vote_queue.forgers.extend(forgers);
         }
-        batches.into_iter().for_each(|batch| self.apply_counted_verdicts(batch));
+        let now = self.follower.get_now(now_ms);
+        batches.into_iter().for_each(|batch| self.apply_counted_verdicts(now, batch));
         !has_forgery
     }
 

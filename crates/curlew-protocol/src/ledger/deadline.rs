@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::batch::OpenBatch;
 use super::{MAX_EXPIRED_BATCH_COUNT, State};
 use crate::Network;
 
@@ -16,12 +17,17 @@ const OVERDUE_TIMEOUT_DIVISOR: u64 = 8;
 const DELAY_FACTOR: u64 = 3;
 
 impl State {
-    /// Returns the batches to close with missing acknowledgements, and suspends absent holders.
+    /// Marks batches as expiring and suspends absent holders. Returns the batches to close with missing
+    /// acknowledgements.
     pub(super) fn expire_batches(&mut self, network: &Network) -> BTreeSet<u64> {
         let timeout_ms = network.genesis().parameters.acceptance_timeout_ms;
         let stranded = self.list_stranded_batches(network, timeout_ms / OVERDUE_TIMEOUT_DIVISOR);
         let expired = self.list_older_batches(network, timeout_ms);
-        expired.chain(stranded).take(MAX_EXPIRED_BATCH_COUNT).collect()
+        for first_position in Vec::from_iter(expired.chain(stranded)) {
+            self.batches.entry(first_position).and_modify(OpenBatch::expire);
+        }
+        let sealed = self.unclosed.iter().copied().filter(|batch| self.batches[batch].is_sealed());
+        sealed.take(MAX_EXPIRED_BATCH_COUNT).collect()
     }
 
     /// Returns the unclosed batches that are `timeout_ms` old. That time must also span blocks of
@@ -67,7 +73,7 @@ impl State {
         }
         undecided.retain(|first_position| {
             let batch = &batches[first_position];
-            batch.get_waiting().is_empty()
+            batch.verifications.get_stored() == batch.verifications.get_accepted()
                 && (batch.list_missing_holders())
                     .all(|(auditor, _)| suspensions.is_absent_after(auditor, batch.ordered_at))
         });

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use super::Ledger;
+use super::batch::OpenBatch;
+use super::{Ledger, State};
 use crate::Network;
 use crate::custody::{CustodyEntries, CustodyEvent};
-use crate::roster::{RosterChange, RosterError};
+use crate::roster::{LedgerNode, RosterChange, RosterError};
 
 impl Ledger {
     /// The network at the roster in force.
@@ -22,10 +23,25 @@ impl Ledger {
         }
     }
 
+    /// Returns the ledger nodes for which to ask consensus for an epoch. Call it after each block. The
+    /// request waits until no batch needs the seals of the present nodes.
+    pub fn take_epoch_request(&mut self) -> Option<Vec<LedgerNode>> {
+        let State { batches, is_epoch_request_due, .. } = &mut self.state;
+        let needs_seals =
+            |batch: &OpenBatch| !batch.witnesses.is_empty() && batch.has_undecided_transaction();
+        (*is_epoch_request_due && !batches.values().any(needs_seals)).then(|| {
+            *is_epoch_request_due = false;
+            self.network.list_ledger_nodes()
+        })
+    }
+
     /// Applies all of `changes`, or none. They hold for the draws of the block in execution, and
     /// for the authentication of entries from the next block on.
     pub fn apply_roster_changes(&mut self, changes: &[RosterChange]) -> Result<(), RosterError> {
-        self.set_network(self.network.apply_changes(changes)?);
+        let network = self.network.apply_changes(changes)?;
+        self.state.is_epoch_request_due |=
+            network.list_ledger_nodes() != self.network.list_ledger_nodes();
+        self.set_network(network);
         self.state.roster_changes.0.extend_from_slice(changes);
         self.state.suspensions.apply_roster(&self.network);
         Ok(())

@@ -13,7 +13,9 @@ mod membership;
 mod settlement;
 mod suspension;
 mod upgrade;
+mod verifications;
 mod version_1;
+pub mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -31,6 +33,7 @@ pub use self::governance::{MAX_DAILY_LIMIT_CHANGE_COUNT, create_policy_entries};
 use self::member::MemberState;
 use self::suspension::Suspensions;
 pub use self::upgrade::IdleError;
+use self::witness::Seal;
 use crate::block::{Batch, BatchPart, BlockResult, Event, Header, PolicyId};
 use crate::codec::{DecodeError, Stored};
 use crate::custody::{Custody, CustodyEntries, Status};
@@ -38,7 +41,7 @@ use crate::entry::{Entry, EntryBody, Submission, TransactionRecord};
 use crate::report::Report;
 use crate::roster::{RosterChange, RosterChanges};
 use crate::substitution::SubstituteReport;
-use crate::{AuditorId, LaneDraws, MAX_BATCH_SIZE, Network};
+use crate::{AuditorId, LaneDraws, MAX_BATCH_SIZE, Network, NodeId};
 
 /// The most batches that expire in one block; the others follow. With the next limit, it keeps a
 /// block's result within what followers decode.
@@ -81,6 +84,8 @@ struct State {
     governance: Governance,
     suspensions: Suspensions,
     roster_changes: RosterChanges,
+    /// Whether the roster's ledger nodes have changed since consensus was last asked for an epoch.
+    is_epoch_request_due: bool,
     custody: Custody,
 }
 
@@ -118,6 +123,7 @@ impl Ledger {
             custody: Custody::new(genesis.parameters),
             suspensions: Suspensions::new(network.auditor_records().len()),
             roster_changes: RosterChanges::default(),
+            is_epoch_request_due: false,
         };
         Self { network, state, prepared: Vec::new() }
     }
@@ -155,6 +161,11 @@ impl Ledger {
                 Some(EntryBody::Report(report)) => self.apply_report(&report, &mut reported),
                 Some(EntryBody::SubstituteReport(report)) => {
                     self.apply_attestations(&report, &mut reported);
+                }
+                Some(EntryBody::Seal(Seal { firm, batches })) => {
+                    for batch in batches {
+                        self.state.batches.entry(batch).and_modify(|batch| batch.apply_seal(firm));
+                    }
                 }
                 Some(EntryBody::PolicyProposal(proposal)) => {
                     self.state.governance.apply_proposal(&self.network, self.state.now, proposal);
@@ -198,11 +209,14 @@ impl Ledger {
         let State { batches, suspensions, now, next_position, .. } = &mut self.state;
         let mut draws =
             LaneDraws::new(&self.network, beacon, suspensions.list_suspended(), *next_position);
+        let witnesses = witness::list_witnesses(&self.network);
         let newest_first = batches.iter_mut().rev();
         for (&first_position, batch) in
             newest_first.take_while(|(_, batch)| batch.ordered_at.height == now.height)
         {
-            batch.assign(draws.get_draw(first_position).assign_batch(first_position, batch.size));
+            let assignment =
+                draws.get_draw(first_position).assign_batch(first_position, batch.size);
+            batch.assign(assignment, witnesses.clone());
         }
     }
 
@@ -245,15 +259,19 @@ impl Ledger {
     }
 
     fn apply_report(&mut self, report: &Report, reported: &mut ReportedBatches) {
-        self.state.custody.record_disk_counter(report.auditor, report.height, report.disk_counter);
-        let State { batches, suspensions, now, next_position, .. } = &mut self.state;
-        suspensions.record_report(report.auditor, report.height, *now);
+        let State { batches, suspensions, custody, now, next_position, .. } = &mut self.state;
         for acknowledgement in &report.acknowledgements {
             if let Some(batch) = batches.get_mut(&acknowledgement.batch) {
                 batch.apply_acknowledgement(report.auditor, acknowledgement);
                 reported.batches.insert(acknowledgement.batch);
             }
         }
+        // A retired holder's acknowledgement still counts, because a receipt may rest on it.
+        if !self.network.is_current(NodeId::Auditor(report.auditor)) {
+            return;
+        }
+        custody.record_disk_counter(report.auditor, report.height, report.disk_counter);
+        suspensions.record_report(report.auditor, report.height, *now);
         for vote in report.votes.iter().filter(|vote| vote.batch < *next_position) {
             if let Some(batch) = batches.get_mut(&vote.batch) {
                 batch.apply_vote(report.auditor, vote);
@@ -325,10 +343,6 @@ impl Ledger {
             }
             events.extend(self.state.settle_batch(first_position));
         }
-        let State { batches, unclosed, .. } = &mut self.state;
-        events.extend(unclosed.iter().filter_map(|&batch| {
-            Some(Event::LateSeats { batch, seats: batches.get_mut(&batch)?.take_late_seats()? })
-        }));
     }
 
     /// Joins each member's admissible submissions into batches, and returns whether there are any.

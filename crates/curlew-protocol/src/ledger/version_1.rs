@@ -48,6 +48,7 @@ impl From<State> for super::State {
             governance: old.governance.into(),
             suspensions: old.suspensions,
             roster_changes: old.roster_changes,
+            is_epoch_request_due: false,
             custody: old.custody.into(),
         }
     }

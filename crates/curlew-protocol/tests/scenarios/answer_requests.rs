@@ -55,6 +55,7 @@ fn only_a_holder_gets_an_answer() {
 #[test]
 fn holder_gets_no_answer_before_the_acceptance() {
     let mut simulation = start_simulation(Config::new(0, 7));
+    drop_receipts(&mut simulation);
     submit_payment(&mut simulation, MEMBER);
     let position = 1;
     assert!(simulation.run_until(TIMEOUT_MS, |it| !it.batches().is_empty()));

@@ -90,6 +90,7 @@ fn five_reachable_holders_refuse_erase_and_never_answer() {
 #[test]
 fn verdict_and_certificate_are_served_while_the_ledger_is_stalled() {
     let mut simulation = start_simulation(Config::new(0, 12));
+    drop_receipts(&mut simulation);
     let payment = submit_payment(&mut simulation, MEMBER);
     assert!(simulation.run_until(TIMEOUT_MS, |simulation| count_accepted(simulation) == 1));
     simulation.begin_fault(Fault::LedgerStall);
@@ -99,6 +100,7 @@ fn verdict_and_certificate_are_served_while_the_ledger_is_stalled() {
 #[test]
 fn holders_vote_on_an_acceptance_that_only_the_gateway_saw() {
     let mut simulation = start_simulation(Config::new(0, 12));
+    drop_receipts(&mut simulation);
     let payment = submit_payment(&mut simulation, MEMBER);
     assert!(simulation.run_until(TIMEOUT_MS, |simulation| count_accepted(simulation) == 1));
     let auditors = simulation.fixture().network.auditors().map(NodeId::Auditor).collect();

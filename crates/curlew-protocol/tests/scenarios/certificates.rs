@@ -66,7 +66,7 @@ fn keys_of_4_holders_cannot_forge_a_final_certificate_in_any_version() {
         vote.outcomes.insert((position - vote.batch) as usize, Outcome::IllFormed);
         *signed = sign_vote(&simulation, network, signed.auditor, vote).1;
     }
-    for recording in [genuine.proof.recording.unwrap(), genuine.proof.acceptance] {
+    for recording in [genuine.proof.recording.unwrap(), genuine.proof.acceptance.unwrap()] {
         forged.proof.recording = Some(recording);
         let error = forged.proof.derive_claims(network, position).unwrap_err();
         assert!(matches!(error, CertificateError::NotRecorded(_)), "{error}");

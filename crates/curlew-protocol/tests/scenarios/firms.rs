@@ -1,13 +1,16 @@
 //! Firms that join, leave and rotate their ledger keys, and the ledger nodes that follow from it.
 
 use curlew_crypto::{Keystore, PublicKey};
+use curlew_protocol::block::Event;
 use curlew_protocol::genesis::{Firm, MAX_FIRM_COUNT};
 use curlew_protocol::ledger::Ledger;
 use curlew_protocol::roster::RosterChange::{self, *};
 use curlew_protocol::roster::{RosterError, Status};
 use curlew_protocol::{AuditorId, FirmId, Network, NodeId};
 
+use crate::ledger::Chain;
 use crate::roster::{create_fixture, create_keystore};
+use crate::support::MEMBER;
 
 fn create_key(seed: u8) -> PublicKey {
     create_keystore(seed).public_key()
@@ -107,4 +110,21 @@ fn unsafe_and_malformed_changes_of_firms_are_refused() {
     assert_eq!(add_changed(&|f| f.consensus_address.clear()), RosterError::InvalidAddress);
     let additions = (8..=MAX_FIRM_COUNT as u8).map(|i| AddFirm(FirmId(i), create_firm(i)));
     assert_eq!(get_error(&additions.collect::<Vec<_>>()), RosterError::TooManyFirms);
+}
+
+#[test]
+fn epoch_is_requested_only_when_no_batch_needs_the_seals_of_the_present_nodes() {
+    let mut chain = Chain::with_sessions();
+    assert_eq!(chain.submit_batches(MEMBER, 0..1), 1);
+    chain.ledger.apply_roster_changes(&[AddFirm(FirmId(12), create_firm(12))]).unwrap();
+    for _ in 0..8 {
+        assert_eq!(chain.ledger.take_epoch_request(), None);
+        // These batches get no receipts, so they hold nothing back.
+        assert_eq!(chain.submit_batches(MEMBER, chain.height..chain.height + 1), 1);
+        chain.execute_block(1000, &[]);
+    }
+    let events = chain.execute_block(0, &chain.create_seals(vec![1])).events;
+    assert!(events.iter().any(|event| matches!(event, Event::Closed { batch: 1, .. })));
+    assert_eq!(chain.ledger.take_epoch_request().map(|nodes| nodes.len()), Some(13));
+    assert_eq!(chain.ledger.take_epoch_request(), None);
 }

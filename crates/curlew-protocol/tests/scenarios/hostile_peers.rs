@@ -105,10 +105,11 @@ fn signed_reports_with_values_out_of_range_do_no_harm() {
 #[test]
 fn auditor_verifies_relays_only_from_the_dealer_and_until_one_is_forged() {
     let mut simulation = start_simulation(Config::new(0, 7));
-    let relays =
-        capture_frames(&mut simulation, false, |message| matches!(message, Message::Acceptance(_)));
+    drop_receipts(&mut simulation);
     let payment = submit_payment(&mut simulation, MEMBER);
     assert!(simulation.run_until(TIMEOUT_MS, |simulation| count_accepted(simulation) == 1));
+    let relays =
+        capture_frames(&mut simulation, false, |message| matches!(message, Message::Acceptance(_)));
     let auditors = simulation.fixture().network.auditors().map(NodeId::Auditor).collect();
     simulation.begin_fault(Fault::OneWayPartition(list_ledger_nodes(&simulation), auditors));
     assert!(simulation.run_until(TIMEOUT_MS, |_| !relays.borrow().is_empty()));

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use curlew_crypto::Digest;
 use curlew_protocol::block::{BlockResult, Event};
 use curlew_protocol::entry::{EntryBody, SessionOpening, Submission, Tag, TransactionRecord};
+use curlew_protocol::ledger::witness::Seal;
 use curlew_protocol::ledger::{BlockInput, Ledger};
 use curlew_protocol::report::{Report, Vote};
 use curlew_protocol::{AuditorId, FirmId, Outcomes, codec};
@@ -56,6 +57,13 @@ impl Chain {
         result
     }
 
+    /// Returns the entries by which a quorum of witnesses seals `batches`.
+    pub fn create_seals(&self, batches: Vec<u64>) -> Vec<Bytes> {
+        let create_seal =
+            |firm| EntryBody::Seal(Seal { firm: FirmId(firm), batches: batches.clone() });
+        (0..9).map(|firm| self.fixture.sign_entry(create_seal(firm))).collect()
+    }
+
     /// Returns the version and digest in force afterwards.
     pub fn approve_policy(
         &mut self,
@@ -98,7 +106,10 @@ impl Chain {
     /// Executes empty blocks with `elapsed_times_ms`, and returns whether a batch is still unclosed.
     pub fn advance_time(&mut self, elapsed_times_ms: &[u32]) -> bool {
         for &elapsed_ms in elapsed_times_ms {
-            self.execute_block(elapsed_ms, &[]);
+            // Seals count only for a batch that is expiring, so the deadline alone decides.
+            let seals = self
+                .create_seals((1..self.ledger.get_status().positions.end).step_by(256).collect());
+            self.execute_block(elapsed_ms, &seals);
         }
         self.ledger.has_pending_deadline()
     }

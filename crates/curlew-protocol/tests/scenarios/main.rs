@@ -22,3 +22,4 @@ mod statements;
 mod substitutes;
 mod support;
 mod suspension;
+mod witnesses;

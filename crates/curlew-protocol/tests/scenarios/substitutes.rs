@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use curlew_api::Wait;
 use curlew_crypto::{Digest, Seat};
 use curlew_history::Promise;
-use curlew_protocol::block::Event;
+use curlew_protocol::auditor::AuditorStatistics;
 use curlew_protocol::byzantine::{ACCOMPLICE_FIRMS, AuditorBehaviour, MemberBehaviour};
 use curlew_protocol::entry::{Entry, EntryBody};
 use curlew_protocol::message::Message;
@@ -32,19 +32,18 @@ fn run_forgery(seed: u64, firm_count: usize) -> Simulation {
     simulation
 }
 
-fn count_late_seats(simulation: &Simulation) -> usize {
-    let count_in_event = |event: &Event| match event {
-        Event::LateSeats { seats, .. } => seats.indices().len(),
-        _ => 0,
-    };
-    list_events(simulation).map(count_in_event).sum()
+fn sum_statistics(simulation: &Simulation, get_count: fn(&AuditorStatistics) -> u64) -> u64 {
+    let auditors = simulation.fixture().network.auditors();
+    auditors.map(|id| get_count(simulation.get_auditor(id).unwrap().statistics())).sum()
 }
 
 #[test]
 fn member_with_three_accomplice_firms_gets_no_forged_pass() {
     for (seed, firm_count) in [(0, 10), (1, 12)] {
         let simulation = run_forgery(seed, firm_count);
-        assert!(count_late_seats(&simulation) > 10, "forgeries must reach 6 acknowledgements");
+        let rejected_count =
+            sum_statistics(&simulation, |it| it.invalid_deal_counts.values().sum());
+        assert!(rejected_count > 10, "forgeries must reach substitutes");
         // For a payment that does pass, the forgery is the honest proof.
         let passes = |index: usize| {
             let outcome = simulation.policies()[0].evaluate(&simulation.get_payment(index).payment);
@@ -82,7 +81,7 @@ fn assert_accepted_at_first_attempt(mut simulation: Simulation) {
     assert!(simulation.run_until(TIMEOUT_MS, |simulation| count_accepted(simulation) == 60));
     let ordered_count: usize = simulation.batches().values().map(|truth| truth.batch.size()).sum();
     assert_eq!(ordered_count, 60);
-    assert!(count_late_seats(&simulation) > 0);
+    assert!(sum_statistics(&simulation, |it| it.attested_share_count) > 0);
     assert_clean(simulation);
 }
 
@@ -128,7 +127,9 @@ fn third_outside_firm_attests_after_a_slow_holder_and_two_silent_substitutes() {
 fn only_the_late_seat_is_dealt_and_once_to_each_outside_firm() {
     let mut simulation = start_simulation(Config {
         auditor_counts: vec![2; 12],
-        faulty_auditors: [(AuditorId(0), AuditorBehaviour::WithheldAcknowledgements)].into(),
+        faulty_auditors: [0, 1]
+            .map(|id| (AuditorId(id), AuditorBehaviour::WithheldAcknowledgements))
+            .into(),
         ..Config::new(0, 12)
     });
     let deals =
@@ -145,13 +146,15 @@ fn only_the_late_seat_is_dealt_and_once_to_each_outside_firm() {
         for (index, seat) in seats.iter() {
             let holders = simulation.batches()[&deal.batch].list_holders(index);
             let firm = network.get_firm(substitute);
-            assert_eq!(holders[seat.index()], AuditorId(0));
+            assert!(holders[seat.index()].0 < 2);
             assert!(holders.iter().all(|&holder| network.get_firm(holder) != firm));
             assert!(dealt.insert((deal.batch, index, firm)));
         }
     }
     assert!(!dealt.is_empty());
-    assert_eq!(dealt.len(), 5 * count_late_seats(&simulation));
+    let committees = simulation.batches().values().flat_map(|truth| &truth.committees);
+    let late_count = committees.filter(|it| it.auditors().iter().any(|id| id.0 < 2)).count();
+    assert_eq!(dealt.len(), 5 * late_count);
 }
 
 /// A transaction that is alone in its batch, has 6 acknowledgements and reaches no substitute.

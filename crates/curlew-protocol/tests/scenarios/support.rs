@@ -89,6 +89,11 @@ pub fn decode_entry(frame: &Bytes) -> Option<EntryBody> {
     Some(codec::decode::<Entry>(entry).ok()?.body)
 }
 
+/// Makes the holders wait for the ledger's own acceptance.
+pub fn drop_receipts(simulation: &mut Simulation) {
+    capture_frames(simulation, false, |message| matches!(message, Message::Receipts(_)));
+}
+
 pub fn deliver_all_frames(simulation: &mut Simulation) {
     simulation.set_frame_filter(|_, _, _| true);
 }

@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use anyhow::Context;
+use curlew_protocol::stages::Stage;
 use futures::future::join_all;
 use serde::Serialize;
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
@@ -30,7 +31,9 @@ pub struct ResourceReport {
     pub disk_bytes_per_transaction: Option<f64>,
     /// Bytes written to storage, including those that were overwritten or deleted.
     pub disk_written_bytes_per_transaction: Option<f64>,
-    /// The same by role.
+    /// The mean time of each [stage](Stage), in milliseconds.
+    pub stage_mean_ms: BTreeMap<&'static str, f64>,
+    /// The resources by role.
     pub roles: BTreeMap<&'static str, RoleReport>,
 }
 
@@ -68,13 +71,21 @@ struct ProcessUsage {
     written_bytes: Counter,
     wire_bytes: Counter,
     peak_rss_bytes: u64,
+    /// For each stage, its milliseconds and its transactions.
+    stages: [[Counter; 2]; Stage::ALL.len()],
 }
 
 impl ProcessUsage {
     /// The usage of a process that started during the run, all of which counts.
     fn from_zero() -> Self {
         let zero = Counter { baseline: Some(0), increase: 0 };
-        Self { cpu_ms: zero, written_bytes: zero, wire_bytes: zero, peak_rss_bytes: 0 }
+        Self {
+            cpu_ms: zero,
+            written_bytes: zero,
+            wire_bytes: zero,
+            peak_rss_bytes: 0,
+            stages: [[zero; 2]; _],
+        }
     }
 }
 
@@ -141,7 +152,16 @@ impl ResourceMonitor {
             disk_bytes_per_transaction: divide(disk_growth.get(role).copied().unwrap_or(0)),
             peak_rss_bytes: select(Some(role)).map(|usage| usage.peak_rss_bytes).max().unwrap_or(0),
         };
+        let stage_means = Stage::ALL.into_iter().filter_map(|(stage, name)| {
+            let [duration_ms, count] = [0, 1].map(|index| {
+                select(None)
+                    .map(|usage| usage.stages[stage as usize][index].increase as f64)
+                    .sum::<f64>()
+            });
+            (count > 0.0).then(|| (name, super::round(duration_ms / count)))
+        });
         Ok(ResourceReport {
+            stage_mean_ms: stage_means.collect(),
             cpu_microseconds_per_transaction: divide(sum_cpu_us(None)),
             wire_bytes_per_transaction: divide(sum_sent_bytes(None)),
             disk_bytes_per_transaction: divide(disk_growth.values().sum()),
@@ -159,9 +179,9 @@ impl ResourceMonitor {
                 processes.push((node.role.as_str(), pid, Some((node.role, *address))));
             }
         }
-        let wire_bytes = join_all(processes.iter().map(async |&(_, _, node)| {
+        let metrics = join_all(processes.iter().map(async |&(_, _, node)| {
             let (role, address) = node?;
-            Some(sum_wire_bytes(role, &monitoring::fetch_metrics(address).await.ok()?))
+            Some((role, monitoring::fetch_metrics(address).await.ok()?))
         }))
         .await;
         let pids: Vec<Pid> = processes.iter().map(|&(_, pid, _)| Pid::from_u32(pid)).collect();
@@ -172,14 +192,20 @@ impl ResourceMonitor {
         });
         let create_usage =
             if self.has_baseline { ProcessUsage::from_zero } else { ProcessUsage::default };
-        for ((role, pid, _), wire_bytes) in processes.into_iter().zip(wire_bytes) {
+        for ((role, pid, _), metrics) in processes.into_iter().zip(metrics) {
             let Some(process) = self.system.process(Pid::from_u32(pid)) else { continue };
             let usage = self.usage.entry((role, pid)).or_insert_with(create_usage);
             usage.cpu_ms.record(process.accumulated_cpu_time());
             usage.written_bytes.record(process.disk_usage().total_written_bytes);
             usage.peak_rss_bytes = usage.peak_rss_bytes.max(process.memory());
-            if let Some(wire_bytes) = wire_bytes {
-                usage.wire_bytes.record(wire_bytes?);
+            let Some((role, metrics)) = metrics else { continue };
+            usage.wire_bytes.record(sum_wire_bytes(role, &metrics)?);
+            for (counters, (_, stage)) in usage.stages.iter_mut().zip(Stage::ALL) {
+                for (counter, unit) in counters.iter_mut().zip(["milliseconds", "transactions"]) {
+                    let name = format!("curlew_stage_{unit}_total{{stage=\"{stage}\"}}");
+                    counter
+                        .record(monitoring::sum_metric(&metrics, &name).unwrap_or_default() as u64);
+                }
             }
         }
         Ok(())

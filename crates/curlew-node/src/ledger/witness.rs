@@ -1,0 +1,90 @@
+//! Runs the ledger node's [`Witness`] on a thread of its own, which also waits for its log.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Context;
+use bytes::Bytes;
+use curlew_consensus::{ApplicationLog, Handle};
+use curlew_protocol::entry::Entry;
+use curlew_protocol::ledger::witness::{LedgerView, LogWrite, Witness};
+use curlew_protocol::{FirmId, NodeId};
+use curlew_transport::Endpoint;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::links::send_frames;
+use crate::process::{Clock, Identity};
+
+/// The most entries that wait for the witness. A further one reaches only the ledger.
+pub(super) const MAX_QUEUED_ENTRY_COUNT: usize = 1024;
+/// The most entries handled before the witness writes its log.
+const MAX_ENTRIES_PER_ROUND: usize = 64;
+
+pub(super) struct WitnessDriver {
+    pub(super) views: watch::Receiver<Arc<LedgerView>>,
+    pub(super) entries: mpsc::Receiver<(Entry, Bytes)>,
+    pub(super) endpoint: Endpoint<NodeId>,
+    pub(super) consensus: Handle,
+}
+
+impl WitnessDriver {
+    /// Runs the witness of `firm` with its log in `directory`, until that log fails.
+    pub(super) async fn run(
+        self,
+        identity: Identity,
+        firm: FirmId,
+        directory: PathBuf,
+    ) -> anyhow::Result<()> {
+        let context = format!("cannot use the witness log in {}", directory.display());
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
+        let (sender, result) = oneshot::channel();
+        std::thread::Builder::new().name("witness".into()).spawn(move || {
+            sender.send(runtime.block_on(self.drive_witness(identity, firm, directory)))
+        })?;
+        result.await?.context(context)
+    }
+
+    async fn drive_witness(
+        mut self,
+        identity: Identity,
+        firm: FirmId,
+        directory: PathBuf,
+    ) -> anyhow::Result<()> {
+        let (mut log, records) = ApplicationLog::open(directory)?;
+        let mut witness = Witness::new(
+            firm,
+            identity.keystore,
+            identity.network,
+            records.iter().map(Vec::as_slice),
+        )?;
+        drop(records);
+        let (clock, mut entries) = (Clock::start(), Vec::new());
+        loop {
+            let timeout_ms = witness.poll_timeout();
+            tokio::select! {
+                biased;
+                Ok(()) = self.views.changed() => {
+                    let view = self.views.borrow_and_update().clone();
+                    witness.handle_view(clock.now_ms(), view);
+                }
+                1.. = self.entries.recv_many(&mut entries, MAX_ENTRIES_PER_ROUND) => {
+                    for (entry, bytes) in entries.drain(..) {
+                        witness.handle_entry(clock.now_ms(), entry, bytes);
+                    }
+                }
+                () = clock.sleep_until(timeout_ms.unwrap_or_default()), if timeout_ms.is_some() => {}
+                else => return Ok(()),
+            }
+            witness.handle_timeout(clock.now_ms());
+            if let Some(LogWrite { record, replaces_log }) = witness.poll_write() {
+                log.write_record(&record, replaces_log)?;
+                witness.handle_synced();
+            }
+            send_frames(&self.endpoint, witness.poll_frames());
+            for entry in witness.poll_entries() {
+                // The witness repeats an entry that a full mempool drops.
+                let _ = self.consensus.submit(entry);
+            }
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! What a witness must remember across a restart, and the records of its log.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::block::Acceptance;
+use crate::codec::{DecodeError, Stored};
+
+/// After this many bytes of records, the log is replaced by one record of what is still needed.
+const MAX_LOG_BYTES: usize = 4 << 20;
+
+/// A write to a witness's log.
+pub struct LogWrite {
+    /// The record to append and sync.
+    pub record: Vec<u8>,
+    /// Whether the earlier records can be deleted once this one is durable.
+    pub replaces_log: bool,
+}
+
+/// A signed report that was counted.
+#[derive(Clone, Serialize, Deserialize)]
+struct EvidenceEntry {
+    /// The batches that it was counted for.
+    batches: Vec<u64>,
+    bytes: Bytes,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Record {
+    evidence: Vec<EvidenceEntry>,
+    receipts: BTreeMap<u64, Acceptance>,
+    /// No batch up to this position gets another receipt. A restarted node executes blocks again,
+    /// and in those a batch that it has sealed is not yet expiring.
+    last_sealed_batch: u64,
+}
+
+impl Stored<'_> for Record {
+    const FORMAT_VERSION: u8 = 1;
+}
+
+impl Record {
+    fn retain_batches(&mut self, is_needed: impl Fn(u64) -> bool) {
+        self.receipts.retain(|&batch, _| is_needed(batch));
+        self.evidence.retain(|entry| entry.batches.iter().any(|&batch| is_needed(batch)));
+    }
+
+    fn append(&mut self, later: Self) {
+        self.evidence.extend(later.evidence);
+        self.receipts.extend(later.receipts);
+        self.last_sealed_batch = self.last_sealed_batch.max(later.last_sealed_batch);
+    }
+}
+
+pub(super) struct Obligations {
+    written: Record,
+    unwritten: Record,
+    log_bytes: usize,
+}
+
+impl Obligations {
+    pub(super) fn load<'a>(
+        records: impl IntoIterator<Item = &'a [u8]>,
+    ) -> Result<Self, DecodeError> {
+        let (mut written, mut log_bytes) = (Record::default(), 0);
+        for record in records {
+            written.append(Record::from_stored(record)?);
+            log_bytes += record.len();
+        }
+        Ok(Self { written, unwritten: Record::default(), log_bytes })
+    }
+
+    pub(super) fn retain_batches(&mut self, is_needed: impl Fn(u64) -> bool) {
+        self.written.retain_batches(&is_needed);
+        self.unwritten.retain_batches(&is_needed);
+    }
+
+    pub(super) fn add_evidence(&mut self, bytes: Bytes, batches: Vec<u64>) {
+        if !batches.is_empty() {
+            self.unwritten.evidence.push(EvidenceEntry { batches, bytes });
+        }
+    }
+
+    pub(super) fn list_evidence(&self, batches: &[u64]) -> impl Iterator<Item = Bytes> {
+        let entries = self.written.evidence.iter().chain(&self.unwritten.evidence);
+        let needed =
+            entries.filter(|entry| batches.iter().any(|batch| entry.batches.contains(batch)));
+        needed.map(|entry| entry.bytes.clone())
+    }
+
+    pub(super) fn get_receipt(&self, batch: u64) -> Option<Acceptance> {
+        self.unwritten.receipts.get(&batch).or(self.written.receipts.get(&batch)).copied()
+    }
+
+    /// Adds `receipt` and returns `true` if it names new transactions, the root of any earlier receipt
+    /// for `batch`, and a batch that is not sealed.
+    pub(super) fn add_receipt(&mut self, batch: u64, receipt: Acceptance) -> bool {
+        let earlier = self
+            .get_receipt(batch)
+            .unwrap_or(Acceptance { indices: Default::default(), ..receipt });
+        let is_added = earlier.proof_root == receipt.proof_root
+            && !(receipt.indices - earlier.indices).is_empty()
+            && batch > self.written.last_sealed_batch.max(self.unwritten.last_sealed_batch);
+        if is_added {
+            let indices = earlier.indices | receipt.indices;
+            self.unwritten.receipts.insert(batch, Acceptance { indices, ..receipt });
+        }
+        is_added
+    }
+
+    pub(super) fn add_seal(&mut self, batch: u64) {
+        self.unwritten.last_sealed_batch = self.unwritten.last_sealed_batch.max(batch);
+    }
+
+    pub(super) fn take_write(&mut self) -> LogWrite {
+        let mut record = self.unwritten.to_stored();
+        self.written.append(std::mem::take(&mut self.unwritten));
+        self.log_bytes += record.len();
+        let replaces_log = self.log_bytes > MAX_LOG_BYTES;
+        if replaces_log {
+            (record, self.log_bytes) = (self.written.to_stored(), 0);
+        }
+        LogWrite { record, replaces_log }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_crypto::Digest;
+
+    use super::*;
+
+    fn create_receipt(root: u8, index: usize) -> Acceptance {
+        Acceptance { proof_root: Digest([root; 32]), indices: [index].into_iter().collect() }
+    }
+
+    #[test]
+    fn replacing_record_keeps_every_obligation_and_drops_the_rest() {
+        let mut obligations = Obligations::load([]).unwrap();
+        obligations.add_evidence(Bytes::from_static(b"report"), vec![5, 20]);
+        assert!(obligations.add_receipt(20, create_receipt(1, 0)));
+        obligations.add_seal(10);
+        assert!(!obligations.take_write().replaces_log);
+        obligations.add_evidence(vec![0; MAX_LOG_BYTES - 200].into(), vec![30]);
+        assert!(!obligations.take_write().replaces_log);
+        obligations.retain_batches(|batch| batch != 30);
+        obligations.add_evidence(vec![0; 200].into(), vec![40]);
+        let LogWrite { record, replaces_log } = obligations.take_write();
+        assert!(replaces_log && record.len() < 1000);
+
+        let mut reloaded = Obligations::load([&record[..]]).unwrap();
+        assert!(reloaded.list_evidence(&[20]).eq([&b"report"[..]]));
+        assert!(!reloaded.add_receipt(10, create_receipt(1, 0)), "the batch is sealed");
+        assert!(!reloaded.add_receipt(20, create_receipt(2, 1)), "the root differs");
+        assert!(reloaded.add_receipt(20, create_receipt(1, 1)));
+        assert_eq!(reloaded.get_receipt(20).unwrap().indices.len(), 2);
+    }
+}

@@ -1,0 +1,118 @@
+//! A ledger node's witness and its log.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use curlew_protocol::block::Acceptance;
+use curlew_protocol::entry::{Entry, EntryBody};
+use curlew_protocol::ledger::witness::{LogWrite, Seal, Witness};
+use curlew_protocol::message::Message;
+use curlew_protocol::{FirmId, MAX_BATCH_SIZE, NodeId, codec};
+use rand::Rng;
+
+use crate::scheduler::Input;
+use crate::{DiskState, Simulation};
+
+#[derive(Default)]
+pub(crate) struct WitnessNode {
+    /// `None` while the process is down.
+    machine: Option<Witness>,
+    /// The number of blocks that the machine has seen.
+    height: usize,
+    log: Vec<Vec<u8>>,
+    unsynced_write: Option<LogWrite>,
+}
+
+impl WitnessNode {
+    fn sync_log(&mut self) {
+        if let Some(LogWrite { record, replaces_log }) = self.unsynced_write.take() {
+            self.log.retain(|_| !replaces_log);
+            self.log.push(record);
+        }
+    }
+
+    pub fn crash(&mut self, disk_state: DiskState, random: &mut impl Rng) {
+        self.machine = None;
+        self.unsynced_write.take_if(|_| random.random());
+        self.sync_log();
+        match disk_state {
+            DiskState::Current => {}
+            DiskState::Old => self.log.truncate(random.random_range(0..=self.log.len())),
+            DiskState::Empty => self.log.clear(),
+        }
+    }
+}
+
+impl Simulation {
+    pub(crate) fn start_witness(&mut self, firm: FirmId) {
+        let node = &mut self.witnesses[usize::from(firm.0)];
+        let (keystore, network) =
+            (self.fixture.get_keystore(NodeId::Ledger(firm)), self.fixture.network.clone());
+        let machine = Witness::new(firm, keystore, network, node.log.iter().map(Vec::as_slice));
+        (node.machine, node.height) = (Some(machine.expect("the witness encoded its records")), 0);
+    }
+
+    pub(crate) fn handle_witness_input(&mut self, firm: FirmId, input: &Input) {
+        let sender = NodeId::Ledger(firm);
+        let entry = match input {
+            Input::Frame(_, frame) => decode_evidence(frame),
+            _ => None,
+        };
+        if self.config.is_byzantine(sender) {
+            return self.run_faulty_witness(firm, entry.map(|(entry, _)| entry));
+        }
+        let (now_ms, height) = (self.get_local_time(sender), self.blocks().len());
+        let node = &mut self.witnesses[usize::from(firm.0)];
+        if matches!(input, Input::DiskSynced) {
+            node.sync_log();
+        }
+        let machine = node.machine.as_mut().expect("only a running process gets input");
+        match input {
+            Input::DiskSynced => machine.handle_synced(),
+            Input::Timer if std::mem::replace(&mut node.height, height) != height => {
+                machine.handle_view(now_ms, Arc::new(self.consensus.ledger.create_view()));
+            }
+            _ => entry
+                .into_iter()
+                .for_each(|(entry, bytes)| machine.handle_entry(now_ms, entry, bytes)),
+        }
+        machine.handle_timeout(now_ms);
+        let (write, frames) = (machine.poll_write(), machine.poll_frames());
+        let (entries, timeout_ms) = (machine.poll_entries(), machine.poll_timeout());
+        if write.is_some() {
+            node.unsynced_write = write;
+            self.schedule_work(sender, Input::DiskSynced);
+        }
+        entries.into_iter().for_each(|entry| self.add_entry(entry));
+        frames.into_iter().for_each(|(recipient, frame)| self.send_frame(sender, recipient, frame));
+        if let Some(timeout_ms) = timeout_ms {
+            self.finish_round(sender, Vec::new(), timeout_ms);
+        }
+    }
+
+    /// Receipts whole batches to each holder under whichever root it acknowledges, submits no
+    /// evidence, and seals every batch at once.
+    fn run_faulty_witness(&mut self, firm: FirmId, entry: Option<Entry>) {
+        if let Some(EntryBody::Report(report)) = entry.map(|entry| entry.body) {
+            let indices = (0..MAX_BATCH_SIZE).collect();
+            let receipts = (report.acknowledgements.iter())
+                .map(|item| (item.batch, Acceptance { proof_root: item.proof_root, indices }));
+            let frame = Message::Receipts(receipts.collect()).to_frame();
+            self.send_frame(NodeId::Ledger(firm), NodeId::Auditor(report.auditor), frame);
+        }
+        let height = self.blocks().len();
+        if std::mem::replace(&mut self.witnesses[usize::from(firm.0)].height, height) != height {
+            let unclosed = self.batches().iter().filter(|(_, truth)| !truth.is_closed);
+            let batches: Vec<_> = unclosed.map(|(&batch, _)| batch).collect();
+            if !batches.is_empty() {
+                self.add_entry(self.fixture.sign_entry(EntryBody::Seal(Seal { firm, batches })));
+            }
+        }
+    }
+}
+
+fn decode_evidence(frame: &Bytes) -> Option<(Entry, Bytes)> {
+    let Ok(Message::Entry(bytes)) = codec::decode(frame) else { return None };
+    let entry = codec::decode::<Entry>(bytes).ok().filter(|entry| entry.body.is_evidence())?;
+    Some((entry, frame.slice_ref(bytes)))
+}
