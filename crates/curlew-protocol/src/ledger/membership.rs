@@ -17,7 +17,9 @@ impl Ledger {
     /// Announces the consensus epoch of the block that is executed next. A later epoch means that the
     /// nodes of [`Network::list_ledger_nodes`] have taken over.
     pub fn enter_epoch(&mut self, epoch: u64) {
-        if epoch > self.network.ledger_epoch() {
+        if self.state.is_epoch_request_due {
+            self.state.outdated_epoch = epoch;
+        } else if epoch > self.network.ledger_epoch().max(self.state.outdated_epoch) {
             // Only a roster at its limit of changes refuses. A leaving firm then stays leaving.
             let _ = self.apply_roster_changes(&[RosterChange::StartEpoch(epoch)]);
         }

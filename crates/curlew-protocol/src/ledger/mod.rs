@@ -86,6 +86,8 @@ struct State {
     roster_changes: RosterChanges,
     /// Whether the roster's ledger nodes have changed since consensus was last asked for an epoch.
     is_epoch_request_due: bool,
+    /// The latest epoch that ran while that request was due, and so lacks the roster's nodes.
+    outdated_epoch: u64,
     custody: Custody,
 }
 
@@ -124,6 +126,7 @@ impl Ledger {
             suspensions: Suspensions::new(network.auditor_records().len()),
             roster_changes: RosterChanges::default(),
             is_epoch_request_due: false,
+            outdated_epoch: 0,
         };
         Self { network, state, prepared: Vec::new() }
     }

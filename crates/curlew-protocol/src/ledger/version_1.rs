@@ -49,6 +49,7 @@ impl From<State> for super::State {
             suspensions: old.suspensions,
             roster_changes: old.roster_changes,
             is_epoch_request_due: false,
+            outdated_epoch: 0,
             custody: old.custody.into(),
         }
     }

@@ -117,6 +117,8 @@ fn epoch_is_requested_only_when_no_batch_needs_the_seals_of_the_present_nodes() 
     let mut chain = Chain::with_sessions();
     assert_eq!(chain.submit_batches(MEMBER, 0..1), 1);
     chain.ledger.apply_roster_changes(&[AddFirm(FirmId(12), create_firm(12))]).unwrap();
+    // An earlier request renews the present nodes meanwhile.
+    chain.ledger.enter_epoch(1);
     for _ in 0..8 {
         assert_eq!(chain.ledger.take_epoch_request(), None);
         // These batches get no receipts, so they hold nothing back.
@@ -127,4 +129,8 @@ fn epoch_is_requested_only_when_no_batch_needs_the_seals_of_the_present_nodes() 
     assert!(events.iter().any(|event| matches!(event, Event::Closed { batch: 1, .. })));
     assert_eq!(chain.ledger.take_epoch_request().map(|nodes| nodes.len()), Some(13));
     assert_eq!(chain.ledger.take_epoch_request(), None);
+    for (epoch, is_pending) in [(1, true), (2, false)] {
+        chain.ledger.enter_epoch(epoch);
+        assert_eq!(chain.ledger.network().is_epoch_pending(), is_pending);
+    }
 }
