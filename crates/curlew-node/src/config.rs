@@ -32,7 +32,7 @@ pub struct LedgerConfig {
 
 /// The default of [`LedgerConfig::block_interval_growth_ms`].
 pub const fn get_default_block_interval_growth_ms() -> u32 {
-    3
+    2
 }
 
 /// The default of [`LedgerConfig::block_interval_ms`].

@@ -108,11 +108,10 @@ impl Pipeline {
         self.block_times_ms = [self.block_times_ms[1], self.block_times_ms[2], now_ms];
     }
 
-    /// Follows the shorter of the last two block intervals, since the other may be an idle period.
-    fn get_submission_interval_ms(&self) -> u64 {
+    /// The shorter of the last two block intervals, since the other may be an idle period.
+    fn get_block_interval_ms(&self) -> u64 {
         let [first_ms, second_ms, third_ms] = self.block_times_ms;
         (second_ms - first_ms).min(third_ms - second_ms).min(MAX_BLOCK_INTERVAL_MS)
-            / SUBMISSIONS_PER_BLOCK
     }
 
     /// Returns when [`Self::poll_commit_job`] yields a job without further input. Neither a full
@@ -120,12 +119,10 @@ impl Pipeline {
     pub(super) fn get_due_time(&self, block_time_ms: u64) -> Option<u64> {
         let is_full = self.queue.len() >= MAX_SUBMISSION_SIZE;
         (!self.queue.is_empty() && self.count_in_flight() < self.window.size()).then(|| {
-            let paced_ms = get_next_entry_time(block_time_ms, self.last_submission_ms);
-            if is_full {
-                0
-            } else {
-                paced_ms.max(self.last_submission_ms + self.get_submission_interval_ms())
-            }
+            let (sent_ms, interval_ms) = (self.last_submission_ms, self.get_block_interval_ms());
+            // Submissions slow down only once the next block is late.
+            let paced_ms = get_next_entry_time(block_time_ms + interval_ms, sent_ms);
+            if is_full { 0 } else { paced_ms.max(sent_ms + interval_ms / SUBMISSIONS_PER_BLOCK) }
         })
     }
 
@@ -233,13 +230,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn submission_interval_follows_the_shorter_of_the_last_two_block_intervals() {
+    fn block_interval_is_the_shorter_of_the_last_two() {
         let mut pipeline = Pipeline::default();
         pipeline.record_block(1000);
         // The last block ends an idle period, which says nothing about the next interval.
-        for (now_ms, expected_ms) in [(1200, 100), (1400, 100), (1440, 20), (2440, 20)] {
+        for (now_ms, expected_ms) in [(1200, 200), (1400, 200), (1440, 40), (2440, 40)] {
             pipeline.record_block(now_ms);
-            assert_eq!(pipeline.get_submission_interval_ms(), expected_ms);
+            assert_eq!(pipeline.get_block_interval_ms(), expected_ms);
         }
     }
 }

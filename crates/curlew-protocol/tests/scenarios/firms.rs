@@ -63,6 +63,7 @@ fn leaving_firm_orders_blocks_until_it_is_drained_and_is_retired_by_the_next_epo
     ledger.apply_roster_changes(&[RetireAuditor(AuditorId(0))]).unwrap();
     ledger.enter_epoch(1);
     assert_eq!(get_state(&ledger), (Status::Leaving, false, 6));
+    assert!(ledger.take_epoch_request().is_some());
     ledger.enter_epoch(2);
     assert_eq!(get_state(&ledger), (Status::Retired, false, 5));
 }
