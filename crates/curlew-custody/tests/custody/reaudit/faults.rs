@@ -72,12 +72,12 @@ fn liar_that_is_silent_to_one_peer_spoils_no_lane_without_it() {
 fn assert_only_rows_of_the_liar_move(seed: u64) {
     let mut simulation =
         start_with_new_policy(Config { auditor_counts: vec![2; 8], ..Config::new(seed, 8) });
-    let held_count = count_held(&simulation, LIAR);
     let mut rows = simulation.list_rows().into_values().flatten();
-    let (_, row) = rows.find(|(id, row)| *id == LIAR && row.info.outcome.to_bits()[2]).unwrap();
-    let peer = row.info.committee.auditors().into_iter().find(|&id| id != LIAR).unwrap();
+    let (liar, row) = rows.find(|(_, row)| row.info.outcome.to_bits()[2]).unwrap();
+    let held_count = count_held(&simulation, liar);
+    let peer = row.info.committee.auditors().into_iter().find(|&id| id != liar).unwrap();
     simulation.set_fragment_filter(move |sender, recipient, fragment| {
-        (sender, recipient, fragment.round) != (LIAR, peer, ATTACKED_ROUNDS[1])
+        (sender, recipient, fragment.round) != (liar, peer, ATTACKED_ROUNDS[1])
     });
     assert_reaudit_is_exact(&mut simulation, Rule::Sanctions, PAYMENT_COUNT);
     let moved_count = count_moved(&simulation);
