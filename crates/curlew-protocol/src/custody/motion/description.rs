@@ -137,6 +137,7 @@ fn describe_roster_change(network: &Network, change: &RosterChange) -> String {
             )
         }
         RosterChange::StartEpoch(epoch) => format!("start ledger epoch {epoch}"),
+        RosterChange::StartLanes => "draw committees in lanes".to_owned(),
     }
 }
 
