@@ -40,7 +40,10 @@ pub enum ConsensusError {
         source: RestoreError,
     },
     /// Replaying a stored block gave another result than the certified one.
-    #[error("the result for height {height} differs from the certified result")]
+    #[error(
+        "the result for height {height} differs from the certified result; if an earlier release \
+         executed that block, start this node on an empty data_directory"
+    )]
     NondeterministicResult {
         /// The application height.
         height: u64,

@@ -1,4 +1,9 @@
 //! Downloads a snapshot whose hash more peers report than may be Byzantine.
+//!
+//! Without one, the node executes the blocks and signs their results. An earlier release may have
+//! executed the oldest blocks under other rules, so this node's share and f Byzantine ones would
+//! certify a second history. A node therefore starts from the genesis only if a whole quorum has no
+//! snapshot.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,6 +18,8 @@ use crate::storage::SnapshotInfo;
 
 /// Once a snapshot qualifies, how long the remaining peers have to report a newer one.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(100);
+/// Without a decision or a further report for this long, the peers are asked again.
+const POLL_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 type Reports = BTreeMap<SnapshotInfo, BTreeSet<usize>>;
@@ -22,7 +29,10 @@ type Reports = BTreeMap<SnapshotInfo, BTreeSet<usize>>;
 pub async fn download_snapshot(node: &Node, min_height: u64) -> Option<(u64, Vec<u8>)> {
     loop {
         let committee = node.get_committee();
-        let reports = collect_reports(node, &committee, min_height).await;
+        let Some(reports) = collect_reports(node, &committee, min_height).await else {
+            tokio::time::sleep(RETRY_DELAY).await;
+            continue;
+        };
         let (info, peer_indexes) = select_snapshot(&reports, committee.fault_tolerance())?;
         for &peer_index in peer_indexes {
             match download_payload(node, &committee.keys[peer_index], info).await {
@@ -34,22 +44,28 @@ pub async fn download_snapshot(node: &Node, min_height: u64) -> Option<(u64, Vec
     }
 }
 
-async fn collect_reports(node: &Node, committee: &Committee, min_height: u64) -> Reports {
+/// Returns `None` if the reports neither agree on a snapshot nor permit a replay.
+async fn collect_reports(node: &Node, committee: &Committee, min_height: u64) -> Option<Reports> {
+    let is_at_genesis = node.chain.get_executed_height() == 0;
     let mut responses = node.poll_peers(committee, Request::Snapshots);
-    let (mut reports, mut response_count, mut timeout) = (Reports::new(), 0, Duration::MAX);
+    // The count of the nodes that permit a replay includes this one.
+    let (mut reports, mut replay_count, mut timeout) = (Reports::new(), 1, POLL_TIMEOUT);
+    let is_decided = |reports: &Reports, replay_count| {
+        replay_count >= committee.quorum()
+            || select_snapshot(reports, committee.fault_tolerance()).is_some()
+    };
     while let Ok(Some((peer, response))) = tokio::time::timeout(timeout, responses.next()).await {
-        let Response::Snapshots(snapshots) = response else { continue };
-        for info in snapshots.into_iter().filter(|info| info.height > min_height) {
+        let Response::Snapshots(mut snapshots) = response else { continue };
+        snapshots.retain(|info| info.height > min_height);
+        replay_count += usize::from(!is_at_genesis || snapshots.is_empty());
+        for info in snapshots {
             reports.entry(info).or_default().extend(committee.find_index(&peer));
         }
-        response_count += 1;
-        if response_count + 1 >= committee.quorum()
-            || select_snapshot(&reports, committee.fault_tolerance()).is_some()
-        {
+        if is_decided(&reports, replay_count) {
             timeout = STRAGGLER_TIMEOUT;
         }
     }
-    reports
+    is_decided(&reports, replay_count).then_some(reports)
 }
 
 fn select_snapshot(

@@ -8,7 +8,7 @@ use std::time::Duration;
 use curlew_consensus::Misbehavior;
 use libtest_mimic::Trial;
 
-use crate::support::cluster::{Cluster, Fault};
+use crate::support::cluster::{Cluster, Fault, OBSERVATION_TIME};
 use crate::support::disk::LoopDisk;
 use crate::{create_snapshotting_cluster, list_trials, start_all};
 
@@ -16,6 +16,7 @@ pub fn list_trials() -> Vec<Trial> {
     list_trials![
         certified_blocks_survive_repeated_kills_of_every_node,
         empty_disk_catches_up_from_a_snapshot_and_backfills,
+        empty_disk_replays_no_history_unless_a_quorum_lacks_snapshots,
         lost_disk_never_votes_in_a_view_that_it_may_have_voted_in,
         old_disk_is_detected_after_every_node_restarts,
         torn_and_corrupt_files_are_repaired,
@@ -74,6 +75,21 @@ fn empty_disk_catches_up_from_a_snapshot_and_backfills() {
     cluster.kill([1]);
     cluster.commit_entries(0, 3);
     cluster.assert_no_equivocation();
+}
+
+/// Node 2 reports no snapshot to node 3, as a Byzantine node could, and node 1 is slow.
+fn empty_disk_replays_no_history_unless_a_quorum_lacks_snapshots() {
+    let mut cluster = start_all(create_snapshotting_cluster());
+    cluster.commit_entries(0, 30);
+    cluster.wait_until_ready(0..4);
+    cluster.begin_fault(1, Fault::Pause);
+    (2..4).for_each(|index| cluster.begin_fault(index, Fault::DiskLoss));
+    cluster.start(2..4);
+    std::thread::sleep(OBSERVATION_TIME);
+    assert_eq!(cluster.get_status(3).height, 0);
+    cluster.end_fault(1, Fault::Pause);
+    cluster.assert_complete_history([3]);
+    assert!(cluster.get_metric(3, "curlew_consensus_installed_snapshots_total") >= 1);
 }
 
 fn lost_disk_never_votes_in_a_view_that_it_may_have_voted_in() {
