@@ -2,7 +2,7 @@
 
 use curlew_rules::{MemberId, Outcome};
 
-use crate::{LatestReaudits, Transaction};
+use crate::{LatestReaudits, Transaction, Verdicts};
 
 /// An accepted transaction of any member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,17 +13,25 @@ pub struct ListedTransaction {
     pub member: MemberId,
     /// The policy version that the transaction is audited against.
     pub policy_version: u64,
-    /// The verdicts, or `None` while they are pending.
+    /// The verdicts, or `None` if they are pending or written off.
     pub outcome: Option<Outcome>,
+    /// Whether the transaction was written off before it had verdicts.
+    pub is_written_off: bool,
     /// The latest re-audit verdicts.
     pub reaudits: LatestReaudits,
 }
 
 impl ListedTransaction {
+    /// Whether the verdicts are still to come.
+    pub fn is_pending(&self) -> bool {
+        self.outcome.is_none() && !self.is_written_off
+    }
+
     /// Returns the transaction as the API shows it, with the name of its `member`.
     pub fn to_transaction(self, member: String) -> Transaction {
         let Self { position, policy_version, outcome, reaudits, .. } = self;
-        Transaction { position, member, policy_version, verdicts: outcome.into(), reaudits }
+        let verdicts = if self.is_written_off { Verdicts::WRITTEN_OFF } else { outcome.into() };
+        Transaction { position, member, policy_version, verdicts, reaudits }
     }
 }
 

@@ -87,6 +87,9 @@ pub struct TransactionCounts {
     pub refused_count: u64,
     /// Those that got their verdicts.
     pub verdict_count: u64,
+    /// Those that were written off before they had verdicts.
+    #[serde(default)]
+    pub written_off_count: u64,
     /// Those that fail at least one rule.
     pub violation_count: u64,
     /// Those that fail `well_formed`, and with it the other rules.

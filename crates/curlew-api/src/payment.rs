@@ -23,6 +23,13 @@ pub enum PaymentState {
         /// The verdicts, or `None` while they are pending.
         outcome: Option<Outcome>,
     },
+    /// The payment is accepted, but lost its holders before it had verdicts, and never gets any.
+    WrittenOff {
+        /// The ledger position of the transaction.
+        position: u64,
+        /// The policy version that the transaction was ordered under.
+        policy_version: u64,
+    },
 }
 
 impl PaymentState {
@@ -31,7 +38,7 @@ impl PaymentState {
         match self {
             Self::Pending => PaymentStatus::Pending,
             Self::Refused(_) => PaymentStatus::Refused,
-            Self::Accepted { .. } => PaymentStatus::Accepted,
+            Self::Accepted { .. } | Self::WrittenOff { .. } => PaymentStatus::Accepted,
         }
     }
 
@@ -48,8 +55,26 @@ impl PaymentState {
     /// Returns the ledger position of an accepted payment.
     pub fn get_position(self) -> Option<u64> {
         match self {
-            Self::Accepted { position, .. } => Some(position),
+            Self::Accepted { position, .. } | Self::WrittenOff { position, .. } => Some(position),
             _ => None,
+        }
+    }
+
+    /// Returns the policy version of an accepted payment.
+    pub fn get_policy_version(self) -> Option<u64> {
+        match self {
+            Self::Accepted { policy_version, .. } | Self::WrittenOff { policy_version, .. } => {
+                Some(policy_version)
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the verdicts, which are pending for a payment that is not accepted.
+    pub fn get_verdicts(self) -> Verdicts {
+        match self {
+            Self::WrittenOff { .. } => Verdicts::WRITTEN_OFF,
+            _ => self.get_outcome().into(),
         }
     }
 
@@ -61,14 +86,12 @@ impl PaymentState {
         }
     }
 
-    /// Whether the state ends `wait`. A refusal ends every wait.
+    /// Whether the state ends `wait`. A refusal or a write-off ends every wait.
     pub fn satisfies(self, wait: Wait) -> bool {
         match wait {
             Wait::None => true,
             Wait::Accepted => self != Self::Pending,
-            Wait::Verdict => {
-                self.get_status() == PaymentStatus::Refused || self.get_outcome().is_some()
-            }
+            Wait::Verdict => !matches!(self, Self::Pending | Self::Accepted { outcome: None, .. }),
         }
     }
 }
@@ -81,7 +104,7 @@ pub enum PaymentStatus {
     Pending,
     /// The gateway stopped retrying.
     Refused,
-    /// The payment is durably stored and will get verdicts.
+    /// The payment is durably stored, and gets verdicts unless it is written off.
     Accepted,
 }
 
@@ -159,16 +182,12 @@ struct StateDocument {
 
 impl From<PaymentState> for StateDocument {
     fn from(state: PaymentState) -> Self {
-        let (status, reason) = (state.get_status(), state.get_refusal_reason());
-        match state {
-            PaymentState::Accepted { position, policy_version, outcome } => Self {
-                status,
-                reason,
-                position: Some(position),
-                policy_version: Some(policy_version),
-                verdicts: Some(outcome.into()),
-            },
-            _ => Self { status, reason, position: None, policy_version: None, verdicts: None },
+        Self {
+            status: state.get_status(),
+            reason: state.get_refusal_reason(),
+            position: state.get_position(),
+            policy_version: state.get_policy_version(),
+            verdicts: state.get_position().map(|_| state.get_verdicts()),
         }
     }
 }
@@ -182,11 +201,17 @@ impl TryFrom<StateDocument> for PaymentState {
             PaymentStatus::Refused => {
                 Self::Refused(document.reason.ok_or("missing field `reason`")?)
             }
-            PaymentStatus::Accepted => Self::Accepted {
-                position: document.position.ok_or("missing field `position`")?,
-                policy_version: document.policy_version.ok_or("missing field `policy_version`")?,
-                outcome: document.verdicts.ok_or("missing field `verdicts`")?.to_outcome(),
-            },
+            PaymentStatus::Accepted => {
+                let position = document.position.ok_or("missing field `position`")?;
+                let policy_version =
+                    document.policy_version.ok_or("missing field `policy_version`")?;
+                match document.verdicts.ok_or("missing field `verdicts`")? {
+                    Verdicts::WRITTEN_OFF => Self::WrittenOff { position, policy_version },
+                    verdicts => {
+                        Self::Accepted { position, policy_version, outcome: verdicts.to_outcome() }
+                    }
+                }
+            }
         })
     }
 }
@@ -232,7 +257,7 @@ pub enum Wait {
     /// Every payment is accepted or refused.
     #[default]
     Accepted,
-    /// Every payment has its verdicts or is refused.
+    /// Every payment has its verdicts, or is refused or written off.
     Verdict,
 }
 
@@ -276,8 +301,10 @@ mod tests {
             });
         let refused =
             [RefusalReason::TooFewAuditors, RefusalReason::PolicyChanged, RefusalReason::DayClosed];
-        for state in
-            accepted.chain([PaymentState::Pending]).chain(refused.map(PaymentState::Refused))
+        let written_off = PaymentState::WrittenOff { position: 1, policy_version: 2 };
+        for state in accepted
+            .chain([PaymentState::Pending, written_off])
+            .chain(refused.map(PaymentState::Refused))
         {
             let expected = PaymentResult { payment_id: "a".into(), state };
             let text = serde_json::to_string(&expected).unwrap();

@@ -37,6 +37,7 @@ problem_kinds! {
     PaymentConflict = ("/problems/payment-conflict", 409, "The payment_id has other content"),
     NotAccepted = ("/problems/not-accepted", 409, "The transaction is not accepted"),
     VerdictPending = ("/problems/verdict-pending", 409, "The verdict is pending"),
+    WrittenOff = ("/problems/written-off", 409, "The transaction is written off"),
     AdviceReplayed = ("/problems/advice-replayed", 409, "The advice was presented before"),
     AdviceLogIncomplete = ("/problems/advice-log-incomplete", 409, "The advice may be a replay"),
     DayClosed = ("/problems/day-closed", 409, "The settlement date is closed"),

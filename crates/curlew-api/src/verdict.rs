@@ -16,6 +16,9 @@ pub enum Verdict {
     Fail,
     /// Fewer than 4 auditors have signed so far.
     Pending,
+    /// The rule was not evaluated, because the firms wrote off the payment after it lost its holders.
+    /// This is final, and no pass.
+    WrittenOff,
 }
 
 impl From<bool> for Verdict {
@@ -24,7 +27,7 @@ impl From<bool> for Verdict {
     }
 }
 
-/// The results of the per-transaction rules. Either all are pending or none is.
+/// The results of the per-transaction rules. Either all are pending or written off, or none is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Verdicts {
     /// Whether the shares encode one amount in range and one counterparty.
@@ -36,9 +39,17 @@ pub struct Verdicts {
 }
 
 impl Verdicts {
-    /// Returns the outcome, or `None` if a verdict is pending.
+    /// Those of a payment that was written off before it had verdicts.
+    pub const WRITTEN_OFF: Self = Self {
+        well_formed: Verdict::WrittenOff,
+        counterparty_limit: Verdict::WrittenOff,
+        sanctions: Verdict::WrittenOff,
+    };
+
+    /// Returns the outcome, or `None` if a verdict is pending or written off.
     pub fn to_outcome(self) -> Option<Outcome> {
-        if [self.well_formed, self.counterparty_limit, self.sanctions].contains(&Verdict::Pending) {
+        let verdicts = [self.well_formed, self.counterparty_limit, self.sanctions];
+        if !verdicts.iter().all(|verdict| matches!(verdict, Verdict::Pass | Verdict::Fail)) {
             return None;
         }
         Some(match self.well_formed {
@@ -80,7 +91,7 @@ pub struct Transaction {
 impl Transaction {
     /// Whether the verdicts are still to come.
     pub fn is_pending(&self) -> bool {
-        self.verdicts.to_outcome().is_none()
+        self.verdicts.to_outcome().is_none() && self.verdicts != Verdicts::WRITTEN_OFF
     }
 }
 

@@ -90,6 +90,9 @@ pub enum BackendError {
     /// The transaction is accepted but has no verdict yet (409).
     #[error("fewer than 4 auditors have signed the verdict so far")]
     VerdictPending,
+    /// The transaction is accepted but never gets a verdict (409).
+    #[error("the transaction lost its holders and was written off without a verdict")]
+    WrittenOff,
     /// The date is not cut off, or its checkpoints are running.
     #[error("the totals of {0} are not fixed yet; that follows the day's cut-off")]
     TotalsNotFixed(SettlementDate),
@@ -162,7 +165,7 @@ pub trait GatewayBackend: Send + Sync + 'static {
 
     /// Returns the verdict certificate of the transaction at `position`.
     ///
-    /// Fails with `NotFound`, `VerdictPending` or `Unavailable`.
+    /// Fails with `NotFound`, `VerdictPending`, `WrittenOff` or `Unavailable`.
     fn get_certificate(
         &self,
         position: u64,
@@ -221,7 +224,7 @@ pub trait GatewayBackend: Send + Sync + 'static {
 
     /// Returns what the advice of an accepted payment adds to it.
     ///
-    /// Fails with `NotFound`, `NotAccepted`, `VerdictPending`, `Conflict` or `Unavailable`.
+    /// Fails with `NotFound`, `NotAccepted`, `VerdictPending`, `WrittenOff`, `Conflict` or `Unavailable`.
     fn create_advice(
         &self,
         payment: NewPayment,
@@ -230,7 +233,8 @@ pub trait GatewayBackend: Send + Sync + 'static {
     /// Checks that `payment`, whose counterparty is this member, is the transaction that `proof`
     /// names, and that its verdicts are right. No other party learns the position.
     ///
-    /// Fails with `Mismatch`, `VerdictMismatch`, `NotAccepted`, `VerdictPending` or `Unavailable`.
+    /// Fails with `Mismatch`, `VerdictMismatch`, `NotAccepted`, `VerdictPending`, `WrittenOff` or
+    /// `Unavailable`.
     fn verify_advice(
         &self,
         payment: Payment,

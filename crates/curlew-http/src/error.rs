@@ -89,6 +89,7 @@ impl From<BackendError> for ApiError {
             }
             BackendError::NotAccepted => describe(ProblemKind::NotAccepted),
             BackendError::VerdictPending => describe(ProblemKind::VerdictPending),
+            BackendError::WrittenOff => describe(ProblemKind::WrittenOff),
             BackendError::Mismatch(_) => describe(ProblemKind::AdviceMismatch),
             BackendError::VerdictMismatch(_) => describe(ProblemKind::VerdictMismatch),
             BackendError::AdviceLogIncomplete => describe(ProblemKind::AdviceLogIncomplete),

@@ -110,6 +110,9 @@ impl LedgerReader {
                 wait_for_response(self.session.get_certificate(batch, position)).await.map(Some)
             }
             Some((_, PaymentState::Accepted { .. } | PaymentState::Pending)) => Ok(None),
+            Some((_, PaymentState::WrittenOff { .. })) => {
+                anyhow::bail!("position {position} was written off without a verdict")
+            }
             _ => anyhow::bail!("no accepted transaction has position {position}"),
         }
     }
@@ -121,7 +124,8 @@ impl LedgerReader {
     ) -> anyhow::Result<LostTransaction> {
         self.load_batches(position..position.saturating_add(1)).await?;
         let batch = self.replay.index().get_batch(position)?.filter(|batch| {
-            matches!(batch.get_state(position), PaymentState::Accepted { outcome, .. } if outcome != Some(Outcome::IllFormed))
+            let state = batch.get_state(position);
+            state.get_position().is_some() && state.get_outcome() != Some(Outcome::IllFormed)
         });
         let batch = batch.with_context(|| {
             format!("no accepted, well-formed transaction has position {position}")

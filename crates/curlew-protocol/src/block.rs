@@ -177,6 +177,13 @@ pub enum Event {
         /// The transactions.
         indices: IndexSet,
     },
+    /// The firms wrote off transactions of an unsettled batch. Those without a verdict never get one.
+    WrittenOff {
+        /// The batch.
+        batch: u64,
+        /// The transactions.
+        indices: IndexSet,
+    },
 }
 
 impl Event {

@@ -184,8 +184,7 @@ impl Simulation {
         let page = recovery.truncate_page(page, from).ok()?;
         let omits_pending = self.config.has_bug(PlantedBug::OmittedPending);
         let lists_passes = member.0 == 0 && self.config.has_bug(PlantedBug::FalseListing);
-        let listed =
-            page.transactions.into_iter().filter(|it| it.outcome.is_some() || !omits_pending);
+        let listed = page.transactions.into_iter().filter(|it| !it.is_pending() || !omits_pending);
         let transactions = listed.map(|listed @ ListedTransaction { member, outcome, .. }| {
             let outcome = if lists_passes { outcome.and(Some(Outcome::PASS)) } else { outcome };
             let name = self.fixture.network.get_name(NodeId::Gateway(member));

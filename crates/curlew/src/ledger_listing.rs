@@ -41,7 +41,7 @@ impl LedgerListing {
             self.list_transactions(from, u64::MAX).await?;
         let mut transactions = Vec::new();
         for position in std::mem::take(&mut self.pending_positions) {
-            match self.reader.get_transaction(position)?.filter(|listed| listed.outcome.is_some()) {
+            match self.reader.get_transaction(position)?.filter(|listed| !listed.is_pending()) {
                 Some(listed) => transactions.push(self.describe_transaction(listed)),
                 None => self.pending_positions.push(position),
             }

@@ -61,6 +61,7 @@ impl From<Verdict> for Cell<'_> {
             Verdict::Pass => "pass",
             Verdict::Fail => "fail",
             Verdict::Pending => "pending",
+            Verdict::WrittenOff => "written_off",
         })
     }
 }

@@ -121,7 +121,7 @@ impl<B: GatewayBackend> Follower<B> {
         for entry in page.transactions {
             self.next_position = entry.position + 1;
             if self.filter.matches(&entry) {
-                if entry.outcome.is_none() {
+                if entry.is_pending() {
                     self.pending_positions.push_back(entry.position);
                 }
                 events.push(self.create_event(Some(entry)));
@@ -151,7 +151,7 @@ impl<B: GatewayBackend> Follower<B> {
         while let Some(position) = self.unchecked_positions.pop_front_if(|position| *position < end)
         {
             while entries.next_if(|entry| entry.position < position).is_some() {}
-            match entries.next_if(|entry| entry.position == position && entry.outcome.is_some()) {
+            match entries.next_if(|entry| entry.position == position && !entry.is_pending()) {
                 Some(entry) => events.push(self.create_event(Some(entry))),
                 None => self.pending_positions.push_back(position),
             }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use curlew_api::{VerdictEvent, VerdictQuery, VerdictStreamQuery};
+use curlew_api::{VerdictEvent, VerdictQuery, VerdictStreamQuery, Verdicts};
 use curlew_client::ClientError;
 use curlew_rules::{MemberId, Outcome};
 use futures::TryStreamExt;
@@ -69,6 +69,26 @@ async fn pending_transaction_holds_cursor_but_hides_no_later_verdict() {
     assert_eq!(read_transactions(&mut events, 1).await, [(6, pass, 2)]);
     fixture.backend.set_outcome(2, Outcome::IllFormed);
     assert_eq!(read_transactions(&mut events, 1).await, [(2, fail, 8)]);
+}
+
+#[tokio::test]
+async fn written_off_transaction_is_sent_again_and_releases_cursor() {
+    let fixture = Fixture::start().await;
+    for outcome in [None, Some(Outcome::PASS)] {
+        fixture.backend.add_transaction(MemberId(1), outcome);
+    }
+    let open_stream = || fixture.client.stream_verdicts(VerdictStreamQuery::default());
+    let mut events = open_stream();
+    assert_eq!(read_transactions(&mut events, 2).await[1], (2, Some(Outcome::PASS), 0));
+    fixture.backend.write_off_transaction(0);
+    for (mut events, expected_cursor) in [(events, 4), (open_stream(), 1)] {
+        let mut sent = None;
+        while sent.is_none() {
+            let mut batch = read_batch(&mut events).await.into_iter();
+            sent = batch.find_map(|event| Some((event.transaction?.verdicts, event.cursor)));
+        }
+        assert_eq!(sent, Some((Verdicts::WRITTEN_OFF, expected_cursor)));
+    }
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ import { getToken } from "./token.js";
 
 /**
  * @typedef {"well_formed" | "counterparty_limit" | "sanctions"} Rule
- * @typedef {"pass" | "fail" | "pending"} Verdict
+ * @typedef {"pass" | "fail" | "pending" | "written_off"} Verdict
  *
  * @typedef {object} LatestReaudit
  * @property {number} policy_version
@@ -55,7 +55,7 @@ import { getToken } from "./token.js";
  * @property {string[]} unavailable_auditors
  * @property {number} age_ms
  *
- * @typedef {Record<`${"accepted" | "refused" | "verdict" | "violation" | `${Rule}_failure`}_count`, number>} TransactionCounts
+ * @typedef {Record<`${"accepted" | "refused" | "verdict" | "written_off" | "violation" | `${Rule}_failure`}_count`, number>} TransactionCounts
  *
  * @typedef {object} CampaignSummary
  * @property {number} id

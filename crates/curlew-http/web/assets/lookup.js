@@ -166,6 +166,13 @@ async function* describePosition(position) {
     ...createTransaction(transaction),
     createNote(`As of ${formatTime(Date.now())}.`),
   ];
+  if (transaction.verdicts.well_formed === "written_off") {
+    const note = createNote(
+      "The payment lost its holders, and the audit firms wrote it off. It has passed no rule and gets no certificate.",
+    );
+    yield [...verdicts, note];
+    return;
+  }
   const commands = createReauditCommands(transaction);
   if (transaction.member !== ownMember) {
     yield [...verdicts, createCertificateRequest(position), ...commands];

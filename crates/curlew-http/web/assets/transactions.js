@@ -75,7 +75,8 @@ function createFigures({ recent_intervals, totals, reaudit_failures, firms, ledg
     [
       "Audited",
       formatCount(totals.verdict_count),
-      `${formatCount(totals.accepted_count - totals.verdict_count)} awaiting a verdict`,
+      `${formatCount(totals.accepted_count - totals.verdict_count - totals.written_off_count)} awaiting a verdict` +
+        (totals.written_off_count ? `, ${formatCount(totals.written_off_count)} written off` : ""),
     ],
     [
       "Violations",

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use curlew_http::{AdviceProof, VerifiedAdvice};
-use curlew_http::{BackendError, GatewayBackend, NewPayment, PaymentState};
+use curlew_http::{BackendError, GatewayBackend, NewPayment};
 use curlew_proof::Opening;
 use curlew_protocol::Certificate;
 use curlew_protocol::certificate::advice::{AdviceError, AdvisedTransaction};
@@ -26,9 +26,8 @@ pub(super) async fn create_advice(
     payment: NewPayment,
 ) -> Result<AdviceProof, BackendError> {
     let state = backend.get_payment(payment.payment_id.clone()).await?;
-    let PaymentState::Accepted { position, .. } = state.ok_or(BackendError::NotFound)? else {
-        return Err(BackendError::NotAccepted);
-    };
+    let position =
+        state.ok_or(BackendError::NotFound)?.get_position().ok_or(BackendError::NotAccepted)?;
     let tagged = backend.tag_payment(payment);
     let row = backend.read_index(move |index| index.get_payment(tagged.id_tag)).await?;
     let row = (row.filter(|row| tagged.find_content_key(&backend.keys, row.content_tag).is_some()))
@@ -127,6 +126,7 @@ async fn wait_for_verdict(
         let error = match backend.find_accepted(position).await? {
             Some((batch, index)) => match batch.verdicts.get(index) {
                 Some(outcome) => return Ok((batch, outcome)),
+                None if batch.written_off.contains(index) => return Err(BackendError::WrittenOff),
                 None => BackendError::VerdictPending,
             },
             None => BackendError::NotAccepted,

@@ -32,6 +32,9 @@ pub(super) async fn get_certificate(
         let (local, beacon_key) = backend.collect_local_evidence(position).await?;
         let (batch, index) =
             backend.find_accepted(position).await?.ok_or(BackendError::NotFound)?;
+        if batch.written_off.contains(index) {
+            return Err(BackendError::WrittenOff);
+        }
         // Votes in memory can be ahead of the index, and no later read may show less.
         batch.verdicts.get(index).ok_or(BackendError::VerdictPending)?;
         let is_unrecorded = local.inclusion.is_some() && local.recording.is_none();

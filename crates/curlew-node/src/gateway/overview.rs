@@ -140,6 +140,7 @@ fn read_violations(
         member: violation.member,
         policy_version: violation.policy_version,
         outcome: Some(violation.outcome),
+        is_written_off: false,
         reaudits: LatestReaudits::default(),
     });
     let mut reaudit_failures = Vec::new();

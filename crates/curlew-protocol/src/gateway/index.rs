@@ -196,6 +196,8 @@ pub struct BatchRecord {
     pub missing: Vec<(AuditorId, IndexSet)>,
     /// The verdicts.
     pub verdicts: Outcomes,
+    /// The accepted transactions that were written off without a verdict.
+    pub written_off: IndexSet,
 }
 
 impl Stored<'_> for BatchRecord {
@@ -211,7 +213,9 @@ impl BatchRecord {
     /// Returns the state of the transaction at `position`, which is in the batch.
     pub fn get_state(&self, position: u64) -> PaymentState {
         let index = (position - self.first_position) as usize;
-        if self.accepted.contains(index) {
+        if self.written_off.contains(index) {
+            PaymentState::WrittenOff { position, policy_version: self.policy_version }
+        } else if self.accepted.contains(index) {
             let (policy_version, outcome) = (self.policy_version, self.verdicts.get(index));
             PaymentState::Accepted { position, policy_version, outcome }
         } else if self.is_closed {

@@ -46,19 +46,18 @@ fn read_first_audits(index: &Index, from: u64, limit: usize) -> io::Result<Page>
             match batch.get_state(position) {
                 _ if batch.is_statement(position) => {}
                 PaymentState::Pending => return Ok(page),
-                PaymentState::Accepted { .. } if page.transactions.len() == limit => {
-                    return Ok(page);
-                }
-                PaymentState::Accepted { policy_version, outcome, .. } => {
+                PaymentState::Refused(_) => {}
+                _ if page.transactions.len() == limit => return Ok(page),
+                state => {
                     page.transactions.push(ListedTransaction {
                         position,
                         member,
-                        policy_version,
-                        outcome,
+                        policy_version: batch.policy_version,
+                        outcome: state.get_outcome(),
+                        is_written_off: matches!(state, PaymentState::WrittenOff { .. }),
                         reaudits: LatestReaudits::default(),
                     });
                 }
-                PaymentState::Refused(_) => {}
             }
             page.next = position + 1;
         }

@@ -59,6 +59,7 @@ impl Payments {
                     self.pipeline.remove_payment(id_tag);
                 }
                 PaymentState::Accepted { .. } => self.statistics.verdict_count += 1,
+                PaymentState::WrittenOff { .. } => {}
                 PaymentState::Refused(reason) if !reason.is_transient() => {
                     self.statistics.refused_count += 1;
                     self.pipeline.remove_payment(id_tag);

@@ -74,7 +74,13 @@ impl Recovery {
     /// Fails with the reason unless the gateway may serve `state` for one of its member's payments.
     pub fn check_own_state(self, state: Option<PaymentState>) -> Result<(), &'static str> {
         match (state, self) {
-            (Some(PaymentState::Accepted { outcome: Some(_), .. }), _) => Ok(()),
+            (
+                Some(
+                    PaymentState::Accepted { outcome: Some(_), .. }
+                    | PaymentState::WrittenOff { .. },
+                ),
+                _,
+            ) => Ok(()),
             (Some(PaymentState::Accepted { position, .. }), Self::CompleteIndex { member, .. }) => {
                 self.check_pending_verdict(member, position)
             }
@@ -92,7 +98,7 @@ impl Recovery {
         }
         let withheld = page.transactions.iter().enumerate().find_map(|(index, listed)| {
             let result = self.check_pending_verdict(listed.member, listed.position);
-            Some((index, result.err().filter(|_| listed.outcome.is_none())?))
+            Some((index, result.err().filter(|_| listed.is_pending())?))
         });
         if let Some((index, withheld_reason)) = withheld {
             (page.next, reason) = (page.transactions[index].position, Some(withheld_reason));
@@ -179,6 +185,7 @@ mod tests {
                 member: MemberId(0),
                 policy_version: 1,
                 outcome,
+                is_written_off: false,
                 reaudits: Default::default(),
             }
         });

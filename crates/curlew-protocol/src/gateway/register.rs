@@ -94,6 +94,7 @@ impl Register {
             }
             Event::Accepted { batch, .. }
             | Event::Voted { batch, .. }
+            | Event::WrittenOff { batch, .. }
             | Event::Barred { batch, .. } => batch,
             Event::Settled { batch } => {
                 self.journal.remove_batch(batch);
@@ -128,6 +129,11 @@ impl Register {
             }
             &Event::Barred { reason, indices, .. } => record.barred.push((reason.into(), indices)),
             Event::Voted { verdicts, .. } => indices = record.verdicts.merge(verdicts),
+            &Event::WrittenOff { indices: lost, .. } => {
+                // A verdict that the gateway has served stays final.
+                indices = lost - record.verdicts.indices() - record.written_off;
+                record.written_off |= indices;
+            }
             _ => {}
         }
         Ok(Some(self.summarize_change(batch, indices)))
@@ -154,7 +160,7 @@ impl Register {
         let record = self.cache.get_mut(&batch)?;
         let missing = verdicts.select(verdicts.indices() - record.verdicts.indices());
         let verdicts = self.journal.add_verdicts(batch, record.beacon, &missing);
-        let indices = record.verdicts.merge(&verdicts.select(record.accepted));
+        let indices = record.verdicts.merge(&verdicts.select(record.accepted - record.written_off));
         self.record_counted_change(batch, indices)
     }
 
@@ -244,6 +250,7 @@ fn create_record(block: &CertifiedBlock, batch: &Batch) -> BatchRecord {
         is_closed: false,
         missing: Vec::new(),
         verdicts: Outcomes::default(),
+        written_off: IndexSet::default(),
     }
 }
 

@@ -48,6 +48,7 @@ impl Replay {
                 Event::Accepted { batch, .. }
                 | Event::Closed { batch, .. }
                 | Event::Voted { batch, .. }
+                | Event::WrittenOff { batch, .. }
                 | Event::Settled { batch } => self.register.is_unsettled(batch),
                 _ => false,
             };

@@ -62,7 +62,9 @@ impl Summary {
         let (record, indices) = (change.record, change.indices - change.record.statements);
         let verdicts = record.verdicts.select(indices);
         let totals = &mut self.totals;
-        totals.accepted_count += ((indices & record.accepted) - verdicts.indices()).len() as u64;
+        let pending = record.accepted - record.written_off - verdicts.indices();
+        totals.accepted_count += (indices & pending).len() as u64;
+        totals.written_off_count += (indices & record.written_off).len() as u64;
         totals.refused_count += (indices - record.accepted).len() as u64;
         totals.verdict_count += verdicts.indices().len() as u64;
         for (index, outcome) in verdicts.select(verdicts.get_violations()).iter() {

@@ -1,9 +1,9 @@
 //! Ends the batches whose accepted transactions all have a verdict or are written off.
 
 use super::State;
-use crate::Network;
 use crate::block::Event;
 use crate::custody::{CustodyEvent, MAX_WRITE_OFF_COUNT, MainPath, UnsettledBatch};
+use crate::{IndexSet, Network};
 
 impl State {
     pub(super) fn describe_main_path<'a>(&self, network: &'a Network) -> MainPath<'a> {
@@ -47,7 +47,9 @@ impl State {
                     self.batches.range_mut(..=position).next_back()
                     && position - first_position < batch.size as u64
                 {
-                    batch.written_off.insert((position - first_position) as usize);
+                    let indices = IndexSet::from_iter([(position - first_position) as usize]);
+                    batch.written_off |= indices;
+                    events.push(Event::WrittenOff { batch: first_position, indices });
                     events.extend(self.settle_batch(first_position));
                 }
             }

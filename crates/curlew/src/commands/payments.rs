@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use clap::Args;
-use curlew_client::api::{PaymentState, Verdicts, Wait};
+use curlew_client::api::Wait;
 use curlew_formats::{PAYMENT_COLUMNS, is_balance_file};
 use curlew_rules::{PaymentRecord, format_amount};
 
@@ -100,11 +100,7 @@ pub async fn submit_and_print(
 }
 
 fn build_submit_row<'a>(member: &'a str, report: &'a PaymentReport) -> [Cell<'a>; 11] {
-    let policy_version = match report.state {
-        PaymentState::Accepted { policy_version, .. } => Some(policy_version),
-        _ => None,
-    };
-    let verdicts = Verdicts::from(report.state.get_outcome());
+    let verdicts = report.state.get_verdicts();
     [
         member.into(),
         report.payment_id.as_str().into(),
@@ -114,7 +110,7 @@ fn build_submit_row<'a>(member: &'a str, report: &'a PaymentReport) -> [Cell<'a>
         verdicts.counterparty_limit.into(),
         verdicts.sanctions.into(),
         report.state.get_refusal_reason().into(),
-        policy_version.into(),
+        report.state.get_policy_version().into(),
         report.accept_latency.map(to_milliseconds).into(),
         report.verdict_latency.map(to_milliseconds).into(),
     ]

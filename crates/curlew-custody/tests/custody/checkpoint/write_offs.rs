@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use curlew_api::StatementCheck;
+use curlew_api::{StatementCheck, Verdicts, Wait};
 use curlew_custody::vault::{Change, Vault};
 use curlew_protocol::byzantine::{AuditorBehaviour, MemberBehaviour};
 use curlew_protocol::custody::checkpoint::{DailyRule, DailyVerdict, RuleMarks};
 use curlew_protocol::custody::day::Group;
 use curlew_protocol::custody::{Departure, LostTransaction, Motion, PostBody};
+use curlew_protocol::gateway::listing::read_page;
 use curlew_protocol::{AuditorId, NodeId};
 use curlew_rules::{Currency, MemberId};
 use curlew_sim::{DiskState, Fault};
@@ -16,6 +17,7 @@ use super::harness::*;
 use super::totals::{RECEIVER, erase_latest_totals, wait_for_totals};
 use crate::support::{crash_auditors, decide_motion};
 
+const PAYMENT_COUNT: usize = 60;
 const USD: Currency = Currency(*b"USD");
 const BYSTANDER: Group = Group { member: MemberId(2), ..GROUP };
 const CONSERVATION_ONLY: RuleMarks = RuleMarks::Only(DailyRule::Conservation);
@@ -76,6 +78,38 @@ fn assert_receiver_is_hidden(harness: &mut Harness, verdicts: &BTreeMap<Group, D
     }
 }
 
+/// Checks that exactly `positions` are written off in every listing and in the sender's lookups, that
+/// nothing is pending, and that gateways with empty disks agree.
+fn assert_gateways_serve_write_offs(harness: &mut Harness, positions: &[u64]) {
+    let members = [GROUP.member, BYSTANDER.member];
+    for has_empty_disks in [false, true] {
+        if has_empty_disks {
+            let crash = Fault::Crash(members.map(NodeId::Gateway).into(), DiskState::Empty);
+            let crash = harness.simulation.begin_fault(crash);
+            harness.simulation.end_fault(crash);
+        }
+        harness.run_for(5000);
+        let states = (0..PAYMENT_COUNT).map(|it| harness.simulation.get_state(it).unwrap());
+        let written_off = states.filter(|state| state.get_verdicts() == Verdicts::WRITTEN_OFF);
+        let written_off = written_off.inspect(|state| assert!(state.satisfies(Wait::Verdict)));
+        assert!(
+            BTreeSet::from_iter(written_off.flat_map(|it| it.get_position())).iter().eq(positions)
+        );
+        for member in members {
+            let listed = read_page(&harness.simulation.get_index(member), 0, usize::MAX)
+                .unwrap()
+                .transactions;
+            assert!(listed.iter().all(|it| it.is_written_off == it.outcome.is_none()));
+            assert!(
+                listed.iter().filter(|it| it.is_written_off).map(|it| &it.position).eq(positions)
+            );
+            let totals = harness.simulation.get_gateway(member).unwrap().summary().totals;
+            let expected = [listed.len(), positions.len()].map(|count| count as u64);
+            assert_eq!([totals.accepted_count, totals.written_off_count], expected);
+        }
+    }
+}
+
 #[test]
 fn day_closes_after_the_write_off_of_payments_that_accomplices_discarded() {
     let mut config = create_config(0, 10);
@@ -83,7 +117,7 @@ fn day_closes_after_the_write_off_of_payments_that_accomplices_discarded() {
         [1, 2, 3].map(|id| (AuditorId(id), AuditorBehaviour::DiscardedShares)).into();
     config.faulty_members.extend([(GROUP.member, MemberBehaviour::WithheldShares)]);
     let mut harness = Harness::start(config);
-    (0..60).for_each(|_| _ = harness.submit_payment(GROUP, 1, 1));
+    (0..PAYMENT_COUNT).for_each(|_| _ = harness.submit_payment(GROUP, 1, 1));
     harness.run_for(20_000);
     let mut undecided = Vec::new();
     for (first_position, batch) in harness.simulation.batches() {
@@ -94,6 +128,7 @@ fn day_closes_after_the_write_off_of_payments_that_accomplices_discarded() {
     harness.wait_until(|it| it.simulation.get_status().blockage.lost.iter().eq(&undecided));
     write_off(&mut harness, &undecided).unwrap();
     assert!(harness.simulation.batches().values().all(|batch| batch.is_settled));
+    assert_gateways_serve_write_offs(&mut harness, &undecided);
     // They have also discarded their shares of the other payments, which keep 4 holders.
     harness.simulation.change_auditors(
         0,

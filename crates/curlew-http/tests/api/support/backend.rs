@@ -58,6 +58,7 @@ impl State {
             member,
             policy_version,
             outcome,
+            is_written_off: false,
             reaudits: Default::default(),
         });
         position
@@ -130,6 +131,12 @@ impl TestBackend {
     /// Sets the outcome of a transaction from [`Self::add_transaction`].
     pub fn set_outcome(&self, position: u64, outcome: Outcome) {
         self.lock_state().transactions[position as usize / 2].outcome = Some(outcome);
+        self.changes.send_modify(|count| *count += 1);
+    }
+
+    /// Writes off a pending transaction from [`Self::add_transaction`].
+    pub fn write_off_transaction(&self, position: u64) {
+        self.lock_state().transactions[position as usize / 2].is_written_off = true;
         self.changes.send_modify(|count| *count += 1);
     }
 
