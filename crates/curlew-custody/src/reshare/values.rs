@@ -14,8 +14,9 @@ use super::stream::{Readers, Writers, add_elements, decode_elements};
 use crate::auditor_set::AuditorSet;
 use crate::job::Job;
 
-/// The most elements in a row: 48 screening keys and 256 members take 309.
-const MAX_ROW_LENGTH: usize = 512;
+/// The number of precomputed weights. A transaction's row has at most 309 elements, and a member vector
+/// can have many more.
+const WEIGHT_COUNT: usize = 512;
 
 /// From an old holder: its [`OldValues`], or the index of a dealer whose mask it lacks.
 pub(super) const OLD_VALUE_STREAM: usize = 0;
@@ -41,7 +42,7 @@ impl Challenge {
         let rho = Extension::from_digest(&Digest::compute("reshare/challenge", beacon));
         Self {
             participants: participants.into_iter().collect(),
-            weights: rho.powers().skip(1).take(MAX_ROW_LENGTH).collect(),
+            weights: rho.powers().skip(1).take(WEIGHT_COUNT).collect(),
         }
     }
 
@@ -56,9 +57,12 @@ impl Challenge {
         seats.filter(|&(_, auditor)| self.is_participant(auditor)).collect()
     }
 
-    /// Returns the inner product of the weights from `offset` on with `elements`.
+    /// Returns the sum of `elements[j] * rho^(offset + j + 1)`, for an `offset` below [`WEIGHT_COUNT`].
     pub(super) fn compute_product(&self, offset: usize, elements: &[Extension]) -> Extension {
-        dot(elements, &self.weights[offset..offset + elements.len()])
+        let weights = &self.weights[offset..];
+        let products = elements.chunks(weights.len()).map(|chunk| dot(chunk, weights));
+        let add_lower = |higher, lower| higher * self.weights[weights.len() - 1] + lower;
+        products.rev().reduce(add_lower).unwrap_or(Extension::ZERO)
     }
 }
 
@@ -178,18 +182,32 @@ fn sum_dealings(
     let mut firms: ArrayVec<_, COMMITTEE_SIZE> =
         dealers.iter().map(|&(_, id)| job.network.get_firm(id)).collect();
     firms.sort_unstable();
-    let length = description.len();
-    (firms.is_sorted_by(|left, right| left < right)
-        && description.info.position == position
-        && length <= MAX_ROW_LENGTH)
+    (firms.is_sorted_by(|left, right| left < right) && description.info.position == position)
         .then_some(())?;
     let fingerprint = assignment.compute_fingerprint(description_bytes);
-    // The mask follows the elements.
-    let mut sums = vec![Extension::ZERO; length + 1];
-    for (_, dealer) in dealers {
-        let entry = readers.find(dealer, NEW_SEAT_STREAM, position)?;
-        add_elements(entry.strip_prefix(&fingerprint)?, &mut sums)?;
-    }
+    let find_entry = |&(_, dealer): &_| {
+        readers.find(dealer, NEW_SEAT_STREAM, position)?.strip_prefix(&fingerprint)
+    };
+    let entries: ArrayVec<_, THRESHOLD> = dealers.iter().map(find_entry).collect::<Option<_>>()?;
+    // An honest dealer has now confirmed the length. The mask follows the elements.
+    let mut sums = vec![Extension::ZERO; description.len() + 1];
+    entries.into_iter().try_for_each(|entry| add_elements(entry, &mut sums))?;
     let check_value = sums.pop()? + challenge.compute_product(0, &sums);
     Some(NewRow { description, old_holders, dealers, elements: sums, check_value })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_element_of_a_row_of_any_length_has_its_own_power() {
+        let challenge = Challenge::new(Digest::compute("test", []), Vec::new());
+        let rho = challenge.weights[0];
+        for (offset, length) in [(0, 0), (5, 507), (0, 513), (5, 2000)] {
+            let elements = Vec::from_iter((rho + Extension::ONE).powers().take(length));
+            let powers = Vec::from_iter(rho.powers().skip(offset + 1).take(length));
+            assert!(challenge.compute_product(offset, &elements) == dot(&elements, &powers));
+        }
+    }
 }

@@ -11,7 +11,7 @@ use curlew_protocol::gateway::TotalsError;
 use curlew_protocol::message::Message;
 use curlew_protocol::{AuditorId, FirmId, NodeId, codec};
 use curlew_rules::{BalanceStatement, Currency, MAX_AMOUNT, MemberId, SettlementDate};
-use curlew_sim::{DiskState, Fault};
+use curlew_sim::{Config, DiskState, Fault};
 
 use super::harness::*;
 
@@ -209,4 +209,21 @@ fn vectors_of_the_oldest_closed_date_are_erased() {
     assert_eq!([dates[0], dates[1]].map(get_error), [Some(TotalsError::NotHeld), None]);
     let rows = harness.simulation.list_rows().split_off(&TOTALS_START);
     assert_eq!(rows.values().map(|it| it[0].1.info.terms.settlement_date).min(), Some(dates[1]));
+}
+
+#[test]
+fn vectors_that_are_longer_than_any_transaction_survive_a_refresh() {
+    let currencies = [*b"EUR", *b"GBP", *b"USD", *b"CHF", *b"CAD"].map(Currency);
+    let mut harness = Harness::start(Config { member_count: 128, ..create_config(7, 8) });
+    harness.set_policy(create_policy(128, &currencies, DAILY_LIMIT));
+    let groups = currencies.map(|currency| Group { currency, ..RECEIVER });
+    harness.pay(groups.map(|group| (group, 127, 5)));
+    harness.state_balances(&groups.map(|group| harness.create_statement(group, 0)));
+    harness.simulation.approve_motion(&Motion::Refresh);
+    harness
+        .wait_until(|it| list_vector_copies(it).iter().flatten().all(|it| it.1.info.is_reshared));
+    restart_gateway(&mut harness, RECEIVER.member, DiskState::Current);
+    assert_eq!(groups.map(|group| wait_for_totals(&mut harness, group)[127]), [(5, 0); 5]);
+    let verdicts = harness.close_day(DATE);
+    assert_eq!(groups.map(|group| verdicts[&group].conservation), [Some(true); 5]);
 }
