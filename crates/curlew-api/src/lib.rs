@@ -42,7 +42,7 @@ pub use reaudit::{
     ReauditSummary, ReauditVerdict,
 };
 pub use statement::{StatementQuery, StatementResult};
-pub use totals::{AuditedTotal, DayTotals, LeftOutSender, StatementCheck};
+pub use totals::{AuditedTotal, DayTotals, MarkedSender, StatementCheck};
 pub use verdict::{
     Transaction, Verdict, VerdictEvent, VerdictPage, VerdictQuery, VerdictStreamQuery, Verdicts,
 };

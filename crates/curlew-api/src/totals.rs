@@ -1,7 +1,7 @@
 //! A member's own audited totals of a day, and their comparison with its statements.
 
 use curlew_rules::{
-    BalanceStatement, Currency, MemberDirectory, MemberId, MemberTotals, SettlementDate,
+    Account, BalanceStatement, Currency, MemberDirectory, MemberId, MemberTotals, SettlementDate,
     format_amount,
 };
 use serde::{Deserialize, Serialize};
@@ -16,9 +16,11 @@ pub struct DayTotals {
     /// Every other member in every currency of the day's payments, by member and then currency. The
     /// member itself is listed where it has paid itself.
     pub totals: Vec<AuditedTotal>,
-    /// The senders whose payments count as zero, here and in `daily_conservation`, because their totals
-    /// did not match their authenticators or lack a written-off payment.
-    pub left_out: Vec<LeftOutSender>,
+    /// The senders whose totals did not match their authenticators. Those totals count as they are listed,
+    /// and are right unless 3 firms have lied.
+    pub unauthenticated: Vec<MarkedSender>,
+    /// The senders with a written-off payment. All their payments in that currency count as zero.
+    pub written_off: Vec<MarkedSender>,
 }
 
 /// The sums of the accepted, well-formed payments with one counterparty.
@@ -37,17 +39,14 @@ pub struct AuditedTotal {
     pub received: String,
 }
 
-/// A member whose payments in one currency are in nobody's totals.
+/// A member whose totals in one currency have a mark.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct LeftOutSender {
+pub struct MarkedSender {
     /// The name of the member.
     pub member: String,
     /// The currency.
     #[schema(value_type = String, example = "EUR")]
     pub currency: Currency,
-    /// Present if one of those payments is written off.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub written_off: bool,
 }
 
 impl DayTotals {
@@ -61,9 +60,9 @@ impl DayTotals {
         let rows = directory.names().iter().enumerate().flat_map(|(index, name)| {
             totals.currencies.iter().filter_map(move |(&currency, counterparties)| {
                 let total = counterparties.get(index)?;
-                let [sent, received] = [total.sent, total.received]
-                    .map(|sum| format_amount(sum.cast_signed(), currency));
-                (index != usize::from(member.0) || total.sent > 0).then(|| AuditedTotal {
+                let [sent, received] =
+                    [total.sent, total.received].map(|sum| format_amount(sum, currency));
+                (index != usize::from(member.0) || total.sent != 0).then(|| AuditedTotal {
                     counterparty: name.clone(),
                     currency,
                     sent,
@@ -71,14 +70,12 @@ impl DayTotals {
                 })
             })
         });
-        let left_out = totals.left_out.iter().filter_map(|&(sender, currency)| {
-            Some(LeftOutSender {
-                member: directory.get_name(sender)?.to_owned(),
-                currency,
-                written_off: totals.written_off.contains(&(sender, currency)),
-            })
-        });
-        Self { settlement_date, totals: rows.collect(), left_out: left_out.collect() }
+        let describe_sender = |&(sender, currency): &Account| {
+            Some(MarkedSender { member: directory.get_name(sender)?.to_owned(), currency })
+        };
+        let [unauthenticated, written_off] = [&totals.unauthenticated, &totals.written_off]
+            .map(|senders| senders.iter().filter_map(describe_sender).collect());
+        Self { settlement_date, totals: rows.collect(), unauthenticated, written_off }
     }
 }
 

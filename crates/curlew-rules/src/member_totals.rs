@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use crate::{Account, BalanceStatement, Currency};
 
-/// A member's totals with one counterparty, in minor units.
+/// A member's totals with one counterparty, in minor units. Only 3 lying firms can make one negative.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct CounterpartyTotal {
     /// The sum of the payments to the counterparty.
-    pub sent: u128,
+    pub sent: i128,
     /// The sum of the payments from it.
-    pub received: u128,
+    pub received: i128,
 }
 
 /// One member's audited totals of a date. Only that member may see them.
@@ -18,10 +18,9 @@ pub struct CounterpartyTotal {
 pub struct MemberTotals {
     /// For each currency of the date's payments, the totals by the counterparty's index.
     pub currencies: BTreeMap<Currency, Vec<CounterpartyTotal>>,
-    /// The senders whose payments in a currency count as zero, since their totals did not match
-    /// their authenticators or lack a written-off payment. This list is public.
-    pub left_out: Vec<Account>,
-    /// Those among them with a written-off payment.
+    /// The senders whose totals in a currency did not match their authenticators. This list is public.
+    pub unauthenticated: Vec<Account>,
+    /// The senders with a written-off payment, whose payments in that currency count as zero.
     pub written_off: Vec<Account>,
 }
 
@@ -29,7 +28,7 @@ impl MemberTotals {
     /// Returns what the member has received in `currency` minus what it has sent.
     pub fn compute_net_inflow(&self, currency: Currency) -> i128 {
         let totals = self.currencies.get(&currency).into_iter().flatten();
-        totals.map(|total| total.received.cast_signed() - total.sent.cast_signed()).sum()
+        totals.map(|total| total.received - total.sent).sum()
     }
 
     /// Whether a payment in `currency` is written off, so that no statement in it is evaluated.

@@ -60,7 +60,7 @@ impl Simulation {
         member: MemberId,
         totals: &MemberTotals,
     ) -> bool {
-        let mut sums = BTreeMap::<_, u128>::new();
+        let mut sums = BTreeMap::<_, i128>::new();
         for submitted in &self.client.payments {
             let (payment, outcome) =
                 (&submitted.tagged.payment, submitted.state.and_then(|it| it.get_outcome()));
@@ -69,7 +69,7 @@ impl Simulation {
             {
                 *sums
                     .entry((payment.currency, payment.member, payment.counterparty))
-                    .or_default() += u128::from(payment.amount);
+                    .or_default() += i128::from(payment.amount);
             }
         }
         let honest_members = self.list_honest_members();
@@ -82,7 +82,7 @@ impl Simulation {
                 false => counterparties[usize::from(sender.member.0)].received,
             };
             let sum = sums.get(&(sender.currency, sender.member, receiver));
-            actual == sum.copied().filter(|_| !sender.is_left_out).unwrap_or(0)
+            actual == sum.copied().filter(|_| !sender.is_written_off).unwrap_or(0)
         })
     }
 }

@@ -34,13 +34,15 @@ pub(super) async fn tag_member_vectors<E: Exchange>(
 
 /// Returns the entries of `member`, followed by a zero for the authenticator.
 ///
-/// Three liars can have added an error to the totals of a sender that is not authenticated, and the
-/// receiver could not tell it from a payment.
+/// The totals of an unauthenticated sender count as they are. Leaving them out would be an error of the
+/// secret amount, and exactly its receivers would fail. An error that liars add is known to them.
 fn collect_entries(totals: &Totals<'_>, fixed: &FixedTotals, member: MemberId) -> Words {
     let (layout, mut words) = (totals.layout, create_zeros(fixed.count_elements(member)));
     let entries = Extension::from_words_mut(&mut words).iter_mut();
     for (entry, (sender, receiver)) in entries.zip(fixed.list_entries(member)) {
-        if let Some(slot) = totals.find_complete_slot(fixed.get_group(sender)) {
+        if !sender.is_written_off
+            && let Some(slot) = layout.find_payment_slot(fixed.get_group(sender))
+        {
             *entry = layout.get_totals(totals.shares, slot)[usize::from(receiver.0)];
         }
     }

@@ -78,8 +78,7 @@ impl<'a> Totals<'a> {
         let mut outcome = self.create_outcome(is_pass, slots);
         outcome.is_unverified |= check.predecessor == Predecessor::Forgotten;
         outcome.is_unauthenticated |= (self.layout.find_member_slot(check.group))
-            .is_some_and(|(fixed, _)| fixed.is_left_out(check.group))
-            && !self.layout.plan.is_written_off(check.group);
+            .is_some_and(|(fixed, _)| fixed.is_unauthenticated(check.group));
         outcome
     }
 
@@ -174,7 +173,7 @@ impl<'a> Totals<'a> {
     }
 
     /// Returns the slot of the totals of `group`, if they are authenticated and lack no payment.
-    pub(super) fn find_complete_slot(&self, group: Group) -> Option<usize> {
+    fn find_complete_slot(&self, group: Group) -> Option<usize> {
         let slot = self.layout.find_payment_slot(group)?;
         (self.is_authenticated(slot) && !self.layout.plan.is_written_off(group)).then_some(slot)
     }

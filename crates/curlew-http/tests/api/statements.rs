@@ -75,7 +75,8 @@ async fn totals_are_decimals_or_a_problem_that_names_the_date() {
     let expected = serde_json::json!({
         "settlement_date": "2027-01-08",
         "totals": [{"counterparty": "m02", "currency": "EUR", "sent": "1.00", "received": "90.01"}],
-        "left_out": [{"member": "m02", "currency": "JPY"}],
+        "unauthenticated": [{"member": "m02", "currency": "JPY"}],
+        "written_off": [],
     });
     assert_eq!(
         read_json::<serde_json::Value>(fixture.send_get("/v1/days/2027-01-08/totals").await).await,

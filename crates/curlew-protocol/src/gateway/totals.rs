@@ -9,7 +9,7 @@ use std::io;
 
 use curlew_crypto::sharing::compute_lagrange_weights;
 use curlew_crypto::vector::add_scaled;
-use curlew_crypto::{Element, Extension, Seat, THRESHOLD, packing};
+use curlew_crypto::{Digest, Element, Extension, Seat, THRESHOLD, packing};
 use curlew_proof::authenticator::create_authenticator;
 use curlew_rules::{MemberId, MemberTotals, SettlementDate};
 use itertools::Itertools;
@@ -202,12 +202,26 @@ fn interpolate_shares(shares: [&Share; THRESHOLD]) -> Zeroizing<Vec<Element>> {
     words
 }
 
-/// Reads the entries at the start of `words`. Every value of a word is valid.
+/// Returns the lowest limb that is read as negative, from the secret `key` of a vector.
+///
+/// With a known boundary, 3 liars could move a limb next to it, and the member's discrepancy would show on
+/// which side the sum lies. This one is uniform in [2^59, 3 * 2^59), and a true limb is below 2^58.
+fn derive_sign_boundary(key: Element) -> u64 {
+    let digest = Digest::compute("totals/sign", key.value().to_le_bytes());
+    (1 << 59) + Extension::from_digest(&digest).real.value() / 2
+}
+
+/// Reads the entries of `words`, which end with an authenticator. Every value of a word is valid.
 fn read_totals(fixed: &FixedTotals, member: MemberId, words: &[Element]) -> MemberTotals {
     let mut totals = MemberTotals::default();
+    let boundary = derive_sign_boundary(words[words.len() - 2]);
+    let read_limb = |limb: Element| match limb.value() < boundary {
+        true => i128::from(limb.value()),
+        false => -i128::from((-limb).value()),
+    };
     for ((sender, receiver), entry) in fixed.list_entries(member).zip(Extension::from_words(words))
     {
-        let [low, high] = [entry.real, entry.imaginary].map(|limb| u128::from(limb.value()));
+        let [low, high] = [entry.real, entry.imaginary].map(read_limb);
         let amount = low + (high << LIMB_BIT_COUNT);
         let counterparties = (totals.currencies.entry(sender.currency))
             .or_insert_with(|| vec![Default::default(); fixed.member_count]);
@@ -216,10 +230,9 @@ fn read_totals(fixed: &FixedTotals, member: MemberId, words: &[Element]) -> Memb
         }
         if receiver == member {
             counterparties[usize::from(sender.member.0)].received = amount;
-            totals
-                .written_off
-                .extend(sender.is_written_off.then_some((sender.member, sender.currency)));
-            totals.left_out.extend(sender.is_left_out.then_some((sender.member, sender.currency)));
+            let account = (sender.member, sender.currency);
+            totals.unauthenticated.extend(sender.is_unauthenticated.then_some(account));
+            totals.written_off.extend(sender.is_written_off.then_some(account));
         }
     }
     totals

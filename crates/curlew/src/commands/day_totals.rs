@@ -2,7 +2,7 @@
 
 use anyhow::Context;
 use clap::Args;
-use curlew_client::api::LeftOutSender;
+use curlew_client::api::MarkedSender;
 use curlew_rules::SettlementDate;
 
 use super::arguments::TargetArguments;
@@ -40,17 +40,16 @@ pub async fn print_totals(arguments: TotalsArguments, format: Format) -> anyhow:
         ])?;
     }
     writer.finish()?;
-    for LeftOutSender { member, currency, written_off } in &day.left_out {
-        if *written_off {
-            print_notice!(
-                "warning: a {currency} payment of {member} is written off. All its {currency} payments count \
-                 as zero here, and daily_conservation is not evaluated in {currency}."
-            );
-            continue;
-        }
+    for MarkedSender { member, currency } in &day.written_off {
         print_notice!(
-            "warning: the {currency} payments of {member} do not match their authenticator. They count \
-             as zero, here and in every member's daily_conservation."
+            "warning: a {currency} payment of {member} is written off. All its {currency} payments count \
+             as zero here, and daily_conservation is not evaluated in {currency}."
+        );
+    }
+    for MarkedSender { member, currency } in &day.unauthenticated {
+        print_notice!(
+            "warning: the {currency} totals of {member} do not match their authenticator. They count as \
+             listed, and are right unless 3 firms have lied."
         );
     }
     Ok(())

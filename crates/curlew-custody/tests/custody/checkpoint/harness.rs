@@ -58,10 +58,9 @@ pub struct Harness {
     pub attempts: Attempts,
     /// The reports that have been compared.
     pub reports: Vec<DailyReport>,
-    /// The members whose verdicts may be unauthenticated, and are then not compared. Their
-    /// payments count for no receiver.
+    /// The members whose verdicts may be unauthenticated, and are then not compared.
     pub unauthenticated_members: Vec<MemberId>,
-    evaluator: DailyEvaluator,
+    pub evaluator: DailyEvaluator,
     /// The submitted payments that no report covers yet.
     payments: Vec<usize>,
     /// Further plaintext payments that a position stands for.
@@ -158,7 +157,7 @@ impl Harness {
         });
         self.run_for(200);
         for &index in indices {
-            self.books.add_transaction(&self.get_counted_payment(index));
+            self.books.add_transaction(&self.simulation.get_payment(index).payment);
         }
         indices.iter().map(|&index| self.find_position(index).unwrap()).collect()
     }
@@ -308,13 +307,6 @@ impl Harness {
         condition(self)
     }
 
-    /// Returns a payment as it counts for its receiver.
-    fn get_counted_payment(&self, index: usize) -> Payment {
-        let payment = self.simulation.get_payment(index).payment.clone();
-        let is_left_out = self.unauthenticated_members.contains(&payment.member);
-        Payment { amount: if is_left_out { 0 } else { payment.amount }, ..payment }
-    }
-
     fn find_position(&self, index: usize) -> Option<u64> {
         match self.simulation.get_state(index)? {
             PaymentState::Accepted { position, .. } => Some(position),
@@ -362,7 +354,7 @@ impl Harness {
                         == Some(Outcome::IllFormed) => {}
                 Some(position) => {
                     let repetitions = self.repetitions.remove(&position).unwrap_or_default();
-                    let payment = &self.get_counted_payment(index);
+                    let payment = &self.simulation.get_payment(index).payment;
                     repetitions
                         .iter()
                         .chain([payment])

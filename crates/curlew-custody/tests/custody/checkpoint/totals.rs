@@ -44,7 +44,7 @@ pub fn record_traffic(harness: &mut Harness) -> Rc<RefCell<Traffic>> {
 
 /// Waits for the gateway of `group`, and returns what it has sent to and received from each member.
 #[track_caller]
-pub fn wait_for_totals(harness: &mut Harness, group: Group) -> Vec<(u128, u128)> {
+pub fn wait_for_totals(harness: &mut Harness, group: Group) -> Vec<(i128, i128)> {
     harness.wait_until(|it| it.simulation.get_totals(group.member, group.date).is_ok());
     let totals = harness.simulation.get_totals(group.member, group.date).unwrap();
     totals.currencies[&group.currency].iter().map(|total| (total.sent, total.received)).collect()
@@ -103,7 +103,7 @@ fn totals_are_exact_by_date_currency_and_counterparty() {
     ]));
     let empty_date = SettlementDate(DATE.0 - 1);
     [next_date, DATE, empty_date].into_iter().for_each(|date| harness.fix_totals(date));
-    let large_total = 3 * u128::from(MAX_AMOUNT);
+    let large_total = 3 * i128::from(MAX_AMOUNT);
     for (group, expected) in [
         (GROUP, [(0, 0), (large_total, 7), (0, 0)]),
         (RECEIVER, [(7, large_total), (0, 0), (0, 0)]),

@@ -72,7 +72,7 @@ fn assert_receiver_is_hidden(harness: &mut Harness, verdicts: &BTreeMap<Group, D
     for group in [RECEIVER, BYSTANDER] {
         assert_eq!(wait_for_totals(harness, group)[0].1, 0);
         let totals = harness.simulation.get_totals(group.member, DATE).unwrap();
-        assert_eq!(totals.left_out, [(GROUP.member, EUR)]);
+        assert_eq!(totals.written_off, [(GROUP.member, EUR)]);
         let check = StatementCheck::new(&harness.create_statement(group, 0), &totals);
         assert!(check.matches_totals && check.written_off);
     }

@@ -290,7 +290,7 @@ impl GatewayBackend for TestBackend {
         })
     }
 
-    /// On 2027-01-08, m01 has sent 1.00 EUR to m02 and received 90.01. Its yen are left out.
+    /// On 2027-01-08, m01 has sent 1.00 EUR to m02 and received 90.01. Its yen have a mark.
     async fn get_totals(&self, date: SettlementDate) -> Result<MemberTotals, BackendError> {
         match date.cmp(&"2027-01-08".parse().unwrap()) {
             std::cmp::Ordering::Less => Err(BackendError::TotalsNotHeld(date)),
@@ -301,7 +301,7 @@ impl GatewayBackend for TestBackend {
                 let currencies = [(Currency(*b"EUR"), totals.into())].into();
                 Ok(MemberTotals {
                     currencies,
-                    left_out: vec![(MemberId(1), Currency(*b"JPY"))],
+                    unauthenticated: vec![(MemberId(1), Currency(*b"JPY"))],
                     written_off: Vec::new(),
                 })
             }

@@ -29,10 +29,9 @@ pub struct Sender {
     pub currency: Currency,
     /// The member.
     pub member: MemberId,
-    /// Whether its totals did not match their authenticator, or are written off. Its entries are then zero
-    /// for every receiver.
-    pub is_left_out: bool,
-    /// Whether one of its payments is written off.
+    /// Whether its totals did not match their authenticator. They count for its receivers all the same.
+    pub is_unauthenticated: bool,
+    /// Whether one of its payments is written off. Its entries are then zero for every receiver.
     pub is_written_off: bool,
 }
 
@@ -77,9 +76,11 @@ impl FixedTotals {
         Group { date: self.date, currency: sender.currency, member: sender.member }
     }
 
-    /// Whether the payments of `group` are left out.
-    pub fn is_left_out(&self, group: Group) -> bool {
-        self.senders.iter().any(|&sender| sender.is_left_out && self.get_group(sender) == group)
+    /// Whether the totals of `group` did not match their authenticator at the cut-off.
+    pub fn is_unauthenticated(&self, group: Group) -> bool {
+        self.senders
+            .iter()
+            .any(|&sender| sender.is_unauthenticated && self.get_group(sender) == group)
     }
 
     fn count_entries(&self) -> usize {
@@ -151,7 +152,7 @@ impl HeldTotals {
             .map(|group @ &Group { currency, member, .. }| Sender {
                 currency,
                 member,
-                is_left_out: false,
+                is_unauthenticated: false,
                 is_written_off: plan.is_written_off(*group),
             })
             .collect();
@@ -169,7 +170,7 @@ impl HeldTotals {
         if let Some(tagged) = &mut self.tagged {
             let verdicts = report.verdicts.iter().filter(|it| it.group.date == tagged.date);
             for (sender, verdict) in tagged.senders.iter_mut().zip(verdicts) {
-                sender.is_left_out = sender.is_written_off || verdict.unauthenticated.is_set();
+                sender.is_unauthenticated = verdict.unauthenticated.is_set();
             }
             plan.fixed_date = None;
         }
@@ -203,7 +204,7 @@ mod tests {
             let sender = Sender {
                 currency: Currency(*b"EUR"),
                 member: MemberId(0),
-                is_left_out: false,
+                is_unauthenticated: false,
                 is_written_off: false,
             };
             let (date, senders) = (SettlementDate(0), vec![sender; sender_count]);
