@@ -101,18 +101,14 @@ impl Exchange for JobExchange<'_> {
                 outgoing.into_iter().for_each(|(peer, message)| self.job.send(peer, round, message))
             }
         }
-        let Some(allowance_ms) = self.round_allowance_ms else {
-            return self
-                .job
-                .receive_messages(round, expected.iter().copied(), self.timeout_ms)
-                .await;
-        };
         let start_ms = self.job.shared.borrow().now_ms;
         self.wait_for_peers(round, expected).await;
         self.previous_round = round;
-        let duration_ms = self.timeout_ms.min(self.job.shared.borrow().now_ms - start_ms);
-        // The remaining quarter covers a peer whose clock is slower.
-        self.timeout_ms = self.timeout_ms.saturating_sub(duration_ms * 3 / 4) + allowance_ms;
+        if let Some(allowance_ms) = self.round_allowance_ms {
+            let duration_ms = self.timeout_ms.min(self.job.shared.borrow().now_ms - start_ms);
+            // The remaining quarter covers a peer whose clock is slower.
+            self.timeout_ms = self.timeout_ms.saturating_sub(duration_ms * 3 / 4) + allowance_ms;
+        }
         self.job.take_messages(round, expected.iter().copied())
     }
 }

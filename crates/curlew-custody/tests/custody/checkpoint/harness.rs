@@ -259,18 +259,12 @@ impl Harness {
         self.run_checkpoint().verdicts.iter().find(|it| it.group == GROUP).unwrap().exposure
     }
 
-    /// Closes [`DATE`], on which [`GROUP`] exceeds its limit, and returns the virtual time until a
-    /// checkpoint shows that.
+    /// Closes [`DATE`], on which [`GROUP`] exceeds its limit, and returns the virtual time that all
+    /// steps of the close took.
     pub fn close_with_breach(&mut self) -> u64 {
-        let (start_ms, report_count) = (self.simulation.now_ms(), self.reports.len());
-        self.simulation.approve_motion(&Motion::CloseDay(DATE));
-        self.wait_until(|harness| {
-            let mut verdicts = harness.reports[report_count..].iter().flat_map(|it| &it.verdicts);
-            verdicts.any(|verdict| verdict.group == GROUP && !verdict.exposure)
-        });
-        let duration_ms = self.simulation.now_ms() - start_ms;
-        assert!(!self.wait_for_close(DATE)[&GROUP].exposure);
-        duration_ms
+        let start_ms = self.simulation.now_ms();
+        assert!(!self.close_day(DATE)[&GROUP].exposure);
+        self.simulation.now_ms() - start_ms
     }
 
     /// The attempts that have failed or are running.

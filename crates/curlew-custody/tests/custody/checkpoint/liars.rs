@@ -63,7 +63,7 @@ fn falsify_round(harness: &mut Harness, round: u32, edit: fn(usize, &mut JobFrag
     });
 }
 
-fn flip_bit(fragment: &mut JobFragment) -> bool {
+pub fn flip_bit(fragment: &mut JobFragment) -> bool {
     let mut bytes = fragment.bytes.to_vec();
     let index = bytes.len() / 2;
     bytes.get_mut(index).into_iter().for_each(|byte| *byte ^= 1);
@@ -72,7 +72,7 @@ fn flip_bit(fragment: &mut JobFragment) -> bool {
 }
 
 /// Closes the day with one of 12 firms down after `lie` has set up the liar, and returns the harness
-/// and the virtual time until the breach showed.
+/// and the virtual time that the close took.
 fn close_with_liar(seed: u64, lie: impl FnOnce(&mut Harness)) -> (Harness, u64) {
     let mut harness = Harness::start(create_config(seed, 12));
     harness.pay_total(DAILY_LIMIT + 1);

@@ -11,6 +11,7 @@ use curlew_protocol::custody::{Motion, PostBody};
 use curlew_sim::{Config, JobBehaviour, JobLiar};
 
 use super::harness::*;
+use super::liars::flip_bit;
 use crate::support::crash_auditors;
 
 const ABSENT: AuditorId = AuditorId(8);
@@ -22,7 +23,7 @@ pub fn list_seeds() -> std::ops::Range<u64> {
     0..std::env::var("CURLEW_SEED_COUNT").map_or(1, |text| text.parse().unwrap())
 }
 
-/// Returns the virtual time until a day close shows a breach with [`ABSENT`] down.
+/// Returns the virtual time that a day close takes with [`ABSENT`] down.
 fn time_close(harness: &mut Harness) -> u64 {
     harness.pay_total(DAILY_LIMIT + 1);
     crash_auditors(&mut harness.simulation, &[ABSENT]);
@@ -75,16 +76,28 @@ fn spoil_dealings(harness: &mut Harness, liars: &'static [AuditorId]) {
     });
 }
 
+/// Makes [`LIAR`] withhold a message on every committee, or change it, which names nobody.
+fn spoil_computations(harness: &mut Harness, is_silent: bool) {
+    harness.simulation.set_fragment_filter(move |sender, _, fragment| {
+        sender != LIAR || fragment.round != 20 || !is_silent && flip_bit(fragment)
+    });
+}
+
+/// Drops the posts of the first `count` auditors until resharing has evicted them.
+fn evict_first_auditors(harness: &mut Harness, count: u16) {
+    let frozen = PostBody::Reshare(ResharePost::Frozen);
+    harness.simulation.set_post_filter(move |post| post.auditor.0 >= count || post.body != frozen);
+    harness.simulation.approve_motion(&Motion::Refresh);
+    let evicted = Vec::from_iter((0..count).map(|index| (AuditorId(index), true)));
+    harness.wait_until(|harness| harness.simulation.get_status().suspects == evicted);
+    harness.simulation.set_post_filter(|_| true);
+}
+
 #[test]
 fn liar_is_left_out_although_two_honest_auditors_are_evicted() {
     let mut harness = Harness::start(create_config(0, 12));
     harness.pay_total(DAILY_LIMIT + 1);
-    let frozen = PostBody::Reshare(ResharePost::Frozen);
-    harness.simulation.set_post_filter(move |post| post.auditor.0 >= 2 || post.body != frozen);
-    harness.simulation.approve_motion(&Motion::Refresh);
-    let evicted = [0, 1].map(|index| (AuditorId(index), true));
-    harness.wait_until(|harness| harness.simulation.get_status().suspects == evicted);
-    harness.simulation.set_post_filter(|_| true);
+    evict_first_auditors(&mut harness, 2);
     spoil_dealings(&mut harness, &[LIAR]);
     let start_ms = harness.simulation.now_ms();
     assert!(!harness.close_day(DATE)[&GROUP].exposure);
@@ -121,6 +134,34 @@ fn false_accuser_loses_its_seat_although_only_one_firm_can_be_spared() {
 }
 
 #[test]
+fn liar_loses_its_seat_although_the_only_spare_firm_has_a_strike() {
+    for is_silent in [false, true] {
+        let mut harness = Harness::start(create_config(0, 8));
+        harness.pay_total(DAILY_LIMIT + 1);
+        let attempts = harness.attempts.clone();
+        harness.simulation.set_post_filter(move |post| {
+            let is_dealt = matches!(post.body, PostBody::Checkpoint(CheckpointPost::Dealt(_)));
+            !is_dealt || post.auditor != AuditorId(7) || attempts.borrow().len() > 1
+        });
+        spoil_computations(&mut harness, is_silent);
+        let duration_ms = harness.close_with_breach();
+        assert!(duration_ms < MAX_DURATION_MS, "is_silent {is_silent}: {duration_ms} ms");
+    }
+}
+
+#[test]
+fn liar_loses_its_seat_although_the_only_spare_firm_is_evicted() {
+    for is_silent in [false, true] {
+        let mut harness = Harness::start(create_config(0, 8));
+        harness.pay_total(DAILY_LIMIT + 1);
+        evict_first_auditors(&mut harness, 1);
+        spoil_computations(&mut harness, is_silent);
+        let duration_ms = harness.close_with_breach();
+        assert!(duration_ms < MAX_DURATION_MS, "is_silent {is_silent}: {duration_ms} ms");
+    }
+}
+
+#[test]
 fn firm_that_delayed_a_checkpoint_is_not_on_the_next_committees() {
     let mut harness = Harness::start(create_config(1, 8));
     harness.pay_total(DAILY_LIMIT);
@@ -128,6 +169,22 @@ fn firm_that_delayed_a_checkpoint_is_not_on_the_next_committees() {
     (0..5).for_each(|_| drop(harness.run_checkpoint()));
     let committees = harness.list_attempts().into_iter().map(|it| it.list_members());
     assert_eq!(committees.filter(|members| members.contains(&LIAR)).count(), 1);
+}
+
+#[test]
+fn firm_that_withheld_from_one_member_is_not_on_the_next_committees() {
+    let mut harness = Harness::start(create_config(1, 9));
+    harness.pay_total(DAILY_LIMIT);
+    let mut victims = BTreeMap::new();
+    harness.simulation.set_fragment_filter(move |sender, recipient, it| {
+        sender != LIAR || it.round != 6 || *victims.entry(it.job).or_insert(recipient) != recipient
+    });
+    // The liar names nobody, so its accuser has more weight.
+    harness.simulation.set_post_filter(|post| {
+        post.auditor != LIAR || !matches!(post.body, PostBody::Checkpoint(CheckpointPost::Abort(_)))
+    });
+    (0..5).for_each(|_| drop(harness.run_checkpoint()));
+    assert_eq!(harness.list_failed_attempts().len(), 1);
 }
 
 #[test]

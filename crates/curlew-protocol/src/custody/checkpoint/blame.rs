@@ -142,12 +142,16 @@ impl Blame {
             strikes if 2 * strikes > most_strikes => strikes,
             _ => 0,
         };
-        // Where few firms can be spared, a false accuser must not keep its seat by having the
-        // accused left out.
-        let most_named = (self.member_strikes.iter().max_by_key(|&(_, weight)| weight))
-            .filter(|_| self.guess.is_none())
-            .map(|(&auditor, _)| auditor);
-        remove_worst(network, self.hint_count, ready, most_named, MAX_LYING_FIRM_COUNT, get_score)
+        // Where few firms can be spared, a liar must not keep its seat because another auditor is left
+        // out. A liar gains weight in each attempt that it spoils, as a member or as a dealer.
+        let get_weights = |auditor: &AuditorId| {
+            let [named, seated] = [&self.member_strikes, &self.committee_strikes]
+                .map(|strikes| strikes.get(auditor).copied().unwrap_or(0));
+            (named + seated, named)
+        };
+        let main_suspect = (ready.iter().copied().max_by_key(get_weights))
+            .filter(|auditor| self.guess.is_none() && get_weights(auditor).0 > 0);
+        remove_worst(network, self.hint_count, ready, main_suspect, MAX_LYING_FIRM_COUNT, get_score)
     }
 
     /// Returns the `participants` from which the next committee is drawn.
@@ -183,8 +187,10 @@ impl Blame {
         let is_anyone_named = !self.strikes.is_empty() || !self.member_strikes.is_empty();
         let unnamed = (!is_anyone_named).then_some(&self.committee_strikes);
         [&self.strikes, &self.member_strikes].into_iter().chain(unnamed).flat_map(|strikes| {
-            let most_strikes = strikes.values().max();
-            strikes.iter().filter(move |&(_, it)| Some(it) == most_strikes).map(|(&id, _)| id)
+            // The tie-break between an accuser and the accused clears neither.
+            let counts = strikes.iter().map(|(&id, weight)| (id, weight / STRIKE_WEIGHT));
+            let max_count = counts.clone().map(|(_, count)| count).max();
+            counts.filter(move |&(_, count)| Some(count) == max_count).map(|(id, _)| id)
         })
     }
 

@@ -359,7 +359,10 @@ impl Checkpoints {
         self.checkpoint_count = task.plan.checkpoint;
         self.policy_version = task.plan.policy.version;
         self.stored_ms = Some(context.now.time_ms);
-        self.blame.record_success(context.network, context.now.time_ms);
+        // The checkpoint that copies new member vectors follows at once, and avoids the same suspects.
+        if task.plan.tagged_totals.is_none() {
+            self.blame.record_success(context.network, context.now.time_ms);
+        }
         totals
     }
 }
