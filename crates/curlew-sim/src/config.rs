@@ -7,7 +7,7 @@ use curlew_protocol::custody::{DayWindows, Schedule};
 use curlew_protocol::{AuditorId, FirmId, NodeId};
 use curlew_rules::MemberId;
 
-use crate::{FeedBehaviour, JobLiar};
+use crate::{AcceptanceFaults, FeedBehaviour, JobLiar};
 
 /// The network, its timing and its adversary.
 #[derive(Clone, Debug)]
@@ -34,6 +34,8 @@ pub struct Config {
     pub faulty_members: BTreeMap<MemberId, MemberBehaviour>,
     /// The Byzantine ledger nodes, which also drop entries and propose hostile blocks.
     pub faulty_ledger_nodes: BTreeMap<FirmId, FeedBehaviour>,
+    /// The faults that are aimed at witnessed acceptance.
+    pub acceptance_faults: Option<AcceptanceFaults>,
     /// The ledger's first schedule.
     pub schedule: Schedule,
     /// The ledger's first windows of days; `None` founds it with a version 1 genesis.
@@ -57,6 +59,7 @@ impl Config {
             job_liars: BTreeMap::new(),
             faulty_members: BTreeMap::new(),
             faulty_ledger_nodes: BTreeMap::new(),
+            acceptance_faults: None,
             schedule: Schedule::default(),
             day_windows: None,
             planted_bug: None,
@@ -80,6 +83,10 @@ impl Config {
             NodeId::Ledger(firm) => self.faulty_ledger_nodes.contains_key(&firm),
             NodeId::Operator(_) => false,
         }
+    }
+
+    pub(crate) fn has_double_signers(&self) -> bool {
+        self.acceptance_faults.is_some_and(|faults| faults.has_double_signers)
     }
 
     pub(crate) fn has_bug(&self, bug: PlantedBug) -> bool {

@@ -7,11 +7,13 @@ use bytes::Bytes;
 use curlew_beacon::BeaconSignature;
 use curlew_protocol::block::CertifiedBlock;
 use curlew_protocol::codec::Stored;
+use curlew_protocol::ledger::witness::LedgerView;
 use curlew_protocol::ledger::{BlockInput, Ledger};
 use curlew_protocol::{FirmId, Network, NodeId};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
+use crate::mempool::Mempool;
 use crate::scheduler::Event;
 use crate::{Invariant, Simulation};
 
@@ -21,6 +23,8 @@ const HEARTBEAT_INTERVAL_MS: u64 = 1000;
 const ELAPSED_TOLERANCE_MS: u64 = 250;
 /// How long the turn of an absent proposer takes.
 const PROPOSER_TIMEOUT_MS: u64 = 300;
+/// The blocks between the request for an epoch and its start.
+const EPOCH_CHANGE_BLOCK_COUNT: u64 = 6;
 
 /// A finalized block.
 pub struct Block {
@@ -43,7 +47,11 @@ pub(crate) struct Consensus {
     pub policies: BTreeMap<u64, Bytes>,
     /// The number of stall faults in effect.
     pub stall_count: usize,
-    mempool: Vec<Bytes>,
+    pub mempool: Mempool,
+    /// What the witnesses see, by height from 0.
+    pub ledger_views: Vec<Arc<LedgerView>>,
+    /// The first height of each epoch after the genesis.
+    epoch_heights: Vec<u64>,
     view: usize,
     last_block_ms: u64,
 }
@@ -56,15 +64,11 @@ impl Consensus {
             blocks: Vec::new(),
             policies: BTreeMap::new(),
             stall_count: 0,
-            mempool: Vec::new(),
+            mempool: Mempool::default(),
+            ledger_views: vec![Arc::new(Ledger::new(network.clone()).create_view())],
+            epoch_heights: Vec::new(),
             view: 0,
             last_block_ms: 0,
-        }
-    }
-
-    pub fn add_entry(&mut self, entry: Bytes) {
-        if !self.mempool.contains(&entry) {
-            self.mempool.push(entry);
         }
     }
 
@@ -72,8 +76,7 @@ impl Consensus {
     /// mempool, replays and corrupts old ones, and shuffles the result.
     fn take_hostile_entries(&mut self, random: &mut impl Rng) -> Vec<Bytes> {
         let inclusion_probability = *[0.0, 0.5, 1.0].choose(random).expect("3 choices");
-        let included = self.mempool.extract_if(.., |_| random.random_bool(inclusion_probability));
-        let mut entries: Vec<_> = included.collect();
+        let mut entries = self.mempool.take_entries(|_| random.random_bool(inclusion_probability));
         for _ in 0..3 {
             let old = self.blocks.choose(random).and_then(|block| block.entries.choose(random));
             let Some(mut entry) = old.map(|entry| entry.to_vec()) else { continue };
@@ -91,7 +94,7 @@ impl Consensus {
 impl Simulation {
     /// Drops the entries that wait for a block, as a power loss of every ledger node does.
     pub fn clear_mempool(&mut self) {
-        self.consensus.mempool.clear();
+        self.consensus.mempool = Mempool::default();
     }
 
     /// Gives the next proposer its turn if there is work, and schedules the following turn.
@@ -111,7 +114,8 @@ impl Simulation {
                 let entries = consensus.take_hostile_entries(&mut self.scheduler.random);
                 self.finalize_block(proposer, elapsed_ms + ELAPSED_TOLERANCE_MS, entries);
             } else {
-                let entries = std::mem::take(&mut consensus.mempool);
+                let height = consensus.blocks.len();
+                let entries = consensus.mempool.take_entries(|it| it.is_known_to(proposer, height));
                 self.finalize_block(proposer, elapsed_ms, entries);
             }
         }
@@ -120,18 +124,32 @@ impl Simulation {
 
     fn finalize_block(&mut self, proposer: FirmId, elapsed_ms: u64, entries: Vec<Bytes>) {
         let previous_network = self.network().clone();
-        let Consensus { ledger, replica, blocks, policies, last_block_ms, .. } =
-            &mut self.consensus;
+        let Consensus {
+            ledger,
+            replica,
+            blocks,
+            policies,
+            last_block_ms,
+            epoch_heights,
+            ledger_views,
+            ..
+        } = &mut self.consensus;
         *last_block_ms = self.scheduler.now_ms;
         let height = blocks.len() as u64 + 1;
         let elapsed_ms = elapsed_ms.min(HEARTBEAT_INTERVAL_MS) as u32;
         let input =
             BlockInput { height, proposer: proposer.0.into(), elapsed_ms, entries: &entries };
-        let result = ledger.execute(input);
+        let epoch = epoch_heights.iter().filter(|&&first| first <= height).count() as u64;
+        ledger.enter_epoch(epoch);
+        replica.enter_epoch(epoch);
+        let (result, epoch_request) = (ledger.execute(input), ledger.take_epoch_request());
         let mut is_equal = replica.execute(input) == result;
+        is_equal &= replica.take_epoch_request() == epoch_request;
+        epoch_heights.extend(epoch_request.map(|_| height + EPOCH_CHANGE_BLOCK_COUNT));
         let signature = self.fixture.beacon.sign_and_memoize(height, &result.compute_digest());
         ledger.apply_beacon(signature.to_beacon());
         replica.apply_beacon(signature.to_beacon());
+        ledger_views.push(Arc::new(ledger.create_view()));
         if self.scheduler.random.random_ratio(1, 8) {
             let snapshot = replica.to_snapshot();
             *replica = Ledger::new(self.fixture.network.clone());

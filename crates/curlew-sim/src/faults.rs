@@ -1,7 +1,7 @@
 //! Faults that begin and end during a simulation.
 
 use curlew_history::{Event as HistoryEvent, Fault as HistoryFault, Record};
-use curlew_protocol::{AuditorId, NodeId};
+use curlew_protocol::{AuditorId, FirmId, NodeId};
 
 use crate::Simulation;
 
@@ -29,6 +29,9 @@ pub enum Fault {
     OneWayPartition(Vec<NodeId>, Vec<NodeId>),
     /// No block is ordered. Ledger nodes serve the earlier ones.
     LedgerStall,
+    /// Every mempool drops the auditors' acknowledgements and attestations, and the witnesses of these
+    /// firms do not see them either. Only the other witnesses can then have them ordered.
+    EvidenceLoss(Vec<FirmId>),
 }
 
 /// A fault in effect, for [`Simulation::end_fault`].
@@ -48,7 +51,7 @@ impl Simulation {
             auditor.was_disturbed |= match &fault {
                 Fault::Crash(nodes, _) => nodes.contains(&NodeId::Auditor(id)),
                 Fault::Pause(node) => *node == NodeId::Auditor(id),
-                Fault::Isolation(_) | Fault::OneWayPartition(..) => true,
+                Fault::Isolation(_) | Fault::OneWayPartition(..) | Fault::EvidenceLoss(_) => true,
                 Fault::LedgerStall => false,
             };
         }
@@ -68,6 +71,7 @@ impl Simulation {
             Fault::OneWayPartition(senders, recipients) => {
                 (std::cmp::min_by_key(senders, recipients, Vec::len), HistoryFault::Unreachable)
             }
+            Fault::EvidenceLoss(_) => return,
             Fault::LedgerStall => return self.record_fault(start_ms, HistoryFault::LedgerStall),
         };
         for node in nodes {
@@ -81,6 +85,10 @@ impl Simulation {
     /// Ends every fault.
     pub fn end_all_faults(&mut self) {
         (0..self.faults.len()).for_each(|index| self.end_fault(FaultId(index)));
+    }
+
+    pub(crate) fn list_active_faults(&self) -> impl Iterator<Item = &Fault> {
+        self.faults.iter().flatten().map(|active| &active.fault)
     }
 
     /// Records `fault` as lasting from `start_ms` until now.
@@ -119,6 +127,7 @@ impl Simulation {
                 self.set_blocked(senders, recipients, is_beginning);
             }
             Fault::LedgerStall => update_count(&mut self.consensus.stall_count),
+            Fault::EvidenceLoss(_) => {}
         }
         self.update_connections();
     }
@@ -148,7 +157,9 @@ impl Simulation {
             }
             NodeId::Ledger(firm) => {
                 self.subscriptions[usize::from(firm.0)].clear();
-                self.witnesses[usize::from(firm.0)].crash(disk_state, random);
+                self.consensus.mempool.handle_crash(firm);
+                let disk_state = self.bound_log_loss(firm, disk_state);
+                self.witnesses[usize::from(firm.0)].crash(disk_state, &mut self.scheduler.random);
             }
             NodeId::Operator(_) => {}
         }

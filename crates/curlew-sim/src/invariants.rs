@@ -10,7 +10,7 @@ use curlew_history::{PROMISED_HOLDER_COUNT, PROMISED_THRESHOLD, Promise};
 use curlew_protocol::block::Event;
 use curlew_protocol::entry::{Entry, EntryBody, Tag};
 use curlew_protocol::message::Message;
-use curlew_protocol::{AuditorId, NodeId, codec};
+use curlew_protocol::{AuditorId, FirmId, NodeId, codec};
 use curlew_rules::Outcome;
 
 use crate::{BatchTruth, Simulation};
@@ -31,7 +31,8 @@ pub enum Invariant {
     ConsistentVotes,
     /// No honest auditor keeps a share of a refused transaction.
     RefusedSharesErased,
-    /// Stored state holds no amount or party, and 4 shares reconstruct what 3 do not.
+    /// Stored state holds no amount or party, 4 shares reconstruct what 3 do not, and no firm is
+    /// dealt two seats of a transaction.
     Privacy,
     /// After the faults end, every node catches up and finishes or frees all its work.
     Quiescence,
@@ -72,6 +73,8 @@ pub(crate) struct Monitor {
     accepted_tags: BTreeSet<Tag>,
     /// The first honest vote on each position.
     honest_votes: BTreeMap<u64, (Digest, Outcome)>,
+    /// The positions and firms of the honest members' deals to substitutes.
+    substitute_firms: BTreeSet<(u64, Option<FirmId>)>,
 }
 
 impl Simulation {
@@ -122,6 +125,23 @@ impl Simulation {
                         format!("transaction {index} of batch {batch} repeats a payment");
                     self.report_violation(Invariant::SingleAcceptance, description);
                 }
+            }
+        }
+    }
+
+    /// Checks that an honest member's substitute is in a firm that has no seat of the transaction.
+    pub(crate) fn check_dealt_seats(&mut self, sender: NodeId, recipient: NodeId, frame: &Bytes) {
+        let (NodeId::Gateway(_), NodeId::Auditor(substitute)) = (sender, recipient) else { return };
+        let Ok(Message::SubstituteDeal(seats, deal)) = codec::decode(frame) else { return };
+        let firm = self.network().get_firm(substitute);
+        for index in seats.indices().iter() {
+            let (position, truth) = (deal.batch + index as u64, &self.truth.batches[&deal.batch]);
+            let mut holders = truth.list_holders(index).into_iter();
+            let has_seat = holders.any(|holder| self.network().get_firm(holder) == firm)
+                || !self.monitor.substitute_firms.insert((position, firm));
+            if has_seat && !self.config.is_byzantine(sender) {
+                let description = format!("{firm:?} is dealt a second seat of position {position}");
+                self.report_violation(Invariant::Privacy, description);
             }
         }
     }

@@ -81,7 +81,7 @@ impl Simulation {
         let latest_height = self.consensus.blocks.len() as u64;
         match codec::decode(frame) {
             Ok(Message::Entry(entry)) if behaviour.is_none() => {
-                self.consensus.add_entry(frame.slice_ref(entry));
+                self.submit_peer_entry(firm, frame.slice_ref(entry));
             }
             Ok(Message::Subscribe(None)) if behaviour != Some(FeedBehaviour::InflatedHeight) => {
                 subscriptions.remove(&peer);

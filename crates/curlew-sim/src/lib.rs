@@ -7,6 +7,7 @@
 
 #![cfg(feature = "byzantine")]
 
+mod acceptance_faults;
 mod auditor;
 mod client;
 mod config;
@@ -22,6 +23,7 @@ mod job_liars;
 mod ledger_node;
 mod links;
 mod membership;
+mod mempool;
 mod privacy;
 mod random_jobs;
 mod random_run;
@@ -35,6 +37,7 @@ mod vault;
 mod witness;
 mod workload;
 
+pub use acceptance_faults::AcceptanceFaults;
 pub use config::{Config, PlantedBug};
 pub use consensus::Block;
 pub use custody::reconstruct;

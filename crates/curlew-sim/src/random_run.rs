@@ -7,12 +7,14 @@ use curlew_history::VERDICT_TIMEOUT_MS;
 use curlew_protocol::byzantine::{AuditorBehaviour, Behaviour};
 use curlew_protocol::custody::reaudit::Rule;
 use curlew_protocol::custody::{Departure, Motion};
+use curlew_protocol::roster::{RosterChange, RosterChanges};
 use curlew_protocol::{AuditorId, FirmId, NodeId};
 use curlew_rules::MemberId;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::acceptance_faults::{add_evidence_losses, configure_acceptance_faults};
 use crate::random_jobs::{add_job_liars, add_jobs};
 use crate::{Config, DiskState, Fault, FeedBehaviour, PlantedBug, RunResult, Simulation};
 
@@ -38,6 +40,8 @@ pub(crate) enum Action {
         leavers: Vec<AuditorId>,
         departure: Departure,
     },
+    /// Changes a ledger node's address, which starts an epoch.
+    MoveLedgerNode(FirmId),
     /// Submits a payment for the date that has ended last.
     SubmitLate(MemberId),
     Refresh,
@@ -54,6 +58,11 @@ pub fn run_seed(seed: u64, planted_bug: Option<PlantedBug>) -> RunResult {
     // The simulation draws its delays from stream 0.
     random.set_stream(1);
     let mut config = Config { planted_bug, ..draw_config(seed, &mut random) };
+    let mut acceptance_random = ChaCha8Rng::seed_from_u64(seed);
+    acceptance_random.set_stream(4);
+    if acceptance_random.random() {
+        configure_acceptance_faults(&mut config, &mut acceptance_random);
+    }
     let mut churn_random = ChaCha8Rng::seed_from_u64(seed);
     churn_random.set_stream(2);
     let churn = draw_churn(&mut config, &mut churn_random);
@@ -69,6 +78,9 @@ pub fn run_seed(seed: u64, planted_bug: Option<PlantedBug>) -> RunResult {
     let has_faults = !has_jobs || job_random.random();
     let mut schedule = draw_schedule(&simulation, has_faults, &mut random);
     schedule.extend(churn);
+    if simulation.config.acceptance_faults.is_some() {
+        add_evidence_losses(&simulation.config, &mut schedule, &mut acceptance_random);
+    }
     if has_jobs {
         add_jobs(&simulation, &mut schedule, &mut job_random);
     }
@@ -92,6 +104,13 @@ pub fn run_seed(seed: u64, planted_bug: Option<PlantedBug>) -> RunResult {
             }
             Action::ChangeAuditors { joiner_count, leavers, departure } => {
                 simulation.change_auditors(joiner_count, &leavers, departure);
+            }
+            Action::MoveLedgerNode(firm) => {
+                let [ledger_address, consensus_address] =
+                    [1, 2].map(|port| format!("host-{time_ms}:{port}"));
+                let change =
+                    RosterChange::MoveLedgerNode { firm, ledger_address, consensus_address };
+                simulation.approve_motion(&Motion::ChangeRoster(RosterChanges(vec![change])));
             }
             Action::SubmitLate(member) => simulation.submit_late_payment(member),
             Action::Refresh => simulation.approve_motion(&Motion::Refresh),

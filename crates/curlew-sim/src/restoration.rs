@@ -85,8 +85,11 @@ impl Simulation {
 
     /// Whether `auditor` keeps the rows that it acknowledges, and tells the truth about them.
     pub(crate) fn is_honest_in_jobs(&self, auditor: AuditorId) -> bool {
+        let lacks_rows = |&behaviour| {
+            behaviour == AuditorBehaviour::DiscardedShares || self.config.has_double_signers()
+        };
         !self.config.job_liars.contains_key(&auditor)
-            && self.config.faulty_auditors.get(&auditor) != Some(&AuditorBehaviour::DiscardedShares)
+            && !self.config.faulty_auditors.get(&auditor).is_some_and(lacks_rows)
     }
 
     pub(crate) fn has_liar(&self) -> bool {

@@ -1,8 +1,9 @@
 //! The event loop, and the start and end of a simulation.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use curlew_crypto::Digest;
 use curlew_history::{Event as HistoryEvent, Fault as HistoryFault, Record, Report, check_history};
 use curlew_protocol::auditor::Auditor;
 use curlew_protocol::{AuditorId, NodeId};
@@ -41,6 +42,8 @@ pub struct Simulation {
     pub(crate) consensus: Consensus,
     pub(crate) subscriptions: Vec<Subscriptions>,
     pub(crate) witnesses: Vec<WitnessNode>,
+    /// The batches and proof roots that the double signers have signed.
+    pub(crate) double_signed_roots: BTreeSet<(u64, Digest)>,
     pub(crate) auditors: Vec<AuditorNode>,
     pub(crate) gateways: Vec<GatewayNode>,
     pub(crate) client: Client,
@@ -89,6 +92,7 @@ impl Simulation {
             consensus: Consensus::new(&network),
             subscriptions: network.firms().map(|_| Subscriptions::new()).collect(),
             witnesses: network.firms().map(|_| WitnessNode::default()).collect(),
+            double_signed_roots: BTreeSet::new(),
             auditors: extended.auditors().map(AuditorNode::new).collect(),
             gateways: (0..config.member_count).map(|_| GatewayNode::default()).collect(),
             client: Client::default(),
@@ -176,7 +180,7 @@ impl Simulation {
 
     /// Puts an encoded entry into the mempool.
     pub fn add_entry(&mut self, entry: Bytes) {
-        self.consensus.add_entry(entry);
+        self.consensus.mempool.add_entry(entry, None);
     }
 
     /// Sends `frame` over the link from `sender` to `recipient`.
@@ -330,6 +334,7 @@ impl Simulation {
         timeout_ms: u64,
     ) {
         for (recipient, frame) in frames {
+            self.check_dealt_seats(node, recipient, &frame);
             self.send_frame(node, recipient, frame);
         }
         let time_ms = self.processes[&node].to_virtual_time(timeout_ms);

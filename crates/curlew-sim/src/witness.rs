@@ -1,8 +1,7 @@
 //! A ledger node's witness and its log.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
+use curlew_crypto::Seat;
 use curlew_protocol::block::Acceptance;
 use curlew_protocol::entry::{Entry, EntryBody};
 use curlew_protocol::ledger::witness::{LogWrite, Seal, Witness};
@@ -13,13 +12,19 @@ use rand::Rng;
 use crate::scheduler::Input;
 use crate::{DiskState, Simulation};
 
+/// The most blocks that a restarted ledger node executes again.
+const MAX_REPLAYED_BLOCK_COUNT: usize = 128;
+
 #[derive(Default)]
 pub(crate) struct WitnessNode {
     /// `None` while the process is down.
     machine: Option<Witness>,
     /// The number of blocks that the machine has seen.
     height: usize,
+    /// Whether the node is executing earlier blocks again.
+    is_replaying: bool,
     log: Vec<Vec<u8>>,
+    pub has_lost_log: bool,
     unsynced_write: Option<LogWrite>,
 }
 
@@ -35,6 +40,7 @@ impl WitnessNode {
         self.machine = None;
         self.unsynced_write.take_if(|_| random.random());
         self.sync_log();
+        self.has_lost_log |= disk_state != DiskState::Current;
         match disk_state {
             DiskState::Current => {}
             DiskState::Old => self.log.truncate(random.random_range(0..=self.log.len())),
@@ -50,6 +56,11 @@ impl Simulation {
             (self.fixture.get_keystore(NodeId::Ledger(firm)), self.fixture.network.clone());
         let machine = Witness::new(firm, keystore, network, node.log.iter().map(Vec::as_slice));
         (node.machine, node.height) = (Some(machine.expect("the witness encoded its records")), 0);
+        node.is_replaying = self.config.acceptance_faults.is_some();
+        if node.is_replaying {
+            let block_count = self.scheduler.random.random_range(1..=MAX_REPLAYED_BLOCK_COUNT);
+            node.height = self.consensus.blocks.len().saturating_sub(block_count);
+        }
     }
 
     pub(crate) fn handle_witness_input(&mut self, firm: FirmId, input: &Input) {
@@ -58,9 +69,13 @@ impl Simulation {
             Input::Frame(_, frame) => decode_evidence(frame),
             _ => None,
         };
+        if let Some((Entry { body: EntryBody::Report(report), .. }, _)) = &entry {
+            self.run_double_signers(report);
+        }
         if self.config.is_byzantine(sender) {
             return self.run_faulty_witness(firm, entry.map(|(entry, _)| entry));
         }
+        let entry = entry.filter(|_| !self.is_uninformed(firm));
         let (now_ms, height) = (self.get_local_time(sender), self.blocks().len());
         let node = &mut self.witnesses[usize::from(firm.0)];
         if matches!(input, Input::DiskSynced) {
@@ -69,8 +84,10 @@ impl Simulation {
         let machine = node.machine.as_mut().expect("only a running process gets input");
         match input {
             Input::DiskSynced => machine.handle_synced(),
-            Input::Timer if std::mem::replace(&mut node.height, height) != height => {
-                machine.handle_view(now_ms, Arc::new(self.consensus.ledger.create_view()));
+            Input::Timer if node.height < height => {
+                node.height = if node.is_replaying { node.height + 1 } else { height };
+                node.is_replaying = node.height < height;
+                machine.handle_view(now_ms, self.consensus.ledger_views[node.height].clone());
             }
             _ => entry
                 .into_iter()
@@ -79,11 +96,16 @@ impl Simulation {
         machine.handle_timeout(now_ms);
         let (write, frames) = (machine.poll_write(), machine.poll_frames());
         let (entries, timeout_ms) = (machine.poll_entries(), machine.poll_timeout());
+        let is_replaying = node.is_replaying && node.height < height;
         if write.is_some() {
             node.unsynced_write = write;
             self.schedule_work(sender, Input::DiskSynced);
         }
-        entries.into_iter().for_each(|entry| self.add_entry(entry));
+        if is_replaying {
+            let time_ms = self.scheduler.draw_time(self.config.block_interval_ms / 2);
+            self.set_timer(sender, time_ms);
+        }
+        entries.into_iter().for_each(|entry| self.submit_entry(firm, entry, 0));
         frames.into_iter().for_each(|(recipient, frame)| self.send_frame(sender, recipient, frame));
         if let Some(timeout_ms) = timeout_ms {
             self.finish_round(sender, Vec::new(), timeout_ms);
@@ -91,7 +113,7 @@ impl Simulation {
     }
 
     /// Receipts whole batches to each holder under whichever root it acknowledges, submits no
-    /// evidence, and seals every batch at once.
+    /// evidence, and seals every batch at once or never. It may tell gateways that every first seat is late.
     fn run_faulty_witness(&mut self, firm: FirmId, entry: Option<Entry>) {
         if let Some(EntryBody::Report(report)) = entry.map(|entry| entry.body) {
             let indices = (0..MAX_BATCH_SIZE).collect();
@@ -104,7 +126,14 @@ impl Simulation {
         if std::mem::replace(&mut self.witnesses[usize::from(firm.0)].height, height) != height {
             let unclosed = self.batches().iter().filter(|(_, truth)| !truth.is_closed);
             let batches: Vec<_> = unclosed.map(|(&batch, _)| batch).collect();
-            if !batches.is_empty() {
+            let faults = self.config.acceptance_faults;
+            for &batch in batches.iter().filter(|_| faults.is_some()) {
+                let seats = (0..MAX_BATCH_SIZE).map(|index| (index, Seat::ALL[0])).collect();
+                let gateway = NodeId::Gateway(self.batches()[&batch].batch.member);
+                let frame = Message::LateSeats(batch, seats).to_frame();
+                self.send_frame(NodeId::Ledger(firm), gateway, frame);
+            }
+            if !batches.is_empty() && !faults.is_some_and(|faults| faults.withholds_seals) {
                 self.add_entry(self.fixture.sign_entry(EntryBody::Seal(Seal { firm, batches })));
             }
         }

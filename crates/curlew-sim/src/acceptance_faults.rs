@@ -1,0 +1,162 @@
+//! The faults that are aimed at witnessed acceptance.
+
+use bytes::Bytes;
+use curlew_crypto::{Digest, Seat};
+use curlew_protocol::byzantine::{AuditorBehaviour, MemberBehaviour};
+use curlew_protocol::entry::{Entry, EntryBody};
+use curlew_protocol::message::Message;
+use curlew_protocol::report::{Acknowledgement, Report};
+use curlew_protocol::substitution::{Attestation, SubstituteReport};
+use curlew_protocol::{AuditorId, FirmId, NodeId, codec};
+use curlew_rules::MemberId;
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+use crate::mempool::Origin;
+use crate::random_run::{Action, TimedActions, add_fault, choose};
+use crate::{Config, DiskState, Fault, Simulation};
+
+/// After this many blocks, consensus forwards a broadcast entry like any other.
+const BROADCAST_BLOCK_COUNT: usize = 8;
+
+/// With this, each ledger node also has a mempool of its own, which a crash loses, and a restarted
+/// witness sees earlier blocks again. Crashes lose only as many witness logs as the quorums tolerate.
+#[derive(Clone, Copy, Debug)]
+pub struct AcceptanceFaults {
+    /// The lying auditors acknowledge and attest every proof root that an honest one does, and one
+    /// of their own. Each such entry goes to a random subset of the ledger nodes.
+    pub has_double_signers: bool,
+    /// The Byzantine ledger nodes never seal. Otherwise they seal at once.
+    pub withholds_seals: bool,
+}
+
+/// Adds the faults to `config`, in a third of the cases with two proofs of each batch of one member
+/// and 3 auditors that sign both.
+pub(crate) fn configure_acceptance_faults(config: &mut Config, random: &mut impl Rng) {
+    let has_two_proofs = random.random_ratio(1, 3);
+    if has_two_proofs {
+        config.faulty_members = [(MemberId(0), MemberBehaviour::TwoProofRoots)].into();
+        let auditor_count = config.auditor_counts.iter().sum::<usize>() as u16;
+        while config.faulty_auditors.len() < 3 {
+            let auditor = AuditorId(random.random_range(0..auditor_count));
+            config.faulty_auditors.insert(auditor, AuditorBehaviour::EquivocatingVotes);
+        }
+    }
+    config.acceptance_faults = Some(AcceptanceFaults {
+        has_double_signers: has_two_proofs || random.random(),
+        withholds_seals: random.random(),
+    });
+}
+
+/// Adds payments whose evidence only witnesses have until the deadline, with restarts of the ledger
+/// nodes and changes of the epoch in that time.
+pub(crate) fn add_evidence_losses(
+    config: &Config,
+    schedule: &mut TimedActions,
+    random: &mut impl Rng,
+) {
+    let firm_count = config.auditor_counts.len();
+    let firms = || (0..firm_count as u8).map(FirmId);
+    for _ in 0..random.random_range(1..=2) {
+        let start_ms = random.random_range(1500..8000);
+        for member in (0..config.member_count as u8).map(MemberId).chain([MemberId(0); 3]) {
+            let (payment_count, resubmission_count) = (random.random_range(1..5), 0);
+            let submission = Action::Submit { member, payment_count, resubmission_count };
+            schedule.push((start_ms + random.random_range(0..1000), submission));
+        }
+        let tolerance = curlew_beacon::get_fault_tolerance(firm_count);
+        let uninformed_count = choose(&[0, tolerance, tolerance, firm_count], random);
+        let fault = Fault::EvidenceLoss(firms().choose_multiple(random, uninformed_count));
+        add_fault(schedule, start_ms..start_ms + random.random_range(3000..7000), fault);
+        for _ in 0..random.random_range(0..4) {
+            let node_count = choose(&[1, 2, firm_count / 2, firm_count], random);
+            let nodes = firms().map(NodeId::Ledger).choose_multiple(random, node_count);
+            let disk = choose(&[DiskState::Current, DiskState::Old, DiskState::Empty], random);
+            let crash_ms = start_ms + random.random_range(0..5000);
+            let end_ms = crash_ms + random.random_range(1..500);
+            add_fault(schedule, crash_ms..end_ms, Fault::Crash(nodes, disk));
+        }
+        if random.random_ratio(1, 3) {
+            let firm = firms().choose(random).expect("a network has firms");
+            schedule.push((start_ms + random.random_range(0..1500), Action::MoveLedgerNode(firm)));
+        }
+    }
+}
+
+impl Simulation {
+    /// Whether a fault keeps the auditors' evidence from the witness of `firm`.
+    pub(crate) fn is_uninformed(&self, firm: FirmId) -> bool {
+        self.list_active_faults()
+            .any(|fault| matches!(fault, Fault::EvidenceLoss(firms) if firms.contains(&firm)))
+    }
+
+    /// Queues the encoded `entry` that a peer sent to the honest ledger node of `firm`.
+    pub(crate) fn submit_peer_entry(&mut self, firm: FirmId, entry: Bytes) {
+        let body = codec::decode::<Entry>(&entry).ok().map(|entry| entry.body);
+        let is_lost = body.as_ref().is_some_and(EntryBody::is_evidence)
+            && self.list_active_faults().any(|fault| matches!(fault, Fault::EvidenceLoss(_)));
+        let is_broadcast = body.as_ref().is_some_and(EntryBody::is_broadcast);
+        if !is_lost {
+            self.submit_entry(firm, entry, if is_broadcast { BROADCAST_BLOCK_COUNT } else { 0 });
+        }
+    }
+
+    /// Queues `entry` at the ledger node of `firm`, which forwards it after `block_count` blocks.
+    pub(crate) fn submit_entry(&mut self, firm: FirmId, entry: Bytes, block_count: usize) {
+        let origin = Origin { firm, forward_height: self.blocks().len() + block_count };
+        self.consensus.mempool.add_entry(entry, self.config.acceptance_faults.map(|_| origin));
+    }
+
+    /// Returns what a crash with `disk_state` does to the witness log of `firm`. The quorums of
+    /// receipts and of seals share n - 2f nodes, of which one must be honest and have its log.
+    pub(crate) fn bound_log_loss(&self, firm: FirmId, disk_state: DiskState) -> DiskState {
+        let others = (0..).map(FirmId).zip(&self.witnesses).filter(|&(other, _)| other != firm);
+        let faulty = others.filter(|&(other, node)| {
+            node.has_lost_log || self.config.is_byzantine(NodeId::Ledger(other))
+        });
+        let node_count = self.witnesses.len();
+        let shared_count = node_count - 2 * curlew_beacon::get_fault_tolerance(node_count);
+        match self.config.acceptance_faults.is_some() && faulty.count() + 1 >= shared_count {
+            true => DiskState::Current,
+            false => disk_state,
+        }
+    }
+
+    /// Has the double signers sign the roots that `report` is the first to acknowledge.
+    pub(crate) fn run_double_signers(&mut self, report: &Report) {
+        if !self.config.has_double_signers() {
+            return;
+        }
+        let mut signers = Vec::from_iter(self.config.faulty_auditors.keys().copied());
+        signers.retain(|&auditor| self.network().is_current(NodeId::Auditor(auditor)));
+        for &Acknowledgement { batch, proof_root, .. } in &report.acknowledgements {
+            for proof_root in [Digest([7; 32]), proof_root] {
+                if self.double_signed_roots.insert((batch, proof_root)) {
+                    signers.iter().for_each(|&signer| self.sign_root(signer, batch, proof_root));
+                }
+            }
+        }
+    }
+
+    fn sign_root(&mut self, auditor: AuditorId, batch: u64, proof_root: Digest) {
+        let indices = 0..self.truth.batches[&batch].records.len();
+        let random = &mut self.scheduler.random;
+        let seats = indices.clone().map(|index| (index, choose(&Seat::ALL, random))).collect();
+        let attestations = vec![Attestation { batch, proof_root, seats }];
+        let acknowledgements =
+            vec![Acknowledgement { batch, proof_root, indices: indices.collect() }];
+        let (disk_counter, votes) = Default::default();
+        for body in [
+            EntryBody::Report(Report { auditor, height: 0, disk_counter, acknowledgements, votes }),
+            EntryBody::SubstituteReport(SubstituteReport { auditor, attestations }),
+        ] {
+            let frame = Message::Entry(&self.fixture.sign_entry(body)).to_frame();
+            let probability = choose(&[0.2, 0.8, 1.0], &mut self.scheduler.random);
+            for firm in self.fixture.network.firms() {
+                if self.scheduler.random.random_bool(probability) {
+                    self.send_frame(NodeId::Auditor(auditor), NodeId::Ledger(firm), frame.clone());
+                }
+            }
+        }
+    }
+}
