@@ -51,6 +51,18 @@ pub struct Handle {
     node: Arc<Node>,
 }
 
+/// The client that sent an entry, and how it did.
+#[derive(Clone, Copy, Debug)]
+pub struct EntrySource {
+    /// Distinct for each client.
+    pub client: u32,
+    /// The most bytes of the client's entries that may wait at this node.
+    pub max_waiting_bytes: usize,
+    /// Whether the client sends the entry to every node. This node then forwards it only if several
+    /// blocks have left it out.
+    pub is_broadcast: bool,
+}
+
 impl Handle {
     pub(crate) fn new(node: Arc<Node>) -> Self {
         Self { node }
@@ -59,13 +71,12 @@ impl Handle {
     /// Queues `entry` until a block holds it or this process ends. A duplicate of an entry that is
     /// queued or was just executed is accepted and dropped. Never blocks.
     pub fn submit(&self, entry: Bytes) -> Result<(), SubmitError> {
-        self.node.scheduler.submit(entry)
+        self.node.scheduler.submit(entry, None)
     }
 
-    /// Like [`Self::submit`], for an `entry` that its author has sent to every node. This node does not
-    /// forward it, and proposes it in its own turn if no earlier leader has.
-    pub fn submit_broadcast(&self, entry: Bytes) -> Result<(), SubmitError> {
-        self.node.scheduler.submit_broadcast(entry)
+    /// Like [`Self::submit`], for an `entry` that a client of this node has sent.
+    pub fn submit_from(&self, entry: Bytes, source: EntrySource) -> Result<(), SubmitError> {
+        self.node.scheduler.submit(entry, Some(source))
     }
 
     /// Watches the highest certified height, which is 0 before the first block. It jumps when the

@@ -40,7 +40,7 @@ pub use byzantine::Misbehavior;
 pub use committee::{MAX_NODE_COUNT, derive_consensus_key, validate_peers};
 pub use config::{Config, Peer};
 pub use error::{ConsensusError, SubmitError};
-pub use handle::{CertifiedResult, Handle, Status};
+pub use handle::{CertifiedResult, EntrySource, Handle, Status};
 pub use inspection::{StoredBlock, StoredOutcome, StoredState};
 pub use startup::run;
 pub use state_machine::{Execution, MAX_RESULT_BYTES, OrderedBlock, RestoreError, StateMachine};

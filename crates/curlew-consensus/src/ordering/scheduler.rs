@@ -18,7 +18,7 @@ use crate::committee::Committee;
 use crate::context::PacedClock;
 use crate::network::{PeerKey, Receiver};
 use crate::node::Node;
-use crate::{Config, ConsensusError, MAX_BLOCK_ENTRIES, SubmitError};
+use crate::{Config, ConsensusError, EntrySource, MAX_BLOCK_ENTRIES, SubmitError};
 
 /// The time between forwards is a third of the time until the block is due, within these bounds.
 /// Forwarding must not wait for that time, because a distant leader would receive every entry too late.
@@ -140,22 +140,15 @@ impl Scheduler {
         self.update(|state| (state.committee.epoch == epoch).then(|| change(state)))
     }
 
-    pub fn submit(&self, bytes: Bytes) -> Result<(), SubmitError> {
+    pub fn submit(&self, bytes: Bytes, source: Option<EntrySource>) -> Result<(), SubmitError> {
         let entry = Entry::new(bytes);
         let mut state = self.lock();
-        state.mempool.submit(entry, Instant::now())?;
-        if !state.is_forward_scheduled {
-            self.changes.send_replace(());
-        }
-        Ok(())
-    }
-
-    pub fn submit_broadcast(&self, bytes: Bytes) -> Result<(), SubmitError> {
-        let entry = Entry::new(bytes);
-        let mut state = self.lock();
-        let was_waiting = state.mempool.has_waiting_entries();
-        state.mempool.submit_broadcast(entry, Instant::now())?;
-        if !was_waiting {
+        let is_scheduled = match source.is_some_and(|source| source.is_broadcast) {
+            true => state.mempool.has_waiting_entries(),
+            false => state.is_forward_scheduled,
+        };
+        state.mempool.submit(entry, source, Instant::now())?;
+        if !is_scheduled {
             self.changes.send_replace(());
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use curlew_consensus::Handle;
+use curlew_consensus::{EntrySource, Handle};
 use curlew_protocol::block::{BlockResult, CertifiedBlock, SignedResult};
 use curlew_protocol::certificate::advice::BlockLeaves;
 use curlew_protocol::codec::{self, Stored};
@@ -33,6 +33,8 @@ const MAX_LEAF_BYTES: usize = 1 << 20;
 const ENTRY_BYTES_PER_SECOND: usize = 8 << 20;
 const OPERATOR_ENTRY_BYTES_PER_SECOND: usize = 32 << 20;
 const MIN_ENTRY_COST: usize = 8 << 10;
+/// The most bytes of one peer's entries that wait for a block. An operator may add the largest policy.
+const MAX_WAITING_BYTES: usize = 4 << 20;
 
 struct PeerState {
     subscription: Option<AbortHandle>,
@@ -119,10 +121,9 @@ impl Server {
     fn submit_entry(&self, peer: NodeId, bytes: Bytes) {
         let entry = codec::decode::<Entry>(&bytes).ok().filter(|entry| is_author(peer, entry));
         let Some(entry) = entry else { return };
-        let submit =
-            if entry.body.is_broadcast() { Handle::submit_broadcast } else { Handle::submit };
-        let _ = submit(&self.consensus, bytes.clone());
-        if entry.body.is_evidence() {
+        let source = describe_source(peer, entry.body.is_broadcast());
+        // A witness that counted a dropped entry would not report its seat as late.
+        if self.consensus.submit_from(bytes.clone(), source).is_ok() && entry.body.is_evidence() {
             let _ = self.witness_entries.try_send((entry, bytes));
         }
     }
@@ -279,6 +280,17 @@ impl Server {
         let entries = self.consensus.get_block(height).await?.entries;
         Some((CertifiedBlock::new(result, certified.signature), entries))
     }
+}
+
+fn describe_source(peer: NodeId, is_broadcast: bool) -> EntrySource {
+    let (role, index, extra_bytes) = match peer {
+        NodeId::Ledger(firm) => (0, firm.0.into(), 0),
+        NodeId::Auditor(auditor) => (1, auditor.0, 0),
+        NodeId::Gateway(member) => (2, member.0.into(), 0),
+        NodeId::Operator(firm) => (3, firm.0.into(), curlew_rules::MAX_POLICY_BYTES),
+    };
+    let client = role << u16::BITS | u32::from(index);
+    EntrySource { client, max_waiting_bytes: MAX_WAITING_BYTES + extra_bytes, is_broadcast }
 }
 
 /// Whether `peer` may submit `entry`. An operator may deliver the approvals of other firms.
