@@ -246,7 +246,11 @@ impl Entry {
     }
 
     fn to_claim(&self, network: &Network) -> Option<SignedDigest> {
-        let public_key = network.get_public_key(self.body.author())?;
+        let public_key = match &self.body {
+            // A node keeps its previous key until the next epoch, and that epoch waits for seals.
+            EntryBody::Seal(seal) => network.get_running_ledger_key(seal.firm),
+            body => network.get_public_key(body.author()),
+        }?;
         let digest = self.body.compute_digest(network);
         Some(SignedDigest { public_key, digest, signature: self.signature })
     }

@@ -121,6 +121,11 @@ impl Network {
         self.roster.has_lanes
     }
 
+    /// Returns the identity key of the ledger node of `firm` in the epoch that last started.
+    pub(crate) fn get_running_ledger_key(&self, firm: FirmId) -> Option<PublicKey> {
+        Some(self.roster.epoch.nodes.iter().find(|node| node.firm == firm)?.ledger_key)
+    }
+
     /// Returns every identity key that the ledger node of `firm` has had, oldest first.
     pub fn list_ledger_keys(&self, firm: FirmId) -> Vec<PublicKey> {
         self.roster.list_ledger_keys(&self.genesis.firms, firm)

@@ -26,12 +26,14 @@ impl Ledger {
     }
 
     /// Returns the ledger nodes for which to ask consensus for an epoch. Call it after each block. The
-    /// request waits until no batch needs the seals of the present nodes.
+    /// request waits until no batch needs the seals of the present nodes, unless it is for those nodes:
+    /// new batches then have witnesses, and the wait might never end.
     pub fn take_epoch_request(&mut self) -> Option<Vec<LedgerNode>> {
         let State { batches, is_epoch_request_due, .. } = &mut self.state;
         let needs_seals =
             |batch: &OpenBatch| !batch.witnesses.is_empty() && batch.has_undecided_transaction();
-        (*is_epoch_request_due && !batches.values().any(needs_seals)).then(|| {
+        let must_wait = || self.network.is_epoch_pending() && batches.values().any(needs_seals);
+        (*is_epoch_request_due && !must_wait()).then(|| {
             *is_epoch_request_due = false;
             self.network.list_ledger_nodes()
         })

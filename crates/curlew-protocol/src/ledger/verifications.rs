@@ -19,6 +19,8 @@ const EXCLUSIVE_SEAT_COUNT: usize = COMMITTEE_SIZE + THRESHOLD - ACCEPTANCE_QUOR
 #[derive(Serialize, Deserialize)]
 struct Candidate {
     proof_root: Digest,
+    /// The holder that was the first to acknowledge the root.
+    starter: AuditorId,
     backers: BTreeSet<AuditorId>,
     /// By transaction, the seats that their holders acknowledged.
     acknowledged: Vec<SeatSet>,
@@ -73,7 +75,8 @@ impl Verifications {
     ) -> bool {
         let (admitted, needs_all) = (self.admitted, self.assignment.requires_seven_verifiers());
         let mut seats = seats.filter(|&(index, _)| admitted.contains(index)).peekable();
-        let Some(candidate) = seats.peek().and_then(|_| self.find_candidate(auditor, proof_root))
+        let Some(candidate) =
+            seats.peek().and_then(|_| self.find_candidate(auditor, proof_root, is_holder))
         else {
             return false;
         };
@@ -95,20 +98,28 @@ impl Verifications {
         is_new
     }
 
-    /// Each auditor starts at most one candidate, which bounds their number. It counts for every
+    /// Each holder starts at most one candidate, which bounds their number. It counts for every
     /// existing one, so a liar cannot void a witness's evidence by having another root ordered first.
-    fn find_candidate(&mut self, auditor: AuditorId, proof_root: Digest) -> Option<&mut Candidate> {
-        let can_start = self.candidates.iter().all(|other| {
-            other.proof_root != proof_root
-                && other.stored.is_empty()
-                && !other.backers.contains(&auditor)
-        });
+    /// An attestation starts none, because a member can have honest auditors attest any root.
+    fn find_candidate(
+        &mut self,
+        auditor: AuditorId,
+        proof_root: Digest,
+        is_holder: bool,
+    ) -> Option<&mut Candidate> {
+        let can_start = is_holder
+            && self.candidates.iter().all(|other| {
+                other.proof_root != proof_root
+                    && other.stored.is_empty()
+                    && other.starter != auditor
+            });
         if can_start {
             let seats = vec![SeatSet::default(); self.assignment.committees.len()];
             let (backers, stored, accepted) = Default::default();
             let (acknowledged, verified) = (seats.clone(), seats);
             self.candidates.push(Candidate {
                 proof_root,
+                starter: auditor,
                 backers,
                 acknowledged,
                 verified,

@@ -16,7 +16,7 @@ fn create_key(seed: u8) -> PublicKey {
     create_keystore(seed).public_key()
 }
 
-fn create_firm(index: u8) -> Firm {
+pub fn create_firm(index: u8) -> Firm {
     Firm {
         name: format!("new{index}"),
         operator_key: create_key(3 * index),
@@ -134,4 +134,26 @@ fn epoch_is_requested_only_when_no_batch_needs_the_seals_of_the_present_nodes() 
         chain.ledger.enter_epoch(epoch);
         assert_eq!(chain.ledger.network().is_epoch_pending(), is_pending);
     }
+}
+
+/// With 3 seals withheld, the batch and the epoch would otherwise wait for each other.
+#[test]
+fn seal_under_a_rotated_key_counts_until_the_epoch_starts() {
+    let mut chain = Chain::with_sessions();
+    assert_eq!(chain.submit_batches(MEMBER, 0..1), 1);
+    chain.ledger.apply_roster_changes(&[create_rotation(1, 1)]).unwrap();
+    assert!(!chain.advance_time(&[1000; 8]));
+    assert!(chain.ledger.take_epoch_request().is_some());
+}
+
+#[test]
+fn firms_that_leave_before_their_epoch_are_no_witnesses_and_are_withdrawn_at_once() {
+    let mut chain = Chain::with_sessions();
+    let additions = [12, 13].map(|index| AddFirm(FirmId(index), create_firm(index)));
+    chain.ledger.apply_roster_changes(&additions).unwrap();
+    assert_eq!(chain.ledger.take_epoch_request().map(|nodes| nodes.len()), Some(14));
+    chain.ledger.apply_roster_changes(&[12, 13].map(|index| DrainFirm(FirmId(index)))).unwrap();
+    assert_eq!(chain.submit_batches(MEMBER, 0..1), 1);
+    assert_eq!(chain.ledger.take_epoch_request().map(|nodes| nodes.len()), Some(12));
+    assert!(!chain.advance_time(&[1000; 8]), "9 of 12 seals close the batch");
 }

@@ -22,4 +22,5 @@ mod statements;
 mod substitutes;
 mod support;
 mod suspension;
+mod witness_rules;
 mod witnesses;

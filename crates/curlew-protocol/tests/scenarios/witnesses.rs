@@ -170,3 +170,27 @@ fn batch_gets_receipts_only_while_no_other_root_can_be_chosen() {
         assert_clean(simulation);
     }
 }
+
+#[test]
+fn receipts_for_another_root_complete_no_quorum() {
+    let mut simulation = start_simulation(Config::new(0, 12));
+    let receipts = capture_frames(&mut simulation, false, |it| matches!(it, Message::Receipts(_)));
+    order_and_stall(&mut simulation, 1);
+    simulation.run_for(300);
+    let answers = capture_frames(&mut simulation, true, |it| matches!(it, Message::Answers(_)));
+    let (false_receipts, true_receipts): (Vec<_>, _) =
+        receipts.take().into_iter().partition(|it| list_firm_nodes(0..4).contains(&it.0));
+    for (witness, holder, frame) in false_receipts {
+        let Ok(Message::Receipts(mut receipts)) = codec::decode(&frame) else { unreachable!() };
+        receipts[0].1.proof_root = Digest([7; 32]);
+        simulation.send_frame(witness, holder, Message::Receipts(receipts).to_frame());
+    }
+    simulation.run_for(200);
+    assert_eq!(true_receipts.len(), 8 * 12);
+    for (witness, holder, frame) in true_receipts {
+        simulation.send_frame(witness, holder, frame);
+    }
+    simulation.run_for(1000);
+    assert!(answers.borrow().is_empty());
+    assert_clean(simulation);
+}

@@ -5,11 +5,16 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::NodeId;
 use crate::block::Acceptance;
 use crate::codec::{DecodeError, Stored};
 
-/// After this many bytes of records, the log is replaced by one record of what is still needed.
+/// After this many bytes of records, the log is replaced by one record of what is still needed. If that
+/// record was longer, as many bytes follow it first, so replacing costs a constant factor.
 const MAX_LOG_BYTES: usize = 4 << 20;
+/// The most evidence of one auditor that a witness keeps. A liar can acknowledge each transaction in an
+/// entry of the largest size; an honest auditor needs about 400 bytes for an undecided batch.
+const MAX_AUTHOR_BYTES: usize = 2 << 20;
 
 /// A write to a witness's log.
 pub struct LogWrite {
@@ -22,6 +27,7 @@ pub struct LogWrite {
 /// A signed report that was counted.
 #[derive(Clone, Serialize, Deserialize)]
 struct EvidenceEntry {
+    author: NodeId,
     /// The batches that it was counted for.
     batches: Vec<u64>,
     bytes: Bytes,
@@ -53,9 +59,14 @@ impl Record {
     }
 }
 
+#[derive(Default)]
 pub(super) struct Obligations {
     written: Record,
     unwritten: Record,
+    /// The length of each author's evidence.
+    author_bytes: BTreeMap<NodeId, usize>,
+    /// The length of the record that last replaced the log, and of the later records.
+    replacement_bytes: usize,
     log_bytes: usize,
 }
 
@@ -68,17 +79,29 @@ impl Obligations {
             written.append(Record::from_stored(record)?);
             log_bytes += record.len();
         }
-        Ok(Self { written, unwritten: Record::default(), log_bytes })
+        let mut obligations = Self { written, log_bytes, ..Self::default() };
+        obligations.retain_batches(|_| true);
+        Ok(obligations)
     }
 
     pub(super) fn retain_batches(&mut self, is_needed: impl Fn(u64) -> bool) {
         self.written.retain_batches(&is_needed);
         self.unwritten.retain_batches(&is_needed);
+        self.author_bytes.clear();
+        for entry in self.written.evidence.iter().chain(&self.unwritten.evidence) {
+            *self.author_bytes.entry(entry.author).or_default() += entry.bytes.len();
+        }
     }
 
-    pub(super) fn add_evidence(&mut self, bytes: Bytes, batches: Vec<u64>) {
+    /// Whether a further entry of `author` with `byte_count` bytes may be counted.
+    pub(super) fn has_capacity(&self, author: NodeId, byte_count: usize) -> bool {
+        self.author_bytes.get(&author).unwrap_or(&0) + byte_count <= MAX_AUTHOR_BYTES
+    }
+
+    pub(super) fn add_evidence(&mut self, author: NodeId, bytes: Bytes, batches: Vec<u64>) {
         if !batches.is_empty() {
-            self.unwritten.evidence.push(EvidenceEntry { batches, bytes });
+            *self.author_bytes.entry(author).or_default() += bytes.len();
+            self.unwritten.evidence.push(EvidenceEntry { author, batches, bytes });
         }
     }
 
@@ -117,9 +140,10 @@ impl Obligations {
         let mut record = self.unwritten.to_stored();
         self.written.append(std::mem::take(&mut self.unwritten));
         self.log_bytes += record.len();
-        let replaces_log = self.log_bytes > MAX_LOG_BYTES;
+        let replaces_log = self.log_bytes > MAX_LOG_BYTES.max(self.replacement_bytes);
         if replaces_log {
             (record, self.log_bytes) = (self.written.to_stored(), 0);
+            self.replacement_bytes = record.len();
         }
         LogWrite { record, replaces_log }
     }
@@ -131,6 +155,8 @@ mod tests {
 
     use super::*;
 
+    const AUTHOR: NodeId = NodeId::Auditor(crate::AuditorId(0));
+
     fn create_receipt(root: u8, index: usize) -> Acceptance {
         Acceptance { proof_root: Digest([root; 32]), indices: [index].into_iter().collect() }
     }
@@ -138,14 +164,14 @@ mod tests {
     #[test]
     fn replacing_record_keeps_every_obligation_and_drops_the_rest() {
         let mut obligations = Obligations::load([]).unwrap();
-        obligations.add_evidence(Bytes::from_static(b"report"), vec![5, 20]);
+        obligations.add_evidence(AUTHOR, Bytes::from_static(b"report"), vec![5, 20]);
         assert!(obligations.add_receipt(20, create_receipt(1, 0)));
         obligations.add_seal(10);
         assert!(!obligations.take_write().replaces_log);
-        obligations.add_evidence(vec![0; MAX_LOG_BYTES - 200].into(), vec![30]);
+        obligations.add_evidence(AUTHOR, vec![0; MAX_LOG_BYTES - 200].into(), vec![30]);
         assert!(!obligations.take_write().replaces_log);
         obligations.retain_batches(|batch| batch != 30);
-        obligations.add_evidence(vec![0; 200].into(), vec![40]);
+        obligations.add_evidence(AUTHOR, vec![0; 200].into(), vec![40]);
         let LogWrite { record, replaces_log } = obligations.take_write();
         assert!(replaces_log && record.len() < 1000);
 
@@ -155,5 +181,15 @@ mod tests {
         assert!(!reloaded.add_receipt(20, create_receipt(2, 1)), "the root differs");
         assert!(reloaded.add_receipt(20, create_receipt(1, 1)));
         assert_eq!(reloaded.get_receipt(20).unwrap().indices.len(), 2);
+    }
+
+    #[test]
+    fn bytes_written_are_proportional_to_the_evidence() {
+        let (mut obligations, mut written_bytes) = (Obligations::default(), 0);
+        for batch in 0..64 {
+            obligations.add_evidence(AUTHOR, vec![0; 1 << 20].into(), vec![batch]);
+            written_bytes += obligations.take_write().record.len();
+        }
+        assert!(written_bytes < 3 * (64 << 20), "{written_bytes} bytes");
     }
 }

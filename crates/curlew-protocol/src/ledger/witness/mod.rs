@@ -50,7 +50,9 @@ pub struct Seal {
 
 /// Returns the witnesses of the batches that are ordered under the roster of `network`.
 pub(crate) fn list_witnesses(network: &Network) -> Vec<FirmId> {
-    if network.is_epoch_pending() { Vec::new() } else { network.firms().collect() }
+    // A firm that joined and left within one epoch has never had a node.
+    let running = network.firms().filter(|&firm| network.get_running_ledger_key(firm).is_some());
+    if network.is_epoch_pending() { Vec::new() } else { running.collect() }
 }
 
 /// The number of receipts that a holder needs, and of seals that a refusal needs.
@@ -138,13 +140,15 @@ impl Witness {
 
     /// Handles an `entry` that its author sent. `bytes` is its encoding.
     pub fn handle_entry(&mut self, now_ms: u64, entry: Entry, bytes: Bytes) {
+        let author = entry.body.author();
         let named = Vec::from_iter(entry.body.list_verified_batches());
         if named.iter().any(|&batch| batch >= self.view.next_position) {
-            let queue = self.early_entries.entry(entry.body.author()).or_default();
+            let queue = self.early_entries.entry(author).or_default();
             queue.truncate(MAX_EARLY_ENTRY_COUNT - 1);
             return queue.push_back((entry, bytes));
         }
         if !named.iter().any(|batch| self.batches.contains_key(batch))
+            || !self.obligations.has_capacity(author, bytes.len())
             || entry.verify(&self.view.network).is_err()
         {
             return;
@@ -163,7 +167,7 @@ impl Witness {
             }),
             _ => {}
         }
-        self.obligations.add_evidence(bytes, changed.clone());
+        self.obligations.add_evidence(author, bytes, changed.clone());
         changed.into_iter().for_each(|batch| self.advance_batch(now_ms, batch));
     }
 
