@@ -32,6 +32,7 @@ fn refused_transaction_dealt_during_a_gap_is_never_stored() {
     simulation.run_for(200);
     deliver_all_frames(&mut simulation);
     simulation.run_for(2000);
+    assert_eq!(simulation.list_storing_auditors(1, 0), []);
 
     // A liar's empty vote makes the ledger repeat `Settled`.
     let (proof_root, outcomes) = (Digest([0; 32]), Outcomes::default());

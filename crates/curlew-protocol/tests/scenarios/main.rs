@@ -19,6 +19,7 @@ mod policy_recovery;
 mod restarts;
 mod roster;
 mod statements;
+mod substitute_deals;
 mod substitutes;
 mod support;
 mod suspension;

@@ -10,7 +10,7 @@ use curlew_protocol::byzantine::{ACCOMPLICE_FIRMS, AuditorBehaviour, MemberBehav
 use curlew_protocol::entry::{Entry, EntryBody};
 use curlew_protocol::message::Message;
 use curlew_protocol::substitution::{Attestation, SubstituteReport};
-use curlew_protocol::{AuditorId, FirmId, Network, NodeId, codec};
+use curlew_protocol::{AuditorId, Network, NodeId, codec};
 use curlew_rules::{MemberId, Outcome};
 use curlew_sim::{Config, DiskState, Fault, Invariant, Simulation};
 
@@ -272,32 +272,4 @@ fn restarted_gateway_deals_no_seat_of_its_previous_process() {
     assert!(simulation.batches()[&1].acceptance.is_none() && deals.borrow().is_empty());
     deliver_all_frames(&mut simulation);
     assert_clean(simulation);
-}
-
-#[test]
-fn seat_is_dealt_on_four_notices_to_one_firm_then_two_and_no_other_seat_follows() {
-    let mut simulation = start_simulation(Config::new(0, 12));
-    capture_frames(&mut simulation, false, |it| matches!(it, Message::Deal(_)));
-    submit_payment(&mut simulation, MEMBER);
-    assert!(simulation.run_until(TIMEOUT_MS, |simulation| !simulation.batches().is_empty()));
-    simulation.begin_fault(Fault::LedgerStall);
-    simulation.run_for(200);
-    let deals =
-        capture_frames(&mut simulation, false, |it| matches!(it, Message::SubstituteDeal(..)));
-    for (firms, seat_index, expected_count, duration_ms) in
-        [(0..3, 2, 0, 200), (3..4, 2, 1, 150), (0..4, 2, 0, 600), (0..4, 5, 2, 200)]
-    {
-        let notice = Message::LateSeats(1, [(0, Seat::ALL[seat_index])].into_iter().collect());
-        for firm in firms {
-            simulation.send_frame(NodeId::Ledger(FirmId(firm)), GATEWAY, notice.to_frame());
-        }
-        simulation.run_for(duration_ms);
-        assert_eq!(deals.borrow().len(), expected_count);
-        for (.., frame) in deals.take() {
-            let Ok(Message::SubstituteDeal(seats, _)) = codec::decode(&frame) else {
-                unreachable!()
-            };
-            assert_eq!(seats.get(0), Some(Seat::ALL[2]));
-        }
-    }
 }

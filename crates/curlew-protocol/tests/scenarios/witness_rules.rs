@@ -43,6 +43,12 @@ fn create_report(auditor: u16, proof_root: Digest, indices: Range<usize>) -> Rep
     Report { auditor: AuditorId(auditor), height: 0, disk_counter, acknowledgements, votes }
 }
 
+fn create_attestation(auditor: u16, proof_root: Digest, seat: Seat) -> EntryBody {
+    let seats = INDICES.map(|index| (index, seat)).collect();
+    let attestations = vec![Attestation { batch: 1, proof_root, seats }];
+    EntryBody::SubstituteReport(SubstituteReport { auditor: AuditorId(auditor), attestations })
+}
+
 fn is_seal(entry: &Bytes) -> bool {
     matches!(codec::decode(entry), Ok(Entry { body: EntryBody::Seal(_), .. }))
 }
@@ -207,12 +213,7 @@ fn attestations_of_another_root_do_not_void_the_evidence() {
             (0..liar_count).map(|id| EntryBody::Report(create_report(id, OTHER_ROOT, INDICES)));
         let attestations = (0..12).map(|index: u8| {
             let proof_root = if liar_count > 0 { OTHER_ROOT } else { Digest([100 + index; 32]) };
-            let seats = INDICES.map(|index| (index, Seat::ALL[0])).collect();
-            let attestations = vec![Attestation { batch: 1, proof_root, seats }];
-            EntryBody::SubstituteReport(SubstituteReport {
-                auditor: AuditorId(index.into()),
-                attestations,
-            })
+            create_attestation(index.into(), proof_root, Seat::ALL[0])
         });
         let entries = lies.chain(attestations).map(|body| witnessed.chain.fixture.sign_entry(body));
         witnessed.execute_block(&entries.collect::<Vec<_>>());
@@ -237,4 +238,20 @@ fn padded_acknowledgements_of_one_auditor_take_bounded_space_and_stop_no_other()
     assert!(witnessed.poll_receipt());
     let log_bytes = witnessed.log.concat().len();
     assert!(log_bytes < 3 << 20, "{log_bytes} bytes");
+}
+
+#[test]
+fn attestations_replace_at_most_one_acknowledgement() {
+    for (holder_count, expected) in [(10, false), (11, true)] {
+        let mut witnessed = WitnessedChain::new(&[]);
+        let reports =
+            (0..holder_count).map(|id| EntryBody::Report(create_report(id, ROOT, INDICES)));
+        let attestations =
+            (0..12).flat_map(|id| Seat::ALL.map(|seat| create_attestation(id, ROOT, seat)));
+        let entries =
+            reports.chain(attestations).map(|body| witnessed.chain.fixture.sign_entry(body));
+        let events = witnessed.execute_block(&entries.collect::<Vec<_>>());
+        let (_, acceptance) = events.iter().find_map(Event::get_acceptance).unwrap();
+        assert_eq!(acceptance.indices == INDICES.collect(), expected);
+    }
 }

@@ -9,6 +9,7 @@ use curlew_protocol::custody::{AuditorChange, Departure, Motion};
 use curlew_protocol::entry::EntryBody;
 use curlew_protocol::message::Message;
 use curlew_protocol::report::{Acknowledgement, Report};
+use curlew_protocol::roster::{RosterChange, RosterChanges};
 use curlew_protocol::{FirmId, NodeId, codec};
 use curlew_sim::{Config, DiskState, Fault, FaultId, FeedBehaviour, Simulation};
 
@@ -192,5 +193,24 @@ fn receipts_for_another_root_complete_no_quorum() {
     }
     simulation.run_for(1000);
     assert!(answers.borrow().is_empty());
+    assert_clean(simulation);
+}
+
+#[test]
+fn holders_ignore_receipts_for_a_batch_that_has_no_witnesses() {
+    let faulty_ledger_nodes = [(FirmId(11), FeedBehaviour::InflatedHeight)].into();
+    let mut simulation = start_simulation(Config { faulty_ledger_nodes, ..Config::new(0, 12) });
+    let [ledger_address, consensus_address] = ["host:1", "host:2"].map(String::from);
+    let change =
+        RosterChange::MoveLedgerNode { firm: FirmId(0), ledger_address, consensus_address };
+    simulation.approve_motion(&Motion::ChangeRoster(RosterChanges(vec![change])));
+    let frames = capture_frames(&mut simulation, true, |message| {
+        matches!(message, Message::Receipts(_) | Message::Answers(_))
+    });
+    order_and_stall(&mut simulation, 1);
+    simulation.run_for(1000);
+    assert!(simulation.network().is_epoch_pending());
+    let senders = BTreeSet::from_iter(frames.take().into_iter().map(|(sender, ..)| sender));
+    assert_eq!(senders, [NodeId::Ledger(FirmId(11))].into());
     assert_clean(simulation);
 }
