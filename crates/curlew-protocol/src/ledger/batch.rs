@@ -31,6 +31,9 @@ pub(super) struct OpenBatch {
     /// Once the batch is expiring, the witnesses that have sealed it.
     pub(super) seals: Option<BTreeSet<FirmId>>,
     is_closed: bool,
+    /// The votes of each auditor of the lane on transactions that are neither accepted nor refused. A
+    /// gateway may have served their verdicts, and a holder that loses its disk cannot vote again.
+    early_votes: BTreeMap<AuditorId, Vote>,
     tallies: Vec<Tally>,
     pub(super) verdicts: Outcomes,
     /// The accepted transactions that never get a verdict.
@@ -75,6 +78,7 @@ impl OpenBatch {
             witnesses: Vec::new(),
             seals: None,
             is_closed: false,
+            early_votes: BTreeMap::new(),
             tallies: vec![Tally::default(); size],
             verdicts: Outcomes::default(),
             written_off: IndexSet::default(),
@@ -137,7 +141,29 @@ impl OpenBatch {
         committees.zip(self.verifications.list_acknowledged_seats())
     }
 
+    /// Counts `vote`, and keeps the part that precedes its transactions' acceptance.
     pub(super) fn apply_vote(&mut self, auditor: AuditorId, vote: &Vote) {
+        let Verifications { assignment, admitted, .. } = &self.verifications;
+        let early = (vote.outcomes.indices() & *admitted) - self.verifications.get_accepted();
+        if !early.is_empty() && !self.is_closed && assignment.lane_auditors.contains(&auditor) {
+            let empty = Vote { outcomes: Outcomes::default(), ..*vote };
+            let kept = self.early_votes.entry(auditor).or_insert(empty);
+            if (kept.proof_root, kept.policy_version) == (vote.proof_root, vote.policy_version) {
+                // A `Voted` event tells gateways that its block holds parts of certificates.
+                self.has_new_vote |= !kept.outcomes.merge(&vote.outcomes.select(early)).is_empty();
+            }
+        }
+        self.count_vote(auditor, vote);
+    }
+
+    /// Counts the kept votes on the transactions that have been accepted since.
+    pub(super) fn apply_early_votes(&mut self) {
+        for (auditor, vote) in std::mem::take(&mut self.early_votes) {
+            self.apply_vote(auditor, &vote);
+        }
+    }
+
+    fn count_vote(&mut self, auditor: AuditorId, vote: &Vote) {
         let Some(acceptance) = self.acceptance().filter(|acceptance| {
             acceptance.proof_root == vote.proof_root && self.policy_version == vote.policy_version
         }) else {
@@ -257,7 +283,7 @@ impl OpenBatch {
         (new_count > 0).then_some((acceptance, new_count))
     }
 
-    /// Returns the verdicts since the last call, if a vote counted toward any verdict since then.
+    /// Returns the verdicts since the last call, if a vote was kept, or counted toward a verdict.
     pub(super) fn take_new_verdicts(&mut self) -> Option<Box<Outcomes>> {
         let new_indices = self.verdicts.indices() - self.announced_verdicts;
         self.announced_verdicts |= new_indices;

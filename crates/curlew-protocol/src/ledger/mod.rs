@@ -311,6 +311,9 @@ impl Ledger {
             let member = &mut members[usize::from(batch.member.0)];
             let is_expired = expired_batches.contains(&first_position);
             let new_acceptance = batch.take_new_acceptance(*now);
+            if new_acceptance.is_some() {
+                batch.apply_early_votes();
+            }
             member.record_acceptances(new_acceptance.map_or(0, |(_, new_count)| new_count));
             if unclosed.contains(&first_position) && (is_expired || batch.is_fully_acknowledged()) {
                 unclosed.remove(&first_position);

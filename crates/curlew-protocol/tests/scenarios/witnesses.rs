@@ -214,3 +214,17 @@ fn holders_ignore_receipts_for_a_batch_that_has_no_witnesses() {
     assert_eq!(senders, [NodeId::Ledger(FirmId(11))].into());
     assert_clean(simulation);
 }
+
+#[test]
+fn votes_that_precede_the_acceptance_count_after_their_holders_have_lost_their_disks() {
+    let mut simulation = start_simulation(Config::new(0, 12));
+    simulation.begin_fault(Fault::EvidenceLoss(Vec::new()));
+    let expected = complete_payment(&mut simulation, MEMBER).get_outcome().unwrap();
+    simulation.run_for(300);
+    assert_eq!(count_accepted(&simulation), 0);
+    let holders = simulation.batches()[&1].list_holders(0).into_iter().map(NodeId::Auditor);
+    simulation.begin_fault(Fault::Crash(holders.take(4).collect(), DiskState::Empty));
+    assert!(simulation.run_until(TIMEOUT_MS, |simulation| count_accepted(simulation) == 1));
+    assert_eq!(simulation.batches()[&1].verdicts.get(0), Some(expected));
+    assert_clean(simulation);
+}
