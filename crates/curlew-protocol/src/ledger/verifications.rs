@@ -19,8 +19,8 @@ const EXCLUSIVE_SEAT_COUNT: usize = COMMITTEE_SIZE + THRESHOLD - ACCEPTANCE_QUOR
 #[derive(Serialize, Deserialize)]
 struct Candidate {
     proof_root: Digest,
-    /// The holder that was the first to acknowledge the root.
-    starter: AuditorId,
+    /// The first auditor that named the root, and whether it did so as a holder.
+    starter: (AuditorId, bool),
     backers: BTreeSet<AuditorId>,
     /// By transaction, the seats that their holders acknowledged.
     acknowledged: Vec<SeatSet>,
@@ -98,28 +98,27 @@ impl Verifications {
         is_new
     }
 
-    /// Each holder starts at most one candidate, which bounds their number. It counts for every
-    /// existing one, so a liar cannot void a witness's evidence by having another root ordered first.
-    /// An attestation starts none, because a member can have honest auditors attest any root.
+    /// Each auditor starts at most one candidate as a holder and one as a substitute, which bounds their
+    /// number. The two are separate because a member can have honest auditors attest any root. It counts
+    /// for every existing one, so a liar cannot void a witness's evidence with another root either.
     fn find_candidate(
         &mut self,
         auditor: AuditorId,
         proof_root: Digest,
         is_holder: bool,
     ) -> Option<&mut Candidate> {
-        let can_start = is_holder
-            && self.candidates.iter().all(|other| {
-                other.proof_root != proof_root
-                    && other.stored.is_empty()
-                    && other.starter != auditor
-            });
+        let can_start = self.candidates.iter().all(|other| {
+            other.proof_root != proof_root
+                && other.stored.is_empty()
+                && other.starter != (auditor, is_holder)
+        });
         if can_start {
             let seats = vec![SeatSet::default(); self.assignment.committees.len()];
             let (backers, stored, accepted) = Default::default();
             let (acknowledged, verified) = (seats.clone(), seats);
             self.candidates.push(Candidate {
                 proof_root,
-                starter: auditor,
+                starter: (auditor, is_holder),
                 backers,
                 acknowledged,
                 verified,

@@ -255,3 +255,13 @@ fn attestations_replace_at_most_one_acknowledgement() {
         assert_eq!(acceptance.indices == INDICES.collect(), expected);
     }
 }
+
+#[test]
+fn attestation_counts_although_it_precedes_every_acknowledgement() {
+    let mut witnessed = WitnessedChain::new(&[]);
+    for body in (0..11).flat_map(|id| Seat::ALL.map(|seat| create_attestation(id, ROOT, seat))) {
+        witnessed.deliver_entry(0, witnessed.chain.fixture.sign_entry(body));
+    }
+    witnessed.deliver_reports(0, 0..11);
+    assert!(witnessed.poll_receipt());
+}
