@@ -130,6 +130,9 @@ fn only_the_late_seat_is_dealt_and_once_to_each_outside_firm() {
         faulty_auditors: [0, 1]
             .map(|id| (AuditorId(id), AuditorBehaviour::WithheldAcknowledgements))
             .into(),
+        // With longer delays, an outlier makes the seat of an honest holder late as well.
+        max_link_delay_ms: 1,
+        max_work_delay_ms: 0,
         ..Config::new(0, 12)
     });
     let deals =
