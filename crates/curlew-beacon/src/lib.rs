@@ -5,11 +5,13 @@
 //! choose between beacons.
 
 mod certificate;
+mod shares;
 mod signature;
 #[cfg(any(test, feature = "simulation"))]
 mod simulation;
 
 pub use certificate::{BeaconKeyCertificate, KeyAttestation, get_fault_tolerance};
+pub use shares::{BeaconShare, ShareCombiner, SharePoint, ShareSigner};
 pub use signature::{
     BeaconKey, BeaconSignature, BeaconVerifier, CIPHERSUITE, compute_signed_message,
 };

@@ -6,10 +6,12 @@ use std::collections::HashMap;
 use blst::blst_p2_affine;
 use blst::min_sig::SecretKey;
 use curlew_crypto::{Digest, Keystore};
+use num_bigint::BigInt;
 
+use crate::shares::{compress_point, sum_multiples};
 use crate::{
-    BeaconKey, BeaconKeyCertificate, BeaconSignature, CIPHERSUITE, KeyAttestation,
-    compute_signed_message,
+    BeaconKey, BeaconKeyCertificate, BeaconSignature, CIPHERSUITE, KeyAttestation, SharePoint,
+    ShareSigner, compute_signed_message, get_fault_tolerance,
 };
 
 /// Messages by signature, with the key that signed them.
@@ -64,6 +66,14 @@ impl SimulatedBeacon {
     pub fn sign(&self, height: u64, result_digest: &Digest) -> BeaconSignature {
         let message = compute_signed_message(&self.network_id, height, result_digest);
         BeaconSignature(self.secret_key.sign(&message.0, CIPHERSUITE, &[]).compress())
+    }
+
+    /// Returns the share of `signer` on the polynomial `signature * (x + 1)^f`. It costs a tenth of
+    /// a signature, and unlike a real share it does not hide `signature`.
+    pub fn derive_share(signature: &BeaconSignature, signer: ShareSigner) -> BeaconSignature {
+        let SharePoint(point) = SharePoint::decompress(signature).expect("a signature is a point");
+        let degree = get_fault_tolerance(signer.node_count) as u32;
+        compress_point(sum_multiples(&[(BigInt::from(signer.index + 2).pow(degree), point)]))
     }
 
     /// [`Self::sign`], after which this thread verifies the signature without a pairing until it

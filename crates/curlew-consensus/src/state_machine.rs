@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use curlew_beacon::BeaconShare;
 use curlew_crypto::Digest;
 
 use crate::Peer;
@@ -53,6 +54,10 @@ pub trait StateMachine: Send + 'static {
 
     /// Applies a finalized block.
     fn execute(&mut self, block: &OrderedBlock) -> Execution;
+
+    /// Receives this node's signature share for the finalized block that was just executed, as the
+    /// other nodes do. A node that is catching up skips the call. It must not affect the state.
+    fn publish_share(&mut self, _share: BeaconShare) {}
 
     /// Applies the beacon of the block that was just executed.
     fn apply_beacon(&mut self, beacon: Digest);

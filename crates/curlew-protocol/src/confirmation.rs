@@ -36,8 +36,11 @@ pub fn is_confirmer(firm: FirmId, follower: NodeId) -> bool {
 pub(crate) struct Confirmations {
     /// The latest digest from each ledger node.
     digests: BTreeMap<FirmId, Digest>,
+    /// The height of the latest announcement from each ledger node.
+    announced_heights: BTreeMap<FirmId, u64>,
     /// The latest block that arrived without enough confirmations, and when its timeout ends.
     awaited: Option<(Digest, u64)>,
+    awaited_height: u64,
     /// Whether the last block was confirmed in time. If not, the next one does not wait.
     is_timely: bool,
     waiting_frames: Vec<(FirmId, Bytes)>,
@@ -61,13 +64,32 @@ impl Confirmations {
         }
     }
 
+    /// Records that `firm` announced the block at `height` instead of confirming it. That verifies
+    /// nothing, but a timely quorum of announcements makes the next block wait as well.
+    pub(crate) fn record_announcement(
+        &mut self,
+        network: &Network,
+        now_ms: u64,
+        firm: FirmId,
+        height: u64,
+    ) {
+        self.announced_heights.insert(firm, height);
+        let heights = self.announced_heights.values();
+        if let Some((_, due_ms)) = self.awaited
+            && heights.filter(|&&it| it == self.awaited_height).count()
+                > 2 * network.max_faulty_firm_count()
+        {
+            (self.awaited, self.is_timely) = (None, now_ms <= due_ms);
+        }
+    }
+
     /// Keeps `firm`'s copy of the next block, which has `digest`, if confirmations are likely to
     /// follow soon. Returns whether it did.
     pub(crate) fn defer_block(
         &mut self,
         network: &Network,
         now_ms: u64,
-        (firm, digest): (FirmId, Digest),
+        (firm, height, digest): (FirmId, u64, Digest),
         encode_frame: impl FnOnce() -> Bytes,
     ) -> bool {
         if self.is_confirmed(network, digest) {
@@ -75,6 +97,7 @@ impl Confirmations {
         }
         if self.awaited.is_none_or(|(awaited, _)| awaited != digest) {
             self.is_timely &= self.awaited.is_none();
+            self.awaited_height = height;
             self.awaited = Some((digest, now_ms + CONFIRMATION_TIMEOUT_MS));
         }
         let is_deferred =

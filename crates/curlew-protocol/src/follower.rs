@@ -4,6 +4,7 @@
 //! No ledger node is trusted. A follower uses two at a time, so the failure of one causes no gap,
 //! and it rotates through all of them, so no pair can delay or censor it for long.
 
+mod announcements;
 mod blocks;
 mod sources;
 mod wait;
@@ -15,6 +16,7 @@ use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
 use curlew_proof::CompiledPolicy;
 use curlew_rules::{MemberId, Policy};
 
+use self::announcements::Announcements;
 pub use self::blocks::FollowedBlock;
 use self::sources::{SOURCE_COUNT, Sources};
 pub use self::wait::WaitTimer;
@@ -62,6 +64,7 @@ pub struct Follower {
     ban_ends_ms: BTreeMap<FirmId, u64>,
     beacon_key: Option<(BeaconKeyCertificate, BeaconVerifier)>,
     confirmations: Confirmations,
+    announcements: Announcements,
     next_height: u64,
     skip_limit: u64,
     records_member: Option<MemberId>,
@@ -89,6 +92,7 @@ impl Follower {
             ban_ends_ms: BTreeMap::new(),
             beacon_key: None,
             confirmations: Confirmations::default(),
+            announcements: Announcements::default(),
             next_height,
             skip_limit: 0,
             records_member: None,
@@ -164,14 +168,23 @@ impl Follower {
     ) {
         let (confirmations, network) = (&mut self.confirmations, self.rosters.latest());
         match &message {
+            Message::Announcement(announcement) => {
+                confirmations.record_announcement(network, now_ms, firm, announcement.share.height);
+                self.announcements.record(network, self.next_height, firm, announcement);
+                self.apply_announcements(now_ms, outbox);
+            }
             Message::Confirmation(digest) => confirmations.record(network, now_ms, firm, *digest),
             Message::Block(item) => {
                 let digest = hash_block(item.result, &item.signature);
                 confirmations.record(network, now_ms, firm, digest);
                 // Only the ledger's latest block is confirmed.
                 if [item.height, item.latest_height] == [self.next_height; 2]
-                    && confirmations
-                        .defer_block(network, now_ms, (firm, digest), || message.to_frame())
+                    && confirmations.defer_block(
+                        network,
+                        now_ms,
+                        (firm, item.height, digest),
+                        || message.to_frame(),
+                    )
                 {
                     return;
                 }
@@ -221,6 +234,7 @@ impl Follower {
         if self.next_height != previous_height {
             self.sources.record_delivery(firm);
         }
+        self.apply_announcements(now_ms, outbox);
     }
 
     /// Returns `false` if `message` fails verification.

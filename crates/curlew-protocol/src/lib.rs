@@ -4,6 +4,7 @@
 //! Nothing here performs I/O or reads a clock. `handle_*` methods take input and the time, and
 //! `poll_*` methods return output, so the same code runs in the processes and in the simulator.
 
+pub mod announcement;
 mod answer_list;
 pub mod auditor;
 pub mod block;

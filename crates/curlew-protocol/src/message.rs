@@ -8,6 +8,7 @@ use curlew_proof::ANSWER_LENGTH;
 use curlew_rules::{PublicTerms, SettlementDate};
 use serde::{Deserialize, Serialize};
 
+use crate::announcement::Announcement;
 use crate::block::{Acceptance, CertifiedEvent, MAX_RESULT_ITEM_COUNT, SignedResult};
 use crate::certificate::advice::BlockLeaves;
 use crate::custody::checkpoint::TotalsShare;
@@ -155,6 +156,8 @@ pub enum Message<'a> {
         #[serde(deserialize_with = "deserialize_bounded::<MAX_BLOCK_COUNT, _, _>")]
         blocks: Vec<BlockLeaves>,
     },
+    /// From a ledger node to a gateway: its signature share for a block that orders that member's batch.
+    Announcement(#[serde(borrow)] Announcement<'a>),
 }
 
 /// The most blocks in one message.

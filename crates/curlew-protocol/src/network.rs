@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use curlew_beacon::{BeaconError, BeaconKeyCertificate, BeaconVerifier};
+use curlew_beacon::{BeaconError, BeaconKeyCertificate, BeaconVerifier, ShareSigner};
 use curlew_crypto::{Digest, PublicKey};
 use curlew_rules::MemberId;
 use serde::{Deserialize, Serialize};
@@ -114,6 +114,15 @@ impl Network {
     /// Whether the nodes of [`Self::list_ledger_nodes`] have yet to take over.
     pub fn is_epoch_pending(&self) -> bool {
         self.roster.epoch.nodes != self.list_ledger_nodes()
+    }
+
+    /// Returns the share of the ledger's key that the node of `firm` holds, or `None` while the
+    /// ledger nodes are being changed.
+    pub fn find_share_signer(&self, firm: FirmId) -> Option<ShareSigner> {
+        let nodes = &self.roster.epoch.nodes;
+        let index = nodes.iter().position(|node| node.firm == firm)?;
+        let signer = ShareSigner { epoch: self.ledger_epoch(), node_count: nodes.len(), index };
+        (!self.is_epoch_pending()).then_some(signer)
     }
 
     /// Whether new transactions are drawn in lanes. Those of release 0.1.0 were not.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_beacon::BeaconSignature;
+use curlew_protocol::announcement::AnnouncementFrames;
 use curlew_protocol::block::CertifiedBlock;
 use curlew_protocol::codec::Stored;
 use curlew_protocol::ledger::witness::LedgerView;
@@ -45,6 +46,8 @@ pub(crate) struct Consensus {
     /// By height, from 1.
     pub blocks: Vec<Block>,
     pub policies: BTreeMap<u64, Bytes>,
+    /// The latest announcements of each ledger node.
+    pub announcements: BTreeMap<FirmId, AnnouncementFrames>,
     /// The number of stall faults in effect.
     pub stall_count: usize,
     pub mempool: Mempool,
@@ -63,6 +66,7 @@ impl Consensus {
             replica: Ledger::new(network.clone()),
             blocks: Vec::new(),
             policies: BTreeMap::new(),
+            announcements: BTreeMap::new(),
             stall_count: 0,
             mempool: Mempool::default(),
             ledger_views: vec![Arc::new(Ledger::new(network.clone()).create_view())],
@@ -172,6 +176,7 @@ impl Simulation {
         self.check_custody_events();
         self.apply_roster(&previous_network);
         for firm in self.fixture.network.firms() {
+            self.announce_latest_block(firm);
             let time_ms = self.scheduler.draw_time(self.config.max_link_delay_ms);
             self.set_timer(NodeId::Ledger(firm), time_ms);
         }

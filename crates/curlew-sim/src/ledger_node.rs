@@ -63,8 +63,11 @@ impl Simulation {
         let Some(block) = self.consensus.blocks.last() else { return };
         let frame =
             Message::Confirmation(hash_block(&block.stored_result, &block.signature)).to_frame();
+        let height = block.certified.result.header.height;
         for peer in self.network().nodes().filter(|&peer| is_confirmer(firm, peer)) {
-            if !self.subscriptions[usize::from(firm.0)].contains_key(&peer) {
+            let is_announced = (self.consensus.announcements.get(&firm))
+                .is_some_and(|frames| frames.replaces_confirmation(height, peer));
+            if !self.subscriptions[usize::from(firm.0)].contains_key(&peer) && !is_announced {
                 self.send_frame(NodeId::Ledger(firm), peer, frame.clone());
             }
         }

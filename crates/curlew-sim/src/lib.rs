@@ -8,6 +8,7 @@
 #![cfg(feature = "byzantine")]
 
 mod acceptance_faults;
+mod announcements;
 mod auditor;
 mod client;
 mod config;

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_beacon::{BeaconSignature, BeaconVerifier, compute_signed_message};
+use curlew_beacon::{
+    BeaconShare, BeaconSignature, BeaconVerifier, ShareSigner, compute_signed_message,
+};
 use curlew_crypto::Digest;
 use serde::{Deserialize, Serialize};
 
@@ -71,6 +73,7 @@ impl Certifier {
         height: u64,
         result_digest: Digest,
         is_catching_up: bool,
+        publish_share: impl FnOnce(BeaconShare),
     ) -> Result<BeaconSignature, ConsensusError> {
         let (node, verifier) = (self.node.clone(), self.verifier.clone());
         let is_valid = |signature: &BeaconSignature| {
@@ -93,7 +96,7 @@ impl Certifier {
         let subject = Subject { height, is_handover: false };
         tokio::select! {
             biased;
-            signature = self.exchange_shares(receiver, subject, result_digest) => signature,
+            signature = self.exchange_shares(receiver, subject, result_digest, publish_share) => signature,
             signatures = fetch => {
                 self.fetched = (height..).zip(signatures).collect();
                 Ok(self.fetched.remove(&height).expect("the first signature is valid"))
@@ -115,7 +118,7 @@ impl Certifier {
         let signature = tokio::select! {
             biased;
             () = node.wait_for_epoch(start.epoch) => return Ok(()),
-            signature = self.exchange_shares(receiver, subject, start.compute_digest()) => signature?,
+            signature = self.exchange_shares(receiver, subject, start.compute_digest(), drop) => signature?,
         };
         let key_certificate = self.setup.certificate.clone();
         Ok(node.adopt_handover(Handover { start, signature, key_certificate })?)
@@ -127,6 +130,7 @@ impl Certifier {
         receiver: &mut Receiver<SignatureShare>,
         subject: Subject,
         digest: Digest,
+        publish_share: impl FnOnce(BeaconShare),
     ) -> Result<BeaconSignature, ConsensusError> {
         self.shares = self.shares.split_off(&subject);
         let (node, verifier, epoch) =
@@ -145,6 +149,10 @@ impl Certifier {
             }
         };
         broadcast_share();
+        if let Some((index, point)) = own_index.zip(own_share) {
+            let signer = ShareSigner { epoch, node_count: self.membership.peer_keys.len(), index };
+            publish_share(BeaconShare { height, signer, point });
+        }
 
         let mut retry = std::pin::pin!(tokio::time::sleep(RETRY_INTERVAL));
         loop {

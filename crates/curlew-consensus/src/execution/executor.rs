@@ -227,8 +227,19 @@ impl<M: StateMachine> Executor<M> {
                         stored.ok_or(ConsensusError::NondeterministicResult { height })?.signature
                     }
                     Source::Network { is_catching_up } => {
+                        let publish_share = |share| {
+                            if !is_catching_up {
+                                self.machine.publish_share(share);
+                            }
+                        };
                         certifier
-                            .certify(&mut self.shares, height, execution.digest, is_catching_up)
+                            .certify(
+                                &mut self.shares,
+                                height,
+                                execution.digest,
+                                is_catching_up,
+                                publish_share,
+                            )
                             .await?
                     }
                 };

@@ -144,6 +144,11 @@ impl StateMachine for HashMachine {
         }
     }
 
+    /// Only finalized blocks are executed, so no share precedes finality.
+    fn publish_share(&mut self, share: curlew_beacon::BeaconShare) {
+        assert_eq!(share.height, self.height);
+    }
+
     fn apply_beacon(&mut self, beacon: Digest) {
         self.state = Hasher::new("test/beacon").chain(self.state).chain(beacon).finish();
     }

@@ -10,12 +10,15 @@ mod upgrade;
 mod wall_clock;
 mod witness;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use curlew_beacon::BeaconShare;
 use curlew_consensus::{Execution, Handle, OrderedBlock, RestoreError, StateMachine};
 use curlew_crypto::Digest;
+use curlew_protocol::announcement::{AnnouncementFrames, list_recipients};
 use curlew_protocol::codec::Stored;
 use curlew_protocol::custody::Status;
 use curlew_protocol::genesis::MAX_FIRM_COUNT;
@@ -66,7 +69,10 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
     let (network_sender, network) = watch::channel(ledger.network().clone());
     let (status_sender, status) = watch::channel(ledger.get_status());
     let (view_sender, views) = watch::channel(Arc::new(ledger.create_view()));
+    let (announcement_sender, announcements) = watch::channel(AnnouncementFrames::default());
     let replica = Replica {
+        announcements: announcement_sender,
+        unannounced: None,
         views: view_sender,
         ledger,
         status: status_sender,
@@ -109,6 +115,7 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
                 status,
                 custody_blocks,
                 witness_entries,
+                announcements,
             }
             .serve(events),
         );
@@ -149,6 +156,9 @@ struct Replica {
     network: watch::Sender<Arc<Network>>,
     policies: PolicyFiles,
     load: LoadEstimate,
+    announcements: watch::Sender<AnnouncementFrames>,
+    /// The gateways that have a batch in the last executed block, and its stored result.
+    unannounced: Option<(BTreeSet<NodeId>, Bytes)>,
 }
 
 impl Replica {
@@ -175,11 +185,21 @@ impl StateMachine for Replica {
         let result = self.ledger.execute(BlockInput { height, proposer, elapsed_ms, entries });
         self.load.record_block(elapsed_ms, &result.events);
         self.publish_state();
+        let stored_result = Bytes::from(result.to_stored());
+        self.unannounced = Some((list_recipients(&result), stored_result.clone()));
         Execution {
             digest: result.compute_digest(),
-            result: result.to_stored().into(),
+            result: stored_result,
             next_peers: (self.ledger.take_epoch_request())
                 .map(|nodes| nodes.into_iter().map(describe_peer).collect()),
+        }
+    }
+
+    fn publish_share(&mut self, share: BeaconShare) {
+        if let Some((recipients, result)) = self.unannounced.take()
+            && let Some(frames) = AnnouncementFrames::encode(recipients, share, &result)
+        {
+            self.announcements.send_replace(frames);
         }
     }
 

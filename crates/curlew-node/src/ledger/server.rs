@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_consensus::{EntrySource, Handle};
+use curlew_protocol::announcement::AnnouncementFrames;
 use curlew_protocol::block::{BlockResult, CertifiedBlock, SignedResult};
 use curlew_protocol::certificate::advice::BlockLeaves;
 use curlew_protocol::codec::{self, Stored};
@@ -22,6 +23,7 @@ use tokio::task::AbortHandle;
 
 use super::custody_blocks::{CustodyBlocks, read_signed_results};
 use super::policies::PolicyFiles;
+use crate::links::send_frames;
 use crate::process::Clock;
 
 /// The most requests of one peer in progress; further ones are dropped.
@@ -76,6 +78,7 @@ pub(super) struct Server {
     pub(super) policies: PolicyFiles,
     pub(super) status: watch::Receiver<Status>,
     pub(super) custody_blocks: CustodyBlocks,
+    pub(super) announcements: watch::Receiver<AnnouncementFrames>,
     pub(super) witness_entries: mpsc::Sender<(Entry, Bytes)>,
 }
 
@@ -84,9 +87,17 @@ impl Server {
         let clock = Clock::start();
         let mut peers = HashMap::<NodeId, PeerState>::new();
         let mut heights = self.consensus.watch_height();
+        let mut announcements = self.announcements.clone();
         loop {
             let event = tokio::select! {
                 Some(event) = events.recv() => event,
+                Ok(()) = announcements.changed() => {
+                    let is_subscriber =
+                        |peer| peers.get(&peer).is_some_and(|state| state.subscription.is_some());
+                    let frames = announcements.borrow_and_update().list_frames(is_subscriber);
+                    send_frames(&self.endpoint, frames);
+                    continue;
+                }
                 Ok(()) = heights.changed() => {
                     let height = *heights.borrow_and_update();
                     self.confirm_block(height, &peers).await;
@@ -111,7 +122,10 @@ impl Server {
         let digest = hash_block(&certified.result, &certified.signature);
         let frame = Message::Confirmation(digest).to_frame();
         for (&peer, state) in peers {
-            if state.subscription.is_none() && is_confirmer(self.firm, peer) {
+            if state.subscription.is_none()
+                && is_confirmer(self.firm, peer)
+                && !self.announcements.borrow().replaces_confirmation(height, peer)
+            {
                 let _ = self.endpoint.send(peer, frame.clone());
             }
         }

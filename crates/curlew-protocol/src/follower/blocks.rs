@@ -11,7 +11,7 @@ use crate::entry::TransactionRecord;
 use crate::message::{FeedItem, Outbox};
 
 /// The most blocks that wait for their policy.
-const MAX_QUEUED_BLOCK_COUNT: usize = 1024;
+pub(super) const MAX_QUEUED_BLOCK_COUNT: usize = 1024;
 
 /// A verified block.
 pub struct FollowedBlock {
@@ -40,16 +40,21 @@ impl Follower {
             return true;
         }
         let Some(followed) = self.verify_block(item) else { return false };
-        self.next_height = height + 1;
-        if followed.follows_gap {
+        let follows_gap = followed.follows_gap;
+        self.queue_block(now_ms, followed);
+        if follows_gap {
             self.skip_limit = 0;
             self.resubscribe(outbox);
         }
+        true
+    }
+
+    pub(super) fn queue_block(&mut self, now_ms: u64, followed: FollowedBlock) {
+        self.next_height = followed.block.result.header.height + 1;
         self.queue.push_back(followed);
         self.backlog_count = u64::MAX;
         self.last_block_ms = Some(now_ms);
         self.stall_due_ms = None;
-        true
     }
 
     fn verify_block(&self, item: FeedItem<'_>) -> Option<FollowedBlock> {

@@ -1,0 +1,156 @@
+//! Recovers the ledger's signature from its nodes' shares without a pairing.
+//!
+//! The node at index `i` holds the evaluation at `i + 1` of a polynomial of degree f. If 2f + 1
+//! nodes' shares of one message lie on one such polynomial, f + 1 honest ones determine it, so its
+//! value at 0 is the signature. See journal/beacon-shares.md.
+
+use std::collections::BTreeMap;
+
+// Signatures are points of G1, whose arithmetic `blst` exposes on the keys of this variant.
+use blst::min_pk::{AggregatePublicKey as Point, PublicKey as AffinePoint};
+use blst::{MultiPoint, blst_p1};
+use curlew_crypto::Hasher;
+use num_bigint::{BigInt, Sign};
+use num_integer::Integer;
+use serde::{Deserialize, Serialize};
+
+use crate::{BeaconSignature, get_fault_tolerance};
+
+/// The order of G1, in hexadecimal.
+const GROUP_ORDER: &[u8] = b"73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001";
+/// The most polynomials that one call of [`ShareCombiner::combine_shares`] tries.
+const MAX_ATTEMPT_COUNT: usize = 4;
+
+/// One ledger node's share of the signature over a finalized block's result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BeaconShare {
+    /// The block's height.
+    pub height: u64,
+    /// The key share that signed.
+    pub signer: ShareSigner,
+    /// The signature by that key share.
+    pub point: BeaconSignature,
+}
+
+/// Identifies one share of the ledger's key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShareSigner {
+    /// The epoch of consensus. Each has its own polynomial.
+    pub epoch: u64,
+    /// The number of the epoch's nodes, which gives the polynomial's degree.
+    pub node_count: usize,
+    /// The node's index among them.
+    pub index: usize,
+}
+
+/// A decompressed share. It is on the curve, but possibly outside G1.
+#[derive(Clone, Copy)]
+pub struct SharePoint(pub(crate) Point);
+
+impl SharePoint {
+    /// Returns `None` unless `share` encodes a point of the curve.
+    pub fn decompress(share: &BeaconSignature) -> Option<Self> {
+        Some(Self(Point::from_public_key(&AffinePoint::uncompress(&share.0).ok()?)))
+    }
+}
+
+/// Combines the shares of one epoch, and learns which nodes send wrong ones.
+#[derive(Default)]
+pub struct ShareCombiner {
+    /// By node index, how many shares were off a recovered polynomial.
+    mismatch_counts: BTreeMap<usize, u64>,
+    attempt_count: u64,
+}
+
+impl ShareCombiner {
+    /// Returns the signature if it finds 2f + 1 of `shares`, by node index, on one polynomial.
+    ///
+    /// The caller guarantees that each share comes from the node with that index among `node_count`,
+    /// and that the honest ones sign one message in one epoch. Otherwise the result can be forged.
+    pub fn combine_shares(
+        &mut self,
+        node_count: usize,
+        shares: &BTreeMap<usize, SharePoint>,
+    ) -> Option<BeaconSignature> {
+        let degree = get_fault_tolerance(node_count);
+        let max_mismatch_count = shares.len().checked_sub(2 * degree + 1)?;
+        let mut shares: Vec<_> = shares.iter().map(|(&index, share)| (index, share.0)).collect();
+        (0..MAX_ATTEMPT_COUNT).find_map(|_| {
+            self.sort_shares(&mut shares);
+            let (basis, others) = shares.split_at(degree + 1);
+            let mismatches = others.iter().filter(|(index, share)| {
+                let (sum, denominator) = interpolate_points(basis, index + 1);
+                blst_p1::from(sum) != blst_p1::from(sum_multiples(&[(denominator, *share)]))
+            });
+            let mismatches: Vec<_> = mismatches.take(max_mismatch_count + 1).collect();
+            if mismatches.len() > max_mismatch_count {
+                return None;
+            }
+            let (sum, denominator) = interpolate_points(basis, 0);
+            let signature = divide_point(sum, &denominator)?;
+            for &(index, _) in mismatches {
+                *self.mismatch_counts.entry(index).or_default() += 1;
+            }
+            Some(signature)
+        })
+    }
+
+    /// Sorts by the senders' mismatches, and breaks ties differently in each attempt.
+    fn sort_shares(&mut self, shares: &mut [(usize, Point)]) {
+        self.attempt_count += 1;
+        shares.sort_by_cached_key(|&(index, _)| {
+            let hasher = Hasher::new("beacon/basis").chain(self.attempt_count.to_be_bytes());
+            let tie_breaker = hasher.chain((index as u64).to_be_bytes()).finish();
+            (self.mismatch_counts.get(&index).copied(), tie_breaker.0)
+        });
+    }
+}
+
+/// Returns the value at `x` of the polynomial through `basis`, as a point and its denominator. Over
+/// a common denominator, the Lagrange coefficients are small integers instead of 255-bit scalars.
+fn interpolate_points(basis: &[(usize, Point)], x: usize) -> (Point, BigInt) {
+    let multiply_differences = |own_index: usize, x: usize| -> BigInt {
+        let others = basis.iter().filter(|&&(index, _)| index != own_index);
+        others.map(|&(index, _)| x as i64 - (index as i64 + 1)).product()
+    };
+    let get_denominator = |index| multiply_differences(index, index + 1);
+    let common = basis.iter().fold(BigInt::from(1), |lcm, term| lcm.lcm(&get_denominator(term.0)));
+    let terms = basis.iter().map(|&(index, point)| {
+        (multiply_differences(index, x) * &common / get_denominator(index), point)
+    });
+    (sum_multiples(&terms.collect::<Vec<_>>()), common)
+}
+
+/// Double-and-add, which unlike `blst`'s multiplication is also correct outside G1.
+pub(crate) fn sum_multiples(terms: &[(BigInt, Point)]) -> Point {
+    let bit_count = terms.iter().map(|(factor, _)| factor.bits()).max().unwrap_or(0);
+    let mut sum = Point::from(blst_p1::default());
+    for bit_index in (0..bit_count).rev() {
+        sum.add_aggregate(&{ sum });
+        for (factor, point) in terms.iter().filter(|term| term.0.magnitude().bit(bit_index)) {
+            match factor.sign() {
+                Sign::Minus => sum.sub_aggregate(point),
+                _ => sum.add_aggregate(point),
+            }
+        }
+    }
+    sum
+}
+
+/// Returns `None` unless `point` is in G1. A component of small order can cancel in every comparison
+/// of shares, and would give a second beacon for the block.
+fn divide_point(point: Point, divisor: &BigInt) -> Option<BeaconSignature> {
+    let point = point.to_public_key();
+    point.validate().ok()?;
+    let order = BigInt::parse_bytes(GROUP_ORDER, 16).expect("the order is hexadecimal");
+    let (_, mut inverse) = divisor.modinv(&order)?.to_bytes_le();
+    inverse.resize(32, 0);
+    Some(compress_point([point].mult(&inverse, 255)))
+}
+
+pub(crate) fn compress_point(point: Point) -> BeaconSignature {
+    BeaconSignature(point.to_public_key().compress())
+}
+
+#[cfg(test)]
+mod tests;

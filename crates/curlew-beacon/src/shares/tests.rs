@@ -1,0 +1,93 @@
+use curlew_crypto::Digest;
+
+use super::*;
+use crate::SimulatedBeacon;
+
+type Shares = BTreeMap<usize, SharePoint>;
+
+/// Returns a signature and its shares at `indices`, on a polynomial with random coefficients.
+fn create_shares(
+    node_count: usize,
+    indices: impl IntoIterator<Item = usize>,
+) -> (BeaconSignature, Shares) {
+    let sign = |seed| SimulatedBeacon::new(seed, Digest([1; 32]), &[]).sign(5, &Digest([2; 32]));
+    let coefficients: Vec<_> = (0..=get_fault_tolerance(node_count) as u64)
+        .map(|seed| SharePoint::decompress(&sign(seed)).unwrap().0)
+        .collect();
+    let create_share = |index: usize| {
+        let powers = (0..).map(|exponent| BigInt::from(index + 1).pow(exponent));
+        let terms: Vec<_> = powers.zip(coefficients.iter().copied()).collect();
+        (index, SharePoint(sum_multiples(&terms)))
+    };
+    (sign(0), indices.into_iter().map(create_share).collect())
+}
+
+fn combine_once(node_count: usize, shares: &Shares) -> Option<BeaconSignature> {
+    ShareCombiner::default().combine_shares(node_count, shares)
+}
+
+/// Adds `offset` times `polynomial` to `shares`.
+fn add_polynomial(shares: &mut Shares, offset: Point, polynomial: impl Fn(i64) -> i64) {
+    for (&index, share) in shares {
+        share.0.add_aggregate(&sum_multiples(&[(polynomial(index as i64 + 1).into(), offset)]));
+    }
+}
+
+#[test]
+fn quorum_of_shares_gives_the_signature_for_every_node_count() {
+    for node_count in 1..=32 {
+        let indices = (0..node_count).rev().filter(|index| index % 4 != 2);
+        let quorum = 2 * get_fault_tolerance(node_count) + 1;
+        let (signature, mut shares) = create_shares(node_count, indices.take(quorum));
+        assert_eq!(combine_once(node_count, &shares), Some(signature), "{node_count} nodes");
+        shares.pop_first();
+        assert_eq!(combine_once(node_count, &shares), None, "{node_count} nodes");
+    }
+}
+
+#[test]
+fn three_wrong_shares_on_a_polynomial_with_three_honest_ones_forge_nothing() {
+    for share_count in 6..=9 {
+        let (_, mut shares) = create_shares(12, 0..share_count);
+        let offset = shares[&0].0;
+        add_polynomial(&mut shares, offset, |x| i64::from(x <= 6) * (x - 1) * (x - 2) * (x - 3));
+        let mut combiner = ShareCombiner::default();
+        assert_eq!((0..20).find_map(|_| combiner.combine_shares(12, &shares)), None);
+    }
+}
+
+#[test]
+fn component_of_small_order_gives_no_second_beacon() {
+    // (0, 2) has order 3. `blst` does not decode it, so it is derived from another point.
+    let cofactor = BigInt::parse_bytes(b"396c8c005555e1568c00aaab0000aaab", 16).unwrap();
+    let factor: BigInt = BigInt::parse_bytes(GROUP_ORDER, 16).unwrap() * cofactor / 3;
+    let points = (1..=u8::MAX).filter_map(|x| {
+        let mut encoding = BeaconSignature([0; 48]);
+        (encoding.0[0], encoding.0[47]) = (0x80, x);
+        Some(sum_multiples(&[(factor.clone(), SharePoint::decompress(&encoding)?.0)]))
+    });
+    let offset = { points }.find(|&point| blst_p1::from(point) != blst_p1::default()).unwrap();
+    for (node_count, wrong_index) in [4, 7].into_iter().flat_map(|n| (0..n).map(move |i| (n, i))) {
+        let (signature, mut shares) = create_shares(node_count, 0..node_count);
+        add_polynomial(&mut shares, offset, |x| (x == wrong_index as i64 + 1).into());
+        let mut combiner = ShareCombiner::default();
+        for actual in (0..20).filter_map(|_| combiner.combine_shares(node_count, &shares)) {
+            assert_eq!(actual, signature, "index {wrong_index} of {node_count}");
+        }
+    }
+    let (_, mut shares) = create_shares(4, 0..3);
+    add_polynomial(&mut shares, offset, |_| 1);
+    assert_eq!(combine_once(4, &shares), None);
+}
+
+#[test]
+fn identified_senders_of_wrong_shares_prevent_no_later_signature() {
+    let (signature, mut shares) = create_shares(12, 0..10);
+    let offset = shares[&0].0;
+    add_polynomial(&mut shares, offset, |x| (x % 4 == 1).into());
+    let mut combiner = ShareCombiner::default();
+    assert_eq!((0..20).find_map(|_| combiner.combine_shares(12, &shares)), Some(signature));
+    let previous_count = combiner.attempt_count;
+    assert!((0..20).all(|_| combiner.combine_shares(12, &shares) == Some(signature)));
+    assert_eq!(combiner.attempt_count, previous_count + 20);
+}

@@ -1,0 +1,45 @@
+//! The signature shares that ledger nodes send to gateways, honestly or not.
+
+use curlew_beacon::{BeaconShare, SimulatedBeacon};
+use curlew_protocol::announcement::{AnnouncementFrames, list_recipients};
+use curlew_protocol::{FirmId, NodeId};
+
+use crate::{FeedBehaviour, Simulation};
+
+impl Simulation {
+    /// Sends the announcements of the block that was just finalized.
+    pub(crate) fn announce_latest_block(&mut self, firm: FirmId) {
+        let Some(frames) = self.encode_announcements(firm) else { return };
+        let subscriptions = &self.subscriptions[usize::from(firm.0)];
+        for (peer, frame) in frames.list_frames(|peer| subscriptions.contains_key(&peer)) {
+            self.send_frame(NodeId::Ledger(firm), peer, frame);
+        }
+        self.consensus.announcements.insert(firm, frames);
+    }
+
+    fn encode_announcements(&self, firm: FirmId) -> Option<AnnouncementFrames> {
+        let [.., previous, block] = &self.consensus.blocks[..] else { return None };
+        let recipients = list_recipients(&block.certified.result);
+        if recipients.is_empty() || !self.processes[&NodeId::Ledger(firm)].is_running() {
+            return None;
+        }
+        let mut signer = self.network().find_share_signer(firm)?;
+        let (mut height, mut signature) = (block.certified.result.header.height, block.signature);
+        let mut result = &block.stored_result;
+        match self.config.faulty_ledger_nodes.get(&firm) {
+            None => {}
+            Some(FeedBehaviour::Silent) => return None,
+            // The shares of all such nodes lie on one wrong polynomial.
+            Some(FeedBehaviour::Forged) => signature = previous.signature,
+            Some(FeedBehaviour::Stale) => {
+                (signature, result) = (previous.signature, &previous.stored_result);
+            }
+            Some(FeedBehaviour::Skipping) => {
+                (signature, signer.index) = (previous.signature, signer.index + 1);
+            }
+            Some(FeedBehaviour::InflatedHeight) => height += 1,
+        }
+        let point = SimulatedBeacon::derive_share(&signature, signer);
+        AnnouncementFrames::encode(recipients, BeaconShare { height, signer, point }, result)
+    }
+}
