@@ -45,6 +45,8 @@ pub struct Config {
     pub previous_identities: Vec<PublicKey>,
     /// Where this node accepts connections from other ledger nodes.
     pub listen_address: SocketAddr,
+    /// What this node adds to each direction of the connections that it dials, to simulate distance.
+    pub added_delay: Duration,
     /// A directory for this node's ledger data alone. It is created if absent.
     pub data_directory: PathBuf,
     /// The time between blocks while entries are waiting; at most a second.
@@ -76,6 +78,7 @@ impl Config {
             bootstrap_peers: Vec::new(),
             previous_identities: Vec::new(),
             listen_address,
+            added_delay: Duration::ZERO,
             data_directory,
             min_block_interval: Duration::from_millis(50),
             snapshot_interval_blocks: 256,

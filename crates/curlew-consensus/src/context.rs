@@ -67,16 +67,21 @@ impl PacedClock {
 pub struct MonotonicContext<S> {
     pub inner: Context,
     pub clock: PacedClock,
-    pub storage: S,
+    /// The storage of Simplex, or the delay of the network.
+    pub extension: S,
 }
 
 /// The context of Simplex, whose clock the pacer controls.
 pub type SimplexContext = MonotonicContext<JournalStorage>;
 
 /// The context of the network, whose clock never pauses.
-pub type NetworkContext = MonotonicContext<()>;
+pub type NetworkContext = MonotonicContext<AddedDelay>;
 
-/// The bounds that the runtime's traits put on [`MonotonicContext::storage`].
+/// [`Config::added_delay`](crate::Config::added_delay).
+#[derive(Clone)]
+pub struct AddedDelay(pub Duration);
+
+/// The bounds that the runtime's traits put on [`MonotonicContext::extension`].
 pub trait Shared: Clone + Send + Sync + 'static {}
 
 impl<S: Clone + Send + Sync + 'static> Shared for S {}
@@ -128,7 +133,7 @@ impl<S: Shared> Supervisor for MonotonicContext<S> {
         Self {
             inner: self.inner.child(label),
             clock: self.clock.clone(),
-            storage: self.storage.clone(),
+            extension: self.extension.clone(),
         }
     }
 
@@ -152,8 +157,8 @@ impl<S: Shared> Spawner for MonotonicContext<S> {
         Fut: Future<Output = T> + Send + 'static,
         T: Send + 'static,
     {
-        let Self { inner, clock, storage } = self;
-        inner.spawn(move |inner| task(Self { inner, clock, storage }))
+        let Self { inner, clock, extension } = self;
+        inner.spawn(move |inner| task(Self { inner, clock, extension }))
     }
 
     fn stop(
@@ -193,15 +198,15 @@ impl<S: Shared + Storage> Storage for MonotonicContext<S> {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Self::Blob, u64, BlobVersion), Error> {
-        self.storage.open_versioned(partition, name, versions).await
+        self.extension.open_versioned(partition, name, versions).await
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
-        self.storage.remove(partition, name).await
+        self.extension.remove(partition, name).await
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
-        self.storage.scan(partition).await
+        self.extension.scan(partition).await
     }
 }
 
@@ -213,7 +218,12 @@ impl Network for NetworkContext {
     }
 
     async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
-        self.inner.dial(socket).await
+        let AddedDelay(delay) = self.extension;
+        if delay.is_zero() {
+            return self.inner.dial(socket).await;
+        }
+        let proxy_address = curlew_transport::start_delay_proxy(socket, delay).await;
+        self.inner.dial(proxy_address.map_err(|_| Error::ConnectionFailed)?).await
     }
 }
 

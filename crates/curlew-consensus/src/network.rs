@@ -31,7 +31,7 @@ use self::ingress::{ChargingUpgrader, CopyingReceiver};
 use crate::block::Block;
 use crate::committee::derive_private_key;
 use crate::connections::{Connections, MAX_TRACKED_NODE_COUNT};
-use crate::context::{NetworkContext, PacedClock};
+use crate::context::{AddedDelay, NetworkContext, PacedClock};
 use crate::execution::{Approval, SignatureShare};
 use crate::ordering::Forward;
 use crate::sync::{Envelope, Request, Response};
@@ -174,7 +174,8 @@ pub fn start_network(
     let network_config =
         configure_network(config, ChargingUpgrader { inner, budgets: inbound_budgets });
     let mux_context = context.child("mux");
-    let context = NetworkContext { inner: context, clock: PacedClock::new(), storage: () };
+    let extension = AddedDelay(config.added_delay);
+    let context = NetworkContext { inner: context, clock: PacedClock::new(), extension };
     let (mut network, oracle) = lookup::Network::new(context, network_config);
 
     let mut register = |channel: Channel| {

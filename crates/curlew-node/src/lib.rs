@@ -4,6 +4,7 @@
 mod auditor;
 mod behaviour;
 pub mod config;
+pub mod distance;
 mod gateway;
 mod ledger;
 pub mod ledger_reader;

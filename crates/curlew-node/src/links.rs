@@ -1,6 +1,7 @@
 //! Which nodes connect to which, and how large their frames may be.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -9,6 +10,7 @@ use curlew_protocol::{FirmId, Network, NodeId};
 use curlew_transport::{Config, Endpoint, Events, MAX_FRAME_BYTES, Peer};
 use prometheus_client::registry::Registry;
 
+use crate::distance::get_link_delay;
 use crate::process::Identity;
 
 /// The limit on frames other than deals and those from ledger nodes.
@@ -75,11 +77,15 @@ fn describe_link(network: &Network, own: NodeId, peer: NodeId) -> Option<Peer<No
         (Gateway(_), Auditor(other)) => (get_auditor_address(other), MAX_CONTROL_FRAME_BYTES),
         _ => return None,
     };
+    // The side that accepts delays both directions, which includes the links of operators' commands.
+    let added_delay =
+        if dial_address.is_none() { get_link_delay(network, own, peer) } else { Duration::ZERO };
     Some(Peer {
         id: peer,
         name: network.get_name(peer),
         public_key: network.get_public_key(peer)?,
         dial_address,
         max_frame_bytes,
+        added_delay,
     })
 }

@@ -15,6 +15,7 @@
 //! are sent to one peer without an `await` in between share them.
 
 mod connection;
+mod delay;
 mod endpoint;
 mod error;
 mod frame;
@@ -32,10 +33,12 @@ use std::fmt::Debug;
 use std::hash::Hash;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_crypto::{Digest, Keystore, PublicKey};
 
+pub use delay::start_delay_proxy;
 pub use endpoint::{Endpoint, Events};
 pub use error::SendError;
 
@@ -72,6 +75,8 @@ pub struct Peer<P> {
     pub dial_address: Option<String>,
     /// A longer frame from this peer closes its connection.
     pub max_frame_bytes: usize,
+    /// What this node adds to each direction after the handshake, to simulate distance.
+    pub added_delay: Duration,
 }
 
 /// What happened on a peer's connection. `Connected` and `Disconnected` alternate for each peer,

@@ -7,9 +7,10 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, DuplexStream, ReadBuf};
 use tokio::net::TcpStream;
 
+use crate::delay::delay_stream;
 use crate::liveness::PEER_TIMEOUT;
 use crate::telemetry::Metrics;
 
@@ -29,8 +30,26 @@ pub(crate) fn get_keepalive_time(peer_count: usize) -> Duration {
     Duration::from_secs(time.as_secs()).max(MIN_KEEPALIVE_TIME)
 }
 
+trait ByteStream: AsyncRead + AsyncWrite + Unpin {}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> ByteStream for S {}
+
+enum Stream {
+    Direct(TcpStream),
+    Delayed(DuplexStream),
+}
+
+impl Stream {
+    fn as_pin_mut(&mut self) -> Pin<&mut dyn ByteStream> {
+        match self {
+            Self::Direct(stream) => Pin::new(stream),
+            Self::Delayed(stream) => Pin::new(stream),
+        }
+    }
+}
+
 pub(crate) struct Socket {
-    stream: TcpStream,
+    stream: Stream,
     metrics: Arc<Metrics>,
 }
 
@@ -47,7 +66,18 @@ impl Socket {
         // Bounds unanswered keepalive probes, retransmissions and a closed receive window.
         #[cfg(target_os = "linux")]
         options.set_tcp_user_timeout(Some(PEER_TIMEOUT + keepalive_time - MIN_KEEPALIVE_TIME))?;
-        Ok(Self { stream, metrics })
+        Ok(Self { stream: Stream::Direct(stream), metrics })
+    }
+
+    /// Delays all further bytes by `delay` in each direction.
+    pub(crate) fn add_delay(self, delay: Duration) -> io::Result<Self> {
+        let stream = match self.stream {
+            Stream::Direct(stream) if !delay.is_zero() => {
+                Stream::Delayed(delay_stream(stream, delay)?)
+            }
+            stream => stream,
+        };
+        Ok(Self { stream, ..self })
     }
 }
 
@@ -58,7 +88,7 @@ impl AsyncRead for Socket {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let initial_length = buffer.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        ready!(self.stream.as_pin_mut().poll_read(context, buffer))?;
         self.metrics.received_bytes.inc_by((buffer.filled().len() - initial_length) as u64);
         Poll::Ready(Ok(()))
     }
@@ -78,7 +108,7 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let stream = Pin::new(&mut self.stream);
+        let stream = self.stream.as_pin_mut();
         let length = ready!(match slices {
             // `send` bypasses the file layer that `writev` goes through.
             [slice] => stream.poll_write(context, slice),
@@ -93,11 +123,11 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
+        self.stream.as_pin_mut().poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
+        self.stream.as_pin_mut().poll_shutdown(context)
     }
 }
 

@@ -63,13 +63,21 @@ pub(crate) async fn supervise_link<P: PeerId>(
     let mut backoff = Duration::ZERO;
     let mut replacement = None;
     loop {
-        let session = match replacement.take() {
+        let mut session = match replacement.take() {
             Some(session) => session,
             None => tokio::select! {
                 Some(session) = accepted_sessions.recv() => session,
                 // Boxed, so that a connected task does not keep the handshake's memory.
                 session = Box::pin(dial_until_connected(&link, &services, &mut backoff)) => session,
             },
+        };
+        let name = &link.peer.name;
+        session.socket = match session.socket.add_delay(link.peer.added_delay) {
+            Ok(socket) => socket,
+            Err(error) => {
+                services.disconnect_log.warn(format_args!("cannot delay {name}'s link: {error}"));
+                continue;
+            }
         };
         // Connection events occupy the window too, which bounds them for a reconnecting peer.
         poll_fn(|context| match link.check_receive_window(context.waker()) {
@@ -88,7 +96,6 @@ pub(crate) async fn supervise_link<P: PeerId>(
             Err(error) = run_connection(&link, session, services.ticks) => error,
         };
         link.mark_disconnected();
-        let name = &link.peer.name;
         services.disconnect_log.warn(format_args!("connection to {name} closed: {error}"));
         if start.elapsed() > MAX_BACKOFF {
             backoff = MIN_BACKOFF;

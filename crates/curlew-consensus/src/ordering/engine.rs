@@ -162,7 +162,7 @@ async fn run_epoch(
     let context = SimplexContext {
         inner: context.child("simplex"),
         clock: node.scheduler.clock.clone(),
-        storage: journal.storage,
+        extension: journal.storage,
     };
     let engine = simplex::Engine::new(context, config);
     let _ = engine.start(channels.votes, channels.certificates, channels.resolver).await;

@@ -82,7 +82,7 @@ impl JournalStorage {
         partition: &str,
     ) -> Result<Vec<Artifact>, journal::Error> {
         let inner = self.0.context.child("reader");
-        let context = MonotonicContext { inner, clock: PacedClock::new(), storage };
+        let context = MonotonicContext { inner, clock: PacedClock::new(), extension: storage };
         let journal = variable::Journal::init(context, configure_journal(partition)).await?;
         let mut replay =
             journal.replay(0, 0, JOURNAL_BUFFER_BYTES, ReadOptions::DONT_CACHE).await?;

@@ -5,6 +5,7 @@ use curlew_protocol::roster::LedgerNode;
 use curlew_protocol::{FirmId, Network};
 
 use crate::config::LedgerConfig;
+use crate::distance::ONE_WAY_DELAY;
 use crate::process::Identity;
 
 /// Returns the configuration of consensus for the ledger node of `firm`.
@@ -23,6 +24,7 @@ pub(super) fn configure_consensus(
     );
     consensus_config.bootstrap_peers = list_local_peers(network);
     consensus_config.previous_identities = network.list_ledger_keys(firm);
+    consensus_config.added_delay = *ONE_WAY_DELAY;
     consensus_config
 }
 

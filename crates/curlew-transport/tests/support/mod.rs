@@ -25,7 +25,14 @@ pub fn create_keystore(id: u8) -> Arc<dyn Keystore> {
 
 pub fn create_peer(id: u8, dial_address: Option<String>) -> Peer<u8> {
     let public_key = create_keystore(id).public_key();
-    Peer { id, name: format!("node-{id}"), public_key, dial_address, max_frame_bytes: 16 << 20 }
+    Peer {
+        id,
+        name: format!("node-{id}"),
+        public_key,
+        dial_address,
+        max_frame_bytes: 16 << 20,
+        added_delay: Duration::ZERO,
+    }
 }
 
 pub fn create_config(id: u8, peers: Vec<Peer<u8>>) -> Config<u8> {

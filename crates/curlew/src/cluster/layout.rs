@@ -119,6 +119,11 @@ impl Layout {
         self.0.join("policy.initialized")
     }
 
+    /// Holds the simulated round trip between parties, if one was set.
+    pub(super) fn round_trip_file(&self) -> PathBuf {
+        self.0.join("round-trip-ms")
+    }
+
     /// Holds the plans of unfinished commands.
     pub(super) fn operations_directory(&self) -> PathBuf {
         self.0.join("operations")

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod affinity;
+mod distance;
 pub(crate) mod files;
 mod firms;
 mod keys;

@@ -4,6 +4,7 @@ use std::io::{Read, Seek, SeekFrom};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail};
+use curlew_node::distance::ROUND_TRIP_VARIABLE;
 use futures::future::join_all;
 
 use super::addresses::reserve_addresses;
@@ -116,7 +117,7 @@ impl LocalCluster {
         Ok(output)
     }
 
-    fn spawn_node(&self, node: &Node) -> std::io::Result<()> {
+    fn spawn_node(&self, node: &Node) -> anyhow::Result<()> {
         let mut command = PidFile::create_command(&match self.executables.get(&node.name) {
             Some(executable) => executable.canonicalize()?,
             None => std::env::current_exe()?,
@@ -125,12 +126,14 @@ impl LocalCluster {
         command.current_dir(&node.directory);
         // Memory that the allocator returns to the kernel between bursts is soon faulted in again.
         command.env("MIMALLOC_PURGE_DELAY", "10000");
+        command.env(ROUND_TRIP_VARIABLE, self.read_round_trip_ms()?.to_string());
         let spawn = || node.pid_file().spawn_process(command, &node.log_file());
         let auditors = || self.nodes.iter().filter(|node| node.role == Role::Auditor);
         match auditors().position(|auditor| auditor.name == node.name) {
-            Some(index) => spawn_pinned(index, auditors().count(), spawn),
-            None => spawn(),
+            Some(index) => spawn_pinned(index, auditors().count(), spawn)?,
+            None => spawn()?,
         }
+        Ok(())
     }
 }
 

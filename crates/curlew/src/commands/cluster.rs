@@ -47,6 +47,10 @@ pub struct UpArguments {
     directory: DirectoryArgument,
     #[command(flatten)]
     topology: TopologyArguments,
+    /// Delay all traffic between different parties by half of this each way. The cluster keeps the
+    /// value, and a change restarts its nodes
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(..=1000))]
+    round_trip_ms: Option<u16>,
     #[command(flatten)]
     policy: PolicyArguments,
     #[command(flatten)]
@@ -114,6 +118,9 @@ async fn run_up(arguments: &UpArguments) -> anyhow::Result<()> {
         "{} holds a cluster of {actual}, not {topology}",
         directory.display()
     );
+    if let Some(round_trip_ms) = arguments.round_trip_ms {
+        cluster.set_round_trip_ms(round_trip_ms).await?;
+    }
     cluster.start_all_nodes(update).await?;
     if !arguments.schedule.is_empty() || cluster.genesis().parameters.day_windows.is_none() {
         arguments

@@ -101,6 +101,7 @@ async fn dial_ledger(genesis: &Genesis, keystore: SoftwareKeystore) -> (Endpoint
             name: firm.name.clone(),
             public_key: firm.ledger_key,
             dial_address: Some(firm.ledger_address.clone()),
+            added_delay: Duration::ZERO,
             max_frame_bytes: MAX_FRAME_BYTES,
         }],
     };

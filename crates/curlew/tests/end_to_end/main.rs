@@ -8,6 +8,7 @@ mod days;
 mod demo;
 mod deployment;
 mod disk_renewal;
+mod distance;
 mod firms;
 mod gateway_files;
 #[path = "../harness/mod.rs"]

@@ -21,7 +21,8 @@ fn sync_makes_each_vote_durable_with_all_that_precedes_it() {
         let proposal = Proposal::new(round, View::new(1), sha256::Digest([1; 32]));
         let open_storage = || JournalStorage::open(context.child("storage"), &path).unwrap();
         let (inner, storage) = (context.child("writer"), open_storage());
-        let writer_context = MonotonicContext { inner, clock: PacedClock::new(), storage };
+        let writer_context =
+            MonotonicContext { inner, clock: PacedClock::new(), extension: storage };
         let mut journal =
             variable::Journal::init(writer_context, configure_journal("p")).await.unwrap();
         for (artifact, durable_count) in [
