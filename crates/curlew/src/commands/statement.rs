@@ -11,7 +11,7 @@ use curlew_client::api::{
 };
 use curlew_client::{Client, ClientError};
 use curlew_formats::{BALANCE_COLUMNS, BalanceFile, BalanceOptions, read_balances};
-use curlew_rules::{MemberId, SettlementDate};
+use curlew_rules::{Currency, MemberId, SettlementDate};
 use futures::future::try_join_all;
 
 use super::arguments::{PaymentFileArguments, TargetArguments, parse_seconds};
@@ -129,6 +129,7 @@ async fn send_groups<T>(
         let (client, mut results) = (gateways.get_client(member)?, Vec::new());
         for date in list_dates(&records) {
             wait_for_gateway(client, date, timeout, |status| status != DayStatus::CutOff).await;
+            print_missing_currencies(client, date, &records).await;
         }
         for chunk in records.chunks(MAX_STATEMENT_COUNT) {
             let describe = || format!("cannot {action} the statements of {}", client.get_member());
@@ -139,6 +140,32 @@ async fn send_groups<T>(
     let mut results: Vec<_> = try_join_all(requests).await?.into_iter().flatten().collect();
     results.sort_by_key(|(line, _)| *line);
     Ok(results.into_iter().map(|(_, result)| result).collect())
+}
+
+/// Warns if the member of `client` owes a statement of `date` that is not among `records`. Any member's
+/// payment in a currency has that effect.
+async fn print_missing_currencies(
+    client: &Client,
+    date: SettlementDate,
+    records: &[StatementRecord],
+) {
+    let query = DayQuery { member: Some(client.get_member().to_owned()) };
+    // The request that follows reports an error of the gateway.
+    let Ok(report) = client.get_day_report(date, &query).await else { return };
+    let is_stated = |currency: &Currency| {
+        records.iter().any(|record| {
+            record.settlement_date.parse().ok() == Some(date)
+                && record.currency.parse().ok() == Some(*currency)
+        })
+    };
+    let missing = report.statement_currencies.into_iter().flatten().filter(|it| !is_stated(it));
+    let (name, missing) =
+        (client.get_member(), Vec::from_iter(missing.map(|it| it.to_string())).join(", "));
+    if !missing.is_empty() {
+        print_notice!(
+            "{name} also owes a statement of {date} in {missing}; without one it fails daily_conservation there."
+        );
+    }
 }
 
 /// Prints the comparison of each statement of `groups` with its member's totals.

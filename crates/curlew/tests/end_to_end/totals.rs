@@ -45,7 +45,9 @@ fn member_finds_an_unannounced_cent_and_passes_the_day() {
     // m02 corrects its books. m03 does not, and is told so again.
     write_balances(["999.98", "817.51", "1182.50"]);
     let submission = cluster.run_command("statement submit balances.csv");
-    let warnings = Vec::from_iter(submission.stderr.lines().filter(|it| it.starts_with("warning")));
+    let submission_notices = submission.stderr.clone();
+    let warnings =
+        Vec::from_iter(submission_notices.lines().filter(|it| it.starts_with("warning")));
     assert!(
         matches!(warnings[..], [it] if it.contains("m03") && it.contains("1182.51")),
         "{warnings:?}"
@@ -57,6 +59,14 @@ fn member_finds_an_unannounced_cent_and_passes_the_day() {
     cluster.run_command("day close 2027-01-08").expect_success();
     let report = cluster.run_command("day report 2027-01-08").expect_rows();
     assert_eq!(select_columns(&report, &["daily_conservation"]), [["pass"], ["pass"], ["fail"]]);
+
+    // A payment between two others, in a currency that m03 does not use.
+    cluster.write_payments("yen.csv", &["yen,m01,m02,D,C,1,JPY,2027-01-09"]);
+    cluster.run_command("submit yen.csv --wait").expect_success();
+    cluster.write_balances("next.csv", &["m03,EUR,2027-01-09,0,0"]);
+    let notices = cluster.run_command("statement submit next.csv").stderr;
+    assert!(notices.contains("m03 also owes a statement of 2027-01-09 in JPY;"), "{notices}");
+    assert!(!submission_notices.contains("owes"), "{submission_notices}");
 
     cluster.run_command("cluster down").expect_success();
     cluster.run_command("cluster up").expect_success();
