@@ -162,6 +162,23 @@ fn liar_loses_its_seat_although_the_only_spare_firm_is_evicted() {
 }
 
 #[test]
+fn dealer_is_left_out_although_only_one_member_names_it_in_time() {
+    for seed in list_seeds() {
+        let auditor_counts = vec![1, 1, 2, 1, 2, 1, 1, 2];
+        let mut harness = Harness::start(Config { auditor_counts, ..create_config(seed, 8) });
+        harness.pay_total(DAILY_LIMIT + 1);
+        spoil_dealings(&mut harness, &[LIAR]);
+        let attempts = harness.attempts.clone();
+        harness.simulation.set_post_filter(move |post| {
+            !matches!(post.body, PostBody::Checkpoint(CheckpointPost::Abort(_)))
+                || attempts.borrow()[&post.job].list_members().iter().min() == Some(&post.auditor)
+        });
+        assert!(!harness.evaluate_exposure(), "seed {seed}");
+        assert!(harness.list_attempts().len() <= 5, "seed {seed}");
+    }
+}
+
+#[test]
 fn firm_that_delayed_a_checkpoint_is_not_on_the_next_committees() {
     let mut harness = Harness::start(create_config(1, 8));
     harness.pay_total(DAILY_LIMIT);
