@@ -7,7 +7,7 @@ use curlew_protocol::AuditorId;
 use curlew_protocol::custody::JobId;
 use curlew_protocol::message::JobFragment;
 
-/// The most bytes that all senders together can have waiting if each uses its whole share.
+/// The most bytes that all senders together can have waiting beyond what jobs reserve.
 const TOTAL_BUDGET_BYTES: usize = 1 << 30;
 const MIN_SENDER_BUDGET_BYTES: usize = 8 << 20;
 /// What a message is charged beyond its length.
@@ -24,9 +24,16 @@ struct Message {
 pub(crate) struct Mailbox {
     messages: BTreeMap<(JobId, u32, AuditorId), Message>,
     charged_bytes: BTreeMap<AuditorId, usize>,
+    /// What each running job adds to every sender's budget.
+    reserved_bytes: BTreeMap<JobId, usize>,
 }
 
 impl Mailbox {
+    /// Raises every sender's budget by `byte_count` until `job` is over.
+    pub(crate) fn reserve_bytes(&mut self, job: JobId, byte_count: usize) {
+        self.reserved_bytes.insert(job, byte_count);
+    }
+
     /// Adds a fragment, and returns whether it completes a message. One that does not continue its
     /// message, or that exceeds the sender's budget, is dropped, and the message never completes.
     pub(crate) fn add_fragment(
@@ -39,7 +46,9 @@ impl Mailbox {
         let charged = self.charged_bytes.entry(sender).or_default();
         let cost = bytes.len() + MESSAGE_OVERHEAD_BYTES;
         let known = self.messages.get(&(job, round, sender));
-        if *charged + cost > (TOTAL_BUDGET_BYTES / auditor_count).max(MIN_SENDER_BUDGET_BYTES)
+        let budget = (TOTAL_BUDGET_BYTES / auditor_count).max(MIN_SENDER_BUDGET_BYTES)
+            + self.reserved_bytes.values().sum::<usize>();
+        if *charged + cost > budget
             || known.map_or(offset != 0, |message| {
                 message.is_complete || message.length as u64 != offset
             })
@@ -78,6 +87,7 @@ impl Mailbox {
 
     /// Drops the messages of the jobs for which `is_over` holds.
     pub(crate) fn remove_jobs(&mut self, is_over: impl Fn(JobId) -> bool) {
+        self.reserved_bytes.retain(|&job, _| !is_over(job));
         let keys: Vec<_> = self.messages.keys().filter(|key| is_over(key.0)).copied().collect();
         for (job, round, sender) in keys {
             self.take_message(job, round, sender);

@@ -54,6 +54,10 @@ pub(crate) fn get_changes(completion: &Completion) -> Vec<Change> {
 /// Takes part in one attempt, as a participant and, if drawn, as a committee member.
 pub(crate) async fn run_job(job: Job, start: Start) -> io::Result<()> {
     let post = |post| job.post(PostBody::Checkpoint(post));
+    let layout = &Layout::new(&start, job.network.genesis().members.len());
+    // Unlike other jobs, a checkpoint cannot be divided to fit a fixed budget.
+    let dealing_bytes = layout.element_count() * size_of::<Extension>();
+    job.shared.borrow_mut().mailbox.reserve_bytes(job.id, dealing_bytes);
     post(CheckpointPost::Ready);
     let JobEvent { event, height, beacon } = job.next_event().await;
     let CustodyEvent::Checkpoint(_, CheckpointEvent::Selected(selection)) = event else {
@@ -64,7 +68,6 @@ pub(crate) async fn run_job(job: Job, start: Start) -> io::Result<()> {
         return Ok(());
     }
     let committee = selection.draw_committee(&job.network, beacon);
-    let layout = &Layout::new(&start, job.network.genesis().members.len());
     let start = &start;
     let quorums = &Quorums::new(&job.network, job.auditor, participants, &start.losses);
     let pacer = Pacer::new(&job, start.scan_duration_ms);

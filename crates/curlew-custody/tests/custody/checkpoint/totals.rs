@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use curlew_custody::vault::{Change, Row, Vault};
+use curlew_protocol::byzantine::MemberBehaviour;
 use curlew_protocol::custody::checkpoint::{MEMBER_VECTOR_CURRENCY, TotalsShare};
 use curlew_protocol::custody::day::Group;
 use curlew_protocol::custody::{Motion, TOTALS_START};
@@ -17,6 +18,9 @@ use super::harness::*;
 
 /// The receiver in most tests.
 pub const RECEIVER: Group = Group { member: MemberId(1), ..GROUP };
+
+const CURRENCIES: [Currency; 5] =
+    [EUR, Currency(*b"GBP"), Currency(*b"USD"), Currency(*b"CHF"), Currency(*b"CAD")];
 
 /// The requests for totals and their replies since [`record_traffic`].
 #[derive(Default)]
@@ -213,10 +217,9 @@ fn vectors_of_the_oldest_closed_date_are_erased() {
 
 #[test]
 fn vectors_that_are_longer_than_any_transaction_survive_a_refresh() {
-    let currencies = [*b"EUR", *b"GBP", *b"USD", *b"CHF", *b"CAD"].map(Currency);
     let mut harness = Harness::start(Config { member_count: 128, ..create_config(7, 8) });
-    harness.set_policy(create_policy(128, &currencies, DAILY_LIMIT));
-    let groups = currencies.map(|currency| Group { currency, ..RECEIVER });
+    harness.set_policy(create_policy(128, &CURRENCIES, DAILY_LIMIT));
+    let groups = CURRENCIES.map(|currency| Group { currency, ..RECEIVER });
     harness.pay(groups.map(|group| (group, 127, 5)));
     harness.state_balances(&groups.map(|group| harness.create_statement(group, 0)));
     harness.simulation.approve_motion(&Motion::Refresh);
@@ -226,4 +229,24 @@ fn vectors_that_are_longer_than_any_transaction_survive_a_refresh() {
     assert_eq!(groups.map(|group| wait_for_totals(&mut harness, group)[127]), [(5, 0); 5]);
     let verdicts = harness.close_day(DATE);
     assert_eq!(groups.map(|group| verdicts[&group].conservation), [Some(true); 5]);
+}
+
+#[test]
+fn dealing_beyond_the_usual_mailbox_budget_costs_no_attempt() {
+    // Each of 128 auditors has a budget of 8 MiB, and these 750 groups with their vectors take 8.8 MB.
+    let mut config =
+        Config { member_count: 255, auditor_counts: vec![16; 8], ..create_config(0, 8) };
+    // Unauthenticated totals are not compared with limits, which would take most of the test's time.
+    let senders = Vec::from_iter((0..150).map(MemberId));
+    config.faulty_members.extend(senders.iter().map(|&it| (it, MemberBehaviour::MixedGroupKeys)));
+    let mut harness = Harness::start(config);
+    harness.set_policy(create_policy(255, &CURRENCIES, DAILY_LIMIT));
+    let groups = senders
+        .iter()
+        .flat_map(|&member| CURRENCIES.map(|currency| Group { member, currency, ..GROUP }));
+    harness.pay(groups.flat_map(|group| [(group, 200, 1); 2]));
+    harness.unauthenticated_members = senders;
+    harness.simulation.approve_motion(&Motion::CutOffDay(DATE));
+    harness.wait_until(|it| it.simulation.has_fixed_totals(DATE) || it.list_attempts().len() > 2);
+    assert!(harness.list_failed_attempts().is_empty());
 }
