@@ -172,6 +172,19 @@ fn write_off_of_a_settled_payment_names_no_receiver_and_spares_other_currencies(
 }
 
 #[test]
+fn true_statement_of_a_member_that_received_nothing_is_not_evaluated_either() {
+    let mut harness = Harness::start(create_config(0, 8));
+    let positions = harness.pay([(GROUP, 1, 5)]);
+    erase_shares(&harness, positions[0], 4);
+    harness.simulation.approve_motion(&Motion::CutOffDay(DATE));
+    harness.wait_until(|it| !it.simulation.get_status().blockage.lost.is_empty());
+    write_off(&mut harness, &positions).unwrap();
+    harness.state_balances(&[RECEIVER, BYSTANDER].map(|it| harness.create_statement(it, 0)));
+    let verdicts = harness.close_day(DATE);
+    assert_receiver_is_hidden(&mut harness, &verdicts);
+}
+
+#[test]
 fn payment_is_written_off_after_four_holders_lose_their_disks() {
     let mut harness = Harness::start(create_config(0, 8));
     let positions = harness.pay([(GROUP, 1, 5)]);
