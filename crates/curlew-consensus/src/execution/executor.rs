@@ -122,7 +122,8 @@ impl<M: StateMachine> Executor<M> {
     async fn try_install_snapshot(&mut self, tip_height: u64) -> Result<bool, ConsensusError> {
         let node = self.node.clone();
         let min_height = self.position.height + node.config.snapshot_interval_blocks.div_ceil(4);
-        if tip_height <= min_height {
+        // A peer can present an old finalization, so a node at the genesis asks in any case.
+        if tip_height <= min_height && self.position.height > 0 {
             return Ok(false);
         }
         let snapshot = tokio::select! {
