@@ -88,7 +88,10 @@ fn empty_disk_replays_no_history_unless_a_quorum_lacks_snapshots() {
     std::thread::sleep(OBSERVATION_TIME);
     assert_eq!(cluster.get_status(3).height, 0);
     cluster.end_fault(1, Fault::Pause);
-    cluster.assert_complete_history([3]);
+    // Two nodes abstain, so no later block starts the backfill below a snapshot of the last one.
+    cluster.wait_until("node 3 has caught up", |it| {
+        it.get_status(3).height >= it.history.len() as u64
+    });
     assert!(cluster.get_metric(3, "curlew_consensus_installed_snapshots_total") >= 1);
 }
 
