@@ -6,7 +6,7 @@
 
 ## Which side derives the keys
 
-[The experiment](../experiments/name-variants/README.md) has the inputs and the full tables. Recall is of primary names. Bytes are the 7 shares of a payment with 4 identifiers and 2 company names.
+[The experiment](../experiments/name-variants/README.md) has the inputs and the full tables. Recall is of primary names, before the independent check below. Bytes are the 7 shares of a payment with 4 identifiers and 2 company names.
 
 | variant keys on | form abbreviated | form dropped | middle dropped | title | cut | matches in 100,000 | bytes |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -32,13 +32,34 @@ Two spellings with equal exact keys, such as `ACMELTD` and `ACME LTD`, are still
 
 ## False matches
 
-Legal forms and generic words come from `rigour`, which has spelled-out and transliterated forms. `cleanco` was kept for the test's variants. A remainder that is generic or under 8 characters keeps the family of its legal form in its key. The thresholds 3, 4 and 8 were first guesses and were not swept.
+Legal forms and generic words come from `rigour`, which has spelled-out and transliterated forms. `cleanco` was kept for the test's variants. A remainder that is generic or under 8 characters keeps the family of its legal form in its key. The thresholds 3, 4 and 8 were first guesses; the last is swept below.
 
 The rules were adjusted on Faker names and on the lists' own variants. The first run on the real names gave 121 matches. One rule was changed after reading them: `APS Holdings` and `OSK Holdings` both reduced to `Holdings`, because their initials spell legal forms. That removed 3, and adding the other word order of undivided names added 1. The margin to 0.1% is small, and companies alone are above it.
 
 The cut of a listed name is a key even when it is only a legal form (`OBSHCHESTVO S OGRANICHENNOI OTVETST`). A payment with that text cannot be told from the listed party's, and no uncut name matches it.
 
 `Petra` still matches OFAC: it is a strong alias of a vessel, and dropping one-word aliases would pass listed parties. It needs an exemption. Numbers under 6 digits are no longer loaded from official lists (971 in OFAC's), and none of the accounts 1 to 9999 matches.
+
+## Independent check
+
+A second model wrote variants without reading the rules. Single changes of a legal form were found for 98% or more, but a title after the name for 0%, a title before a cut for 0.5%, and one dropped middle name of several for 6%. The lists' remarks still lost 5 of 7 wallet addresses and 7 of 18 IMO numbers of the EU, and 17 of 103 tax and registration numbers of the EU and the UK. The corrections take 18% more keys and about 430 more bytes a payment.
+
+The check also tried to bring the 100,000 real names clearly under 0.1% without excluding any. Exact names and the list's omissions alone give 83 matches, so only legal forms leave a choice. Each row has the corrections above. Recall is of primary names whose form is replaced by `Ltd`, `GmbH`, `SA` or `Inc`, or that get a form added.
+
+| rule | matches | form replaced | form added |
+| --- | --- | --- | --- |
+| any form from 8 characters | 122 | 93% | 97% |
+| **the same, and initials of 3 characters need a translation of their form** | 117 | 93% | 97% |
+| with that, a generic word counts as 2 characters | 113 | 89% | 97% |
+| with that, any form from 10 characters | 112 | 89% | 97% |
+| with both | 110 | 82% | 96% |
+| every name needs a translation of its form | 105 | 37% | 58% |
+
+No row reaches 100, and the last four pass listed parties to clear a few unrelated ones, so they were rejected. The initials rule clears large payers such as `UCB SA` and `NSK Ltd`, and loses 35 of 8,552 replaced forms. The sample holds listed banks and issuers, which no rule should clear.
+
+118,057 other real names, whose matches were not read, match at 0.049% both before and after these changes. Frequent personal names match at 0.24%, and at 0.086% with exact keys only: for those, dropping middle names and staying under 0.1% exclude each other.
+
+An IBAN among other words was first found by its check digits. One in 97 shorter readings of a grouped IBAN has valid ones too, so `iban_validate` now checks the country's length.
 
 ## Exemptions
 

@@ -19,8 +19,15 @@ ORDINARY_WORDS = (
 )
 # Each word of these is a form, which a payment may omit by itself.
 COMPOUND_FORMS = "COLTD LTDCO LIMITEDCO LIMITEDCOMPANY PRIVATELIMITED"
+# These end in a word of the name, which the abbreviated form keeps.
+FORMS_WITH_NAME_WORDS = [
+    "ОБЩЕСТВОСОГРАНИЧЕННОИОТВЕТСТВЕННОСТЬЮ" + word for word in ("ТОРГОВЫИДОМ", "ФИРМА")
+]
 ORGANIZATION_GROUPS = ("ALQAEDA", "CCP", "CIA", "HEZBOLLAH", "IRGC", "PLA")
 FAMILIES = {"JSC": "stock", "LLC": "limited"}
+SUBFAMILIES = dict.fromkeys(
+    "JSC PJSC OJSC CJSC AO PAO ZAO AT АО ПАО ОАО ЗАО ВАТ".split(), "jsc"
+) | dict.fromkeys("LLC OOO TOV ООО ТОВ".split(), "llc")
 
 
 def normalize_text(text: str) -> str:
@@ -47,11 +54,13 @@ def main() -> None:
         Path(sys.argv[2]),
     )
     seen_keys, lines = set(ORDINARY_WORDS.split() + COMPOUND_FORMS.split()), []
+    seen_keys.update(FORMS_WITH_NAME_WORDS)
     for form in json.loads((input_directory / "org_types.json").read_text()):
         if terms := select_new_terms(
             [form.get("display") or "", *form.get("aliases", [])], seen_keys
         ):
-            lines.append(f"{FAMILIES.get(form.get('generic'), 'other')}: {terms}\n")
+            family = FAMILIES.get(form.get("generic"), "other")
+            lines.append(f"{SUBFAMILIES.get(terms.split('|')[0], family)}: {terms}\n")
     symbols = json.loads((input_directory / "symbols.json").read_text())
     groups = [*symbols["org_symbols"].items(), *symbols["org_domains"].items()]
     seen_keys = {"ТАТНЕФТЬ"}

@@ -14,7 +14,7 @@ use crate::{
 pub const GUARANTEED_PARTY_COUNT: usize = 24;
 
 /// What programs and messages write for an absent value, without spaces and punctuation.
-const PLACEHOLDERS: [&str; 10] = [
+const PLACEHOLDERS: [&str; 11] = [
     "NA",
     "NAN",
     "NIL",
@@ -22,6 +22,7 @@ const PLACEHOLDERS: [&str; 10] = [
     "NOTAVAILABLE",
     "NOTPROVIDED",
     "NULL",
+    "OBJECTOBJECT",
     "TBD",
     "UNDEFINED",
     "UNKNOWN",
@@ -133,7 +134,12 @@ impl PaymentRecord {
 pub fn is_placeholder(text: &str) -> bool {
     let letters = text.chars().filter(|character| character.is_alphanumeric());
     let letters = letters.map(|letter| letter.to_ascii_uppercase());
-    PLACEHOLDERS.iter().chain(&[""]).any(|placeholder| letters.clone().eq(placeholder.chars()))
+    // Without their punctuation, these may be names.
+    matches!(text.trim(), r"\N" | "(blank)")
+        || PLACEHOLDERS
+            .iter()
+            .chain(&[""])
+            .any(|placeholder| letters.clone().eq(placeholder.chars()))
 }
 
 fn is_spreadsheet_error(text: &str) -> bool {

@@ -9,16 +9,16 @@ mod tables;
 mod words;
 
 use arrayvec::ArrayVec;
-pub use identifiers::is_identifier_label;
-use identifiers::{derive_bank_key, extract_code, has_iban_syntax};
-pub use names::{EntryKind, has_business_term, is_distinctive_name};
+pub use identifiers::{MAX_IBAN_WORD_COUNT, is_identifier_label};
+use identifiers::{derive_bank_key, extract_code, find_bic, has_iban_syntax, split_iban};
+pub use names::{EntryKind, has_business_term, is_distinctive_name, is_incomplete_name};
 
 use crate::{MAX_PARTY_LENGTH, PartyKind, ScreeningKey};
 
 /// The exact keys of one value of a payment, followed by its variant keys.
 #[derive(Clone)]
 pub struct PartyKeys {
-    pub(crate) keys: ArrayVec<ScreeningKey, 4>,
+    pub(crate) keys: ArrayVec<ScreeningKey, 6>,
     pub(crate) exact_count: usize,
 }
 
@@ -27,16 +27,23 @@ impl PartyKeys {
     pub fn derive(text: &str, kind: PartyKind) -> Self {
         let mut keys = ArrayVec::from_iter(ScreeningKey::derive_all(text, kind));
         let exact_count = keys.len();
-        let code = extract_code(text);
+        let (iban, other_words) = split_iban(text).unzip();
+        let code = iban.or_else(|| extract_code(text));
         // Most identifiers are their own code, which then needs no second hash.
-        let code_key = (code.as_ref().filter(|code| code.as_bytes() != text.as_bytes()))
-            .map(|code| ScreeningKey::from_normalized(code.as_identifier()));
+        let code_keys = [code.as_ref(), find_bic(text).as_ref()].map(|code| {
+            let code = code.filter(|code| code.as_bytes() != text.as_bytes())?;
+            Some(ScreeningKey::from_normalized(code.as_identifier()))
+        });
+        let is_one_word = text.is_ascii() && !text.trim().contains(char::is_whitespace);
         let last_key = match &code {
             Some(code) if has_iban_syntax(code.as_bytes()) => derive_bank_key(code.as_bytes()),
-            Some(code) if code.has_digit() && !text.trim().contains(char::is_whitespace) => None,
+            Some(code) if code.has_digit() && is_one_word => None,
             _ => names::derive_reduced_key(text),
         };
-        for key in code_key.into_iter().chain(last_key) {
+        // 3 characters beside an IBAN are its currency.
+        let holder = other_words.filter(|words| words.trim().len() > 3);
+        let holder_key = holder.and_then(|name| names::derive_reduced_key(&name));
+        for key in code_keys.into_iter().chain([holder_key, last_key]).flatten() {
             if exact_count > 0 && !keys.contains(&key) {
                 keys.push(key);
             }
@@ -75,8 +82,10 @@ pub fn expand_exemption(text: &str) -> Vec<ScreeningKey> {
     for kind in [PartyKind::Identifier, PartyKind::Name] {
         keys.extend(PartyKeys::derive(text, kind).keys);
     }
-    let iban = extract_code(text).filter(|code| has_iban_syntax(code.as_bytes()));
+    let code = split_iban(text).map(|(iban, _)| iban).or_else(|| extract_code(text));
+    let iban = code.filter(|code| has_iban_syntax(code.as_bytes()));
     let bank_key = iban.and_then(|iban| derive_bank_key(iban.as_bytes()));
-    keys.retain(|&key| Some(key) != bank_key);
+    let bic_key = find_bic(text).map(|bic| ScreeningKey::from_normalized(bic.as_identifier()));
+    keys.retain(|&key| ![bank_key, bic_key].contains(&Some(key)));
     keys
 }

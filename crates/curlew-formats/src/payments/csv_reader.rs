@@ -38,14 +38,15 @@ pub(super) const LIST_SEPARATORS: [char; 3] = [';', '|', '\n'];
 
 /// An unknown column whose title contains one of these may name a party.
 const PARTY_STEMS: &str = "debtor creditor dbtr cdtr name agent swift iban account acct bank \
-    benefic payer payee originator party intermediar ultimate remitter recipient sender receiver \
+    benef payer payee originator party intermediar ultimate remitter recipient sender receiver \
     customer client vendor supplier buyer seller company institution correspondent identifier \
     routing vessel consign shipper importer exporter notify carrier forwarder charterer applicant \
     drawee drawer guarantor insurer broker owner holder merchant manufacturer purchaser borrower \
-    lender issuer enduser ordering partner entity organi person wallet passport";
+    lender issuer enduser ordering partner entity organi person wallet passport behalf \
+    bénéfic empfänger empfaenger begünstig auftraggeber ordenante";
 
 /// Like [`PARTY_STEMS`], for abbreviations that also occur inside other words.
-const PARTY_WORDS: [&str; 7] = ["bic", "bicfi", "lei", "aba", "agt", "imo", "mmsi"];
+const PARTY_WORDS: [&str; 8] = ["bic", "bicfi", "lei", "aba", "agt", "imo", "mmsi", "ubo"];
 
 /// A title with one of these endings describes a party or a file, and does not name a party.
 const ATTRIBUTE_ENDINGS: &str = "address street city town country postcode zip type date \

@@ -1,20 +1,27 @@
 //! The identifiers and the name on a line of a plain list, among numbering, labels and comments.
 
+use std::collections::HashSet;
 use std::sync::LazyLock;
 
-use curlew_rules::{has_business_term, is_distinctive_name, is_identifier_label};
+use curlew_rules::{
+    MAX_IBAN_WORD_COUNT, has_business_term, is_distinctive_name, is_identifier_label,
+};
 use regex::Regex;
 
-use super::entry::is_number;
+use super::entry::{NAME_SEPARATOR, is_number};
 use crate::identifier::{Scheme, classify_identifier, compact_identifier};
 
 /// The start of a comment after a value. `Unit #2` has none.
 static COMMENT: LazyLock<Regex> =
-    LazyLock::new(|| Regex::new(r"\s(?:#\D|#$|// |-- )").expect("valid pattern"));
+    LazyLock::new(|| Regex::new(r"\s(?:#\D|#$|// |/\*|-- )").expect("valid pattern"));
 
 /// A bullet or item number at the start of a line.
 static ITEM_MARK: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"^(?:\(?\d{1,5}[.):]|\d{1,5} +[-–]|[-*•–])\s+").expect("valid pattern")
+    let numbers =
+        r"\(?\d{1,5}[.):]|\d{1,5} +[-–]|\d\d?(?:\.\d\d?){1,2}[.)]|(?:No\.|№) ?\d{1,3}[.):]";
+    // A capital before a period is an initial.
+    let letters = r"\(?(?:[a-zA-Z]|[ivx]{2,4}|[IVX]{2,4})\)|(?:[a-z]|[ivx]{2,4}|[IVX]{2,4})\.";
+    Regex::new(&format!(r"^(?:{numbers}|{letters}|[-*•–])\s+")).expect("valid pattern")
 });
 
 /// An item number that no space separates from a name, as in `1.Acme`.
@@ -28,14 +35,25 @@ static DASH: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"\s[-–—]\s").exp
 static LABEL: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"^[\p{L} ./]{2,20}:\s+").expect("valid pattern"));
 
-/// An IBAN of 34 characters has this many groups of 4.
-const MAX_IBAN_WORD_COUNT: usize = 9;
+/// What may end a name of several words and start a remark: punctuation, a gap between columns, a
+/// label or a number.
+static REMARK: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"[,:]\s|\s\s|\s\(?(?:DOB|[Bb]orn|BIC|SWIFT|IBAN|LEI|IMO|INN)\b|\s\S*\d\S{3}")
+        .expect("valid pattern")
+});
+
+/// What may precede a name: an item number without a mark, or a private identifier.
+static LEADING_CODE: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"^(?:No\. ?|№ ?)?(\S*\d\S*) (.+)").expect("valid pattern"));
+
+/// A shorter word before a name is an item number and no identifier.
+const MIN_CODE_LENGTH: usize = 6;
 
 #[derive(Default)]
 pub(super) struct LineValues {
     /// The line without its item mark, and the identifiers and the name in it.
     pub(super) values: Vec<String>,
-    /// The values if a word is a BIC, a dash starts a remark, or a leading number counts the lines.
+    /// The values if a word is a BIC, a remark follows the name, or a number precedes it.
     pub(super) possible_values: Vec<String>,
 }
 
@@ -54,13 +72,56 @@ pub(super) fn remove_comment(line: &str) -> &str {
 pub(super) fn split_line(line: &str) -> LineValues {
     let text = ITEM_MARK.replace(line, "");
     let text = ATTACHED_NUMBER.replace(text.trim(), "$1");
+    let mut result = split_value(&text);
+    let aliases = NAME_SEPARATOR.split(&text).filter(|alias| *alias != text);
+    let aliases = aliases.map(|alias| alias.trim_matches([' ', ',', ':', ')']));
+    // `BIC/123456` may be two values, or one account at the bank.
+    let is_code = |part: &str| part != text && classify_identifier(part).is_some();
+    let unjoined = text.split(['/', '=']).any(is_code).then(|| text.replace(['/', '='], " "));
+    for alias in aliases.chain(unjoined.as_deref()) {
+        if is_name(alias) {
+            let LineValues { values, possible_values } = split_value(alias);
+            result.possible_values.extend(values.into_iter().chain(possible_values));
+        }
+    }
+    result.possible_values.extend(find_name_before_remark(&text).map(str::to_owned));
+    let mut seen_values: HashSet<_> = result.values.iter().cloned().collect();
+    result.possible_values.retain(|value| seen_values.insert(value.clone()));
+    result
+}
+
+/// Returns the start of `text` if it has several words and a remark may follow. One word is more
+/// often a label or a family name, and the legal form in `Acme Trading, Ltd.` is no remark.
+fn find_name_before_remark(text: &str) -> Option<&str> {
+    let text =
+        text.split_once(": ").filter(|(label, _)| is_label(label)).map_or(text, |parts| parts.1);
+    REMARK.find_iter(text).find_map(|remark| {
+        let (name, rest) = (text[..remark.start()].trim_end(), &text[remark.end()..]);
+        let next_part = rest.split(',').next().unwrap_or(rest);
+        let is_legal_form = remark.as_str() == ", "
+            && has_business_term(next_part)
+            && !is_distinctive_name(next_part);
+        let has_words = name.contains(' ') && name.split_whitespace().any(is_word);
+        (has_words && is_name(name) && !is_legal_form).then_some(name)
+    })
+}
+
+/// Whether `text`, found before a colon, is a label and not a name.
+fn is_label(text: &str) -> bool {
+    !text.contains(' ')
+        || (text.split_whitespace().map(trim_word))
+            .any(|word| is_identifier_label(word) || word.eq_ignore_ascii_case("name"))
+}
+
+/// Splits `text`, which describes one party, into its identifiers and its name.
+fn split_value(text: &str) -> LineValues {
     let mut result = LineValues { values: vec![text.to_string()], ..LineValues::default() };
     if !text.contains(char::is_whitespace)
-        || classify_identifier(&compact_identifier(&text)).is_some()
+        || classify_identifier(&compact_identifier(text)).is_some()
     {
         return result;
     }
-    let text = LABEL.replace(&text, "");
+    let text = LABEL.replace(text, "");
     let words: Vec<_> = text.split_whitespace().collect();
     let (mut identifiers, mut name_words, mut remaining_words) =
         (Vec::new(), Vec::new(), &words[..]);
@@ -77,10 +138,8 @@ pub(super) fn split_line(line: &str) -> LineValues {
     }
     // Without a word, the numbers are the groups of one identifier. `PAYER` in `PAYER 000017` is its
     // prefix, which unlike a name is not capitalized.
-    let is_capitalized =
-        words[0].contains(char::is_uppercase) && words[0].contains(char::is_lowercase);
     let has_prefix = is_word(words[0])
-        && !is_capitalized
+        && !is_capitalized(words[0])
         && identifiers.iter().any(|identifier| classify_identifier(identifier).is_none());
     let has_word = name_words.iter().filter(|word| is_word(word)).count() > usize::from(has_prefix);
     identifiers.retain(|identifier| has_word || classify_identifier(identifier).is_some());
@@ -93,15 +152,17 @@ pub(super) fn split_line(line: &str) -> LineValues {
     if let Some(value) = DASH.split(&name).next().filter(|value| *value != name && is_name(value)) {
         result.possible_values.push(value.to_owned());
     }
-    if let Some((number, value)) = name.split_once(' ')
-        && number.parse::<u16>().is_ok()
+    if let Some((_, [code, value])) = LEADING_CODE.captures(&name).map(|parts| parts.extract())
         && has_word
         && is_name(value)
     {
-        result.possible_values.push(value.to_owned());
+        let is_code = code.len() >= MIN_CODE_LENGTH && code.contains(char::is_alphabetic);
+        if !code.contains(char::is_alphabetic) || (is_code && value.contains(' ')) {
+            result.possible_values.push(value.to_owned());
+            result.possible_values.extend(is_code.then(|| code.to_owned()));
+        }
     }
     result.possible_values.extend(split_possible_bics(&name_words));
-    result.possible_values.dedup();
     result.values.extend(identifiers);
     result.values.dedup();
     result
@@ -130,7 +191,8 @@ fn split_possible_bics(words: &[&str]) -> Vec<String> {
     let is_possible_bic = |&(index, word): &(usize, &str)| {
         let word = trim_word(word);
         (index == 0 || index + 1 == words.len())
-            && classify_identifier(word) == Some(Scheme::Bic)
+            && !is_capitalized(word)
+            && classify_identifier(&word.to_ascii_uppercase()) == Some(Scheme::Bic)
             && !has_business_term(word)
     };
     let (bics, others): (Vec<_>, Vec<_>) =
@@ -149,6 +211,10 @@ fn split_possible_bics(words: &[&str]) -> Vec<String> {
     });
     let bics = bics.map(|(_, word)| trim_word(word).to_owned());
     bics.chain((is_institution && is_name(&name)).then(|| name.clone())).collect()
+}
+
+fn is_capitalized(word: &str) -> bool {
+    word.contains(char::is_uppercase) && word.contains(char::is_lowercase)
 }
 
 fn trim_word(word: &str) -> &str {

@@ -31,10 +31,10 @@ static LABELED_BICS: LazyLock<Regex> = LazyLock::new(|| {
 static BIC: LazyLock<Regex> = LazyLock::new(|| Regex::new(BIC_PATTERN).expect("valid pattern"));
 const BIC_PATTERN: &str = r"\b[A-Z]{4} ?[A-Z]{2} ?[A-Z0-9]{2}(?:[A-Z0-9]{3})?\b";
 
-/// An IMO or MMSI number, a call sign or a wallet address after its label.
+/// A vessel, tax or registration number, a call sign or a wallet address after its label.
 static LABELED_CODE: LazyLock<Regex> = LazyLock::new(|| {
     let end = r"\)?(?i:\s*(?:number|no\b))?[\s:.#-]*";
-    let number = format!(r"\b(?:IMO|MMSI){end}(\d{{7,9}})\b");
+    let number = format!(r"\b(?:{NUMBER_LABELS}){end}(\d{{7,15}})\b");
     let call_sign = format!(r"(?i:\b(?:call ?sign|tail number)){end}([A-Z0-9][A-Z0-9-]{{3,7}})\b");
     let address = format!(
         r"(?i:\b(?:address|wallet)){end}(?:[A-Z]{{2,5}} )?([A-Za-z0-9]{{{MIN_ADDRESS_LENGTH},}})"
@@ -42,9 +42,14 @@ static LABELED_CODE: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(&format!("{number}|{call_sign}|{address}")).expect("valid pattern")
 });
 
+const NUMBER_LABELS: &str = "IMO|MMSI|INN|TIN|OGRN(?:IP)?|OKPO|UNP|ИНН|ОГРН(?:ИП)?|ОКПО|УНП|\
+    (?i:registration|tax(?:payer)?(?: id| identification)?)";
+
 /// Separates the names in a field that holds several.
-static NAME_SEPARATOR: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"(?i);| / |\(?\b(?:[af]\.k\.a\b\.?|(?:also|formerly) known as\b|formerly\b)")
+pub(super) static NAME_SEPARATOR: LazyLock<Regex> = LazyLock::new(|| {
+    let abbreviations = r"(?:[af]\.k\.a|[af]/k/a|d/b/a|t/a|(?-i:aka|fka|dba))\b\.?";
+    let phrases = r"(?:(?:also|formerly) known as|(?:trading|doing business) as|formerly)\b";
+    Regex::new(&format!(r"(?i);| / | (?-i:[b-z])\) |\(?\b(?:{abbreviations}|{phrases})"))
         .expect("valid pattern")
 });
 
@@ -173,12 +178,14 @@ impl Entry {
         let codes = LABELED_CODE.captures_iter(text).map(|captures| captures.extract::<1>().1[0]);
         self.identifiers.extend(codes.filter(|code| !is_placeholder(code)).map(str::to_owned));
         let words = text.split(|character: char| !character.is_ascii_alphanumeric());
-        // One label may precede a list of vessels with their numbers.
+        // One label may precede a list of vessels with their numbers, or of wallet addresses.
         let has_imo_label = text.contains("IMO");
-        let has_check_digits = |word: &&str| {
+        let has_wallet_label = text.to_lowercase().contains("wallet");
+        let is_identifier = |word: &&str| {
             matches!(classify_identifier(word), Some(Scheme::Lei | Scheme::Iban))
                 || (has_imo_label && is_imo_number(word))
+                || (has_wallet_label && word.len() >= MIN_ADDRESS_LENGTH)
         };
-        self.identifiers.extend(words.filter(has_check_digits).map(str::to_owned));
+        self.identifiers.extend(words.filter(is_identifier).map(str::to_owned));
     }
 }

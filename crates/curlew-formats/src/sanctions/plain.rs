@@ -26,7 +26,8 @@ static ERROR_TEXT: LazyLock<Regex> = LazyLock::new(|| {
         (?:un|not )available|not (?:be )?(?:found|allowed|acceptable|implemented|modified|exist)|\
         bad (?:request|gateway)|time[ -]?out|timed out|too many requests|rate limit|upstream$|\
         moved (?:permanently|temporarily)|redirect(?:ing)?|(?:under|for) maintenance|try again|\
-        expired|invalid|required|refused|rejected|could not|unable to|cannot|no such|please|loading";
+        expired|invalid|required|refused|rejected|could not|unable to|cannot|no such|please|loading|\
+        backend|fehler|nicht gefunden|verweigert|erreur|introuvable|no encontrad[oa]|ошибка";
     let starts =
         r"HTTP/\d|curl:|wget:|version https?:|[345]\d\d(?::| gone$)|(?:null|undefined|gone)$";
     Regex::new(&format!(r"(?i)\b(?:{phrases})\b|^(?:{starts})")).expect("valid pattern")

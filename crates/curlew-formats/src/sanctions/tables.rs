@@ -43,11 +43,21 @@ pub(super) fn read_list(
     layout: Layout,
     header: Header,
 ) -> Result<SanctionsList, InputError> {
-    let (reference, name_type, kind_name, national_id) = match layout {
-        Layout::Ofsi => ("Group ID", "Alias Type", "Group Type", "National Identification Number"),
-        Layout::UkSanctionsList => {
-            ("Unique ID", "Name type", "Designation Type", "National Identifier number")
-        }
+    let (reference, name_type, kind_name, national_id, national_id_details) = match layout {
+        Layout::Ofsi => (
+            "Group ID",
+            "Alias Type",
+            "Group Type",
+            "National Identification Number",
+            "National Identification Details",
+        ),
+        Layout::UkSanctionsList => (
+            "Unique ID",
+            "Name type",
+            "Designation Type",
+            "National Identifier number",
+            "National Identifier additional information",
+        ),
         Layout::OpenSanctions => {
             let format = ListFormat::OpenSanctionsCsv;
             return read_entries(source, header, format, OPENSANCTIONS_COLUMNS, convert_target);
@@ -65,6 +75,7 @@ pub(super) fn read_list(
         "Name 6",
         "Name Non-Latin Script",
         "Other Information",
+        national_id_details,
         national_id,
         "Passport Number",
         "Business registration number (s)",
@@ -92,14 +103,15 @@ fn read_entries<const COUNT: usize>(
 }
 
 /// The UK lists have one row for each combination of an entry's names, addresses and numbers.
-fn convert_uk_row(cells: [&str; 15]) -> Result<Entry, InputError> {
+fn convert_uk_row(cells: [&str; 16]) -> Result<Entry, InputError> {
     let [reference, name_type, kind_name, rest @ ..] = cells;
-    let [given_names @ .., family_name, non_latin_name, remarks, _, _, _, _] = rest;
+    let [given_names @ .., family_name, non_latin_name, remarks, id_details, _, _, _, _] = rest;
     let mut entry = Entry::new(reference, kind_name);
     entry.is_alias = !name_type.eq_ignore_ascii_case("primary name");
     entry.add_name_parts(&given_names, family_name);
     entry.add_name(non_latin_name);
     entry.add_remarks(remarks);
+    entry.add_remarks(id_details);
     for section in OFSI_NUMBER_SECTION.captures_iter(remarks) {
         entry.add_numbers(&section[1]);
     }

@@ -93,6 +93,7 @@ fn convert_eu_entry(element: &Element) -> Entry {
     let mut entry = Entry::new(element.get_attribute("logicalId"), kind_name);
     for alias in element.get_children("nameAlias") {
         entry.add_name(alias.get_attribute("wholeName"));
+        entry.add_remarks(alias.get_attribute("function"));
         let given_names = ["firstName", "middleName"].map(|name| alias.get_attribute(name));
         // One part of a name would match unrelated people.
         if !given_names[0].is_empty() && !alias.get_attribute("lastName").is_empty() {

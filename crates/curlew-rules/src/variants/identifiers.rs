@@ -40,6 +40,9 @@ const ATTACHED_LABELS: [&str; 2] = ["IBAN", "IMO"];
 /// A shorter code identifies nobody without its label.
 const MIN_CODE_LENGTH: usize = 5;
 
+/// An IBAN of 34 characters has this many groups of 4.
+pub const MAX_IBAN_WORD_COUNT: usize = 9;
+
 /// Whether `word` is part of a label that precedes identifiers, as `IBAN` and `SWIFT/BIC` are.
 pub fn is_identifier_label(word: &str) -> bool {
     let is_label = |part: &str| LABEL_WORDS.iter().any(|label| label.eq_ignore_ascii_case(part));
@@ -92,6 +95,39 @@ pub(super) fn extract_code(text: &str) -> Option<NormalizedText> {
     let is_prose = is_spaced && bytes != unpunctuated.as_bytes();
     let is_identifier = code.has_digit() || (is_code && code.is_bic());
     (is_identifier && !is_prose && bytes.len() >= MIN_CODE_LENGTH).then_some(code)
+}
+
+/// Returns the first valid IBAN among the words of `text`, and the other words.
+pub(super) fn split_iban(text: &str) -> Option<(NormalizedText, String)> {
+    let words = || text.split(|character: char| !character.is_alphanumeric());
+    let starts_iban = |word: &str| {
+        matches!(word.as_bytes(), [first, second, b'0'..=b'9', b'0'..=b'9', ..]
+            if is_country_code([first, second].map(u8::to_ascii_uppercase)))
+    };
+    // A single word has no other words, and is the common case.
+    words().nth(1)?;
+    let start = words().position(starts_iban)?;
+    let words = Vec::from_iter(words());
+    (start + 1..=words.len().min(start + MAX_IBAN_WORD_COUNT)).find_map(|end| {
+        let code = NormalizedText::new(&words[start..end].concat());
+        // One in 97 wrong readings has valid check digits, so the country's length decides.
+        String::from_utf8_lossy(code.as_bytes()).parse::<iban::Iban>().is_ok().then(|| {
+            let others = words[..start].iter().chain(&words[end..]).copied();
+            (code, Vec::from_iter(others.filter(|word| !is_identifier_label(word))).join(" "))
+        })
+    })
+}
+
+/// Returns the first word of `text` that is a BIC, or else `text` if it is a punctuated BIC. A BIC
+/// without a digit or the branch code `XXX` may be a word of a name, and is not returned.
+pub(super) fn find_bic(text: &str) -> Option<NormalizedText> {
+    let words = text.split(|character: char| !character.is_alphanumeric());
+    let words = words.filter(|word| word.len() < text.len() && is_bic(word.as_bytes()));
+    let punctuated = Some(text).filter(|text| text.contains('-') && !text.contains(' '));
+    let is_grouped = |text: &&str| text.split('-').map(str::len).take(3).eq([4, 2, 2]);
+    (words.chain(punctuated.filter(is_grouped)))
+        .map(|word| NormalizedText::new(word).remove_punctuation())
+        .find(|code| code.is_bic() && !code.is_bic_or_name())
 }
 
 /// Whether `code` has the syntax of ISO 13616, whatever its check digits.

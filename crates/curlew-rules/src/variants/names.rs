@@ -12,8 +12,12 @@ use crate::normalization::NormalizedText;
 /// The characters in a name line of a SWIFT MT or Fedwire message.
 const LINE_LENGTH: usize = 35;
 
-/// Unrelated companies share shorter names, so those match only within a [`Family`].
+/// Unrelated companies share shorter names, so those match only within one of [`Family::ROOTS`].
 const MIN_UNIQUE_LENGTH: usize = 8;
+
+/// Companies of many countries share initials of this length, so those match only within a
+/// [`Family`].
+const MAX_INITIALS_LENGTH: usize = 3;
 
 /// A listed name of this length without a legal form matches no name that has one.
 const MAX_ACRONYM_LENGTH: usize = 4;
@@ -42,8 +46,7 @@ struct ReducedName {
 
 impl ReducedName {
     fn new(name: &str) -> Self {
-        // A name that is truncated after a space is one character shorter.
-        let is_truncated = (LINE_LENGTH - 1..=LINE_LENGTH).contains(&name.trim().chars().count());
+        let is_truncated = fills_line(name);
         let reduce_text = |text: &str| Self::from_words(&Words::new(text), is_truncated);
         (remove_brackets(name).map(|text| reduce_text(&text)))
             .filter(|reduced| reduced.words.is_distinctive())
@@ -63,7 +66,7 @@ impl ReducedName {
             remainder = words.remove_legal_forms(&forms);
         }
         let family = forms.iter().map(|&(_, family)| family).min();
-        let untitled = remainder.remove_titles();
+        let untitled = remainder.remove_titles().remove_salutations();
         let is_title_removed = family.is_none() || untitled.is_distinctive();
         Self { words: if is_title_removed { untitled } else { remainder }, family }
     }
@@ -76,8 +79,13 @@ impl ReducedName {
         }
         let Some(family) = self.family else { return Some(derive_name_key(&self.words)) };
         let words = self.words.filter(|_, word| !matches!(word, b"AND" | b"UND" | b"THE"));
-        let is_unique = words.is_distinctive() && words.count_characters() >= MIN_UNIQUE_LENGTH;
-        let scope = if is_unique { 0 } else { 1 + family as u8 };
+        let scope = if words.count_characters() <= MAX_INITIALS_LENGTH {
+            1 + family as u8
+        } else if words.is_distinctive() && words.count_characters() >= MIN_UNIQUE_LENGTH {
+            0
+        } else {
+            1 + family.to_root() as u8
+        };
         Some(ScreeningKey::for_organization(scope, words.as_bytes()))
     }
 }
@@ -89,7 +97,10 @@ fn derive_name_key(words: &Words) -> ScreeningKey {
 /// Returns the key of `name` without its legal forms, titles and bracketed remarks.
 pub(super) fn derive_reduced_key(name: &str) -> Option<ScreeningKey> {
     // An MT message numbers the line of a name.
-    let mut reduced = ReducedName::new(name.strip_prefix("1/").unwrap_or(name));
+    let name = name.strip_prefix("1/").unwrap_or(name);
+    // An export from XML or HTML may leave an ampersand escaped.
+    let unescaped = name.contains(';').then(|| name.replace("&amp;", "&").replace("&AMP;", "&"));
+    let mut reduced = ReducedName::new(unescaped.as_deref().unwrap_or(name));
     // A list does not do this, because the vessel `Captain Nikolas` is not `Nikolas`.
     if reduced.family.is_none() && name.split_whitespace().count() <= 2 {
         reduced.words = reduced.words.remove_title_of_single_name();
@@ -106,6 +117,16 @@ pub fn has_business_term(text: &str) -> bool {
 /// Whether `text` could identify a party without its legal forms, unlike `Commercial Bank Ltd`.
 pub fn is_distinctive_name(text: &str) -> bool {
     ReducedName::new(text).words.is_distinctive()
+}
+
+/// Whether `name` may continue on another line: it fills a line, or is only a legal form.
+pub fn is_incomplete_name(name: &str) -> bool {
+    fills_line(name) || ReducedName::new(name).words.word_count() == 0
+}
+
+/// A name that is truncated after a space is one character shorter than a line.
+fn fills_line(name: &str) -> bool {
+    (LINE_LENGTH - 1..=LINE_LENGTH).contains(&name.trim().chars().count())
 }
 
 /// Appends the keys of the variants of a listed `name` to `keys`.
@@ -159,46 +180,65 @@ fn add_organization(name: &str, keys: &mut Vec<ScreeningKey>) {
     keys.extend(reduced.family.and_then(|_| reduced.derive_key()));
     let is_word =
         reduced.words.is_distinctive() && reduced.words.count_characters() > MAX_ACRONYM_LENGTH;
-    if is_word && matches!(reduced.family, None | Some(Family::Company)) {
-        // A payment may add the form that the list omits.
-        for family in [Family::Stock, Family::Limited, Family::Other, Family::Company] {
-            reduced.family = Some(family);
-            keys.extend(reduced.derive_key());
-        }
-    }
-    // A payment that abbreviates, moves or omits a leading form is truncated at a later character.
-    let Some((indices, _)) = forms.first().filter(|(indices, _)| indices.start == 0) else {
-        return;
+    // A payment may add the form that the list omits, and may call any organization a company.
+    let families: &[Family] = match reduced.family {
+        None | Some(Family::Corporation | Family::Company) if is_word => &Family::ROOTS,
+        Some(Family::Corporation | Family::Company) => &[Family::Corporation, Family::Company],
+        Some(_) if is_word => &[Family::Company],
+        _ => &[],
     };
-    let mut suffixes = name.match_indices(' ').map(|(offset, _)| &name[offset + 1..]);
-    let rest =
-        suffixes.find(|rest| Words::new(rest).word_count() <= words.word_count() - indices.end);
-    for abbreviation in ["", "LLC ", "PJSC "] {
-        let respelled = format!("{abbreviation}{}", rest.unwrap_or_default());
-        let line = truncate_name(&respelled).map(ReducedName::new);
-        keys.extend(
-            line.filter(|line| line.words.is_distinctive()).and_then(|line| line.derive_key()),
-        );
+    for &family in families {
+        reduced.family = Some(family);
+        keys.extend(reduced.derive_key());
+    }
+    // A payment that omits the first form, or abbreviates it before the name, is truncated at another
+    // character. There is one abbreviation of each length.
+    let Some((indices, _)) = forms.first() else { return };
+    let word_count = words.word_count() - if indices.start == 0 { indices.end } else { 0 };
+    let mut suffixes = std::iter::successors(Some(name), |text| Some(text.split_once(' ')?.1));
+    let rest = suffixes.find(|rest| Words::new(rest).word_count() <= word_count);
+    for abbreviation in ["", "AO ", "LLC ", "PJSC "] {
+        add_reduced_line(&format!("{abbreviation}{}", rest.unwrap_or_default()), keys);
     }
 }
 
-/// Adds the name in both orders, with and without its middle names, and with a middle initial.
+/// Adds the key of the first line of `text`, if `text` fills a line.
+fn add_reduced_line(text: &str, keys: &mut Vec<ScreeningKey>) {
+    if text.chars().count() >= LINE_LENGTH - 1 {
+        let reduced = ReducedName::new(truncate_name(text).unwrap_or(text));
+        keys.extend(reduced.derive_key().filter(|_| reduced.words.is_distinctive()));
+    }
+}
+
+/// Adds the name in both orders, with all, all but one and none of its middle names, with middle
+/// initials, and truncated after a title.
 fn add_person(name: &str, keys: &mut Vec<ScreeningKey>) {
+    // One title of each length.
+    for title in ["MR", "MRS", "PROF", "PROF."] {
+        add_reduced_line(&format!("{title} {name}"), keys);
+    }
     let (given_names, family_name) = split_person_name(name);
-    let [first_name, second_name, ..] = given_names[..] else { return };
-    if [first_name, &family_name].iter().any(|part| Words::new(part).count_characters() < 2) {
+    let [first_name, middle_names @ ..] = &given_names[..] else { return };
+    let is_initial = |part: &&str| Words::new(part).count_characters() < 2;
+    if middle_names.is_empty() || [*first_name, &family_name].iter().any(is_initial) {
         return;
     }
-    let initial = String::from_iter(second_name.chars().take(1));
-    let all_names = given_names.join(" ");
-    for parts in [
-        [first_name, "", &family_name],
-        [&family_name, "", first_name],
-        [first_name, &initial, &family_name],
-        [&all_names, "", &family_name],
-        [&family_name, "", &all_names],
-    ] {
-        keys.push(derive_name_key(&Words::new(&parts.join(" "))));
+    let mut add_parts =
+        |parts: [&str; 3]| keys.push(derive_name_key(&Words::new(&parts.join(" "))));
+    let omit_name = |index| [&middle_names[..index], &middle_names[index + 1..]].concat().join(" ");
+    let selections = (0..middle_names.len()).map(omit_name);
+    for selection in selections.chain([String::new(), middle_names.join(" ")]) {
+        add_parts([first_name, &selection, &family_name]);
+        add_parts([&family_name, first_name, &selection]);
+    }
+    let initials =
+        middle_names.iter().filter_map(|name| name.chars().find(|letter| letter.is_alphabetic()));
+    for initial_count in [1, middle_names.len()] {
+        add_parts([
+            first_name,
+            &String::from_iter(initials.clone().take(initial_count)),
+            &family_name,
+        ]);
     }
 }
 

@@ -13,10 +13,30 @@ const SOURCES: [&str; 2] =
 /// first of their families.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Family {
+    /// `JSC`, `AO` and their open, closed and public kinds, which are a part of [`Family::Stock`].
+    JointStock,
     Stock,
+    /// `LLC` and `OOO`, which are a part of [`Family::Limited`].
+    LimitedLiability,
     Limited,
     Other,
+    Corporation,
+    /// `Co` and `Company`, which an organization of any form may call itself.
     Company,
+}
+
+impl Family {
+    /// The families that are not a part of another.
+    pub(super) const ROOTS: [Self; 5] =
+        [Self::Stock, Self::Limited, Self::Other, Self::Corporation, Self::Company];
+
+    pub(super) fn to_root(self) -> Self {
+        match self {
+            Self::JointStock => Self::Stock,
+            Self::LimitedLiability => Self::Limited,
+            root => root,
+        }
+    }
 }
 
 /// Normalized terms of one or more words.
@@ -34,30 +54,37 @@ impl<T: Copy> Terms<T> {
 pub(super) struct Tables {
     pub(super) legal_forms: Terms<Family>,
     pub(super) titles: Terms<()>,
+    /// The titles that may stand anywhere in a name.
+    pub(super) salutations: Terms<()>,
     pub(super) prefixes: Terms<()>,
     pub(super) generic_words: HashSet<Vec<u8>>,
 }
 
 pub(super) static TABLES: LazyLock<Tables> = LazyLock::new(|| {
     let (mut forms, mut titles, mut prefixes) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-    let mut generic_words = HashSet::new();
+    let (mut salutations, mut generic_words) = (BTreeMap::new(), HashSet::new());
     for line in SOURCES.iter().flat_map(|source| source.lines()) {
         let (class, terms) = line.split_once(':').expect("a table line has a class");
         let terms = (terms.split('|'))
             .map(|term| NormalizedText::new(term).remove_punctuation().as_bytes().to_vec());
         match class {
+            "jsc" => forms.extend(terms.map(|term| (term, Family::JointStock))),
+            "llc" => forms.extend(terms.map(|term| (term, Family::LimitedLiability))),
+            "corporation" => forms.extend(terms.map(|term| (term, Family::Corporation))),
             "stock" => forms.extend(terms.map(|term| (term, Family::Stock))),
             "limited" => forms.extend(terms.map(|term| (term, Family::Limited))),
             "other" => forms.extend(terms.map(|term| (term, Family::Other))),
             "company" => forms.extend(terms.map(|term| (term, Family::Company))),
             "title" => titles.extend(terms.map(|term| (term, ()))),
+            "salutation" => salutations.extend(terms.map(|term| (term, ()))),
             "prefix" => prefixes.extend(terms.map(|term| (term, ()))),
             "generic" => generic_words.extend(terms),
             _ => panic!("table class {class} is unknown"),
         }
     }
-    let [titles, prefixes] = [titles, prefixes].map(Terms);
-    Tables { legal_forms: Terms(forms), titles, prefixes, generic_words }
+    titles.extend(salutations.clone());
+    let [titles, salutations, prefixes] = [titles, salutations, prefixes].map(Terms);
+    Tables { legal_forms: Terms(forms), titles, salutations, prefixes, generic_words }
 });
 
 /// The Greek and Cyrillic capitals, each with the Latin capital that has its skeleton (Unicode

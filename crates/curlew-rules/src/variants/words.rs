@@ -162,6 +162,24 @@ impl Words {
         self.filter(|index, _| index >= start)
     }
 
+    /// Removes the titles within and after a name of several words, as in `Doe, Dr. Jane`.
+    pub(super) fn remove_salutations(mut self) -> Self {
+        let mut start = 1;
+        while start < self.word_count() {
+            match self.match_term(&TABLES.salutations, start, false) {
+                // Initials, as in `Jane D. R. Doe`, are no title.
+                Some((end, ()))
+                    if self.get_bytes(start..start + 1).len() > 1
+                        && self.word_count() - (end - start) >= 2 =>
+                {
+                    self = self.filter(|index, _| !(start..end).contains(&index));
+                }
+                _ => start += 1,
+            }
+        }
+        self
+    }
+
     /// Removes the title of a name of one word, such as `Mr Suleiman`.
     pub(super) fn remove_title_of_single_name(self) -> Self {
         let has_title = self.word_count() == 2

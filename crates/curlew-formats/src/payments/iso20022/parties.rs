@@ -2,7 +2,9 @@
 
 use std::collections::HashSet;
 
-use curlew_rules::{GUARANTEED_PARTY_COUNT, PartyKind, PaymentRecord, is_placeholder};
+use curlew_rules::{
+    GUARANTEED_PARTY_COUNT, PartyKind, PaymentRecord, is_incomplete_name, is_placeholder,
+};
 
 use crate::identifier::get_institution_bic;
 use crate::iso20022::collect_texts;
@@ -76,6 +78,10 @@ fn collect_address_names(party: &Element) -> Vec<String> {
     if is_placeholder(party.get_text("Nm")) {
         names.extend(lines.iter().map(|&line| line.to_owned()));
         names.extend(lines.get(..2).map(|first_lines| first_lines.join(" ")));
+    } else if let (name, Some(line)) = (party.get_text("Nm"), lines.first())
+        && is_incomplete_name(name)
+    {
+        names.push(format!("{name} {line}"));
     }
     let parts = lines.iter().filter_map(|line| line.split_at_checked("c/o".len()));
     let recipients = parts.filter(|(mark, _)| mark.eq_ignore_ascii_case("c/o"));

@@ -1,6 +1,9 @@
 //! A listed party is found however its name, its identifier, the list or the payment is written.
 
+#[path = "../common/mod.rs"]
 mod common;
+mod mixed_text;
+mod name_parts;
 
 use common::{assert_error, write_file};
 use curlew_formats::{
@@ -280,6 +283,8 @@ fn name_in_an_address_line_is_screened_and_is_not_content() {
         ("", &["Avocet Shipping Ltd"][..], true),
         ("NOTPROVIDED", &["1/AVOCET", "1/SHIPPING LIMITED", "2/1 Quay Street"], true),
         ("Beta", &["1 Quay Street", "c/o Avocet Shipping"], true),
+        ("LIMITED LIABILITY COMPANY", &["AVOCET SHIPPING", "1 Quay Street"], true),
+        ("LIMITED LIABILITY COMPANY AVOCET SH", &["IPPING"], true),
         ("", &["Beta", "1 Quay Street"], false),
     ] {
         let keys = read_creditor(name, lines);

@@ -1,0 +1,107 @@
+//! Names and identifiers that share a cell, a line or a remark with other text.
+
+use curlew_formats::read_exemptions;
+
+use crate::common::{assert_error, write_file};
+use crate::{CSV_HEADER, assert_matches, read_list, read_payment};
+
+#[test]
+fn iban_or_bic_matches_beside_other_text() {
+    assert_matches(
+        &read_list("DE89370400440532013000\nSHRKGB2L\nStilt and Knot").unwrap(),
+        "DE89370400440532013000 EUR|DE89370400440532013000/EUR|Beta Ltd de89 3704 0044 0532 0130 00|\
+         /NL91ABNA0417164300 Stilt & Knot|Beta Bank (SHRKGB2L)|ALFADEFF;SHRKGB2L|SHRKGB2L-001|\
+         SHRK-GB-2L|Stilt &amp; Knot",
+        "NL91ABNA0417164300 EUR|Beta Bank (SHRKGB3L)|ACCT-SHRKGB2LX",
+    );
+}
+
+#[test]
+fn iban_matches_although_a_shorter_or_longer_reading_has_valid_check_digits() {
+    let ibans = Vec::from_iter((0..500_u128).map(|index| {
+        let account = 370_400_440_532_013_000 + index * 7919;
+        // `DE00` is 131400 in ISO 7064.
+        format!("DE{:02}{account}", 98 - (account * 1_000_000 + 131_400) % 97)
+    }));
+    let list = read_list(&ibans.join("\n")).unwrap();
+    for iban in ibans {
+        let groups =
+            Vec::from_iter(iban.as_bytes().chunks(4).map(String::from_utf8_lossy)).join(" ");
+        assert_matches(&list, &format!("IBAN {groups}|{groups} EUR"), "");
+    }
+}
+
+#[test]
+fn plain_list_loads_a_name_beside_any_remark() {
+    for line in [
+        "a) Ivo Plover",
+        "iv. Ivo Plover",
+        "1.2. Ivo Plover",
+        "1.2 Ivo Plover",
+        "No. 4 Ivo Plover",
+        "Full name: Ivo Plover",
+        "Ivo Plover: fraud case",
+        "Ivo Plover (DOB 1970-01-01)",
+        "Ivo Plover, born 1970",
+        "Ivo Plover, Ruritania",
+        "Ivo Plover   Ruritania",
+        "Ivo Plover 2026-01-02",
+        "Ivo Plover /* note */",
+    ] {
+        let list = read_list(line).unwrap();
+        assert!(list.find_entry("Ivo Plover").is_some(), "{line}");
+        assert_matches(&list, "", "Ivo|Ruritania|Full name");
+    }
+    for (line, listed) in [
+        ("Ivo Plover a.k.a. John Snipe", "Ivo Plover|John Snipe"),
+        ("Ivo Plover (aka John Snipe)", "Ivo Plover|John Snipe"),
+        ("Avocet Ltd t/a Dunlin Foods", "Avocet Ltd|Dunlin Foods"),
+        ("SHRKGB2L/SHRKDEFF", "SHRKGB2L|SHRKDEFF"),
+        ("shrkdeff Shrike Bank", "SHRKDEFF|Shrike Bank"),
+        ("Shrike Bank, SWIFT SHRKDEFF", "SHRKDEFF|Shrike Bank"),
+        ("ACCT-99172 Avocet Trading", "ACCT-99172|Avocet Trading"),
+    ] {
+        assert_matches(&read_list(line).unwrap(), listed, "");
+    }
+    let list = read_list("Plover, Ivo\nAvocet Trading Co., Ltd.").unwrap();
+    assert_eq!(list.coverage().warnings, [""; 0]);
+}
+
+#[test]
+fn exemption_clears_no_guessed_part_of_its_line() {
+    let mut list = read_list("Plover Snipe\nSHRKGB2L").unwrap();
+    list.remove_keys(&read_exemptions(write_file("Plover Snipe, Ivo\nSHRKGB2L/12345678")).unwrap());
+    assert_matches(&list, "Plover Snipe|SHRKGB2L", "");
+}
+
+#[test]
+fn remarks_give_every_wallet_and_labeled_number() {
+    let wallets = [format!("0x{}", "5a".repeat(20)), format!("bc1q{}", "7x".repeat(19))];
+    let list = read_list(&format!(
+        r#"<export><sanctionEntity logicalId="1">
+        <nameAlias wholeName="Snipe" function="Owns the tanker Stint (IMO: 9074729)."/>
+        <remark>OGRN: 1020000000001; INN 7700000001, KPP 770001001. Wallet addresses:
+        ETH: {} BTC: {}</remark></sanctionEntity></export>"#,
+        wallets[0], wallets[1]
+    ));
+    let listed = wallets.join("|") + "|9074729|1020000000001|7700000001";
+    assert_matches(&list.unwrap(), &listed, "770001001");
+}
+
+#[test]
+fn error_page_placeholder_or_party_column_of_another_program_is_refused() {
+    for text in ["default backend - 404", "Seite nicht gefunden"] {
+        assert_error(read_list(text), "failed download");
+    }
+    let read_row = |title: &str, creditor: &str| {
+        read_payment(&format!(
+            "{CSV_HEADER},creditor,{title}\np,m01,m02,1,EUR,2027-01-08,A1,{creditor},Avocet"
+        ))
+    };
+    for creditor in [r"\N", "(blank)", "[object Object]"] {
+        assert_error(read_row("note", creditor), "line 2: creditor: is");
+    }
+    for title in ["Empfänger", "Bénéficiaire", "on_behalf_of", "UBO"] {
+        assert_error(read_row(title, "B2"), "would not be screened");
+    }
+}
