@@ -1,8 +1,8 @@
 //! Re-audits with lost, silent and lying auditors.
 
-use curlew_protocol::custody::PostBody;
 use curlew_protocol::custody::reaudit::{Claim, ReauditPost, Vote};
 use curlew_protocol::custody::reshare::{Purpose, ReshareEvent, ResharePost};
+use curlew_protocol::custody::{PostBody, TOTALS_START};
 use curlew_protocol::message::JobFragment;
 use curlew_protocol::{AuditorId, NodeId};
 use curlew_rules::MemberId;
@@ -22,7 +22,8 @@ fn count_moved(simulation: &Simulation) -> u64 {
 
 fn count_held(simulation: &Simulation, auditor: AuditorId) -> u64 {
     let rows = simulation.list_rows().into_values().flatten();
-    rows.filter(|(holder, row)| *holder == auditor && !row.record.is_empty()).count() as u64
+    rows.filter(|(holder, row)| *holder == auditor && row.info.position < TOTALS_START).count()
+        as u64
 }
 
 #[test]
@@ -38,12 +39,14 @@ fn reaudit_needs_no_gateway_and_survives_two_lost_holders() {
 
 #[test]
 fn liar_that_aborts_every_evaluation_loses_its_seats() {
-    sweep_seeds(&[11], assert_aborted_rows_move_once);
+    assert!(check_moves_of_aborted_rows(11, PAYMENT_COUNT));
+    sweep_seeds(&[9, 10], |seed| _ = check_moves_of_aborted_rows(seed, PAYMENT_COUNT));
+    sweep_seeds(&[11], |seed| assert!(check_moves_of_aborted_rows(seed, 4 * PAYMENT_COUNT)));
 }
 
-fn assert_aborted_rows_move_once(seed: u64) {
-    // Of 40 rows, an honest auditor sometimes holds all that abort, and nothing tells it from the liar.
-    const PAYMENT_COUNT: usize = 160;
+/// Returns whether the liar alone held all aborted rows. Nothing tells it from another such holder.
+fn check_moves_of_aborted_rows(seed: u64, payment_count: usize) -> bool {
+    let mut is_liar_identifiable = true;
     let attacks: [fn(&mut JobFragment) -> bool; 2] = [
         |_| false,
         |fragment| {
@@ -53,15 +56,25 @@ fn assert_aborted_rows_move_once(seed: u64) {
     ];
     for (attack, rule) in attacks.into_iter().zip(Rule::ALL) {
         let mut simulation =
-            change_policy(start_with_payments(Config::new(seed, 8), PAYMENT_COUNT));
-        let held_count = count_held(&simulation, LIAR);
+            change_policy(start_with_payments(Config::new(seed, 8), payment_count));
+        let (held_count, first_rows) = (count_held(&simulation, LIAR), simulation.list_rows());
         simulation.set_fragment_filter(move |sender, _, fragment| {
             sender != LIAR || !ATTACKED_ROUNDS.contains(&fragment.round) || attack(fragment)
         });
-        assert_reaudit_is_exact(&mut simulation, rule, PAYMENT_COUNT);
-        // Each aborted row moves once, and no other row moves.
-        assert_eq!(count_held(&simulation, LIAR) + count_moved(&simulation), held_count);
+        assert_reaudit_is_exact(&mut simulation, rule, payment_count);
+        let mut moved_rows = simulation.list_rows();
+        moved_rows.retain(|_, holders| holders[0].1.info.is_reshared);
+        let holds_all = |auditor: &AuditorId| {
+            moved_rows.keys().all(|position| first_rows[position].iter().any(|it| it.0 == *auditor))
+        };
+        let candidates = Vec::from_iter(simulation.network().auditors().filter(holds_all));
+        // Each aborted row leaves the liar within one move for each candidate, and no other row moves.
+        assert!(candidates.contains(&LIAR) && !moved_rows.is_empty());
+        assert_eq!(count_held(&simulation, LIAR) + moved_rows.len() as u64, held_count);
+        assert!(count_moved(&simulation) <= (candidates.len() * moved_rows.len()) as u64);
+        is_liar_identifiable &= candidates == [LIAR];
     }
+    is_liar_identifiable
 }
 
 #[test]
@@ -92,7 +105,7 @@ fn three_firms_cannot_record_or_invent_a_verdict() {
 fn assert_reaudit_is_exact_despite_false_votes(seed: u64) {
     let mut simulation = start_with_new_policy(Config {
         auditor_counts: vec![3, 2, 2, 1, 1, 1, 1, 1, 1, 1, 1],
-        ..Config::new(seed, 11).with_short_day_windows()
+        ..Config::new(seed, 11)
     });
     let rule_version = get_latest_version(&simulation, Rule::Sanctions);
     let network = simulation.fixture().network.clone();

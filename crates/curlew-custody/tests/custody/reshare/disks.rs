@@ -189,7 +189,10 @@ fn restarts_under_load_are_never_a_loss() {
         network.simulation.run_for(index * 7 % 150);
         restart_auditor(&mut network.simulation, DiskState::Current, index * 137 % 1500);
     }
-    assert!(list_recorded(&network.simulation).len() > 10);
+    // The ledger checks the last start after a delay.
+    network.simulation.run_for(10_000);
+    let recorded_count = list_recorded(&network.simulation).len();
+    assert!(recorded_count > 20, "{recorded_count} starts are recorded");
     assert_eq!(count_losses(&network.simulation), 0);
 }
 

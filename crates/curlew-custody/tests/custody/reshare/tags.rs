@@ -6,8 +6,8 @@ use std::rc::Rc;
 use curlew_crypto::{Element, Extension};
 use curlew_custody::vault::{Change, Vault};
 use curlew_protocol::AuditorId;
-use curlew_protocol::custody::PostBody;
-use curlew_protocol::custody::reshare::{CampaignStatus, ResharePost};
+use curlew_protocol::custody::reshare::{CampaignStatus, ReshareEvent, ResharePost};
+use curlew_protocol::custody::{CustodyEvent, PostBody};
 use curlew_sim::Config;
 
 use super::support::*;
@@ -60,6 +60,16 @@ fn liar_among_four_holders_is_detected_in_any_word_and_the_row_stays() {
         assert_eq!(counts, (0, 1, 1), "word {index}");
         assert!(network.list_commits().iter().all(|commit| commit.positions.is_empty()));
     }
+}
+
+#[test]
+fn liar_cannot_move_value_between_an_element_and_its_authenticator() {
+    let (mut network, holders) = start_with_four_holders(5);
+    let authenticator_index = network.simulation.list_rows()[&1][0].1.record.len() - 1;
+    network.corrupt_shares(holders[0], 0);
+    network.corrupt_shares(holders[0], authenticator_index);
+    assert!(!network.wait_for_campaigns(10_000));
+    assert_eq!(get_repair(&network).failed_tag_count, 1);
 }
 
 #[test]
@@ -156,17 +166,27 @@ fn three_firms_cannot_demand_a_check_or_keep_an_old_generation() {
         });
         assert_eq!(network.refresh().unverified_count, 0);
         network.assert_erased_before(height);
+        assert!(!network.simulation.list_custody_events().any(|event| {
+            matches!(event, CustodyEvent::Reshare(_, ReshareEvent::TagCheckStarted { .. }))
+        }));
     }
 }
 
 #[test]
-fn ill_formed_transaction_moves_from_four_holders_whatever_its_tags() {
+fn ill_formed_transaction_moves_as_unverified_and_its_old_shares_are_kept() {
     let mut network = Network::from_config(create_ill_formed_config(0), 1);
     let holders = network.list_holders();
+    let generation = network.simulation.list_rows()[&1][0].1.info.generation;
     network.lose_auditors(&holders[..3]);
     assert!(network.wait_for_campaigns(20_000));
     let repair = get_repair(&network);
     assert_eq!((repair.moved_count, repair.unverified_count, repair.failed_tag_count), (1, 1, 1));
+    let rows = &network.simulation.list_rows()[&1];
+    assert_eq!(rows.iter().filter(|(_, row)| row.info.is_unverified).count(), 7);
+    for &holder in &holders[3..] {
+        let stored = network.simulation.get_vault(holder).list_all_rows();
+        assert!(stored.iter().any(|row| row.info.generation == generation));
+    }
 }
 
 #[test]
