@@ -43,8 +43,22 @@ must finish, where the old check tolerated one. [placement.md](placement.md) say
 
 The review's fix was to leave doubtful totals unmoved and compute them again from the previous ones. A liar can
 take a seat from two successive checkpoints, and that fix would then wait 10 minutes; the test has this case.
-Totals therefore move as before. The checkpoint tests their authenticator anyway, which is the same check as
-that of a move, so a match clears the mark.
+
+A row with 6 holders of which 5 agree looks the same whether the sixth lies, or 2 of the 5 do and the member has
+given them its key. A rule on the member's tag alone therefore marks both cases or neither.
+
+| option | result |
+| --- | --- |
+| always mark, as 0.1.0 did | One auditor marks every member's verdicts. |
+| clear the mark when the member's tag matches | Built first. A member and 1 liar among 4 then lowered a breach to the limit, and got a final pass without a mark. |
+| mark only moves from 4 holders | Not built. It leaves that attack to 2 liars among 6. |
+| keep flows until some totals have 7 holders | Not built. A lying dealer can take the seventh seat again in a repair. |
+| **the committee tags each stored row under keys of its own** | Chosen. A move tests them, so the first case passes and the second fails. Nothing clears a mark. |
+
+- The tags are the row's record, which totals did not use, so no stored format changed.
+- A tag covers 96 words at most. All holders in a job then agree on the number of rounds, whatever the lengths of the rows.
+- After the rules, the tags lengthened every checkpoint. They now run beside the comparisons, which take more rounds.
+- Totals with 4 running holders now move after 30 s instead of 10 minutes.
 
 ## The time until a breach shows
 
@@ -81,5 +95,5 @@ A reshared record takes 61 bytes in a vault instead of 108. I did not time a who
 
 ## What remains
 
-A member knows its keys. With one liar among 4 holders, or 2 among 6, it can change its own row without a mark.
+A member knows its keys. With one liar among 4 holders, or 2 among 6, it can change its own record or unfolded flow without a mark.
 The repair tags had the same limit.

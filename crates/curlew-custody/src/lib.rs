@@ -16,6 +16,7 @@ mod mailbox;
 mod pacing;
 mod reaudit;
 mod reshare;
+mod totals_tags;
 pub mod vault;
 
 pub use custodian::{Custodian, CustodianOutput};

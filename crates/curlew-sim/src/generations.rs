@@ -274,13 +274,10 @@ impl Simulation {
                 outcome.is_some_and(|outcome| outcome != Some(Outcome::IllFormed))
             });
         let urgency = self.generations.urgencies[&height];
-        let needs_tags = is_well_formed && !previous.is_unverified && urgency < Urgency::AssumeLoss;
-        // A checkpoint's repair does not wait for the absent holders of an ill-formed transaction.
-        let needs_holders =
-            is_well_formed || position >= TOTALS_START || urgency == Urgency::Normal;
-        if needs_holders && holder_count > PROMISED_THRESHOLD + usize::from(has_eviction)
-            || needs_tags
-        {
+        let has_valid_tags =
+            (is_well_formed || position >= TOTALS_START) && !previous.is_unverified;
+        let needs_tags = has_valid_tags && urgency < Urgency::AssumeLoss;
+        if holder_count > PROMISED_THRESHOLD + usize::from(has_eviction) || needs_tags {
             let description = format!(
                 "position {position} is unverified with {holder_count} holders; needs its tags: {needs_tags}"
             );

@@ -27,6 +27,7 @@ use super::{FIRST_MPC_ROUND, FIRST_PARALLEL_ROUND, RUN_ROUND, SUM_ROUND};
 use crate::exchange::JobExchange;
 use crate::job::Job;
 use crate::pacing::Pacer;
+use crate::totals_tags::tag_rows;
 use crate::vault::{Row, RowInfo};
 
 pub(super) struct Member<'a> {
@@ -142,21 +143,20 @@ impl Member<'_> {
             }
             let totals = Totals::check(&mut session, self.layout, shares).await?;
             // On slow links the time of a day close is its number of rounds, so the rules run at once.
-            let day_results = async {
-                let plan = &self.start.plan;
-                if plan.finals.is_empty() && plan.tagged_totals.is_none() {
-                    return (Ok(Vec::new()), Ok(Vec::new()));
-                }
-                let mut session = start_session(FIRST_PARALLEL_ROUND).await;
-                let vectors = tag_member_vectors(&mut session, &totals).await;
-                let conservations = totals.evaluate_conservations(&mut session).await;
-                silent.extend(session.get_silent_peers());
-                (vectors, conservations)
+            let mut second_session = None;
+            let second_sequence = async {
+                let session = second_session.insert(start_session(FIRST_PARALLEL_ROUND).await);
+                let vectors = tag_member_vectors(session, &totals).await;
+                let conservations = totals.evaluate_conservations(session).await;
+                let mut rows = self.create_rows(&totals, &vectors?);
+                tag_rows(session, &mut rows).await?;
+                conservations.map(|conservations| (rows, conservations))
             };
-            let (exposures, (vectors, conservations)) =
-                join(totals.evaluate_exposures(&mut session, &policy), day_results).await;
-            let outcomes = totals.create_outcomes(exposures?, conservations?);
-            Ok((self.create_rows(&totals, &vectors?), outcomes))
+            let (exposures, second_result) =
+                join(totals.evaluate_exposures(&mut session, &policy), second_sequence).await;
+            silent.extend(second_session.iter().flat_map(Session::get_silent_peers));
+            let (rows, conservations) = second_result?;
+            Ok((rows, totals.create_outcomes(exposures?, conservations)))
         };
         let result = result.await;
         silent.extend(session.get_silent_peers());

@@ -42,11 +42,9 @@ impl<'a> Totals<'a> {
             (1..layout.slot_count()).map(|slot| shares[layout.get_unverified_index(slot)].real);
         let counts = session.open_unauthenticated(&Lanes::from_single(counts.collect())).await;
         let marks = counts.get_lane(0)?.iter().map(|&count| count != Element::ZERO);
-        let mut is_unverified: Vec<_> = [false].into_iter().chain(marks).collect();
+        let is_unverified = [false].into_iter().chain(marks).collect();
         let mut unauthenticated_slots = BTreeSet::new();
         for (slot, matches) in authenticate_slots(session, layout, shares).await? {
-            // A match is the check that an unverified move lacked.
-            is_unverified[slot] &= !matches;
             unauthenticated_slots.extend((!matches).then_some(slot));
         }
         Ok(Self { layout, shares, is_unverified, unauthenticated_slots })

@@ -153,24 +153,20 @@ impl Checker<'_> {
 
     fn get_assurance(&self, row: &NewRow, old_holder_count: usize) -> Option<Assurance> {
         let (info, urgency) = (&row.description.info, self.assignment.plan.urgency);
-        // The tag of a total depends on its member's use of one key, which no proof covers. The next
-        // checkpoint tests it, and clears the mark.
-        let needs_tags = info.position < TOTALS_START;
-        if old_holder_count == THRESHOLD {
-            let min_urgency = if needs_tags { Urgency::CheckTags } else { Urgency::AssumeLoss };
-            (urgency >= min_urgency || self.assignment.has_only_four_holders(info)).then_some(())?;
-        } else if old_holder_count >= ACCEPTANCE_QUORUM
-            || !self.assignment.has_ambiguous_eviction(info)
+        if old_holder_count >= ACCEPTANCE_QUORUM
+            || old_holder_count > THRESHOLD && !self.assignment.has_ambiguous_eviction(info)
         {
             return Some(Assurance::default());
         }
-        // If a proved tag fails, a holder lies, and the row waits for another one.
-        let has_proved_tags =
-            needs_tags && info.outcome != Outcome::IllFormed && !info.is_unverified;
-        Some(Assurance {
-            needs_tags,
-            is_forced: !has_proved_tags || urgency == Urgency::AssumeLoss,
-        })
+        // The totals of release 0.1.0 have no tags of their committee.
+        let has_tags = info.position < TOTALS_START || row.description.record_length > 0;
+        // If a valid tag fails, a holder lies, and the row waits for another one.
+        let has_valid_tags = has_tags && info.outcome != Outcome::IllFormed && !info.is_unverified;
+        let awaits_holder =
+            old_holder_count == THRESHOLD && !self.assignment.has_only_four_holders(info);
+        let is_forced = urgency == Urgency::AssumeLoss || !has_valid_tags && !awaits_holder;
+        let needs_tags = has_tags && (!awaits_holder || urgency >= Urgency::CheckTags);
+        (needs_tags || is_forced).then_some(Assurance { needs_tags, is_forced })
     }
 
     fn read_old_entries(&mut self, row: &NewRow, holders: &Seats) -> OldEntries {

@@ -2,20 +2,39 @@
 //!
 //! The new holders test the tags of a row's authenticators by multi-party computation, before the
 //! commit. The keys stay secret, so a row can be checked in any number of moves. The member has proved
-//! the tags, so a mismatch is the fault of a holder.
+//! the tags, or a committee has computed them, so a mismatch is the fault of a holder.
 
-use curlew_crypto::Extension;
+use std::borrow::Cow;
+
+use curlew_crypto::{Element, Extension};
 use curlew_mpc::{AuthenticatedSum, Lanes, Session, verify_authenticators};
 use curlew_proof::authenticator::get_tagged_flow;
+use curlew_protocol::custody::TOTALS_START;
 use curlew_protocol::custody::reshare::TagResults;
 
 use super::FIRST_TAG_ROUND;
 use crate::exchange::JobExchange;
 use crate::job::Job;
+use crate::totals_tags::list_chunks;
 use crate::vault::{MAX_RECORD_WORD_COUNT, Row};
 
 /// What each round adds to the timeout of the whole computation.
 const ROUND_ALLOWANCE_MS: u64 = 250;
+
+/// Returns the shares of each authenticated vector of `row`, and of its authenticator.
+fn list_tagged_vectors(row: &Row) -> Vec<(Cow<'_, [Element]>, Extension)> {
+    if row.info.position >= TOTALS_START {
+        return list_chunks(row).map(Cow::from).zip(row.record.iter().copied()).collect();
+    }
+    let [record, flow] = [&row.record, &row.flow].map(|vector| {
+        let (&authenticator, elements) = vector.split_last()?;
+        Some((Extension::as_words(elements), authenticator))
+    });
+    let kind = row.info.terms.kind;
+    let record = record.map(|(words, authenticator)| (words.into(), authenticator));
+    let flow = flow.map(|(words, authenticator)| (get_tagged_flow(kind, words), authenticator));
+    record.into_iter().chain(flow).collect()
+}
 
 /// Checks `rows`. All 7 holders of each must check it, in ascending order of position.
 pub(super) async fn check_tags(job: &Job, rows: &[Row], timeout_ms: u64) -> TagResults {
@@ -25,20 +44,10 @@ pub(super) async fn check_tags(job: &Job, rows: &[Row], timeout_ms: u64) -> TagR
     let mut session = Session::start(exchange, job.auditor, &committees, &job.generate_secret())
         .await
         .expect("a committee has 7 auditors, and this one has a seat");
-    let vectors = Vec::from_iter(rows.iter().map(|row| {
-        let [record, flow] = [&row.record, &row.flow].map(|vector| {
-            let (&authenticator, elements) = vector.split_last()?;
-            Some((Extension::as_words(elements), authenticator))
-        });
-        let kind = row.info.terms.kind;
-        [
-            record.map(|(words, authenticator)| (words.into(), authenticator)),
-            flow.map(|(words, authenticator)| (get_tagged_flow(kind, words), authenticator)),
-        ]
-    }));
+    let vectors = Vec::from_iter(rows.iter().map(list_tagged_vectors));
     let sums: Lanes<_> = (vectors.iter())
         .map(|vectors| {
-            vectors.iter().flatten().map(|&(ref words, authenticator)| AuthenticatedSum {
+            vectors.iter().map(|&(ref words, authenticator)| AuthenticatedSum {
                 words,
                 authenticator,
                 vector_count: 1,

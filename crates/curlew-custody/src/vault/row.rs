@@ -59,7 +59,7 @@ pub struct Row {
     /// The public part.
     pub info: RowInfo,
     /// Amount and counterparty, each screening key's bucket and fingerprint, and the authenticator.
-    /// Totals have no record.
+    /// Totals have the authenticators of their committee instead, or none if release 0.1.0 stored them.
     pub record: Vec<Extension>,
     /// One entry per member, and the authenticator. It is empty once the flow is dropped.
     pub flow: Vec<Extension>,

@@ -97,7 +97,9 @@ impl Driver {
         let totals = self.rng.random_ratio(1, 4).then_some(TOTALS_START + job % 3);
         for (position, mut row) in positions.iter().chain(totals).zip(&mut templates) {
             (row.info.position, row.info.is_unverified) = (position, false);
-            row.record.truncate(if position >= TOTALS_START { 0 } else { usize::MAX });
+            if position >= TOTALS_START {
+                row.record.truncate(job as usize % 2);
+            }
             rows.push(generate_successor(&mut self.rng, &row, job));
         }
         self.jobs.insert(job, rows.iter().map(|row| row.info.position).collect());

@@ -77,7 +77,10 @@ impl Oracle {
         harness.simulation.set_fragment_filter(move |sender, recipient, fragment| {
             let (attempts, firm) = (attempts.borrow(), network.get_firm(sender).unwrap());
             let attempt = &attempts[&fragment.job];
-            round.set(fragment.round);
+            // The comparisons are in the first sequence of rounds.
+            if fragment.round < 1 << 31 {
+                round.set(fragment.round);
+            }
             if !attempt.list_members().contains(&sender) {
                 // Every run includes one of any three firms.
                 let shifts_sum = firm == DEALING_FIRM;

@@ -9,6 +9,7 @@ use curlew_rules::{BalanceStatement, SettlementDate};
 use curlew_sim::{Config, DiskState, Fault};
 
 use super::harness::*;
+use super::moved_inputs::has_checked_tags_of_totals;
 use crate::support::crash_auditors;
 
 const NEXT_GROUP: Group = Group { date: SettlementDate(DATE.0 + 1), ..GROUP };
@@ -104,7 +105,7 @@ fn losing_a_whole_committee_strands_nothing() {
     assert!(!harness.close_day(NEXT_GROUP.date)[&NEXT_GROUP].exposure);
 }
 
-/// Allows for the 10 minutes after which totals move from 4 running holders.
+/// Allows for the 10 minutes after which a row with a wrong tag moves from 4 running holders.
 fn close_day_after_repairs(harness: &mut Harness) -> DailyVerdict {
     harness.simulation.approve_motion(&Motion::CloseDay(DATE));
     harness.run_until(600_000, |it| it.reports.iter().any(|it| it.closed_date == Some(DATE)));
@@ -112,7 +113,7 @@ fn close_day_after_repairs(harness: &mut Harness) -> DailyVerdict {
 }
 
 #[test]
-fn totals_with_four_running_holders_move_only_after_ten_minutes() {
+fn totals_with_four_running_holders_move_with_a_check_of_their_tags() {
     let mut harness = Harness::start(create_config(8, 10));
     harness.pay([(GROUP, 1, DAILY_LIMIT + 1)]);
     (0..2).for_each(|_| drop(harness.run_checkpoint()));
@@ -122,7 +123,8 @@ fn totals_with_four_running_holders_move_only_after_ten_minutes() {
     let start_ms = harness.simulation.now_ms();
     let verdict = close_day_after_repairs(&mut harness);
     assert_eq!((verdict.exposure, verdict.unverified.is_set()), (false, false));
-    assert!(harness.simulation.now_ms() - start_ms > 600_000);
+    assert!((30_000..600_000).contains(&(harness.simulation.now_ms() - start_ms)));
+    assert!(has_checked_tags_of_totals(&harness));
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod authenticators;
 mod days;
 mod dealings;
 mod faults;
+mod forged_totals;
 mod harness;
 mod liars;
 mod moved_inputs;

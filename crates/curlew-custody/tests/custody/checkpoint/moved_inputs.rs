@@ -8,7 +8,8 @@ use curlew_proof::authenticator::TaggedVector;
 use curlew_protocol::byzantine::MemberBehaviour;
 use curlew_protocol::custody::checkpoint::{CheckpointPost, DailyVerdict};
 use curlew_protocol::custody::day::Group;
-use curlew_protocol::custody::{PostBody, TOTALS_START};
+use curlew_protocol::custody::reshare::ReshareEvent;
+use curlew_protocol::custody::{CustodyEvent, PostBody, TOTALS_START};
 use curlew_protocol::message::Message;
 use curlew_protocol::{AuditorId, NodeId, codec};
 use curlew_rules::MemberId;
@@ -82,7 +83,17 @@ fn remove_seats_of_totals(harness: &mut Harness, count: usize) {
     }
 }
 
-/// Has [`LIAR`] use wrong shares of totals with 6 holders, and returns whether they moved unchecked.
+/// Whether some totals had so few holders in a move that their tags were checked.
+pub(super) fn has_checked_tags_of_totals(harness: &Harness) -> bool {
+    harness.simulation.list_custody_events().any(|event| match event {
+        CustodyEvent::Reshare(_, ReshareEvent::TagCheckStarted { positions, .. }) => {
+            positions.iter().any(|position| position >= TOTALS_START)
+        }
+        _ => false,
+    })
+}
+
+/// Has [`LIAR`] use wrong shares of totals with 6 holders, and returns whether they moved from 5.
 fn run_attack_on_totals(seed: u64, checkpoint_count: usize, interval_ms: u64) -> bool {
     let mut config = Config::new(seed, 12).with_short_day_windows();
     config.schedule.checkpoint_interval_ms = interval_ms;
@@ -98,9 +109,9 @@ fn run_attack_on_totals(seed: u64, checkpoint_count: usize, interval_ms: u64) ->
     harness.wait_until(|harness| harness.reports.len() > report_count);
     let case = format!("{checkpoint_count} checkpoints, seed {seed}");
     assert!(harness.simulation.now_ms() - start_ms < 30_000, "{case}");
-    let campaigns = harness.simulation.get_status().campaigns;
+    let has_moved = has_checked_tags_of_totals(&harness);
     assert_unmarked_close(harness, None, &case);
-    campaigns.iter().any(|campaign| campaign.unverified_count > 0)
+    has_moved
 }
 
 #[test]

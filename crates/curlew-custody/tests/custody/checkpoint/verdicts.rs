@@ -1,6 +1,5 @@
 //! Verdicts and certificates in an honest network.
 
-use curlew_crypto::Extension;
 use curlew_protocol::CertificateError;
 use curlew_protocol::byzantine::MemberBehaviour;
 use curlew_protocol::certificate::FinalVerdict;
@@ -105,25 +104,19 @@ fn unverified_row_marks_only_the_rules_of_its_member_that_read_it() {
     harness.set_policy(create_policy(3, &[EUR, dollars.currency], DAILY_LIMIT));
     let other = Group { member: MemberId(1), ..GROUP };
     let positions = harness.pay([(GROUP, 1, 5), (other, 2, 5), (dollars, 1, 5)]);
-    let mark_row = |harness: &Harness, position, error| {
+    let mark_row = |harness: &Harness, position| {
         for auditor in harness.simulation.fixture().network.auditors() {
             let vault = harness.simulation.get_vault(auditor);
-            vault.edit_row(position, |row| {
-                row.info.is_unverified = true;
-                row.flow[0] += error;
-            });
+            vault.edit_row(position, |row| row.info.is_unverified = true);
         }
     };
-    harness.unauthenticated_members = vec![GROUP.member, other.member];
-    mark_row(&harness, positions[0], Extension::ONE);
-    // The authenticator shows that this one is unchanged, which clears its mark.
-    mark_row(&harness, positions[2], Extension::ZERO);
+    mark_row(&harness, positions[0]);
     let report = harness.run_checkpoint();
     let marked = report.verdicts.iter().filter(|verdict| verdict.unverified.is_set());
     assert!(marked.map(|verdict| verdict.group).eq([GROUP]));
     harness.state_balances(&[harness.create_statement(other, 0)]);
     harness.run_for(1000);
-    mark_row(&harness, harness.simulation.get_status().positions.end - 1, Extension::ONE);
+    mark_row(&harness, harness.simulation.get_status().positions.end - 1);
     harness.run_checkpoint();
     for (group, verdict) in harness.close_day(DATE) {
         let expected = RuleMarks::new(group == GROUP, Some([GROUP, other].contains(&group)));

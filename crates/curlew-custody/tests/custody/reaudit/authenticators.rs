@@ -1,7 +1,7 @@
 //! Three lying firms that search for a reshared amount, and a member whose authenticators are wrong.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -9,6 +9,7 @@ use curlew_crypto::{Element, Extension, Seat};
 use curlew_proof::authenticator::TaggedVector;
 use curlew_protocol::AuditorId;
 use curlew_protocol::byzantine::MemberBehaviour;
+use curlew_protocol::custody::JobId;
 use curlew_rules::MemberId;
 use curlew_sim::reconstruct;
 
@@ -18,14 +19,16 @@ use crate::support::{crash_auditors, search_bound};
 const LIAR_COUNT: u16 = 3;
 const SEARCH_BIT_COUNT: u32 = 5;
 
+/// The latest round of a job, and its distinct messages.
+type LastRound = (u32, BTreeSet<Bytes>);
+
 /// One payment in a network of 8 firms, whose limit is re-audited again and again.
 struct Oracle {
     simulation: Simulation,
     limit: u64,
     /// What the liars have added to the amount so far.
     error: u64,
-    /// The latest round, and its distinct messages.
-    last_messages: Rc<RefCell<(u32, BTreeSet<Bytes>)>>,
+    last_rounds: Rc<RefCell<BTreeMap<JobId, LastRound>>>,
 }
 
 impl Oracle {
@@ -37,10 +40,11 @@ impl Oracle {
             liars == usize::from(LIAR_COUNT) && simulation.get_payment(0).payment.amount < 1 << 47
         };
         let mut simulation = simulations.find(is_suitable).unwrap();
-        let last_messages = Rc::<RefCell<(u32, BTreeSet<_>)>>::default();
-        let captured = last_messages.clone();
+        let last_rounds = Rc::<RefCell<BTreeMap<_, LastRound>>>::default();
+        let captured = last_rounds.clone();
         simulation.set_fragment_filter(move |_, _, fragment| {
-            let (round, messages) = &mut *captured.borrow_mut();
+            let mut last_rounds = captured.borrow_mut();
+            let (round, messages) = last_rounds.entry(fragment.job).or_default();
             if fragment.round > *round {
                 (*round, *messages) = (fragment.round, BTreeSet::new());
             }
@@ -48,7 +52,16 @@ impl Oracle {
             true
         });
         let limit = simulation.get_payment(0).payment.amount + margin;
-        Self { simulation, limit, error: 0, last_messages }
+        Self { simulation, limit, error: 0, last_rounds }
+    }
+
+    /// Returns the number of distinct messages in the last round of the latest re-audit job.
+    fn count_last_messages(&self) -> usize {
+        let jobs = self.simulation.list_custody_events().filter_map(|event| match event {
+            CustodyEvent::Reaudit(job, _) => Some(job),
+            _ => None,
+        });
+        self.last_rounds.borrow()[jobs.max().unwrap()].1.len()
     }
 
     /// Returns the key of the record's authenticator, which no liar has.
@@ -89,13 +102,12 @@ impl Oracle {
         let get_limit =
             |counterparty| if counterparty == own.0 { self.limit } else { version as u64 };
         put_policy_in_force(simulation, create_limits(simulation, get_limit), Vec::new());
-        self.last_messages.take();
         let rule_version = get_latest_version(simulation, Rule::CounterpartyLimit);
         request_reaudit(simulation, rule_version, ALL_POSITIONS).unwrap();
         wait_until_finished(simulation);
         simulation.end_fault(outage);
         simulation.run_for(2000);
-        (simulation.list_reaudit_verdicts(rule_version)[0], self.last_messages.borrow().1.len())
+        (simulation.list_reaudit_verdicts(rule_version)[0], self.count_last_messages())
     }
 }
 
@@ -108,7 +120,7 @@ fn three_firms_find_a_reshared_amount_only_with_the_key_of_its_record() {
             search_bound(SEARCH_BIT_COUNT, |error| oracle.query(error, key).0.passes),
             margin
         );
-        assert!(oracle.last_messages.borrow().1.len() > 1, "each seat opens its own share");
+        assert!(oracle.count_last_messages() > 1, "each seat opens its own share");
 
         let (mut oracle, mut view) = (Oracle::start(margin), Vec::new());
         search_bound(SEARCH_BIT_COUNT, |error| {

@@ -7,7 +7,7 @@ use crate::{ACCEPTANCE_QUORUM, AuditorId};
 
 /// How long a checkpoint waits for a repair before it tries again with whoever is then available.
 const REPAIR_TIMEOUT_MS: u64 = 60_000;
-/// After this many such timeouts, totals and rows with failing tags move from 4 holders as unverified.
+/// After this many such timeouts, rows with failing tags or none move as unverified.
 const MAX_EXPIRED_REPAIR_COUNT: u32 = 10;
 
 impl Checkpoints {
@@ -21,8 +21,8 @@ impl Checkpoints {
         resharing: &mut Resharing,
     ) {
         task.shortfall_count += 1;
-        // No move checks a total's tag, so recomputing them is safer than resharing them from 4
-        // holders. Later attempts alternate, since either base can be beyond repair.
+        // Computing totals again is faster than waiting for their repair. Later attempts alternate,
+        // since either base can be beyond repair.
         let switches_base =
             (shortfall.in_totals || task.uses_fallback) && task.shortfall_count % 2 == 1;
         task.uses_fallback ^= switches_base;
