@@ -22,6 +22,7 @@ mod policy;
 mod privacy;
 mod reaudit;
 mod reaudit_listing;
+mod reaudit_stall;
 mod refusals;
 mod screening;
 mod statements;

@@ -1,0 +1,35 @@
+//! What `curlew reaudit --wait` tells an operator while it gets no verdict.
+
+use std::fs::{self, File};
+
+use crate::harness::{BackgroundProcess, TestCluster, wait_until};
+
+#[test]
+fn waiting_reaudit_names_the_stopped_auditors_and_the_command_that_ends_it() {
+    let cluster = TestCluster::start(1);
+    cluster.write_payments("p.csv", &["p1,m01,m02,D,C,1.00,EUR,2027-01-08"]);
+    cluster.run_command("submit p.csv --wait").expect_success();
+    cluster.write_file("list.txt", "C");
+    cluster.run_command("policy set --sanctions list.txt").expect_success();
+    cluster.run_command("cluster stop f01-a1 f03-a1 f04-a1").expect_success();
+
+    let stderr_path = cluster.get_path("reaudit.log");
+    let mut command = cluster.build_cluster_command("reaudit --rule sanctions --wait");
+    command.stderr(File::create(&stderr_path).unwrap());
+    let mut reaudit = BackgroundProcess::spawn(&mut command, &cluster.get_path("reaudit.json"));
+    let warning = wait_until("the command names the stopped auditors", || {
+        let stderr = fs::read_to_string(&stderr_path).unwrap();
+        let mut lines = stderr.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+        lines
+            .find(|line| line.contains("and f01-a1, f03-a1, f04-a1 are suspended"))
+            .map(str::to_owned)
+    });
+    assert!(warning.starts_with("warning: no verdict in"), "{warning}");
+
+    let cancellation = warning.rsplit('`').nth(1).unwrap().strip_prefix("curlew ").unwrap();
+    assert_eq!(cluster.run_command(cancellation).expect_json()["pending_count"], 0);
+    let status = wait_until("the waiting command exits", || reaudit.0.try_wait().unwrap());
+    assert_eq!(status.code(), Some(1));
+    let stderr = fs::read_to_string(&stderr_path).unwrap();
+    assert!(stderr.contains("the re-audit is cancelled"), "{stderr}");
+}
