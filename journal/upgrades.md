@@ -24,6 +24,21 @@ left different states.
 Work in progress has the type `Unfinished` in the old layout, which never decodes. That is the check of
 the snapshot, and it spares a frozen copy of every type of a running job.
 
+## Stuck re-audits
+
+A re-audit whose policy the ledger nodes have lost starts a job, gets no claim, and times out, without end. Release
+0.1.0 cannot cancel it, so the networks that most need this release were refused.
+
+| option | result |
+| --- | --- |
+| Cancel it in the conversion | Not built. The blocks after the snapshot have certified results with its jobs, so the replay would differ. |
+| Restore the policy files, refuse, and let 0.1.0 finish | Not built. A refusal would write, and the operators would stop the network twice. |
+| Carry it over, and replay its starts and timeouts | Chosen. Those two steps have not changed. |
+
+The order in which re-audits get jobs has changed, and depends on history that an old snapshot lacks. A converted
+re-audit therefore keeps a fixed rank, which gives the old order, until its first verdict or request. The fixture has
+three that compete for two jobs. The encodings of a re-audit's pieces and attempts are now frozen as well.
+
 ## Options for auditors and gateways
 
 | option | result |

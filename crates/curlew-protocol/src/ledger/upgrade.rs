@@ -5,6 +5,7 @@ use super::{BlockInput, Ledger};
 use crate::block::{BlockResult, Event};
 use crate::codec;
 use crate::custody::CustodyEvent;
+use crate::custody::reaudit::ReauditEvent;
 use crate::entry::{Entry, EntryBody};
 
 /// A reason why the ledger is not idle.
@@ -46,7 +47,8 @@ impl Ledger {
         Ok(())
     }
 
-    /// Like [`Self::execute`], for a block that may record only that nodes run or restart.
+    /// Like [`Self::execute`], for a block that may record only that nodes run or restart, and that
+    /// re-audits are stalled.
     pub fn execute_idle(&mut self, block: BlockInput<'_>) -> Result<BlockResult, IdleError> {
         let result = self.execute(block);
         let error = IdleError { height: block.height, work: "a step of a job or of a day close" };
@@ -58,7 +60,14 @@ fn is_idle_event(event: &Event) -> bool {
     match event {
         // A late vote repeats the `Settled` event of its batch.
         Event::SessionOpened(_) | Event::Settled { .. } => true,
-        Event::Custody(event) => matches!(**event, CustodyEvent::DiskRecorded(_)),
+        Event::Custody(event) => match &**event {
+            // The start of a job other than a re-audit's has already been refused.
+            CustodyEvent::DiskRecorded(_) | CustodyEvent::JobEnded(_) => true,
+            // The jobs of a re-audit that lacks its policy start and time out without a claim.
+            CustodyEvent::Reaudit(_, step) => matches!(step, ReauditEvent::Started(_)),
+            CustodyEvent::ReauditAdvanced(status) => !status.pending.is_empty(),
+            _ => false,
+        },
         _ => false,
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! Each part of the state has a module `version_1` with its fields in that release and their
 //! conversion. A field has the current type as long as that type's encoding is unchanged; before
-//! changing the type, copy it into the module. Only an idle state is read, so work in progress is
-//! [`Unfinished`], and its types change freely.
+//! changing the type, copy it into the module. Only an idle state is read, so work in progress other
+//! than a re-audit is [`Unfinished`], and its types change freely.
 //!
 //! Nodes can start from different snapshots, so a conversion must commute with the execution of idle
 //! blocks. It must not record the snapshot's height or time.

@@ -19,13 +19,18 @@ pub const PAYMENT_FILES: [&str; 4] = ["closed-day", "missing-seat", "retried", "
 /// Returns the stopped cluster `name`, in a workspace with the link `fixture` to the other files,
 /// and the reservation of its new ports.
 pub fn extract_cluster(name: &str) -> (TestCluster, PortReservation) {
+    extract_cluster_from("fixture/clusters.tar.xz", name)
+}
+
+/// Like [`extract_cluster`], for the archive at `archive_path` in the workspace.
+pub fn extract_cluster_from(archive_path: &str, name: &str) -> (TestCluster, PortReservation) {
     // The roster has the replacement auditor's original address until `cluster up` moves it.
     static ORIGINAL_PORTS: OnceLock<Option<PortReservation>> = OnceLock::new();
 
     let cluster = TestCluster::create();
     std::os::unix::fs::symlink(FIXTURE_DIRECTORY, cluster.get_path("fixture")).unwrap();
     let mut command = Command::new("tar");
-    command.args(["-xf", "fixture/clusters.tar.xz", name]).current_dir(cluster.get_path(""));
+    command.args(["-xf", archive_path, name]).current_dir(cluster.get_path(""));
     assert!(command.status().unwrap().success());
     std::fs::rename(cluster.get_path(name), cluster.get_path("cluster")).unwrap();
     let local_cluster = cluster.open_cluster();

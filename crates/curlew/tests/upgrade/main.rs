@@ -5,3 +5,4 @@ mod fixture;
 mod harness;
 mod history;
 mod interruptions;
+mod stuck_reaudits;

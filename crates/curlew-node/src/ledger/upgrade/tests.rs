@@ -31,16 +31,22 @@ struct Fixture {
 
 impl Fixture {
     fn extract(cluster: &str) -> Self {
+        let fixture = Self::extract_from(".", cluster);
+        assert!(fixture.network.roster_id().version > 0, "the stored roster is unreadable");
+        fixture
+    }
+
+    fn extract_from(directory: &str, cluster: &str) -> Self {
         let (root, path) =
             (tempfile::tempdir().unwrap(), format!("{cluster}/nodes/f01-ledger/data"));
-        let archive = format!("{FIXTURE_DIRECTORY}/clusters.tar.xz");
+        let archive = format!("{FIXTURE_DIRECTORY}/{directory}/clusters.tar.xz");
+        let genesis_path = format!("{directory}/genesis.json");
         let status = Command::new("tar").args(["-xf", &archive, &path]).current_dir(&root).status();
         assert!(status.unwrap().success());
         let data_directory = root.path().join(path);
         let consensus_directory = data_directory.join("consensus");
-        let genesis_network = Network::new(read_json("genesis.json")).unwrap();
+        let genesis_network = Network::new(read_json(&genesis_path)).unwrap();
         let network = Arc::new(load_roster(&genesis_network, &data_directory));
-        assert!(network.roster_id().version > 0, "the stored roster is unreadable");
         let states = StoredState::read_all(&consensus_directory).unwrap();
         Self { _root: root, data_directory, consensus_directory, network, states }
     }
@@ -85,7 +91,15 @@ fn every_archived_entry_result_and_policy_keeps_its_encoding_and_signature() {
 
 #[test]
 fn nodes_that_migrate_different_snapshots_get_the_same_results_and_states() {
-    let Fixture { network, consensus_directory, states, .. } = &Fixture::extract("idle");
+    assert_snapshots_converge(&Fixture::extract("idle"));
+}
+
+#[test]
+fn stuck_reaudits_replay_with_the_same_results_and_states_from_any_snapshot() {
+    assert_snapshots_converge(&Fixture::extract_from("stuck-reaudits", "stuck"));
+}
+
+fn assert_snapshots_converge(Fixture { network, consensus_directory, states, .. }: &Fixture) {
     let replay_from = |state| {
         let mut snapshots = Vec::new();
         let record_state = |height, ledger: &Ledger| snapshots.push((height, ledger.to_snapshot()));

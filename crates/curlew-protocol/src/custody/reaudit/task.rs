@@ -79,6 +79,9 @@ pub(super) struct Task {
     last_job: Option<JobId>,
     /// Whether the latest job that ended gave no verdict and left positions pending.
     is_stalled: bool,
+    /// Whether the task is from a version 1 snapshot and has had no verdict or request since. The two
+    /// fields above then stay constant, so that a replay starts the jobs that release 0.1.0 did.
+    has_fixed_rank: bool,
     multiplication_budget: u64,
     blame: Blame,
     /// The auditors that were silent, with the time until which they are left out.
@@ -105,6 +108,7 @@ impl Task {
             is_cancelled: false,
             last_job: None,
             is_stalled: false,
+            has_fixed_rank: false,
             multiplication_budget: INITIAL_MULTIPLICATION_BUDGET,
             blame: Blame::default(),
             suspects: BTreeMap::new(),
@@ -159,7 +163,7 @@ impl Task {
                 "{rule_version} already has {MAX_REQUESTED_RANGE_COUNT} separate ranges"
             ));
         }
-        (*requested, self.is_cancelled) = (merged, false);
+        (*requested, self.is_cancelled, self.has_fixed_rank) = (merged, false, false);
         waiting.extend(
             gaps.into_iter().map(|range| (range.start, Piece { range, ..Piece::default() })),
         );
@@ -271,7 +275,9 @@ impl Task {
                 resharing.list_damaged(),
             );
             self.running.insert(job, (piece, attempt));
-            self.last_job = Some(job);
+            if !self.has_fixed_rank {
+                self.last_job = Some(job);
+            }
             return true;
         }
         false
@@ -319,7 +325,9 @@ impl Task {
         let may_shrink = self.multiplication_budget > MIN_MULTIPLICATION_BUDGET;
         self.multiplication_budget = adapt_budget(self.multiplication_budget, pace);
 
-        self.is_stalled = verdict_count == 0 && undecided.as_ref().is_none_or(|it| !it.is_empty());
+        self.has_fixed_rank &= verdict_count == 0;
+        self.is_stalled = self.has_fixed_rank
+            || verdict_count == 0 && undecided.as_ref().is_none_or(|it| !it.is_empty());
         piece.failure_count = if verdict_count == 0 { piece.failure_count + 1 } else { 0 };
         piece.due_ms = now_ms + get_retry_delay_ms(piece.failure_count);
         if let Some(undecided) = undecided {

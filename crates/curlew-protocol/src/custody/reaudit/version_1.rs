@@ -13,6 +13,7 @@ pub(crate) struct Reaudits {
 
 impl From<Reaudits> for super::Reaudits {
     fn from(old: Reaudits) -> Self {
-        Self { tasks: old.tasks.into_iter().map(Into::into).collect(), policies: old.policies }
+        let tasks = (0..).zip(old.tasks).map(super::Task::from_version_1).collect();
+        Self { tasks, policies: old.policies }
     }
 }
