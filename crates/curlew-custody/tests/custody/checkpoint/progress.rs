@@ -179,6 +179,21 @@ fn dealer_is_left_out_although_only_one_member_names_it_in_time() {
 }
 
 #[test]
+fn strikes_from_an_outage_do_not_shield_a_later_liar() {
+    let mut harness = Harness::start(create_config(0, 8));
+    let outage = crash_auditors(&mut harness.simulation, &[LIAR]);
+    spoil_dealings(&mut harness, &[AuditorId(1)]);
+    harness.simulation.approve_motion(&Motion::CloseDay(DATE));
+    harness.wait_until(|harness| harness.list_attempts().len() == 14);
+    harness.simulation.end_fault(outage);
+    spoil_dealings(&mut harness, &[AuditorId(1), LIAR]);
+    harness.wait_until(|it| it.list_attempts().iter().any(|attempt| attempt.is_participant(LIAR)));
+    spoil_dealings(&mut harness, &[LIAR]);
+    harness.wait_until(|harness| !harness.reports.is_empty());
+    assert!(harness.list_attempts().len() <= 20);
+}
+
+#[test]
 fn firm_that_delayed_a_checkpoint_is_not_on_the_next_committees() {
     let mut harness = Harness::start(create_config(1, 8));
     harness.pay_total(DAILY_LIMIT);

@@ -26,7 +26,7 @@ pub(super) struct Blame {
     /// The weight of those that named it at all, or in which it named another without support. That
     /// costs it a seat, and spares the repair of its rows.
     member_strikes: BTreeMap<AuditorId, u32>,
-    /// How often each auditor was on a committee that failed.
+    /// The weight of the failed committees that each auditor was on.
     committee_strikes: BTreeMap<AuditorId, u32>,
     /// The number of hints so far. The choice among equal suspects changes only with a new hint, so
     /// the attempt after a repair leaves out the auditors that the repair avoided.
@@ -105,6 +105,8 @@ impl Blame {
             }
             _ => failures.keys().copied().filter(|id| !list_named(id).is_empty()).collect(),
         };
+        reduce_weights(&mut self.member_strikes);
+        reduce_weights(&mut self.committee_strikes);
         let is_dealing_confirmed = matches!(confirmed, Some(Failure::Suspects(_)));
         let (mut dealers, mut involved) = (BTreeSet::new(), BTreeSet::new());
         for &accuser in &accusers {
@@ -188,9 +190,8 @@ impl Blame {
         let unnamed = (!is_anyone_named).then_some(&self.committee_strikes);
         [&self.strikes, &self.member_strikes].into_iter().chain(unnamed).flat_map(|strikes| {
             // The tie-break between an accuser and the accused clears neither.
-            let counts = strikes.iter().map(|(&id, weight)| (id, weight / STRIKE_WEIGHT));
-            let max_count = counts.clone().map(|(_, count)| count).max();
-            counts.filter(move |&(_, count)| Some(count) == max_count).map(|(id, _)| id)
+            let min_weight = strikes.values().max().map_or(0, |max| max - max / 64);
+            strikes.iter().filter(move |&(_, &weight)| weight >= min_weight).map(|(&id, _)| id)
         })
     }
 
@@ -201,7 +202,7 @@ impl Blame {
     fn add_strikes(&mut self, auditors: impl IntoIterator<Item = AuditorId>) {
         let mut auditors = auditors.into_iter().peekable();
         if auditors.peek().is_some() {
-            self.strikes.values_mut().for_each(|weight| *weight -= *weight / 4);
+            reduce_weights(&mut self.strikes);
         }
         for auditor in auditors {
             *self.strikes.entry(auditor).or_default() += STRIKE_WEIGHT;
@@ -223,6 +224,11 @@ impl Blame {
         let get_rank = |firm: &FirmId| self.wrong_guesses.iter().position(|wrong| wrong == firm);
         self.guess = firms.iter().copied().min_by_key(get_rank);
     }
+}
+
+/// Takes a quarter off each of `strikes`, so that newer hints outweigh any number of older ones.
+fn reduce_weights(strikes: &mut BTreeMap<AuditorId, u32>) {
+    strikes.values_mut().for_each(|weight| *weight -= *weight / 4);
 }
 
 /// Returns `suspects`, or none if they are from so many firms that an outage or their accuser is
