@@ -10,6 +10,7 @@ and on a local cluster. Times in the simulator are virtual.
 | One member that mixed group keys failed every receiver that filed its true balances. Three firms could have an honest sender left out, and see its receivers fail or correct. | A released test failed once the harness counted the true payments again. | The sender is marked, and its totals count. |
 | Resharing had 512 weights, and a vector of 40 members in 7 currencies has 554 elements. | The holders of a vector of 641 elements panicked in a refresh. | The weights extend by Horner's rule. |
 | With 8 firms, one strike or eviction of an honest auditor left exactly 7, so a liar sat on every committee. | No checkpoint in 300 s, in two tests. | The spare firm is kept for the auditor with the most failed attempts. |
+| Strikes for seats never decayed, so after an outage honest members outweighed a later liar. | The random run of seed 1114 was at attempt 30 after 720 s. | Each failed committee takes a quarter off, as for dealers. |
 | A cut-off tripled a dealing, which then exceeded the mailbox's fixed budget. | An attempt failed with 255 members, 128 auditors and 750 groups. | A checkpoint reserves the size of its dealing. |
 | One payment in an unusual currency made everybody owe a statement, and a dry run did not say so. | Reading. | `statement submit` names the missing currencies. |
 | No test failed if conservation was evaluated after a write-off. | Every member that filed in those tests would have failed anyway. | A test with a member that received nothing. |
@@ -55,11 +56,11 @@ verdicts without a bound. They time the whole close again, with the same 30 s an
 | later committees avoid both sides of a dispute, not only the accuser | 30.15 s; a separate test shows its effect |
 | checkpoints use the delay notices of other jobs, so that a liar's victims are not taken for silent | below 30 s |
 
-Of 320 closes with seeds 0 to 15, four still took more than 30 s, and the longest 36.8 s. A close is three checkpoints
+Of 320 closes with seeds 0 to 15, three still take more than 30 s, and the longest 35.6 s. A close is three checkpoints
 and a window of 1 s.
 
 The harness had also begun to count an unauthenticated sender's payments as zero, which hid the first finding. The other
-replaced simulator tests assert what they did before. The replaced end-to-end and unit tests were not compared.
+replaced tests assert at least what they did before.
 
 ## Not fixed: a slow liar
 
