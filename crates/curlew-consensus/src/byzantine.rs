@@ -60,7 +60,7 @@ pub fn equivocate(
     // Over successive turns, either block or neither reaches a quorum.
     let turn = header.view as usize / committee.node_count();
     for peer in committee.iter_other_keys().take(1 + turn % (committee.node_count() - 1)) {
-        node.senders.blocks.send(peer, &twin.block);
+        node.senders.blocks.send(peer, &twin.block.clone().into());
         vote_sender.send(Recipients::One(peer.clone()), vote.clone(), true);
     }
 }

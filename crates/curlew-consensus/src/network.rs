@@ -28,12 +28,12 @@ use serde::de::DeserializeOwned;
 use self::budget::Budgets;
 use self::channel::{Channel, MAX_CONTROL_MESSAGE_BYTES, MAX_MESSAGE_BYTES};
 use self::ingress::{ChargingUpgrader, CopyingReceiver};
-use crate::block::Block;
 use crate::committee::derive_private_key;
 use crate::connections::{Connections, MAX_TRACKED_NODE_COUNT};
 use crate::context::{AddedDelay, NetworkContext, PacedClock};
 use crate::execution::{Approval, SignatureShare};
 use crate::ordering::Forward;
+use crate::ordering::Proposal;
 use crate::sync::{Envelope, Request, Response};
 use crate::{Config, ConsensusError, MAX_NODE_COUNT, codec};
 
@@ -105,7 +105,7 @@ impl<M: DeserializeOwned> Receiver<M> {
 }
 
 pub struct Senders {
-    pub blocks: Sender<Block>,
+    pub blocks: Sender<Proposal>,
     pub forwards: Sender<Forward>,
     pub shares: Sender<SignatureShare>,
     pub approvals: Sender<Approval>,
@@ -114,7 +114,7 @@ pub struct Senders {
 }
 
 pub struct Receivers {
-    pub blocks: Receiver<Block>,
+    pub blocks: Receiver<Proposal>,
     pub forwards: Receiver<Forward>,
     pub shares: Receiver<SignatureShare>,
     pub approvals: Receiver<Approval>,

@@ -69,7 +69,7 @@ async fn start_node(
         ordering::run_engine(context, node, journal, receivers.simplex)
     });
     spawn_task(context.child("blocks"), &node, |_, node| {
-        ordering::receive_blocks(node, receivers.blocks)
+        ordering::receive_proposals(node, receivers.blocks)
     });
     spawn_task(context.child("forwards"), &node, |_, node| {
         ordering::receive_forwards(node, receivers.forwards)

@@ -10,6 +10,7 @@ use futures::FutureExt;
 use tokio::task::unconstrained;
 
 use super::*;
+use crate::block::Block;
 use crate::committee::list_peer_keys;
 use crate::config::create_test_configs;
 use crate::{MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_NODE_COUNT};
@@ -88,9 +89,10 @@ async fn send_votes(sender: &mut TestNode, receiver: &mut TestNode, count: usize
     flush_messages(sender, receiver).await;
 }
 
-fn create_largest_block() -> Block {
+fn create_largest_block() -> Proposal {
     let entries = vec![vec![7; MAX_BLOCK_BYTES / MAX_BLOCK_ENTRIES].into(); MAX_BLOCK_ENTRIES];
     Block { entries, key_message: vec![7; 8192].into(), ..Block::create_genesis(Digest([0; 32])) }
+        .into()
 }
 
 #[test]

@@ -11,15 +11,15 @@ use commonware_cryptography::{ed25519, sha256};
 use curlew_crypto::Digest;
 use tokio::sync::oneshot;
 
+use super::Proposal;
 use super::{Activity, progress};
 use crate::block::{Block, HashedBlock, Header};
 use crate::chain::Candidate;
 use crate::committee::Committee;
-use crate::network::Receiver;
 use crate::node::Node;
 use crate::storage::run_blocking;
 use crate::sync::obtain_block;
-use crate::{ConsensusError, MAX_ELAPSED_MS};
+use crate::MAX_ELAPSED_MS;
 
 /// A proposer whose execution lags by more blocks proposes no entries, which makes a slow state
 /// machine fill the mempool and not the chain.
@@ -93,7 +93,7 @@ async fn propose_block(adapter: Adapter, context: Context) -> Option<sha256::Dig
     #[cfg(feature = "byzantine")]
     let (header, accepts_entries) =
         crate::byzantine::alter_proposal(&node, header, accepts_entries);
-    let block = node.scheduler.update_in_epoch(epoch, |state| {
+    let (proposal, block) = node.scheduler.update_in_epoch(epoch, |state| {
         let own_entries = state.mempool.poll_forward(view);
         state.mempool.handle_forward(own_index, view, own_entries);
         let mut entries = state.mempool.take_entries(view, Instant::now());
@@ -102,12 +102,13 @@ async fn propose_block(adapter: Adapter, context: Context) -> Option<sha256::Dig
         let block =
             HashedBlock::with_entry_digests(Block { header, key_message, entries }, digests);
         state.handle_proposal(&block);
-        block
+        let broadcast = state.mempool.list_broadcast_digests();
+        (Proposal::new(&block, |digest| broadcast.contains(digest)), block)
     })?;
     #[cfg(feature = "byzantine")]
     crate::byzantine::equivocate(&node, &committee, &context, &block.block);
     // Sending before Simplex journals its vote overlaps the transfer with that sync.
-    node.senders.blocks.send_to_each(&node.connections.list_keys(), &block.block);
+    node.senders.blocks.send_to_each(&node.connections.list_keys(), &proposal);
     let candidate = node.chain.insert(Candidate::new(block));
     node.proposal.send_replace(candidate.get_cached_body());
     tokio::spawn(persist_block(node, candidate.clone()));
@@ -188,17 +189,5 @@ impl Reporter for Adapter {
     fn report(&mut self, activity: Activity) -> Feedback {
         progress::handle_activity(&self.node, &self.committee, activity);
         Feedback::Ok
-    }
-}
-
-pub async fn receive_blocks(
-    node: Arc<Node>,
-    mut receiver: Receiver<Block>,
-) -> Result<(), ConsensusError> {
-    loop {
-        let (peer, block) = receiver.receive().await?;
-        if block.is_within_limits() {
-            node.chain.insert_unrequested(peer, Candidate::new(HashedBlock::new(block)));
-        }
     }
 }

@@ -145,6 +145,15 @@ impl Mempool {
         self.local.len()
     }
 
+    pub fn list_local_entries(&self) -> HashMap<Digest, Bytes> {
+        self.local.iter().map(|local| (local.entry.digest, local.entry.bytes.clone())).collect()
+    }
+
+    pub fn list_broadcast_digests(&self) -> HashSet<Digest> {
+        let broadcast = self.local.iter().filter(|local| !local.is_forwarded());
+        broadcast.map(|local| local.entry.digest).collect()
+    }
+
     /// Returns whether a submitted entry is in no block yet.
     pub fn has_waiting_entries(&self) -> bool {
         self.local.iter().rev().any(|local| !self.proposed.contains_key(&local.entry.digest))

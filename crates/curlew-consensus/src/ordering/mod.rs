@@ -8,15 +8,16 @@ mod journal;
 mod mempool;
 mod pacer;
 mod progress;
+mod proposal;
 mod scheduler;
 
-pub use automaton::receive_blocks;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types;
 use commonware_cryptography::sha256;
 pub use engine::{VoteJournal, run_engine};
 pub use journal::JournalStorage;
 pub use progress::{PeerStatus, Progress, save_peer_votes};
+pub use proposal::{Proposal, receive_proposals};
 pub use scheduler::{Forward, Scheduler, receive_forwards, run_scheduler};
 
 type Activity = types::Activity<Scheme, sha256::Digest>;

@@ -19,6 +19,8 @@ const MAX_SLOWDOWN: u32 = 16;
 /// Each multiple of this in a recent block adds 1 to the slowdown: a leader that sends it to 11 nodes
 /// at 300 Mbit/s takes one leader timeout. See journal/scale.md.
 const BLOCK_BYTES_PER_SLOWDOWN: usize = 512 << 10;
+/// Each multiple of this in the round trip adds 1 too, which leaves a voter time to fetch a block.
+const ROUND_TRIP_PER_SLOWDOWN: Duration = Duration::from_millis(75);
 /// The slowdown halves after this long without a need for it.
 const SLOWDOWN_HALF_LIFE: Duration = Duration::from_secs(3);
 
@@ -40,6 +42,8 @@ pub struct Pacer {
     recent_block_bytes: usize,
     /// The smoothed time that this node takes to execute and certify a block.
     execution_time: Duration,
+    /// The round trip to the nearest quorum.
+    pub round_trip: Duration,
     /// What the state machine asks for.
     pub requested_interval: Duration,
     pub has_pending_deadline: bool,
@@ -62,6 +66,7 @@ impl Pacer {
             slowdown_changed_at: now,
             recent_block_bytes: 0,
             execution_time: Duration::ZERO,
+            round_trip: Duration::ZERO,
             requested_interval: Duration::ZERO,
             has_pending_deadline: false,
             is_starting: true,
@@ -171,7 +176,8 @@ impl Pacer {
         now: Instant,
     ) -> (Option<u32>, Option<Instant>) {
         let size_slowdown = 1 + (self.recent_block_bytes / BLOCK_BYTES_PER_SLOWDOWN) as u32;
-        let slowdown = Some(self.slowdown.max(size_slowdown));
+        let distance_slowdown = self.round_trip.div_duration_f32(ROUND_TRIP_PER_SLOWDOWN) as u32;
+        let slowdown = Some(self.slowdown.max(size_slowdown + distance_slowdown));
         let pause_time = self.view_entered_at + self.min_interval;
         if self.proposal.0 >= self.view || now >= due_time || pause_time >= due_time {
             (slowdown, None)

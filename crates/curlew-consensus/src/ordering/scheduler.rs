@@ -86,6 +86,7 @@ impl State {
 
     pub fn record_round_trip(&mut self, peer: PeerKey, duration: Duration) {
         self.distances.record_round_trip(&self.committee, peer, duration);
+        self.pacer.round_trip = 2 * self.distances.quorum_delay();
     }
 
     /// Whether the leader of the current view is so much farther away than a quorum that its proposal

@@ -10,7 +10,7 @@ mod server;
 mod snapshot;
 
 pub use backfill::run_backfill;
-pub use blocks::obtain_block;
+pub use blocks::{obtain_block, request_block};
 use bytes::Bytes;
 pub use client::{Client, receive_responses};
 pub use completeness::Completeness;
