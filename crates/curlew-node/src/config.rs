@@ -37,7 +37,7 @@ pub const fn get_default_block_interval_growth_ms() -> u32 {
 
 /// The default of [`LedgerConfig::block_interval_ms`].
 pub const fn get_default_block_interval_ms() -> u64 {
-    50
+    40
 }
 
 /// The configuration of `curlew auditor run`.
