@@ -13,13 +13,13 @@ use tokio::sync::oneshot;
 
 use super::Proposal;
 use super::{Activity, progress};
+use crate::MAX_ELAPSED_MS;
 use crate::block::{Block, HashedBlock, Header};
 use crate::chain::Candidate;
 use crate::committee::Committee;
 use crate::node::Node;
 use crate::storage::run_blocking;
 use crate::sync::obtain_block;
-use crate::MAX_ELAPSED_MS;
 
 /// A proposer whose execution lags by more blocks proposes no entries, which makes a slow state
 /// machine fill the mempool and not the chain.

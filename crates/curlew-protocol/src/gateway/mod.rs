@@ -136,6 +136,8 @@ pub struct Gateway {
     totals: TotalsFetcher,
     suspended: Vec<AuditorId>,
     connected_auditors: BTreeSet<AuditorId>,
+    /// The auditors that witnesses found late, until a vote of theirs precedes its verdict.
+    late_auditors: BTreeSet<AuditorId>,
     payments: Payments,
     /// The unsettled batches of this session, by first position.
     own_batches: BTreeMap<u64, OwnBatch>,
@@ -181,6 +183,7 @@ impl Gateway {
             totals,
             suspended: Vec::new(),
             connected_auditors: BTreeSet::new(),
+            late_auditors: BTreeSet::new(),
             payments,
             own_batches: BTreeMap::new(),
             published_updates: Vec::new(),
@@ -327,7 +330,9 @@ impl Gateway {
                         (batch.records.len(), now_ms - batch.ordered_at.time_ms);
                     self.payments.pipeline.stage_times.record(Stage::Proof, count, duration_ms);
                     batch.dealt_ms = now_ms;
+                    let first_position = dealt.batch;
                     batch.send_deals(dealt, &mut self.outbox);
+                    self.deal_seats_of_late_auditors(first_position);
                 }
             }
         }

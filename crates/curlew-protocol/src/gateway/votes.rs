@@ -48,6 +48,7 @@ impl Gateway {
             let Some(batch) = batch.filter(|batch| batch.is_relevant(&signed.vote)) else {
                 continue;
             };
+            self.late_auditors.remove(&sender);
             let count = queue.unverified_counts.entry(signed.vote.batch);
             batch.tally_vote(&signed, count.or_insert_with(|| batch.count.clone()));
             if queue.votes.is_empty() {

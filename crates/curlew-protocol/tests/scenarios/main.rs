@@ -7,6 +7,7 @@ mod certificates;
 mod cheating;
 mod deal_groups;
 mod draw;
+mod early_substitutes;
 mod feeds;
 mod firms;
 mod gateway_recovery;
