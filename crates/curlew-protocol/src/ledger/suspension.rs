@@ -135,10 +135,13 @@ impl Suspensions {
         now: Instant,
     ) {
         let state = &mut self.0[usize::from(auditor.0)];
-        if state.is_suspended || !is_sufficient_evidence(network, unserved_count) {
+        if !is_sufficient_evidence(network, unserved_count) {
             return;
         }
         state.absence_height = now.height;
+        if state.is_suspended {
+            return;
+        }
         if state.probe.is_some_and(|probe| now.time_ms - probe.time_ms >= overdue_ms) {
             state.suspend();
         } else {

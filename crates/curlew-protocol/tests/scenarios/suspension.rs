@@ -96,6 +96,28 @@ fn transaction_with_two_absent_holders_is_retried_long_before_the_deadline() {
     assert_clean(simulation);
 }
 
+/// Some of the firms' auditors are suspended as silent before a lane of theirs is overdue.
+#[test]
+fn loss_of_two_firms_leaves_no_transaction_waiting_for_the_deadline() {
+    let mut simulation =
+        start_simulation(Config { auditor_counts: vec![5; 12], ..Config::new(0, 12) });
+    for id in 0..10 {
+        crash_auditor(&mut simulation, AuditorId(id));
+    }
+    let mut payments = Vec::new();
+    for _ in 0..15 {
+        payments.extend((0..3).flat_map(|id| simulation.submit_payments(MemberId(id), 10, 0)));
+        simulation.run_for(100);
+    }
+    let has_verdicts = |simulation: &Simulation| {
+        let mut states = payments.iter().map(|&payment| simulation.get_state(payment));
+        states.all(|state| state.is_some_and(|state| state.get_outcome().is_some()))
+    };
+    assert!(simulation.run_until(1200, has_verdicts));
+    assert!(count_refused(&simulation) > 0);
+    assert_clean(simulation);
+}
+
 #[test]
 fn single_member_cannot_shorten_the_deadline() {
     let mut simulation = start_simulation(Config::new(0, 12));
