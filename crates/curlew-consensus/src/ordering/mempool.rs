@@ -82,7 +82,7 @@ struct Inbox {
 #[derive(Default)]
 pub struct Mempool {
     local: VecDeque<LocalEntry>,
-    local_digests: HashSet<Digest>,
+    local_by_digest: HashMap<Digest, Bytes>,
     local_size: Size,
     client_sizes: HashMap<u32, Size>,
     /// The view that was last forwarded to, and how much it has been sent.
@@ -104,14 +104,14 @@ impl Mempool {
         now: Instant,
     ) -> Result<(), SubmitError> {
         let is_broadcast = source.is_some_and(|source| source.is_broadcast);
-        if !is_broadcast && self.local_digests.contains(&entry.digest) {
+        if !is_broadcast && self.local_by_digest.contains_key(&entry.digest) {
             let copies = self.local.iter_mut().filter(|local| local.entry.digest == entry.digest);
             copies.for_each(|local| local.unforwarded_block_count = 0);
         }
         if entry.bytes.len() > MAX_ENTRY_BYTES {
             return Err(SubmitError::EntryTooLarge { byte_count: entry.bytes.len() });
         }
-        if self.local_digests.contains(&entry.digest) || self.is_recently_executed(&entry, now) {
+        if self.local_by_digest.contains_key(&entry.digest) || self.is_recently_executed(&entry, now) {
             return Ok(());
         }
         let mut local_size = self.local_size;
@@ -123,7 +123,7 @@ impl Mempool {
             return Err(SubmitError::MempoolFull);
         }
         self.local_size = local_size;
-        self.local_digests.insert(entry.digest);
+        self.local_by_digest.insert(entry.digest, entry.bytes.clone());
         self.local.push_back(LocalEntry {
             entry,
             forwarded_view: 0,
@@ -145,8 +145,8 @@ impl Mempool {
         self.local.len()
     }
 
-    pub fn list_local_entries(&self) -> HashMap<Digest, Bytes> {
-        self.local.iter().map(|local| (local.entry.digest, local.entry.bytes.clone())).collect()
+    pub fn find_local_entry(&self, digest: &Digest) -> Option<Bytes> {
+        self.local_by_digest.get(digest).cloned()
     }
 
     pub fn list_broadcast_digests(&self) -> HashSet<Digest> {
@@ -256,9 +256,9 @@ impl Mempool {
         self.executed.retain(|_, executed_at| now < *executed_at + DEDUPLICATION_WINDOW);
         for digest in entry_digests {
             self.executed.insert(*digest, now);
-            self.local_digests.remove(digest);
+            self.local_by_digest.remove(digest);
         }
-        self.local.retain(|local| self.local_digests.contains(&local.entry.digest));
+        self.local.retain(|local| self.local_by_digest.contains_key(&local.entry.digest));
         self.local_size = Size::default();
         self.client_sizes.clear();
         for local in &mut self.local {

@@ -68,8 +68,7 @@ impl Proposal {
     }
 
     fn resolve_from_mempool(&self, node: &Node) -> Option<HashedBlock> {
-        let entries = node.scheduler.lock().mempool.list_local_entries();
-        self.resolve_block(|digest| entries.get(digest).cloned())
+        self.resolve_block(|digest| node.scheduler.lock().mempool.find_local_entry(digest))
     }
 }
 
