@@ -13,7 +13,7 @@ const TARGET_DELAY_BLOCKS: f64 = 4.0;
 /// It also shrinks beyond this delay, since load can be what makes the blocks slow.
 const MAX_DELAY_MS: f64 = 1500.0;
 /// Bounds the error of a gateway that starts while the network is congested.
-const MAX_PATH_DELAY_MS: u64 = 1000;
+const MAX_PATH_DELAY_MS: u64 = 700;
 const MIN_SIZE: f64 = 64.0;
 const INITIAL_SIZE: f64 = 4096.0;
 /// Bounds the memory for shares. A member that sends 25,000 payments a second needs this much when
@@ -22,7 +22,8 @@ const MAX_SIZE: f64 = 32_768.0;
 
 pub(super) struct Window {
     size: f64,
-    /// The shortest delay so far, which is that of the path. The targets apply to the excess.
+    /// The shortest delay so far, which is that of the path. TCP can need as long again to open its
+    /// window for a burst or to repair a loss, so the targets apply to the excess over twice this.
     path_delay_ms: Option<u64>,
 }
 
@@ -52,7 +53,7 @@ impl Window {
         let total_ms = now.time_ms - ordered_at.time_ms;
         let path_ms = self.path_delay_ms.unwrap_or(MAX_PATH_DELAY_MS).min(total_ms);
         self.path_delay_ms = Some(path_ms);
-        let delay_ms = (total_ms - path_ms) as f64;
+        let delay_ms = total_ms.saturating_sub(2 * path_ms) as f64;
         let relative_delay = (delay_ms / TARGET_DELAY_MS)
             .min((now.height - ordered_at.height) as f64 / TARGET_DELAY_BLOCKS)
             .max(delay_ms / MAX_DELAY_MS);
