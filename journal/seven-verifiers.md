@@ -15,10 +15,9 @@ which a test pins, so the tests with 10 and 12 firms are known to run a real for
 | accept only at 7 acknowledgements | One slow auditor stalls every committee that it sits on. |
 | the substitute stores the share and becomes a holder | Rows, answer routing and certificates would all have to name it. Not built. |
 | holders send the gateway their acknowledgements, and the gateway decides when the seventh is late | Not built. Every block without a fault would pay about 2,000 further messages (counted: one for each deal). The gateway needs a timer, must verify the acknowledgements, and must forward them, because a liar can acknowledge to the gateway alone. |
-| **the ledger names the late seat** | Chosen. It costs nothing without a fault, has no timer for lateness, and the ledger already has the 6 acknowledgements that make the missing seat unique. It costs a delayed transaction one more crossing of the ledger. |
-
-Because only a certified event starts a substitution, the gateway never guesses. No outside firm is
-spent on a holder that was merely slow, so no reserve of firms has to be managed.
+| the ledger names the late seat (406ce0d) | Built first. It costs nothing without a fault, has no timer for lateness, and the ledger already has the 6 acknowledgements that make the missing seat unique. It costs a delayed transaction one more crossing of the ledger. |
+| **witnesses name the late seat** | Chosen once ledger nodes saw acknowledgements before ordering them. It saves that crossing. The gateway waits for f + 1 notices, so liars cannot spend its outside firms. |
+| **and the gateway guesses for an auditor that was late before** | Added. With a firm down, a liar and a firm delayed by 400 ms, the p99 of single seconds was 520 to 620 ms without it, and 434 to 635 with it (531 over 20 s). These are single runs on different machines with much stolen CPU time. By calculation it saves the witnesses' wait and three one-way delays. |
 
 ## Details that mattered
 

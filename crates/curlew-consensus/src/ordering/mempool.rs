@@ -111,7 +111,9 @@ impl Mempool {
         if entry.bytes.len() > MAX_ENTRY_BYTES {
             return Err(SubmitError::EntryTooLarge { byte_count: entry.bytes.len() });
         }
-        if self.local_by_digest.contains_key(&entry.digest) || self.is_recently_executed(&entry, now) {
+        if self.local_by_digest.contains_key(&entry.digest)
+            || self.is_recently_executed(&entry, now)
+        {
             return Ok(());
         }
         let mut local_size = self.local_size;
