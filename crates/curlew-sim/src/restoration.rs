@@ -157,6 +157,7 @@ impl Simulation {
             };
             let is_restored = holders.len() == PROMISED_COMMITTEE_SIZE
                 && holders.iter().all(has_row)
+                && true_rows.iter().all(|(_, row)| row.info.holders.len() == holders.len())
                 && true_rows.iter().all(|(_, row)| row.info == true_rows[0].1.info);
             (!is_restored && self.is_repairable(&generation, rows.get(&position))).then(|| {
                 let storing =
