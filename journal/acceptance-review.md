@@ -28,7 +28,7 @@ a firm two seats. The faults were in liveness and in resource limits.
 
 ## Mutation
 
-I disabled or weakened 51 conditions, one at a time. The first run already had 14 new tests; 10 mutants survived
+I disabled or weakened 50 conditions, one at a time. The first run already had 14 new tests; 10 mutants survived
 its scenarios. Three of those fail other tests, and 6 needed new ones, among them two with which a substitute
 attests a share that it has not verified under that root. The last lets a node that is no witness seal, and is
 equivalent: such a node has no key of the running epoch.
@@ -39,7 +39,8 @@ tests cover those two.
 
 ## Sweep
 
-Of seeds 0 to 9,999, 11 failed. The build had all fixes above, the first one in its first form.
+Of seeds 0 to 9,999, 11 failed. The build had all fixes above, the first one in its first form. The final build
+passed seeds 0 to 799.
 
 | seeds | cause | state |
 | --- | --- | --- |
