@@ -57,7 +57,9 @@ given them its key. A rule on the member's tag alone therefore marks both cases 
 
 - The tags are the row's record, which totals did not use, so no stored format changed.
 - A tag covers 96 words at most. All holders in a job then agree on the number of rounds, whatever the lengths of the rows.
-- After the rules, the tags lengthened every checkpoint. They now run beside the comparisons, which take more rounds.
+- After the rules, the tags lengthened every checkpoint. They now run beside the comparisons.
+- In 600 simulated day closes with a firm down and a liar, the tags raised the mean from 13.3 to 13.7 s, the worst from
+  36.1 to 36.3 s, and the number of 30 s or more from 5 to 15. A third concurrent sequence of rounds gained nothing (13.8 s).
 - Totals with 4 running holders now move after 30 s instead of 10 minutes.
 
 ## The time until a breach shows
