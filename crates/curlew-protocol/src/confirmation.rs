@@ -14,6 +14,8 @@ use crate::{FirmId, Network, NodeId};
 
 /// The longest that a block waits for confirmations before its signature is verified instead.
 const CONFIRMATION_TIMEOUT_MS: u64 = 15;
+/// How much longer a block waits while the follower is idle.
+const IDLE_TIMEOUT_EXTENSION_MS: u64 = 85;
 
 /// Returns the digest that confirms a block, given the stored form of its `result`.
 pub fn hash_block(result: &[u8], signature: &BeaconSignature) -> Digest {
@@ -43,6 +45,8 @@ pub(crate) struct Confirmations {
     awaited_height: u64,
     /// Whether the last block was confirmed in time. If not, the next one does not wait.
     is_timely: bool,
+    /// Whether no payment waits for the next block, which then waits even after a late confirmation.
+    pub(crate) is_idle: bool,
     waiting_frames: Vec<(FirmId, Bytes)>,
 }
 
@@ -100,8 +104,8 @@ impl Confirmations {
             self.awaited_height = height;
             self.awaited = Some((digest, now_ms + CONFIRMATION_TIMEOUT_MS));
         }
-        let is_deferred =
-            self.is_timely && self.waiting_frames.iter().all(|&(sender, _)| sender != firm);
+        let is_deferred = (self.is_timely || self.is_idle)
+            && self.waiting_frames.iter().all(|&(sender, _)| sender != firm);
         self.waiting_frames.extend(is_deferred.then(|| (firm, encode_frame())));
         is_deferred
     }
@@ -109,7 +113,11 @@ impl Confirmations {
     /// Returns when the waiting copies are due, if there are any.
     pub(crate) fn get_due_time(&self) -> Option<u64> {
         self.waiting_frames.first()?;
-        Some(self.awaited.map_or(0, |(_, due_ms)| due_ms))
+        Some(match self.awaited {
+            Some((_, due_ms)) if self.is_idle => due_ms + IDLE_TIMEOUT_EXTENSION_MS,
+            Some((_, due_ms)) if self.is_timely => due_ms,
+            _ => 0,
+        })
     }
 
     /// Removes and returns the waiting copies with their senders.

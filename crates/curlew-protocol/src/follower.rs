@@ -115,6 +115,12 @@ impl Follower {
         self.skip_limit = height;
     }
 
+    /// Sets whether no payment waits for the next block. An idle follower waits longer for
+    /// confirmations, which saves it a pairing.
+    pub fn set_idle(&mut self, is_idle: bool) {
+        self.confirmations.is_idle = is_idle;
+    }
+
     /// Requires each block to come with the records of `member`'s batches, or ends that.
     pub(crate) fn set_records_member(&mut self, member: Option<MemberId>, outbox: &mut Outbox) {
         self.records_member = member;

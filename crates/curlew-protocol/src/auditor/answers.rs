@@ -1,13 +1,15 @@
 //! Exchanges answers with the other holders of each accepted transaction.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::{from_fn, once};
 
 use curlew_proof::AnswerError;
 use tracing::warn;
 
+use super::batch::{TrackedBatch, list_block_batches};
 use super::{Auditor, AuditorStatistics};
 use crate::message::{Answer, MAX_REQUESTED_BATCH_COUNT, Message};
+use crate::pacing::Now;
 use crate::stages::Stage;
 use crate::{AuditorId, IndexSet, Network, NodeId};
 
@@ -43,10 +45,14 @@ impl Auditor {
         }
     }
 
-    /// Sends the answers of newly accepted transactions.
-    pub(super) fn send_answers(&mut self, now_ms: u64) {
+    /// Sends the answers of newly accepted transactions, together with those of their blocks whose
+    /// receipts are arriving.
+    pub(super) fn send_answers(&mut self, now: Now) {
+        let is_complete = |group: &BTreeSet<u64>| {
+            !list_block_batches(&self.batches, group).any(TrackedBatch::is_acceptance_imminent)
+        };
         let mut answers = BTreeMap::<AuditorId, Vec<Answer>>::new();
-        for batch in std::mem::take(&mut self.answers_due) {
+        for batch in self.schedule.unanswered.poll_batches(now, is_complete) {
             let Some(tracked) = self.batches.get_mut(&batch) else { continue };
             let indices = tracked.take_unanswered();
             if indices.is_empty() {
@@ -55,7 +61,7 @@ impl Auditor {
             self.statistics.stage_times.record(
                 Stage::Acceptance,
                 indices.len(),
-                tracked.finish_stage(now_ms),
+                tracked.finish_stage(now.time_ms),
             );
             let Some(shares) = &tracked.shares else { continue };
             // Answers that arrived before the acceptance may have completed an evaluation.

@@ -1,10 +1,11 @@
 //! An auditor's progress on one batch, from its ordering until it is settled.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::shares::{Ordering, ShareSet};
 use super::substitute::Substitution;
 use crate::block::Acceptance;
+use crate::ledger::witness::get_witness_quorum;
 use crate::pacing::{Now, Timeout};
 use crate::report::{Acknowledgement, Vote};
 use crate::substitution::Attestation;
@@ -61,14 +62,30 @@ impl TrackedBatch {
         }
     }
 
+    pub(super) fn has_unaccepted_share(&self) -> bool {
+        self.shares.as_ref().is_some_and(|shares| shares.header.indices != self.get_accepted())
+    }
+
     pub(super) fn create_acknowledgement(&self, batch: u64) -> Option<Acknowledgement> {
         let header = self.shares.as_ref().filter(|_| self.is_durable && !self.is_closed)?.header;
         Some(Acknowledgement { batch, proof_root: header.proof_root, indices: header.indices })
     }
 
+    /// Whether an honest witness has receipted a transaction that is not yet accepted.
+    pub(super) fn is_acceptance_imminent(&self) -> bool {
+        let Some(Ordering { context, .. }) = &self.ordering else { return false };
+        let accepted = self.acceptance.map(|acceptance| acceptance.indices).unwrap_or_default();
+        let newer = self.receipts.values().filter(|it| !(it.indices - accepted).is_empty());
+        newer.count() > context.witnesses.len() - get_witness_quorum(context.witnesses.len())
+    }
+
+    pub(super) fn get_unanswered(&self) -> IndexSet {
+        self.get_undecided() - self.answered
+    }
+
     /// Returns the transactions to answer for, and marks them as answered.
     pub(super) fn take_unanswered(&mut self) -> IndexSet {
-        let indices = self.get_undecided() - self.answered;
+        let indices = self.get_unanswered();
         self.answered |= indices;
         indices
     }
@@ -126,6 +143,18 @@ impl TrackedBatch {
     pub(super) fn get_undecided(&self) -> IndexSet {
         self.get_accepted() - self.verdicts.indices()
     }
+}
+
+/// Returns those of `batches` that have shares, and were ordered in the block of a batch of `group`.
+pub(super) fn list_block_batches<'a>(
+    batches: &'a BTreeMap<u64, Box<TrackedBatch>>,
+    group: &BTreeSet<u64>,
+) -> impl Iterator<Item = &'a TrackedBatch> {
+    let get_height = |tracked: &TrackedBatch| Some(tracked.shares.as_ref()?.header.height);
+    let heights: BTreeSet<_> =
+        group.iter().filter_map(|batch| get_height(batches.get(batch)?)).collect();
+    (batches.values().map(Box::as_ref))
+        .filter(move |tracked| get_height(tracked).is_some_and(|height| heights.contains(&height)))
 }
 
 #[derive(Default)]

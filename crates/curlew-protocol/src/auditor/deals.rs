@@ -80,7 +80,9 @@ impl Auditor {
             );
             self.schedule.unstored.insert(deal.batch);
             tracked.shares = Some(shares);
-            self.answers_due.extend(tracked.acceptance.map(|_| deal.batch));
+            if tracked.acceptance.is_some() {
+                self.schedule.unanswered.insert(deal.batch);
+            }
             self.update_skip_limit();
         }
     }

@@ -100,7 +100,9 @@ impl Auditor {
         tracked.acceptance.take_if(|known| known.proof_root != acceptance.proof_root);
         // Receipts and a relayed event may be older or newer than the feed.
         tracked.acceptance.get_or_insert(acceptance).indices |= acceptance.indices;
-        self.answers_due.insert(batch);
+        if !tracked.get_unanswered().is_empty() {
+            self.schedule.unanswered.insert(batch);
+        }
     }
 
     /// Treats the transactions that a quorum of their batch's witnesses has receipted as accepted.

@@ -23,7 +23,7 @@ use bytes::Bytes;
 use curlew_crypto::Keystore;
 use curlew_rules::MemberId;
 
-use self::batch::TrackedBatch;
+use self::batch::{TrackedBatch, list_block_batches};
 use self::custody::CustodyLink;
 pub use self::custody::{CustodyBlock, CustodyInput};
 use self::disk::DiskReporter;
@@ -84,7 +84,6 @@ pub struct Auditor {
     early_deals: BTreeMap<MemberId, VecDeque<(u64, Bytes)>>,
     /// The batches in which the auditor has a seat, and whose deal has not arrived.
     awaited_deals: BTreeSet<u64>,
-    answers_due: BTreeSet<u64>,
     schedule: Schedule,
     tick_due_ms: u64,
     outbox: Outbox,
@@ -116,7 +115,6 @@ impl Auditor {
             is_suspended: false,
             early_deals: BTreeMap::new(),
             awaited_deals: BTreeSet::new(),
-            answers_due: BTreeSet::new(),
             schedule: Schedule::default(),
             tick_due_ms: 0,
             outbox: Outbox::default(),
@@ -235,6 +233,7 @@ impl Auditor {
 
     /// Sends what is due. Call it after each round of input, and at [`Self::poll_timeout`].
     pub fn handle_timeout(&mut self, now_ms: u64) {
+        self.follower.set_idle(!self.awaits_block());
         self.follower.handle_block_timeout(now_ms, &mut self.outbox);
         self.apply_blocks(now_ms);
         let now = self.follower.get_now(now_ms);
@@ -244,17 +243,23 @@ impl Auditor {
             self.start_retries(now);
         }
         self.store_deals(now);
-        self.send_answers(now_ms);
+        self.send_answers(now);
         self.send_disk_report(now_ms);
         // A substitute cannot know which gateways will deal to it.
         let attested = self.schedule.attested.poll_batches(now, |_| false);
         self.send_attestations(now_ms, &attested);
-        let is_evaluating = |batch: &u64| {
-            self.batches.get(batch).is_some_and(|it| !it.get_unevaluated().is_empty())
+        let is_evaluated = |group: &BTreeSet<u64>| {
+            list_block_batches(&self.batches, group).all(|it| it.get_unevaluated().is_empty())
         };
-        if let Some(due) = self.schedule.poll_report(now, is_evaluating) {
+        if let Some(due) = self.schedule.poll_report(now, is_evaluated) {
             self.send_reports(now_ms, &due);
         }
+    }
+
+    /// Whether the next block may order a deal that has arrived, or accept a held share.
+    fn awaits_block(&self) -> bool {
+        self.early_deals.values().any(|deals| !deals.is_empty())
+            || self.batches.values().any(|tracked| tracked.has_unaccepted_share())
     }
 
     fn start_retries(&mut self, now: Now) {

@@ -55,6 +55,8 @@ pub(super) struct Schedule {
     /// The batches with verified shares that are not yet handed to the store.
     pub(super) unstored: BatchGroup,
     pub(super) attested: BatchGroup,
+    /// The batches with accepted transactions whose answers are not yet sent.
+    pub(super) unanswered: BatchGroup,
     pub(super) voted: BatchGroup,
     pub(super) acknowledged: BTreeSet<u64>,
     /// The batches that earlier reports failed to settle.
@@ -65,14 +67,15 @@ pub(super) struct Schedule {
 }
 
 impl Schedule {
-    /// Returns the next report if it is due. `is_evaluating` tells whether a batch awaits answers.
+    /// Returns the next report if it is due. `is_evaluated` tells whether the blocks of some batches
+    /// await no further answer.
     pub(super) fn poll_report(
         &mut self,
         now: Now,
-        is_evaluating: impl Fn(&u64) -> bool,
+        is_evaluated: impl FnOnce(&BTreeSet<u64>) -> bool,
     ) -> Option<DueReport> {
         let acknowledged = std::mem::take(&mut self.acknowledged);
-        let voted = self.voted.poll_batches(now, |batches| !batches.iter().any(is_evaluating));
+        let voted = self.voted.poll_batches(now, is_evaluated);
         let retried = self.retried.poll_batches(now, |_| false);
         if [&acknowledged, &voted, &retried].iter().all(|batches| batches.is_empty())
             && self.get_progress_time().is_none_or(|due_ms| now.time_ms < due_ms)
@@ -86,7 +89,7 @@ impl Schedule {
 
     /// Returns when a group or a report is due without further input.
     pub(super) fn get_due_time(&self) -> Option<u64> {
-        let groups = [&self.unstored, &self.attested, &self.voted, &self.retried];
+        let groups = [&self.unstored, &self.attested, &self.unanswered, &self.voted, &self.retried];
         groups.into_iter().filter_map(|group| group.due_ms).chain(self.get_progress_time()).min()
     }
 

@@ -1,4 +1,4 @@
-//! An auditor stores and acknowledges the deals of one block together.
+//! An auditor stores, acknowledges, answers and votes for the batches of one block together.
 
 use std::collections::BTreeSet;
 
@@ -60,4 +60,32 @@ fn deal_is_acknowledged_although_the_other_members_withhold_theirs() {
     });
     let payment = submit_from_each_member(&mut simulation)[usize::from(MEMBER.0)];
     assert!(wait_for_state(&mut simulation, payment, Wait::Verdict).get_outcome().is_some());
+}
+
+#[test]
+fn small_batches_share_their_answer_and_vote_messages() {
+    const FIRM_COUNT: usize = 12;
+    const BLOCK_COUNT: usize = 40;
+    let member_count = MEMBER_COUNT.into();
+    let config = Config { member_count, block_interval_ms: 200, ..Config::new(0, FIRM_COUNT) };
+    let mut simulation = start_simulation(config);
+    let frames = capture_frames(&mut simulation, true, |_| true);
+    for _ in 0..BLOCK_COUNT {
+        for payment in submit_from_each_member(&mut simulation) {
+            wait_for_state(&mut simulation, payment, Wait::Verdict);
+        }
+    }
+    let (mut answer_count, mut vote_count) = (0, 0);
+    for (.., frame) in frames.take() {
+        match (codec::decode(&frame), decode_entry(&frame)) {
+            (Ok(Message::Answers(_)), _) => answer_count += 1,
+            (_, Some(EntryBody::Report(report))) if !report.votes.is_empty() => vote_count += 1,
+            _ => {}
+        }
+    }
+    // Each round has about one message for each pair of firms.
+    let count_rounds = |count: usize| count as f64 / (BLOCK_COUNT * FIRM_COUNT.pow(2)) as f64;
+    assert!((0.5..2.2).contains(&count_rounds(answer_count)), "{answer_count} answer messages");
+    assert!((0.5..4.0).contains(&count_rounds(vote_count)), "{vote_count} vote messages");
+    assert_clean(simulation);
 }

@@ -152,6 +152,19 @@ fn missing_confirmations_delay_one_block_only() {
 }
 
 #[test]
+fn idle_follower_waits_for_late_confirmations_until_a_payment_needs_the_block() {
+    let mut fixture = ConfirmationFixture::new();
+    fixture.follower.set_idle(true);
+    assert!(!fixture.send_frame(100, 0, &fixture.encode_block(2, false).0));
+    assert_eq!(fixture.follower.poll_block_timeout(), Some(200));
+    assert!(fixture.end_timeout());
+    assert!(!fixture.send_frame(300, 0, &fixture.encode_block(3, false).0));
+    fixture.follower.set_idle(false);
+    fixture.follower.handle_block_timeout(300, &mut Outbox::default());
+    assert!(fixture.follower.poll_block().is_some());
+}
+
+#[test]
 fn false_backlog_does_not_stop_a_gateway() {
     assert_always_available(FeedBehaviour::InflatedHeight);
 }

@@ -119,6 +119,31 @@ fn receipt_follows_the_sync_of_its_evidence() {
 }
 
 #[test]
+fn receipt_waits_briefly_for_a_batch_of_its_block_that_lacks_one_report() {
+    for is_report_delivered in [true, false] {
+        let mut chain = Chain::with_sessions();
+        assert_eq!(chain.submit_batches(MEMBER, 0..4), 4);
+        let mut witness = create_witness(&chain, &[]);
+        witness.handle_view(0, Arc::new(chain.ledger.create_view()));
+        let mut witnessed = WitnessedChain { chain, witness, log: Vec::new() };
+        let acknowledge_batch = |witnessed: &mut WitnessedChain, batch, auditor| {
+            let mut report = create_report(auditor, ROOT, 0..512);
+            report.acknowledgements[0].batch = batch;
+            witnessed.deliver_entry(40, witnessed.sign_report(report));
+        };
+        (0..11).for_each(|auditor| acknowledge_batch(&mut witnessed, 513, auditor));
+        (0..12).for_each(|auditor| acknowledge_batch(&mut witnessed, 1, auditor));
+        assert!(!witnessed.poll_receipt());
+        assert_eq!(witnessed.witness.poll_timeout(), Some(50));
+        match is_report_delivered {
+            true => acknowledge_batch(&mut witnessed, 513, 11),
+            false => witnessed.witness.handle_timeout(50),
+        }
+        assert!(witnessed.poll_receipt());
+    }
+}
+
+#[test]
 fn acknowledgement_with_an_invalid_signature_is_no_evidence() {
     let mut witnessed = WitnessedChain::new(&[]);
     witnessed.deliver_reports(0, 0..11);

@@ -32,6 +32,9 @@ use crate::{AuditorId, FirmId, Network, NodeId};
 /// The least time that a seventh seat may take after the sixth. It covers a holder's wait for the
 /// other deals of its lane.
 const MIN_LATENESS_MS: u64 = 25;
+/// A receipt waits for the other batches of its block for at most its batch's age divided by this.
+/// See journal/lane-cost.md.
+const RECEIPT_WAIT_DIVISOR: u64 = 4;
 /// How often the seal of an expiring batch is submitted.
 const SUBMISSION_INTERVAL_MS: u64 = 500;
 /// The most entries of one auditor that wait for the blocks of their batches.
@@ -73,11 +76,24 @@ struct WitnessedBatch {
     submission_due_ms: u64,
 }
 
+/// Batches with equal keys are of one block and wait for the same kind of report: the holders' or,
+/// after a late seat, the substitutes'.
+type GroupKey = (u64, bool);
+
+impl WitnessedBatch {
+    fn get_group_key(&self) -> GroupKey {
+        (self.start_ms, self.has_late_seat)
+    }
+}
+
 /// Output that rests on a log write.
 #[derive(Default)]
 struct UnsyncedOutput {
     receipts: BTreeMap<AuditorId, Vec<(u64, Acceptance)>>,
     sealed_batches: Vec<u64>,
+    /// For each group in `receipts`, when its wait for further batches ends.
+    due_times: BTreeMap<GroupKey, u64>,
+    is_due: bool,
 }
 
 /// One ledger node's state machine.
@@ -136,6 +152,7 @@ impl Witness {
             self.handle_entry(now_ms, entry, bytes);
         }
         self.seal_expiring_batches(now_ms);
+        self.release_receipts(now_ms);
     }
 
     /// Handles an `entry` that its author sent. `bytes` is its encoding.
@@ -169,6 +186,7 @@ impl Witness {
         }
         self.obligations.add_evidence(author, bytes, changed.clone());
         changed.into_iter().for_each(|batch| self.advance_batch(now_ms, batch));
+        self.release_receipts(now_ms);
     }
 
     /// Receipts `batch` once all of it is complete, which gives the holders few messages. If a seat
@@ -179,6 +197,7 @@ impl Witness {
         else {
             return;
         };
+        let group_key = witnessed.get_group_key();
         let WitnessedBatch { verifications, start_ms, late_ms, has_late_seat, .. } = witnessed;
         let incomplete = undecided.admitted - verifications.get_accepted();
         let waiting = (verifications.get_stored() & incomplete) - undecided.accepted;
@@ -202,9 +221,24 @@ impl Witness {
             && let Some(receipt) = verifications.get_acceptance()
             && self.obligations.add_receipt(batch, receipt)
         {
+            let due_ms = now_ms + (now_ms - *start_ms) / RECEIPT_WAIT_DIVISOR;
+            self.unwritten.due_times.entry(group_key).or_insert(due_ms);
             for &holder in &undecided.assignment.lane_auditors {
                 self.unwritten.receipts.entry(holder).or_default().push((batch, receipt));
             }
+        }
+    }
+
+    /// Makes the receipts due, unless other batches of their blocks lack only their last reports. Each
+    /// write costs a sync, and causes a round of answers and votes.
+    fn release_receipts(&mut self, now_ms: u64) {
+        let is_complete = |key| {
+            !self.batches.values().any(|it| it.late_ms.is_some() && it.get_group_key() == key)
+        };
+        let UnsyncedOutput { due_times, is_due, .. } = &mut self.unwritten;
+        if due_times.iter().any(|(&key, &due_ms)| now_ms >= due_ms || is_complete(key)) {
+            due_times.clear();
+            *is_due = true;
         }
     }
 
@@ -224,30 +258,32 @@ impl Witness {
                 witnessed.submission_due_ms = now_ms + SUBMISSION_INTERVAL_MS;
                 self.obligations.add_seal(batch);
                 self.unwritten.sealed_batches.push(batch);
+                self.unwritten.is_due = true;
             }
         }
         // The mempool drops an entry that is already waiting.
         self.entries.extend(self.obligations.list_evidence(&unaccepted_batches));
     }
 
-    /// Handles the seats that have become late. Call it at [`Self::poll_timeout`].
+    /// Handles late seats and due receipts. Call it at [`Self::poll_timeout`].
     pub fn handle_timeout(&mut self, now_ms: u64) {
         let is_due =
             |witnessed: &WitnessedBatch| witnessed.late_ms.is_some_and(|due_ms| now_ms >= due_ms);
         let due: Vec<_> = self.batches.iter().filter(|it| is_due(it.1)).map(|it| *it.0).collect();
         due.into_iter().for_each(|batch| self.advance_batch(now_ms, batch));
+        self.release_receipts(now_ms);
     }
 
     /// Returns when to call [`Self::handle_timeout`].
     pub fn poll_timeout(&self) -> Option<u64> {
-        self.batches.values().filter_map(|witnessed| witnessed.late_ms).min()
+        let late_times = self.batches.values().filter_map(|witnessed| witnessed.late_ms);
+        late_times.chain(self.unwritten.due_times.values().copied()).min()
     }
 
     /// Returns the next write to the log, unless one is in progress. Call [`Self::handle_synced`]
     /// once it is durable.
     pub fn poll_write(&mut self) -> Option<LogWrite> {
-        let UnsyncedOutput { receipts, sealed_batches } = &self.unwritten;
-        if self.writing.is_some() || receipts.is_empty() && sealed_batches.is_empty() {
+        if self.writing.is_some() || !self.unwritten.is_due {
             return None;
         }
         self.writing = Some(std::mem::take(&mut self.unwritten));
@@ -256,7 +292,8 @@ impl Witness {
 
     /// Handles the completion of the last [`Self::poll_write`].
     pub fn handle_synced(&mut self) {
-        let UnsyncedOutput { receipts, sealed_batches } = self.writing.take().unwrap_or_default();
+        let UnsyncedOutput { receipts, sealed_batches, .. } =
+            self.writing.take().unwrap_or_default();
         for (holder, receipts) in receipts {
             for receipts in receipts.chunks(MAX_REQUESTED_BATCH_COUNT) {
                 self.outbox.send(NodeId::Auditor(holder), &Message::Receipts(receipts.to_vec()));
