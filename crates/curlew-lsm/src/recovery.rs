@@ -14,8 +14,19 @@ use crate::footer::{CORRUPT_EXTENSION, Footer, RUN_EXTENSION, TEMPORARY_EXTENSIO
 use crate::run::Run;
 use crate::writer::copy_run;
 
+/// An exclusive lock on a directory.
+pub(crate) struct DirectoryLock(File);
+
+impl Drop for DirectoryLock {
+    /// Closing the file releases the lock only with its last descriptor, and a child process that
+    /// another thread is spawning has a copy of each until its `exec`.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
 /// Durably creates `directory` if it is missing, and locks it until the result is dropped.
-pub(crate) fn lock_directory(directory: &Path) -> io::Result<File> {
+pub(crate) fn lock_directory(directory: &Path) -> io::Result<DirectoryLock> {
     let directory = std::path::absolute(directory)?;
     let missing_count = directory.ancestors().take_while(|path| !path.exists()).count();
     fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
@@ -24,7 +35,7 @@ pub(crate) fn lock_directory(directory: &Path) -> io::Result<File> {
     }
     let file = File::open(directory)?;
     match file.try_lock() {
-        Ok(()) => Ok(file),
+        Ok(()) => Ok(DirectoryLock(file)),
         Err(TryLockError::WouldBlock) => Err(io::Error::other("another process uses it")),
         Err(TryLockError::Error(error)) => Err(error),
     }
@@ -102,4 +113,19 @@ fn find_successor(
         _ => None,
     });
     successors.max_by_key(|(_, footer)| footer.end.flush_count)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dropped_lock_is_released_while_a_copy_of_its_descriptor_is_open() {
+        let directory = tempfile::tempdir().unwrap();
+        let lock = lock_directory(directory.path()).unwrap();
+        let _inherited_descriptor = lock.0.try_clone().unwrap();
+        assert!(lock_directory(directory.path()).is_err());
+        drop(lock);
+        lock_directory(directory.path()).unwrap();
+    }
 }

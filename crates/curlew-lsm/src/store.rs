@@ -1,7 +1,6 @@
 //! The store's write buffer, reads and flushes.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::io;
 use std::ops::Bound;
 use std::path::PathBuf;
@@ -19,7 +18,7 @@ use crate::error::{Corruption, add_path, as_corruption};
 use crate::filter::hash_key;
 use crate::footer::Version;
 use crate::merge::merge_entries;
-use crate::recovery::{lock_directory, recover_runs};
+use crate::recovery::{DirectoryLock, lock_directory, recover_runs};
 use crate::run::{Cursor, PageCache, PageWeighter, Run};
 use crate::writer::write_run;
 
@@ -71,7 +70,7 @@ pub struct Store {
     pages: PageCache,
     /// The value or absence of a key in the runs, with the flush count at which it was read.
     prefetched: Cache<Key, (u64, Option<Bytes>)>,
-    _directory_locks: Vec<File>,
+    _directory_locks: Vec<DirectoryLock>,
 }
 
 impl Store {
