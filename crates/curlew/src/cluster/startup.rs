@@ -104,17 +104,36 @@ impl LocalCluster {
             false => None,
         };
         let mut started = NodeGuard(Vec::new());
-        for node in filter_stopped_nodes(nodes)? {
-            self.spawn_node(&node).with_context(|| format!("cannot start {}", node.name))?;
-            started.0.push(node);
-        }
+        let mut skipped = self.spawn_stopped_nodes(nodes, &mut started)?;
         drop(lock);
-        let output = tokio::select! {
-            result = become_ready => result?,
-            error = wait_for_exit(&started.0) => return Err(error),
+        let mut become_ready = std::pin::pin!(become_ready);
+        let output = loop {
+            tokio::select! {
+                result = &mut become_ready => break result?,
+                error = wait_for_exit(&started.0) => return Err(error),
+                // A process that was just killed holds its pid file until the kernel has ended it.
+                _ = wait_for_exit(&skipped) => {}
+            }
+            let _lock = lock_cluster(&self.layout).await?;
+            skipped = self.spawn_stopped_nodes(&skipped, &mut started)?;
         };
         started.0.clear();
         Ok(output)
+    }
+
+    /// Spawns the stopped ones of `nodes`, adds them to `started`, and returns the others.
+    fn spawn_stopped_nodes(
+        &self,
+        nodes: &[Node],
+        started: &mut NodeGuard,
+    ) -> anyhow::Result<Vec<Node>> {
+        let mut skipped = nodes.to_vec();
+        for node in filter_stopped_nodes(nodes)? {
+            self.spawn_node(&node).with_context(|| format!("cannot start {}", node.name))?;
+            skipped.retain(|other| other.name != node.name);
+            started.0.push(node);
+        }
+        Ok(skipped)
     }
 
     fn spawn_node(&self, node: &Node) -> anyhow::Result<()> {

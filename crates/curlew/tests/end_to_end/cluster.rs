@@ -61,6 +61,17 @@ fn status_and_holders_follow_stopped_and_killed_nodes() {
     let status = get_status();
     assert_eq!((list_stopped_names(&status), &status["nodes"][9]["pid"]), (vec![], &running_pid));
 
+    // A paused process is like a killed one that still holds its pid file.
+    victim.pid_file().send_signal(Signal::STOP).unwrap();
+    cluster.run_command("cluster stop m03").expect_success();
+    let gateway = cluster.open_cluster().select_nodes(&["m03"]).unwrap().remove(0);
+    std::thread::scope(|scope| {
+        scope.spawn(|| cluster.run_command("cluster start f02-a1 m03").expect_success());
+        wait_until("the gateway is spawned", || gateway.pid_file().read_pid().unwrap());
+        victim.pid_file().send_signal(Signal::KILL).unwrap();
+    });
+    assert!(list_stopped_names(&get_status()).is_empty());
+
     cluster.run_command("cluster stop f99").expect_error(&["f99"]);
     cluster.run_command("cluster up --firms 8").expect_error(&["7 firms"]);
     cluster.run_command("cluster down").expect_success();
