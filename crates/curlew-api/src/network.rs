@@ -13,6 +13,9 @@ pub struct Status {
     pub member: String,
     /// The height of the last ledger block that the gateway has applied.
     pub ledger_height: u64,
+    /// The highest ordered position whose acceptance this gateway does not know yet. Its sender may
+    /// know it already. A listing has all ordered transactions once its `next` is above this.
+    pub last_undecided_position: Option<u64>,
     /// The version of the policy in force.
     pub policy_version: u64,
     /// The auditors that are excluded from new committees.

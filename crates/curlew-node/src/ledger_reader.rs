@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use curlew_api::{
@@ -23,7 +23,7 @@ use curlew_protocol::message::MAX_BLOCK_COUNT;
 use curlew_protocol::{AuditorId, Certificate, Network};
 use curlew_rules::{MemberId, Outcome, SettlementDate};
 
-use crate::gateway::holders::{count_holders, get_holders};
+use crate::gateway::holders::{CLOSING_TIMEOUT, count_holders, get_holders};
 use crate::session::{LedgerSession, wait_for_response};
 
 /// The positions whose batches are in memory together while holders are counted.
@@ -32,6 +32,8 @@ const COUNTED_POSITION_COUNT: u64 = 1 << 20;
 const FIRST_DAY_SEARCH_BLOCK_COUNT: u64 = 4096;
 /// The factor by which that number grows until the search succeeds or covers the ledger.
 const DAY_SEARCH_GROWTH: u64 = 8;
+/// How long new blocks are awaited before open batches are read again.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A session with the batches that its last query read.
 pub struct LedgerReader {
@@ -151,7 +153,7 @@ impl LedgerReader {
         for start in positions.clone().step_by(COUNTED_POSITION_COUNT as usize) {
             report_progress(start - positions.start, positions.end - positions.start);
             let part = start..positions.end.min(start + COUNTED_POSITION_COUNT);
-            self.load_batches(part.clone()).await?;
+            self.load_closed_batches(part.clone()).await?;
             count_holders(self.replay.index(), self.network(), lost, part, &mut counts)?;
         }
         Ok(counts)
@@ -163,7 +165,10 @@ impl LedgerReader {
         position: u64,
     ) -> anyhow::Result<Option<TransactionHolders>> {
         self.load_holder_events().await?;
-        self.load_batches(position..position.saturating_add(1)).await?;
+        anyhow::ensure!(
+            self.load_closed_batches(position..position.saturating_add(1)).await?,
+            "the ledger has not recorded the holders of position {position} yet"
+        );
         Ok(get_holders(self.replay.index(), self.network(), position)?)
     }
 
@@ -207,6 +212,20 @@ impl LedgerReader {
                 .context("the member has no such verdict in this currency on this date")?;
         let beacon_key = self.session.beacon_key();
         Ok(DailyCertificate::assemble(self.network(), beacon_key, selection, completion, group)?)
+    }
+
+    /// Loads the batches at `positions`, and returns whether all close within [`CLOSING_TIMEOUT`].
+    async fn load_closed_batches(&mut self, positions: Range<u64>) -> anyhow::Result<bool> {
+        self.load_batches(positions.clone()).await?;
+        let deadline = Instant::now() + CLOSING_TIMEOUT;
+        while self.replay.has_open_batch(positions.clone()) {
+            if Instant::now() >= deadline {
+                return Ok(false);
+            }
+            self.follow_ledger(POLL_INTERVAL).await;
+            self.load_batches(positions.clone()).await?;
+        }
+        Ok(true)
     }
 
     /// Applies blocks until the batches at `positions` are settled or no block is left, and discards

@@ -26,10 +26,16 @@ impl LedgerListing {
         Self { reader, member, end_position, pending_positions: Vec::new() }
     }
 
+    /// Returns the last position that was ordered when the listing began. Positions start at 1.
+    pub fn get_last_position(&self) -> Option<u64> {
+        (1..self.end_position).next_back()
+    }
+
     /// Returns the page at `from`, which is at least that of the previous call.
     pub async fn read_page(&mut self, from: u64) -> anyhow::Result<VerdictPage> {
         let page = self.list_transactions(from, self.end_position).await?;
-        if page.transactions.iter().any(Transaction::is_pending) {
+        let is_undecided = page.next == from && from < self.end_position;
+        if is_undecided || page.transactions.iter().any(Transaction::is_pending) {
             self.reader.follow_ledger(POLL_INTERVAL).await;
         }
         Ok(page)

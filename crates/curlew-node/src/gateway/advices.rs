@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use curlew_api::PaymentState;
 use curlew_http::{AdviceProof, VerifiedAdvice};
 use curlew_http::{BackendError, GatewayBackend, NewPayment};
 use curlew_proof::Opening;
@@ -123,12 +124,17 @@ async fn wait_for_verdict(
 ) -> Result<(BatchRecord, Outcome), BackendError> {
     let (mut changes, deadline) = (backend.watch_changes(), Instant::now() + ADVICE_TIMEOUT);
     loop {
+        let batch = backend.read_index(move |index| index.get_batch(position)).await?;
+        let is_undecided =
+            batch.is_some_and(|batch| batch.get_state(position) == PaymentState::Pending);
         let error = match backend.find_accepted(position).await? {
             Some((batch, index)) => match batch.verdicts.get(index) {
                 Some(outcome) => return Ok((batch, outcome)),
                 None if batch.written_off.contains(index) => return Err(BackendError::WrittenOff),
                 None => BackendError::VerdictPending,
             },
+            // The sender's gateway reports an acceptance before the ledger records it.
+            None if is_undecided => BackendError::VerdictPending,
             None => BackendError::NotAccepted,
         };
         let change = timeout_at(deadline, changes.changed()).await;

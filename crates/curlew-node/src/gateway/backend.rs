@@ -30,7 +30,7 @@ use tokio::sync::watch;
 use super::advice_log::AdviceLog;
 use super::commitment_copy::CommitmentCopy;
 use super::driver::{Driver, DriverHandle};
-use super::holders::{count_holders, get_holders};
+use super::holders::{count_holders, get_holders, wait_until_closed};
 use super::ledger_queries::LedgerQueries;
 use super::overview::OverviewCaches;
 use super::policy_archive::PolicyArchive;
@@ -314,6 +314,7 @@ impl GatewayBackend for Backend {
             Ok(Status {
                 member,
                 ledger_height: gateway.height(),
+                last_undecided_position: gateway.get_last_undecided_position(),
                 policy_version,
                 suspended_auditors: suspended
                     .map(|&id| network.get_name(NodeId::Auditor(id)))
@@ -332,13 +333,15 @@ impl GatewayBackend for Backend {
         &self,
         unavailable_auditors: Vec<String>,
     ) -> Result<BTreeMap<u8, u64>, BackendError> {
+        self.driver.get_recovery().check_absence().map_err(create_unavailable_error)?;
+        // While the ledger is stalled, the counts are those of the closed batches.
+        wait_until_closed(self, 0..u64::MAX).await?;
         let network = self.driver.get_network();
         let lost = unavailable_auditors.iter().map(|name| {
             let auditor = network.find_auditor(name);
             auditor.ok_or_else(|| BackendError::Mismatch(format!("no auditor is named {name}")))
         });
         let lost = lost.collect::<Result<BTreeSet<_>, _>>()?;
-        self.driver.get_recovery().check_absence().map_err(create_unavailable_error)?;
         let mut counts = BTreeMap::new();
         self.read_index(move |index| {
             count_holders(index, &network, &lost, 0..u64::MAX, &mut counts).map(|()| counts)
@@ -347,8 +350,11 @@ impl GatewayBackend for Backend {
     }
 
     async fn get_holders(&self, position: u64) -> Result<TransactionHolders, BackendError> {
-        let network = self.driver.get_network();
         self.driver.get_recovery().check_absence().map_err(create_unavailable_error)?;
+        if !wait_until_closed(self, position..position.saturating_add(1)).await? {
+            return Err(create_unavailable_error("the ledger has not recorded the holders yet"));
+        }
+        let network = self.driver.get_network();
         let holders = self.read_index(move |index| get_holders(index, &network, position));
         holders.await?.ok_or(BackendError::NotFound)
     }

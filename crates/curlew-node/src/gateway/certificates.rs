@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
-use curlew_api::Wait;
-use curlew_http::{BackendError, GatewayBackend};
+use curlew_api::{PaymentState, Wait};
+use curlew_http::BackendError;
 use curlew_protocol::Certificate;
 use curlew_protocol::evidence::Evidence;
-use tokio::time::{Instant, timeout_at};
 
 use super::backend::{Backend, create_unavailable_error};
+use super::index_wait::IndexWait;
 
 /// How long a request waits for the ledger to record a verdict that the holders have signed.
-pub(super) const RECORDING_TIMEOUT: Duration = Duration::from_secs(2);
+const RECORDING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns the final certificate of `position`. It returns a provisional one only if this process
 /// has the holders' votes, and the ledger has not recorded them within [`RECORDING_TIMEOUT`].
@@ -19,27 +19,27 @@ pub(super) async fn get_certificate(
     backend: &Backend,
     position: u64,
 ) -> Result<Certificate, BackendError> {
-    let (mut changes, deadline) = (backend.watch_changes(), Instant::now() + RECORDING_TIMEOUT);
+    let mut wait = IndexWait::start(&backend.driver.change_time, RECORDING_TIMEOUT);
     loop {
         // The sender's gateway has a verdict before the ledger, and so before this one.
         let batch = backend.read_index(move |index| index.get_batch(position)).await?;
-        let is_open =
-            batch.is_some_and(|batch| !batch.get_state(position).satisfies(Wait::Verdict));
-        if is_open && Instant::now() < deadline {
-            let _ = timeout_at(deadline, changes.changed()).await;
+        let state = batch.map(|batch| batch.get_state(position));
+        let is_open = state.is_some_and(|state| !state.satisfies(Wait::Verdict));
+        if is_open && wait.wait_for_change().await {
             continue;
         }
         let (local, beacon_key) = backend.collect_local_evidence(position).await?;
-        let (batch, index) =
-            backend.find_accepted(position).await?.ok_or(BackendError::NotFound)?;
+        let (batch, index) = backend.find_accepted(position).await?.ok_or(match state {
+            Some(PaymentState::Pending) => BackendError::VerdictPending,
+            _ => BackendError::NotFound,
+        })?;
         if batch.written_off.contains(index) {
             return Err(BackendError::WrittenOff);
         }
         // Votes in memory can be ahead of the index, and no later read may show less.
         batch.verdicts.get(index).ok_or(BackendError::VerdictPending)?;
         let is_unrecorded = local.inclusion.is_some() && local.recording.is_none();
-        if is_unrecorded && Instant::now() < deadline {
-            let _ = timeout_at(deadline, changes.changed()).await;
+        if is_unrecorded && wait.wait_for_change().await {
             continue;
         }
         let assemble = |mut evidence: Evidence| {

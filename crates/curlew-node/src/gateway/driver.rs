@@ -14,6 +14,7 @@ use curlew_rules::Policy;
 use curlew_transport::{Endpoint, Event, Events};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
 use super::journal_writer::JournalWriter;
 use super::waiters::Waiters;
@@ -64,6 +65,7 @@ pub(super) struct Driver {
     has_complete_index: watch::Sender<bool>,
     recovery: watch::Sender<Recovery>,
     changes: watch::Sender<u64>,
+    change_time: watch::Sender<Instant>,
     jobs: JoinSet<JobOutput>,
 }
 
@@ -77,6 +79,8 @@ pub(super) struct DriverHandle {
     recovery: watch::Receiver<Recovery>,
     /// Changes after the index does.
     pub(super) changes: watch::Receiver<u64>,
+    /// When `changes` last changed.
+    pub(super) change_time: watch::Receiver<Instant>,
 }
 
 impl DriverHandle {
@@ -124,13 +128,19 @@ impl Driver {
             has_complete_index: watch::Sender::new(false),
             recovery: watch::Sender::default(),
             changes: watch::Sender::new(0),
+            change_time: watch::Sender::new(Instant::now()),
             jobs: JoinSet::new(),
         };
-        let (readiness, changes) = (driver.readiness.subscribe(), driver.changes.subscribe());
-        let has_complete_index = driver.has_complete_index.subscribe();
-        let recovery = driver.recovery.subscribe();
-        let (calls, network) = (call_sender, driver.roster.subscribe());
-        (driver, DriverHandle { calls, network, readiness, has_complete_index, recovery, changes })
+        let handle = DriverHandle {
+            calls: call_sender,
+            network: driver.roster.subscribe(),
+            readiness: driver.readiness.subscribe(),
+            has_complete_index: driver.has_complete_index.subscribe(),
+            recovery: driver.recovery.subscribe(),
+            changes: driver.changes.subscribe(),
+            change_time: driver.change_time.subscribe(),
+        };
+        (driver, handle)
     }
 
     pub(super) async fn run(
@@ -243,6 +253,7 @@ impl Driver {
         let updates = self.gateway.poll_updates();
         if !updates.is_empty() || self.gateway.height() != previous_height {
             self.changes.send_modify(|change_count| *change_count += 1);
+            self.change_time.send_replace(Instant::now());
         }
         self.waiters.publish_updates(updates);
         let policy = self.gateway.check_readiness(now_ms);

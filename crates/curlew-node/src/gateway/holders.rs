@@ -3,13 +3,40 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
+use std::time::Duration;
 
 use curlew_api::TransactionHolders;
+use curlew_http::BackendError;
 use curlew_protocol::gateway::holders::{HolderReader, Holders};
 use curlew_protocol::gateway::index::Index;
 use curlew_protocol::{AuditorId, Network, NodeId};
 
+use super::backend::Backend;
+use super::index_wait::IndexWait;
+
 const MAX_COUNTING_THREAD_COUNT: usize = 8;
+
+/// How long a query waits for the ledger to close the batches that were ordered before it. Their
+/// holders are unknown until then, which takes up to the acceptance deadline and the seals.
+pub(crate) const CLOSING_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Waits for the batches at `positions` that are ordered so far, and returns whether all are closed.
+pub(super) async fn wait_until_closed(
+    backend: &Backend,
+    mut positions: Range<u64>,
+) -> Result<bool, BackendError> {
+    let mut wait = IndexWait::start(&backend.driver.change_time, CLOSING_TIMEOUT);
+    loop {
+        let call = backend.call_driver(|driver| Ok(driver.gateway.find_open_positions(positions)));
+        match call.await? {
+            None => return Ok(true),
+            Some(open_positions) => positions = open_positions,
+        }
+        if !wait.wait_for_change().await {
+            return Ok(false);
+        }
+    }
+}
 
 /// Adds the payments at `positions` to `counts`, by their live holders outside `lost`. Repeating the
 /// draws dominates the time, so several threads share the positions.

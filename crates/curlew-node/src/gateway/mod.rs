@@ -9,6 +9,7 @@ mod commitment_copy;
 mod driver;
 pub(crate) mod holders;
 mod index_store;
+mod index_wait;
 mod journal_writer;
 mod keys;
 mod ledger_queries;

@@ -35,6 +35,7 @@ mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -214,6 +215,16 @@ impl Gateway {
     /// The height of the last block processed.
     pub fn height(&self) -> u64 {
         self.register.checkpoint.height
+    }
+
+    /// Returns the smallest part of `positions` that covers those in batches that are not closed.
+    pub fn find_open_positions(&self, positions: Range<u64>) -> Option<Range<u64>> {
+        self.register.find_open_positions(positions)
+    }
+
+    /// Returns the highest ordered position that is neither accepted nor refused.
+    pub fn get_last_undecided_position(&self) -> Option<u64> {
+        self.register.get_last_undecided_position()
     }
 
     /// The auditors that are left out of new draws.

@@ -3,6 +3,7 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 
 use curlew_api::{PaymentState, RefusalReason};
 
@@ -205,6 +206,24 @@ impl Register {
     /// Returns the first batch for which [`Self::is_unsettled`] holds.
     pub(super) fn get_first_unsettled_batch(&self) -> Option<u64> {
         self.cache.keys().next().copied()
+    }
+
+    /// Returns the smallest part of `positions` that covers those in batches that are not closed.
+    pub(super) fn find_open_positions(&self, positions: Range<u64>) -> Option<Range<u64>> {
+        let open_batches = self.cache.values().filter(|record| !record.is_closed);
+        (open_batches.map(BatchRecord::positions))
+            .map(|open| open.start.max(positions.start)..open.end.min(positions.end))
+            .filter(|open| !open.is_empty())
+            .reduce(|first, last| first.start..last.end)
+    }
+
+    /// Returns the highest position that is neither accepted nor refused.
+    pub(super) fn get_last_undecided_position(&self) -> Option<u64> {
+        self.cache.values().rev().filter(|record| !record.is_closed).find_map(|record| {
+            record
+                .positions()
+                .rfind(|&position| record.get_state(position) == PaymentState::Pending)
+        })
     }
 
     /// Writes every change together with the checkpoint.

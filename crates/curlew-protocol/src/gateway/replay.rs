@@ -34,6 +34,11 @@ impl Replay {
         self.register.index()
     }
 
+    /// Whether an applied block ordered one of `positions` in a batch that is not closed.
+    pub fn has_open_batch(&self, positions: std::ops::Range<u64>) -> bool {
+        self.register.find_open_positions(positions).is_some()
+    }
+
     /// Later blocks change no batch that ends below this position.
     pub fn get_first_unsettled_position(&self) -> u64 {
         self.register.get_first_unsettled_batch().unwrap_or(self.next_position)

@@ -12,6 +12,7 @@ use curlew_protocol::certificate::Claims;
 use curlew_protocol::custody::checkpoint::DailyCertificate;
 use curlew_protocol::custody::reaudit::ReauditCertificate;
 use curlew_protocol::{Certificate, CertificateError};
+use futures::future::select_ok;
 use serde::Serialize;
 
 use super::arguments::{Source, TargetArguments};
@@ -85,14 +86,21 @@ pub async fn fetch_certificate(gateways: &Gateways, position: u64) -> anyhow::Re
     let reader = gateways.select_reader().await?;
     // The sender's gateway has the votes even while the ledger is stalled.
     let query = VerdictQuery { from: position, limit: Some(1), member: None };
-    let transaction = reader.list_verdicts(&query).await?.transactions.pop();
-    let sender = transaction
-        .filter(|transaction| transaction.position == position && transaction.is_pending())
-        .and_then(|transaction| gateways.members().get_id(&transaction.member))
-        .and_then(|member| gateways.get_client(member).ok());
-    if let Some(sender) = sender
-        && let Ok(Ok(certificate)) =
-            tokio::time::timeout(PENDING_TIMEOUT, sender.get_certificate(position)).await
+    let mut page = reader.list_verdicts(&query).await?;
+    // A listing does not name the sender of a position whose acceptance is undecided.
+    let is_undecided = page.next == position;
+    let pending =
+        page.transactions.pop_if(|listed| listed.position == position && listed.is_pending());
+    let requests: Vec<_> = (gateways.iter_clients())
+        .filter(|client| {
+            is_undecided
+                || pending.as_ref().is_some_and(|listed| listed.member == client.get_member())
+        })
+        .map(|client| Box::pin(client.get_certificate(position)))
+        .collect();
+    if !requests.is_empty()
+        && let Ok(Ok((certificate, _))) =
+            tokio::time::timeout(PENDING_TIMEOUT, select_ok(requests)).await
     {
         return Ok(certificate);
     }

@@ -34,6 +34,10 @@ const FIRST_JSON_COLUMN: usize = 7;
 /// verdict from the auditors, slightly before the ledger records it for everyone else.
 const PENDING_DELAY: Duration = Duration::from_secs(2);
 
+/// How long a listing waits for the decision on positions that were ordered before it began. Their
+/// senders may have been told of the acceptance. It exceeds the default acceptance deadline.
+const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(5);
+
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Args)]
@@ -108,7 +112,8 @@ pub async fn run_verdicts(arguments: VerdictArguments, format: Format) -> anyhow
                     VerdictQuery { from, limit: Some(MAX_PAGE_LENGTH), member: member.clone() };
                 Ok(client.list_verdicts(&query).await?)
             };
-            print_pages(read_page, from, format).await
+            let awaited_position = client.get_status().await?.last_undecided_position;
+            print_pages(read_page, from, awaited_position, format).await
         }
         Source::Ledger(reader) => {
             let member = member.map(|name| reader.find_member(&name)).transpose()?;
@@ -121,18 +126,22 @@ pub async fn run_verdicts(arguments: VerdictArguments, format: Format) -> anyhow
                     });
                 return print_stream(batches, format).await;
             }
-            print_pages(async |from| listing.read_page(from).await, from, format).await
+            let awaited_position = listing.get_last_position();
+            let read_page = async |from| listing.read_page(from).await;
+            print_pages(read_page, from, awaited_position, format).await
         }
     }
 }
 
+/// Prints the listing from position `from`, and waits until it extends beyond `awaited_position`.
 async fn print_pages(
     mut read_page: impl AsyncFnMut(u64) -> anyhow::Result<VerdictPage>,
     mut from: u64,
+    awaited_position: Option<u64>,
     format: Format,
 ) -> anyhow::Result<()> {
     let mut writer = TransactionWriter::open_stdout(format)?;
-    let mut pending_deadline = None;
+    let (mut pending_deadline, mut acceptance_deadline) = (None, None);
     'pages: loop {
         let page = read_page(from).await?;
         for transaction in &page.transactions {
@@ -145,10 +154,23 @@ async fn print_pages(
             }
             writer.write_transaction(transaction)?;
         }
-        if std::mem::replace(&mut from, page.next) == page.next {
-            return Ok(writer.rows.finish()?);
+        if std::mem::replace(&mut from, page.next) != page.next {
+            continue;
         }
+        if awaited_position.is_none_or(|position| position < from) {
+            break;
+        }
+        if Instant::now() >= *acceptance_deadline.get_or_insert(Instant::now() + ACCEPTANCE_TIMEOUT)
+        {
+            print_notice!(
+                "The listing ends before position {}, which the ledger has not decided yet.",
+                from.max(1)
+            );
+            break;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
+    Ok(writer.rows.finish()?)
 }
 
 /// Prints `batches` until they end or a signal arrives.
