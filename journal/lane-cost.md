@@ -52,6 +52,22 @@ auditors of five are outside the lane, and no payment waits for them. They now w
 deal arrives. At 4,000/s the auditors' main threads took 139 against 161 ms a block, while the other roles' time rose by
 5%. An idle machine without distance has timely confirmations, and should gain nothing.
 
+## Capacity
+
+60,000/s were offered for 7 s, alternately, at a load of 74 to 102. The previous release was built with LTO
+and one codegen unit, and the others were not, which explains an unknown part of the difference.
+
+| build | audited a second | CPU for each payment, µs | of that, ledger nodes |
+| --- | --- | --- | --- |
+| the previous release | 56,000; 52,600; 55,900 | 253; 287; 269 | 41; 46; 45 |
+| with the changes above, blocks of 120 ms | 42,600; 37,800; 48,200 | 366; 380; 386 | 74; 80; 86 |
+| the same, blocks of 200 ms | 42,000; 36,900; 57,400 | 368; 371; 297 | 73; 72; 60 |
+
+On a contended machine, capacity has fallen. Two earlier pairs had 48,300 and 40,600 against the release's 40,600
+and 55,900, at 409 and 425 against 315 and 298 µs. The interval's growth had been lowered from 3 to 2 ms for the
+latency at 20,000/s. It is now 4 ms above 25,000/s, which gives about the release's intervals from 40,000/s
+on. With a fixed cost of about 450 ms for a block, that should save 23 µs at 60,000/s; only one run of three showed a gain.
+
 ## What is left
 
 A profile at 4,000/s and 12.6 blocks a second is flat:

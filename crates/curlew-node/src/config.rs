@@ -24,8 +24,9 @@ pub struct LedgerConfig {
     /// The least time between blocks. A shorter interval lowers latency and costs CPU on every node.
     #[serde(default = "get_default_block_interval_ms")]
     pub block_interval_ms: u64,
-    /// The least time between blocks for each 1,000 payments per second, up to 200 ms. Set the same
-    /// value on every ledger node; 0 suits a network whose nodes all have idle processors.
+    /// The least time between blocks for each 1,000 payments per second, and twice that for those above
+    /// 25,000, up to 200 ms. Set the same value on every ledger node; 0 suits a network whose nodes all
+    /// have idle processors.
     #[serde(default = "get_default_block_interval_growth_ms")]
     pub block_interval_growth_ms: u32,
 }

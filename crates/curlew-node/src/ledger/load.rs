@@ -10,6 +10,8 @@ use curlew_protocol::block::Event;
 
 /// The time constant of the rate's moving average.
 const SMOOTHING_MS: f64 = 500.0;
+/// The rate above which the interval grows twice as fast. See journal/lane-cost.md.
+const HIGH_RATE: f64 = 25.0;
 /// Beyond this, a longer interval saves little CPU.
 const MAX_RATE_INTERVAL_MS: f64 = 200.0;
 /// Every auditor receives each block and reports on it. See journal/scale.md.
@@ -38,7 +40,8 @@ impl LoadEstimate {
     }
 
     pub(super) fn get_block_interval(&self, auditor_count: usize) -> Duration {
-        let rate_interval_ms = (self.rate * self.growth_ms).min(MAX_RATE_INTERVAL_MS);
+        let weighted_rate = self.rate + (self.rate - HIGH_RATE).max(0.0);
+        let rate_interval_ms = (weighted_rate * self.growth_ms).min(MAX_RATE_INTERVAL_MS);
         let interval_ms = rate_interval_ms.max(auditor_count as f64 * INTERVAL_PER_AUDITOR_MS);
         Duration::from_secs_f64(interval_ms / 1000.0).min(MAX_INTERVAL)
     }
@@ -66,9 +69,9 @@ mod tests {
     }
 
     #[test]
-    fn interval_is_proportional_to_the_rate_up_to_a_bound() {
+    fn interval_grows_with_the_rate_up_to_a_bound() {
         let mut load = LoadEstimate::new(4);
-        for (size, expected_ms) in [(2000, 80), (50_000, 200), (0, 0)] {
+        for (size, expected_ms) in [(2000, 80), (3000, 140), (50_000, 200), (0, 0)] {
             (0..200).for_each(|_| load.record_block(100, &[create_ordering(0, size)]));
             assert!(load.get_block_interval(0).as_millis().abs_diff(expected_ms) <= 1);
         }
