@@ -20,7 +20,10 @@ fn demo_prints_the_expected_verdicts_and_verifies_a_certificate() {
     let execution =
         Execution::from_command(workspace.build_command(ARGUMENTS).env("TMPDIR", &directory));
     assert!(execution.stderr.contains("Verified the certificate"), "{execution:?}");
-    let day_rows = execution.stderr.lines().filter(|line| line.contains("2027-01-08"));
+    let notice = "m03 also owes a statement of 2027-01-08 in KWD";
+    assert!(execution.stderr.contains(notice), "{execution:?}");
+    let day_rows = (execution.stderr.lines())
+        .filter(|line| line.contains("2027-01-08") && !line.starts_with(notice));
     let day_rows: Vec<_> =
         day_rows.map(|row| Vec::from_iter(row.split_whitespace()).join(" ")).collect();
     let failures: Vec<_> = day_rows.iter().filter(|row| row.contains("fail")).collect();
