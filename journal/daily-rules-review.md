@@ -62,7 +62,7 @@ and a window of 1 s.
 The harness had also begun to count an unauthenticated sender's payments as zero, which hid the first finding. The other
 replaced tests assert at least what they did before.
 
-## Not fixed: a slow liar
+## A slow liar
 
 One committee member that releases its messages every 2 s hits no timeout. The attempt ends at the ledger's timeout
 for votes, and nobody is named. With 8 firms, a breach showed after 212 s.
@@ -73,7 +73,7 @@ for votes, and nobody is named. With 8 firms, a breach showed after 212 s.
 | one budget, with 250 ms a round and more in later attempts | 30 s | 229 s, 5 failed attempts |
 
 The shrinking timeouts also made honest members name each other. A fix needs attempts that overlap, or a budget from
-measured round trips.
+measured round trips. [A later change](slow-auditor.md) added such a budget.
 
 ## A wrong guess
 

@@ -1,6 +1,8 @@
 //! Carries the rounds of a multi-party computation over a job's messages.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::poll_fn;
+use std::pin::pin;
 
 use bytes::Bytes;
 use curlew_mpc::Exchange;
@@ -12,6 +14,13 @@ use crate::pacing::PacedSender;
 /// An empty message of a round with this bit says that its sender is waiting in that round.
 const DELAY_NOTICE_BIT: u32 = 1 << 30;
 
+/// The last peer of a round, and how long it was the only one awaited.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Straggler {
+    pub(crate) peer: AuditorId,
+    pub(crate) delay_ms: u16,
+}
+
 pub(crate) struct JobExchange<'a> {
     job: &'a Job,
     round: u32,
@@ -20,6 +29,7 @@ pub(crate) struct JobExchange<'a> {
     /// If present, most of each round's duration is deducted from `timeout_ms`, and this is added.
     round_allowance_ms: Option<u64>,
     paced_sender: Option<PacedSender<'a>>,
+    straggler: Option<Straggler>,
 }
 
 impl<'a> JobExchange<'a> {
@@ -37,6 +47,7 @@ impl<'a> JobExchange<'a> {
             timeout_ms,
             round_allowance_ms: None,
             paced_sender: Some(sender),
+            straggler: None,
         }
     }
 
@@ -54,6 +65,7 @@ impl<'a> JobExchange<'a> {
             timeout_ms,
             round_allowance_ms: Some(round_allowance_ms),
             paced_sender: None,
+            straggler: None,
         }
     }
 
@@ -61,6 +73,33 @@ impl<'a> JobExchange<'a> {
     pub(crate) fn skip_to_round(&mut self, round: u32) {
         assert!(round >= self.round, "round {round} has been used");
         self.round = round;
+    }
+
+    /// The straggler of the latest round, if it had one.
+    pub(crate) fn straggler(&self) -> Option<Straggler> {
+        self.straggler
+    }
+
+    /// Runs [`Self::wait_for_peers`], and returns the straggler of `round`.
+    async fn measure_round(&self, round: u32, peers: &BTreeSet<AuditorId>) -> Option<Straggler> {
+        let mut wait = pin!(self.wait_for_peers(round, peers));
+        let (mut last_awaited, mut is_first_poll) = (None, true);
+        poll_fn(|context| {
+            // The task's computation has made the time of the first poll stale.
+            if !std::mem::take(&mut is_first_poll) {
+                let shared = self.job.shared.borrow();
+                let mut awaited =
+                    peers.iter().filter(|&&it| !shared.mailbox.has_message(self.job.id, round, it));
+                if let (Some(&peer), None) = (awaited.next(), awaited.next()) {
+                    last_awaited.get_or_insert((peer, shared.now_ms));
+                }
+            }
+            wait.as_mut().poll(context)
+        })
+        .await;
+        let (peer, start_ms) = last_awaited?;
+        let delay_ms = self.job.shared.borrow().now_ms - start_ms;
+        Some(Straggler { peer, delay_ms: delay_ms.try_into().unwrap_or(u16::MAX) })
     }
 
     /// Waits for the messages of `round`. A peer that itself waits for a silent one gets a quarter more
@@ -102,7 +141,7 @@ impl Exchange for JobExchange<'_> {
             }
         }
         let start_ms = self.job.shared.borrow().now_ms;
-        self.wait_for_peers(round, expected).await;
+        self.straggler = self.measure_round(round, expected).await;
         self.previous_round = round;
         if let Some(allowance_ms) = self.round_allowance_ms {
             let duration_ms = self.timeout_ms.min(self.job.shared.borrow().now_ms - start_ms);

@@ -44,11 +44,18 @@ impl Links {
         self.links[&(sender, recipient)].epoch
     }
 
-    pub fn send_frame(&mut self, scheduler: &mut Scheduler, pair: (NodeId, NodeId), frame: Bytes) {
+    /// Sends `frame`, which takes `extra_delay_ms` longer than the link's random delay.
+    pub fn send_frame(
+        &mut self,
+        scheduler: &mut Scheduler,
+        pair: (NodeId, NodeId),
+        frame: Bytes,
+        extra_delay_ms: u64,
+    ) {
         let link = self.links.get_mut(&pair).expect("a node sends only to its peers");
         link.is_broken |= link.block_count > 0;
         if link.is_connected && !link.is_broken {
-            self.transmit(scheduler, pair, Input::Frame(pair.0, frame));
+            self.transmit(scheduler, pair, Input::Frame(pair.0, frame), extra_delay_ms);
         }
     }
 
@@ -84,18 +91,25 @@ impl Links {
                 (link.is_connected, link.is_broken) = (is_connected, false);
                 link.epoch += 1;
                 // The new epoch may drop the notice of the previous end, so it is repeated.
-                self.transmit(scheduler, pair, Input::Connection(pair.0, false));
+                self.transmit(scheduler, pair, Input::Connection(pair.0, false), 0);
                 if is_connected {
-                    self.transmit(scheduler, pair, Input::Connection(pair.0, true));
+                    self.transmit(scheduler, pair, Input::Connection(pair.0, true), 0);
                 }
             }
         }
     }
 
-    fn transmit(&mut self, scheduler: &mut Scheduler, pair: (NodeId, NodeId), input: Input) {
+    fn transmit(
+        &mut self,
+        scheduler: &mut Scheduler,
+        pair: (NodeId, NodeId),
+        input: Input,
+        extra_delay_ms: u64,
+    ) {
         let link = self.links.get_mut(&pair).expect("the caller found the link");
-        link.last_arrival_ms =
-            link.last_arrival_ms.max(scheduler.draw_time_with_outliers(self.max_delay_ms));
+        link.last_arrival_ms = link
+            .last_arrival_ms
+            .max(scheduler.draw_time_with_outliers(self.max_delay_ms) + extra_delay_ms);
         let event = Event::Remote { sender: pair.0, recipient: pair.1, epoch: link.epoch, input };
         scheduler.schedule_event(link.last_arrival_ms, event);
     }

@@ -31,6 +31,8 @@ const QUIESCENCE_TIMEOUT_MS: u64 = 65_000;
 
 /// Sees each frame with its sender and recipient, and returns whether to send it.
 type FrameFilter = Box<dyn FnMut(NodeId, NodeId, &Bytes) -> bool>;
+/// Sees each frame with its sender and recipient, and returns its extra delay in ms.
+type FrameDelay = Box<dyn FnMut(NodeId, NodeId, &Bytes) -> u64>;
 
 /// A network in virtual time.
 pub struct Simulation {
@@ -56,6 +58,7 @@ pub struct Simulation {
     pub(crate) monitor: Monitor,
     pub(crate) generations: Generations,
     frame_filter: Option<FrameFilter>,
+    frame_delay: Option<FrameDelay>,
     pub(crate) fragment_filter: Option<FragmentFilter>,
     pub(crate) post_filter: Option<PostFilter>,
 }
@@ -103,6 +106,7 @@ impl Simulation {
             monitor: Monitor::default(),
             generations: Generations::default(),
             frame_filter: None,
+            frame_delay: None,
             fragment_filter: None,
             post_filter: None,
             config,
@@ -186,7 +190,8 @@ impl Simulation {
     /// Sends `frame` over the link from `sender` to `recipient`.
     pub fn send_frame(&mut self, sender: NodeId, recipient: NodeId, frame: Bytes) {
         if self.frame_filter.as_mut().is_none_or(|filter| filter(sender, recipient, &frame)) {
-            self.links.send_frame(&mut self.scheduler, (sender, recipient), frame);
+            let delay_ms = self.frame_delay.as_mut().map_or(0, |it| it(sender, recipient, &frame));
+            self.links.send_frame(&mut self.scheduler, (sender, recipient), frame, delay_ms);
         }
     }
 
@@ -196,6 +201,14 @@ impl Simulation {
         filter: impl FnMut(NodeId, NodeId, &Bytes) -> bool + 'static,
     ) {
         self.frame_filter = Some(Box::new(filter));
+    }
+
+    /// Delays every later frame by the ms that `get_delay_ms` returns. A link keeps its order.
+    pub fn set_frame_delay(
+        &mut self,
+        get_delay_ms: impl FnMut(NodeId, NodeId, &Bytes) -> u64 + 'static,
+    ) {
+        self.frame_delay = Some(Box::new(get_delay_ms));
     }
 
     /// Advances virtual time by `duration_ms`.

@@ -18,6 +18,7 @@ use futures::future::join;
 
 use super::claims::{Claim, has_claims_for_all_rows};
 use super::dealing::{Words, create_zeros, read_sums, read_words};
+use super::delays::{BudgetedExchange, DelayBudget};
 use super::layout::Layout;
 use super::member_vectors::tag_member_vectors;
 use super::quorums::Quorums;
@@ -124,26 +125,31 @@ impl Member<'_> {
         let mut seats = self.committee.seats();
         let members: [_; COMMITTEE_SIZE] =
             std::array::from_fn(|_| seats.next().expect("7 seats").1);
+        // Without a spare participant, the next attempt would have the same committee.
+        let has_spare = self.participants.len() > COMMITTEE_SIZE;
+        let budget_ms = if has_spare { self.start.delay_budget_ms } else { u64::MAX };
+        let budget = &DelayBudget::new(&members, budget_ms);
         let start_session = async |first_round| {
             let sender = self.pacer.create_sender();
             let exchange =
                 JobExchange::new(job, first_round, self.start.receive_timeout_ms, sender);
+            let exchange = BudgetedExchange::new(exchange, budget, job.auditor);
             (Session::start(exchange, job.auditor, &[members], &job.generate_secret()).await)
                 .expect("a committee has 7 auditors, and this one has a seat")
         };
-        let (mut session, mut silent) = (start_session(FIRST_MPC_ROUND).await, BTreeSet::new());
+        let (mut first_session, mut second_session) = (None, None);
         let missing_counts =
             self.layout.compute_missing_counts(shares, self.start.inputs.row_count);
         let result = async {
-            check_degrees(&mut session, members, contributions).await?;
-            check_runs(&mut session, self.quorums, contributions, missing_counts).await?;
+            let session = first_session.insert(start_session(FIRST_MPC_ROUND).await);
+            check_degrees(session, members, contributions).await?;
+            check_runs(session, self.quorums, contributions, missing_counts).await?;
             let claims = contributions.iter().map(|(&dealer, it)| (dealer, &it.claim));
             if !has_claims_for_all_rows(&job.network, &self.start.inputs, claims) {
                 return Err(Fault::Failed(Failure::MissingRows));
             }
-            let totals = Totals::check(&mut session, self.layout, shares).await?;
+            let totals = Totals::check(session, self.layout, shares).await?;
             // On slow links the time of a day close is its number of rounds, so the rules run at once.
-            let mut second_session = None;
             let second_sequence = async {
                 let session = second_session.insert(start_session(FIRST_PARALLEL_ROUND).await);
                 let vectors = tag_member_vectors(session, &totals).await;
@@ -153,13 +159,13 @@ impl Member<'_> {
                 conservations.map(|conservations| (rows, conservations))
             };
             let (exposures, second_result) =
-                join(totals.evaluate_exposures(&mut session, &policy), second_sequence).await;
-            silent.extend(second_session.iter().flat_map(Session::get_silent_peers));
+                join(totals.evaluate_exposures(session, &policy), second_sequence).await;
             let (rows, conservations) = second_result?;
             Ok((rows, totals.create_outcomes(exposures?, conservations)))
         };
-        let result = result.await;
-        silent.extend(session.get_silent_peers());
+        let result = budget.run_computation(result).await.map_err(Failure::Aborted)?;
+        let sessions = first_session.iter().chain(&second_session);
+        let silent: BTreeSet<_> = sessions.flat_map(Session::get_silent_peers).collect();
         result.map_err(|fault| match fault {
             Fault::Aborted => Failure::Aborted(silent.into_iter().collect()),
             Fault::Failed(failure) => failure,

@@ -8,6 +8,7 @@ mod authentication;
 mod claims;
 mod committee;
 mod dealing;
+mod delays;
 mod fold;
 mod layout;
 mod member_vectors;

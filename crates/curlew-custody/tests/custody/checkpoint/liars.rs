@@ -14,6 +14,7 @@ use curlew_protocol::{AuditorId, FirmId};
 use curlew_sim::{Config, reconstruct};
 
 use super::dealings::{RUN_ROUND, SUM_ROUND, TOTAL_INDEX, shift_dealing};
+use super::delays::REPORT_BYTES;
 use super::harness::*;
 use crate::support::crash_auditors;
 
@@ -300,10 +301,9 @@ fn opened_combination_of_a_dealing_is_masked() {
     let messages = Rc::new(RefCell::new(BTreeMap::new()));
     let captured = messages.clone();
     harness.simulation.set_fragment_filter(move |sender, _, fragment| {
-        if fragment.round > RUN_ROUND
-            && fragment.bytes.len() == packing::get_packed_length(WORD_COUNT)
-        {
-            captured.borrow_mut().entry(sender).or_insert(fragment.bytes.clone());
+        let length = packing::get_packed_length(WORD_COUNT);
+        if fragment.round > RUN_ROUND && fragment.bytes.len() == length + REPORT_BYTES {
+            captured.borrow_mut().entry(sender).or_insert(fragment.bytes.slice(..length));
         }
         true
     });

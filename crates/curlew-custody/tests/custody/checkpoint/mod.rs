@@ -3,6 +3,7 @@
 mod authenticators;
 mod days;
 mod dealings;
+mod delays;
 mod faults;
 mod forged_totals;
 mod harness;

@@ -15,6 +15,7 @@ use curlew_protocol::{AuditorId, NodeId, codec};
 use curlew_rules::MemberId;
 use curlew_sim::{Config, JobBehaviour, JobLiar};
 
+use super::delays::REPORT_BYTES;
 use super::harness::*;
 use super::progress::list_seeds;
 
@@ -62,7 +63,7 @@ fn remove_seats_of_totals(harness: &mut Harness, count: usize) {
             last_round = fragment.round.max(last_round);
             if (sender, fragment.round) == (LIAR, last_round) && trigger.replace(false) {
                 let mut bytes = fragment.bytes.to_vec();
-                let index = bytes.len() - 4;
+                let index = bytes.len() - REPORT_BYTES - 4;
                 bytes[index] ^= 1;
                 fragment.bytes = bytes.into();
             }

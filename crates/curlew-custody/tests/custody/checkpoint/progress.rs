@@ -17,7 +17,7 @@ use crate::support::crash_auditors;
 const ABSENT: AuditorId = AuditorId(8);
 const LIAR: AuditorId = AuditorId(4);
 /// With 30 s between checkpoints, this shows a breach within 60 s.
-const MAX_DURATION_MS: u64 = 30_000;
+pub const MAX_DURATION_MS: u64 = 30_000;
 
 pub fn list_seeds() -> std::ops::Range<u64> {
     0..std::env::var("CURLEW_SEED_COUNT").map_or(1, |text| text.parse().unwrap())

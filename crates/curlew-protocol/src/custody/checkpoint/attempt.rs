@@ -219,6 +219,11 @@ impl Attempt {
         None
     }
 
+    /// Whether a committee member has aborted because of a silent or late one.
+    pub(super) fn has_late_member(&self) -> bool {
+        self.failures.values().any(|it| matches!(it, Failure::Aborted(named) if !named.is_empty()))
+    }
+
     /// Whether the step goes on waiting for auditors that are only slow.
     fn is_delayed_by_congestion(&self, context: &Context<'_>) -> bool {
         context.is_congested()

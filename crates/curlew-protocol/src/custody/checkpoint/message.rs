@@ -42,6 +42,8 @@ pub struct Start {
     pub first_total: u64,
     /// How long a committee member waits for one message. It grows from attempt to attempt.
     pub receive_timeout_ms: u64,
+    /// How long one member may delay the committee's computation if no other one does.
+    pub delay_budget_ms: u64,
     /// The time over which an auditor spreads each scan of its rows, to leave processors to payments.
     pub scan_duration_ms: u64,
 }
@@ -111,7 +113,7 @@ pub enum Failure {
         #[serde(deserialize_with = "deserialize_bounded::<MAX_AUDITOR_COUNT, _, _>")]
         Vec<AuditorId>,
     ),
-    /// The committee's computation aborted. The list has the members that were silent, if any.
+    /// The committee's computation aborted. The list has the members that were silent or late, if any.
     Aborted(
         #[serde(deserialize_with = "deserialize_bounded::<COMMITTEE_SIZE, _, _>")] Vec<AuditorId>,
     ),

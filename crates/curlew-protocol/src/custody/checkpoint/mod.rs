@@ -53,6 +53,9 @@ const RETRY_DELAY_MS: u64 = 10_000;
 const MIN_RECEIVE_TIMEOUT_MS: u64 = 5000;
 const CONGESTED_RECEIVE_TIMEOUT_MS: u64 = 15_000;
 const MAX_RECEIVE_TIMEOUT_MS: u64 = 60_000;
+/// One liar has lost its seat after this many attempts with a late member. Each further one points
+/// to slow links, and quadruples the delay budget.
+const MAX_LIAR_ATTEMPT_COUNT: u32 = 2;
 /// An attempt with fewer rows is not paced.
 const MIN_PACED_ROW_COUNT: u64 = 1 << 16;
 /// Two such scans, a timeout and a second attempt still show a breach within 60 s.
@@ -93,6 +96,8 @@ struct Task {
     /// The attempts that lacked the holders of some row.
     shortfall_count: u32,
     expired_repair_count: u32,
+    /// The attempts that failed with a silent or late committee member.
+    late_attempt_count: u32,
     uses_fallback: bool,
     /// A repair, and the ledger time until which to wait for it.
     repair: Option<(CampaignId, u64)>,
@@ -233,6 +238,7 @@ impl Checkpoints {
             attempt_count: 0,
             shortfall_count: 0,
             expired_repair_count: 0,
+            late_attempt_count: 0,
             uses_fallback: false,
             repair: None,
             due_ms: 0,
@@ -264,6 +270,8 @@ impl Checkpoints {
             };
             let receive_timeout_ms =
                 MAX_RECEIVE_TIMEOUT_MS.min(first_timeout_ms + 1000 * u64::from(task.attempt_count));
+            let budget_factor =
+                4u64.saturating_pow(task.late_attempt_count.saturating_sub(MAX_LIAR_ATTEMPT_COUNT));
             let inputs = self.get_inputs(task.uses_fallback);
             let scan_duration_ms = match days.is_awaiting_checkpoint() {
                 true => 0,
@@ -283,6 +291,7 @@ impl Checkpoints {
                 losses: resharing.losses.clone(),
                 first_total,
                 receive_timeout_ms,
+                delay_budget_ms: receive_timeout_ms.saturating_mul(budget_factor),
                 scan_duration_ms,
             };
             task.attempt = Some(Attempt::start(context, job, task.attempt_count, start));
@@ -299,7 +308,9 @@ impl Checkpoints {
     ) {
         let Some(Task { plan, attempt: Some(attempt), .. }) = &mut self.task else { return };
         let Some(ending) = attempt.advance(context, plan, &mut self.blame) else { return };
+        let has_late_member = attempt.has_late_member();
         let mut task = self.task.take().expect("an attempt has ended");
+        task.late_attempt_count += u32::from(has_late_member);
         let Attempt { job, draw_height, selection, .. } = task.attempt.take().expect("see above");
         let shortfall = match ending {
             Ending::Stored { report, votes, missing } => {
