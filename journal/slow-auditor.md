@@ -73,3 +73,10 @@ blame. A dealer without a seat took a checkpoint to 16 s that way. With a seat i
 starts after the first roll call. With 30 s between checkpoints that exceeds 60 s, and I have not shown that it is the
 worst strategy. A fix would charge the ledger's waits to the same budget, and leave out a late dealer, which costs a repair
 of its rows.
+
+## One random run that fails
+
+Of the simulator's seeds 1000 to 1599, none failed before this change and seed 1113 does after it. A tampered report
+changes its second attempt, and the runs differ from there. No computation aborts after 35 s. From 63 s to 303 s a checkpoint
+waits for the repair of 3 rows with at most 5 holders, after three lost disks and a damaged one, and with the liar among the holders. The
+checkpoints then resume, but the run's time for all jobs is over. That is the slow repair of such rows, which is not fixed here.
