@@ -32,7 +32,8 @@ pub struct Schedule {
 impl Default for Schedule {
     fn default() -> Self {
         Self {
-            checkpoint_interval_ms: 30_000,
+            // A breach must show within 60 s, and a slow auditor can extend a checkpoint to 38 s.
+            checkpoint_interval_ms: 15_000,
             refresh_interval_ms: Some(90 * DAY_MS),
             retention_ms: None,
             day_cut_off_minutes: None,

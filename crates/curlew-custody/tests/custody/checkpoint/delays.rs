@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use curlew_protocol::custody::Schedule;
 use curlew_protocol::message::{JobFragment, Message};
 use curlew_protocol::{AuditorId, NodeId, codec};
 use curlew_sim::Config;
@@ -16,6 +17,8 @@ pub const REPORT_BYTES: usize = 4;
 const MAX_MESSAGE_DELAY_MS: u64 = 4400;
 /// Below the 3 s that the ledger waits for the last post of a step.
 const MAX_POST_DELAY_MS: u64 = 2500;
+/// The promised limit on the checkpoint interval plus the duration of a checkpoint.
+const MAX_BREACH_DELAY_MS: u64 = 60_000;
 
 fn start_with_breach(config: Config) -> Harness {
     let mut harness = Harness::start(config);
@@ -151,6 +154,11 @@ fn auditor_that_nearly_reaches_every_timeout_fails_two_attempts_at_most() {
             assert!(
                 (1..=2).contains(&harness.list_failed_attempts().len()),
                 "{firm_count} firms, seed {seed}: {duration_ms} ms"
+            );
+            let breach_delay_ms = Schedule::default().checkpoint_interval_ms + duration_ms;
+            assert!(
+                breach_delay_ms < MAX_BREACH_DELAY_MS,
+                "{firm_count} firms, seed {seed}: breach_delay_ms is {breach_delay_ms}"
             );
         }
     }
