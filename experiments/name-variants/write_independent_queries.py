@@ -218,9 +218,12 @@ def iter_variants(kind, given, family):
         yield "cut", name[:35]
     if "&" in name:
         yield "& as and", name.replace("&", " and ")
-    if re.search(" and ", name, re.I):
-        yield "and as &", re.sub(" and ", random.choice([" & ", "&"]), name, flags=re.I)
-        yield "and as +", re.sub(" and ", " + ", name, flags=re.I)
+    if re.search(" and ", name, re.IGNORECASE):
+        yield (
+            "and as &",
+            re.sub(" and ", random.choice([" & ", "&"]), name, flags=re.IGNORECASE),
+        )
+        yield "and as +", re.sub(" and ", " + ", name, flags=re.IGNORECASE)
     if re.search(r"\w.*\(.*\)", name):
         yield "bracketed text dropped", re.sub(r"\([^()]*\)", " ", name)
         yield "brackets dropped", re.sub("[()]", " ", name)

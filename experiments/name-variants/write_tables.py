@@ -26,8 +26,23 @@ FORMS_WITH_NAME_WORDS = [
 ORGANIZATION_GROUPS = ("ALQAEDA", "CCP", "CIA", "HEZBOLLAH", "IRGC", "PLA")
 FAMILIES = {"JSC": "stock", "LLC": "limited"}
 SUBFAMILIES = dict.fromkeys(
-    "JSC PJSC OJSC CJSC AO PAO ZAO AT АО ПАО ОАО ЗАО ВАТ".split(), "jsc"
-) | dict.fromkeys("LLC OOO TOV ООО ТОВ".split(), "llc")
+    [
+        "JSC",
+        "PJSC",
+        "OJSC",
+        "CJSC",
+        "AO",
+        "PAO",
+        "ZAO",
+        "AT",
+        "АО",
+        "ПАО",
+        "ОАО",
+        "ЗАО",
+        "ВАТ",
+    ],
+    "jsc",
+) | dict.fromkeys(["LLC", "OOO", "TOV", "ООО", "ТОВ"], "llc")
 
 
 def normalize_text(text: str) -> str:
