@@ -8,9 +8,10 @@ import random
 import re
 import sys
 import xml.etree.ElementTree as ET
+from collections.abc import Iterator
 
 # Each row has the spelled-out forms and the abbreviations of one legal form.
-FORMS = [
+FORM_TEXTS = [
     (
         "public joint stock company|public joint-stock company|publichnoe aktsionernoe obshchestvo|публичное акционерное общество",
         "PJSC|PAO|P.J.S.C.|ПАО",
@@ -103,7 +104,7 @@ FORMS = [
     ("korlátolt felelősségű társaság", "Kft|Kft."),
     ("osaühing", "OU|OÜ"),
 ]
-FORMS = [(a.split("|"), b.split("|")) for a, b in FORMS]
+FORMS = [(a.split("|"), b.split("|")) for a, b in FORM_TEXTS]
 SPELLINGS = sorted(
     (
         (s, is_long, row)
@@ -120,10 +121,12 @@ TITLES = {
 }
 
 
-def iter_entries(sdn_path, eu_path, un_path, ofsi_path):
+def iter_entries(
+    sdn_path: str, eu_path: str, un_path: str, ofsi_path: str
+) -> Iterator[tuple[bool, str, str, str]]:
     """Yields (is_primary, kind, given names, family name or whole name)."""
 
-    def get_text(element, tag):
+    def get_text(element: ET.Element, tag: str) -> str:
         return (element.findtext("{*}" + tag) or "").strip()
 
     for entry in ET.parse(sdn_path).findall("{*}sdnEntry"):
@@ -138,7 +141,7 @@ def iter_entries(sdn_path, eu_path, un_path, ofsi_path):
     for entry in ET.parse(eu_path).findall("{*}sanctionEntity"):
         kind = (
             "Individual"
-            if entry.find("{*}subjectType").get("code") == "person"
+            if entry.findall("{*}subjectType")[0].get("code") == "person"
             else "Entity"
         )
         for index, name in enumerate(entry.findall("{*}nameAlias")):
@@ -147,10 +150,10 @@ def iter_entries(sdn_path, eu_path, un_path, ofsi_path):
                     index == 0,
                     kind,
                     f"{name.get('firstName')} {name.get('middleName', '')}",
-                    name.get("lastName"),
+                    name.get("lastName", ""),
                 )
             else:
-                yield index == 0, kind, "", name.get("wholeName")
+                yield index == 0, kind, "", name.get("wholeName", "")
     root = ET.parse(un_path)
     for kind in ("Individual", "Entity"):
         for entry in root.iter(kind.upper()):
@@ -177,7 +180,7 @@ def iter_entries(sdn_path, eu_path, un_path, ofsi_path):
             )
 
 
-def iter_form_variants(name):
+def iter_form_variants(name: str) -> Iterator[tuple[str, str]]:
     for spelling, is_long, (long_forms, short_forms) in SPELLINGS:
         is_suffix = name.lower().endswith(" " + spelling.lower())
         if is_suffix or name.lower().startswith(spelling.lower() + " "):
@@ -189,8 +192,10 @@ def iter_form_variants(name):
         " ,"
     )
 
-    def attach_form(forms, is_suffix):
-        is_cyrillic = lambda text: bool(re.search("[а-яА-Я]", text))
+    def is_cyrillic(text: str) -> bool:
+        return bool(re.search("[а-яА-Я]", text))
+
+    def attach_form(forms: list[str], is_suffix: bool) -> str:
         form = random.choice(
             [form for form in forms if is_cyrillic(form) == is_cyrillic(spelling)]
         )
@@ -211,7 +216,7 @@ def iter_form_variants(name):
         yield "form respelled, then cut", respelled[:35]
 
 
-def iter_variants(kind, given, family):
+def iter_variants(kind: str, given: str, family: str) -> Iterator[tuple[str, str]]:
     name = f"{given} {family}".strip()
     yield "listed", name
     if len(name) > 35:
