@@ -1,6 +1,7 @@
 //! Resharing from exactly 4 holders, where only the authenticators' tags can show a lie.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use curlew_crypto::{Element, Extension};
@@ -122,6 +123,51 @@ fn new_holder_that_withholds_one_message_of_the_check_stalls_no_row() {
         assert!(network.list_commits()[0].positions.is_empty(), "seed {seed}");
         network.assert_unchanged(7, &[]);
     }
+}
+
+#[test]
+fn liar_that_aborts_checks_loses_its_seat_although_honest_holders_lack_rows() {
+    // With 8 firms, each job leaves out a random one of the 7 that can be the liar.
+    const EXPECTED_FAILURE_COUNT: usize = 7;
+    let mut failure_counts = Vec::new();
+    for seed in 0..4 {
+        let config = Config { auditor_counts: vec![2, 2, 2, 2, 1, 1, 1, 1], ..create_config(seed) };
+        let mut network = Network::from_config(config, 40);
+        let liar = AuditorId(8 + seed as u16);
+        network.simulation.set_fragment_filter(move |sender, _, fragment| {
+            if (sender, fragment.round) == (liar, CHECK_ROUND + 5) {
+                fragment.bytes = vec![0; fragment.bytes.len()].into();
+            }
+            true
+        });
+        // In each job one honest holder lacks every second row, as after a wrong dealing.
+        let mut victims = BTreeMap::new();
+        network.simulation.set_post_filter(move |post| {
+            if let PostBody::Reshare(ResharePost::Stored(stored)) = &mut post.body
+                && post.auditor != liar
+                && !stored.tagged.is_empty()
+                && *victims.entry(post.job).or_insert(post.auditor) == post.auditor
+            {
+                stored.failed = (1..=40).step_by(2).collect();
+            }
+            true
+        });
+        let mut replaceable = network.list_holders();
+        replaceable.retain(|auditor| auditor.0 < 8);
+        network.lose_auditors(&replaceable[..3]);
+        network.wait_for_campaigns(60_000);
+        let failure_count =
+            network.list_commits().iter().position(|it| it.excluded.contains(&liar));
+        failure_counts.push(failure_count.expect("the liar loses its seat within 60 s"));
+        network.simulation.set_post_filter(|_| true);
+        assert!(network.wait_for_campaigns(300_000), "seed {seed}");
+        network.assert_unchanged(6, &[]);
+    }
+    let mean_count = failure_counts.iter().sum::<usize>() / failure_counts.len();
+    assert!(
+        (1..2 * EXPECTED_FAILURE_COUNT).contains(&mean_count),
+        "failure_counts is {failure_counts:?}"
+    );
 }
 
 #[test]

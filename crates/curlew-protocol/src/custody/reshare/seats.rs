@@ -1,6 +1,6 @@
 //! Which new holders of a job have stored which rows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
 
@@ -64,15 +64,24 @@ impl NewSeats {
         (positions.subtract(&PositionSet::from_ascending(&failed)), missing.collect())
     }
 
-    /// Returns the new holders that most often lack a row that 4 others have stored, or have a seat
-    /// in a row whose check of the tags is `aborted`.
+    /// Returns the new holders with the most seats in rows whose check of the tags is `aborted`, and
+    /// those that most often lack a row that 4 others have stored.
+    ///
+    /// The two are counted apart. A lying dealer can make an honest holder lack a row, and in a sum
+    /// that holder would outrank the liar that aborts every check.
     pub(super) fn list_obstructors(&self, aborted: &PositionSet) -> Vec<AuditorId> {
         let absences = self.absences.values().filter(|ids| COMMITTEE_SIZE - ids.len() >= THRESHOLD);
         let seats = aborted.iter().flat_map(|at| self.placement.get_committee(at).auditors());
-        let mut counts = BTreeMap::<_, usize>::new();
-        absences.flatten().copied().chain(seats).for_each(|id| *counts.entry(id).or_default() += 1);
-        let max_count = counts.values().max().copied();
-        counts.retain(|_, count| Some(*count) == max_count);
-        counts.into_keys().collect()
+        let mut obstructors = select_most_frequent(seats);
+        obstructors.extend(select_most_frequent(absences.flatten().copied()));
+        obstructors.into_iter().collect()
     }
+}
+
+fn select_most_frequent(auditors: impl Iterator<Item = AuditorId>) -> BTreeSet<AuditorId> {
+    let mut counts = BTreeMap::<_, usize>::new();
+    auditors.for_each(|id| *counts.entry(id).or_default() += 1);
+    let max_count = counts.values().max().copied();
+    counts.retain(|_, count| Some(*count) == max_count);
+    counts.into_keys().collect()
 }
