@@ -79,4 +79,4 @@ of its rows.
 Of the simulator's seeds 1000 to 1599, none failed before this change and seed 1113 does after it. A tampered report
 changes its second attempt, and the runs differ from there. No computation aborts after 35 s. From 63 s to 303 s a checkpoint
 waits for the repair of 3 rows with at most 5 holders, after three lost disks and a damaged one, and with the liar among the holders. The
-checkpoints then resume, but the run's time for all jobs is over. That is the slow repair of such rows, which is not fixed here.
+checkpoints then resume, but the run's time for all jobs is over. That is the slow repair of such rows, which [aborted-tag-checks.md](aborted-tag-checks.md) traces.
