@@ -14,15 +14,15 @@ The message counts are calculated for one block with 40 members, 12 firms and 60
 | draw | deals | commits | answer messages | who shares a committee |
 | --- | --- | --- | --- | --- |
 | independent (d993dcc) | up to 2,400 | 60 | 3,300 without relays | nobody |
-| one auditor for each batch and firm (not built) | 480 | 60 | up to 3,300 | the transactions of a batch |
+| one auditor for each batch and firm ([experiment](../experiments/main-path-variants)) | 480 | 60 | up to 3,300 | the transactions of a batch |
 | **lanes** (62eb1d6) | 480 | 12 | 132 | the transactions of a lane |
 
 A draw for each batch only saves deals: with 40 members, every auditor is still drawn in nearly every block.
 Lanes keep each committee's distribution (`committee_of_a_lane_has_the_distribution_of_the_independent_draw`)
 and correlate the committees of one lane, which docs/security.md states.
 
-The three draws have not been compared by measurement with everything else equal. Lanes were measured together
-with witnessed acceptance; [distance.md](distance.md) has those figures.
+At 4,000/s with 1,500-byte packets, the medians were 297 ms with lanes, 335 with a draw for each batch and 366 with the
+independent draw. [These were single, noisy runs](distance.md#each-mechanism-by-itself).
 
 ## Details that mattered
 

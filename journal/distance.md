@@ -1,0 +1,84 @@
+# The main path across distance
+
+## Problem
+
+d993dcc was tuned on one machine. With a round trip of 30 ms its p99 at 20,000/s was 730 ms, or 24 round trips, and from
+100 ms on it could not carry that rate. A payment crossed the ledger twice, and pacing and flow control took distance
+for overload.
+
+All runs below are on the machines of [docs/performance.md](../docs/performance.md#method), at 20,000/s and 30 ms unless
+stated. Figures are p50 / p99 in ms. The hosts withheld 0 to 64% of a machine's CPU time, differently in each run, so
+a single p99 says little and differences of under 30 ms in the p50 are noise.
+
+## Steps, in the order of building
+
+Each row includes the earlier ones, and is one short run.
+
+| step | result | note |
+| --- | --- | --- |
+| d993dcc | 729 / 1,699 | from a cold start; about 900 in steady seconds |
+| [lanes](lanes.md), [witnessed acceptance](witnessed-acceptance.md), entries sent to all ledger nodes; blocks of 60 ms | 348 / 446 | queue 18, ordering 162, proof 4, audit 145 |
+| blocks of 50 ms, two evenly spaced submissions for each | 340 / 475 | |
+| proposals by digest | 312 / 404 | ordering fell from 150 to 141 |
+| blocks of 40 ms | 283 / 357 | costs [an estimated 110 µs](lane-cost.md) of CPU a payment |
+| [beacon shares](beacon-shares.md), [grouped messages](lane-cost.md); release build, other machines | 275 / 359 | ordering 115, audit 129 |
+
+## Each mechanism by itself
+
+[A patch](../experiments/main-path-variants) disables one at a time. These runs took 10 s at 4,000/s, with
+1,500-byte packets and 4 cores for each firm. The last column is the most stolen time of any machine.
+
+| variant | result | stolen |
+| --- | --- | --- |
+| all mechanisms, first and last run | 297 / 548, 297 / 1,627 | 48%, 50% |
+| one auditor for each batch and firm | 335 / 811 | 40% |
+| independent draw | 366 / 566 | 37% |
+| no receipts | 474 / 7,614 | 64% |
+| no beacon shares | 272 / 329 | 28% |
+| whole proposals | 273 / 392 | 40% |
+| d993dcc | 547 / 873 | 37% |
+
+At 20,000/s, no receipts gave 477 / 764 against 345 / 480. So receipts gain about one crossing, and the medians
+rank the draws as their message counts do. The runs without beacon shares and with whole proposals were the fastest.
+Their expected losses, 15 and 9 ms, are below the noise, so these runs do not confirm either gain. Three alternating runs
+of each variant on quiet hosts are still owed.
+
+## Faults
+
+| fault | first result | cause | change | result |
+| --- | --- | --- | --- | --- |
+| a firm down, a liar, a firm delayed by 400 ms | p99 of 520 to 620 each second | 7 of 11 committees waited for the witnesses' notices | [early substitutes](seven-verifiers.md) | 304 / 477 |
+| the same, but the liar withholds acknowledgements | 477 / 1,157 | A committee with both has only 5 timely holders, and 6 must store. | none; not measured again | |
+| 2 firms cut off | 4,129 and 3,932 in the first two seconds | [suspended auditors were never found absent](lanes.md) | 5892afa | 1,860 and 1,286; the slowest payment still took 4 s |
+
+A leader that is much farther away than a quorum is skipped at once. That was built before the first row was measured.
+
+## Long round trips
+
+| round trip | variant | audited a second | p99 |
+| --- | --- | --- | --- |
+| 200 | before proposals by digest | 10,764 | 21 s |
+| 200 | the same with Reno in place of BBR | 6,279 | |
+| 200 | proposals by digest, timeouts that follow distance | 11,648 | 27 s |
+| 200 | the same with CUBIC and no slow start after idle | 6,240 | 33 s, and 87,295 of 400,000 payments timed out |
+| 200 | BBR and beacon shares | 11,666 | 20 s |
+| 200 | the gateway's window allows twice the path's delay (95fa3db); other machines | 17,583 | 9.7 s |
+| 100 | before 95fa3db, from a cold start | 19,363 | 4.9 s; 0.93 to 1.05 s in each second after the 12th |
+
+The stage times put most of the delay at 200 ms in the gateway's queue: 8.2 s of 10.6 on the machine of the busiest member. That member needs
+a window of about 11,000 payments, starts with 4,096, and grew slowly because acceptance took 1.5 s where distance explains 0.5. A deal
+took 490 ms to reach its holder. Each connection carries one burst in five blocks, and the gateways' machines counted about 16,000
+retransmissions each over all runs on that cluster, although no loss was configured. The wrong guess was that BBR's pacing was the
+problem: both loss-based controllers halved the throughput.
+
+Not tried: QUIC with one congestion controller for each pair of machines, pacing deals over the block interval, and an initial window
+that follows the distance.
+
+## What is left
+
+- Ordering takes 115 ms, of which 75 are five one-way delays and about 20 the wait for a proposal.
+- The audit takes 129 ms, of which 75 are five one-way delays. Two syncs and the slowest of 7 holders are in it.
+- The p99 of single seconds ranged from 289 to 606 ms within one run, and the gateway machine with 40% stolen time had the slowest stages.
+  That stolen time causes the tail is likely, but no run on quiet hosts has shown it.
+- Lanes did not lower the CPU cost, because shorter blocks and witnesses used up the saving. Capacity on one machine fell from 83,000 to 68,000/s.
+- With three regions, every committee waits for its most distant holders. That layout has not been analysed further.
