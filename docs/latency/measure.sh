@@ -7,7 +7,7 @@ cluster=$directory/cluster
 trap 'curlew cluster down --cluster "$cluster" >/dev/null 2>&1; rm -rf "$directory"' EXIT
 
 echo rate,verdict_p50_ms,verdict_p99_ms,listed_p99_ms,cpu_microseconds,wire_bytes
-for rate in ${RATES:-100 5000 10000 20000 40000 60000 70000 80000 90000 100000}; do
+for rate in ${RATES:-100 5000 10000 20000 40000 60000 80000}; do
     rm -rf "$cluster"
     curlew cluster up --cluster "$cluster" >&2
     curlew bench --cluster "$cluster" --rate "$rate" --duration 2 >/dev/null

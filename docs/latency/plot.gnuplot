@@ -5,8 +5,8 @@ set datafile separator ","
 set xlabel "offered load, thousands of payments a second"
 set ylabel "latency, ms"
 set logscale y
-set ytics (100, 200, 500, 1000, 2000, 5000, 10000)
-set yrange [80:*]
+set ytics (50, 100, 200, 500, 1000, 2000, 5000, 10000)
+set yrange [30:*]
 set grid
 set key top left reverse Left
 set style data linespoints
