@@ -36,4 +36,4 @@ the default interval, which every random run overrides. Only the last column is 
 | 3660, 6042, 6884 | Two job liars. Until the limit, a re-audit's rows move again and again, mostly with success. | Aborts name nobody, and few draws leave out both liars. |
 | 8216 | Two job liars and 12 firms. From 164 s to 342 s the exclusions rotate among 6 honest auditors. The first job after that without the withholding liar moves all 13 rows. | One withheld message also aborts rows in which the liar has no seat, so it never has the most seats. |
 | 6199 | One liar corrupts rows. Position 89 has it and 5 honest holders. Most late jobs report one failed tag. | Unknown. |
-| 7642, 9334 | Batch 5, and batch 1, stay unsettled. Each run has 3 double signers that withhold or falsify answers, a job liar and a cheating member. | Unknown. |
+| 7642, 9334 | Batch 5, and batch 1, stay unsettled. Each run has 3 double signers that withhold or falsify answers, a job liar and a cheating member. Every undecided transaction has exactly 4 honest holders, among them the auditor (5, and 0) that the run declares lost within its first 4 s. | A retired auditor is disconnected, which leaves 3 honest holders and is beyond the promise. `is_unevaluable` still counts its disk. The check is unchanged. |
