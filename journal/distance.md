@@ -82,3 +82,5 @@ that follows the distance.
   That stolen time causes the tail is likely, but no run on quiet hosts has shown it.
 - Lanes did not lower the CPU cost, because shorter blocks and witnesses used up the saving. Capacity on one machine fell from 83,000 to 68,000/s.
 - With three regions, every committee waits for its most distant holders. That layout has not been analysed further.
+- A second 5-minute run gave 325 / 649, against 282 / 430. It had a later commit (cb0cae2), checkpoints every 15 s instead of 30, and other
+  hosts, with a mean stolen time of 15% against 10%. Which of these caused the difference is not known. Alternate both intervals on one cluster first.
