@@ -3,12 +3,12 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use curlew_protocol::codec;
-use curlew_protocol::custody::checkpoint::DailyCertificate;
-use curlew_protocol::custody::reaudit::{ReauditCertificate, Request, Rule, RuleVersion};
-use curlew_protocol::custody::{CustodyEvent, Motion};
-use curlew_protocol::entry::EntryBody;
-use curlew_protocol::ledger::{BlockInput, Ledger};
+use curlew_ledger::{BlockInput, Ledger};
+use curlew_messages::codec;
+use curlew_messages::custody::checkpoint::DailyCertificate;
+use curlew_messages::custody::reaudit::{ReauditCertificate, Request, Rule, RuleVersion};
+use curlew_messages::custody::{CustodyEvent, Motion};
+use curlew_messages::entry::EntryBody;
 use curlew_sim::{Config, Fixture, Simulation};
 
 use crate::ledger::{Input, check_blocks, decode_bodies};

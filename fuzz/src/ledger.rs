@@ -3,10 +3,11 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use curlew_protocol::block::BlockResult;
-use curlew_protocol::codec::{self, Stored};
-use curlew_protocol::entry::{Entry, EntryBody};
-use curlew_protocol::ledger::{BlockInput, Ledger};
+use curlew_ledger::{BlockInput, Ledger};
+use curlew_messages::block::BlockResult;
+use curlew_messages::codec;
+use curlew_messages::codec::Stored;
+use curlew_messages::entry::{Entry, EntryBody};
 use curlew_sim::Fixture;
 
 use crate::recording::RECORDING;

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_api::PaymentState;
-use curlew_protocol::auditor::{Auditor, StoreCommand};
-use curlew_protocol::block::Event;
-use curlew_protocol::gateway::index::Index;
-use curlew_protocol::gateway::memory_store::MemoryStore;
-use curlew_protocol::gateway::{Gateway, MemberKeys};
-use curlew_protocol::{AuditorId, NodeId, codec};
+use curlew_auditor::{Auditor, StoreCommand};
+use curlew_gateway::{Gateway, MemberKeys};
+use curlew_indexer::index::Index;
+use curlew_indexer::memory_store::MemoryStore;
+use curlew_messages::block::Event;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::{NodeId, codec};
 
 use crate::ledger::HISTORY;
 use crate::recording::{MEMBER, RECORDING};

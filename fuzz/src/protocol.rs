@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
+use curlew_auditor::StoredShares;
 use curlew_crypto::Digest;
-use curlew_protocol::auditor::StoredShares;
-use curlew_protocol::block::BlockResult;
-use curlew_protocol::codec::{self, Stored};
-use curlew_protocol::entry::Entry;
-use curlew_protocol::gateway::index::{BatchRecord, PaymentRow, Table};
-use curlew_protocol::gateway::memory_store::MemoryStore;
-use curlew_protocol::message::Message;
-use curlew_protocol::{Certificate, Draw, Network, NodeId};
+use curlew_indexer::index::{BatchRecord, PaymentRow, Table};
+use curlew_indexer::memory_store::MemoryStore;
+use curlew_messages::block::BlockResult;
+use curlew_messages::certificate::Certificate;
+use curlew_messages::codec::Stored;
+use curlew_messages::entry::Entry;
+use curlew_messages::message::Message;
+use curlew_messages::{Draw, Network, NodeId, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

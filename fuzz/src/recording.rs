@@ -5,8 +5,9 @@ use std::rc::Rc;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use curlew_protocol::gateway::TaggedPayment;
-use curlew_protocol::{Certificate, NodeId};
+use curlew_gateway::TaggedPayment;
+use curlew_messages::NodeId;
+use curlew_messages::certificate::Certificate;
 use curlew_rules::{MemberId, Policy};
 use curlew_sim::{Config, Fixture, Simulation};
 

@@ -1,6 +1,6 @@
 //! A set of auditors for tests that run for every seat of every row.
 
-use curlew_protocol::AuditorId;
+use curlew_messages::genesis::AuditorId;
 
 pub(crate) struct AuditorSet(Vec<bool>);
 

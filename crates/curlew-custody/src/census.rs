@@ -2,7 +2,7 @@
 
 use std::io;
 
-use curlew_protocol::custody::{CensusStart, PostBody};
+use curlew_messages::custody::{CensusStart, PostBody};
 
 use crate::job::Job;
 use crate::vault::{Columns, RowInfo};

@@ -5,8 +5,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use curlew_protocol::auditor::CustodyBlock;
-use curlew_protocol::block::{CertifiedBlock, SignedResult};
+use curlew_auditor::CustodyBlock;
+use curlew_messages::block::{CertifiedBlock, SignedResult};
 
 /// The most blocks that wait behind a gap. Older ones are dropped, and fetched with the gap.
 const MAX_WAITING_BLOCK_COUNT: usize = 256;

@@ -9,17 +9,18 @@ use std::sync::Arc;
 use std::task::{Context, Waker};
 
 use bytes::Bytes;
+use curlew_auditor::{CustodyBlock, CustodyInput};
 use curlew_crypto::{Keystore, Secret};
-use curlew_protocol::auditor::{CustodyBlock, CustodyInput};
-use curlew_protocol::block::CertifiedBlock;
-use curlew_protocol::custody::checkpoint::CheckpointEvent;
-use curlew_protocol::custody::day::DayEvent;
-use curlew_protocol::custody::reaudit::ReauditEvent;
-use curlew_protocol::custody::reshare::ReshareEvent;
-use curlew_protocol::custody::{CustodyEvent, JobId};
-use curlew_protocol::follower::WaitTimer;
-use curlew_protocol::message::Message;
-use curlew_protocol::{AuditorId, Network, NodeId};
+use curlew_follower::WaitTimer;
+use curlew_messages::block::CertifiedBlock;
+use curlew_messages::custody::checkpoint::CheckpointEvent;
+use curlew_messages::custody::day::DayEvent;
+use curlew_messages::custody::reaudit::ReauditEvent;
+use curlew_messages::custody::reshare::ReshareEvent;
+use curlew_messages::custody::{CustodyEvent, JobId};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::message::Message;
+use curlew_messages::{Network, NodeId};
 use curlew_rules::Policy;
 
 use crate::chain::Chain;

@@ -5,8 +5,8 @@ use std::future::poll_fn;
 use std::pin::pin;
 
 use bytes::Bytes;
+use curlew_messages::genesis::AuditorId;
 use curlew_mpc::Exchange;
-use curlew_protocol::AuditorId;
 
 use crate::job::Job;
 use crate::pacing::PacedSender;

@@ -10,12 +10,13 @@ use std::task::Poll;
 
 use bytes::Bytes;
 use curlew_crypto::{Digest, Hasher, Keystore, Secret};
-use curlew_protocol::block::PolicyId;
-use curlew_protocol::custody::reaudit::Rule;
-use curlew_protocol::custody::{CustodyEvent, DiskCounter, JobId, Post, PostBody};
-use curlew_protocol::entry::EntryBody;
-use curlew_protocol::message::{JobFragment, Message};
-use curlew_protocol::{AuditorId, Network, NodeId, codec};
+use curlew_messages::block::PolicyId;
+use curlew_messages::custody::reaudit::Rule;
+use curlew_messages::custody::{CustodyEvent, DiskCounter, JobId, Post, PostBody};
+use curlew_messages::entry::EntryBody;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::message::{JobFragment, Message};
+use curlew_messages::{Network, NodeId, codec};
 use curlew_rules::{Policy, SettlementDate};
 
 use crate::CustodianOutput;

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::{Bytes, BytesMut};
-use curlew_protocol::AuditorId;
-use curlew_protocol::custody::JobId;
-use curlew_protocol::message::JobFragment;
+use curlew_messages::custody::JobId;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::message::JobFragment;
 
 /// The most bytes that all senders together can have waiting beyond what jobs reserve.
 const TOTAL_BUDGET_BYTES: usize = 1 << 30;

@@ -8,7 +8,7 @@ use std::future::poll_fn;
 use std::ops::Range;
 use std::task::Poll;
 
-use curlew_protocol::AuditorId;
+use curlew_messages::genesis::AuditorId;
 
 use crate::job::Job;
 

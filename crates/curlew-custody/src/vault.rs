@@ -6,8 +6,8 @@ mod row;
 use std::io;
 use std::ops::Range;
 
-use curlew_protocol::AuditorId;
-use curlew_protocol::custody::{JobId, PositionSet};
+use curlew_messages::custody::{JobId, PositionSet};
+use curlew_messages::genesis::AuditorId;
 
 pub use self::memory::MemoryVault;
 pub(crate) use self::row::MAX_RECORD_WORD_COUNT;

@@ -8,8 +8,8 @@ use curlew::operators::Operators;
 use curlew::policy::PolicyUpdate;
 use curlew::workload::policy::generate_limit_rows;
 use curlew_history::Event;
-use curlew_protocol::NodeId;
-use curlew_protocol::custody::Status;
+use curlew_messages::NodeId;
+use curlew_messages::custody::Status;
 use serde::de::DeserializeOwned;
 use tokio::process::Command;
 

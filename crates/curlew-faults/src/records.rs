@@ -11,8 +11,9 @@ use anyhow::{Context, ensure};
 use curlew::cluster::{LocalCluster, Node, Role};
 use curlew_crypto::{Digest, Element, Extension, Seat, THRESHOLD, sharing};
 use curlew_custody::vault::RowInfo;
-use curlew_protocol::custody::TOTALS_START;
-use curlew_protocol::{AuditorId, codec};
+use curlew_messages::codec;
+use curlew_messages::custody::TOTALS_START;
+use curlew_messages::genesis::AuditorId;
 use curlew_rules::{Payment, ScreeningKey};
 use curlew_store::{RowStatus, inspect_vault, list_vault_ranges};
 

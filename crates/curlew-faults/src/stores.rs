@@ -5,12 +5,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use curlew::cluster::{LocalCluster, Node, Role};
+use curlew_auditor::StoredShares;
 use curlew_crypto::{SoftwareKeystore, THRESHOLD};
 use curlew_history::{Event, Fault, Record};
-use curlew_protocol::auditor::StoredShares;
-use curlew_protocol::codec::Stored;
-use curlew_protocol::custody::TOTALS_START;
-use curlew_protocol::{ACCEPTANCE_QUORUM, NodeId};
+use curlew_messages::codec::Stored;
+use curlew_messages::custody::TOTALS_START;
+use curlew_messages::{ACCEPTANCE_QUORUM, NodeId};
 use curlew_rules::Payment;
 use curlew_store::{inspect_intake, inspect_vault};
 

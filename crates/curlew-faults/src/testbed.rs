@@ -10,7 +10,7 @@ use curlew::cluster::monitoring::{Probe, check_probe, fetch_metrics, sum_metric}
 use curlew::cluster::{LocalCluster, Node, Role};
 use curlew_client::Client;
 use curlew_history::{Event, Fault};
-use curlew_protocol::Network;
+use curlew_messages::Network;
 use rustix::process::Signal;
 use tokio::time::sleep;
 

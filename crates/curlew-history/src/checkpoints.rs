@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use curlew_api::{DailyMark, DailyVerdicts, DayStatus, Verdict};
-use curlew_protocol::custody::checkpoint::{DailyCertificate, DailyVerdict, RuleMarks};
-use curlew_protocol::custody::day::Group;
+use curlew_messages::custody::checkpoint::{DailyCertificate, DailyVerdict, RuleMarks};
+use curlew_messages::custody::day::Group;
 use curlew_rules::SettlementDate;
 
 use crate::facts::Facts;

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_api::{DayReport, DayStatus};
-use curlew_protocol::custody::day::Group;
+use curlew_messages::custody::day::Group;
 use curlew_rules::{DailyEvaluator, Payment, PaymentRecord, Policy};
 
 use crate::checkpoints::{Checkpoint, merge_checkpoints};

@@ -3,9 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_api::{PaymentState, PaymentStatus, Transaction, VerdictPage};
-use curlew_protocol::certificate::{Claims, FinalVerdict};
-use curlew_protocol::genesis::Auditor;
-use curlew_protocol::{Certificate, Genesis};
+use curlew_messages::certificate::{Certificate, Claims, FinalVerdict};
+use curlew_messages::genesis::{Auditor, Genesis};
 use curlew_rules::{
     DirectoryError, MemberDirectory, Outcome, Payment, PaymentRecord, Policy, PolicyError,
     StatementRecord,

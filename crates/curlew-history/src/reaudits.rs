@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use curlew_protocol::certificate::FinalVerdict;
-use curlew_protocol::custody::reaudit::{ReauditCertificate, Rule};
+use curlew_messages::certificate::FinalVerdict;
+use curlew_messages::custody::reaudit::{ReauditCertificate, Rule};
 use curlew_rules::{Outcome, Payment, Policy};
 
 use crate::facts::{AcceptedPayments, Facts};

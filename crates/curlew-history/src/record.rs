@@ -6,10 +6,10 @@ use std::ops::Range;
 use curlew_api::{
     DailyVerdicts, DayReport, HolderCounts, PaymentState, PaymentStatus, Transaction, VerdictPage,
 };
-use curlew_protocol::custody::checkpoint::DailyCertificate;
-use curlew_protocol::custody::reaudit::{ReauditCertificate, Rule};
-use curlew_protocol::genesis::Auditor;
-use curlew_protocol::{Certificate, Genesis};
+use curlew_messages::certificate::Certificate;
+use curlew_messages::custody::checkpoint::DailyCertificate;
+use curlew_messages::custody::reaudit::{ReauditCertificate, Rule};
+use curlew_messages::genesis::{Auditor, Genesis};
 use curlew_rules::{PaymentRecord, SettlementDate, StatementRecord};
 use serde::{Deserialize, Serialize};
 

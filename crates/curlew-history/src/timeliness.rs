@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use curlew_protocol::certificate::Claims;
+use curlew_messages::certificate::Claims;
 
 use crate::facts::{Facts, Interval, Observation};
 use crate::{Fault, Promise, Report};

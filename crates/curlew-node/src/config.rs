@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use curlew_crypto::{Digest, PublicKey};
-use curlew_protocol::Genesis;
+use curlew_messages::genesis::Genesis;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use curlew_protocol::{Network, NodeId};
+use curlew_messages::{Network, NodeId};
 use tracing::warn;
 
 /// The environment variable in which `curlew cluster` passes `--round-trip-ms` to each node.

@@ -11,16 +11,18 @@ use anyhow::Context;
 use curlew_api::{
     DayReport, DayStatus, ExposurePage, ListedTransaction, Page, PaymentState, TransactionHolders,
 };
-use curlew_protocol::block::CertifiedBlock;
-use curlew_protocol::custody::checkpoint::{CheckpointEvent, DailyCertificate};
-use curlew_protocol::custody::day::Group;
-use curlew_protocol::custody::{CustodyEvent, LostTransaction};
-use curlew_protocol::follower::FIRST_HEIGHT;
-use curlew_protocol::gateway::day_reports;
-use curlew_protocol::gateway::listing::read_page;
-use curlew_protocol::gateway::replay::Replay;
-use curlew_protocol::message::MAX_BLOCK_COUNT;
-use curlew_protocol::{AuditorId, Certificate, Network};
+use curlew_follower::FIRST_HEIGHT;
+use curlew_indexer::day_reports;
+use curlew_indexer::listing::read_page;
+use curlew_indexer::replay::Replay;
+use curlew_messages::Network;
+use curlew_messages::block::CertifiedBlock;
+use curlew_messages::certificate::Certificate;
+use curlew_messages::custody::checkpoint::{CheckpointEvent, DailyCertificate};
+use curlew_messages::custody::day::Group;
+use curlew_messages::custody::{CustodyEvent, LostTransaction};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::message::MAX_BLOCK_COUNT;
 use curlew_rules::{MemberId, Outcome, SettlementDate};
 
 use crate::gateway::holders::{CLOSING_TIMEOUT, count_holders, get_holders};

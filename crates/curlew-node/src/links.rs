@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use curlew_protocol::entry::MAX_ENTRY_BYTES;
-use curlew_protocol::{FirmId, Network, NodeId};
+use curlew_messages::entry::MAX_ENTRY_BYTES;
+use curlew_messages::genesis::FirmId;
+use curlew_messages::{Network, NodeId};
 use curlew_transport::{Config, Endpoint, Events, MAX_FRAME_BYTES, Peer};
 use prometheus_client::registry::Registry;
 

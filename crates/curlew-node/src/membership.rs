@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_crypto::Keystore;
-use curlew_protocol::codec::Stored;
-use curlew_protocol::roster::{RosterChanges, RosterId};
-use curlew_protocol::{Network, NodeId};
+use curlew_messages::codec::Stored;
+use curlew_messages::roster::{RosterChanges, RosterId};
+use curlew_messages::{Network, NodeId};
 use curlew_transport::{Endpoint, Peer};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;

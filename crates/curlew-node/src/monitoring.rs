@@ -4,8 +4,8 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use curlew_follower::stages::{StageTimes, StageTotal};
 use curlew_http::{Server, serve_monitoring};
-use curlew_protocol::stages::{StageTimes, StageTotal};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;

@@ -6,11 +6,12 @@ use std::time::SystemTime;
 
 use anyhow::{Context, bail};
 use curlew_crypto::{Digest, Keystore, SoftwareKeystore};
-use curlew_protocol::block::{BlockResult, PolicyId};
-use curlew_protocol::custody::{Approval, CustodyEvent, Decision, Motion};
-use curlew_protocol::entry::EntryBody;
-use curlew_protocol::ledger::create_policy_entries;
-use curlew_protocol::{FirmId, NodeId, codec};
+use curlew_ledger::create_policy_entries;
+use curlew_messages::block::{BlockResult, PolicyId};
+use curlew_messages::custody::{Approval, CustodyEvent, Decision, Motion};
+use curlew_messages::entry::EntryBody;
+use curlew_messages::genesis::FirmId;
+use curlew_messages::{NodeId, codec};
 use curlew_rules::{Policy, PolicyDifference};
 
 use crate::config::OperatorConfig;

@@ -9,8 +9,8 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use curlew_crypto::marker::{decode_marker, encode_marker};
 use curlew_crypto::{Keystore, SoftwareKeystore};
-use curlew_protocol::genesis::Auditor;
-use curlew_protocol::{Network, NodeId};
+use curlew_messages::genesis::Auditor;
+use curlew_messages::{Network, NodeId};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 

@@ -6,16 +6,17 @@ use std::time::Duration;
 use anyhow::Context;
 use curlew_beacon::BeaconKeyCertificate;
 use curlew_crypto::Keystore;
-use curlew_protocol::block::{CertifiedBlock, CertifiedEvent, Header, SignedResult};
-use curlew_protocol::custody::Status;
-use curlew_protocol::custody::reaudit::{
+use curlew_follower::{FIRST_HEIGHT, FollowedBlock, Follower, LoadedPolicy};
+use curlew_indexer::index::BatchRecord;
+use curlew_messages::block::{CertifiedBlock, CertifiedEvent, Header, SignedResult};
+use curlew_messages::certificate::Certificate;
+use curlew_messages::custody::Status;
+use curlew_messages::custody::reaudit::{
     ReauditCertificate, Recorded, SignedVerdicts, VoteRequest,
 };
-use curlew_protocol::evidence::Evidence;
-use curlew_protocol::follower::{FIRST_HEIGHT, FollowedBlock, Follower, LoadedPolicy};
-use curlew_protocol::gateway::index::BatchRecord;
-use curlew_protocol::message::{EvidenceRequest, Message, Outbox};
-use curlew_protocol::{Certificate, Network, NodeId, codec};
+use curlew_messages::evidence::Evidence;
+use curlew_messages::message::{EvidenceRequest, Message, Outbox};
+use curlew_messages::{Network, NodeId, codec};
 use curlew_rules::PublicTerms;
 use curlew_transport::{Config, Endpoint, Event, Events};
 use prometheus_client::registry::Registry;

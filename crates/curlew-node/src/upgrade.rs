@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use anyhow::bail;
-use curlew_protocol::NodeId;
+use curlew_messages::NodeId;
 use curlew_transport::{Event, Peer};
 use prometheus_client::registry::Registry;
 use tracing::info;

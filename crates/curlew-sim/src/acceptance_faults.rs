@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 use curlew_crypto::{Digest, Seat};
-use curlew_protocol::byzantine::{AuditorBehaviour, MemberBehaviour};
-use curlew_protocol::entry::{Entry, EntryBody};
-use curlew_protocol::message::Message;
-use curlew_protocol::report::{Acknowledgement, Report};
-use curlew_protocol::substitution::{Attestation, SubstituteReport};
-use curlew_protocol::{AuditorId, FirmId, NodeId, codec};
+use curlew_messages::byzantine::{AuditorBehaviour, MemberBehaviour};
+use curlew_messages::entry::{Entry, EntryBody};
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::message::Message;
+use curlew_messages::report::{Acknowledgement, Report};
+use curlew_messages::substitution::{Attestation, SubstituteReport};
+use curlew_messages::{NodeId, codec};
 use curlew_rules::MemberId;
 use rand::Rng;
 use rand::seq::IteratorRandom;

@@ -1,8 +1,9 @@
 //! The signature shares that ledger nodes send to gateways, honestly or not.
 
 use curlew_beacon::{BeaconShare, SimulatedBeacon};
-use curlew_protocol::announcement::{AnnouncementFrames, list_recipients};
-use curlew_protocol::{FirmId, NodeId};
+use curlew_messages::NodeId;
+use curlew_messages::announcement::{AnnouncementFrames, list_recipients};
+use curlew_messages::genesis::FirmId;
 
 use crate::{FeedBehaviour, Simulation};
 

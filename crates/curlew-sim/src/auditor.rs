@@ -5,13 +5,15 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use curlew_auditor::byzantine::FaultyAuditor;
+use curlew_auditor::{Auditor, CustodyInput, StoreCommand, StoredShares};
 use curlew_custody::Custodian;
 use curlew_custody::vault::{Change, MemoryVault, Vault};
-use curlew_protocol::auditor::{Auditor, CustodyInput, StoreCommand, StoredShares};
-use curlew_protocol::byzantine::{AuditorBehaviour, FaultyAuditor};
-use curlew_protocol::codec::{self, Stored};
-use curlew_protocol::custody::{DiskCounter, DiskFinding, JobId};
-use curlew_protocol::{AuditorId, NodeId};
+use curlew_messages::byzantine::AuditorBehaviour;
+use curlew_messages::codec::Stored;
+use curlew_messages::custody::{DiskCounter, DiskFinding, JobId};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::{NodeId, codec};
 use rand::Rng;
 
 use crate::scheduler::Input;

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use curlew_api::{PaymentState, VerdictPage};
+use curlew_gateway::{Rejection, TaggedPayment};
 use curlew_history::{Event as HistoryEvent, Record};
-use curlew_protocol::entry::Tag;
-use curlew_protocol::gateway::index::{KeyValueStore, Table};
-use curlew_protocol::gateway::{Rejection, TaggedPayment};
-use curlew_protocol::{Certificate, NodeId};
+use curlew_indexer::index::{KeyValueStore, Table};
+use curlew_messages::NodeId;
+use curlew_messages::certificate::Certificate;
+use curlew_messages::entry::Tag;
 use curlew_rules::{BalanceStatement, MemberId, PaymentRecord, SettlementDate};
 use rand::Rng;
 

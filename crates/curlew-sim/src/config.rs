@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use curlew_protocol::byzantine::{AuditorBehaviour, MemberBehaviour};
-use curlew_protocol::custody::{DayWindows, Schedule};
-use curlew_protocol::{AuditorId, FirmId, NodeId};
+use curlew_messages::NodeId;
+use curlew_messages::byzantine::{AuditorBehaviour, MemberBehaviour};
+use curlew_messages::custody::{DayWindows, Schedule};
+use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_rules::MemberId;
 
 use crate::{AcceptanceFaults, FeedBehaviour, JobLiar};

@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_beacon::BeaconSignature;
-use curlew_protocol::announcement::AnnouncementFrames;
-use curlew_protocol::block::CertifiedBlock;
-use curlew_protocol::codec::Stored;
-use curlew_protocol::ledger::witness::LedgerView;
-use curlew_protocol::ledger::{BlockInput, Ledger};
-use curlew_protocol::{FirmId, Network, NodeId};
+use curlew_ledger::witness::LedgerView;
+use curlew_ledger::{BlockInput, Ledger};
+use curlew_messages::announcement::AnnouncementFrames;
+use curlew_messages::block::CertifiedBlock;
+use curlew_messages::codec::Stored;
+use curlew_messages::genesis::FirmId;
+use curlew_messages::{Network, NodeId};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 

@@ -6,10 +6,11 @@ use bytes::Bytes;
 use curlew_crypto::{Extension, Seat, THRESHOLD, sharing};
 use curlew_custody::CustodianOutput;
 use curlew_custody::vault::{Columns, MemoryVault, Row, Vault};
-use curlew_protocol::custody::{Approval, CustodyEvent, Motion, Post, Status};
-use curlew_protocol::entry::{Entry, EntryBody};
-use curlew_protocol::message::{JobFragment, Message};
-use curlew_protocol::{AuditorId, NodeId, codec};
+use curlew_messages::custody::{Approval, CustodyEvent, Motion, Post, Status};
+use curlew_messages::entry::{Entry, EntryBody};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::message::{JobFragment, Message};
+use curlew_messages::{NodeId, codec};
 
 use crate::Simulation;
 

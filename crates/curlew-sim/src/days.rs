@@ -2,13 +2,13 @@
 
 use curlew_api::{DayStatus, StatementResult};
 use curlew_history::Event as HistoryEvent;
-use curlew_protocol::NodeId;
-use curlew_protocol::block::{CertifiedEvent, Event};
-use curlew_protocol::custody::Motion;
-use curlew_protocol::custody::checkpoint::DailyCertificate;
-use curlew_protocol::custody::day::{Group, TimeAttestation, WallTime};
-use curlew_protocol::entry::EntryBody;
-use curlew_protocol::gateway::day_reports::{read_exposure_page, read_report};
+use curlew_indexer::day_reports::{read_exposure_page, read_report};
+use curlew_messages::NodeId;
+use curlew_messages::block::{CertifiedEvent, Event};
+use curlew_messages::custody::Motion;
+use curlew_messages::custody::checkpoint::DailyCertificate;
+use curlew_messages::custody::day::{Group, TimeAttestation, WallTime};
+use curlew_messages::entry::EntryBody;
 use curlew_rules::{BalanceStatement, DailyEvaluator, MemberId, SettlementDate, StatementRecord};
 use rand::Rng;
 

@@ -1,7 +1,8 @@
 //! Faults that begin and end during a simulation.
 
 use curlew_history::{Event as HistoryEvent, Fault as HistoryFault, Record};
-use curlew_protocol::{AuditorId, FirmId, NodeId};
+use curlew_messages::NodeId;
+use curlew_messages::genesis::{AuditorId, FirmId};
 
 use crate::Simulation;
 

@@ -4,15 +4,16 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use curlew_api::{ListedTransaction, PaymentState, RefusalReason, VerdictPage};
-use curlew_protocol::byzantine::FaultyMember;
-use curlew_protocol::entry::Tag;
-use curlew_protocol::evidence::Evidence;
-use curlew_protocol::gateway::Gateway;
-use curlew_protocol::gateway::index::{Index, KeyValueStore, Row, Table};
-use curlew_protocol::gateway::listing::read_page;
-use curlew_protocol::gateway::memory_store::MemoryStore;
-use curlew_protocol::gateway::verdict_journal::CountedVerdicts;
-use curlew_protocol::{Certificate, NodeId, codec};
+use curlew_gateway::Gateway;
+use curlew_gateway::byzantine::FaultyMember;
+use curlew_indexer::index::{Index, KeyValueStore, Row, Table};
+use curlew_indexer::listing::read_page;
+use curlew_indexer::memory_store::MemoryStore;
+use curlew_indexer::verdict_journal::CountedVerdicts;
+use curlew_messages::certificate::Certificate;
+use curlew_messages::entry::Tag;
+use curlew_messages::evidence::Evidence;
+use curlew_messages::{NodeId, codec};
 use curlew_rules::{MemberId, Outcome};
 use rand::Rng;
 

@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use curlew_crypto::{Extension, Seat};
 use curlew_custody::vault::{Row, read_settled_rows};
 use curlew_history::{Event as HistoryEvent, PROMISED_HOLDER_COUNT, PROMISED_THRESHOLD};
-use curlew_protocol::custody::checkpoint::Completion;
-use curlew_protocol::custody::day::DayEvent;
-use curlew_protocol::custody::reshare::{Commit, Placement, ReshareEvent, Urgency};
-use curlew_protocol::custody::{CustodyEvent, JobId, TOTALS_START};
-use curlew_protocol::{AuditorId, NodeId};
+use curlew_messages::NodeId;
+use curlew_messages::custody::checkpoint::Completion;
+use curlew_messages::custody::day::DayEvent;
+use curlew_messages::custody::reshare::{Commit, Placement, ReshareEvent, Urgency};
+use curlew_messages::custody::{CustodyEvent, JobId, TOTALS_START};
+use curlew_messages::genesis::AuditorId;
 use curlew_rules::Outcome;
 
 use crate::{Invariant, Simulation, reconstruct};

@@ -7,10 +7,11 @@ use bytes::Bytes;
 use curlew_api::{PaymentState, Wait};
 use curlew_crypto::Digest;
 use curlew_history::{PROMISED_HOLDER_COUNT, PROMISED_THRESHOLD, Promise};
-use curlew_protocol::block::Event;
-use curlew_protocol::entry::{Entry, EntryBody, Tag};
-use curlew_protocol::message::Message;
-use curlew_protocol::{AuditorId, FirmId, NodeId, codec};
+use curlew_messages::block::Event;
+use curlew_messages::entry::{Entry, EntryBody, Tag};
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::message::Message;
+use curlew_messages::{NodeId, codec};
 use curlew_rules::Outcome;
 
 use crate::{BatchTruth, Simulation};

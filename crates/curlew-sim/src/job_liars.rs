@@ -1,12 +1,12 @@
 //! Auditors that follow the main path, and lie in resharing, checkpoints and re-audits.
 
 use curlew_crypto::{Element, Extension};
-use curlew_protocol::custody::checkpoint::{CheckpointPost, Failure, Shortfall};
-use curlew_protocol::custody::reaudit::ReauditPost;
-use curlew_protocol::custody::reshare::{Blame, ResharePost, TagResults};
-use curlew_protocol::custody::{PositionSet, Post, PostBody};
-use curlew_protocol::message::JobFragment;
-use curlew_protocol::{AuditorId, FirmId};
+use curlew_messages::custody::checkpoint::{CheckpointPost, Failure, Shortfall};
+use curlew_messages::custody::reaudit::ReauditPost;
+use curlew_messages::custody::reshare::{Blame, ResharePost, TagResults};
+use curlew_messages::custody::{PositionSet, Post, PostBody};
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::message::JobFragment;
 use rand::Rng;
 
 use crate::{PlantedBug, Simulation};

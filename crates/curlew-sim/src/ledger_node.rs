@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use curlew_protocol::block::{Event, SignedResult};
-use curlew_protocol::codec::{self, Stored};
-use curlew_protocol::confirmation::{hash_block, is_confirmer};
-use curlew_protocol::evidence::extract_member_records;
-use curlew_protocol::message::{FeedItem, MAX_BLOCK_COUNT, Message, Subscription};
-use curlew_protocol::roster::RosterChange;
-use curlew_protocol::{AuditorId, FirmId, NodeId};
+use curlew_messages::block::{Event, SignedResult};
+use curlew_messages::codec::Stored;
+use curlew_messages::confirmation::{hash_block, is_confirmer};
+use curlew_messages::evidence::extract_member_records;
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::message::{FeedItem, MAX_BLOCK_COUNT, Message, Subscription};
+use curlew_messages::roster::RosterChange;
+use curlew_messages::{NodeId, codec};
 use rand::Rng;
 
 use crate::scheduler::Input;

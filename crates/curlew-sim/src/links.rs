@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use curlew_protocol::{Network, NodeId};
+use curlew_messages::{Network, NodeId};
 
 use crate::scheduler::{Event, Input, Scheduler};
 

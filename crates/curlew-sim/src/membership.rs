@@ -6,9 +6,10 @@
 use std::sync::Arc;
 
 use curlew_history::{Event as HistoryEvent, Fault as HistoryFault};
-use curlew_protocol::custody::{AuditorChange, CustodyEvent, Departure, Motion};
-use curlew_protocol::roster::Status;
-use curlew_protocol::{AuditorId, Network, NodeId};
+use curlew_messages::custody::{AuditorChange, CustodyEvent, Departure, Motion};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::roster::Status;
+use curlew_messages::{Network, NodeId};
 
 use crate::{DiskState, Simulation};
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use curlew_protocol::FirmId;
+use curlew_messages::genesis::FirmId;
 
 /// The ledger node that an entry was submitted to.
 #[derive(Clone, Copy)]

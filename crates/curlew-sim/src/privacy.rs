@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use curlew_auditor::StoredShares;
 use curlew_crypto::{Element, Seat};
 use curlew_history::PROMISED_THRESHOLD;
+use curlew_messages::codec::Stored;
+use curlew_messages::{NodeId, codec};
 use curlew_proof::RetainedShare;
-use curlew_protocol::NodeId;
-use curlew_protocol::auditor::StoredShares;
-use curlew_protocol::codec::{self, Stored};
 
 use crate::{Invariant, Simulation};
 

@@ -1,7 +1,8 @@
 //! Draws refreshes, re-audits, losses and liars in jobs, and faults that interrupt the jobs.
 
-use curlew_protocol::custody::reaudit::Rule;
-use curlew_protocol::{AuditorId, NodeId};
+use curlew_messages::NodeId;
+use curlew_messages::custody::reaudit::Rule;
+use curlew_messages::genesis::AuditorId;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use curlew_history::VERDICT_TIMEOUT_MS;
-use curlew_protocol::byzantine::{AuditorBehaviour, Behaviour};
-use curlew_protocol::custody::reaudit::Rule;
-use curlew_protocol::custody::{Departure, Motion};
-use curlew_protocol::roster::{RosterChange, RosterChanges};
-use curlew_protocol::{AuditorId, FirmId, NodeId};
+use curlew_messages::NodeId;
+use curlew_messages::byzantine::{AuditorBehaviour, Behaviour};
+use curlew_messages::custody::reaudit::Rule;
+use curlew_messages::custody::{Departure, Motion};
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::roster::{RosterChange, RosterChanges};
 use curlew_rules::MemberId;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};

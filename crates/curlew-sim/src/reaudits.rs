@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use curlew_history::{Event as HistoryEvent, ReauditResult};
-use curlew_protocol::custody::reaudit::{
+use curlew_messages::custody::reaudit::{
     ReauditCertificate, Recorded, Request, Rule, RuleVersion, Verdict, VoteRequest, list_gaps,
 };
-use curlew_protocol::custody::{CustodyEvent, Motion};
+use curlew_messages::custody::{CustodyEvent, Motion};
 
 use crate::Simulation;
 

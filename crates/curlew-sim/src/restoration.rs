@@ -7,10 +7,11 @@ use curlew_custody::vault::Row;
 use curlew_history::{
     Event as HistoryEvent, PROMISED_COMMITTEE_SIZE, PROMISED_THRESHOLD, VERDICT_TIMEOUT_MS,
 };
-use curlew_protocol::byzantine::AuditorBehaviour;
-use curlew_protocol::gateway::holders::HolderReader;
-use curlew_protocol::roster::Status;
-use curlew_protocol::{AuditorId, NodeId};
+use curlew_indexer::holders::HolderReader;
+use curlew_messages::NodeId;
+use curlew_messages::byzantine::AuditorBehaviour;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::roster::Status;
 
 use crate::generations::Generation;
 use crate::{Invariant, Simulation};

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use curlew_protocol::NodeId;
-use curlew_protocol::gateway::JobOutput;
+use curlew_gateway::JobOutput;
+use curlew_messages::NodeId;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

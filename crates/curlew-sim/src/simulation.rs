@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
+use curlew_auditor::Auditor;
 use curlew_crypto::Digest;
 use curlew_history::{Event as HistoryEvent, Fault as HistoryFault, Record, Report, check_history};
-use curlew_protocol::auditor::Auditor;
-use curlew_protocol::{AuditorId, NodeId};
+use curlew_messages::NodeId;
+use curlew_messages::genesis::AuditorId;
 use curlew_rules::{MemberId, Policy};
 use rand::Rng;
 

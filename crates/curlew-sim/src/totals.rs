@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use curlew_protocol::custody::CustodyEvent;
-use curlew_protocol::custody::checkpoint::FixedTotals;
-use curlew_protocol::gateway::TotalsError;
+use curlew_gateway::TotalsError;
+use curlew_messages::custody::CustodyEvent;
+use curlew_messages::custody::checkpoint::FixedTotals;
 use curlew_rules::{MemberId, MemberTotals, Outcome, SettlementDate};
 
 use crate::{Invariant, Simulation};

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use curlew_protocol::block::{Acceptance, Batch, Event};
-use curlew_protocol::entry::TransactionRecord;
-use curlew_protocol::evidence::extract_member_records;
-use curlew_protocol::{AuditorId, Committee, IndexSet, LaneDraws, Network, Outcomes};
+use curlew_messages::block::{Acceptance, Batch, Event};
+use curlew_messages::entry::TransactionRecord;
+use curlew_messages::evidence::extract_member_records;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::{Committee, IndexSet, LaneDraws, Network, Outcomes};
 
 use crate::Block;
 

@@ -2,11 +2,13 @@
 
 use bytes::Bytes;
 use curlew_crypto::Seat;
-use curlew_protocol::block::Acceptance;
-use curlew_protocol::entry::{Entry, EntryBody};
-use curlew_protocol::ledger::witness::{LogWrite, Seal, Witness};
-use curlew_protocol::message::Message;
-use curlew_protocol::{FirmId, MAX_BATCH_SIZE, NodeId, codec};
+use curlew_ledger::witness::{LogWrite, Witness};
+use curlew_messages::block::Acceptance;
+use curlew_messages::entry::{Entry, EntryBody};
+use curlew_messages::genesis::FirmId;
+use curlew_messages::message::Message;
+use curlew_messages::witness::Seal;
+use curlew_messages::{MAX_BATCH_SIZE, NodeId, codec};
 use rand::Rng;
 
 use crate::scheduler::Input;

@@ -11,8 +11,8 @@ use std::path::Path;
 use std::time::Instant;
 
 use curlew_custody::vault::{Change, Columns, Row, RowInfo, Vault};
-use curlew_protocol::AuditorId;
-use curlew_protocol::custody::{JobId, PositionSet};
+use curlew_messages::custody::{JobId, PositionSet};
+use curlew_messages::genesis::AuditorId;
 use curlew_rules::SizeClass;
 use curlew_store::ShareStore;
 use curlew_store::testing::generate_archive_record;

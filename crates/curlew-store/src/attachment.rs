@@ -7,9 +7,9 @@
 use std::collections::hash_map::Entry;
 use std::ops::Range;
 
+use curlew_auditor::StoredShares;
+use curlew_messages::codec::Stored;
 use curlew_proof::Holding;
-use curlew_protocol::auditor::StoredShares;
-use curlew_protocol::codec::Stored;
 use foldhash::HashMap;
 
 use crate::directory::{Directory, INTAKE};

@@ -1,8 +1,8 @@
 //! The store's [`DiskCounter`]. It is an item of the intake log, so the sync that commits new shares
 //! also commits the count that covers them.
 
-use curlew_protocol::codec::Stored;
-use curlew_protocol::custody::DiskCounter;
+use curlew_messages::codec::Stored;
+use curlew_messages::custody::DiskCounter;
 use serde::{Deserialize, Serialize};
 
 /// Above every ledger position.

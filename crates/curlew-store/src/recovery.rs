@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use curlew_crypto::Keystore;
-use curlew_protocol::MAX_BATCH_SIZE;
+use curlew_messages::MAX_BATCH_SIZE;
 
 use crate::counter::COUNTER_KEY;
 use crate::directory::{Directory, INTAKE};

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use curlew_crypto::Keystore;
 use curlew_custody::vault::Vault;
-use curlew_protocol::AuditorId;
-use curlew_protocol::custody::DiskCounter;
+use curlew_messages::custody::DiskCounter;
+use curlew_messages::genesis::AuditorId;
 use foldhash::HashMap;
 
 use crate::attachment::{Attachments, BatchReferences};

@@ -2,12 +2,13 @@
 
 use std::ops::Range;
 
+use curlew_auditor::{ShareSetHeader, StoredShares};
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Element, Extension, Secret, expand_key, packing};
 use curlew_custody::vault::{Columns, Row, RowInfo, Vault};
+use curlew_messages::codec::Stored;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::{Committee, IndexSet, Outcomes};
 use curlew_proof::{Holding, RetainedShare};
-use curlew_protocol::auditor::{ShareSetHeader, StoredShares};
-use curlew_protocol::codec::Stored;
-use curlew_protocol::{AuditorId, Committee, IndexSet, Outcomes};
 use curlew_rules::{
     Currency, MemberId, Outcome, PublicTerms, SettlementDate, SizeClass, TransactionKind,
 };

@@ -26,8 +26,9 @@ use std::sync::Arc;
 use curlew_custody::vault::{
     Change, Columns, Row, RowInfo, Vault, get_covering_range, read_settled_rows,
 };
-use curlew_protocol::custody::{JobId, TOTALS_START};
-use curlew_protocol::{AuditorId, MAX_BATCH_SIZE};
+use curlew_messages::MAX_BATCH_SIZE;
+use curlew_messages::custody::{JobId, TOTALS_START};
+use curlew_messages::genesis::AuditorId;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 

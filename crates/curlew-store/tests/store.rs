@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use curlew_crypto::SoftwareKeystore;
 use curlew_custody::vault::{Change, Columns, MemoryVault, Vault};
-use curlew_protocol::custody::{DiskCounter, JobId, PositionSet};
+use curlew_messages::custody::{DiskCounter, JobId, PositionSet};
 use curlew_rules::SizeClass;
 use curlew_store::testing::{OWNER, generate_archive_record, scan_rows, to_plain_row};
 use curlew_store::{MAX_ITEM_BYTES, Recovery, RowStatus, ShareStore, StoreError, inspect_vault};

@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use curlew_client::Client;
 use curlew_client::api::{DayQuery, DayStatus};
+use curlew_messages::custody::Motion;
+use curlew_messages::custody::day::DateStatus;
 use curlew_node::session::wait_for_response;
-use curlew_protocol::custody::Motion;
-use curlew_protocol::custody::day::DateStatus;
 use curlew_rules::SettlementDate;
 use futures::future::join_all;
 

@@ -5,9 +5,10 @@
 use anyhow::{Context, bail, ensure};
 use curlew_client::api::CampaignSummary;
 use curlew_crypto::{Keystore, PublicKey};
-use curlew_protocol::custody::reshare::{CampaignStatus, Purpose};
-use curlew_protocol::roster::{RosterChange, Status};
-use curlew_protocol::{FirmId, Network, NodeId};
+use curlew_messages::custody::reshare::{CampaignStatus, Purpose};
+use curlew_messages::genesis::FirmId;
+use curlew_messages::roster::{RosterChange, Status};
+use curlew_messages::{Network, NodeId};
 use serde::Serialize;
 
 use crate::campaigns::follow_campaigns;

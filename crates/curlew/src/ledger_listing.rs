@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use curlew_client::api::{ListedTransaction, MAX_PAGE_LENGTH, Transaction, VerdictPage};
+use curlew_messages::NodeId;
 use curlew_node::ledger_reader::LedgerReader;
-use curlew_protocol::NodeId;
 use curlew_rules::MemberId;
 
 /// How long new blocks are awaited before pending verdicts are read again.

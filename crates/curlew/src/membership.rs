@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use anyhow::Context;
 use curlew_client::api::CampaignSummary;
-use curlew_protocol::custody::reshare::{CampaignStatus, Purpose};
-use curlew_protocol::custody::{AuditorChange, Departure, Motion};
-use curlew_protocol::genesis::Auditor;
-use curlew_protocol::roster::Status;
-use curlew_protocol::{AuditorId, FirmId, Network, NodeId};
+use curlew_messages::custody::reshare::{CampaignStatus, Purpose};
+use curlew_messages::custody::{AuditorChange, Departure, Motion};
+use curlew_messages::genesis::{Auditor, AuditorId, FirmId};
+use curlew_messages::roster::Status;
+use curlew_messages::{Network, NodeId};
 use serde::Serialize;
 
 use crate::campaigns::follow_campaigns;

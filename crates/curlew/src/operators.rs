@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use curlew_messages::Network;
+use curlew_messages::custody::{Motion, Status};
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::roster::{RosterChange, RosterChanges};
 use curlew_node::config::OperatorConfig;
 use curlew_node::operator::Session;
 use curlew_node::session::wait_for_response;
-use curlew_protocol::custody::{Motion, Status};
-use curlew_protocol::roster::{RosterChange, RosterChanges};
-use curlew_protocol::{AuditorId, FirmId, Network};
 use curlew_rules::Policy;
 
 use crate::cluster::LocalCluster;

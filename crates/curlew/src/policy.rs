@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use curlew_formats::{SanctionsList, read_sanctions};
-use curlew_protocol::ledger::MAX_DAILY_LIMIT_CHANGE_COUNT;
+use curlew_ledger::MAX_DAILY_LIMIT_CHANGE_COUNT;
 use curlew_rules::{
     LimitRow, MemberDirectory, MemberId, Policy, PolicyDifference, PolicyPart, ScreeningKey,
     SizeClass, format_amount,

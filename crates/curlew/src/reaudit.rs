@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use curlew_protocol::custody::CustodyEvent;
-use curlew_protocol::custody::reaudit::{
+use curlew_messages::custody::CustodyEvent;
+use curlew_messages::custody::reaudit::{
     ReauditStatus, Rule, RuleVersion, SEGMENT_LENGTH, Verdict, Verdicts, list_gaps,
 };
 
@@ -139,8 +139,8 @@ impl VerdictReader {
 #[allow(clippy::single_range_in_vec_init, reason = "a status has lists of ranges")]
 mod tests {
     use curlew_crypto::Digest;
-    use curlew_protocol::block::PolicyId;
-    use curlew_protocol::custody::reaudit::Recorded;
+    use curlew_messages::block::PolicyId;
+    use curlew_messages::custody::reaudit::Recorded;
     use curlew_rules::MemberId;
 
     use super::*;

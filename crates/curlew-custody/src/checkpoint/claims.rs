@@ -6,9 +6,10 @@
 use std::ops::Range;
 
 use curlew_crypto::THRESHOLD;
-use curlew_protocol::custody::checkpoint::Inputs;
-use curlew_protocol::custody::{PositionSet, count_firms_by_position};
-use curlew_protocol::{AuditorId, Network, codec};
+use curlew_messages::custody::checkpoint::Inputs;
+use curlew_messages::custody::{PositionSet, count_firms_by_position};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::{Network, codec};
 use serde::{Deserialize, Serialize};
 
 /// The input rows that a participant holds and that have enough holders to be folded.

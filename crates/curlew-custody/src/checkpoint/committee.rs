@@ -7,12 +7,13 @@ use std::io;
 use bytes::Bytes;
 use curlew_crypto::vector::{add_scaled, dot};
 use curlew_crypto::{COMMITTEE_SIZE, Element, Extension, Seat};
-use curlew_mpc::Session;
-use curlew_protocol::custody::checkpoint::{
+use curlew_messages::Committee;
+use curlew_messages::custody::checkpoint::{
     CheckpointPost, DailyOutcomes, Failure, MEMBER_VECTOR_CURRENCY, Start,
 };
-use curlew_protocol::custody::day::Group;
-use curlew_protocol::{AuditorId, Committee};
+use curlew_messages::custody::day::Group;
+use curlew_messages::genesis::AuditorId;
+use curlew_mpc::Session;
 use curlew_rules::{Outcome, PublicTerms, SizeClass, StatementPart, TransactionKind};
 use futures::future::join;
 

@@ -10,8 +10,8 @@ use std::pin::pin;
 use std::task::Poll;
 
 use bytes::{Buf, Bytes};
+use curlew_messages::genesis::AuditorId;
 use curlew_mpc::Exchange;
-use curlew_protocol::AuditorId;
 
 use crate::exchange::{JobExchange, Straggler};
 

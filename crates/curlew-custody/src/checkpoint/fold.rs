@@ -4,8 +4,8 @@ use std::io;
 
 use curlew_crypto::vector::{add_scaled, dot};
 use curlew_crypto::{Digest, Element, Extension};
-use curlew_protocol::custody::checkpoint::{Shortfall, Start};
-use curlew_protocol::custody::{PositionSet, TOTALS_START};
+use curlew_messages::custody::checkpoint::{Shortfall, Start};
+use curlew_messages::custody::{PositionSet, TOTALS_START};
 use curlew_rules::Outcome;
 
 use super::claims::Claim;

@@ -9,11 +9,11 @@ use std::iter::repeat_n;
 use std::ops::Range;
 
 use curlew_crypto::{Element, Extension};
-use curlew_protocol::custody::TOTALS_START;
-use curlew_protocol::custody::checkpoint::{
+use curlew_messages::custody::TOTALS_START;
+use curlew_messages::custody::checkpoint::{
     FinalCheck, FixedTotals, MEMBER_VECTOR_CURRENCY, Plan, Predecessor, Start, StatementId,
 };
-use curlew_protocol::custody::day::Group;
+use curlew_messages::custody::day::Group;
 use curlew_rules::{StatementPart, TransactionKind};
 
 use crate::vault::Row;

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::io;
 
 use curlew_crypto::{Extension, packing};
+use curlew_messages::NodeId;
+use curlew_messages::custody::TOTALS_START;
+use curlew_messages::custody::checkpoint::{FixedTotals, MEMBER_VECTOR_CURRENCY, TotalsShare};
+use curlew_messages::message::Message;
 use curlew_mpc::{Abort, Exchange, Session, create_authenticators};
-use curlew_protocol::NodeId;
-use curlew_protocol::custody::TOTALS_START;
-use curlew_protocol::custody::checkpoint::{FixedTotals, MEMBER_VECTOR_CURRENCY, TotalsShare};
-use curlew_protocol::message::Message;
 use curlew_rules::MemberId;
 
 use super::dealing::{Words, create_zeros};

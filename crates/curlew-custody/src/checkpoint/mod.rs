@@ -19,9 +19,9 @@ mod verification;
 use std::io;
 
 use curlew_crypto::{COMMITTEE_SIZE, Extension, expand_key};
-use curlew_protocol::custody::checkpoint::{CheckpointEvent, CheckpointPost, Completion, Start};
-use curlew_protocol::custody::{CustodyEvent, PositionSet, PostBody, TOTALS_START};
-use curlew_protocol::{Committee, codec};
+use curlew_messages::custody::checkpoint::{CheckpointEvent, CheckpointPost, Completion, Start};
+use curlew_messages::custody::{CustodyEvent, PositionSet, PostBody, TOTALS_START};
+use curlew_messages::{Committee, codec};
 
 use self::committee::Member;
 use self::dealing::{create_zeros, deal_sums, deal_words};

@@ -4,8 +4,9 @@
 
 use curlew_crypto::sharing::compute_lagrange_weights;
 use curlew_crypto::{COMMITTEE_SIZE, Element, Extension, Seat, THRESHOLD};
-use curlew_protocol::custody::Losses;
-use curlew_protocol::{ACCEPTANCE_QUORUM, AuditorId, FirmId, Network};
+use curlew_messages::custody::Losses;
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::{ACCEPTANCE_QUORUM, Network};
 use zeroize::Zeroizing;
 
 use crate::vault::RowInfo;

@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::iter::repeat_n;
 
 use curlew_crypto::{Element, Extension};
+use curlew_messages::custody::checkpoint::{
+    DailyOutcomes, FinalCheck, Predecessor, RuleOutcome, StatementId, SubjectOutcome,
+};
+use curlew_messages::custody::day::Group;
 use curlew_mpc::{
     Abort, Exchange, INTEGER_LIMB_COUNT, Lanes, Session, evaluate_exposure,
     evaluate_integer_equalities,
 };
-use curlew_protocol::custody::checkpoint::{
-    DailyOutcomes, FinalCheck, Predecessor, RuleOutcome, StatementId, SubjectOutcome,
-};
-use curlew_protocol::custody::day::Group;
 use curlew_rules::{BALANCE_DIGIT_WEIGHTS, Policy};
 
 use super::authentication::authenticate_slots;

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_crypto::vector::dot;
 use curlew_crypto::{COMMITTEE_SIZE, Extension, Seat};
+use curlew_messages::custody::checkpoint::Failure;
+use curlew_messages::genesis::AuditorId;
 use curlew_mpc::{Abort, Exchange, Lanes, Session};
-use curlew_protocol::AuditorId;
-use curlew_protocol::custody::checkpoint::Failure;
 
 use super::claims::Claim;
 use super::dealing::Words;

@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 
 use curlew_crypto::Extension;
+use curlew_messages::genesis::AuditorId;
 use curlew_mpc::{Abort, AuthenticatedSum, Lanes, Session, verify_authenticators};
-use curlew_protocol::AuditorId;
 
 use crate::exchange::JobExchange;
 use crate::job::Job;

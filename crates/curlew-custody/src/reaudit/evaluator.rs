@@ -6,12 +6,12 @@ use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use curlew_messages::block::PolicyId;
+use curlew_messages::custody::reaudit::Rule;
 use curlew_mpc::{
     Abort, Exchange, LimitInput, LimitTable, ScreeningList, Session, evaluate_limit,
     evaluate_sanctions,
 };
-use curlew_protocol::block::PolicyId;
-use curlew_protocol::custody::reaudit::Rule;
 use curlew_rules::{Outcome, Policy, ScreeningKey};
 
 use super::authentication::AUTHENTICATION_COST;

@@ -8,12 +8,12 @@ use std::io;
 use std::rc::Rc;
 
 use curlew_crypto::COMMITTEE_SIZE;
-use curlew_mpc::Session;
-use curlew_protocol::AuditorId;
-use curlew_protocol::custody::reaudit::{
+use curlew_messages::custody::reaudit::{
     Claim, Plan, ReauditEvent, ReauditPost, Start, Verdict, Vote,
 };
-use curlew_protocol::custody::{CustodyEvent, PositionSet, PostBody};
+use curlew_messages::custody::{CustodyEvent, PositionSet, PostBody};
+use curlew_messages::genesis::AuditorId;
+use curlew_mpc::Session;
 use curlew_rules::TransactionKind;
 use tracing::warn;
 

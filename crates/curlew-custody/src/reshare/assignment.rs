@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use arrayvec::ArrayVec;
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Hasher, Seat, THRESHOLD};
-use curlew_protocol::custody::reshare::{Placement, Plan, Selector, Start};
-use curlew_protocol::{AuditorId, Committee};
+use curlew_messages::Committee;
+use curlew_messages::custody::reshare::{Placement, Plan, Selector, Start};
+use curlew_messages::genesis::AuditorId;
 use serde::{Deserialize, Serialize};
 
 use crate::auditor_set::AuditorSet;

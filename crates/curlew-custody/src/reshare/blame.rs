@@ -5,8 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
-use curlew_protocol::custody::reshare::Blame;
-use curlew_protocol::{AuditorId, Network};
+use curlew_messages::Network;
+use curlew_messages::custody::reshare::Blame;
+use curlew_messages::genesis::AuditorId;
 
 use super::assignment::Dealers;
 use super::check::{OldEntries, OldEntry, list_old_points};

@@ -2,9 +2,10 @@
 
 use arrayvec::ArrayVec;
 use curlew_crypto::{COMMITTEE_SIZE, Extension, Seat, THRESHOLD};
-use curlew_protocol::custody::reshare::{Stored, Urgency};
-use curlew_protocol::custody::{PositionSet, TOTALS_START};
-use curlew_protocol::{ACCEPTANCE_QUORUM, AuditorId, Committee};
+use curlew_messages::custody::reshare::{Stored, Urgency};
+use curlew_messages::custody::{PositionSet, TOTALS_START};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::{ACCEPTANCE_QUORUM, Committee};
 use curlew_rules::Outcome;
 
 use super::CHECK_ROUND;

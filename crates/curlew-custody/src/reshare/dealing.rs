@@ -6,8 +6,9 @@ use std::io;
 use bytes::Bytes;
 use curlew_crypto::sharing::{compute_lagrange_weights, extrapolate};
 use curlew_crypto::{COMMITTEE_SIZE, Element, Extension, Seat, THRESHOLD, expand_key};
-use curlew_protocol::custody::reshare::Plan;
-use curlew_protocol::{AuditorId, codec};
+use curlew_messages::codec;
+use curlew_messages::custody::reshare::Plan;
+use curlew_messages::genesis::AuditorId;
 use zeroize::Zeroizing;
 
 use super::DEALING_ROUND;

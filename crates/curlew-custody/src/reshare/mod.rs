@@ -15,8 +15,8 @@ mod values;
 
 use std::io;
 
-use curlew_protocol::custody::reshare::{ReshareEvent, ResharePost, Selector, Start};
-use curlew_protocol::custody::{CustodyEvent, JobId, PositionSet, PostBody};
+use curlew_messages::custody::reshare::{ReshareEvent, ResharePost, Selector, Start};
+use curlew_messages::custody::{CustodyEvent, JobId, PositionSet, PostBody};
 use tracing::error;
 
 use self::assignment::Assignment;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use curlew_crypto::Extension;
-use curlew_protocol::AuditorId;
+use curlew_messages::genesis::AuditorId;
 
 use crate::job::Job;
 

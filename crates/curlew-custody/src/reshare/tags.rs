@@ -7,10 +7,10 @@
 use std::borrow::Cow;
 
 use curlew_crypto::{Element, Extension};
+use curlew_messages::custody::TOTALS_START;
+use curlew_messages::custody::reshare::TagResults;
 use curlew_mpc::{AuthenticatedSum, Lanes, Session, verify_authenticators};
 use curlew_proof::authenticator::get_tagged_flow;
-use curlew_protocol::custody::TOTALS_START;
-use curlew_protocol::custody::reshare::TagResults;
 
 use super::FIRST_TAG_ROUND;
 use crate::exchange::JobExchange;

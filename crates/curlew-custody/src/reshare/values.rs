@@ -3,7 +3,8 @@
 use arrayvec::ArrayVec;
 use curlew_crypto::vector::dot;
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Extension, Seat, THRESHOLD};
-use curlew_protocol::{AuditorId, Committee, codec};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::{Committee, codec};
 
 use super::CHECK_ROUND;
 use super::assignment::{Assignment, Dealers, Description, OldRow, Seats};

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 
-use curlew_protocol::AuditorId;
-use curlew_protocol::custody::JobId;
+use curlew_messages::custody::JobId;
+use curlew_messages::genesis::AuditorId;
 use parking_lot::Mutex;
 
 use super::{Change, Columns, Row, RowInfo, Vault, read_settled_rows};

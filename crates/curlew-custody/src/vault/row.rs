@@ -2,14 +2,15 @@
 
 use std::io;
 
+use curlew_auditor::StoredShares;
 use curlew_crypto::{Extension, Seat};
+use curlew_messages::Committee;
+use curlew_messages::codec::Stored;
+use curlew_messages::custody::Losses;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::report::SeatSet;
 use curlew_proof::RetainedShare;
 use curlew_proof::authenticator::TaggedVector;
-use curlew_protocol::auditor::StoredShares;
-use curlew_protocol::codec::Stored;
-use curlew_protocol::custody::Losses;
-use curlew_protocol::report::SeatSet;
-use curlew_protocol::{AuditorId, Committee};
 use curlew_rules::{MAX_SCREENING_KEY_COUNT, MemberId, Outcome, PublicTerms};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;

@@ -1,8 +1,9 @@
 //! Auditors are replaced while payments flow.
 
-use curlew_protocol::custody::Departure;
-use curlew_protocol::custody::reshare::Purpose;
-use curlew_protocol::{AuditorId, FirmId, NodeId};
+use curlew_messages::NodeId;
+use curlew_messages::custody::Departure;
+use curlew_messages::custody::reshare::Purpose;
+use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_rules::MemberId;
 use curlew_sim::{Config, DiskState, Fault, FeedBehaviour, Simulation};
 

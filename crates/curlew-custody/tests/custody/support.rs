@@ -1,7 +1,8 @@
 //! Steps that the tests of all jobs share.
 
-use curlew_protocol::custody::Motion;
-use curlew_protocol::{AuditorId, NodeId};
+use curlew_messages::NodeId;
+use curlew_messages::custody::Motion;
+use curlew_messages::genesis::AuditorId;
 use curlew_rules::MemberId;
 use curlew_sim::{Config, DiskState, Fault, FaultId, Simulation};
 

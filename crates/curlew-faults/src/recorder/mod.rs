@@ -13,7 +13,7 @@ use curlew::workload::{Workload, WorkloadOptions, get_current_date};
 use curlew_client::Client;
 use curlew_client::api::{PaymentRecord, PaymentState};
 use curlew_history::{Event, Record, VERDICT_TIMEOUT_MS};
-use curlew_protocol::Genesis;
+use curlew_messages::genesis::Genesis;
 use curlew_rules::SizeClass;
 use tokio::task::JoinSet;
 use tokio::time::sleep;

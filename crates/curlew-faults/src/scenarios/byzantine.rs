@@ -134,7 +134,7 @@ pub async fn observe_cheater(testbed: &mut Testbed, cheat: &str) -> anyhow::Resu
 mod tests {
     use std::collections::BTreeSet;
 
-    use curlew_protocol::byzantine::Behaviour;
+    use curlew_messages::byzantine::Behaviour;
 
     use super::*;
 

@@ -8,7 +8,7 @@ use curlew::cluster::{Node, Role};
 use curlew_client::api::HolderCounts;
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
 use curlew_history::Event;
-use curlew_protocol::custody::{AuditorChange, Departure, Motion};
+use curlew_messages::custody::{AuditorChange, Departure, Motion};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use curlew::cluster::{Node, Role};
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
-use curlew_protocol::ACCEPTANCE_QUORUM;
+use curlew_messages::ACCEPTANCE_QUORUM;
 use tokio::time::sleep;
 
 use super::{BASELINE_DURATION, FAULT_DURATION};

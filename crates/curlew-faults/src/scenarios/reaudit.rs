@@ -8,7 +8,7 @@ use curlew::policy::PolicyUpdate;
 use curlew::workload::policy::generate_sanctions_keys;
 use curlew_client::api::Verdict;
 use curlew_history::{Event, ReauditResult};
-use curlew_protocol::custody::reaudit::Rule;
+use curlew_messages::custody::reaudit::Rule;
 use curlew_rules::{Outcome, ScreeningKey};
 use serde::Deserialize;
 

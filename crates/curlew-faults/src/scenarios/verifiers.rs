@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use curlew::cluster::Role;
-use curlew_protocol::substitution::MIN_SUBSTITUTION_FIRM_COUNT;
+use curlew_messages::substitution::MIN_SUBSTITUTION_FIRM_COUNT;
 use tokio::time::sleep;
 
 use super::FAULT_DURATION;

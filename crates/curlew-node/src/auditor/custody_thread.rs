@@ -1,19 +1,18 @@
 //! The thread that runs the custodian, at a lower priority than the main path.
 
 use std::collections::VecDeque;
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::thread;
 use std::time::Duration;
+use std::{io, thread};
 
+use curlew_auditor::{CustodyBlock, CustodyInput};
 use curlew_crypto::Secret;
 use curlew_custody::vault::Vault;
 use curlew_custody::{Custodian, CustodianOutput};
-use curlew_protocol::AuditorId;
-use curlew_protocol::auditor::{CustodyBlock, CustodyInput};
-use curlew_protocol::custody::{DiskCounter, JobId};
+use curlew_messages::custody::{DiskCounter, JobId};
+use curlew_messages::genesis::AuditorId;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::process::{Clock, Identity};

@@ -5,10 +5,10 @@ mod scrub_thread;
 mod store_thread;
 
 use anyhow::Context;
+use curlew_auditor::Auditor;
 use curlew_crypto::Secret;
 use curlew_custody::CustodianOutput;
-use curlew_protocol::NodeId;
-use curlew_protocol::auditor::Auditor;
+use curlew_messages::NodeId;
 use curlew_store::ShareStore;
 use curlew_transport::Event;
 use prometheus_client::registry::Registry;

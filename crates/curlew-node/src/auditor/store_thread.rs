@@ -5,9 +5,9 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use curlew_auditor::{CustodyBlock, StoreCommand};
 use curlew_custody::vault::Vault;
-use curlew_protocol::auditor::{CustodyBlock, StoreCommand};
-use curlew_protocol::custody::{DiskCounter, DiskFinding, JobId};
+use curlew_messages::custody::{DiskCounter, DiskFinding, JobId};
 use curlew_store::{Damage, ShareStore};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;

@@ -8,12 +8,14 @@ use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
+use curlew_auditor::StoreCommand;
+use curlew_auditor::byzantine::{FaultyAuditor, FaultyCustodian, JobLie};
 use curlew_consensus::Misbehavior;
 use curlew_custody::vault::Vault;
-use curlew_protocol::NodeId;
-use curlew_protocol::auditor::StoreCommand;
-use curlew_protocol::byzantine::{Behaviour, FaultyAuditor, FaultyCustodian, FaultyMember, JobLie};
-use curlew_protocol::gateway::{Job, JobOutput};
+use curlew_gateway::byzantine::FaultyMember;
+use curlew_gateway::{Job, JobOutput};
+use curlew_messages::NodeId;
+use curlew_messages::byzantine::Behaviour;
 use tokio::sync::watch;
 use tracing::warn;
 

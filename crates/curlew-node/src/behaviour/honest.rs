@@ -4,10 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use curlew_auditor::StoreCommand;
 use curlew_custody::vault::Vault;
-use curlew_protocol::NodeId;
-use curlew_protocol::auditor::StoreCommand;
-use curlew_protocol::gateway::{Job, JobOutput};
+use curlew_gateway::{Job, JobOutput};
+use curlew_messages::NodeId;
 
 use crate::process::Identity;
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use curlew_crypto::Extension;
 use curlew_custody::vault::{Change, Columns, Row, RowInfo, Vault};
-use curlew_protocol::custody::JobId;
+use curlew_messages::custody::JobId;
 
 pub(super) struct LyingVault<F> {
     /// Keeps the true shares.

@@ -17,11 +17,12 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use curlew_crypto::{Digest, Keystore, Secret};
+use curlew_gateway::{NONCE_PREFIX, create_session_nonce};
+use curlew_indexer::index::SessionRow;
 use curlew_lsm::Store;
-use curlew_protocol::codec::{self, Stored};
-use curlew_protocol::entry::Tag;
-use curlew_protocol::gateway::index::SessionRow;
-use curlew_protocol::gateway::{NONCE_PREFIX, create_session_nonce};
+use curlew_messages::codec;
+use curlew_messages::codec::Stored;
+use curlew_messages::entry::Tag;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;

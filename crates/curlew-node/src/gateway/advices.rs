@@ -6,12 +6,11 @@
 use std::time::Duration;
 
 use curlew_api::PaymentState;
-use curlew_http::{AdviceProof, VerifiedAdvice};
-use curlew_http::{BackendError, GatewayBackend, NewPayment};
+use curlew_http::{AdviceProof, BackendError, GatewayBackend, NewPayment, VerifiedAdvice};
+use curlew_indexer::index::BatchRecord;
+use curlew_messages::certificate::Certificate;
+use curlew_messages::certificate::advice::{AdviceError, AdvisedTransaction};
 use curlew_proof::Opening;
-use curlew_protocol::Certificate;
-use curlew_protocol::certificate::advice::{AdviceError, AdvisedTransaction};
-use curlew_protocol::gateway::index::BatchRecord;
 use curlew_rules::{Outcome, Payment};
 use tokio::time::{Instant, timeout_at};
 

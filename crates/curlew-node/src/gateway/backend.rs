@@ -9,19 +9,20 @@ use curlew_api::{
     ReauditRule, ReauditSummary, TimeRange, TransactionHolders,
 };
 use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
+pub(super) use curlew_gateway::recovery::INCOMPLETE_INDEX_REASON;
+use curlew_gateway::{GatewayError, MemberKeys, Rejection, TaggedPayment, derive_id_tag};
 use curlew_http::{
     AdviceProof, BackendError, GatewayBackend, NewPayment, Page, PaymentState, Status, Submission,
     VerifiedAdvice,
 };
-use curlew_protocol::custody::checkpoint::DailyCertificate;
-use curlew_protocol::custody::day::Group;
-use curlew_protocol::evidence::Evidence;
-use curlew_protocol::gateway::day_reports;
-use curlew_protocol::gateway::index::{BatchRecord, Index};
-use curlew_protocol::gateway::listing::read_page;
-pub(super) use curlew_protocol::gateway::recovery::INCOMPLETE_INDEX_REASON;
-use curlew_protocol::gateway::{GatewayError, MemberKeys, Rejection, TaggedPayment, derive_id_tag};
-use curlew_protocol::{CertificateError, Network, NodeId};
+use curlew_indexer::day_reports;
+use curlew_indexer::index::{BatchRecord, Index};
+use curlew_indexer::listing::read_page;
+use curlew_messages::certificate::CertificateError;
+use curlew_messages::custody::checkpoint::DailyCertificate;
+use curlew_messages::custody::day::Group;
+use curlew_messages::evidence::Evidence;
+use curlew_messages::{Network, NodeId};
 use curlew_rules::{
     Account, BalanceStatement, MemberId, MemberTotals, Payment, Policy, SettlementDate,
 };

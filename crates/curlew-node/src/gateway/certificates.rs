@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use curlew_api::{PaymentState, Wait};
 use curlew_http::BackendError;
-use curlew_protocol::Certificate;
-use curlew_protocol::evidence::Evidence;
+use curlew_messages::certificate::Certificate;
+use curlew_messages::evidence::Evidence;
 
 use super::backend::{Backend, create_unavailable_error};
 use super::index_wait::IndexWait;

@@ -14,9 +14,9 @@ use std::time::Duration;
 
 use curlew_crypto::Digest;
 use curlew_http::BackendError;
-use curlew_protocol::codec;
-use curlew_protocol::gateway::index::{BatchRecord, Index};
-use curlew_protocol::message::MAX_BLOCK_COUNT;
+use curlew_indexer::index::{BatchRecord, Index};
+use curlew_messages::codec;
+use curlew_messages::message::MAX_BLOCK_COUNT;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
 use tracing::warn;

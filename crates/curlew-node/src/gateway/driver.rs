@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use curlew_protocol::gateway::recovery::Recovery;
-use curlew_protocol::gateway::{Gateway, GatewayError, Job, JobOutput};
-use curlew_protocol::message::Message;
-use curlew_protocol::{Network, NodeId, codec};
+use curlew_gateway::recovery::Recovery;
+use curlew_gateway::{Gateway, GatewayError, Job, JobOutput};
+use curlew_messages::message::Message;
+use curlew_messages::{Network, NodeId, codec};
 use curlew_rules::Policy;
 use curlew_transport::{Endpoint, Event, Events};
 use tokio::sync::{mpsc, oneshot, watch};

@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use curlew_api::TransactionHolders;
 use curlew_http::BackendError;
-use curlew_protocol::gateway::holders::{HolderReader, Holders};
-use curlew_protocol::gateway::index::Index;
-use curlew_protocol::{AuditorId, Network, NodeId};
+use curlew_indexer::holders::{HolderReader, Holders};
+use curlew_indexer::index::Index;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::{Network, NodeId};
 
 use super::backend::Backend;
 use super::index_wait::IndexWait;

@@ -7,8 +7,8 @@ use std::path::Path;
 use std::{fs, io};
 
 use curlew_crypto::Digest;
+use curlew_indexer::index::{KeyValueStore, Row, Table};
 use curlew_lsm::Store;
-use curlew_protocol::gateway::index::{KeyValueStore, Row, Table};
 use tracing::warn;
 
 pub(super) struct IndexStore(pub(super) Store);

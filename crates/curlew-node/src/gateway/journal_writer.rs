@@ -9,8 +9,9 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use curlew_crypto::Digest;
-use curlew_protocol::codec::{self, Stored};
-use curlew_protocol::gateway::verdict_journal::CountedVerdicts;
+use curlew_indexer::verdict_journal::CountedVerdicts;
+use curlew_messages::codec;
+use curlew_messages::codec::Stored;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use curlew_crypto::{Keystore, SoftwareKeystore};
-use curlew_protocol::gateway::MemberKeys;
+use curlew_gateway::MemberKeys;
 use curlew_rules::MemberId;
 
 use crate::config::GatewayConfig;

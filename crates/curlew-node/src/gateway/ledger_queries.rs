@@ -7,12 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use curlew_beacon::BeaconVerifier;
 use curlew_crypto::Digest;
-use curlew_protocol::block::{CertifiedEvent, PolicyId};
-use curlew_protocol::custody::Status;
-use curlew_protocol::custody::reaudit::{Recorded, SignedVerdicts, VoteRequest};
-use curlew_protocol::evidence::Evidence;
-use curlew_protocol::message::{EvidenceRequest, Message};
-use curlew_protocol::{NodeId, codec};
+use curlew_messages::block::{CertifiedEvent, PolicyId};
+use curlew_messages::custody::Status;
+use curlew_messages::custody::reaudit::{Recorded, SignedVerdicts, VoteRequest};
+use curlew_messages::evidence::Evidence;
+use curlew_messages::message::{EvidenceRequest, Message};
+use curlew_messages::{NodeId, codec};
 use curlew_transport::Endpoint;
 use tokio::sync::oneshot;
 

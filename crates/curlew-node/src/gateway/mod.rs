@@ -24,9 +24,9 @@ use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 
+use curlew_gateway::{Gateway, MemberKeys};
 use curlew_http::{ApiConfig, HttpMetrics, Limits};
-use curlew_protocol::NodeId;
-use curlew_protocol::gateway::{Gateway, MemberKeys};
+use curlew_messages::NodeId;
 use curlew_rules::MemberId;
 use prometheus_client::registry::Registry;
 use tokio::runtime::{Builder, Runtime};

@@ -6,14 +6,14 @@ use curlew_api::{
     CheckpointSummary, CustodySnapshot, FirmHealth, HolderSnapshot, LatestReaudits,
     ListedTransaction, NodeHealth, Overview, ReauditFailures, ReauditRule, TimeRange, Transaction,
 };
+use curlew_gateway::Gateway;
 use curlew_http::{BackendError, GatewayBackend};
-use curlew_protocol::custody::reaudit::ReauditStatus;
-use curlew_protocol::gateway::Gateway;
-use curlew_protocol::gateway::index::Index;
-use curlew_protocol::gateway::listing::{add_reaudits, read_transactions};
-use curlew_protocol::gateway::summary::Summary;
-use curlew_protocol::roster::Status;
-use curlew_protocol::{Network, NodeId, custody};
+use curlew_indexer::index::Index;
+use curlew_indexer::listing::{add_reaudits, read_transactions};
+use curlew_indexer::summary::Summary;
+use curlew_messages::custody::reaudit::ReauditStatus;
+use curlew_messages::roster::Status;
+use curlew_messages::{Network, NodeId, custody};
 use curlew_rules::SettlementDate;
 use curlew_transport::Endpoint;
 use tracing::warn;

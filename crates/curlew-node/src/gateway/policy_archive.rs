@@ -11,11 +11,11 @@ use std::{fs, io};
 
 use bytes::Bytes;
 use curlew_http::BackendError;
+use curlew_indexer::index::{BatchRecord, Index};
+use curlew_messages::block::PolicyId;
+use curlew_messages::codec::Stored;
+use curlew_messages::evidence::Evidence;
 use curlew_proof::CompiledPolicy;
-use curlew_protocol::block::PolicyId;
-use curlew_protocol::codec::Stored;
-use curlew_protocol::evidence::Evidence;
-use curlew_protocol::gateway::index::{BatchRecord, Index};
 use curlew_rules::Policy;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};

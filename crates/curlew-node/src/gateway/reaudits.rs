@@ -7,9 +7,9 @@ use curlew_api::{
     ReauditVerdict,
 };
 use curlew_http::BackendError;
-use curlew_protocol::NodeId;
-use curlew_protocol::custody::reaudit::{ReauditCertificate, ReauditStatus, Verdict};
-use curlew_protocol::gateway::index::Index;
+use curlew_indexer::index::Index;
+use curlew_messages::NodeId;
+use curlew_messages::custody::reaudit::{ReauditCertificate, ReauditStatus, Verdict};
 use curlew_rules::MemberId;
 
 use super::backend::{Backend, INCOMPLETE_INDEX_REASON, create_unavailable_error};

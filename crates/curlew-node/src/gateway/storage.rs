@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use curlew_crypto::Digest;
-use curlew_protocol::entry::Tag;
-use curlew_protocol::gateway::count_rotations;
-use curlew_protocol::gateway::index::Index;
-use curlew_protocol::{NodeId, codec};
+use curlew_gateway::count_rotations;
+use curlew_indexer::index::Index;
+use curlew_messages::entry::Tag;
+use curlew_messages::{NodeId, codec};
 use curlew_rules::MemberId;
 use tokio::sync::{Notify, watch};
 use tracing::warn;

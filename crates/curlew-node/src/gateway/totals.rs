@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use curlew_gateway::TotalsError;
 use curlew_http::BackendError;
-use curlew_protocol::gateway::TotalsError;
 use curlew_rules::{MemberTotals, SettlementDate};
 use tokio::time::{Instant, timeout_at};
 

@@ -1,7 +1,7 @@
 //! Routes the state changes of payments to the requests that wait for them.
 
 use curlew_api::{PaymentState, Wait};
-use curlew_protocol::entry::Tag;
+use curlew_messages::entry::Tag;
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};

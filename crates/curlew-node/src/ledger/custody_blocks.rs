@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use curlew_consensus::Handle;
-use curlew_protocol::block::{BlockResult, SignedResult};
-use curlew_protocol::codec::Stored;
-use curlew_protocol::message::MAX_BLOCK_COUNT;
+use curlew_messages::block::{BlockResult, SignedResult};
+use curlew_messages::codec::Stored;
+use curlew_messages::message::MAX_BLOCK_COUNT;
 use tokio::sync::Mutex;
 
 /// A reply takes no further block once it has this many bytes.

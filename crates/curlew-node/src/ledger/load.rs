@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use curlew_protocol::block::Event;
+use curlew_messages::block::Event;
 
 /// The time constant of the rate's moving average.
 const SMOOTHING_MS: f64 = 500.0;
@@ -50,7 +50,7 @@ impl LoadEstimate {
 #[cfg(test)]
 mod tests {
     use curlew_crypto::Digest;
-    use curlew_protocol::block::{Batch, BatchPart};
+    use curlew_messages::block::{Batch, BatchPart};
     use curlew_rules::MemberId;
 
     use super::*;

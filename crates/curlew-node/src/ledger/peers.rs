@@ -1,8 +1,9 @@
 //! The roster's ledger nodes as the peers of consensus.
 
 use curlew_consensus::{Config, Peer};
-use curlew_protocol::roster::LedgerNode;
-use curlew_protocol::{FirmId, Network};
+use curlew_messages::Network;
+use curlew_messages::genesis::FirmId;
+use curlew_messages::roster::LedgerNode;
 
 use crate::config::LedgerConfig;
 use crate::distance::ONE_WAY_DELAY;

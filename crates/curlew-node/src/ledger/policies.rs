@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_crypto::Digest;
-use curlew_protocol::block::PolicyId;
+use curlew_messages::block::PolicyId;
 use curlew_rules::Policy;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;

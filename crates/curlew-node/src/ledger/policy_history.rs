@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_consensus::Handle;
-use curlew_protocol::Network;
-use curlew_protocol::block::{Header, PolicyId};
-use curlew_protocol::follower::FIRST_HEIGHT;
-use curlew_protocol::policy_upload::{ChunkLocation, UploadSearch, decode_chunk};
+use curlew_follower::FIRST_HEIGHT;
+use curlew_messages::Network;
+use curlew_messages::block::{Header, PolicyId};
+use curlew_messages::policy_upload::{ChunkLocation, UploadSearch, decode_chunk};
 use curlew_rules::Policy;
 use tokio::sync::watch;
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use curlew_consensus::{OrderedBlock, StoredBlock, StoredState};
-use curlew_protocol::Network;
-use curlew_protocol::ledger::{BlockInput, Ledger};
+use curlew_ledger::{BlockInput, Ledger};
+use curlew_messages::Network;
 
 use crate::config::LedgerConfig;
 use crate::process::Identity;

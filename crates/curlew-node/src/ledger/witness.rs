@@ -6,9 +6,10 @@ use std::sync::Arc;
 use anyhow::Context;
 use bytes::Bytes;
 use curlew_consensus::{ApplicationLog, Handle};
-use curlew_protocol::entry::Entry;
-use curlew_protocol::ledger::witness::{LedgerView, LogWrite, Witness};
-use curlew_protocol::{FirmId, NodeId};
+use curlew_ledger::witness::{LedgerView, LogWrite, Witness};
+use curlew_messages::NodeId;
+use curlew_messages::entry::Entry;
+use curlew_messages::genesis::FirmId;
 use curlew_transport::Endpoint;
 use tokio::sync::{mpsc, oneshot, watch};
 

@@ -10,7 +10,7 @@
 use std::ops::Range;
 
 use aws_lc_rs::aead::LessSafeKey;
-use curlew_protocol::codec;
+use curlew_messages::codec;
 
 use super::record::{DESCRIPTOR_BYTES, Part, create_nonce};
 use super::{TAG_BYTES, create_cipher, create_constant_nonce, open_bytes, seal_bytes, seal_suffix};

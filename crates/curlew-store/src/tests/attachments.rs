@@ -5,7 +5,7 @@ use std::io;
 use std::path::PathBuf;
 
 use curlew_custody::vault::{Change, MemoryVault, Vault};
-use curlew_protocol::MAX_BATCH_SIZE;
+use curlew_messages::MAX_BATCH_SIZE;
 use curlew_rules::SizeClass;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};

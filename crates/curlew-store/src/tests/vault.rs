@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use curlew_custody::vault::{Change, Columns, Vault};
-use curlew_protocol::custody::{JobId, PositionSet};
+use curlew_messages::custody::{JobId, PositionSet};
 use curlew_rules::SizeClass;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use curlew_custody::vault::{Change, Columns, MemoryVault, Row, RowInfo, Vault};
-use curlew_protocol::AuditorId;
-use curlew_protocol::custody::{JobId, PositionSet, TOTALS_START};
+use curlew_messages::custody::{JobId, PositionSet, TOTALS_START};
+use curlew_messages::genesis::AuditorId;
 use curlew_rules::SizeClass;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use curlew_custody::vault::Change;
-use curlew_protocol::AuditorId;
-use curlew_protocol::custody::JobId;
+use curlew_messages::custody::JobId;
+use curlew_messages::genesis::AuditorId;
 
 use super::chunk::{Chunk, RowEdit};
 use super::partition::Update;

@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use curlew_custody::vault::{Columns, Row};
-use curlew_protocol::custody::JobId;
+use curlew_messages::custody::JobId;
 use serde::{Deserialize, Serialize};
 
 use super::blob::{Blob, BlobReader, BlobWriter, Lifetime};

@@ -7,7 +7,8 @@ mod version_1;
 
 use curlew_crypto::COMMITTEE_SIZE;
 use curlew_custody::vault::RowInfo;
-use curlew_protocol::{AuditorId, codec};
+use curlew_messages::codec;
+use curlew_messages::genesis::AuditorId;
 use curlew_rules::MemberId;
 use foldhash::{HashMap, HashMapExt};
 use serde::{Deserialize, Serialize};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use curlew_crypto::Keystore;
 use curlew_custody::vault::{Columns, Row};
-use curlew_protocol::custody::JobId;
+use curlew_messages::custody::JobId;
 
 use super::Layout;
 use super::blob::BlobReader;

@@ -71,7 +71,7 @@ impl Mirror {
 
     /// Durably replaces both copies. After an error, the mirror must be opened again.
     pub(super) fn write(&mut self, directory: &Directory, value: &impl Serialize) -> Result<()> {
-        let plaintext = SecretBytes(curlew_protocol::codec::encode(value));
+        let plaintext = SecretBytes(curlew_messages::codec::encode(value));
         for (path, sequence) in self.paths.iter().zip(self.sequence + 1..) {
             let label = Label(sequence, plaintext.len() as u64);
             let (cipher, mut bytes) = generate_header(&directory.wrapping_key, label);
@@ -116,7 +116,7 @@ impl Mirror {
         let mut bytes = SecretBytes(bytes.map_err(classify)?);
         let (nonce, aad) = self.get_nonce_and_aad();
         let plaintext = header.cipher.open_in_place(nonce, aad, &mut bytes).ok();
-        let value = plaintext.and_then(|bytes| curlew_protocol::codec::decode(bytes).ok());
+        let value = plaintext.and_then(|bytes| curlew_messages::codec::decode(bytes).ok());
         Ok((sequence, value.ok_or(ReadError::Corrupt)?))
     }
 

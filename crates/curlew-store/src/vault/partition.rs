@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::PathBuf;
 
-use curlew_protocol::custody::JobId;
+use curlew_messages::custody::JobId;
 use serde::{Deserialize, Serialize};
 
 use super::Layout;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use curlew_protocol::custody::{JobId, TOTALS_START};
+use curlew_messages::custody::{JobId, TOTALS_START};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 

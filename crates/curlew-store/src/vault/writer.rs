@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use curlew_protocol::AuditorId;
+use curlew_messages::genesis::AuditorId;
 
 use super::Layout;
 use super::blob::{BlobReader, BlobWriter};

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use curlew_client::api::{PaymentState, PaymentUpdate, VerdictStreamQuery, Wait};
 use curlew_client::{Client, ClientError};
-use curlew_protocol::gateway::MAX_PENDING_COUNT;
+use curlew_gateway::MAX_PENDING_COUNT;
 use curlew_rules::{MemberId, PaymentRecord};
 use futures::TryStreamExt;
 use indicatif::ProgressBar;

@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 
 use curlew_client::ClientConfig;
+use curlew_messages::Network;
 use curlew_node::config::{AuditorConfig, GatewayConfig, LedgerConfig};
-use curlew_protocol::Network;
 
 use super::LocalCluster;
 use super::files::{read_toml, update_toml, write_json};

@@ -1,8 +1,8 @@
 //! The firms that a local cluster gains after its genesis.
 
 use anyhow::{Context, ensure};
+use curlew_messages::roster::RosterChange;
 use curlew_node::config::LedgerConfig;
-use curlew_protocol::roster::RosterChange;
 
 use super::files::read_toml;
 use super::{LocalCluster, PortReservation};

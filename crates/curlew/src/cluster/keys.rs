@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use curlew_crypto::{Keystore, SoftwareKeystore};
+use curlew_messages::Network;
 use curlew_node::config::{ConfigFile, GatewayConfig, LedgerConfig, OperatorConfig};
-use curlew_protocol::Network;
 
 use super::files::update_toml;
 use super::{LocalCluster, Node, Role, stop_nodes};

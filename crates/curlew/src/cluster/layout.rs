@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use curlew_messages::Network;
+use curlew_messages::roster::Status;
 use curlew_node::config::NodeConfig;
-use curlew_protocol::Network;
-use curlew_protocol::roster::Status;
 use serde::{Deserialize, Serialize};
 
 use super::files::read_toml;

@@ -22,9 +22,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use curlew_messages::Network;
+use curlew_messages::genesis::Genesis;
+use curlew_messages::roster::Status;
 use curlew_node::config::load_genesis;
-use curlew_protocol::roster::Status;
-use curlew_protocol::{Genesis, Network};
 use curlew_rules::MemberDirectory;
 
 pub use self::layout::{Layout, Node, Role};

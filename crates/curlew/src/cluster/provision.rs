@@ -3,9 +3,9 @@
 use std::array;
 use std::net::Ipv4Addr;
 
-use curlew_protocol::custody::DayWindows;
-use curlew_protocol::genesis::Parameters;
-use curlew_protocol::{Genesis, Network};
+use curlew_messages::Network;
+use curlew_messages::custody::DayWindows;
+use curlew_messages::genesis::{Genesis, Parameters};
 
 use super::addresses::assign_addresses;
 use super::layout::Layout;

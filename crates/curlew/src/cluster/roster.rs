@@ -3,12 +3,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use curlew_messages::Network;
+use curlew_messages::custody::AuditorChange;
+use curlew_messages::genesis::{Auditor, FirmId};
+use curlew_messages::roster::{RosterChange, Status};
 use curlew_node::config::AuditorConfig;
 use curlew_node::membership::load_roster;
-use curlew_protocol::custody::AuditorChange;
-use curlew_protocol::genesis::Auditor;
-use curlew_protocol::roster::{RosterChange, Status};
-use curlew_protocol::{FirmId, Network};
 
 use super::files::read_toml;
 use super::{Layout, LocalCluster, POLL_INTERVAL, PortReservation, Role};

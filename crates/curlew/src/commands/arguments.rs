@@ -10,9 +10,9 @@ use curlew_crypto::COMMITTEE_SIZE;
 use curlew_formats::{
     PaymentOptions, SanctionsList, read_exemptions, read_limits, read_member_codes,
 };
+use curlew_messages::genesis::{MAX_AUDITOR_COUNT, MAX_FIRM_COUNT};
 use curlew_node::config::{ConfigFile, OperatorConfig, load_genesis};
 use curlew_node::ledger_reader::LedgerReader;
-use curlew_protocol::genesis::{MAX_AUDITOR_COUNT, MAX_FIRM_COUNT};
 use curlew_rules::{MAX_MEMBER_COUNT, MemberDirectory, SizeClass};
 
 use crate::cluster::{LocalCluster, Topology};

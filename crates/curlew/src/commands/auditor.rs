@@ -4,9 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use curlew_protocol::custody::Departure;
-use curlew_protocol::roster::RosterChange;
-use curlew_protocol::{AuditorId, NodeId};
+use curlew_messages::NodeId;
+use curlew_messages::custody::Departure;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::roster::RosterChange;
 
 use super::arguments::OperatorArguments;
 use super::node::NodeCommand;

@@ -6,12 +6,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use clap::Args;
 use curlew_client::api::{ProblemKind, ReauditCertificateQuery, ReauditRule, VerdictQuery};
+use curlew_messages::certificate::{Certificate, CertificateError, Claims};
+use curlew_messages::custody::checkpoint::DailyCertificate;
+use curlew_messages::custody::reaudit::ReauditCertificate;
 use curlew_node::config::load_genesis;
 use curlew_node::ledger_reader::LedgerReader;
-use curlew_protocol::certificate::Claims;
-use curlew_protocol::custody::checkpoint::DailyCertificate;
-use curlew_protocol::custody::reaudit::ReauditCertificate;
-use curlew_protocol::{Certificate, CertificateError};
 use futures::future::select_ok;
 use serde::Serialize;
 

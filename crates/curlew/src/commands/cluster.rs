@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use clap::{Args, Subcommand};
-use curlew_protocol::genesis::Parameters;
+use curlew_messages::genesis::Parameters;
 use curlew_rules::MemberDirectory;
 
 use super::arguments::{PolicyArguments, TopologyArguments};

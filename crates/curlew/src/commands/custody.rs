@@ -1,11 +1,12 @@
 //! `curlew status` and `curlew refresh`.
 
+use curlew_messages::NodeId;
+use curlew_messages::custody::Motion;
+use curlew_messages::custody::reaudit::ReauditStatus;
+use curlew_messages::custody::reshare::{CampaignStatus, Purpose};
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::roster::Status;
 use curlew_node::session::wait_for_response;
-use curlew_protocol::custody::Motion;
-use curlew_protocol::custody::reaudit::ReauditStatus;
-use curlew_protocol::custody::reshare::{CampaignStatus, Purpose};
-use curlew_protocol::roster::Status;
-use curlew_protocol::{AuditorId, FirmId, NodeId};
 use curlew_rules::SettlementDate;
 use serde_json::json;
 

@@ -7,10 +7,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand, value_parser};
 use curlew_crypto::{Keystore, SoftwareKeystore};
+use curlew_messages::genesis::{Genesis, Parameters};
+use curlew_messages::roster::{RosterError, check_name};
 use curlew_node::config::load_genesis;
-use curlew_protocol::Genesis;
-use curlew_protocol::genesis::Parameters;
-use curlew_protocol::roster::{RosterError, check_name};
 use serde::Serialize;
 use serde_json::json;
 

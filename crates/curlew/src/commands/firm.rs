@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use clap::{Args, Subcommand};
 use curlew_crypto::PublicKey;
-use curlew_protocol::FirmId;
-use curlew_protocol::custody::Departure;
-use curlew_protocol::roster::Status;
+use curlew_messages::custody::Departure;
+use curlew_messages::genesis::FirmId;
+use curlew_messages::roster::Status;
 
 use super::arguments::OperatorArguments;
 use super::auditor::{ChangeArguments, read_auditor_parts};

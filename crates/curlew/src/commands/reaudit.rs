@@ -7,12 +7,12 @@ use anyhow::{Context, bail, ensure};
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use curlew_client::api;
-use curlew_node::session::wait_for_response;
-use curlew_protocol::custody::reaudit::{
+use curlew_messages::custody::reaudit::{
     ReauditCertificate, ReauditStatus, Recorded, Request, Rule, RuleVersion, list_gaps,
 };
-use curlew_protocol::custody::{Motion, Status};
-use curlew_protocol::{Network, NodeId};
+use curlew_messages::custody::{Motion, Status};
+use curlew_messages::{Network, NodeId};
+use curlew_node::session::wait_for_response;
 
 use super::arguments::OperatorArguments;
 use crate::operators::Operators;

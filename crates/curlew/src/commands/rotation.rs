@@ -3,8 +3,8 @@
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use curlew_crypto::{Keystore, PublicKey};
-use curlew_protocol::NodeId;
-use curlew_protocol::roster::RosterChange;
+use curlew_messages::NodeId;
+use curlew_messages::roster::RosterChange;
 use serde_json::json;
 
 use super::arguments::OperatorArguments;

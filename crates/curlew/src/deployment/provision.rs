@@ -6,11 +6,11 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use curlew_client::ClientConfig;
 use curlew_crypto::{Keystore, SoftwareKeystore};
+use curlew_messages::genesis::{Firm, Member};
 use curlew_node::config::{
     AuditorConfig, GatewayConfig, LedgerConfig, NodeConfig, OperatorConfig,
     get_default_block_interval_growth_ms, get_default_block_interval_ms, get_default_thread_count,
 };
-use curlew_protocol::genesis::{Firm, Member};
 
 use super::public_part::PublicAuditor;
 use super::{Endpoint, PublicPart};

@@ -2,8 +2,9 @@
 
 use anyhow::{Context, ensure};
 use curlew_crypto::PublicKey;
-use curlew_protocol::genesis::{Auditor, Firm, GENESIS_VERSION, Member, Parameters};
-use curlew_protocol::{FirmId, Genesis};
+use curlew_messages::genesis::{
+    Auditor, Firm, FirmId, GENESIS_VERSION, Genesis, Member, Parameters,
+};
 use serde::{Deserialize, Serialize};
 
 /// The names, public keys and addresses of one party. It holds no secret.

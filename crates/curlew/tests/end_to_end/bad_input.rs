@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use curlew_client::api::{MAX_BODY_BYTES, MAX_PAYMENT_COUNT, PaymentRecord, Wait};
 use curlew_crypto::{Secret, SoftwareKeystore};
-use curlew_protocol::Genesis;
+use curlew_messages::genesis::Genesis;
 use curlew_transport::{Config, Endpoint, Event, Events, MAX_FRAME_BYTES, Peer};
 use prometheus_client::registry::Registry;
 use tokio::time::timeout;

@@ -75,7 +75,7 @@ fn renewing_every_disk_in_turn_loses_nothing() {
     let payment_count = 2 * PAYMENT_COUNT + advance_past_snapshot(&cluster, &ledgers);
     let listing = cluster.wait_for_listing(payment_count);
     let policies = read_policies(&ledgers[0]);
-    assert!(policies[1].as_ref().unwrap().len() > curlew_protocol::entry::POLICY_CHUNK_BYTES);
+    assert!(policies[1].as_ref().unwrap().len() > curlew_messages::entry::POLICY_CHUNK_BYTES);
 
     for node in &ledgers {
         renew_disk(&cluster, node);

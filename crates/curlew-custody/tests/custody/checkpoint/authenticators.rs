@@ -5,12 +5,13 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use curlew_crypto::{Element, Extension, THRESHOLD};
+use curlew_messages::NodeId;
+use curlew_messages::byzantine::MemberBehaviour;
+use curlew_messages::custody::checkpoint::{CheckpointPost, DailyVerdict, Failure, SubjectOutcome};
+use curlew_messages::custody::day::Group;
+use curlew_messages::custody::{Motion, PostBody, TOTALS_START};
+use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_proof::authenticator::create_authenticator;
-use curlew_protocol::byzantine::MemberBehaviour;
-use curlew_protocol::custody::checkpoint::{CheckpointPost, DailyVerdict, Failure, SubjectOutcome};
-use curlew_protocol::custody::day::Group;
-use curlew_protocol::custody::{Motion, PostBody, TOTALS_START};
-use curlew_protocol::{AuditorId, FirmId, NodeId};
 use curlew_rules::{MemberId, SettlementDate, TransactionKind};
 use curlew_sim::{Config, DiskState, Fault};
 

@@ -1,12 +1,13 @@
 //! Statements, and the closing of dates.
 
 use curlew_api::{PaymentState, RefusalReason};
-use curlew_protocol::block::Event;
-use curlew_protocol::custody::Motion;
-use curlew_protocol::custody::day::{Group, TimeAttestation, WallTime};
-use curlew_protocol::entry::EntryBody;
-use curlew_protocol::message::Message;
-use curlew_protocol::{FirmId, codec};
+use curlew_messages::block::Event;
+use curlew_messages::codec;
+use curlew_messages::custody::Motion;
+use curlew_messages::custody::day::{Group, TimeAttestation, WallTime};
+use curlew_messages::entry::EntryBody;
+use curlew_messages::genesis::FirmId;
+use curlew_messages::message::Message;
 use curlew_rules::{BalanceStatement, Currency, MemberId, SettlementDate};
 
 use super::harness::*;

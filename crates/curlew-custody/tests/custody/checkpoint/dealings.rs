@@ -1,9 +1,10 @@
 //! A liar's changes to its dealings in a checkpoint.
 
 use curlew_crypto::{Digest, Element, Extension, packing};
-use curlew_protocol::custody::PositionSet;
-use curlew_protocol::message::JobFragment;
-use curlew_protocol::{AuditorId, FirmId, Network, codec};
+use curlew_messages::custody::PositionSet;
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::message::JobFragment;
+use curlew_messages::{Network, codec};
 
 use super::harness::Attempt;
 

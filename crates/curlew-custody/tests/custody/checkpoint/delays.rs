@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use curlew_protocol::custody::Schedule;
-use curlew_protocol::message::{JobFragment, Message};
-use curlew_protocol::{AuditorId, NodeId, codec};
+use curlew_messages::custody::Schedule;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::message::{JobFragment, Message};
+use curlew_messages::{NodeId, codec};
 use curlew_sim::Config;
 
 use super::dealings::{RUN_ROUND, SUM_ROUND};

@@ -1,10 +1,11 @@
 //! Auditors that are down or lost.
 
 use curlew_crypto::Extension;
-use curlew_protocol::custody::checkpoint::{CheckpointEvent, DailyVerdict};
-use curlew_protocol::custody::day::Group;
-use curlew_protocol::custody::{CustodyEvent, Motion, TOTALS_START};
-use curlew_protocol::{AuditorId, NodeId};
+use curlew_messages::NodeId;
+use curlew_messages::custody::checkpoint::{CheckpointEvent, DailyVerdict};
+use curlew_messages::custody::day::Group;
+use curlew_messages::custody::{CustodyEvent, Motion, TOTALS_START};
+use curlew_messages::genesis::AuditorId;
 use curlew_rules::{BalanceStatement, SettlementDate};
 use curlew_sim::{Config, DiskState, Fault};
 

@@ -1,10 +1,10 @@
 //! A member that gives the key of its group to lying holders of its totals.
 
 use curlew_crypto::{Element, Extension, Seat};
+use curlew_messages::custody::checkpoint::DailyVerdict;
+use curlew_messages::custody::reshare::ReshareEvent;
+use curlew_messages::custody::{CustodyEvent, Motion, TOTALS_START};
 use curlew_proof::authenticator::create_authenticator;
-use curlew_protocol::custody::checkpoint::DailyVerdict;
-use curlew_protocol::custody::reshare::ReshareEvent;
-use curlew_protocol::custody::{CustodyEvent, Motion, TOTALS_START};
 
 use super::harness::*;
 use crate::support::crash_auditors;

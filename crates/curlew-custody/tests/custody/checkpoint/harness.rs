@@ -7,13 +7,14 @@ use std::rc::Rc;
 
 use curlew_api::{PaymentState, PaymentStatus};
 use curlew_crypto::{Digest, Element, Extension};
-use curlew_proof::authenticator::create_authenticator;
-use curlew_protocol::custody::checkpoint::{
+use curlew_messages::Committee;
+use curlew_messages::custody::checkpoint::{
     CheckpointEvent, Completion, DailyReport, DailyRule, DailyVerdict, Selection,
 };
-use curlew_protocol::custody::day::Group;
-use curlew_protocol::custody::{CustodyEvent, JobId, Motion};
-use curlew_protocol::{AuditorId, Committee};
+use curlew_messages::custody::day::Group;
+use curlew_messages::custody::{CustodyEvent, JobId, Motion};
+use curlew_messages::genesis::AuditorId;
+use curlew_proof::authenticator::create_authenticator;
 use curlew_rules::{
     BalanceStatement, Currency, DailyEvaluator, LimitRow, MAX_AMOUNT, MemberId, Outcome, Payment,
     PaymentRecord, Policy, SettlementDate, SizeClass, format_amount,

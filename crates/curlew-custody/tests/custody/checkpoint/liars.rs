@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use curlew_crypto::{Element, Extension, Seat, packing};
-use curlew_protocol::custody::checkpoint::{
+use curlew_messages::custody::checkpoint::{
     CheckpointPost, DailyOutcomes, Failure, RuleOutcome, Shortfall, SubjectOutcome,
 };
-use curlew_protocol::custody::{Motion, PostBody};
-use curlew_protocol::message::JobFragment;
-use curlew_protocol::{AuditorId, FirmId};
+use curlew_messages::custody::{Motion, PostBody};
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::message::JobFragment;
 use curlew_sim::{Config, reconstruct};
 
 use super::dealings::{RUN_ROUND, SUM_ROUND, TOTAL_INDEX, shift_dealing};

@@ -4,14 +4,15 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use curlew_crypto::Extension;
+use curlew_messages::byzantine::MemberBehaviour;
+use curlew_messages::custody::checkpoint::{CheckpointPost, DailyVerdict};
+use curlew_messages::custody::day::Group;
+use curlew_messages::custody::reshare::ReshareEvent;
+use curlew_messages::custody::{CustodyEvent, PostBody, TOTALS_START};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::message::Message;
+use curlew_messages::{NodeId, codec};
 use curlew_proof::authenticator::TaggedVector;
-use curlew_protocol::byzantine::MemberBehaviour;
-use curlew_protocol::custody::checkpoint::{CheckpointPost, DailyVerdict};
-use curlew_protocol::custody::day::Group;
-use curlew_protocol::custody::reshare::ReshareEvent;
-use curlew_protocol::custody::{CustodyEvent, PostBody, TOTALS_START};
-use curlew_protocol::message::Message;
-use curlew_protocol::{AuditorId, NodeId, codec};
 use curlew_rules::MemberId;
 use curlew_sim::{Config, JobBehaviour, JobLiar};
 

@@ -6,10 +6,11 @@ use std::rc::Rc;
 
 use curlew_crypto::Extension;
 use curlew_custody::vault::{Change, Vault};
-use curlew_protocol::custody::checkpoint::{CheckpointPost, Failure};
-use curlew_protocol::custody::day::Group;
-use curlew_protocol::custody::{Motion, PositionSet, PostBody};
-use curlew_protocol::{AuditorId, FirmId, NodeId};
+use curlew_messages::NodeId;
+use curlew_messages::custody::checkpoint::{CheckpointPost, Failure};
+use curlew_messages::custody::day::Group;
+use curlew_messages::custody::{Motion, PositionSet, PostBody};
+use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_rules::MemberId;
 use curlew_sim::Config;
 

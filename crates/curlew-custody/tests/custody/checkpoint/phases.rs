@@ -1,8 +1,8 @@
 //! The steps from a date's cut-off to its close, and the window of dates.
 
 use curlew_api::{DayStatus, PaymentState, RefusalReason};
-use curlew_protocol::custody::day::WallTime;
-use curlew_protocol::custody::{DayWindows, Motion, Setting};
+use curlew_messages::custody::day::WallTime;
+use curlew_messages::custody::{DayWindows, Motion, Setting};
 use curlew_rules::{BalanceStatement, MemberId, SettlementDate};
 use curlew_sim::Config;
 

@@ -4,10 +4,10 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use curlew_protocol::AuditorId;
-use curlew_protocol::custody::checkpoint::{CheckpointPost, Failure};
-use curlew_protocol::custody::reshare::ResharePost;
-use curlew_protocol::custody::{Motion, PostBody};
+use curlew_messages::custody::checkpoint::{CheckpointPost, Failure};
+use curlew_messages::custody::reshare::ResharePost;
+use curlew_messages::custody::{Motion, PostBody};
+use curlew_messages::genesis::AuditorId;
 use curlew_sim::{Config, JobBehaviour, JobLiar};
 
 use super::harness::*;

@@ -4,13 +4,14 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use curlew_custody::vault::{Change, Row, Vault};
-use curlew_protocol::byzantine::MemberBehaviour;
-use curlew_protocol::custody::checkpoint::{MEMBER_VECTOR_CURRENCY, TotalsShare};
-use curlew_protocol::custody::day::Group;
-use curlew_protocol::custody::{Motion, TOTALS_START};
-use curlew_protocol::gateway::TotalsError;
-use curlew_protocol::message::Message;
-use curlew_protocol::{AuditorId, FirmId, NodeId, codec};
+use curlew_gateway::TotalsError;
+use curlew_messages::byzantine::MemberBehaviour;
+use curlew_messages::custody::checkpoint::{MEMBER_VECTOR_CURRENCY, TotalsShare};
+use curlew_messages::custody::day::Group;
+use curlew_messages::custody::{Motion, TOTALS_START};
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::message::Message;
+use curlew_messages::{NodeId, codec};
 use curlew_rules::{BalanceStatement, Currency, MAX_AMOUNT, MemberId, SettlementDate};
 use curlew_sim::{Config, DiskState, Fault};
 

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 
 use curlew_crypto::{Element, Extension, Seat, packing};
+use curlew_messages::custody::checkpoint::{DailyRule, DailyVerdict, RuleMarks, TotalsShare};
+use curlew_messages::custody::day::Group;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::message::Message;
+use curlew_messages::{NodeId, codec};
 use curlew_proof::authenticator::create_authenticator;
-use curlew_protocol::custody::checkpoint::{DailyRule, DailyVerdict, RuleMarks, TotalsShare};
-use curlew_protocol::custody::day::Group;
-use curlew_protocol::message::Message;
-use curlew_protocol::{AuditorId, NodeId, codec};
 use curlew_rules::{BalanceStatement, MemberId, TransactionKind};
 use curlew_sim::DiskState;
 

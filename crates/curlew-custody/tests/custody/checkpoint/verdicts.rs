@@ -1,11 +1,10 @@
 //! Verdicts and certificates in an honest network.
 
-use curlew_protocol::CertificateError;
-use curlew_protocol::byzantine::MemberBehaviour;
-use curlew_protocol::certificate::FinalVerdict;
-use curlew_protocol::custody::TOTALS_START;
-use curlew_protocol::custody::checkpoint::RuleMarks;
-use curlew_protocol::custody::day::Group;
+use curlew_messages::byzantine::MemberBehaviour;
+use curlew_messages::certificate::{CertificateError, FinalVerdict};
+use curlew_messages::custody::TOTALS_START;
+use curlew_messages::custody::checkpoint::RuleMarks;
+use curlew_messages::custody::day::Group;
 use curlew_rules::{Currency, MAX_AMOUNT, MAX_BALANCE, MemberId, Outcome};
 use curlew_sim::Config;
 
@@ -146,7 +145,7 @@ fn certificate_proves_exactly_its_claims() {
     let text = serde_json::to_string(&certificate).unwrap();
     let verify_edited = |from: &str, to: &str| {
         assert!(text.contains(from), "{from} is not in {text}");
-        let edited: curlew_protocol::custody::checkpoint::DailyCertificate =
+        let edited: curlew_messages::custody::checkpoint::DailyCertificate =
             serde_json::from_str(&text.replace(from, to)).unwrap();
         edited.verify(genesis).map(|claims| claims.daily_conservation)
     };

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_api::{StatementCheck, Verdicts, Wait};
 use curlew_custody::vault::{Change, Vault};
-use curlew_protocol::byzantine::{AuditorBehaviour, MemberBehaviour};
-use curlew_protocol::custody::checkpoint::{DailyRule, DailyVerdict, RuleMarks};
-use curlew_protocol::custody::day::Group;
-use curlew_protocol::custody::{Departure, LostTransaction, Motion, PostBody};
-use curlew_protocol::gateway::listing::read_page;
-use curlew_protocol::{AuditorId, NodeId};
+use curlew_indexer::listing::read_page;
+use curlew_messages::NodeId;
+use curlew_messages::byzantine::{AuditorBehaviour, MemberBehaviour};
+use curlew_messages::custody::checkpoint::{DailyRule, DailyVerdict, RuleMarks};
+use curlew_messages::custody::day::Group;
+use curlew_messages::custody::{Departure, LostTransaction, Motion, PostBody};
+use curlew_messages::genesis::AuditorId;
 use curlew_rules::{Currency, MemberId};
 use curlew_sim::{DiskState, Fault};
 

@@ -6,10 +6,10 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use curlew_crypto::{Element, Extension, Seat};
+use curlew_messages::byzantine::MemberBehaviour;
+use curlew_messages::custody::JobId;
+use curlew_messages::genesis::AuditorId;
 use curlew_proof::authenticator::TaggedVector;
-use curlew_protocol::AuditorId;
-use curlew_protocol::byzantine::MemberBehaviour;
-use curlew_protocol::custody::JobId;
 use curlew_rules::MemberId;
 use curlew_sim::reconstruct;
 

@@ -1,7 +1,7 @@
 //! The offline verification of re-audit verdicts.
 
-use curlew_protocol::certificate::FinalVerdict;
-use curlew_protocol::custody::reaudit::ReauditCertificate;
+use curlew_messages::certificate::FinalVerdict;
+use curlew_messages::custody::reaudit::ReauditCertificate;
 
 use super::*;
 

@@ -1,10 +1,11 @@
 //! Re-audits with lost, silent and lying auditors.
 
-use curlew_protocol::custody::reaudit::{Claim, ReauditPost, Vote};
-use curlew_protocol::custody::reshare::{Purpose, ReshareEvent, ResharePost};
-use curlew_protocol::custody::{PostBody, TOTALS_START};
-use curlew_protocol::message::JobFragment;
-use curlew_protocol::{AuditorId, NodeId};
+use curlew_messages::NodeId;
+use curlew_messages::custody::reaudit::{Claim, ReauditPost, Vote};
+use curlew_messages::custody::reshare::{Purpose, ReshareEvent, ResharePost};
+use curlew_messages::custody::{PostBody, TOTALS_START};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::message::JobFragment;
 use curlew_rules::MemberId;
 use curlew_sim::{DiskState, Fault};
 

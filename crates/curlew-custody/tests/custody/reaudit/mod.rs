@@ -9,9 +9,9 @@ mod scheduling;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use curlew_protocol::block::PolicyId;
-use curlew_protocol::custody::reaudit::{ReauditStatus, Request, Rule, RuleVersion, Verdict};
-use curlew_protocol::custody::{CustodyEvent, Motion};
+use curlew_messages::block::PolicyId;
+use curlew_messages::custody::reaudit::{ReauditStatus, Request, Rule, RuleVersion, Verdict};
+use curlew_messages::custody::{CustodyEvent, Motion};
 use curlew_rules::{LimitRow, Outcome, Payment, Policy, ScreeningKey, SizeClass};
 use curlew_sim::{Config, Simulation};
 

@@ -3,10 +3,10 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use curlew_protocol::AuditorId;
-use curlew_protocol::byzantine::MemberBehaviour;
-use curlew_protocol::custody::Approval;
-use curlew_protocol::entry::EntryBody;
+use curlew_messages::byzantine::MemberBehaviour;
+use curlew_messages::custody::Approval;
+use curlew_messages::entry::EntryBody;
+use curlew_messages::genesis::AuditorId;
 use curlew_rules::{BalanceStatement, MemberId};
 
 use super::*;

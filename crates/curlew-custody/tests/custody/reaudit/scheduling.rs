@@ -1,7 +1,7 @@
 //! Re-audits that cannot progress, beside others and until they are cancelled.
 
-use curlew_protocol::codec;
-use curlew_protocol::message::Message;
+use curlew_messages::codec;
+use curlew_messages::message::Message;
 use curlew_rules::MemberId;
 
 use super::*;

@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use curlew_crypto::Extension;
-use curlew_protocol::custody::PostBody;
-use curlew_protocol::custody::reshare::{ReshareEvent, ResharePost};
-use curlew_protocol::message::Message;
-use curlew_protocol::{AuditorId, NodeId};
+use curlew_messages::NodeId;
+use curlew_messages::custody::PostBody;
+use curlew_messages::custody::reshare::{ReshareEvent, ResharePost};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::message::Message;
 
 use super::support::*;
 use crate::support::{TIMEOUT_MS, crash_auditors};

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use curlew_crypto::{Element, Extension};
-use curlew_protocol::AuditorId;
-use curlew_protocol::custody::reshare::ReshareEvent;
+use curlew_messages::custody::reshare::ReshareEvent;
+use curlew_messages::genesis::AuditorId;
 use curlew_sim::Config;
 
 use super::support::*;

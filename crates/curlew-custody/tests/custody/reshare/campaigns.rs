@@ -1,9 +1,10 @@
 //! The order and the size of jobs, and their interplay with pending verdicts and retention.
 
-use curlew_protocol::custody::reshare::ReshareEvent;
-use curlew_protocol::custody::{CustodyEvent, Departure, Motion, Schedule};
-use curlew_protocol::message::Message;
-use curlew_protocol::{AuditorId, codec};
+use curlew_messages::codec;
+use curlew_messages::custody::reshare::ReshareEvent;
+use curlew_messages::custody::{CustodyEvent, Departure, Motion, Schedule};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::message::Message;
 use curlew_rules::MemberId;
 use curlew_sim::{Config, Simulation};
 

@@ -6,11 +6,12 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use curlew_custody::vault::{Change, Vault};
-use curlew_protocol::custody::reshare::ReshareEvent;
-use curlew_protocol::custody::{CustodyEvent, DiskCounter, DiskFinding, DiskReport, JobId};
-use curlew_protocol::entry::{Entry, EntryBody};
-use curlew_protocol::report::Report;
-use curlew_protocol::{AuditorId, NodeId, codec};
+use curlew_messages::custody::reshare::ReshareEvent;
+use curlew_messages::custody::{CustodyEvent, DiskCounter, DiskFinding, DiskReport, JobId};
+use curlew_messages::entry::{Entry, EntryBody};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::report::Report;
+use curlew_messages::{NodeId, codec};
 use curlew_rules::MemberId;
 use curlew_sim::{DiskState, Fault, FaultId, Simulation};
 

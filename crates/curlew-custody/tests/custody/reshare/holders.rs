@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use curlew_protocol::AuditorId;
-use curlew_protocol::NodeId;
-use curlew_protocol::custody::reshare::ReshareEvent;
-use curlew_protocol::custody::{Motion, Schedule};
-use curlew_protocol::gateway::holders::{HolderHistogram, HolderReader, Holders};
+use curlew_indexer::holders::{HolderHistogram, HolderReader, Holders};
+use curlew_messages::NodeId;
+use curlew_messages::custody::reshare::ReshareEvent;
+use curlew_messages::custody::{Motion, Schedule};
+use curlew_messages::genesis::AuditorId;
 use curlew_rules::MemberId;
 use curlew_sim::{DiskState, Fault, Simulation};
 

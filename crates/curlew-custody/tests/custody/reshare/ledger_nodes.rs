@@ -1,8 +1,8 @@
 //! Byzantine ledger nodes must not make honest auditors miss a job.
 
-use curlew_protocol::custody::Motion;
-use curlew_protocol::custody::reshare::ReshareEvent;
-use curlew_protocol::{AuditorId, FirmId};
+use curlew_messages::custody::Motion;
+use curlew_messages::custody::reshare::ReshareEvent;
+use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_sim::{Config, FeedBehaviour};
 
 use super::support::{DEALING_ROUND, Network, create_config};

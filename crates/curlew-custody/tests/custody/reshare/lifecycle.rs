@@ -1,10 +1,11 @@
 //! Resharing among honest auditors that crash, stay away or miss a share.
 
 use curlew_crypto::Seat;
-use curlew_protocol::custody::reshare::ReshareEvent;
-use curlew_protocol::custody::{Approval, Motion, Schedule};
-use curlew_protocol::entry::EntryBody;
-use curlew_protocol::{AuditorId, FirmId, NodeId};
+use curlew_messages::NodeId;
+use curlew_messages::custody::reshare::ReshareEvent;
+use curlew_messages::custody::{Approval, Motion, Schedule};
+use curlew_messages::entry::EntryBody;
+use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_rules::MemberId;
 use curlew_sim::{Config, Fault, FeedBehaviour};
 

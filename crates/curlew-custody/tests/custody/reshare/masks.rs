@@ -2,9 +2,9 @@
 
 use curlew_crypto::{Digest, Extension, Seat};
 use curlew_custody::vault::Row;
-use curlew_protocol::AuditorId;
-use curlew_protocol::custody::CustodyEvent;
-use curlew_protocol::custody::reshare::ReshareEvent;
+use curlew_messages::custody::CustodyEvent;
+use curlew_messages::custody::reshare::ReshareEvent;
+use curlew_messages::genesis::AuditorId;
 
 use super::support::*;
 

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use curlew_protocol::custody::reshare::{Placement, ResharePost};
-use curlew_protocol::custody::{DiskFinding, DiskReport, PostBody};
-use curlew_protocol::entry::EntryBody;
-use curlew_protocol::{AuditorId, NodeId};
+use curlew_messages::NodeId;
+use curlew_messages::custody::reshare::{Placement, ResharePost};
+use curlew_messages::custody::{DiskFinding, DiskReport, PostBody};
+use curlew_messages::entry::EntryBody;
+use curlew_messages::genesis::AuditorId;
 use curlew_sim::{Config, DiskState, Fault, Simulation};
 
 use super::support::*;

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_crypto::{Element, Extension};
 use curlew_custody::vault::{Change, Vault};
-use curlew_protocol::custody::reshare::{ReshareEvent, ResharePost};
-use curlew_protocol::custody::{CustodyEvent, DiskFinding, DiskReport, PostBody};
-use curlew_protocol::entry::EntryBody;
-use curlew_protocol::{AuditorId, NodeId};
+use curlew_messages::NodeId;
+use curlew_messages::custody::reshare::{ReshareEvent, ResharePost};
+use curlew_messages::custody::{CustodyEvent, DiskFinding, DiskReport, PostBody};
+use curlew_messages::entry::EntryBody;
+use curlew_messages::genesis::AuditorId;
 use curlew_rules::MemberId;
 use curlew_sim::{Config, DiskState, Fault};
 

@@ -6,16 +6,17 @@ use std::rc::Rc;
 
 use curlew_crypto::{Extension, Seat};
 use curlew_custody::vault::{Change, Row, Vault};
-use curlew_proof::authenticator::TaggedVector;
-use curlew_protocol::byzantine::MemberBehaviour;
-use curlew_protocol::custody::reshare::{
+use curlew_messages::byzantine::MemberBehaviour;
+use curlew_messages::codec;
+use curlew_messages::custody::reshare::{
     CampaignStatus, Commit, Purpose, ReshareEvent, ResharePost,
 };
-use curlew_protocol::custody::{
+use curlew_messages::custody::{
     AuditorChange, CustodyEvent, Departure, JobId, Motion, Post, PostBody, Schedule,
 };
-use curlew_protocol::message::JobFragment;
-use curlew_protocol::{AuditorId, codec};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::message::JobFragment;
+use curlew_proof::authenticator::TaggedVector;
 use curlew_rules::MemberId;
 use curlew_sim::{Config, Simulation, reconstruct};
 

@@ -6,9 +6,9 @@ use std::rc::Rc;
 
 use curlew_crypto::{Element, Extension};
 use curlew_custody::vault::{Change, Vault};
-use curlew_protocol::AuditorId;
-use curlew_protocol::custody::reshare::{CampaignStatus, ReshareEvent, ResharePost};
-use curlew_protocol::custody::{CustodyEvent, PostBody};
+use curlew_messages::custody::reshare::{CampaignStatus, ReshareEvent, ResharePost};
+use curlew_messages::custody::{CustodyEvent, PostBody};
+use curlew_messages::genesis::AuditorId;
 use curlew_sim::Config;
 
 use super::support::*;

@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use curlew_crypto::SoftwareKeystore;
-use curlew_protocol::gateway::SessionId;
+use curlew_indexer::SessionId;
 use curlew_rules::MemberId;
 use tempfile::TempDir;
 

@@ -2,8 +2,8 @@
 //! current format when they are reshared.
 
 use curlew_custody::vault::RowInfo;
-use curlew_protocol::Committee;
-use curlew_protocol::report::SeatSet;
+use curlew_messages::Committee;
+use curlew_messages::report::SeatSet;
 use curlew_rules::{MemberId, Outcome, PublicTerms};
 use serde::Deserialize;
 

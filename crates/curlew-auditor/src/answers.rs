@@ -1,0 +1,140 @@
+//! Exchanges answers with the other holders of each accepted transaction.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::{from_fn, once};
+
+use curlew_follower::pacing::Now;
+use curlew_follower::stages::Stage;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::message::{Answer, MAX_REQUESTED_BATCH_COUNT, Message};
+use curlew_messages::{IndexSet, Network, NodeId};
+use curlew_proof::AnswerError;
+use tracing::warn;
+
+use crate::batch::{TrackedBatch, list_block_batches};
+use crate::{Auditor, AuditorStatistics};
+
+/// The number of seats, cyclically after its own, that a holder sends its answer to.
+const RECIPIENT_COUNT: usize = 5;
+
+impl Auditor {
+    /// Adds the `answers` of `holder`. One batch's answers are usually consecutive.
+    pub(crate) fn handle_answers(&mut self, holder: AuditorId, answers: &[Answer]) {
+        let mut answers = answers.iter().peekable();
+        while let Some(first @ &Answer { position, .. }) = answers.next() {
+            let Some((&batch, tracked)) = self.batches.range_mut(..=position).next_back() else {
+                continue;
+            };
+            let accepted = tracked.get_accepted();
+            let Some(shares) = &mut tracked.shares else { continue };
+            let positions = batch..batch + shares.get_index_limit() as u64;
+            let others = from_fn(|| answers.next_if(|next| positions.contains(&next.position)));
+            for answer in once(first).chain(others) {
+                let Ok(index) = usize::try_from(answer.position - batch) else { continue };
+                match shares.add_answer(index, holder, &answer.bytes) {
+                    Ok(true) => {
+                        self.statistics.evaluated_count += 1;
+                        self.schedule.voted.insert(batch);
+                    }
+                    // Under another proof root than the accepted one, honest answers fail too.
+                    Err(error) if accepted.contains(index) => {
+                        self.statistics.count_invalid_answer(&self.network, holder, answer, error);
+                    }
+                    Ok(false) | Err(_) => {}
+                }
+            }
+        }
+    }
+
+    /// Sends the answers of newly accepted transactions, together with those of their blocks whose
+    /// receipts are arriving.
+    pub(crate) fn send_answers(&mut self, now: Now) {
+        let is_complete = |group: &BTreeSet<u64>| {
+            !list_block_batches(&self.batches, group).any(TrackedBatch::is_acceptance_imminent)
+        };
+        let mut answers = BTreeMap::<AuditorId, Vec<Answer>>::new();
+        for batch in self.schedule.unanswered.poll_batches(now, is_complete) {
+            let Some(tracked) = self.batches.get_mut(&batch) else { continue };
+            let indices = tracked.take_unanswered();
+            if indices.is_empty() {
+                continue;
+            }
+            self.statistics.stage_times.record(
+                Stage::Acceptance,
+                indices.len(),
+                tracked.finish_stage(now.time_ms),
+            );
+            let Some(shares) = &tracked.shares else { continue };
+            // Answers that arrived before the acceptance may have completed an evaluation.
+            if !(shares.outcomes.indices() & indices).is_empty() {
+                self.schedule.voted.insert(batch);
+            }
+            for share in shares.select(indices) {
+                let (answer, holders) = (share.to_answer(batch), share.committee.auditors());
+                let following = holders.into_iter().chain(holders).skip_while(|&id| id != self.id);
+                for holder in following.skip(1).take(RECIPIENT_COUNT) {
+                    answers.entry(holder).or_default().push(answer);
+                }
+            }
+        }
+        for (holder, answers) in answers {
+            self.outbox.send(NodeId::Auditor(holder), &Message::Answers(answers));
+        }
+    }
+
+    /// Asks the other holders for the answers that `batches` lack.
+    pub(crate) fn request_answers(&mut self, batches: &[u64]) {
+        let mut requests = BTreeMap::<AuditorId, BTreeMap<u64, IndexSet>>::new();
+        for &batch in batches {
+            let tracked = &self.batches[&batch];
+            for share in tracked.shares.iter().flat_map(|it| it.select(tracked.get_unevaluated())) {
+                for holder in share.committee.auditors().into_iter().filter(|&it| it != self.id) {
+                    requests
+                        .entry(holder)
+                        .or_default()
+                        .entry(batch)
+                        .or_default()
+                        .insert(share.index);
+                }
+            }
+        }
+        requests.retain(|&holder, _| self.network.is_current(NodeId::Auditor(holder)));
+        for (holder, batches) in requests {
+            for batches in Vec::from_iter(batches).chunks(MAX_REQUESTED_BATCH_COUNT) {
+                self.outbox.send(NodeId::Auditor(holder), &Message::GetAnswers(batches.to_vec()));
+            }
+        }
+    }
+
+    /// Sends `requester` the answers that it asks for, if it is a holder and they are accepted.
+    pub(crate) fn repeat_answers(&mut self, requester: AuditorId, batches: &[(u64, IndexSet)]) {
+        let mut answers = Vec::new();
+        for &(batch, indices) in batches {
+            let Some(tracked) = self.batches.get(&batch) else { continue };
+            let indices = indices & tracked.get_undecided();
+            let shares = tracked.shares.iter().flat_map(|shares| shares.select(indices));
+            let shared = shares.filter(|share| share.committee.find_seat(requester).is_some());
+            answers.extend(shared.map(|share| share.to_answer(batch)));
+        }
+        if !answers.is_empty() {
+            self.outbox.send(NodeId::Auditor(requester), &Message::Answers(answers));
+        }
+    }
+}
+
+impl AuditorStatistics {
+    fn count_invalid_answer(
+        &mut self,
+        network: &Network,
+        holder: AuditorId,
+        answer: &Answer,
+        error: AnswerError,
+    ) {
+        let count = self.invalid_answer_counts.entry(holder).or_default();
+        *count += 1;
+        if count.is_power_of_two() {
+            let auditor = network.get_name(NodeId::Auditor(holder));
+            warn!(auditor, position = answer.position, count, %error, "invalid answer");
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! Tells the ledger about the state of the auditor's disk, until it has recorded that.
+
+use std::ops::Range;
+
+use curlew_messages::codec;
+use curlew_messages::custody::{DiskCounter, DiskFinding, DiskReport};
+use curlew_messages::entry::EntryBody;
+
+use crate::Auditor;
+
+const RETRY_INTERVAL_MS: u64 = 1000;
+
+#[derive(Default)]
+pub(crate) struct DiskReporter {
+    /// The store's durable counter, or the default until the ledger has checked it. The ledger takes
+    /// any other counter from before its check for that of an earlier process.
+    pub(crate) counter: DiskCounter,
+    /// The counter of the start, until the ledger has checked it and the store has passed it. An
+    /// acknowledgement before that would not tell this disk from a copy without the shares.
+    start_counter: Option<DiskCounter>,
+    /// The finding that the ledger has yet to record.
+    pending: Option<DiskFinding>,
+    nonce: u64,
+    /// When to repeat the pending finding; `None` before it is first sent.
+    retry_due_ms: Option<u64>,
+    recorded: Option<DiskFinding>,
+}
+
+impl DiskReporter {
+    /// Whether the ledger has checked the counter that the store was opened with.
+    pub(crate) fn is_checked(&self) -> bool {
+        !matches!(self.pending, Some(DiskFinding::Start(_)))
+    }
+
+    pub(crate) fn may_acknowledge(&self) -> bool {
+        self.start_counter.is_none()
+    }
+
+    pub(crate) fn handle_event(&mut self, report: &DiskReport) {
+        if report.nonce == self.nonce && self.pending.take().is_some() {
+            (self.nonce, self.retry_due_ms) = (self.nonce.wrapping_add(1), None);
+            self.recorded = Some(report.finding.clone());
+        }
+    }
+}
+
+impl Auditor {
+    /// Has the ledger check the `counter` that the store was opened with. The store must not advance
+    /// it until [`Self::poll_recorded_finding`] returns the start. `nonce` is random.
+    pub fn start_disk_check(&mut self, counter: DiskCounter, nonce: u64) {
+        let pending = Some(DiskFinding::Start(counter));
+        self.disk = DiskReporter {
+            start_counter: Some(counter),
+            pending,
+            nonce,
+            ..DiskReporter::default()
+        };
+    }
+
+    /// Handles a new durable value of the store's counter.
+    pub fn handle_disk_counter(&mut self, counter: DiskCounter) {
+        if !self.disk.is_checked() {
+            return;
+        }
+        if self.disk.start_counter.take_if(|start| counter != *start).is_some() {
+            self.schedule.acknowledged.extend(self.batches.keys());
+        }
+        self.schedule.is_progress_due |= counter != self.disk.counter;
+        self.disk.counter = counter;
+    }
+
+    /// Reports corrupt rows at `positions`. The call has no effect until
+    /// [`Self::poll_recorded_finding`] has returned the previous finding.
+    pub fn handle_damage(&mut self, positions: Range<u64>) {
+        self.disk.pending.get_or_insert(DiskFinding::Damage(positions));
+    }
+
+    /// Removes and returns the finding that the ledger has recorded.
+    pub fn poll_recorded_finding(&mut self) -> Option<DiskFinding> {
+        self.disk.recorded.take()
+    }
+
+    pub(crate) fn send_disk_report(&mut self, now_ms: u64) {
+        let DiskReporter { pending: Some(finding), nonce, retry_due_ms, .. } = &mut self.disk
+        else {
+            return;
+        };
+        if retry_due_ms.is_some_and(|due_ms| now_ms < due_ms)
+            || !self.follower.is_synchronized(now_ms)
+        {
+            return;
+        }
+        *retry_due_ms = Some(now_ms + RETRY_INTERVAL_MS);
+        let (auditor, height, finding) = (self.id, self.height, finding.clone());
+        let body = EntryBody::DiskReport(DiskReport { auditor, height, nonce: *nonce, finding });
+        let entry = codec::encode(&body.sign(&self.network, &*self.keystore));
+        self.submit_entry(now_ms, &entry);
+    }
+}

@@ -1,0 +1,187 @@
+//! Applies certified events, from the block feed or relayed by a gateway, to the auditor's batches.
+
+use std::sync::{Arc, OnceLock};
+
+use curlew_follower::FollowedBlock;
+use curlew_messages::block::{Acceptance, Batch, CertifiedEvent, Event};
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::witness::{get_witness_quorum, list_witnesses};
+use curlew_messages::{Draw, IndexSet, LaneDraws};
+use curlew_rules::MemberId;
+
+use crate::batch::TrackedBatch;
+use crate::shares::{BlockContext, Ordering};
+use crate::{Auditor, StoreCommand};
+
+impl Auditor {
+    pub(crate) fn apply_block(&mut self, now_ms: u64, followed: &FollowedBlock) {
+        let FollowedBlock { block, network, follows_gap, .. } = followed;
+        self.network = self.follower.network().clone();
+        let header = &block.result.header;
+        if *follows_gap {
+            self.batches.retain(|_, tracked| tracked.shares.is_some());
+        }
+        let is_first = std::mem::replace(&mut self.height, header.height) == 0;
+        self.is_suspended = header.suspended.contains(&self.id);
+        self.schedule.is_progress_due |= self.is_suspended;
+        let (mut context, mut draws) =
+            (None, LaneDraws::from_header(network, header, block.beacon()));
+        for event in &block.result.events {
+            if let Some((batch, acceptance)) = event.get_acceptance() {
+                self.apply_acceptance(batch, acceptance);
+            }
+            match event {
+                Event::Ordered(batch) => {
+                    let Some(policy) = self.follower.policy() else { continue };
+                    let context = context.get_or_insert_with(|| {
+                        Arc::new(BlockContext {
+                            height: header.height,
+                            beacon: block.beacon(),
+                            witnesses: list_witnesses(network),
+                            policy: policy.clone(),
+                            holder_policy: self
+                                .holder_policy
+                                .get_or_create(policy, &*self.keystore),
+                            challenge: OnceLock::new(),
+                        })
+                    });
+                    self.track_batch(now_ms, batch, draws.get_draw(batch.first_position), context);
+                    self.schedule.is_progress_due = true;
+                }
+                Event::Closed { batch, acceptance, missing } => {
+                    self.close_batch(*batch, *acceptance, missing)
+                }
+                Event::Voted { batch, verdicts } => {
+                    if let Some(tracked) = self.batches.get_mut(batch) {
+                        tracked.verdicts.merge(verdicts);
+                    }
+                }
+                Event::Settled { batch } => self.settle_batch(*batch),
+                _ => {}
+            }
+        }
+        self.awaited_deals.retain(|batch| self.batches.contains_key(batch));
+        self.update_skip_limit();
+        self.forward_block(followed, is_first || *follows_gap);
+    }
+
+    /// Prepares for the deals of `batch`, if this auditor is in the lane of its `draw`.
+    fn track_batch(
+        &mut self,
+        now_ms: u64,
+        batch: &Batch,
+        draw: &Draw,
+        context: &Arc<BlockContext>,
+    ) {
+        if !draw.lane_auditors().contains(&self.id) {
+            return;
+        }
+        let assignment = draw.assign_batch(batch.first_position, batch.size());
+        let tracked = self.batches.entry(batch.first_position).or_default();
+        tracked.stage_start_ms = now_ms;
+        if !tracked.has_deal
+            && assignment.committees.iter().any(|it| it.find_seat(self.id).is_some())
+        {
+            self.awaited_deals.insert(batch.first_position);
+        }
+        tracked.ordering =
+            Some(Ordering { batch: batch.clone(), assignment, context: context.clone() });
+    }
+
+    /// The auditor must see the events of every batch that it holds shares of, and needs no other
+    /// history. Catching up therefore takes the same time however long it was away.
+    pub(crate) fn update_skip_limit(&mut self) {
+        let oldest =
+            self.batches.values().find_map(|tracked| Some(tracked.shares.as_ref()?.header.height));
+        self.follower.set_skip_limit(oldest.unwrap_or(u64::MAX));
+    }
+
+    fn apply_acceptance(&mut self, batch: u64, acceptance: Acceptance) {
+        let Some(tracked) = self.batches.get_mut(&batch) else { return };
+        tracked.acceptance.take_if(|known| known.proof_root != acceptance.proof_root);
+        // Receipts and a relayed event may be older or newer than the feed.
+        tracked.acceptance.get_or_insert(acceptance).indices |= acceptance.indices;
+        if !tracked.get_unanswered().is_empty() {
+            self.schedule.unanswered.insert(batch);
+        }
+    }
+
+    /// Treats the transactions that a quorum of their batch's witnesses has receipted as accepted.
+    pub(crate) fn handle_receipts(&mut self, witness: FirmId, receipts: Vec<(u64, Acceptance)>) {
+        for (batch, receipt @ Acceptance { proof_root, .. }) in receipts {
+            let Some(tracked) = self.batches.get_mut(&batch) else { continue };
+            let witnesses = tracked.ordering.as_ref().map(|ordering| &ordering.context.witnesses);
+            let Some(witnesses) = witnesses.filter(|all| all.contains(&witness)) else { continue };
+            let quorum = get_witness_quorum(witnesses.len());
+            tracked.receipts.insert(witness, receipt);
+            if tracked.receipts.len() < quorum {
+                continue;
+            }
+            let matching = tracked.receipts.values().filter(|other| other.proof_root == proof_root);
+            let indices = IndexSet::find_common(matching.map(|other| other.indices), quorum);
+            if !indices.is_empty() {
+                self.apply_acceptance(batch, Acceptance { proof_root, indices });
+            }
+        }
+    }
+
+    /// Verification takes a pairing, so a member gets at most one failed attempt for each own batch.
+    pub(crate) fn handle_relayed_event(&mut self, member: MemberId, certified: &CertifiedEvent) {
+        let Some((batch, acceptance)) = certified.event.get_acceptance() else { return };
+        let tracked = self.batches.get_mut(&batch).filter(|tracked| {
+            !tracked.has_forged_relay
+                && tracked.shares.as_ref().is_some_and(|shares| shares.header.member == member)
+                && tracked
+                    .acceptance
+                    .is_none_or(|known| !(acceptance.indices - known.indices).is_empty())
+        });
+        let Some((tracked, (_, verifier))) = tracked.zip(self.follower.beacon_key()) else {
+            return;
+        };
+        match certified.verify(verifier) {
+            Ok(()) => self.apply_acceptance(batch, acceptance),
+            Err(_) => tracked.has_forged_relay = true,
+        }
+    }
+
+    /// Erases the shares of refused transactions.
+    fn close_batch(
+        &mut self,
+        batch: u64,
+        acceptance: Option<Acceptance>,
+        missing: &[(AuditorId, IndexSet)],
+    ) {
+        let Some(tracked) = self.batches.get_mut(&batch) else { return };
+        (tracked.is_closed, tracked.missing, tracked.ordering) = (true, missing.to_vec(), None);
+        tracked.acceptance = acceptance;
+        let accepted = tracked.get_accepted();
+        match &mut tracked.shares {
+            Some(shares) if !accepted.is_empty() => {
+                if shares.retain(accepted) || !tracked.is_durable {
+                    self.store_commands.push((batch, StoreCommand::Put(shares.to_open_record())));
+                }
+            }
+            shares => {
+                self.store_commands
+                    .extend(shares.is_some().then_some((batch, StoreCommand::Remove)));
+                self.batches.remove(&batch);
+            }
+        }
+    }
+
+    /// Archives the shares of the transactions that the auditor saw accepted at the batch's closing,
+    /// and whose verdicts it saw. The skip limit ensures that it holds no others.
+    fn settle_batch(&mut self, batch: u64) {
+        if let Some(TrackedBatch {
+            shares: Some(mut shares), is_closed, missing, verdicts, ..
+        }) = self.batches.remove(&batch).map(|tracked| *tracked)
+        {
+            shares.retain(verdicts.indices());
+            let command = match is_closed && !shares.header.indices.is_empty() {
+                true => StoreCommand::Archive(shares.to_archive_record(missing, verdicts)),
+                false => StoreCommand::Remove,
+            };
+            self.store_commands.push((batch, command));
+        }
+    }
+}

@@ -1,0 +1,296 @@
+//! The auditor's state machine: it verifies and stores shares, acknowledges them, exchanges answers
+//! with the other holders, and votes.
+//!
+//! It waits for no particular peer. Until the ledger records a verdict, it repeats its
+//! acknowledgement, its request for missing answers and its vote, so any 4 holders that can reach
+//! each other finish.
+
+mod answers;
+mod batch;
+#[cfg(feature = "byzantine")]
+pub mod byzantine;
+mod custody;
+mod deals;
+mod disk;
+mod ledger_events;
+mod reports;
+mod schedule;
+mod shares;
+mod substitute;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use curlew_crypto::Keystore;
+use curlew_follower::pacing::Now;
+use curlew_follower::stages::StageTimes;
+use curlew_follower::{FIRST_HEIGHT, Follower};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::message::{Message, Outbox};
+use curlew_messages::{Network, NodeId, codec};
+use curlew_rules::MemberId;
+
+use self::batch::{TrackedBatch, list_block_batches};
+use self::custody::CustodyLink;
+pub use self::custody::{CustodyBlock, CustodyInput};
+use self::disk::DiskReporter;
+use self::schedule::Schedule;
+use self::shares::{HolderPolicyCache, ShareSet};
+pub use self::shares::{ShareSetHeader, StoredShares, StoredSharesError};
+
+/// How often retransmissions and the follower's timers are checked.
+const TICK_INTERVAL_MS: u64 = 100;
+
+/// An operation on the auditor's share store. Operations take effect in order.
+#[derive(Debug)]
+pub enum StoreCommand {
+    /// Stores or replaces the record of an open batch. [`Auditor::handle_stored`] follows once the
+    /// record is durable.
+    Put(Vec<u8>),
+    /// Replaces the open record with a permanent one.
+    Archive(Vec<u8>),
+    /// Erases the open record.
+    Remove,
+}
+
+/// Counts since the start of the process.
+#[derive(Clone, Debug, Default)]
+pub struct AuditorStatistics {
+    /// Shares that passed verification.
+    pub verified_share_count: u64,
+    /// Those among them that the auditor verified as a substitute.
+    pub attested_share_count: u64,
+    /// Transactions whose outcome was computed from 4 answers.
+    pub evaluated_count: u64,
+    /// Deals that failed verification, by member.
+    pub invalid_deal_counts: BTreeMap<MemberId, u64>,
+    /// Answers that contradict the accepted proof, by the holder that sent them itself.
+    pub invalid_answer_counts: BTreeMap<AuditorId, u64>,
+    /// The time that shares have spent in a holder's stages.
+    pub stage_times: StageTimes,
+}
+
+/// The state machine.
+pub struct Auditor {
+    network: Arc<Network>,
+    id: AuditorId,
+    keystore: Arc<dyn Keystore>,
+    follower: Follower,
+    holder_policy: HolderPolicyCache,
+    /// The last block processed.
+    height: u64,
+    is_suspended: bool,
+    /// By first position.
+    batches: BTreeMap<u64, Box<TrackedBatch>>,
+    /// Deals that arrived before their block, with its height.
+    early_deals: BTreeMap<MemberId, VecDeque<(u64, Bytes)>>,
+    /// The batches in which the auditor has a seat, and whose deal has not arrived.
+    awaited_deals: BTreeSet<u64>,
+    schedule: Schedule,
+    tick_due_ms: u64,
+    outbox: Outbox,
+    store_commands: Vec<(u64, StoreCommand)>,
+    custody: CustodyLink,
+    disk: DiskReporter,
+    statistics: AuditorStatistics,
+}
+
+impl Auditor {
+    /// Creates the auditor from the open records in its store, keyed by batch.
+    pub fn new(
+        network: Arc<Network>,
+        id: AuditorId,
+        keystore: Arc<dyn Keystore>,
+        open_records: impl IntoIterator<Item = (u64, Vec<u8>)>,
+    ) -> Result<Self, StoredSharesError> {
+        let batches = open_records.into_iter().map(|(batch, record)| {
+            Ok((batch, TrackedBatch::recover(ShareSet::from_open_record(&record)?).into()))
+        });
+        let mut auditor = Self {
+            follower: Follower::new(network.clone(), id.0.into(), FIRST_HEIGHT),
+            batches: batches.collect::<Result<_, StoredSharesError>>()?,
+            network,
+            id,
+            keystore,
+            holder_policy: HolderPolicyCache::default(),
+            height: 0,
+            is_suspended: false,
+            early_deals: BTreeMap::new(),
+            awaited_deals: BTreeSet::new(),
+            schedule: Schedule::default(),
+            tick_due_ms: 0,
+            outbox: Outbox::default(),
+            store_commands: Vec::new(),
+            custody: CustodyLink::default(),
+            disk: DiskReporter::default(),
+            statistics: AuditorStatistics::default(),
+        };
+        auditor.update_skip_limit();
+        Ok(auditor)
+    }
+
+    /// Returns why the auditor cannot take new shares, if it cannot.
+    pub fn check_readiness(&self, now_ms: u64) -> Result<(), &'static str> {
+        self.follower.check_progress(now_ms)?;
+        if !self.follower.is_synchronized(now_ms) {
+            Err("the auditor is not synchronized with the ledger")
+        } else if self.is_suspended {
+            Err("the ledger has suspended the auditor from new draws")
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The network at the latest roster that the auditor knows of.
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    /// The height of the last block processed.
+    pub fn height(&self) -> u64 {
+        self.height
+    }
+
+    /// The number of batches that are not settled.
+    pub fn open_batch_count(&self) -> usize {
+        self.batches.len()
+    }
+
+    /// The counters.
+    pub fn statistics(&self) -> &AuditorStatistics {
+        &self.statistics
+    }
+
+    /// Handles the start or the end of a connection.
+    pub fn handle_connection(&mut self, peer: NodeId, is_connected: bool) {
+        if let NodeId::Ledger(firm) = peer {
+            self.follower.handle_connection(firm, is_connected, &mut self.outbox);
+        } else if let NodeId::Auditor(auditor) = peer {
+            self.custody.set_connection(auditor, is_connected);
+        }
+    }
+
+    /// Handles a frame from an authenticated peer. An unexpected one is dropped.
+    pub fn handle_frame(&mut self, now_ms: u64, sender: NodeId, frame: &Bytes) {
+        let Ok(message) = codec::decode(frame) else { return };
+        match (sender, message) {
+            (NodeId::Ledger(_), Message::CustodyBlocks(results)) => {
+                self.custody.inputs.push(CustodyInput::FetchedBlocks(results));
+            }
+            (NodeId::Gateway(member), Message::GetTotals) => {
+                self.custody.inputs.push(CustodyInput::TotalsRequest(member));
+            }
+            (NodeId::Ledger(firm), Message::Receipts(receipts)) => {
+                self.handle_receipts(firm, receipts);
+            }
+            (NodeId::Auditor(sender), Message::JobFragment(fragment)) => {
+                self.custody.inputs.push(CustodyInput::Fragment(sender, fragment));
+            }
+            (NodeId::Ledger(firm), message) => {
+                if let Message::Policy { version, content } = message {
+                    let content = Bytes::copy_from_slice(content);
+                    self.custody.inputs.push(CustodyInput::Policy { version, content });
+                }
+                self.follower.handle_message(now_ms, firm, message, &mut self.outbox);
+                self.apply_blocks(now_ms);
+            }
+            (NodeId::Gateway(member), Message::Deal(deal) | Message::SubstituteDeal(_, deal))
+                if deal.height > self.height =>
+            {
+                self.queue_early_deal(member, deal.height, frame.clone());
+            }
+            (NodeId::Gateway(member), Message::Deal(deal)) => {
+                self.handle_deal(now_ms, member, &deal)
+            }
+            (NodeId::Gateway(member), Message::SubstituteDeal(seats, deal)) => {
+                self.handle_substitute_deal(member, &seats, &deal);
+            }
+            (NodeId::Gateway(member), Message::Acceptance(event)) => {
+                self.handle_relayed_event(member, &event);
+            }
+            (NodeId::Auditor(sender), Message::Answers(answers)) => {
+                self.handle_answers(sender, &answers);
+            }
+            (NodeId::Auditor(sender), Message::GetAnswers(batches)) => {
+                self.repeat_answers(sender, &batches);
+            }
+            _ => {}
+        }
+    }
+
+    fn apply_blocks(&mut self, now_ms: u64) {
+        while let Some(block) = self.follower.poll_block() {
+            self.apply_block(now_ms, &block);
+            self.replay_early_deals(now_ms);
+        }
+    }
+
+    /// Handles the completion of a [`StoreCommand::Put`].
+    pub fn handle_stored(&mut self, batch: u64) {
+        if let Some(tracked) = self.batches.get_mut(&batch) {
+            tracked.is_durable = true;
+            self.schedule.acknowledged.insert(batch);
+        }
+    }
+
+    /// Sends what is due. Call it after each round of input, and at [`Self::poll_timeout`].
+    pub fn handle_timeout(&mut self, now_ms: u64) {
+        self.follower.set_idle(!self.awaits_block());
+        self.follower.handle_block_timeout(now_ms, &mut self.outbox);
+        self.apply_blocks(now_ms);
+        let now = self.follower.get_now(now_ms);
+        if now_ms >= self.tick_due_ms {
+            self.tick_due_ms = now_ms + TICK_INTERVAL_MS;
+            self.follower.handle_timeout(now_ms, &mut self.outbox);
+            self.start_retries(now);
+        }
+        self.store_deals(now);
+        self.send_answers(now);
+        self.send_disk_report(now_ms);
+        // A substitute cannot know which gateways will deal to it.
+        let attested = self.schedule.attested.poll_batches(now, |_| false);
+        self.send_attestations(now_ms, &attested);
+        let is_evaluated = |group: &BTreeSet<u64>| {
+            list_block_batches(&self.batches, group).all(|it| it.get_unevaluated().is_empty())
+        };
+        if let Some(due) = self.schedule.poll_report(now, is_evaluated) {
+            self.send_reports(now_ms, &due);
+        }
+    }
+
+    /// Whether the next block may order a deal that has arrived, or accept a held share.
+    fn awaits_block(&self) -> bool {
+        self.early_deals.values().any(|deals| !deals.is_empty())
+            || self.batches.values().any(|tracked| tracked.has_unaccepted_share())
+    }
+
+    fn start_retries(&mut self, now: Now) {
+        let mut unanswered_batches = Vec::new();
+        for (&batch, tracked) in &mut self.batches {
+            let is_vote_due = tracked.start_vote_retry(now);
+            unanswered_batches.extend(is_vote_due.then_some(batch));
+            if tracked.start_acknowledgement_retry(now) || is_vote_due {
+                self.schedule.retried.insert(batch);
+                self.schedule.attested.insert(batch);
+            }
+        }
+        self.request_answers(&unanswered_batches);
+    }
+
+    /// Returns when to call [`Self::handle_timeout`] if no input arrives.
+    pub fn poll_timeout(&self) -> u64 {
+        let due_times = [self.schedule.get_due_time(), self.follower.poll_block_timeout()];
+        due_times.into_iter().flatten().fold(self.tick_due_ms, u64::min)
+    }
+
+    /// Removes and returns the frames to send.
+    pub fn poll_frames(&mut self) -> Vec<(NodeId, Bytes)> {
+        self.outbox.take()
+    }
+
+    /// Removes and returns the store operations, keyed by batch.
+    pub fn poll_store_commands(&mut self) -> Vec<(u64, StoreCommand)> {
+        std::mem::take(&mut self.store_commands)
+    }
+}

@@ -1,0 +1,85 @@
+//! Signs and sends the auditor's acknowledgements and votes.
+
+use std::collections::BTreeMap;
+
+use curlew_follower::Follower;
+use curlew_follower::stages::Stage;
+use curlew_messages::entry::EntryBody;
+use curlew_messages::message::Message;
+use curlew_messages::report::Report;
+use curlew_messages::{NodeId, codec};
+
+use crate::Auditor;
+use crate::schedule::DueReport;
+
+/// The most acknowledgements, and the most votes, in one report, so that it fits in an entry.
+const MAX_REPORT_ITEM_COUNT: usize = 512;
+
+impl Auditor {
+    pub(crate) fn send_reports(&mut self, now_ms: u64, due: &DueReport) {
+        let mut acknowledgements: Vec<_> = (due.acknowledged.union(&due.retried))
+            .filter(|_| self.disk.may_acknowledge())
+            .filter_map(|&batch| self.batches.get(&batch)?.create_acknowledgement(batch))
+            .collect();
+        let mut votes: Vec<_> = (due.voted.union(&due.retried))
+            .filter_map(|&batch| {
+                let tracked = self.batches.get_mut(&batch)?;
+                // An empty vote makes the ledger repeat a `Settled` event that the auditor missed.
+                let is_status_query = tracked.is_closed && due.retried.contains(&batch);
+                let vote = tracked.take_vote(batch)?;
+                (is_status_query || !vote.outcomes.indices().is_empty()).then_some(vote)
+            })
+            .collect();
+        let stored = acknowledgements.iter().map(|it| (Stage::Storage, it.batch, it.indices));
+        let evaluated = votes.iter().map(|it| (Stage::Evaluation, it.batch, it.outcomes.indices()));
+        for (stage, batch, indices) in stored.chain(evaluated) {
+            if let Some(tracked) =
+                self.batches.get_mut(&batch).filter(|_| !due.retried.contains(&batch))
+            {
+                self.statistics.stage_times.record(
+                    stage,
+                    indices.len(),
+                    tracked.finish_stage(now_ms),
+                );
+            }
+        }
+        let mut is_required = due.is_required;
+        while std::mem::take(&mut is_required) || !acknowledgements.is_empty() || !votes.is_empty()
+        {
+            let report = Report {
+                auditor: self.id,
+                height: self.height,
+                disk_counter: self.disk.counter,
+                acknowledgements: split_report_items(&mut acknowledgements),
+                votes: split_report_items(&mut votes),
+            };
+            self.send_report(now_ms, report, !due.retried.is_empty());
+        }
+    }
+
+    /// Signs `report` for the ledger, and sends its votes straight to the gateways, which then need
+    /// no further block for their verdicts.
+    fn send_report(&mut self, now_ms: u64, report: Report, is_retry: bool) {
+        let entry = EntryBody::Report(report).sign(&self.network, &*self.keystore);
+        let submit = match is_retry {
+            _ if entry.body.is_broadcast() => Follower::broadcast_entry,
+            true => Follower::resubmit_entry,
+            false => Follower::submit_entry,
+        };
+        submit(&mut self.follower, now_ms, &codec::encode(&entry), &mut self.outbox);
+        let EntryBody::Report(report) = &entry.body else { return };
+        let mut votes = BTreeMap::<_, Vec<_>>::new();
+        for signed in report.detach_votes(entry.signature) {
+            if let Some(shares) = &self.batches[&signed.vote.batch].shares {
+                votes.entry(shares.header.member).or_default().push(signed);
+            }
+        }
+        for (member, votes) in votes {
+            self.outbox.send(NodeId::Gateway(member), &Message::Votes(votes));
+        }
+    }
+}
+
+fn split_report_items<T>(items: &mut Vec<T>) -> Vec<T> {
+    items.drain(..items.len().min(MAX_REPORT_ITEM_COUNT)).collect()
+}

@@ -1,0 +1,117 @@
+//! When an auditor commits its shares and signs its reports.
+//!
+//! Each commit costs a disk sync, and each report a signature check on every ledger node and on many
+//! gateways. The auditor therefore handles the batches of a lane together.
+
+use std::collections::BTreeSet;
+
+use curlew_follower::pacing::{Now, get_next_entry_time};
+
+/// The least time between the last report and one that only shows progress.
+const PROGRESS_INTERVAL_MS: u64 = 250;
+
+/// Batches that wait for the other batches of their lane. They leave as soon as nothing more is
+/// expected, and at the latest after the least time between two ledger entries.
+#[derive(Default)]
+pub(crate) struct BatchGroup {
+    batches: BTreeSet<u64>,
+    due_ms: Option<u64>,
+}
+
+impl BatchGroup {
+    pub(crate) fn insert(&mut self, batch: u64) {
+        self.batches.insert(batch);
+    }
+
+    /// Removes and returns the batches if the group is complete or due, and otherwise none.
+    pub(crate) fn poll_batches(
+        &mut self,
+        now: Now,
+        is_complete: impl FnOnce(&BTreeSet<u64>) -> bool,
+    ) -> BTreeSet<u64> {
+        if self.batches.is_empty() {
+            return BTreeSet::new();
+        }
+        let due_ms =
+            *self.due_ms.get_or_insert(get_next_entry_time(now.block_time_ms, now.time_ms));
+        if now.time_ms < due_ms && !is_complete(&self.batches) {
+            return BTreeSet::new();
+        }
+        std::mem::take(self).batches
+    }
+}
+
+/// The batches that the next report covers.
+pub(crate) struct DueReport {
+    pub(crate) acknowledged: BTreeSet<u64>,
+    pub(crate) voted: BTreeSet<u64>,
+    pub(crate) retried: BTreeSet<u64>,
+    /// Whether the report is needed even without an acknowledgement or a vote.
+    pub(crate) is_required: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Schedule {
+    /// The batches with verified shares that are not yet handed to the store.
+    pub(crate) unstored: BatchGroup,
+    pub(crate) attested: BatchGroup,
+    /// The batches with accepted transactions whose answers are not yet sent.
+    pub(crate) unanswered: BatchGroup,
+    pub(crate) voted: BatchGroup,
+    pub(crate) acknowledged: BTreeSet<u64>,
+    /// The batches that earlier reports failed to settle.
+    pub(crate) retried: BatchGroup,
+    /// Whether the ledger expects a sign of life.
+    pub(crate) is_progress_due: bool,
+    last_report_ms: u64,
+}
+
+impl Schedule {
+    /// Returns the next report if it is due. `is_evaluated` tells whether the blocks of some batches
+    /// await no further answer.
+    pub(crate) fn poll_report(
+        &mut self,
+        now: Now,
+        is_evaluated: impl FnOnce(&BTreeSet<u64>) -> bool,
+    ) -> Option<DueReport> {
+        let acknowledged = std::mem::take(&mut self.acknowledged);
+        let voted = self.voted.poll_batches(now, is_evaluated);
+        let retried = self.retried.poll_batches(now, |_| false);
+        if [&acknowledged, &voted, &retried].iter().all(|batches| batches.is_empty())
+            && self.get_progress_time().is_none_or(|due_ms| now.time_ms < due_ms)
+        {
+            return None;
+        }
+        self.last_report_ms = now.time_ms;
+        let is_required = std::mem::take(&mut self.is_progress_due);
+        Some(DueReport { acknowledged, voted, retried, is_required })
+    }
+
+    /// Returns when a group or a report is due without further input.
+    pub(crate) fn get_due_time(&self) -> Option<u64> {
+        let groups = [&self.unstored, &self.attested, &self.unanswered, &self.voted, &self.retried];
+        groups.into_iter().filter_map(|group| group.due_ms).chain(self.get_progress_time()).min()
+    }
+
+    fn get_progress_time(&self) -> Option<u64> {
+        self.is_progress_due.then_some(self.last_report_ms + PROGRESS_INTERVAL_MS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn group_leaves_when_it_is_complete_or_its_first_batch_is_due() {
+        let mut group = BatchGroup::default();
+        let mut poll = |batch, time_ms, is_complete| {
+            group.insert(batch);
+            let now = Now { time_ms, height: 1, block_time_ms: time_ms };
+            Vec::from_iter(group.poll_batches(now, |_| is_complete))
+        };
+        assert_eq!(poll(1, 100, true), [1]);
+        assert_eq!([poll(2, 100, false), poll(3, 119, false)], [[0; 0]; 2]);
+        assert_eq!(poll(4, 120, false), [2, 3, 4]);
+    }
+}

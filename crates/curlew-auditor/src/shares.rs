@@ -1,0 +1,267 @@
+//! An auditor's shares of one batch: their verification, joint evaluation and stored forms.
+
+use std::sync::{Arc, OnceLock};
+
+use curlew_crypto::{Digest, Keystore, Seat, merkle};
+use curlew_follower::LoadedPolicy;
+use curlew_messages::block::Batch;
+use curlew_messages::codec::{DecodeError, Stored};
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::message::{Answer, Deal};
+use curlew_messages::{Assignment, Committee, IndexSet, Outcomes, entry};
+use curlew_proof::{
+    AnswerError, Evaluation, HolderChallenge, HolderPolicy, Holding, ShareError, Statement,
+    verify_share,
+};
+use curlew_rules::{MemberId, Outcome, PublicTerms};
+use serde::{Deserialize, Serialize};
+
+/// What the batches of one block are verified with.
+pub(crate) struct BlockContext {
+    pub(crate) height: u64,
+    pub(crate) beacon: Digest,
+    pub(crate) witnesses: Vec<FirmId>,
+    pub(crate) policy: LoadedPolicy,
+    pub(crate) holder_policy: Arc<HolderPolicy>,
+    /// Computed at the first deal, because a block may have none for this auditor.
+    pub(crate) challenge: OnceLock<HolderChallenge>,
+}
+
+/// What the deals of one batch are verified with.
+pub(crate) struct Ordering {
+    pub(crate) batch: Batch,
+    pub(crate) assignment: Assignment,
+    pub(crate) context: Arc<BlockContext>,
+}
+
+/// The auditor's private projection of the latest policy that it has verified shares under.
+#[derive(Default)]
+pub(crate) struct HolderPolicyCache(Option<(Digest, Arc<HolderPolicy>)>);
+
+impl HolderPolicyCache {
+    pub(crate) fn get_or_create(
+        &mut self,
+        policy: &LoadedPolicy,
+        keystore: &dyn Keystore,
+    ) -> Arc<HolderPolicy> {
+        let digest = policy.id.digest;
+        self.0.take_if(|(cached_digest, _)| *cached_digest != digest);
+        let create = || {
+            let private_seed = keystore.derive_secret("auditor/challenge", digest.as_ref());
+            (digest, Arc::new(HolderPolicy::new(policy.compiled.clone(), &private_seed)))
+        };
+        self.0.get_or_insert_with(create).1.clone()
+    }
+}
+
+/// The reason that a deal is dropped.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum DealError {
+    #[error("this auditor has no seat at position {0}")]
+    NoSeat(u64),
+    #[error("the share at position {0} is invalid: {1}")]
+    Share(u64, ShareError),
+    #[error("the shares are not under the ordered commitment root")]
+    CommitmentRoot,
+    #[error("the proof of the proof root has the wrong length")]
+    ProofRoot,
+}
+
+/// A stored batch that cannot be loaded.
+#[derive(Debug, thiserror::Error)]
+pub enum StoredSharesError {
+    /// The envelope is malformed.
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    /// The shares do not match the envelope.
+    #[error("a stored share is malformed")]
+    Share,
+}
+
+/// The public facts about an auditor's shares of one batch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ShareSetHeader {
+    /// The height of the block that ordered the batch.
+    pub height: u64,
+    /// The submitting member.
+    pub member: MemberId,
+    /// The policy that the transactions are encoded for.
+    pub policy_version: u64,
+    /// The root of the proofs that the shares were verified with.
+    pub proof_root: Digest,
+    /// The transactions that the auditor holds.
+    pub indices: IndexSet,
+}
+
+/// The stored form of an auditor's shares of one batch.
+#[derive(Serialize, Deserialize)]
+pub struct StoredShares<'a> {
+    /// The batch.
+    pub header: ShareSetHeader,
+    /// For each of the header's indices, the transaction's terms and holders.
+    pub transactions: Vec<(PublicTerms, Committee)>,
+    /// Once archived, the transactions that have 6 holders, by the auditor that is missing.
+    pub missing: Vec<(AuditorId, IndexSet)>,
+    /// Once archived, the outcomes of the transactions that fail a rule.
+    pub failures: Outcomes,
+    /// For each of the header's indices, a `Holding` while the batch is open, and a
+    /// `RetainedShare` once it is archived.
+    #[serde(with = "serde_bytes")]
+    pub shares: &'a [u8],
+}
+
+impl<'a> Stored<'a> for StoredShares<'a> {
+    const FORMAT_VERSION: u8 = 1;
+
+    fn estimate_length(&self) -> usize {
+        self.shares.len() + 32 * self.transactions.len() + 384
+    }
+}
+
+pub(crate) struct HeldShare {
+    pub(crate) index: usize,
+    pub(crate) committee: Committee,
+    holding: Holding,
+    terms: PublicTerms,
+    evaluation: Evaluation,
+}
+
+impl HeldShare {
+    fn new(index: usize, committee: Committee, terms: PublicTerms, holding: Holding) -> Self {
+        Self { index, committee, evaluation: Evaluation::new(&holding), holding, terms }
+    }
+
+    /// `batch` is the first position of the share's batch.
+    pub(crate) fn to_answer(&self, batch: u64) -> Answer {
+        Answer { position: batch + self.index as u64, bytes: self.holding.answer() }
+    }
+}
+
+pub(crate) struct ShareSet {
+    pub(crate) header: ShareSetHeader,
+    /// By ascending index.
+    shares: Vec<HeldShare>,
+    pub(crate) outcomes: Outcomes,
+}
+
+impl ShareSet {
+    /// Checks every share and its proof, and that the commitments are those of `batch`. `find_seat`
+    /// gives the seat to verify for a transaction's index.
+    pub(crate) fn verify(
+        Ordering { batch, assignment, context }: &Ordering,
+        deal: &Deal<'_>,
+        find_seat: impl Fn(usize) -> Option<Seat>,
+    ) -> Result<Self, DealError> {
+        let challenge = (context.challenge)
+            .get_or_init(|| HolderChallenge::new(&context.holder_policy, &context.beacon));
+        let share_count = deal.shares.len().min(batch.size());
+        let mut shares = Vec::with_capacity(share_count);
+        let mut commitment_leaves = Vec::with_capacity(share_count);
+        let mut proof_leaves = Vec::with_capacity(share_count);
+        for dealt in &deal.shares[..share_count] {
+            let (index, terms) = (usize::from(dealt.index), dealt.terms);
+            let position = batch.first_position + index as u64;
+            let drawn = assignment.committees.get(index).zip(find_seat(index));
+            let (&committee, seat) = drawn.ok_or(DealError::NoSeat(position))?;
+            let statement = Statement { position, member: batch.member, terms };
+            let verified = verify_share(challenge, &statement, seat, dealt.bytes)
+                .map_err(|error| DealError::Share(position, error))?;
+            commitment_leaves.push((index, entry::hash_leaf(terms, verified.commitment)));
+            proof_leaves.push((index, verified.proof_leaf));
+            shares.push(HeldShare::new(index, committee, terms, verified.holding));
+        }
+        // Both trees take their shape from the ledger's batch size, never from the gateway.
+        merkle::compute_root(batch.size(), commitment_leaves, &deal.commitment_siblings)
+            .filter(|&root| root == batch.commitment_root)
+            .ok_or(DealError::CommitmentRoot)?;
+        let proof_root = merkle::compute_root(batch.size(), proof_leaves, &deal.proof_siblings)
+            .ok_or(DealError::ProofRoot)?;
+        let header = ShareSetHeader {
+            height: context.height,
+            member: batch.member,
+            policy_version: context.policy.id.version,
+            proof_root,
+            indices: shares.iter().map(|share| share.index).collect(),
+        };
+        Ok(Self { header, shares, outcomes: Outcomes::default() })
+    }
+
+    /// Loads the output of [`Self::to_open_record`].
+    pub(crate) fn from_open_record(record: &[u8]) -> Result<Self, StoredSharesError> {
+        let StoredShares { header, transactions, shares: mut bytes, .. } =
+            StoredShares::from_stored(record)?;
+        let shares = header.indices.iter().zip(transactions).map(|(index, (terms, committee))| {
+            Some(HeldShare::new(index, committee, terms, Holding::read(&mut bytes).ok()?))
+        });
+        let shares = (shares.collect::<Option<Vec<_>>>())
+            .filter(|shares| shares.len() == header.indices.len() && bytes.is_empty())
+            .ok_or(StoredSharesError::Share)?;
+        Ok(Self { header, shares, outcomes: Outcomes::default() })
+    }
+
+    /// Encodes all that the auditor needs to answer and vote after a restart.
+    pub(crate) fn to_open_record(&self) -> Vec<u8> {
+        self.encode(Holding::write, Vec::new(), Outcomes::default())
+    }
+
+    /// Encodes what the auditor keeps after the verdicts.
+    pub(crate) fn to_archive_record(
+        &self,
+        missing: Vec<(AuditorId, IndexSet)>,
+        verdicts: Outcomes,
+    ) -> Vec<u8> {
+        let is_failure = |&index: &usize| verdicts.get(index) != Some(Outcome::PASS);
+        let failures = verdicts.select(self.header.indices.iter().filter(is_failure).collect());
+        self.encode(Holding::write_retained, missing, failures)
+    }
+
+    fn encode(
+        &self,
+        write_holding: impl Fn(&Holding, &mut Vec<u8>),
+        missing: Vec<(AuditorId, IndexSet)>,
+        failures: Outcomes,
+    ) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(self.shares.len() * 1024);
+        self.shares.iter().for_each(|share| write_holding(&share.holding, &mut bytes));
+        let transactions = self.shares.iter().map(|share| (share.terms, share.committee)).collect();
+        StoredShares { header: self.header, transactions, missing, failures, shares: &bytes }
+            .to_stored()
+    }
+
+    /// Drops the shares outside `indices`, and returns whether there were any.
+    pub(crate) fn retain(&mut self, indices: IndexSet) -> bool {
+        let previous_count = self.shares.len();
+        self.shares.retain(|share| indices.contains(share.index));
+        self.header.indices = self.header.indices & indices;
+        self.shares.len() < previous_count
+    }
+
+    pub(crate) fn select(&self, indices: IndexSet) -> impl Iterator<Item = &HeldShare> {
+        self.shares.iter().filter(move |share| indices.contains(share.index))
+    }
+
+    /// One more than the greatest index that is held.
+    pub(crate) fn get_index_limit(&self) -> usize {
+        self.shares.last().map_or(0, |share| share.index + 1)
+    }
+
+    /// Adds the answer of `holder` for transaction `index`, and returns whether it completed the
+    /// evaluation.
+    pub(crate) fn add_answer(
+        &mut self,
+        index: usize,
+        holder: AuditorId,
+        answer: &[u8],
+    ) -> Result<bool, AnswerError> {
+        if self.outcomes.indices().contains(index) {
+            return Ok(false);
+        }
+        // The shares are those of the header's indices, in order.
+        let Some(share_index) = self.header.indices.find_rank(index) else { return Ok(false) };
+        let share = &mut self.shares[share_index];
+        let Some(seat) = share.committee.find_seat(holder) else { return Ok(false) };
+        let Some(outcome) = share.evaluation.add_answer(seat, answer)? else { return Ok(false) };
+        self.outcomes.insert(index, outcome);
+        Ok(true)
+    }
+}

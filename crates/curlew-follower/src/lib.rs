@@ -1,0 +1,401 @@
+//! A node's view of the ledger: it subscribes to certified blocks, fetches the policies and
+//! rosters that they name, and submits entries.
+//!
+//! No ledger node is trusted. A follower uses two at a time, so the failure of one causes no gap,
+//! and it rotates through all of them, so no pair can delay or censor it for long.
+
+mod announcements;
+mod blocks;
+pub mod confirmation;
+pub mod pacing;
+mod roster_tracker;
+mod sources;
+pub mod stages;
+mod wait;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
+use curlew_messages::block::PolicyId;
+use curlew_messages::confirmation::hash_block;
+use curlew_messages::genesis::FirmId;
+use curlew_messages::message::{Message, Outbox, Subscription};
+use curlew_messages::{Network, NodeId, codec};
+use curlew_proof::CompiledPolicy;
+use curlew_rules::{MemberId, Policy};
+
+use self::announcements::Announcements;
+pub use self::blocks::FollowedBlock;
+use self::sources::{SOURCE_COUNT, Sources};
+pub use self::wait::WaitTimer;
+use crate::confirmation::Confirmations;
+use crate::pacing::Now;
+use crate::roster_tracker::RosterTracker;
+
+/// The height of the ledger's first block.
+pub const FIRST_HEIGHT: u64 = 1;
+/// How often a source is replaced while blocks arrive.
+const ROTATION_INTERVAL_MS: u64 = 5000;
+/// How long after submitting an entry a block is overdue. It also paces policy requests.
+const STALL_TIMEOUT_MS: u64 = 400;
+/// How old the last block may be for the follower to count as synchronized.
+const MAX_BLOCK_AGE_MS: u64 = 10_000;
+/// How long a ledger node is ignored after it sent something that fails verification.
+const BAN_DURATION_MS: u64 = 10_000;
+
+/// A policy version with its content.
+#[derive(Clone)]
+pub struct LoadedPolicy {
+    /// The version and digest.
+    pub id: PolicyId,
+    /// The content.
+    pub compiled: Arc<CompiledPolicy>,
+}
+
+impl LoadedPolicy {
+    /// Compiles `content` if it is the policy that `id` names.
+    pub fn load(id: PolicyId, content: &[u8]) -> Option<Self> {
+        let policy = Policy::decode(content).ok().filter(|policy| policy.digest() == id.digest)?;
+        Some(Self { id, compiled: Arc::new(CompiledPolicy::new(Arc::new(policy))) })
+    }
+}
+
+/// The follower's state machine.
+pub struct Follower {
+    rosters: RosterTracker,
+    sources: Sources,
+    ban_ends_ms: BTreeMap<FirmId, u64>,
+    beacon_key: Option<(BeaconKeyCertificate, BeaconVerifier)>,
+    confirmations: Confirmations,
+    announcements: Announcements,
+    next_height: u64,
+    skip_limit: u64,
+    records_member: Option<MemberId>,
+    queue: VecDeque<FollowedBlock>,
+    policy: Option<LoadedPolicy>,
+    /// How far the last block was behind the latest block of its senders, by the lowest claim.
+    backlog_count: u64,
+    last_block_ms: Option<u64>,
+    /// When `backlog_count` was last short. One sender's claim of a long backlog does not undo it.
+    last_caught_up_ms: Option<u64>,
+    rotation_due_ms: u64,
+    /// Set while an entry was submitted and no block has arrived since.
+    stall_due_ms: Option<u64>,
+    policy_request_due_ms: u64,
+    /// Runs while the next block lacks its policy or its roster.
+    wait_timer: WaitTimer,
+}
+
+impl Follower {
+    /// Creates a follower that needs every block from `next_height` on. `node_index` spreads the
+    /// followers over the ledger nodes.
+    pub fn new(network: Arc<Network>, node_index: usize, next_height: u64) -> Self {
+        Self {
+            sources: Sources::new(FirmId((node_index % network.genesis().firms.len()) as u8)),
+            ban_ends_ms: BTreeMap::new(),
+            beacon_key: None,
+            confirmations: Confirmations::default(),
+            announcements: Announcements::default(),
+            next_height,
+            skip_limit: 0,
+            records_member: None,
+            queue: VecDeque::new(),
+            policy: None,
+            backlog_count: u64::MAX,
+            last_block_ms: None,
+            last_caught_up_ms: None,
+            // The first sources are whichever nodes connect first, so they are replaced early.
+            rotation_due_ms: 0,
+            stall_due_ms: None,
+            policy_request_due_ms: 0,
+            wait_timer: WaitTimer::default(),
+            rosters: RosterTracker::new(network),
+        }
+    }
+
+    /// Allows skipping a long backlog of blocks below `height`.
+    pub fn set_skip_limit(&mut self, height: u64) {
+        self.skip_limit = height;
+    }
+
+    /// Sets whether no payment waits for the next block. An idle follower waits longer for
+    /// confirmations, which saves it a pairing.
+    pub fn set_idle(&mut self, is_idle: bool) {
+        self.confirmations.is_idle = is_idle;
+    }
+
+    /// Requires each block to come with the records of `member`'s batches, or ends that.
+    pub fn set_records_member(&mut self, member: Option<MemberId>, outbox: &mut Outbox) {
+        self.records_member = member;
+        self.resubscribe(outbox);
+    }
+
+    /// The network at the latest roster that the follower knows of.
+    pub fn network(&self) -> &Arc<Network> {
+        self.rosters.latest()
+    }
+
+    /// The verified beacon key, once a ledger node has sent it.
+    pub fn beacon_key(&self) -> Option<(&BeaconKeyCertificate, &BeaconVerifier)> {
+        self.beacon_key.as_ref().map(|(certificate, verifier)| (certificate, verifier))
+    }
+
+    /// The policy of the block that [`Self::poll_block`] returned last.
+    pub fn policy(&self) -> Option<&LoadedPolicy> {
+        self.policy.as_ref()
+    }
+
+    /// Whether the follower recently had a new block, and recently had no long backlog.
+    pub fn is_synchronized(&self, now_ms: u64) -> bool {
+        let oldest_ms = self.last_block_ms.min(self.last_caught_up_ms);
+        oldest_ms.is_some_and(|oldest_ms| now_ms - oldest_ms <= MAX_BLOCK_AGE_MS)
+    }
+
+    /// Whether [`Self::poll_block`] has returned the latest block that the follower knows of.
+    pub fn is_at_latest_block(&self) -> bool {
+        self.backlog_count == 0 && self.queue.is_empty()
+    }
+
+    /// Returns how many blocks that the follower knows of [`Self::poll_block`] has yet to return.
+    pub fn count_outstanding_blocks(&self) -> u64 {
+        self.backlog_count.saturating_add(self.queue.len() as u64)
+    }
+
+    /// Handles the start or the end of a connection to the ledger node of `firm`.
+    pub fn handle_connection(&mut self, firm: FirmId, is_connected: bool, outbox: &mut Outbox) {
+        self.sources.handle_connection(firm, is_connected);
+        while self.sources.iter().len() < SOURCE_COUNT && self.add_source(outbox) {}
+    }
+
+    /// Handles a message from the ledger node of `firm`.
+    pub fn handle_message(
+        &mut self,
+        now_ms: u64,
+        firm: FirmId,
+        message: Message<'_>,
+        outbox: &mut Outbox,
+    ) {
+        let (confirmations, network) = (&mut self.confirmations, self.rosters.latest());
+        match &message {
+            Message::Announcement(announcement) => {
+                confirmations.record_announcement(network, now_ms, firm, announcement.share.height);
+                self.announcements.record(network, self.next_height, firm, announcement);
+                self.apply_announcements(now_ms, outbox);
+            }
+            Message::Confirmation(digest) => confirmations.record(network, now_ms, firm, *digest),
+            Message::Block(item) => {
+                let digest = hash_block(item.result, &item.signature);
+                confirmations.record(network, now_ms, firm, digest);
+                // Only the ledger's latest block is confirmed.
+                if [item.height, item.latest_height] == [self.next_height; 2]
+                    && confirmations.defer_block(
+                        network,
+                        now_ms,
+                        (firm, item.height, digest),
+                        || message.to_frame(),
+                    )
+                {
+                    return;
+                }
+                if item.height >= self.next_height {
+                    self.apply_deferred_blocks(now_ms, outbox);
+                }
+            }
+            _ => {}
+        }
+        self.handle_block_timeout(now_ms, outbox);
+        self.apply_unless_banned(now_ms, firm, message, outbox);
+    }
+
+    /// Returns when to call [`Self::handle_block_timeout`], if a block waits for confirmations.
+    pub fn poll_block_timeout(&self) -> Option<u64> {
+        self.confirmations.get_due_time()
+    }
+
+    /// Verifies a block that has waited long enough. [`Self::poll_block`] then returns it.
+    pub fn handle_block_timeout(&mut self, now_ms: u64, outbox: &mut Outbox) {
+        if self.poll_block_timeout().is_some_and(|due_ms| now_ms >= due_ms) {
+            self.apply_deferred_blocks(now_ms, outbox);
+        }
+    }
+
+    fn apply_deferred_blocks(&mut self, now_ms: u64, outbox: &mut Outbox) {
+        for (firm, frame) in self.confirmations.take_frames() {
+            let message = codec::decode(&frame).expect("the follower encoded the frame");
+            self.apply_unless_banned(now_ms, firm, message, outbox);
+        }
+    }
+
+    /// Ignores a ledger node that recently sent a forgery. Rejecting a forged block of 100 bytes
+    /// takes a pairing.
+    fn apply_unless_banned(
+        &mut self,
+        now_ms: u64,
+        firm: FirmId,
+        message: Message<'_>,
+        outbox: &mut Outbox,
+    ) {
+        let is_banned = self.ban_ends_ms.get(&firm).is_some_and(|&end_ms| now_ms < end_ms);
+        let previous_height = self.next_height;
+        if !is_banned && !self.apply_message(now_ms, message, outbox) {
+            self.ban_ends_ms.insert(firm, now_ms + BAN_DURATION_MS);
+        }
+        if self.next_height != previous_height {
+            self.sources.record_delivery(firm);
+        }
+        self.apply_announcements(now_ms, outbox);
+    }
+
+    /// Returns `false` if `message` fails verification.
+    fn apply_message(&mut self, now_ms: u64, message: Message<'_>, outbox: &mut Outbox) -> bool {
+        match message {
+            Message::BeaconKey(certificate) if self.beacon_key.is_none() => {
+                let verifier = self.network().verify_beacon_key(&certificate).ok();
+                self.beacon_key = verifier.map(|verifier| (certificate, verifier));
+                self.beacon_key.is_some()
+            }
+            Message::Block(item) => {
+                let latest_height = item.latest_height;
+                let is_valid = self.handle_block(now_ms, item, outbox);
+                self.update_backlog(now_ms, latest_height);
+                self.request_policy(now_ms, outbox);
+                is_valid
+            }
+            Message::Policy { version, content } => {
+                let missing = self.find_missing_policy().filter(|id| id.version == version);
+                let Some(id) = missing.filter(|_| !content.is_empty()) else { return true };
+                let Some(policy) = LoadedPolicy::load(id, content) else { return false };
+                self.policy = Some(policy);
+                self.policy_request_due_ms = 0;
+                true
+            }
+            Message::Roster { known_version, changes } => {
+                let Some(next) = self.queue.front() else { return true };
+                let needed = next.block.result.header.roster;
+                let is_valid = self.rosters.apply_reply(needed, known_version, &changes.0);
+                if self.network().roster_id() == needed && self.find_missing_policy().is_none() {
+                    self.policy_request_due_ms = 0;
+                }
+                is_valid
+            }
+            _ => true,
+        }
+    }
+
+    /// Rotates the sources and repeats a policy request when either is due.
+    pub fn handle_timeout(&mut self, now_ms: u64, outbox: &mut Outbox) {
+        self.handle_block_timeout(now_ms, outbox);
+        let is_stalled = self.stall_due_ms.is_some_and(|due_ms| now_ms >= due_ms);
+        if now_ms >= self.rotation_due_ms || is_stalled {
+            if !self.add_source(outbox) {
+                self.resubscribe(outbox);
+            }
+            if let Some(replaced) = self.sources.finish_rotation() {
+                outbox.send(NodeId::Ledger(replaced), &Message::Subscribe(None));
+            }
+            // A new subscription is also what skips a backlog.
+            let interval_ms =
+                if self.is_lagging() { STALL_TIMEOUT_MS } else { ROTATION_INTERVAL_MS };
+            self.rotation_due_ms = now_ms + interval_ms;
+            self.stall_due_ms = self.stall_due_ms.map(|_| now_ms + STALL_TIMEOUT_MS);
+        }
+        self.request_policy(now_ms, outbox);
+    }
+
+    /// Returns the next block once its policy and its roster are loaded.
+    pub fn poll_block(&mut self) -> Option<FollowedBlock> {
+        let network = self.rosters.get_network(self.queue.front()?.block.result.header.roster)?;
+        let followed = self.find_missing_policy().is_none().then(|| self.queue.pop_front())??;
+        self.wait_timer = WaitTimer::default();
+        Some(FollowedBlock { network, ..followed })
+    }
+
+    /// Sends an encoded entry to the sources.
+    pub fn submit_entry(&mut self, now_ms: u64, entry: &[u8], outbox: &mut Outbox) {
+        let frame = Message::Entry(entry).to_frame();
+        for source in self.sources.iter() {
+            outbox.send_frame(NodeId::Ledger(source), frame.clone());
+        }
+        self.stall_due_ms.get_or_insert(now_ms + STALL_TIMEOUT_MS);
+    }
+
+    /// Sends an entry that [is broadcast](curlew_messages::entry::EntryBody::is_broadcast) to every ledger node.
+    pub fn broadcast_entry(&mut self, now_ms: u64, entry: &[u8], outbox: &mut Outbox) {
+        let frame = Message::Entry(entry).to_frame();
+        for firm in self.network().firms() {
+            outbox.send_frame(NodeId::Ledger(firm), frame.clone());
+        }
+        self.stall_due_ms.get_or_insert(now_ms + STALL_TIMEOUT_MS);
+    }
+
+    /// Sends an entry that had no effect to the sources and to further ledger nodes: at least
+    /// one, and enough that not all recipients are Byzantine.
+    pub fn resubmit_entry(&mut self, now_ms: u64, entry: &[u8], outbox: &mut Outbox) {
+        self.submit_entry(now_ms, entry, outbox);
+        let further_count =
+            (self.network().max_faulty_firm_count() + 1).saturating_sub(SOURCE_COUNT);
+        let further = (0..further_count.max(1)).filter_map(|_| self.sources.choose_other_firm());
+        let frame = Message::Entry(entry).to_frame();
+        for firm in further.collect::<BTreeSet<_>>() {
+            outbox.send_frame(NodeId::Ledger(firm), frame.clone());
+        }
+    }
+
+    /// Returns the local time `now_ms` together with the follower's progress.
+    pub fn get_now(&self, now_ms: u64) -> Now {
+        Now { time_ms: now_ms, height: self.next_height - 1, block_time_ms: self.get_block_time() }
+    }
+
+    /// Returns when the last block arrived, or 0 before the first.
+    pub fn get_block_time(&self) -> u64 {
+        self.last_block_ms.unwrap_or_default()
+    }
+
+    /// Whether the follower was without a long backlog shortly before its last block. Unlike
+    /// [`Self::is_lagging`], it does not depend on the claim of the first node to send that block.
+    pub fn is_last_block_recent(&self) -> bool {
+        self.last_block_ms.is_some_and(|block_ms| self.is_synchronized(block_ms))
+    }
+
+    /// Whether blocks were skipped before one that [`Self::poll_block`] has yet to return.
+    pub fn has_queued_gap(&self) -> bool {
+        // Nothing is skipped while a block is queued, so only the first can follow a gap.
+        self.queue.front().is_some_and(|next| next.follows_gap)
+    }
+
+    pub(crate) fn is_lagging(&self) -> bool {
+        self.backlog_count > Subscription::MAX_REPLAY_COUNT
+    }
+
+    /// Duplicates count too, or the fastest ledger node alone would decide.
+    fn update_backlog(&mut self, now_ms: u64, latest_height: u64) {
+        if self.last_block_ms.is_some() {
+            let claimed_count = latest_height.saturating_sub(self.next_height - 1);
+            self.backlog_count = self.backlog_count.min(claimed_count);
+        }
+        if !self.is_lagging() {
+            self.last_caught_up_ms = Some(now_ms);
+        }
+    }
+
+    fn create_subscription(&self) -> Subscription {
+        Subscription {
+            next_height: self.next_height,
+            // The owner sets the limit from the blocks that it has seen, not from the queued ones.
+            skip_limit: if self.queue.is_empty() { self.skip_limit } else { 0 },
+            include_records: self.records_member.is_some(),
+        }
+    }
+
+    fn add_source(&mut self, outbox: &mut Outbox) -> bool {
+        let Some(firm) = self.sources.add_source() else { return false };
+        outbox.send(NodeId::Ledger(firm), &Message::Subscribe(Some(self.create_subscription())));
+        true
+    }
+
+    fn resubscribe(&self, outbox: &mut Outbox) {
+        let message = Message::Subscribe(Some(self.create_subscription()));
+        self.sources.iter().for_each(|source| outbox.send(NodeId::Ledger(source), &message));
+    }
+}

@@ -1,0 +1,64 @@
+//! The time that transactions spend in each stage of the main path.
+
+/// A part of a transaction's way that one node can time with its own clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// At the gateway, from the admission until the payment joins a submission.
+    Queue,
+    /// From then until the gateway has the ordering block.
+    Ordering,
+    /// From then until it sends the deals.
+    Proof,
+    /// From then until it has the verdict. The remaining stages are the holders' part of this one.
+    Audit,
+    /// At a holder, from the ordering block until the deal arrives.
+    Delivery,
+    /// From then until the share is durable.
+    Storage,
+    /// From then until the holder knows of the acceptance, and answers.
+    Acceptance,
+    /// From then until it votes.
+    Evaluation,
+}
+
+impl Stage {
+    /// Every stage with its name in metrics and reports.
+    pub const ALL: [(Self, &str); 8] = [
+        (Self::Queue, "queue"),
+        (Self::Ordering, "ordering"),
+        (Self::Proof, "proof"),
+        (Self::Audit, "audit"),
+        (Self::Delivery, "audit_delivery"),
+        (Self::Storage, "audit_storage"),
+        (Self::Acceptance, "audit_acceptance"),
+        (Self::Evaluation, "audit_evaluation"),
+    ];
+}
+
+/// The transactions that have finished one stage.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StageTotal {
+    /// Their number.
+    pub transaction_count: u64,
+    /// The sum of their times in the stage.
+    pub duration_ms: u64,
+}
+
+/// One node's totals since its start.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StageTimes([StageTotal; Stage::ALL.len()]);
+
+impl StageTimes {
+    /// Records that `transaction_count` transactions each spent `duration_ms` in `stage`.
+    pub fn record(&mut self, stage: Stage, transaction_count: usize, duration_ms: u64) {
+        let total = &mut self.0[stage as usize];
+        total.transaction_count += transaction_count as u64;
+        total.duration_ms += transaction_count as u64 * duration_ms;
+    }
+
+    /// The name and total of each stage that a transaction has finished.
+    pub fn iter(&self) -> impl Iterator<Item = (&'static str, StageTotal)> {
+        let totals = Stage::ALL.into_iter().map(|(stage, name)| (name, self.0[stage as usize]));
+        totals.filter(|(_, total)| total.transaction_count > 0)
+    }
+}

@@ -1,0 +1,58 @@
+//! The member's part in a [`Forgery`].
+
+use std::collections::BTreeMap;
+
+use curlew_messages::byzantine::{ACCOMPLICE_FIRMS, FORGERY_TAG, Forgery};
+use curlew_messages::message::Answer;
+use curlew_messages::{Network, codec};
+use curlew_proof::BlockChallenge;
+use curlew_proof::byzantine::prove_forged_pass;
+
+use crate::DealJob;
+use crate::dealer::group_seats_by_holder;
+use crate::jobs::Dealt;
+
+/// Replaces [`DealJob::run`].
+pub(super) fn deal_forgeries(mut job: DealJob, network: &Network) -> Dealt {
+    let is_accomplice = |id| network.get_firm(id).is_some_and(|it| ACCOMPLICE_FIRMS.contains(&it));
+    let challenge = BlockChallenge::new(job.policy.clone(), &job.beacon);
+    let (mut dealings, mut forged) = (Vec::new(), BTreeMap::new());
+    for (index, payment) in std::mem::take(&mut job.payments).into_iter().enumerate() {
+        let position = job.batch + index as u64;
+        let seats = job.draw.get_committee(position).seats();
+        let honest: Vec<_> = seats.filter(|it| !is_accomplice(it.1)).map(|it| it.0).collect();
+        dealings.push(if let [first, second, third, skipped] = honest[..] {
+            let (dealing, answers) =
+                prove_forged_pass(payment, &challenge, position, [first, second, third]);
+            forged.insert(index, (skipped, answers));
+            dealing
+        } else {
+            payment.prove(&challenge, position)
+        });
+    }
+    let mut dealt = Dealt { frames: Vec::new(), ..job.encode_deals(dealings) };
+    for (holder, mut seats) in group_seats_by_holder(&dealt.assignment.committees) {
+        seats.retain(|(index, seat)| forged.get(index).is_some_and(|(skipped, _)| skipped != seat));
+        if seats.is_empty() {
+            continue;
+        } else if !is_accomplice(holder) {
+            dealt.frames.push((holder, dealt.dealer.encode_holder_deal(&seats)));
+            continue;
+        }
+        let mut forgery = Forgery {
+            batch: job.batch,
+            proof_root: dealt.dealer.proof_root(),
+            skipped_seats: seats.iter().map(|&(index, _)| (index, forged[&index].0)).collect(),
+            answers: BTreeMap::new(),
+        };
+        for (index, seat) in seats {
+            let (position, bytes) = (job.batch + index as u64, forged[&index].1[seat.index()]);
+            let holders = dealt.assignment.committees[index].auditors().into_iter();
+            for recipient in holders.filter(|&id| !is_accomplice(id)) {
+                forgery.answers.entry(recipient).or_default().push(Answer { position, bytes });
+            }
+        }
+        dealt.frames.push((holder, codec::encode(&(FORGERY_TAG, forgery)).into()));
+    }
+    dealt
+}

@@ -1,0 +1,76 @@
+//! Encodes a [`Message::Deal`] with each share written once, straight into the frame.
+
+use bytes::Bytes;
+use curlew_crypto::Digest;
+use curlew_messages::codec;
+use curlew_messages::message::{Deal, Message};
+use curlew_messages::substitution::SeatMap;
+use curlew_rules::PublicTerms;
+
+/// A [`DealtShare`](curlew_messages::message::DealtShare) with the length of its bytes instead of them.
+pub(crate) type ShareHeader = (u16, PublicTerms, usize);
+
+/// Returns the frame of the deal for `batch` at `height`. `write_share` appends the bytes of the
+/// share with a given index in `headers`. `siblings` are those of the commitments and of the proofs.
+/// With `substituted`, the deal is for a substitute of those seats.
+pub(crate) fn encode_deal(
+    height: u64,
+    batch: u64,
+    substituted: Option<SeatMap>,
+    headers: &[ShareHeader],
+    write_share: impl Fn(usize, &mut Vec<u8>),
+    siblings: &[Vec<Digest>; 2],
+) -> Bytes {
+    let (shares, commitment_siblings, proof_siblings) = Default::default();
+    let deal = Deal { height, batch, shares, commitment_siblings, proof_siblings };
+    let empty = match substituted {
+        Some(seats) => Message::SubstituteDeal(seats, deal),
+        None => Message::Deal(deal),
+    };
+    let header_length = codec::compute_length(&(&empty, headers, siblings));
+    let share_length: usize = headers.iter().map(|&(.., length)| length).sum();
+    let capacity = header_length + share_length;
+    let mut frame = codec::append(&empty, Vec::with_capacity(capacity));
+    // Each of the 3 empty lists is one byte.
+    frame.truncate(frame.len() - 3);
+    frame = codec::append(&headers.len(), frame);
+    for (index, header) in headers.iter().enumerate() {
+        frame = codec::append(header, frame);
+        write_share(index, &mut frame);
+    }
+    codec::append(siblings, frame).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_messages::message::DealtShare;
+    use curlew_rules::{Currency, SettlementDate, SizeClass, TransactionKind};
+
+    use super::*;
+
+    #[test]
+    fn frame_is_the_encoding_of_the_message() {
+        let terms = PublicTerms {
+            kind: TransactionKind::Payment,
+            currency: Currency(*b"EUR"),
+            settlement_date: SettlementDate(20_000),
+            size_class: SizeClass::Six,
+        };
+        for share_count in [0, 1, 200] {
+            let contents: Vec<_> =
+                (0..share_count).map(|index| vec![index as u8; 3 * index]).collect();
+            let shares = contents.iter().zip(0..);
+            let shares: Vec<_> =
+                shares.map(|(bytes, index)| DealtShare { index, terms, bytes }).collect();
+            let headers: Vec<_> =
+                shares.iter().map(|share| (share.index, terms, share.bytes.len())).collect();
+            let siblings = [vec![Digest([1; 32]); share_count], vec![Digest([2; 32]); 3]];
+            let write_share = |index: usize, frame: &mut Vec<u8>| frame.extend(&contents[index]);
+            let actual = encode_deal(1 << 40, 7, None, &headers, write_share, &siblings);
+            let [commitment_siblings, proof_siblings] = siblings;
+            let deal =
+                Deal { height: 1 << 40, batch: 7, shares, commitment_siblings, proof_siblings };
+            assert_eq!(actual, Message::Deal(deal).to_frame());
+        }
+    }
+}

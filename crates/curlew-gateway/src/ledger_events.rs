@@ -1,0 +1,168 @@
+//! Applies certified blocks and the holders' votes to the gateway's session, batches and index.
+
+use curlew_follower::FollowedBlock;
+use curlew_follower::pacing::Now;
+use curlew_follower::stages::Stage;
+use curlew_indexer::SessionId;
+use curlew_messages::block::{Batch, CertifiedBlock, Event};
+use curlew_messages::entry::SessionOpening;
+use curlew_messages::{LaneDraws, Network};
+
+use crate::jobs::{DealJob, Job};
+use crate::keys::GroupKeys;
+use crate::own_batch::{EventReference, OwnBatch};
+use crate::{Gateway, GatewayError, Session};
+
+impl Gateway {
+    pub(crate) fn apply_block(
+        &mut self,
+        now_ms: u64,
+        followed: FollowedBlock,
+    ) -> Result<(), GatewayError> {
+        let FollowedBlock { block, network, records, .. } = followed;
+        self.network = self.follower.network().clone();
+        let now = Now { height: block.result.header.height, ..self.follower.get_now(now_ms) };
+        let was_opening = matches!(self.session, Session::Opening { .. });
+        self.activity.record_block(self.is_current(now_ms));
+        let mut fed_records = records.iter();
+        for (event_index, event) in block.result.events.iter().enumerate() {
+            let reference = || EventReference(block.clone(), event_index);
+            match event {
+                Event::SessionOpened(opening) if opening.member == self.member => {
+                    self.apply_session(opening)?;
+                }
+                Event::Ordered(batch) if batch.member == self.member => match self.session {
+                    Session::Open(_) => {
+                        self.deal_batch(now, &network, &block, batch, reference())?
+                    }
+                    Session::Opening { .. } => {
+                        let records =
+                            fed_records.next().expect("the follower requires the records");
+                        self.register.add_own_batch(batch, records);
+                    }
+                },
+                Event::Custody(event) => {
+                    self.totals.apply_event(event);
+                    let calendar = &mut self.payments.calendar;
+                    self.register.apply_custody_event(calendar, &block, event_index, event)?;
+                }
+                Event::Settled { batch } => drop(self.own_batches.remove(batch)),
+                _ => {}
+            }
+            self.activity.record_event(event);
+            let Some(change) = self.register.apply_event(&block, event)? else { continue };
+            self.activity.record_change(&change);
+            if change.record.member != self.member {
+                continue;
+            }
+            let first_position = change.record.first_position;
+            let mut own_batch = self.own_batches.get_mut(&first_position);
+            if let Some(own_batch) = &mut own_batch {
+                own_batch.count.verdicts.merge(&change.record.verdicts);
+                if let Some((_, acceptance)) = event.get_acceptance() {
+                    own_batch.record_acceptance(reference(), acceptance.indices);
+                    let accepted_count = (change.indices & acceptance.indices).len();
+                    self.payments.pipeline.record_delay(accepted_count, own_batch.ordered_at, now);
+                }
+                if let Event::Voted { verdicts, .. } = event {
+                    own_batch.add_recording(reference(), verdicts.indices());
+                }
+                if change.record.is_closed {
+                    own_batch.discard_deals();
+                }
+            }
+            self.payments.apply_change(change, own_batch.as_deref());
+            self.apply_counted_verdicts(now, first_position);
+        }
+        self.payments.pipeline.record_block(now_ms);
+        let header = &block.result.header;
+        if let Some(policy) = header.policy {
+            self.payments.pipeline.void_outdated_submissions(policy.version);
+        }
+        self.suspended.clone_from(&header.suspended);
+        self.register.checkpoint.height = header.height;
+        // Only verdicts from votes wait. A delayed acceptance or refusal could reach a client after
+        // a lookup has shown it a later state.
+        self.publication_due_ms = 0;
+        self.register.write_changes()?;
+        if was_opening && matches!(self.session, Session::Open(_)) {
+            self.group_keys =
+                GroupKeys::load(self.register.index(), &self.network, &self.keys)?.into();
+        }
+        Ok(())
+    }
+
+    fn count_own_batches(&self, block: &CertifiedBlock) -> usize {
+        let is_own =
+            |event: &&Event| matches!(event, Event::Ordered(it) if it.member == self.member);
+        block.result.events.iter().filter(is_own).count()
+    }
+
+    fn apply_session(&mut self, opening: &SessionOpening) -> Result<(), GatewayError> {
+        self.register.checkpoint.session =
+            Some(SessionId { number: opening.session, nonce: opening.nonce });
+        self.session = match self.session {
+            Session::Open(_) => return Err(GatewayError::Superseded),
+            Session::Opening { .. } if opening.nonce == self.nonce => {
+                self.follower.set_records_member(None, &mut self.outbox);
+                Session::Open(opening.session)
+            }
+            Session::Opening { .. } => Session::Opening { due_ms: 0 },
+        };
+        Ok(())
+    }
+
+    fn deal_batch(
+        &mut self,
+        now: Now,
+        network: &Network,
+        block: &CertifiedBlock,
+        batch: &Batch,
+        ordering: EventReference,
+    ) -> Result<(), GatewayError> {
+        let ordered =
+            self.payments.pipeline.take_ordered(now.time_ms, batch).zip(self.follower.policy());
+        let ((records, payments), policy) = ordered.ok_or(GatewayError::Superseded)?;
+        // A copy of this process, resumed from a memory snapshot, has the same session and sequence
+        // numbers. Dealing its batch would report other payments as accepted.
+        let commitment_tree = batch.verify_records(&records).ok_or(GatewayError::Superseded)?;
+        self.register.add_own_batch(batch, &records);
+        let own_batch = OwnBatch::new(records.clone(), policy.id.version, ordering, now);
+        self.own_batches.insert(batch.first_position, own_batch);
+        let (header, beacon) = (&block.result.header, block.beacon());
+        self.jobs.push(Job::Deal(DealJob {
+            height: header.height,
+            batch: batch.first_position,
+            beacon,
+            draw: LaneDraws::from_header(network, header, beacon)
+                .get_draw(batch.first_position)
+                .clone(),
+            batch_count: self.count_own_batches(block),
+            policy: policy.compiled.clone(),
+            records,
+            commitment_tree,
+            payments,
+        }));
+        Ok(())
+    }
+
+    pub(crate) fn apply_counted_verdicts(&mut self, now: Now, batch: u64) {
+        let Some(own_batch) = self.own_batches.get_mut(&batch) else { return };
+        if let Some(change) = self.register.add_acceptances(batch, &own_batch.count.verdicts) {
+            own_batch.discard_deals_if_complete(change.record.accepted);
+            self.payments.pipeline.record_delay(change.indices.len(), own_batch.ordered_at, now);
+            self.activity.record_change(&change);
+            self.payments.apply_change(change, Some(own_batch));
+        }
+        if let Some(change) = self.register.add_verdicts(batch, &own_batch.count.verdicts) {
+            let duration_ms = now.time_ms - own_batch.dealt_ms;
+            self.payments.pipeline.stage_times.record(
+                Stage::Audit,
+                change.indices.len(),
+                duration_ms,
+            );
+            self.activity.record_change(&change);
+            self.payments.apply_change(change, Some(own_batch));
+        }
+    }
+}

@@ -1,0 +1,430 @@
+//! The gateway's state machine: it commits to a member's payments, deals their shares, retries
+//! refusals, and counts the holders' votes.
+//!
+//! It keeps no plaintext, seed or share on disk. After a start it opens a new session on the ledger
+//! and waits for its earlier batches to be decided, so the index is complete before it admits a
+//! payment.
+
+#[cfg(feature = "byzantine")]
+pub mod byzantine;
+mod deal_frame;
+pub(crate) mod dealer;
+pub(crate) mod jobs;
+mod keys;
+mod ledger_events;
+mod own_batch;
+mod payments;
+mod pipeline;
+pub mod recovery;
+mod statements;
+mod substitutes;
+mod tags;
+mod totals;
+mod verdict_journal;
+mod votes;
+mod window;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use curlew_api::{PaymentState, RefusalReason};
+use curlew_beacon::BeaconKeyCertificate;
+use curlew_crypto::PublicKey;
+use curlew_follower::stages::{Stage, StageTimes};
+use curlew_follower::{FIRST_HEIGHT, Follower, LoadedPolicy};
+use curlew_indexer::activity::Activity;
+use curlew_indexer::index::Index;
+use curlew_indexer::summary::Summary;
+use curlew_indexer::{Register, SessionId};
+use curlew_messages::entry::{EntryBody, SessionOpening, Tag};
+use curlew_messages::evidence::Evidence;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::message::{Message, Outbox};
+use curlew_messages::{Network, NodeId, codec};
+use curlew_rules::MemberId;
+
+use self::jobs::Output;
+pub use self::jobs::{CommitJob, DealJob, Job, JobOutput};
+use self::keys::GroupKeys;
+pub use self::keys::{MemberKeys, NONCE_PREFIX, count_rotations, create_session_nonce};
+use self::own_batch::OwnBatch;
+use self::payments::Payments;
+pub use self::payments::Rejection;
+pub use self::pipeline::MAX_PENDING_COUNT;
+pub use self::statements::AdmittedStatements;
+pub use self::tags::{TaggedPayment, derive_id_tag};
+pub use self::totals::TotalsError;
+use self::totals::TotalsFetcher;
+use self::votes::VoteQueue;
+
+/// How often retransmissions and the follower's timers are checked.
+const TICK_INTERVAL_MS: u64 = 100;
+/// The least time between two rounds of updates. Votes arrive from one holder after another, and
+/// each round costs an index write and a response chunk for every open request.
+const PUBLICATION_INTERVAL_MS: u64 = 8;
+/// How often the opening of a session is sent until the ledger orders it.
+const SESSION_RETRY_INTERVAL_MS: u64 = 500;
+
+/// A failure after which the gateway must stop. A restart recovers from the ledger.
+#[derive(Debug, thiserror::Error)]
+pub enum GatewayError {
+    /// The index cannot be read or written.
+    #[error("cannot access the gateway's index")]
+    Index(#[from] io::Error),
+    /// The index was built from another ledger with the same genesis.
+    #[error(
+        "block {height} of the ledger is not the one that the gateway's index was built from, so \
+         the ledger has lost its history or data_directory belongs to another ledger"
+    )]
+    ForeignIndex {
+        /// The height of the index's checkpoint.
+        height: u64,
+    },
+    /// An earlier session ordered transactions under a key that the gateway was not given.
+    #[error(
+        "earlier payments need the former key {0}; add its file to former_key_files or, if it no \
+         longer exists, the key to lost_keys"
+    )]
+    MissingKey(PublicKey),
+    /// Another process uses the member's key.
+    #[error("another gateway with this member's key is running")]
+    Superseded,
+}
+
+/// Counts since the start of the process.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct GatewayStatistics {
+    /// Transactions that the ledger accepted.
+    pub accepted_count: u64,
+    /// Transactions that the ledger refused, retried ones included.
+    pub refused_count: u64,
+    /// Accepted transactions whose verdicts are final.
+    pub verdict_count: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Session {
+    Opening { due_ms: u64 },
+    Open(u64),
+}
+
+/// The state machine.
+pub struct Gateway {
+    network: Arc<Network>,
+    member: MemberId,
+    keys: MemberKeys,
+    /// Loaded when the session opens.
+    group_keys: Arc<GroupKeys>,
+    nonce: Tag,
+    session: Session,
+    recording_wait: Option<recovery::RecordingWait>,
+    follower: Follower,
+    register: Register,
+    activity: Activity,
+    vote_queue: VoteQueue,
+    totals: TotalsFetcher,
+    suspended: Vec<AuditorId>,
+    connected_auditors: BTreeSet<AuditorId>,
+    /// The auditors that witnesses found late, until a vote of theirs precedes its verdict.
+    late_auditors: BTreeSet<AuditorId>,
+    payments: Payments,
+    /// The unsettled batches of this session, by first position.
+    own_batches: BTreeMap<u64, OwnBatch>,
+    /// The updates that the index already shows.
+    published_updates: Vec<(Tag, PaymentState)>,
+    publication_due_ms: u64,
+    tick_due_ms: u64,
+    jobs: Vec<Job>,
+    outbox: Outbox,
+}
+
+impl Gateway {
+    /// Creates the gateway over `index`. `nonce` is fresh and random for every start; the session
+    /// uses [`create_session_nonce`] of it.
+    pub fn new(
+        network: Arc<Network>,
+        member: MemberId,
+        keys: MemberKeys,
+        index: Index,
+        nonce: Tag,
+    ) -> Result<Self, GatewayError> {
+        let payments = Payments { calendar: index.get_calendar()?, ..Payments::default() };
+        let register = Register::open(index)?;
+        let mut outbox = Outbox::default();
+        let totals = TotalsFetcher::open(member, register.index())?;
+        // The block of the checkpoint is fetched again, to check the index against it.
+        let next_height = register.checkpoint.height.max(FIRST_HEIGHT);
+        let mut follower = Follower::new(network.clone(), member.0.into(), next_height);
+        follower.set_records_member(Some(member), &mut outbox);
+        let rotation_count = count_rotations(&network, member, keys.current.public_key());
+        Ok(Self {
+            network,
+            member,
+            nonce: create_session_nonce(rotation_count, nonce),
+            keys,
+            group_keys: Arc::default(),
+            session: Session::Opening { due_ms: 0 },
+            recording_wait: None,
+            follower,
+            register,
+            activity: Activity::default(),
+            vote_queue: VoteQueue::default(),
+            totals,
+            suspended: Vec::new(),
+            connected_auditors: BTreeSet::new(),
+            late_auditors: BTreeSet::new(),
+            payments,
+            own_batches: BTreeMap::new(),
+            published_updates: Vec::new(),
+            publication_due_ms: 0,
+            tick_due_ms: 0,
+            jobs: Vec::new(),
+            outbox,
+        })
+    }
+
+    /// Returns the policy in force, or why the gateway admits no payment.
+    pub fn check_readiness(&self, now_ms: u64) -> Result<&LoadedPolicy, &'static str> {
+        self.follower.check_progress(now_ms)?;
+        if !self.follower.is_synchronized(now_ms) {
+            return Err("the gateway is not synchronized with the ledger");
+        }
+        if !self.has_complete_index() {
+            return Err("the gateway is resolving the payments of its previous run");
+        }
+        self.follower.policy().ok_or("the firms have not approved a policy")
+    }
+
+    /// The network at the latest roster that the gateway knows of.
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    /// The height of the last block processed.
+    pub fn height(&self) -> u64 {
+        self.register.checkpoint.height
+    }
+
+    /// Returns the smallest part of `positions` that covers those in batches that are not closed.
+    pub fn find_open_positions(&self, positions: Range<u64>) -> Option<Range<u64>> {
+        self.register.find_open_positions(positions)
+    }
+
+    /// Returns the highest ordered position that is neither accepted nor refused.
+    pub fn get_last_undecided_position(&self) -> Option<u64> {
+        self.register.get_last_undecided_position()
+    }
+
+    /// The auditors that are left out of new draws.
+    pub fn suspended_auditors(&self) -> &[AuditorId] {
+        &self.suspended
+    }
+
+    /// The number of payments that are neither accepted nor finally refused.
+    pub fn pending_count(&self) -> usize {
+        self.payments.pipeline.pending_count()
+    }
+
+    /// The counters.
+    pub fn statistics(&self) -> GatewayStatistics {
+        self.payments.statistics
+    }
+
+    /// The time that payments have spent in the gateway's stages.
+    pub fn stage_times(&self) -> &StageTimes {
+        &self.payments.pipeline.stage_times
+    }
+
+    /// The totals and latest violations of all members.
+    pub fn summary(&self) -> &Summary {
+        &self.register.checkpoint.summary
+    }
+
+    /// The recent throughput and latency of all members.
+    pub fn activity(&self) -> &Activity {
+        &self.activity
+    }
+
+    /// The verified beacon key.
+    pub fn beacon_key(&self) -> Option<&BeaconKeyCertificate> {
+        self.follower.beacon_key().map(|(certificate, _)| certificate)
+    }
+
+    /// Whether every attempt of an earlier session is decided and in the index.
+    pub fn has_complete_index(&self) -> bool {
+        let oldest_session = self.register.checkpoint.unclosed_batches.values().next();
+        matches!(self.session, Session::Open(own) if oldest_session.is_none_or(|&old| old == own))
+    }
+
+    /// Returns the certificate parts that the gateway holds in memory for `position`.
+    pub fn collect_evidence(&self, position: u64) -> Evidence {
+        let own_batch = self.find_own_batch(position);
+        own_batch.map(|(batch, index)| batch.collect_evidence(index)).unwrap_or_default()
+    }
+
+    /// Handles the start or the end of a connection.
+    pub fn handle_connection(&mut self, peer: NodeId, is_connected: bool) {
+        match peer {
+            NodeId::Ledger(firm) => {
+                self.follower.handle_connection(firm, is_connected, &mut self.outbox)
+            }
+            NodeId::Auditor(auditor) if is_connected => {
+                self.totals.send_request(auditor, &mut self.outbox);
+                self.connected_auditors.insert(auditor);
+                self.own_batches
+                    .values()
+                    .for_each(|batch| batch.resend_deal(auditor, &mut self.outbox));
+            }
+            NodeId::Auditor(auditor) => drop(self.connected_auditors.remove(&auditor)),
+            _ => {}
+        }
+    }
+
+    /// Handles a message from an authenticated peer. An unexpected one is dropped.
+    pub fn handle_message(
+        &mut self,
+        now_ms: u64,
+        sender: NodeId,
+        message: Message<'_>,
+    ) -> Result<(), GatewayError> {
+        self.activity.advance_time(now_ms);
+        match (sender, message) {
+            (NodeId::Ledger(firm), Message::LateSeats(batch, seats)) => {
+                self.handle_late_seats(now_ms, firm, batch, seats);
+            }
+            (NodeId::Ledger(firm), message) => {
+                self.follower.handle_message(now_ms, firm, message, &mut self.outbox);
+                self.apply_blocks(now_ms)?;
+            }
+            (NodeId::Auditor(auditor), Message::Totals(date, shares)) => {
+                self.totals.handle_reply(&self.network, auditor, date, &shares);
+            }
+            (NodeId::Auditor(auditor), Message::Votes(votes)) => {
+                self.queue_votes(now_ms, auditor, votes);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Handles the output of a job from [`Self::poll_jobs`].
+    pub fn handle_job_output(&mut self, now_ms: u64, JobOutput(output): JobOutput) {
+        match output {
+            Output::Committed(output) => {
+                let Payments { pipeline, updates, .. } = &mut self.payments;
+                if let Some(output) =
+                    pipeline.handle_committed(self.follower.get_now(now_ms), output)
+                {
+                    let refused = PaymentState::Refused(RefusalReason::PolicyChanged);
+                    updates.extend(output.invalid_tags.iter().map(|&tag| (tag, refused)));
+                    if !output.invalid_tags.is_empty() {
+                        self.publication_due_ms = 0;
+                    }
+                    self.follower.broadcast_entry(now_ms, &output.entry, &mut self.outbox);
+                }
+            }
+            Output::Dealt(dealt) => {
+                if let Some(batch) = self.own_batches.get_mut(&dealt.batch) {
+                    let (count, duration_ms) =
+                        (batch.records.len(), now_ms - batch.ordered_at.time_ms);
+                    self.payments.pipeline.stage_times.record(Stage::Proof, count, duration_ms);
+                    batch.dealt_ms = now_ms;
+                    let first_position = dealt.batch;
+                    batch.send_deals(dealt, &mut self.outbox);
+                    self.deal_seats_of_late_auditors(first_position);
+                }
+            }
+        }
+    }
+
+    /// Starts what is due and writes the index. Call it after each round of input, before
+    /// [`Self::poll_updates`], and at [`Self::poll_timeout`].
+    pub fn handle_timeout(&mut self, now_ms: u64) -> Result<(), GatewayError> {
+        self.activity.advance_time(now_ms);
+        self.follower.handle_block_timeout(now_ms, &mut self.outbox);
+        self.apply_blocks(now_ms)?;
+        let now = self.follower.get_now(now_ms);
+        if now_ms >= self.tick_due_ms {
+            self.tick_due_ms = now_ms + TICK_INTERVAL_MS;
+            self.advance_recording_wait(now_ms);
+            if !self.follower.is_synchronized(now_ms) {
+                self.activity.suspend_measurement();
+            }
+            self.follower.handle_timeout(now_ms, &mut self.outbox);
+            self.totals.send_requests(now_ms, &self.network, &mut self.outbox);
+            for entry in self.payments.pipeline.poll_resubmissions(now) {
+                self.follower.broadcast_entry(now_ms, entry, &mut self.outbox);
+            }
+            for batch in self.own_batches.values_mut() {
+                batch.relay_acceptance(now_ms, &mut self.outbox);
+            }
+        }
+        match (self.session, self.follower.policy()) {
+            (Session::Opening { due_ms }, _) if now_ms >= due_ms => self.open_session(now_ms),
+            (Session::Open(number), Some(policy)) => {
+                let session = SessionId { number, nonce: self.nonce };
+                let pipeline = &mut self.payments.pipeline;
+                let jobs = std::iter::from_fn(|| {
+                    pipeline.poll_commit_job(now, self.member, session, policy, &self.group_keys)
+                });
+                self.jobs.extend(jobs.map(Job::Commit));
+            }
+            _ => {}
+        }
+        if self.get_vote_due_time().is_some_and(|due_ms| now_ms >= due_ms) {
+            self.count_queued_votes(now_ms);
+        }
+        if !self.payments.updates.is_empty() && now_ms >= self.publication_due_ms {
+            self.publication_due_ms = now_ms + PUBLICATION_INTERVAL_MS;
+            if self.register.has_changes() {
+                self.register.write_changes()?;
+            }
+            self.published_updates.append(&mut self.payments.updates);
+        }
+        Ok(())
+    }
+
+    /// Returns when to call [`Self::handle_timeout`] if no input arrives.
+    pub fn poll_timeout(&self) -> u64 {
+        let submission_ms = self.payments.pipeline.get_due_time(self.follower.get_block_time());
+        let publication_ms = (!self.payments.updates.is_empty()).then_some(self.publication_due_ms);
+        let (block_ms, vote_ms) = (self.follower.poll_block_timeout(), self.get_vote_due_time());
+        let due_times = [submission_ms, publication_ms, block_ms, vote_ms];
+        due_times.into_iter().flatten().fold(self.tick_due_ms, u64::min)
+    }
+
+    /// Removes and returns the frames to send.
+    pub fn poll_frames(&mut self) -> Vec<(NodeId, Bytes)> {
+        self.outbox.take()
+    }
+
+    /// Removes and returns the jobs to run.
+    pub fn poll_jobs(&mut self) -> Vec<Job> {
+        std::mem::take(&mut self.jobs)
+    }
+
+    /// Removes and returns the new states of submitted payments, by id tag.
+    pub fn poll_updates(&mut self) -> Vec<(Tag, PaymentState)> {
+        std::mem::take(&mut self.published_updates)
+    }
+
+    fn find_own_batch(&self, position: u64) -> Option<(&OwnBatch, usize)> {
+        let (first_position, batch) = self.own_batches.range(..=position).next_back()?;
+        let index = usize::try_from(position - first_position).ok()?;
+        (index < batch.records.len()).then_some((batch, index))
+    }
+
+    fn open_session(&mut self, now_ms: u64) {
+        if !self.follower.is_synchronized(now_ms) {
+            return;
+        }
+        let session = self.register.checkpoint.session.map_or(1, |latest| latest.number + 1);
+        let opening = SessionOpening { member: self.member, session, nonce: self.nonce };
+        let entry = EntryBody::SessionOpening(opening).sign(&self.network, &*self.keys.current);
+        self.follower.resubmit_entry(now_ms, &codec::encode(&entry), &mut self.outbox);
+        self.session = Session::Opening { due_ms: now_ms + SESSION_RETRY_INTERVAL_MS };
+    }
+}

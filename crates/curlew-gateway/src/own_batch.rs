@@ -1,0 +1,196 @@
+//! A batch that this gateway dealt: its deals, the holders' votes and its certificate parts.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use curlew_crypto::Digest;
+use curlew_follower::pacing::Now;
+use curlew_messages::block::{CertifiedBlock, CertifiedEvent};
+use curlew_messages::certificate::Inclusion;
+use curlew_messages::entry::TransactionRecord;
+use curlew_messages::evidence::Evidence;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::message::{Message, Outbox};
+use curlew_messages::report::{SignedVote, Tally, Vote};
+use curlew_messages::{Assignment, Committee, IndexSet, NodeId, Outcomes};
+
+use crate::dealer::{Dealer, group_seats_by_holder};
+use crate::jobs::Dealt;
+use crate::substitutes::Substitutes;
+
+/// How long an accepted transaction may lack its verdict before the gateway tells the holders of
+/// the acceptance itself, and how often it repeats that.
+const RELAY_INTERVAL_MS: u64 = 2000;
+
+/// An event, by its block and its index there.
+pub(crate) struct EventReference(pub(crate) Arc<CertifiedBlock>, pub(crate) usize);
+
+impl EventReference {
+    fn prove(&self) -> CertifiedEvent {
+        self.0.prove_event(self.1)
+    }
+}
+
+/// The votes on each transaction of a batch.
+#[derive(Clone, Default)]
+pub(crate) struct VoteCount {
+    tallies: Vec<Tally>,
+    pub(crate) verdicts: Outcomes,
+}
+
+impl VoteCount {
+    fn add_vote(&mut self, committees: &[Committee], signed: &SignedVote) -> bool {
+        let outcomes = &signed.vote.outcomes;
+        let mut is_useful = false;
+        for (index, outcome) in outcomes.select(outcomes.indices() - self.verdicts.indices()).iter()
+        {
+            let seat = committees.get(index).and_then(|drawn| drawn.find_seat(signed.auditor));
+            let Some(seat) = seat else { continue };
+            is_useful |= self.tallies[index].insert(seat, outcome);
+            if self.tallies[index].is_verdict(outcome) {
+                self.verdicts.insert(index, outcome);
+            }
+        }
+        is_useful
+    }
+}
+
+pub(crate) struct OwnBatch {
+    pub(crate) records: Vec<TransactionRecord>,
+    pub(crate) ordered_at: Now,
+    pub(crate) dealt_ms: u64,
+    policy_version: u64,
+    ordering: EventReference,
+    acceptance: Option<(EventReference, IndexSet)>,
+    /// Known once the deal job has finished.
+    proof_root: Option<Digest>,
+    pub(crate) assignment: Assignment,
+    /// Kept while a transaction is undecided, for substitutes and for holders that reconnect.
+    pub(crate) dealer: Option<Box<Dealer>>,
+    pub(crate) substitutes: Substitutes,
+    votes: Vec<SignedVote>,
+    /// The events that recorded verdicts, with their transactions.
+    recordings: Vec<(EventReference, IndexSet)>,
+    /// The count of `votes`, with the ledger's verdicts. Votes can arrive before the acceptance does.
+    pub(crate) count: VoteCount,
+    relay_due_ms: Option<u64>,
+}
+
+impl OwnBatch {
+    pub(crate) fn new(
+        records: Vec<TransactionRecord>,
+        policy_version: u64,
+        ordering: EventReference,
+        ordered_at: Now,
+    ) -> Self {
+        let tallies = vec![Tally::default(); records.len()];
+        Self {
+            records,
+            ordered_at,
+            dealt_ms: ordered_at.time_ms,
+            policy_version,
+            ordering,
+            acceptance: None,
+            proof_root: None,
+            assignment: Assignment::default(),
+            dealer: None,
+            substitutes: Substitutes::default(),
+            votes: Vec::new(),
+            recordings: Vec::new(),
+            count: VoteCount { tallies, verdicts: Outcomes::default() },
+            relay_due_ms: None,
+        }
+    }
+
+    pub(crate) fn send_deals(&mut self, dealt: Dealt, outbox: &mut Outbox) {
+        (self.proof_root, self.assignment) = (Some(dealt.dealer.proof_root()), dealt.assignment);
+        self.dealer = Some(dealt.dealer);
+        for (holder, frame) in dealt.frames {
+            outbox.send_frame(NodeId::Auditor(holder), frame);
+        }
+    }
+
+    pub(crate) fn resend_deal(&self, auditor: AuditorId, outbox: &mut Outbox) {
+        if let Some(dealer) = &self.dealer
+            && let Some(seats) = group_seats_by_holder(&self.assignment.committees).get(&auditor)
+        {
+            outbox.send_frame(NodeId::Auditor(auditor), dealer.encode_holder_deal(seats));
+        }
+    }
+
+    pub(crate) fn record_acceptance(&mut self, event: EventReference, accepted: IndexSet) {
+        self.acceptance = Some((event, accepted));
+        self.discard_deals_if_complete(accepted);
+    }
+
+    pub(crate) fn discard_deals_if_complete(&mut self, accepted: IndexSet) {
+        if accepted.len() == self.records.len() {
+            self.discard_deals();
+        }
+    }
+
+    pub(crate) fn discard_deals(&mut self) {
+        (self.dealer, self.substitutes) = Default::default();
+    }
+
+    /// Whether `vote` is on this batch's proofs and policy, and on a transaction without a verdict.
+    pub(crate) fn is_relevant(&self, vote: &Vote) -> bool {
+        (Some(vote.proof_root), vote.policy_version) == (self.proof_root, self.policy_version)
+            && !(vote.outcomes.indices() - self.count.verdicts.indices()).is_empty()
+    }
+
+    /// Whether `count` has a verdict for every transaction that is known to be accepted, or for all
+    /// of them while none is.
+    pub(crate) fn is_decided_by(&self, count: &VoteCount) -> bool {
+        let decided = count.verdicts.indices();
+        match self.acceptance {
+            Some((_, accepted)) => (accepted - decided).is_empty(),
+            None => decided.len() == self.records.len(),
+        }
+    }
+
+    /// Adds `signed` to `count` for the transactions without a verdict, and returns whether that
+    /// changed any.
+    pub(crate) fn tally_vote(&self, signed: &SignedVote, count: &mut VoteCount) -> bool {
+        self.is_relevant(&signed.vote) && count.add_vote(&self.assignment.committees, signed)
+    }
+
+    /// Counts `signed`, which is relevant and whose signature the caller has checked.
+    pub(crate) fn add_verified_vote(&mut self, signed: SignedVote) {
+        self.count.add_vote(&self.assignment.committees, &signed);
+        self.votes.push(signed);
+    }
+
+    /// Sends the acceptance to the holders of overdue transactions, so that they vote even if they
+    /// cannot reach the ledger.
+    pub(crate) fn relay_acceptance(&mut self, now_ms: u64, outbox: &mut Outbox) {
+        let Some((event, accepted)) = &self.acceptance else { return };
+        if now_ms < *self.relay_due_ms.get_or_insert(now_ms + RELAY_INTERVAL_MS) {
+            return;
+        }
+        self.relay_due_ms = None;
+        let overdue = *accepted - self.count.verdicts.indices();
+        let committees = overdue.iter().filter_map(|index| self.assignment.committees.get(index));
+        let holders: BTreeSet<_> =
+            committees.flat_map(Committee::seats).map(|(_, holder)| holder).collect();
+        let frame = Message::Acceptance(Box::new(event.prove())).to_frame();
+        for holder in holders {
+            outbox.send_frame(NodeId::Auditor(holder), frame.clone());
+        }
+    }
+
+    pub(crate) fn add_recording(&mut self, event: EventReference, recorded: IndexSet) {
+        self.recordings.extend((!recorded.is_empty()).then_some((event, recorded)));
+    }
+
+    pub(crate) fn collect_evidence(&self, index: usize) -> Evidence {
+        let votes = self.votes.iter().filter(|signed| signed.vote.outcomes.get(index).is_some());
+        let recording = self.recordings.iter().find(|(_, recorded)| recorded.contains(index));
+        Evidence {
+            inclusion: Some(Inclusion::new(self.ordering.prove(), &self.records, index)),
+            acceptance: self.acceptance.as_ref().map(|(event, _)| event.prove()),
+            votes: votes.cloned().collect(),
+            recording: recording.map(|(event, _)| event.prove()),
+        }
+    }
+}

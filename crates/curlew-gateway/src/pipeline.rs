@@ -1,0 +1,243 @@
+//! The gateway's undecided payments: queued, being committed, submitted, or ordered.
+//!
+//! A payment has one attempt at a time. The next begins only when the ledger has refused the last
+//! or can no longer order it, so no payment is accepted twice.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use curlew_follower::LoadedPolicy;
+use curlew_follower::pacing::{Now, Timeout, get_next_entry_time};
+use curlew_follower::stages::{Stage, StageTimes};
+use curlew_indexer::SessionId;
+use curlew_messages::block::Batch;
+use curlew_messages::entry::{MAX_SUBMISSION_SIZE, Submission, Tag, TransactionRecord};
+use curlew_proof::CommittedPayment;
+use curlew_rules::MemberId;
+use foldhash::HashMap;
+
+use crate::jobs::{CommitJob, Committed};
+use crate::keys::GroupKeys;
+use crate::tags::TaggedPayment;
+use crate::window::Window;
+
+/// The most undecided payments; further ones are declined.
+pub const MAX_PENDING_COUNT: usize = 49_152;
+/// How often a payment is ordered before a refusal is final.
+const MAX_ATTEMPT_COUNT: u8 = 3;
+/// How often a submission is sent until the ledger orders it.
+const RESUBMISSION_INTERVAL_MS: u64 = 500;
+/// A payment waits for its submission and then for a block. More submissions shorten the first wait,
+/// and each costs every ledger node a message and a signature check.
+const SUBMISSIONS_PER_BLOCK: u64 = 2;
+/// Longer intervals are those of an idle or stalled ledger.
+const MAX_BLOCK_INTERVAL_MS: u64 = 300;
+
+struct PendingPayment {
+    tagged: TaggedPayment,
+    refusal_count: u8,
+    admitted_ms: u64,
+}
+
+struct OutstandingSubmission {
+    policy_version: u64,
+    start_ms: u64,
+    id_tags: Vec<Tag>,
+    /// The output of the commit job, and when to send it again.
+    committed: Option<(Committed, Timeout)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Pipeline {
+    payments: HashMap<Tag, PendingPayment>,
+    queue: VecDeque<Tag>,
+    /// By sequence number.
+    submissions: BTreeMap<u64, OutstandingSubmission>,
+    next_sequence: u64,
+    last_submission_ms: u64,
+    /// When the last 3 blocks arrived, in that order.
+    block_times_ms: [u64; 3],
+    window: Window,
+    pub(crate) stage_times: StageTimes,
+}
+
+impl Pipeline {
+    pub(crate) fn pending_count(&self) -> usize {
+        self.payments.len()
+    }
+
+    pub(crate) fn get_content_tag(&self, id_tag: Tag) -> Option<Tag> {
+        self.payments.get(&id_tag).map(|pending| pending.tagged.content_tag)
+    }
+
+    pub(crate) fn add_payment(&mut self, now_ms: u64, tagged: TaggedPayment) {
+        self.queue.push_back(tagged.id_tag);
+        self.payments.insert(
+            tagged.id_tag,
+            PendingPayment { tagged, refusal_count: 0, admitted_ms: now_ms },
+        );
+    }
+
+    pub(crate) fn remove_payment(&mut self, id_tag: Tag) {
+        self.payments.remove(&id_tag);
+    }
+
+    /// Queues a refused payment for a new attempt, or removes it and returns `false`.
+    pub(crate) fn retry_payment(&mut self, id_tag: Tag) -> bool {
+        let has_attempt_left = self.payments.get_mut(&id_tag).is_some_and(|pending| {
+            pending.refusal_count += 1;
+            pending.refusal_count < MAX_ATTEMPT_COUNT
+        });
+        if has_attempt_left {
+            self.queue.push_front(id_tag);
+        } else {
+            self.remove_payment(id_tag);
+        }
+        has_attempt_left
+    }
+
+    fn count_in_flight(&self) -> usize {
+        self.payments.len() - self.queue.len()
+    }
+
+    /// Records that `accepted_count` payments were ordered and accepted at the ends of `span`.
+    pub(crate) fn record_delay(&mut self, accepted_count: usize, ordered_at: Now, now: Now) {
+        self.window.record_delay(accepted_count, self.count_in_flight(), ordered_at, now);
+    }
+
+    pub(crate) fn record_block(&mut self, now_ms: u64) {
+        self.block_times_ms = [self.block_times_ms[1], self.block_times_ms[2], now_ms];
+    }
+
+    /// The shorter of the last two block intervals, since the other may be an idle period.
+    fn get_block_interval_ms(&self) -> u64 {
+        let [first_ms, second_ms, third_ms] = self.block_times_ms;
+        (second_ms - first_ms).min(third_ms - second_ms).min(MAX_BLOCK_INTERVAL_MS)
+    }
+
+    /// Returns when [`Self::poll_commit_job`] yields a job without further input. Neither a full
+    /// submission nor a lone payment waits.
+    pub(crate) fn get_due_time(&self, block_time_ms: u64) -> Option<u64> {
+        let is_full = self.queue.len() >= MAX_SUBMISSION_SIZE;
+        (!self.queue.is_empty() && self.count_in_flight() < self.window.size()).then(|| {
+            let (sent_ms, interval_ms) = (self.last_submission_ms, self.get_block_interval_ms());
+            // Submissions slow down only once the next block is late.
+            let paced_ms = get_next_entry_time(block_time_ms + interval_ms, sent_ms);
+            if is_full { 0 } else { paced_ms.max(sent_ms + interval_ms / SUBMISSIONS_PER_BLOCK) }
+        })
+    }
+
+    pub(crate) fn poll_commit_job(
+        &mut self,
+        now: Now,
+        member: MemberId,
+        session: SessionId,
+        policy: &LoadedPolicy,
+        group_keys: &Arc<GroupKeys>,
+    ) -> Option<CommitJob> {
+        self.get_due_time(now.block_time_ms).filter(|&due_ms| now.time_ms >= due_ms)?;
+        self.last_submission_ms = now.time_ms;
+        let id_tags: Vec<_> =
+            self.queue.drain(..self.queue.len().min(MAX_SUBMISSION_SIZE)).collect();
+        let payments = id_tags.iter().map(|id_tag| self.payments[id_tag].tagged.clone()).collect();
+        for id_tag in &id_tags {
+            self.stage_times.record(
+                Stage::Queue,
+                1,
+                now.time_ms - self.payments[id_tag].admitted_ms,
+            );
+        }
+        let (sequence, policy_version) = (self.next_sequence, policy.id.version);
+        self.next_sequence += 1;
+        let sequence_floor = self.submissions.keys().next().copied().unwrap_or(sequence);
+        let outstanding = OutstandingSubmission {
+            policy_version,
+            start_ms: now.time_ms,
+            id_tags,
+            committed: None,
+        };
+        self.submissions.insert(sequence, outstanding);
+        let records = Vec::new();
+        let submission = Submission {
+            member,
+            session: session.number,
+            sequence,
+            sequence_floor,
+            policy_version,
+            records,
+        };
+        let (policy, group_keys) = (policy.compiled.clone(), group_keys.clone());
+        Some(CommitJob { submission, session, policy, group_keys, payments })
+    }
+
+    /// Stores the output of a commit job, unless a policy change has voided its submission.
+    pub(crate) fn handle_committed(&mut self, now: Now, output: Committed) -> Option<&Committed> {
+        let submission = self.submissions.get_mut(&output.sequence)?;
+        for id_tag in &output.invalid_tags {
+            self.payments.remove(id_tag);
+        }
+        submission.id_tags = output.records.iter().map(|record| record.id_tag).collect();
+        Some(
+            &submission.committed.insert((output, Timeout::start(now, RESUBMISSION_INTERVAL_MS))).0,
+        )
+    }
+
+    /// Returns the entries that are due to be sent again.
+    pub(crate) fn poll_resubmissions(&mut self, now: Now) -> impl Iterator<Item = &[u8]> {
+        self.submissions.retain(|_, submission| !submission.id_tags.is_empty());
+        self.submissions.values_mut().filter_map(move |submission| {
+            let (output, timeout) =
+                submission.committed.as_mut().filter(|sent| sent.1.has_expired(now))?;
+            *timeout = Timeout::start(now, RESUBMISSION_INTERVAL_MS);
+            Some(&output.entry[..])
+        })
+    }
+
+    /// Queues the payments of submissions for another policy again; the ledger cannot order those.
+    pub(crate) fn void_outdated_submissions(&mut self, policy_version: u64) {
+        self.submissions.retain(|_, submission| {
+            let is_current = submission.policy_version == policy_version;
+            if !is_current {
+                submission.id_tags.iter().for_each(|&id_tag| self.queue.push_front(id_tag));
+            }
+            is_current
+        });
+    }
+
+    /// Removes the submissions that make up `batch` and returns their transactions.
+    pub(crate) fn take_ordered(
+        &mut self,
+        now_ms: u64,
+        batch: &Batch,
+    ) -> Option<(Vec<TransactionRecord>, Vec<CommittedPayment>)> {
+        let (mut records, mut payments) = (Vec::new(), Vec::new());
+        for part in &batch.parts {
+            let submission = self.submissions.remove(&part.sequence)?;
+            let (output, _) = submission.committed?;
+            self.stage_times.record(
+                Stage::Ordering,
+                output.records.len(),
+                now_ms - submission.start_ms,
+            );
+            records.extend(output.records);
+            payments.extend(output.payments);
+        }
+        Some((records, payments))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn block_interval_is_the_shorter_of_the_last_two() {
+        let mut pipeline = Pipeline::default();
+        pipeline.record_block(1000);
+        // The last block ends an idle period, which says nothing about the next interval.
+        for (now_ms, expected_ms) in [(1200, 200), (1400, 200), (1440, 40), (2440, 40)] {
+            pipeline.record_block(now_ms);
+            assert_eq!(pipeline.get_block_interval_ms(), expected_ms);
+        }
+    }
+}

@@ -1,0 +1,213 @@
+//! What a gateway may answer after a start.
+//!
+//! An earlier process may have served more than the disk holds: the ledger's results since the last
+//! flush and, if the verdict journal is old or damaged, verdicts that the ledger lacks so far. An old
+//! journal looks like a current one, so every start waits for the ledger to record those.
+
+use curlew_api::{Page, PaymentState};
+use curlew_messages::block::CertifiedBlock;
+use curlew_rules::MemberId;
+
+use crate::{Gateway, GatewayError, TICK_INTERVAL_MS};
+
+/// Why the gateway gives no answer that is not final.
+pub const INCOMPLETE_INDEX_REASON: &str = "the gateway is rebuilding its index";
+/// Why the gateway does not call a verdict pending.
+pub const UNRECORDED_VERDICT_REASON: &str = "the gateway has restarted, and waits for the ledger to record the verdict of an earlier payment";
+/// Holders resend their votes until the ledger has them, so a verdict that it lacks after this long
+/// has fewer than 4 reachable holders. It must not hide later verdicts for the 60 s within which
+/// those are promised.
+const RECORDING_TIMEOUT_MS: u64 = 30_000;
+/// Ledger nodes finalize a block at slightly different times, so a backlog this short is no lag.
+const MAX_CURRENT_BACKLOG_COUNT: u64 = 4;
+
+/// The wait for the ledger to record the verdicts that an earlier process may have counted.
+#[derive(Clone, Copy)]
+pub(crate) struct RecordingWait {
+    /// The first position after the block that opened this process's session.
+    first_position: u64,
+    elapsed_ms: u64,
+}
+
+/// How far a gateway has caught up with its earlier processes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Recovery {
+    /// The index may lack what the ledger recorded before the start.
+    #[default]
+    IncompleteIndex,
+    /// The index lacks at most verdicts of `member` below `first_position`.
+    CompleteIndex {
+        /// The gateway's member.
+        member: MemberId,
+        /// The first position that was ordered after this process's session opened.
+        first_position: u64,
+    },
+    /// No answer is withheld.
+    Finished,
+}
+
+impl Recovery {
+    /// Fails with the reason unless the gateway may state that the ledger lacks something.
+    pub fn check_absence(self) -> Result<(), &'static str> {
+        if self == Self::IncompleteIndex { Err(INCOMPLETE_INDEX_REASON) } else { Ok(()) }
+    }
+
+    /// Fails with the reason unless the gateway may state that the verdict of the transaction of
+    /// `sender` at `position` is pending.
+    pub fn check_pending_verdict(
+        self,
+        sender: MemberId,
+        position: u64,
+    ) -> Result<(), &'static str> {
+        match self {
+            Self::CompleteIndex { member, first_position }
+                if sender == member && position < first_position =>
+            {
+                Err(UNRECORDED_VERDICT_REASON)
+            }
+            _ => self.check_absence(),
+        }
+    }
+
+    /// Fails with the reason unless the gateway may serve `state` for one of its member's payments.
+    pub fn check_own_state(self, state: Option<PaymentState>) -> Result<(), &'static str> {
+        match (state, self) {
+            (
+                Some(
+                    PaymentState::Accepted { outcome: Some(_), .. }
+                    | PaymentState::WrittenOff { .. },
+                ),
+                _,
+            ) => Ok(()),
+            (Some(PaymentState::Accepted { position, .. }), Self::CompleteIndex { member, .. }) => {
+                self.check_pending_verdict(member, position)
+            }
+            _ => self.check_absence(),
+        }
+    }
+
+    /// Cuts `page`, which starts at position `from` and was read after `self`, before the first entry
+    /// that the gateway may not serve. Fails with the reason if it then covers no position. An
+    /// incomplete index marks the re-audit verdicts of the other entries as incomplete.
+    pub fn truncate_page(self, mut page: Page, from: u64) -> Result<Page, &'static str> {
+        let mut reason = self.check_absence().err();
+        if self == Self::IncompleteIndex {
+            page.transactions.iter_mut().for_each(|listed| listed.reaudits.incomplete = true);
+        }
+        let withheld = page.transactions.iter().enumerate().find_map(|(index, listed)| {
+            let result = self.check_pending_verdict(listed.member, listed.position);
+            Some((index, result.err().filter(|_| listed.is_pending())?))
+        });
+        if let Some((index, withheld_reason)) = withheld {
+            (page.next, reason) = (page.transactions[index].position, Some(withheld_reason));
+            page.transactions.truncate(index);
+        }
+        reason.filter(|_| page.next <= from).map_or(Ok(page), Err)
+    }
+}
+
+impl Gateway {
+    /// Returns the limits on the answers from the index. They only ever loosen.
+    pub fn get_recovery(&self) -> Recovery {
+        match self.recording_wait.filter(|_| self.has_complete_index()) {
+            Some(RecordingWait { elapsed_ms: RECORDING_TIMEOUT_MS.., .. }) => Recovery::Finished,
+            Some(RecordingWait { first_position, .. }) => {
+                Recovery::CompleteIndex { member: self.member, first_position }
+            }
+            None => Recovery::IncompleteIndex,
+        }
+    }
+
+    /// Whether the gateway receives blocks as the ledger finalizes them.
+    pub fn is_current(&self, now_ms: u64) -> bool {
+        matches!(self.session, super::Session::Open(_))
+            && self.follower.is_synchronized(now_ms)
+            && self.follower.count_outstanding_blocks() <= MAX_CURRENT_BACKLOG_COUNT
+    }
+
+    /// Counts one tick if the ledger runs. Neither its stall nor a pause of the process counts.
+    pub(crate) fn advance_recording_wait(&mut self, now_ms: u64) {
+        if let Some(wait) = &mut self.recording_wait
+            && self.follower.is_synchronized(now_ms)
+        {
+            wait.elapsed_ms += TICK_INTERVAL_MS;
+        }
+    }
+
+    /// Applies the blocks that have arrived. While the index's disk is behind, they wait in the
+    /// follower's bounded queue.
+    pub(crate) fn apply_blocks(&mut self, now_ms: u64) -> Result<(), GatewayError> {
+        while !self.register.index().is_buffer_full()
+            && let Some(followed) = self.follower.poll_block()
+        {
+            let block = followed.block.clone();
+            if block.result.header.height == self.height() {
+                self.verify_checkpoint(&block)?;
+                continue;
+            }
+            self.register.checkpoint.beacon = Some(block.beacon());
+            self.apply_block(now_ms, followed)?;
+            if let super::Session::Open(_) = self.session {
+                let first_position = block.result.header.next_position;
+                self.recording_wait.get_or_insert(RecordingWait { first_position, elapsed_ms: 0 });
+            }
+            if self.has_complete_index() {
+                self.apply_restored_verdicts()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that the index was built from this ledger, whose beacon depends on the result of
+    /// `block`. The store guarantees that the other rows are those that the checkpoint was written
+    /// with.
+    fn verify_checkpoint(&self, block: &CertifiedBlock) -> Result<(), GatewayError> {
+        let is_equal = self.register.checkpoint.beacon == Some(block.beacon());
+        if is_equal { Ok(()) } else { Err(GatewayError::ForeignIndex { height: self.height() }) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_api::ListedTransaction;
+    use curlew_rules::Outcome;
+
+    use super::*;
+
+    #[test]
+    fn page_ends_before_the_first_pending_verdict_that_may_have_been_served() {
+        let transactions = [(1, true), (3, false), (4, true)].map(|(position, has_verdict)| {
+            let outcome = has_verdict.then_some(Outcome::PASS);
+            ListedTransaction {
+                position,
+                member: MemberId(0),
+                policy_version: 1,
+                outcome,
+                is_written_off: false,
+                reaudits: Default::default(),
+            }
+        });
+        let create_page = |listed: &[_], next| Page {
+            transactions: listed.to_vec(),
+            next,
+            reaudit_verdict_count: 0,
+        };
+        let complete = |member, first_position| Recovery::CompleteIndex {
+            member: MemberId(member),
+            first_position,
+        };
+        let page = create_page(&transactions, 5);
+        for recovery in [Recovery::IncompleteIndex, complete(0, 4)] {
+            let actual = recovery.truncate_page(page.clone(), 1);
+            let mut expected = transactions[0];
+            expected.reaudits.incomplete = recovery == Recovery::IncompleteIndex;
+            assert_eq!(actual, Ok(create_page(&[expected], 3)));
+            assert!(recovery.truncate_page(create_page(&transactions[1..], 5), 3).is_err());
+        }
+        assert!(Recovery::IncompleteIndex.truncate_page(create_page(&[], 5), 5).is_err());
+        for recovery in [complete(0, 3), complete(1, 4)] {
+            assert_eq!(recovery.truncate_page(page.clone(), 1), Ok(page.clone()));
+            assert!(recovery.truncate_page(create_page(&[], 5), 5).is_ok());
+        }
+    }
+}

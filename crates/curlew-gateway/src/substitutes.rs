@@ -1,0 +1,116 @@
+//! Chooses the [substitutes](curlew_messages::substitution) for the late seats of one batch.
+//!
+//! A seat is dealt again only to firms outside the committee, and no firm receives two seats of a
+//! transaction. At least 3 outside firms remain for the seat that is missing after 6 acknowledgements.
+
+use std::collections::BTreeMap;
+
+use curlew_crypto::Seat;
+use curlew_messages::NodeId;
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::substitution::{MIN_SUBSTITUTION_FIRM_COUNT, SeatMap};
+
+use crate::Gateway;
+use crate::own_batch::OwnBatch;
+
+/// A seat that witnesses have found late.
+struct LateSeat {
+    seat: Seat,
+    due_ms: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Substitutes {
+    /// Each witness's latest notice.
+    notices: BTreeMap<FirmId, SeatMap>,
+    /// By transaction index.
+    late_seats: BTreeMap<usize, LateSeat>,
+    /// By transaction index, the substitutes that have received a seat.
+    tried: BTreeMap<usize, Vec<AuditorId>>,
+    /// How long the first holders took from the ordering until a seat was late. A substitute has as
+    /// long before further ones are tried.
+    timeout_ms: Option<u64>,
+}
+
+impl Gateway {
+    /// Deals a seat whose holder was late in an earlier batch to one substitute without waiting for
+    /// notices, if the lane has an outside firm to spare.
+    pub(crate) fn deal_seats_of_late_auditors(&mut self, batch: u64) {
+        let Some(OwnBatch { assignment, .. }) = self.own_batches.get(&batch) else { return };
+        let lane_auditors = &assignment.lane_auditors;
+        if lane_auditors.len() <= MIN_SUBSTITUTION_FIRM_COUNT
+            || !lane_auditors.iter().any(|auditor| self.late_auditors.contains(auditor))
+        {
+            return;
+        }
+        let seats = assignment.committees.iter().enumerate().filter_map(|(index, committee)| {
+            let (seat, _) = committee.seats().find(|(_, id)| self.late_auditors.contains(id))?;
+            Some((index, seat))
+        });
+        self.deal_to_substitutes(batch, &seats.collect());
+    }
+
+    /// Handles the notice of `witness`, and deals the seats that f + 1 witnesses have found late.
+    /// Witnesses repeat their notices, so a seat gets further substitutes after each timeout.
+    pub(crate) fn handle_late_seats(
+        &mut self,
+        now_ms: u64,
+        witness: FirmId,
+        batch: u64,
+        seats: SeatMap,
+    ) {
+        let Some(OwnBatch { dealer: Some(_), assignment, substitutes, ordered_at, .. }) =
+            self.own_batches.get_mut(&batch)
+        else {
+            return;
+        };
+        let Substitutes { notices, late_seats, timeout_ms, .. } = substitutes;
+        notices.insert(witness, seats);
+        let seats =
+            SeatMap::find_common(notices.values(), self.network.max_faulty_firm_count() + 1);
+        let mut due_seats = SeatMap::default();
+        for (index, seat) in seats.iter() {
+            let Some(committee) = assignment.committees.get(index) else { continue };
+            self.late_auditors.insert(committee.auditors()[seat.index()]);
+            let late = late_seats.entry(index).or_insert(LateSeat { seat, due_ms: 0 });
+            if now_ms >= late.due_ms {
+                late.due_ms = now_ms + *timeout_ms.get_or_insert(now_ms - ordered_at.time_ms);
+                due_seats.insert(index, late.seat);
+            }
+        }
+        self.deal_to_substitutes(batch, &due_seats);
+    }
+
+    /// Deals each of `seats` to one substitute more than its transaction has had so far.
+    fn deal_to_substitutes(&mut self, batch: u64, seats: &SeatMap) {
+        let Some(OwnBatch { dealer: Some(dealer), assignment, substitutes, ordered_at, .. }) =
+            self.own_batches.get_mut(&batch)
+        else {
+            return;
+        };
+        // Every gateway starts at the same auditor, so a block has few substitutes and attestations.
+        let mut ranked = assignment.lane_auditors.clone();
+        let start_index = (ordered_at.height as usize).checked_rem(ranked.len());
+        ranked.rotate_left(start_index.unwrap_or_default());
+        ranked.retain(|auditor| self.connected_auditors.contains(auditor));
+        ranked.sort_by_key(|id| {
+            (self.suspended.binary_search(id).is_ok(), self.late_auditors.contains(id))
+        });
+
+        let mut deals = BTreeMap::<_, Vec<_>>::new();
+        for (index, seat) in seats.iter() {
+            let tried = substitutes.tried.entry(index).or_default();
+            let untried = ranked.iter().copied().filter(|id| !tried.contains(id));
+            let chosen =
+                untried.filter(|&id| assignment.is_substitute(index, id)).take(tried.len() + 1);
+            for substitute in Vec::from_iter(chosen) {
+                tried.push(substitute);
+                deals.entry(substitute).or_default().push((index, seat));
+            }
+        }
+        for (substitute, seats) in deals {
+            self.outbox
+                .send_frame(NodeId::Auditor(substitute), dealer.encode_substitute_deal(&seats));
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! The values that a gateway derives from a payment with its keys, so that it stores none.
+
+use std::sync::Arc;
+
+use curlew_crypto::{Digest, Keystore, Secret};
+use curlew_indexer::SessionId;
+use curlew_indexer::index::PaymentRow;
+use curlew_messages::custody::day::Group;
+use curlew_messages::entry::Tag;
+use curlew_messages::{Network, codec};
+use curlew_proof::{CompiledPolicy, Opening, find_opening};
+use curlew_rules::Payment;
+
+use crate::MemberKeys;
+
+/// A payment with the tags that identify it on the ledger and in the gateway's index.
+#[derive(Clone)]
+pub struct TaggedPayment {
+    /// Depends on the payment id alone.
+    pub id_tag: Tag,
+    /// Depends on the payment id and the content, so equal contents have unrelated tags. It is
+    /// under the current key; see [`Self::find_content_key`] for that of an earlier attempt.
+    pub content_tag: Tag,
+    /// The content.
+    pub payment: Payment,
+}
+
+/// Returns the tag of `payment_id`.
+pub fn derive_id_tag(network: &Network, keys: &MemberKeys, payment_id: &str) -> Tag {
+    derive_tag(&*keys.first, "gateway/id-tag", &[network.id().as_ref(), payment_id.as_bytes()])
+}
+
+/// Returns the key that authenticates the flows of `group`, if that began under `keystore`.
+pub(crate) fn derive_group_key(network: &Network, keystore: &dyn Keystore, group: Group) -> Secret {
+    keystore.derive_secret("gateway/group-key", &codec::encode(&(network.id(), group)))
+}
+
+fn derive_content_tag(keystore: &dyn Keystore, id_tag: Tag, payment: &Payment) -> Tag {
+    derive_tag(keystore, "gateway/content-tag", &[&id_tag.0, &payment.to_canonical_bytes()])
+}
+
+fn derive_tag(keystore: &dyn Keystore, purpose: &'static str, parts: &[&[u8]]) -> Tag {
+    Tag::from_secret(&keystore.derive_secret(purpose, &parts.concat()))
+}
+
+impl TaggedPayment {
+    /// Derives the tags of `payment`.
+    pub fn new(network: &Network, keys: &MemberKeys, payment_id: &str, payment: Payment) -> Self {
+        Self::from_id_tag(keys, derive_id_tag(network, keys, payment_id), payment)
+    }
+
+    /// Derives the tags of a part of a statement. Its id has another purpose than any payment id.
+    pub(crate) fn from_statement_part(network: &Network, keys: &MemberKeys, part: Payment) -> Self {
+        let id = codec::encode(&(network.id(), part.currency, part.settlement_date, part.kind));
+        Self::from_id_tag(keys, derive_tag(&*keys.first, "gateway/statement-tag", &[&id]), part)
+    }
+
+    fn from_id_tag(keys: &MemberKeys, id_tag: Tag, payment: Payment) -> Self {
+        Self { id_tag, content_tag: derive_content_tag(&*keys.current, id_tag, &payment), payment }
+    }
+
+    /// Returns the randomness of the attempt in submission `sequence` of `session`. Every attempt
+    /// has another, so no share or mask is used twice.
+    pub(crate) fn derive_seed(
+        &self,
+        keystore: &dyn Keystore,
+        session: SessionId,
+        sequence: u64,
+    ) -> Secret {
+        let input = codec::encode(&(self.id_tag, self.content_tag, session, sequence));
+        keystore.derive_secret("gateway/seed", &input)
+    }
+
+    /// Returns the key under which this content has `content_tag`, or `None` for other content.
+    pub fn find_content_key<'a>(
+        &self,
+        keys: &'a MemberKeys,
+        content_tag: Tag,
+    ) -> Option<&'a dyn Keystore> {
+        let mut keystores = keys.iter().map(Arc::as_ref);
+        keystores.find(|&key| derive_content_tag(key, self.id_tag, &self.payment) == content_tag)
+    }
+
+    /// Returns the opening of the attempt in `row`, which was ordered under `policy`, or `None` if it
+    /// has other content. `commitment` selects the group key and the version of the sharing.
+    pub fn create_opening(
+        &self,
+        network: &Network,
+        keys: &MemberKeys,
+        policy: &CompiledPolicy,
+        row: &PaymentRow,
+        commitment: Digest,
+    ) -> Option<Opening> {
+        let session_key = self.find_content_key(keys, row.content_tag)?;
+        let attempt = Self { content_tag: row.content_tag, ..self.clone() };
+        let seed = attempt.derive_seed(session_key, row.session, row.sequence);
+        let openings = keys.iter().filter_map(|key| {
+            let group_key = derive_group_key(network, &**key, self.get_group());
+            find_opening(policy, &self.payment, &seed, &group_key, &commitment).ok()
+        });
+        openings.max_by_key(|opening| {
+            opening.compute_commitment(policy, &self.payment).is_ok_and(|it| it.1 == commitment)
+        })
+    }
+
+    pub(crate) fn get_group(&self) -> Group {
+        let Payment { member, currency, settlement_date: date, .. } = self.payment;
+        Group { date, currency, member }
+    }
+}

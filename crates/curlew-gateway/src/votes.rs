@@ -1,0 +1,131 @@
+//! Collects the holders' votes until they decide their batches, so that few signatures are checked,
+//! and all of them together. No vote counts before its signature is checked.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use curlew_crypto::SignedDigest;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::report::SignedVote;
+
+use crate::Gateway;
+use crate::own_batch::VoteCount;
+
+/// The longest that a vote waits for those that decide the rest of its batch.
+const VOTE_LINGER_MS: u64 = 30;
+/// A full queue is counted at once, which bounds the signature checks that one forger can waste.
+const MAX_QUEUED_VOTE_COUNT: usize = 1024;
+
+#[derive(Default)]
+pub(crate) struct VoteQueue {
+    votes: Vec<SignedVote>,
+    /// The counts that the batches of `votes` reach if every signature is valid.
+    unverified_counts: BTreeMap<u64, VoteCount>,
+    /// When the oldest of `votes` arrived.
+    first_arrival_ms: u64,
+    /// Auditors named by a vote with an invalid signature. Each of their votes is checked alone.
+    forgers: BTreeSet<AuditorId>,
+}
+
+impl Gateway {
+    pub(crate) fn queue_votes(
+        &mut self,
+        now_ms: u64,
+        sender: AuditorId,
+        mut votes: Vec<SignedVote>,
+    ) {
+        votes.retain(|signed| signed.auditor == sender);
+        for signed in votes {
+            let queue = &mut self.vote_queue;
+            if queue.forgers.contains(&signed.auditor) {
+                // A message then costs at most one signature check that fails.
+                if self.count_votes(now_ms, vec![signed]) {
+                    continue;
+                }
+                return;
+            }
+            let batch = self.own_batches.get(&signed.vote.batch);
+            let Some(batch) = batch.filter(|batch| batch.is_relevant(&signed.vote)) else {
+                continue;
+            };
+            self.late_auditors.remove(&sender);
+            let count = queue.unverified_counts.entry(signed.vote.batch);
+            batch.tally_vote(&signed, count.or_insert_with(|| batch.count.clone()));
+            if queue.votes.is_empty() {
+                queue.first_arrival_ms = now_ms;
+            }
+            queue.votes.push(signed);
+            if queue.votes.len() >= MAX_QUEUED_VOTE_COUNT {
+                self.count_queued_votes(now_ms);
+            }
+        }
+    }
+
+    /// Returns when to call [`Self::count_queued_votes`]. Votes that decide all their batches wait
+    /// only until the verdicts could be published.
+    pub(crate) fn get_vote_due_time(&self) -> Option<u64> {
+        let VoteQueue { votes, unverified_counts, first_arrival_ms, .. } = &self.vote_queue;
+        let is_complete = unverified_counts.iter().all(|(batch, count)| {
+            self.own_batches.get(batch).is_none_or(|batch| batch.is_decided_by(count))
+        });
+        let due_ms =
+            if is_complete { self.publication_due_ms } else { first_arrival_ms + VOTE_LINGER_MS };
+        (!votes.is_empty()).then_some(due_ms)
+    }
+
+    pub(crate) fn count_queued_votes(&mut self, now_ms: u64) {
+        self.vote_queue.unverified_counts.clear();
+        let mut votes = std::mem::take(&mut self.vote_queue.votes);
+        // Large votes leave more of the others redundant.
+        votes.sort_by_cached_key(|signed| Reverse(signed.vote.outcomes.indices().len()));
+        self.count_votes(now_ms, votes);
+    }
+
+    /// Verifies and counts the `votes` that contribute to a verdict. Returns whether all were valid.
+    fn count_votes(&mut self, now_ms: u64, mut votes: Vec<SignedVote>) -> bool {
+        let batches: BTreeSet<_> = votes.iter().map(|signed| signed.vote.batch).collect();
+        let mut has_forgery = false;
+        loop {
+            let useful = self.extract_useful_votes(&mut votes);
+            let forgers = self.add_valid_votes(useful);
+            if forgers.is_empty() {
+                break;
+            }
+            // Votes that a forgery made redundant are needed after all.
+            has_forgery = true;
+            votes.retain(|signed| !forgers.contains(&signed.auditor));
+            self.vote_queue.forgers.extend(forgers);
+        }
+        let now = self.follower.get_now(now_ms);
+        batches.into_iter().for_each(|batch| self.apply_counted_verdicts(now, batch));
+        !has_forgery
+    }
+
+    /// Removes and returns the `votes` that contribute to a verdict if all of them are valid.
+    fn extract_useful_votes(&self, votes: &mut Vec<SignedVote>) -> Vec<SignedVote> {
+        let mut counts = BTreeMap::new();
+        let is_useful = |signed: &mut SignedVote| {
+            self.own_batches.get(&signed.vote.batch).is_some_and(|batch| {
+                let count = counts.entry(signed.vote.batch);
+                batch.tally_vote(signed, count.or_insert_with(|| batch.count.clone()))
+            })
+        };
+        votes.extract_if(.., is_useful).collect()
+    }
+
+    /// Adds the valid `votes` to their batches, and returns the senders of the others.
+    fn add_valid_votes(&mut self, votes: Vec<SignedVote>) -> BTreeSet<AuditorId> {
+        let mut forgers = BTreeSet::new();
+        let claims: Vec<_> = votes.iter().map(|signed| signed.to_claim(&self.network)).collect();
+        let well_formed: Vec<_> = claims.iter().copied().flatten().collect();
+        let mut validities = SignedDigest::verify_all(&well_formed).into_iter();
+        for (signed, claim) in votes.into_iter().zip(claims) {
+            if claim.and_then(|_| validities.next()) != Some(true) {
+                forgers.insert(signed.auditor);
+            } else if let Some(batch) = self.own_batches.get_mut(&signed.vote.batch) {
+                batch.add_verified_vote(signed);
+            }
+        }
+        forgers
+    }
+}

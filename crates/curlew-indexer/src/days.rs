@@ -1,0 +1,184 @@
+//! The part of the gateway's index that holds the phases of dates and the daily verdicts.
+//!
+//! It also keeps the two certified events of every checkpoint, so a gateway serves daily
+//! certificates without a ledger node.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use curlew_api::DayStatus;
+use curlew_messages::block::{CertifiedBlock, CertifiedEvent};
+use curlew_messages::codec::Stored;
+use curlew_messages::custody::CustodyEvent;
+use curlew_messages::custody::checkpoint::{CheckpointEvent, DailyReport, DailyVerdict};
+use curlew_messages::custody::day::Calendar;
+use curlew_rules::{Account, SettlementDate};
+use serde::{Deserialize, Serialize};
+
+use crate::index::{Index, Row, Table};
+
+/// The keys of [`Table::Days`].
+enum Key {
+    Calendar,
+    /// The event that drew a checkpoint's committee, by height.
+    Selection(u64),
+    /// The event with a checkpoint's verdicts, by checkpoint.
+    Completion(u64),
+    Latest(SettlementDate),
+    /// By date and checkpoint. It sorts last, so a scan meets no row of another type.
+    Intraday(SettlementDate, u64),
+}
+
+impl Key {
+    fn to_bytes(&self) -> Vec<u8> {
+        let (prefix, date, number) = match *self {
+            Self::Calendar => (0, 0, 0),
+            Self::Selection(height) => (1, 0, height),
+            Self::Completion(checkpoint) => (2, 0, checkpoint),
+            Self::Latest(date) => (3, date.0, 0),
+            Self::Intraday(date, checkpoint) => (4, date.0, checkpoint),
+        };
+        [&[prefix][..], &date.to_be_bytes(), &number.to_be_bytes()].concat()
+    }
+
+    fn build_row<'a>(&self, value: &impl Stored<'a>) -> Row {
+        (Table::Days, self.to_bytes(), value.to_stored())
+    }
+}
+
+/// A daily verdict with the checkpoint that gave it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct IndexedVerdict {
+    /// The subject and the verdicts.
+    pub verdict: DailyVerdict,
+    /// The checkpoint.
+    pub checkpoint: u64,
+    /// The last position that the checkpoint covers.
+    pub last_position: u64,
+    /// The source of the daily limits.
+    pub policy_version: u64,
+}
+
+/// Verdicts of one date.
+#[derive(Default, Serialize, Deserialize)]
+struct VerdictSet {
+    is_final: bool,
+    verdicts: BTreeMap<Account, IndexedVerdict>,
+}
+
+impl Stored<'_> for VerdictSet {
+    const FORMAT_VERSION: u8 = 1;
+}
+
+/// Returns the rows that `event`, at `event_index` of `block`, changes.
+pub(crate) fn apply_event(
+    index: &Index,
+    calendar: &mut Calendar,
+    block: &CertifiedBlock,
+    event_index: usize,
+    event: &CustodyEvent,
+) -> io::Result<Vec<Row>> {
+    Ok(match event {
+        CustodyEvent::Day(event) => {
+            calendar.apply_event(event);
+            vec![Key::Calendar.build_row(calendar)]
+        }
+        CustodyEvent::Checkpoint(_, CheckpointEvent::Selected(_)) => {
+            vec![
+                Key::Selection(block.result.header.height)
+                    .build_row(&block.prove_event(event_index)),
+            ]
+        }
+        CustodyEvent::Checkpointed(completion) => {
+            let mut rows = build_verdict_rows(index, &completion.report)?;
+            let key = Key::Completion(completion.report.checkpoint);
+            rows.extend((!rows.is_empty()).then(|| key.build_row(&block.prove_event(event_index))));
+            if let Some(date) = completion.report.closed_date {
+                calendar.record_close(date);
+                rows.push(Key::Calendar.build_row(calendar));
+            }
+            rows
+        }
+        _ => Vec::new(),
+    })
+}
+
+/// A block completes at most one checkpoint, so `index` has the verdicts of all earlier ones.
+fn build_verdict_rows(index: &Index, report: &DailyReport) -> io::Result<Vec<Row>> {
+    let &DailyReport { checkpoint, policy_version, closed_date, .. } = report;
+    let last_position = report.positions.end.saturating_sub(1);
+    let final_set = VerdictSet { is_final: true, verdicts: BTreeMap::new() };
+    let mut sets = BTreeMap::from_iter(closed_date.map(|date| (date, final_set)));
+    for &verdict in &report.verdicts {
+        let (group, indexed) =
+            (verdict.group, IndexedVerdict { verdict, checkpoint, last_position, policy_version });
+        sets.entry(group.date)
+            .or_default()
+            .verdicts
+            .insert((group.member, group.currency), indexed);
+    }
+    let mut rows = Vec::new();
+    for (date, mut set) in sets {
+        if !set.is_final {
+            rows.push(Key::Intraday(date, checkpoint).build_row(&set));
+            let mut latest =
+                index.get_day_row::<VerdictSet>(Key::Latest(date))?.unwrap_or_default();
+            latest.verdicts.extend(set.verdicts);
+            set = latest;
+        }
+        rows.push(Key::Latest(date).build_row(&set));
+    }
+    Ok(rows)
+}
+
+impl Index {
+    /// Returns the status of `date` and its latest verdicts, by member and currency.
+    pub fn get_day(
+        &self,
+        date: SettlementDate,
+    ) -> io::Result<(DayStatus, BTreeMap<Account, IndexedVerdict>)> {
+        let calendar = self.get_calendar()?;
+        let latest = self.get_day_row::<VerdictSet>(Key::Latest(date))?.unwrap_or_default();
+        Ok((calendar.get_status(date), latest.verdicts))
+    }
+
+    /// Returns the intraday verdicts of `date` for each checkpoint that has any, from
+    /// `first_checkpoint` on.
+    pub fn scan_intraday_verdicts(
+        &self,
+        date: SettlementDate,
+        first_checkpoint: u64,
+    ) -> impl Iterator<Item = io::Result<Vec<IndexedVerdict>>> {
+        let sets = self.scan_rows::<VerdictSet>(
+            Table::Days,
+            &Key::Intraday(date, first_checkpoint).to_bytes(),
+        );
+        let lists = sets.map(|set| Ok(Vec::from_iter(set?.verdicts.into_values())));
+        lists.take_while(move |list: &io::Result<Vec<_>>| {
+            list.iter().flatten().all(|indexed| indexed.verdict.group.date == date)
+        })
+    }
+
+    /// Returns the events that drew the committee of `checkpoint` and that hold its verdicts.
+    pub fn get_checkpoint_events(
+        &self,
+        checkpoint: u64,
+    ) -> io::Result<Option<[CertifiedEvent; 2]>> {
+        let completion = self.get_day_row::<CertifiedEvent>(Key::Completion(checkpoint))?;
+        let Some((draw_height, completion)) = completion.and_then(|certified| {
+            Some((certified.event.get_checkpoint_completion()?.draw_height, certified))
+        }) else {
+            return Ok(None);
+        };
+        Ok(self.get_day_row(Key::Selection(draw_height))?.map(|selection| [selection, completion]))
+    }
+
+    /// Returns the phases of all dates.
+    pub fn get_calendar(&self) -> io::Result<Calendar> {
+        Ok(self.get_day_row(Key::Calendar)?.unwrap_or_default())
+    }
+
+    fn get_day_row<T: for<'a> Stored<'a>>(&self, key: Key) -> io::Result<Option<T>> {
+        self.get_row(Table::Days, &key.to_bytes())
+    }
+}

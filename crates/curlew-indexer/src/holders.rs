@@ -1,0 +1,338 @@
+//! Who holds each transaction now: the draw of its batch, then the custody events that moved it.
+//!
+//! The index stores a commit's compressed positions, split by *segment*, and no committee. A reader
+//! repeats a draw only if one of its candidates has since lost shares.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+
+use curlew_crypto::{COMMITTEE_SIZE, Digest};
+use curlew_messages::block::Header;
+use curlew_messages::codec::Stored;
+use curlew_messages::custody::reshare::{Commit, Placement, ReshareEvent};
+use curlew_messages::custody::{CustodyEvent, DiskFinding, DiskReport, PositionSet, TOTALS_START};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::{Draw, Network, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::index::{Index, Row, Table};
+
+/// The number of consecutive positions that are read together.
+const SEGMENT_LENGTH: u64 = 1 << 16;
+const RETAINED_START_KEY: &[u8] = b"retained-start";
+
+/// Transaction counts, indexed by the number of live holders.
+pub type HolderHistogram = [u64; COMMITTEE_SIZE + 1];
+
+/// What a draw is computed from.
+#[derive(Clone, Serialize, Deserialize)]
+struct DrawInput {
+    generation: u64,
+    /// A batch's beacon, or [`Commit::seed`].
+    seed: Digest,
+    roster_version: u32,
+    excluded: Vec<AuditorId>,
+    /// `None` for the draw of a job.
+    lane: Option<u64>,
+}
+
+/// The part of a [`Commit`] in one segment.
+#[derive(Serialize, Deserialize)]
+struct MoveRecord {
+    segment: u64,
+    draw: DrawInput,
+    positions: PositionSet,
+    missing: Vec<(AuditorId, PositionSet)>,
+    unverified: PositionSet,
+}
+
+impl Stored<'_> for MoveRecord {
+    const FORMAT_VERSION: u8 = 1;
+}
+
+/// The auditor's shares at `positions` are gone if their generation is below `height`.
+#[derive(Serialize, Deserialize)]
+struct LossRecord {
+    auditor: AuditorId,
+    height: u64,
+    positions: Range<u64>,
+}
+
+impl Stored<'_> for LossRecord {
+    const FORMAT_VERSION: u8 = 1;
+}
+
+/// The transactions below this position are erased.
+#[derive(Serialize, Deserialize)]
+struct RetainedStart(u64);
+
+impl Stored<'_> for RetainedStart {
+    const FORMAT_VERSION: u8 = 1;
+}
+
+impl Index {
+    /// Returns the first position whose shares have not expired.
+    pub fn get_retained_start(&self) -> io::Result<u64> {
+        let start = self.get_row(Table::Progress, RETAINED_START_KEY)?;
+        Ok(start.map_or(0, |RetainedStart(position)| position))
+    }
+}
+
+/// Returns the index rows for `event`, which has `event_index` in the block of `header`.
+pub(crate) fn build_rows(header: &Header, event_index: usize, event: &CustodyEvent) -> Vec<Row> {
+    let order = [header.height, event_index as u64].map(u64::to_be_bytes).concat();
+    let loss = match *event {
+        CustodyEvent::Reshare(_, ReshareEvent::Committed(ref commit)) => {
+            let records = split_commit(commit, header.roster.version).into_iter();
+            let build_row = |record: MoveRecord| {
+                (
+                    Table::Moves,
+                    [&record.segment.to_be_bytes()[..], &order].concat(),
+                    record.to_stored(),
+                )
+            };
+            return records.map(build_row).collect();
+        }
+        CustodyEvent::Expired(position) => {
+            return vec![(
+                Table::Progress,
+                RETAINED_START_KEY.into(),
+                RetainedStart(position).to_stored(),
+            )];
+        }
+        CustodyEvent::Lost(auditor, height) => {
+            LossRecord { auditor, height, positions: 0..TOTALS_START }
+        }
+        CustodyEvent::DiskRecorded(DiskReport {
+            auditor,
+            finding: DiskFinding::Damage(ref positions),
+            ..
+        }) => LossRecord { auditor, height: header.height, positions: positions.clone() },
+        _ => return Vec::new(),
+    };
+    vec![(Table::Losses, order, loss.to_stored())]
+}
+
+fn split_commit(commit: &Commit, roster_version: u32) -> Vec<MoveRecord> {
+    let split = |positions: &PositionSet| -> BTreeMap<u64, PositionSet> {
+        let positions: Vec<_> = positions.iter_range(0..TOTALS_START).collect();
+        let parts =
+            positions.chunk_by(|left, right| left / SEGMENT_LENGTH == right / SEGMENT_LENGTH);
+        parts.map(|part| (part[0] / SEGMENT_LENGTH, PositionSet::from_ascending(part))).collect()
+    };
+    let Commit { generation, seed, .. } = *commit;
+    let draw = DrawInput {
+        generation,
+        seed,
+        roster_version,
+        excluded: commit.excluded.clone(),
+        lane: None,
+    };
+    let mut missing: Vec<_> = commit.missing.iter().map(|(id, at)| (*id, split(at))).collect();
+    let mut unverified = split(&commit.unverified);
+    let build_record = |(segment, positions)| MoveRecord {
+        segment,
+        draw: draw.clone(),
+        positions,
+        missing: missing
+            .iter_mut()
+            .filter_map(|(id, at)| Some((*id, at.remove(&segment)?)))
+            .collect(),
+        unverified: unverified.remove(&segment).unwrap_or_default(),
+    };
+    split(&commit.positions).into_iter().map(build_record).collect()
+}
+
+/// The holders of one transaction.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Holders {
+    /// The height of the block whose beacon drew them.
+    pub generation: u64,
+    /// Those that acknowledged their shares and have not lost them, by seat.
+    pub live: Vec<AuditorId>,
+    /// Whether the transaction was ever reshared from 4 holders without a check.
+    pub is_unverified: bool,
+}
+
+/// A draw, with those of its candidates that lack some of its shares.
+struct PreparedDraw {
+    input: DrawInput,
+    draw: Placement,
+    gaps: Vec<(AuditorId, Range<u64>)>,
+}
+
+impl PreparedDraw {
+    fn list_live(
+        &self,
+        position: u64,
+        missing: Option<AuditorId>,
+    ) -> impl Iterator<Item = AuditorId> {
+        let holders = self.draw.get_committee(position).seats().map(|(_, auditor)| auditor);
+        holders.filter(move |&auditor| {
+            Some(auditor) != missing
+                && !self.gaps.iter().any(|(id, gap)| *id == auditor && gap.contains(&position))
+        })
+    }
+
+    fn count_live(&self, position: u64, missing: Option<AuditorId>) -> usize {
+        match self.gaps.is_empty() {
+            true => COMMITTEE_SIZE - usize::from(missing.is_some()),
+            false => self.list_live(position, missing).count(),
+        }
+    }
+}
+
+/// Reads holders from the index. Several readers can count different segments in parallel.
+pub struct HolderReader<'a> {
+    index: &'a Index,
+    network: &'a Network,
+    losses: Vec<LossRecord>,
+    retained_start: u64,
+    rosters: BTreeMap<u32, Network>,
+}
+
+impl<'a> HolderReader<'a> {
+    /// Creates a reader for which the `unavailable` auditors and the retired ones hold nothing.
+    pub fn new(
+        index: &'a Index,
+        network: &'a Network,
+        unavailable: &BTreeSet<AuditorId>,
+    ) -> io::Result<Self> {
+        let auditors = network.auditor_records().map(|(auditor, ..)| auditor);
+        let absent = auditors
+            .filter(|&id| unavailable.contains(&id) || !network.is_current(NodeId::Auditor(id)))
+            .map(|auditor| {
+                Ok(LossRecord { auditor, height: u64::MAX, positions: 0..TOTALS_START })
+            });
+        let losses =
+            index.scan_rows(Table::Losses, &[]).chain(absent).collect::<io::Result<_>>()?;
+        let retained_start = index.get_retained_start()?;
+        Ok(Self { index, network, losses, retained_start, rosters: BTreeMap::new() })
+    }
+
+    /// Counts the retained payments of closed batches in every `stride`-th segment of `range`,
+    /// starting with the `offset`-th.
+    pub fn count_holders(
+        &mut self,
+        range: Range<u64>,
+        offset: usize,
+        stride: usize,
+    ) -> io::Result<HolderHistogram> {
+        let mut histogram = HolderHistogram::default();
+        let range = range.start.max(self.retained_start)..range.end.min(TOTALS_START);
+        let segments = range.start / SEGMENT_LENGTH..range.end.div_ceil(SEGMENT_LENGTH);
+        for start in segments.skip(offset).step_by(stride).map(|index| index * SEGMENT_LENGTH) {
+            let positions = start.max(range.start)..range.end.min(start + SEGMENT_LENGTH);
+            let mut count = |draw: &PreparedDraw, position, missing| {
+                histogram[draw.count_live(position, missing)] += 1;
+            };
+            if !positions.is_empty() && !self.visit_payments(positions, &mut count)? {
+                break;
+            }
+        }
+        Ok(histogram)
+    }
+
+    /// Returns the holders of the payment at `position`, if it is retained and its batch is closed.
+    pub fn get_holders(&mut self, position: u64) -> io::Result<Option<Holders>> {
+        if !(self.retained_start..TOTALS_START).contains(&position) {
+            return Ok(None);
+        }
+        let moves = self.read_moves(position)?;
+        let is_unverified = moves.iter().any(|record| record.unverified.to_cursor()(position));
+        let mut holders = None;
+        self.visit_payments(position..position + 1, &mut |draw, position, missing| {
+            let live = draw.list_live(position, missing).collect();
+            holders = Some(Holders { generation: draw.input.generation, live, is_unverified });
+        })?;
+        Ok(holders)
+    }
+
+    /// Returns the moves in the segment of `position`, oldest first.
+    fn read_moves(&self, position: u64) -> io::Result<Vec<MoveRecord>> {
+        let segment = position / SEGMENT_LENGTH;
+        let records = self.index.scan_rows::<MoveRecord>(Table::Moves, &segment.to_be_bytes());
+        records
+            .take_while(|record| !record.as_ref().is_ok_and(|it| it.segment != segment))
+            .collect()
+    }
+
+    /// Calls `visit` with the latest draw and the missing holder of each payment at `positions`,
+    /// which are in one segment. Returns whether the index has a batch at or after them.
+    fn visit_payments(
+        &mut self,
+        positions: Range<u64>,
+        visit: &mut impl FnMut(&PreparedDraw, u64, Option<AuditorId>),
+    ) -> io::Result<bool> {
+        let (moves, start) = (self.read_moves(positions.start)?, positions.start);
+        let mut latest_moves = vec![None; (positions.end - start) as usize];
+        for (move_index, record) in moves.iter().enumerate() {
+            let all_moved = [(None, &record.positions)].into_iter();
+            for (missing, set) in
+                all_moved.chain(record.missing.iter().map(|(id, at)| (Some(*id), at)))
+            {
+                for position in set.iter_range(positions.clone()) {
+                    latest_moves[(position - start) as usize] = Some((move_index, missing));
+                }
+            }
+        }
+        let move_draws: Vec<_> =
+            moves.into_iter().map(|record| self.prepare_draw(record.draw, &positions)).collect();
+        let (mut batch_draw, mut has_batch) = (None::<PreparedDraw>, false);
+        for batch in self.index.scan_batches(start) {
+            let batch = batch?;
+            has_batch = true;
+            if batch.first_position >= positions.end {
+                break;
+            }
+            let (generation, seed, roster_version) =
+                (batch.heights[0], batch.beacon, batch.roster_version);
+            let lane = Some(batch.lane);
+            if batch_draw
+                .as_ref()
+                .is_none_or(|draw| (draw.input.generation, draw.input.lane) != (generation, lane))
+            {
+                let input =
+                    DrawInput { generation, seed, roster_version, excluded: batch.suspended, lane };
+                batch_draw = self.prepare_draw(input, &positions);
+            }
+            for index in (batch.accepted - batch.statements).iter().filter(|_| batch.is_closed) {
+                let position = batch.first_position + index as u64;
+                let latest_move =
+                    position.checked_sub(start).and_then(|at| latest_moves.get(at as usize));
+                let (draw, missing) = match latest_move {
+                    None => continue,
+                    Some(&Some((move_index, missing))) => (&move_draws[move_index], missing),
+                    Some(None) => {
+                        let missing = batch.missing.iter().find(|(_, at)| at.contains(index));
+                        (&batch_draw, missing.map(|&(auditor, _)| auditor))
+                    }
+                };
+                draw.iter().for_each(|draw| visit(draw, position, missing));
+            }
+        }
+        Ok(has_batch)
+    }
+
+    /// Returns `None` if the index has advanced beyond the reader's roster.
+    fn prepare_draw(&mut self, input: DrawInput, positions: &Range<u64>) -> Option<PreparedDraw> {
+        let roster = match self.rosters.entry(input.roster_version) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(vacant) => vacant.insert(self.network.to_version(input.roster_version)?),
+        };
+        let losses = self.losses.iter().filter(|loss| {
+            input.generation < loss.height
+                && loss.positions.start < positions.end
+                && positions.start < loss.positions.end
+                && roster.is_current(NodeId::Auditor(loss.auditor))
+        });
+        let gaps = losses.map(|loss| (loss.auditor, loss.positions.clone())).collect();
+        let draw = match input.lane {
+            Some(lane) => Draw::for_lane(roster, input.seed, &input.excluded, lane).into(),
+            None => Placement::new(roster, input.seed, &input.excluded),
+        };
+        Some(PreparedDraw { draw, gaps, input })
+    }
+}

@@ -1,0 +1,355 @@
+//! The gateway's index: the public state of every batch, and the position of each own payment.
+//!
+//! All of it follows from the ledger. It is written atomically but without waiting for the disk; a
+//! gateway that loses a suffix of its writes, or all of them, follows the ledger from there again.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use curlew_api::{PaymentState, RefusalReason};
+use curlew_crypto::Digest;
+use curlew_messages::codec::Stored;
+use curlew_messages::entry::{SessionOpening, Tag};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::{IndexSet, Outcomes};
+use curlew_rules::{Currency, MemberId, PublicTerms, SettlementDate, TransactionKind};
+use serde::{Deserialize, Serialize};
+
+use crate::SessionId;
+use crate::summary::Summary;
+
+/// A key space of the index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Table {
+    /// The checkpoint, under [`CHECKPOINT_KEY`], and the first retained position.
+    Progress,
+    /// Batch records by their last position, big-endian.
+    Batches,
+    /// Payment rows by id tag.
+    Payments,
+    /// The member's ordered statement revisions, by date, currency and descending revision.
+    Statements,
+    /// The closed dates, the daily verdicts and the events of their certificates.
+    Days,
+    /// The progress of re-audits, and the events that recorded their verdicts.
+    Reaudits,
+    /// The commits of resharing, by segment of positions and then in ledger order.
+    Moves,
+    /// The losses and damage of auditors, in ledger order.
+    Losses,
+    /// The sessions, by member and number.
+    Sessions,
+    /// The sessions that each of the member's groups has transactions of, by group and session.
+    Groups,
+}
+
+const CHECKPOINT_KEY: &[u8] = b"checkpoint";
+
+/// An insertion: the table, the key and the value.
+pub type Row = (Table, Vec<u8>, Vec<u8>);
+
+/// An ordered key-value store.
+pub trait KeyValueStore: Send + Sync {
+    /// Returns the value of `key`.
+    fn get(&self, table: Table, key: &[u8]) -> io::Result<Option<Vec<u8>>>;
+
+    /// Performs the I/O of a [`Self::get`] that follows soon.
+    fn prefetch(&self, _table: Table, _key: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Returns the values of the keys from `first_key` on, in ascending order of key.
+    fn scan(
+        &self,
+        table: Table,
+        first_key: &[u8],
+    ) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_>;
+
+    /// Inserts `rows` atomically, without I/O. A crash or corruption may lose the latest calls, but
+    /// none before one that it keeps, and a read never misses a row of a call that is kept.
+    fn write(&self, rows: Vec<Row>) -> io::Result<()>;
+
+    /// Whether so many rows wait for the disk that further writes must be deferred.
+    fn is_buffer_full(&self) -> bool {
+        false
+    }
+}
+
+/// How far the index has followed the ledger.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// The last block applied.
+    pub height: u64,
+    /// The beacon of the block at `height`.
+    pub beacon: Option<Digest>,
+    /// The member's latest session.
+    pub session: Option<SessionId>,
+    /// The member's batches that are not closed, with their sessions.
+    pub unclosed_batches: BTreeMap<u64, u64>,
+    /// The totals up to `height`.
+    pub summary: Summary,
+}
+
+impl Stored<'_> for Checkpoint {
+    const FORMAT_VERSION: u8 = 2;
+}
+
+/// A session that the ledger has opened.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SessionRow {
+    /// The member of the gateway.
+    pub member: MemberId,
+    /// The number and the nonce.
+    pub id: SessionId,
+    /// The first position after the block of the opening.
+    pub first_position: u64,
+}
+
+impl Stored<'_> for SessionRow {
+    const FORMAT_VERSION: u8 = 2;
+}
+
+impl SessionRow {
+    pub(crate) fn build_row(opening: SessionOpening, first_position: u64) -> Row {
+        let SessionOpening { member, session: number, nonce } = opening;
+        let row = Self { member, id: SessionId { number, nonce }, first_position };
+        (Table::Sessions, Self::build_key(member, number), row.to_stored())
+    }
+
+    fn build_key(member: MemberId, number: u64) -> Vec<u8> {
+        [&[member.0][..], &number.to_be_bytes()].concat()
+    }
+}
+
+/// The latest ordered attempt of one payment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PaymentRow {
+    /// The tag of the payment's content.
+    pub content_tag: Tag,
+    /// The attempt's position.
+    pub position: u64,
+    /// The payment's settlement date.
+    pub settlement_date: SettlementDate,
+    /// The session of its submission.
+    pub session: SessionId,
+    /// The sequence number of its submission.
+    pub sequence: u64,
+}
+
+impl Stored<'_> for PaymentRow {
+    const FORMAT_VERSION: u8 = 1;
+}
+
+/// A revision of a statement of which the ledger has ordered a part.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct RevisionRow {
+    subject: (SettlementDate, Currency),
+    revision: u16,
+}
+
+impl Stored<'_> for RevisionRow {
+    const FORMAT_VERSION: u8 = 1;
+}
+
+impl RevisionRow {
+    /// Returns the row of a transaction with `terms`, unless it is a payment.
+    pub(crate) fn build_row(terms: PublicTerms) -> Option<Row> {
+        let TransactionKind::Statement { revision, .. } = terms.kind else { return None };
+        let row = Self { subject: (terms.settlement_date, terms.currency), revision };
+        Some((Table::Statements, row.to_key(), row.to_stored()))
+    }
+
+    fn to_key(self) -> Vec<u8> {
+        let (date, currency) = self.subject;
+        [&date.0.to_be_bytes()[..], &currency.0, &(!self.revision).to_be_bytes()].concat()
+    }
+}
+
+/// The public state of one batch of any member.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BatchRecord {
+    /// The position of the first transaction.
+    pub first_position: u64,
+    /// The number of transactions.
+    pub size: usize,
+    /// The submitting member.
+    pub member: MemberId,
+    /// The policy that the transactions are audited under.
+    pub policy_version: u64,
+    /// The beacon of the draw.
+    pub beacon: Digest,
+    /// The roster of the draw.
+    pub roster_version: u32,
+    /// The lane of the draw.
+    pub lane: u64,
+    /// The auditors left out of the draw.
+    pub suspended: Vec<AuditorId>,
+    /// The blocks that hold parts of the certificates, starting with the ordering block.
+    pub heights: Vec<u64>,
+    /// The parts of balance statements, which no listing shows.
+    pub statements: IndexSet,
+    /// The transactions that the ledger never accepts. The last reason that has one applies to it.
+    pub barred: Vec<(RefusalReason, IndexSet)>,
+    /// The accepted transactions.
+    pub accepted: IndexSet,
+    /// Whether the others are refused.
+    pub is_closed: bool,
+    /// The seats that were never acknowledged; known once the batch is closed.
+    pub missing: Vec<(AuditorId, IndexSet)>,
+    /// The verdicts.
+    pub verdicts: Outcomes,
+    /// The accepted transactions that were written off without a verdict.
+    pub written_off: IndexSet,
+}
+
+impl Stored<'_> for BatchRecord {
+    const FORMAT_VERSION: u8 = 2;
+}
+
+impl BatchRecord {
+    /// The positions of the batch.
+    pub fn positions(&self) -> std::ops::Range<u64> {
+        self.first_position..self.first_position + self.size as u64
+    }
+
+    /// Returns the state of the transaction at `position`, which is in the batch.
+    pub fn get_state(&self, position: u64) -> PaymentState {
+        let index = (position - self.first_position) as usize;
+        if self.written_off.contains(index) {
+            PaymentState::WrittenOff { position, policy_version: self.policy_version }
+        } else if self.accepted.contains(index) {
+            let (policy_version, outcome) = (self.policy_version, self.verdicts.get(index));
+            PaymentState::Accepted { position, policy_version, outcome }
+        } else if self.is_closed {
+            let barred = self.barred.iter().rfind(|(_, indices)| indices.contains(index));
+            PaymentState::Refused(barred.map_or(RefusalReason::TooFewAuditors, |barred| barred.0))
+        } else {
+            PaymentState::Pending
+        }
+    }
+
+    /// Whether the transaction at `position`, which is in the batch, is a part of a statement.
+    pub fn is_statement(&self, position: u64) -> bool {
+        self.statements.contains((position - self.first_position) as usize)
+    }
+
+    pub(crate) fn to_row(&self) -> Row {
+        let last_position = self.positions().end - 1;
+        (Table::Batches, last_position.to_be_bytes().to_vec(), self.to_stored())
+    }
+}
+
+impl Checkpoint {
+    pub(crate) fn to_row(&self) -> Row {
+        (Table::Progress, CHECKPOINT_KEY.to_vec(), self.to_stored())
+    }
+}
+
+impl PaymentRow {
+    pub(crate) fn to_row(self, id_tag: Tag) -> Row {
+        (Table::Payments, id_tag.0.to_vec(), self.to_stored())
+    }
+}
+
+/// Typed access to the store. Any thread can read while the gateway writes.
+#[derive(Clone)]
+pub struct Index(Arc<dyn KeyValueStore>);
+
+impl Index {
+    /// Wraps `store`.
+    pub fn new(store: Arc<dyn KeyValueStore>) -> Self {
+        Self(store)
+    }
+
+    /// Returns the latest ordered attempt of the payment with `id_tag`.
+    pub fn get_payment(&self, id_tag: Tag) -> io::Result<Option<PaymentRow>> {
+        self.get_row(Table::Payments, &id_tag.0)
+    }
+
+    /// Performs the I/O of the gateway's lookups of the payments with `id_tags`, so that its state
+    /// machine does not wait for the disk.
+    pub fn prefetch_payments(&self, id_tags: &[Tag]) -> io::Result<()> {
+        let mut prefetched_positions = 0..0;
+        for &id_tag in id_tags {
+            self.0.prefetch(Table::Payments, &id_tag.0)?;
+            if let Some(row) = self.get_payment(id_tag)?
+                && !prefetched_positions.contains(&row.position)
+                && let Some(batch) = self.get_batch(row.position)?
+            {
+                prefetched_positions = batch.positions();
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the sessions of `member` from `first_number` on.
+    pub fn scan_sessions(
+        &self,
+        member: MemberId,
+        first_number: u64,
+    ) -> impl Iterator<Item = io::Result<SessionRow>> {
+        self.scan_rows::<SessionRow>(Table::Sessions, &SessionRow::build_key(member, first_number))
+            .take_while(move |row| !row.as_ref().is_ok_and(|row| row.member != member))
+    }
+
+    /// Returns the batch that contains `position`.
+    pub fn get_batch(&self, position: u64) -> io::Result<Option<BatchRecord>> {
+        let batch = self.scan_batches(position).next().transpose()?;
+        Ok(batch.filter(|batch| batch.positions().contains(&position)))
+    }
+
+    /// Returns the batches in ledger order, from the first that ends at or after `position`.
+    pub fn scan_batches(&self, position: u64) -> impl Iterator<Item = io::Result<BatchRecord>> {
+        self.scan_rows(Table::Batches, &position.to_be_bytes())
+    }
+
+    /// Returns the highest revision of the member's statement of which a part is ordered.
+    pub fn get_latest_revision(
+        &self,
+        date: SettlementDate,
+        currency: Currency,
+    ) -> io::Result<Option<u16>> {
+        let highest = RevisionRow { subject: (date, currency), revision: u16::MAX };
+        let row = self
+            .scan_rows::<RevisionRow>(Table::Statements, &highest.to_key())
+            .next()
+            .transpose()?;
+        Ok(row.filter(|row| row.subject == highest.subject).map(|row| row.revision))
+    }
+
+    pub(crate) fn get_checkpoint(&self) -> io::Result<Checkpoint> {
+        Ok(self.get_row(Table::Progress, CHECKPOINT_KEY)?.unwrap_or_default())
+    }
+
+    /// Reads and decodes one row.
+    pub fn get_row<T: for<'a> Stored<'a>>(
+        &self,
+        table: Table,
+        key: &[u8],
+    ) -> io::Result<Option<T>> {
+        self.0.get(table, key)?.map(parse_value).transpose()
+    }
+
+    /// Reads and decodes consecutive rows.
+    pub fn scan_rows<'s, T: for<'a> Stored<'a>>(
+        &'s self,
+        table: Table,
+        first_key: &[u8],
+    ) -> impl Iterator<Item = io::Result<T>> + use<'s, T> {
+        self.0.scan(table, first_key).map(|value| parse_value(value?))
+    }
+
+    /// Whether the store must be flushed before further writes.
+    pub fn is_buffer_full(&self) -> bool {
+        self.0.is_buffer_full()
+    }
+
+    pub(crate) fn write(&self, rows: Vec<Row>) -> io::Result<()> {
+        self.0.write(rows)
+    }
+}
+
+fn parse_value<T: for<'a> Stored<'a>>(value: Vec<u8>) -> io::Result<T> {
+    T::from_stored(&value).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+}

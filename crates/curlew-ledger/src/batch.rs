@@ -1,0 +1,297 @@
+//! The ledger's count of acknowledgements and votes for one batch.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use curlew_crypto::COMMITTEE_SIZE;
+use curlew_messages::block::Acceptance;
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::report::{Acknowledgement, SeatSet, Tally, Vote};
+use curlew_messages::substitution::Attestation;
+use curlew_messages::witness::get_witness_quorum;
+use curlew_messages::{ACCEPTANCE_QUORUM, Assignment, Committee, IndexSet, Outcomes};
+use curlew_rules::MemberId;
+use serde::{Deserialize, Serialize};
+
+use crate::Instant;
+use crate::custody::UndecidedTransaction;
+use crate::verifications::Verifications;
+
+/// A batch from its ordering until it is settled.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct OpenBatch {
+    pub(crate) member: MemberId,
+    pub(crate) ordered_at: Instant,
+    /// The time from the ordering to the first acceptance.
+    pub(crate) acceptance_delay_ms: Option<u64>,
+    pub(crate) size: usize,
+    policy_version: u64,
+    pub(crate) verifications: Verifications,
+    /// The ledger nodes that may send receipts. None may while the ledger nodes are being changed.
+    pub(crate) witnesses: Vec<FirmId>,
+    /// Once the batch is expiring, the witnesses that have sealed it.
+    pub(crate) seals: Option<BTreeSet<FirmId>>,
+    is_closed: bool,
+    /// The votes of each auditor of the lane on transactions that are neither accepted nor refused. A
+    /// gateway may have served their verdicts, and a holder that loses its disk cannot vote again.
+    early_votes: BTreeMap<AuditorId, Vote>,
+    tallies: Vec<Tally>,
+    pub(crate) verdicts: Outcomes,
+    /// The accepted transactions that never get a verdict.
+    pub(crate) written_off: IndexSet,
+    false_voters: BTreeSet<AuditorId>,
+    // The remaining fields track what events have not yet announced.
+    announced_accepted_count: usize,
+    announced_verdicts: IndexSet,
+    has_new_vote: bool,
+    new_false_voters: Vec<AuditorId>,
+}
+
+/// What the end of a batch's acknowledgements shows.
+#[derive(Default)]
+pub(crate) struct Closing {
+    pub(crate) refused_count: usize,
+    /// Refused transactions that suspended holders do not account for.
+    pub(crate) abandoned_count: usize,
+    pub(crate) missing: Vec<(AuditorId, IndexSet)>,
+    /// For each holder of an accepted transaction, whether it acknowledged all of those.
+    pub(crate) participation: BTreeMap<AuditorId, bool>,
+}
+
+impl OpenBatch {
+    pub(crate) fn new(
+        member: MemberId,
+        size: usize,
+        barred: IndexSet,
+        policy_version: u64,
+        now: Instant,
+    ) -> Self {
+        Self {
+            member,
+            ordered_at: now,
+            acceptance_delay_ms: None,
+            size,
+            policy_version,
+            verifications: Verifications::new(
+                Arc::default(),
+                (0..size).collect::<IndexSet>() - barred,
+            ),
+            witnesses: Vec::new(),
+            seals: None,
+            is_closed: false,
+            early_votes: BTreeMap::new(),
+            tallies: vec![Tally::default(); size],
+            verdicts: Outcomes::default(),
+            written_off: IndexSet::default(),
+            false_voters: BTreeSet::new(),
+            announced_accepted_count: 0,
+            announced_verdicts: IndexSet::default(),
+            has_new_vote: false,
+            new_false_voters: Vec::new(),
+        }
+    }
+
+    pub(crate) fn assign(&mut self, assignment: Assignment, witnesses: Vec<FirmId>) {
+        (self.verifications.assignment, self.witnesses) = (Arc::new(assignment), witnesses);
+    }
+
+    pub(crate) fn acceptance(&self) -> Option<Acceptance> {
+        self.verifications.get_acceptance()
+    }
+
+    pub(crate) fn apply_acknowledgement(&mut self, holder: AuditorId, item: &Acknowledgement) {
+        if !self.is_closed {
+            self.verifications.add_acknowledgement(holder, item);
+        }
+    }
+
+    pub(crate) fn apply_attestation(&mut self, substitute: AuditorId, item: &Attestation) {
+        if !self.is_closed {
+            self.verifications.add_attestation(substitute, item);
+        }
+    }
+
+    pub(crate) fn apply_seal(&mut self, firm: FirmId) {
+        if let Some(seals) = self.seals.as_mut().filter(|_| self.witnesses.contains(&firm)) {
+            seals.insert(firm);
+        }
+    }
+
+    /// Whether closing the batch would refuse a transaction that is not barred.
+    pub(crate) fn has_undecided_transaction(&self) -> bool {
+        !self.is_closed && self.verifications.get_accepted() != self.verifications.admitted
+    }
+
+    /// Marks the batch as expiring, which makes its witnesses stop their receipts and seal it.
+    pub(crate) fn expire(&mut self) {
+        self.seals.get_or_insert_default();
+    }
+
+    /// Whether the batch is expiring, and none of the transactions that closing it would refuse can
+    /// have a quorum of receipts.
+    pub(crate) fn is_sealed(&self) -> bool {
+        self.seals.as_ref().is_some_and(|seals| {
+            !self.has_undecided_transaction()
+                || seals.len() >= get_witness_quorum(self.witnesses.len())
+        })
+    }
+
+    /// Each transaction's committee and acknowledged seats.
+    fn list_seats(&self) -> impl Iterator<Item = (&Committee, SeatSet)> {
+        let committees = self.verifications.assignment.committees.iter();
+        committees.zip(self.verifications.list_acknowledged_seats())
+    }
+
+    /// Counts `vote`, and keeps the part that precedes its transactions' acceptance.
+    pub(crate) fn apply_vote(&mut self, auditor: AuditorId, vote: &Vote) {
+        let Verifications { assignment, admitted, .. } = &self.verifications;
+        let early = (vote.outcomes.indices() & *admitted) - self.verifications.get_accepted();
+        if !early.is_empty() && !self.is_closed && assignment.lane_auditors.contains(&auditor) {
+            let empty = Vote { outcomes: Outcomes::default(), ..*vote };
+            let kept = self.early_votes.entry(auditor).or_insert(empty);
+            if (kept.proof_root, kept.policy_version) == (vote.proof_root, vote.policy_version) {
+                // A `Voted` event tells gateways that its block holds parts of certificates.
+                self.has_new_vote |= !kept.outcomes.merge(&vote.outcomes.select(early)).is_empty();
+            }
+        }
+        self.count_vote(auditor, vote);
+    }
+
+    /// Counts the kept votes on the transactions that have been accepted since.
+    pub(crate) fn apply_early_votes(&mut self) {
+        for (auditor, vote) in std::mem::take(&mut self.early_votes) {
+            self.apply_vote(auditor, &vote);
+        }
+    }
+
+    fn count_vote(&mut self, auditor: AuditorId, vote: &Vote) {
+        let Some(acceptance) = self.acceptance().filter(|acceptance| {
+            acceptance.proof_root == vote.proof_root && self.policy_version == vote.policy_version
+        }) else {
+            return;
+        };
+        // A vote that agrees with a verdict changes nothing.
+        let outcomes = vote
+            .outcomes
+            .select(acceptance.indices - self.written_off)
+            .exclude_matches(&self.verdicts);
+        for (index, outcome) in outcomes.iter() {
+            let (committee, tally) =
+                (&self.verifications.assignment.committees[index], &mut self.tallies[index]);
+            if !committee.find_seat(auditor).is_some_and(|seat| tally.insert(seat, outcome)) {
+                continue;
+            }
+            let known_verdict = self.verdicts.get(index);
+            self.has_new_vote |= known_verdict.is_none();
+            let new_verdict = tally.is_verdict(outcome).then_some(outcome);
+            let Some(verdict) = known_verdict.or(new_verdict) else { continue };
+            self.verdicts.insert(index, verdict);
+            let dissenters = tally.get_dissenters(verdict);
+            if dissenters.is_empty() {
+                continue;
+            }
+            for (_, voter) in committee.seats().filter(|&(seat, _)| dissenters.contains(seat)) {
+                if self.false_voters.insert(voter) {
+                    self.new_false_voters.push(voter);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn is_fully_acknowledged(&self) -> bool {
+        self.list_seats().enumerate().all(|(index, (_, seats))| {
+            seats.len() == COMMITTEE_SIZE || !self.verifications.admitted.contains(index)
+        })
+    }
+
+    pub(crate) fn is_settled(&self) -> bool {
+        self.is_closed && self.get_undecided().is_empty()
+    }
+
+    fn get_undecided(&self) -> IndexSet {
+        self.verifications.get_accepted() - self.verdicts.indices() - self.written_off
+    }
+
+    /// Returns the transactions that keep the batch at `first_position` unsettled after its closing.
+    pub(crate) fn list_undecided(&self, first_position: u64) -> Vec<UndecidedTransaction> {
+        let undecided = self.get_undecided();
+        if !self.is_closed || undecided.is_empty() {
+            return Vec::new();
+        }
+        let describe = |(index, (committee, acknowledged)): (usize, (&Committee, SeatSet))| {
+            let holders = committee.seats().filter(|&(seat, _)| acknowledged.contains(seat));
+            UndecidedTransaction {
+                position: first_position + index as u64,
+                generation: self.ordered_at.height,
+                holders: holders.map(|(_, auditor)| auditor).collect(),
+            }
+        };
+        self.list_seats()
+            .enumerate()
+            .filter(|(index, _)| undecided.contains(*index))
+            .map(describe)
+            .collect()
+    }
+
+    /// Whether a transaction is not refused and has fewer than 6 acknowledgements.
+    pub(crate) fn has_unstored_transaction(&self) -> bool {
+        !self.is_closed && self.verifications.get_stored().len() < self.size
+    }
+
+    /// Returns the holder of each seat that lacks an acknowledgement, and whether the seat's
+    /// transaction has the other 6.
+    pub(crate) fn list_missing_holders(&self) -> impl Iterator<Item = (AuditorId, bool)> {
+        self.list_seats().flat_map(|(committee, seats)| {
+            let missing = committee.seats().filter(move |&(seat, _)| !seats.contains(seat));
+            missing.map(move |(_, auditor)| (auditor, seats.len() >= ACCEPTANCE_QUORUM))
+        })
+    }
+
+    /// Stops counting acknowledgements, which refuses every transaction that is not accepted.
+    pub(crate) fn close(&mut self, is_suspended: impl Fn(AuditorId) -> bool) -> Closing {
+        self.is_closed = true;
+        let (admitted, accepted) = (self.verifications.admitted, self.verifications.get_accepted());
+        let mut closing = Closing::default();
+        let mut missing = BTreeMap::<AuditorId, IndexSet>::new();
+        for (index, (committee, seats)) in self.list_seats().enumerate() {
+            let absent = committee.seats().filter(|&(seat, _)| !seats.contains(seat));
+            if seats.len() == COMMITTEE_SIZE {
+                continue;
+            } else if accepted.contains(index) {
+                absent.for_each(|(_, auditor)| missing.entry(auditor).or_default().insert(index));
+            } else {
+                let excused_count = absent.filter(|&(_, auditor)| is_suspended(auditor)).count();
+                closing.refused_count += 1;
+                let is_excused =
+                    excused_count > 0 && seats.len() + excused_count >= ACCEPTANCE_QUORUM;
+                closing.abandoned_count += usize::from(!is_excused && admitted.contains(index));
+            }
+        }
+        closing
+            .participation
+            .extend(self.verifications.list_backers().map(|auditor| (auditor, true)));
+        closing.participation.extend(missing.keys().map(|&auditor| (auditor, false)));
+        closing.missing = missing.into_iter().collect();
+        closing
+    }
+
+    /// Returns the acceptance and by how many transactions it grew since the last call, if it did.
+    pub(crate) fn take_new_acceptance(&mut self, now: Instant) -> Option<(Acceptance, usize)> {
+        let acceptance = self.acceptance()?;
+        self.acceptance_delay_ms.get_or_insert(now.time_ms - self.ordered_at.time_ms);
+        let new_count = acceptance.indices.len() - self.announced_accepted_count;
+        self.announced_accepted_count += new_count;
+        (new_count > 0).then_some((acceptance, new_count))
+    }
+
+    /// Returns the verdicts since the last call, if a vote was kept, or counted toward a verdict.
+    pub(crate) fn take_new_verdicts(&mut self) -> Option<Box<Outcomes>> {
+        let new_indices = self.verdicts.indices() - self.announced_verdicts;
+        self.announced_verdicts |= new_indices;
+        std::mem::take(&mut self.has_new_vote).then(|| Box::new(self.verdicts.select(new_indices)))
+    }
+
+    pub(crate) fn take_new_false_voters(&mut self) -> Vec<AuditorId> {
+        std::mem::take(&mut self.new_false_voters)
+    }
+}

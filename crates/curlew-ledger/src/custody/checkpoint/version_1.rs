@@ -1,0 +1,41 @@
+//! The checkpoints in a version 1 snapshot.
+
+use curlew_messages::codec::Unfinished;
+use serde::Deserialize;
+
+use super::Base;
+use super::blame::Blame;
+use super::fixed_totals::HeldTotals;
+use super::windows::Windows;
+
+#[derive(Deserialize)]
+pub(crate) struct Checkpoints {
+    windows: Windows,
+    checkpoint_count: u64,
+    latest: Base,
+    fallback: Base,
+    policy_version: u64,
+    sealed_ms: u64,
+    stored_ms: Option<u64>,
+    _task: Option<Unfinished>,
+    blame: Blame,
+}
+
+impl From<Checkpoints> for super::Checkpoints {
+    fn from(old: Checkpoints) -> Self {
+        Self {
+            windows: old.windows,
+            checkpoint_count: old.checkpoint_count,
+            latest: old.latest,
+            fallback: old.fallback,
+            policy_version: old.policy_version,
+            sealed_ms: old.sealed_ms,
+            stored_ms: old.stored_ms,
+            task: None,
+            blame: old.blame,
+            held_totals: HeldTotals::default(),
+            // The refused positions are unknown, so the unfolded range is checked by its row count.
+            skipped: Default::default(),
+        }
+    }
+}

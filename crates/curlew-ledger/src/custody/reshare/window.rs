@@ -1,0 +1,86 @@
+//! How much work a campaign has in progress.
+//!
+//! Auditors that are given more than they can do within a receive timeout take each other for silent,
+//! and the retries and suspects that follow add work. So the window follows the speed of the jobs.
+
+use curlew_crypto::COMMITTEE_SIZE;
+use curlew_messages::Network;
+use serde::{Deserialize, Serialize};
+
+use super::MAX_RUNNING_JOB_COUNT;
+
+/// The number of records that one auditor receives in a job of the full size. It bounds the job's
+/// memory and amortizes its messages, of which every pair of auditors exchanges two.
+const FULL_JOB_ROW_COUNT: u64 = 10_240;
+/// The window is counted in these fractions of such a job.
+const UNITS_PER_JOB: usize = 4;
+/// While one job waits for the ledger, the other computes. Below this, jobs get smaller, not fewer.
+const MIN_JOB_COUNT: usize = 2;
+/// A job that is faster than this widens the window.
+const FAST_JOB_MS: u64 = 2000;
+/// One that is slower than this reduces the number of jobs; twice as slow, their size too.
+const SLOW_JOB_MS: u64 = 3500;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Window {
+    unit_count: usize,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self { unit_count: MIN_JOB_COUNT * UNITS_PER_JOB }
+    }
+}
+
+impl Window {
+    pub(super) fn get_job_count(&self) -> usize {
+        (self.unit_count / UNITS_PER_JOB).max(MIN_JOB_COUNT)
+    }
+
+    /// Returns the number of rows that one job should move.
+    pub(super) fn get_row_count(&self, network: &Network, has_flows: bool) -> u64 {
+        // A flow has one element for each member, and the smallest record has 5 elements.
+        let member_count = network.genesis().members.len() as u64;
+        let size_factor = if has_flows { 1 + member_count.div_ceil(5) } else { 1 };
+        let row_count =
+            FULL_JOB_ROW_COUNT * self.get_job_unit_count() as u64 / UNITS_PER_JOB as u64;
+        row_count * network.auditors().count() as u64 / COMMITTEE_SIZE as u64 / size_factor
+    }
+
+    /// Records a job whose rounds took two thirds of the auditors `majority_ms` in all. Unlike the
+    /// job's duration, that does not include the delay of a few liars or their victims.
+    pub(super) fn record_job(&mut self, majority_ms: u64) {
+        let Self { unit_count } = *self;
+        let initial_count = Self::default().unit_count;
+        self.unit_count = if majority_ms < FAST_JOB_MS {
+            unit_count + (unit_count / 2).min(UNITS_PER_JOB)
+        } else if majority_ms > 2 * SLOW_JOB_MS {
+            unit_count / 2
+        } else if majority_ms > SLOW_JOB_MS && unit_count > initial_count {
+            initial_count.max(unit_count - UNITS_PER_JOB)
+        } else {
+            unit_count
+        }
+        .clamp(MIN_JOB_COUNT, MAX_RUNNING_JOB_COUNT * UNITS_PER_JOB);
+    }
+
+    fn get_job_unit_count(&self) -> usize {
+        (self.unit_count / MIN_JOB_COUNT).min(UNITS_PER_JOB)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_jobs_become_fewer_before_they_become_smaller() {
+        let mut window = Window::default();
+        let mut settle = |majority_ms| {
+            (0..10).for_each(|_| window.record_job(majority_ms));
+            (window.get_job_count(), window.get_job_unit_count())
+        };
+        assert_eq!([3000, 1000, 3000].map(&mut settle), [(2, 4), (4, 4), (4, 4)]);
+        assert_eq!([5000, 8000, 5000, 1000].map(&mut settle), [(2, 4), (2, 1), (2, 1), (4, 4)]);
+    }
+}

@@ -1,0 +1,83 @@
+//! When the ledger stops waiting for a batch's acknowledgements.
+//!
+//! The acceptance timeout allows for a congested network. A transaction that waits only for holders
+//! that are absent for everyone is refused much earlier, so that its retry draws other ones. See
+//! journal/absent-holders.md.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use curlew_messages::Network;
+
+use crate::batch::OpenBatch;
+use crate::{MAX_EXPIRED_BATCH_COUNT, State};
+
+/// Acknowledgements are overdue after this fraction of the acceptance timeout.
+const OVERDUE_TIMEOUT_DIVISOR: u64 = 8;
+/// A holder is absent only after this many times the delay of the batch's first acceptance, so that
+/// the slowest holders of a congested network are not.
+const DELAY_FACTOR: u64 = 3;
+
+impl State {
+    /// Marks batches as expiring and suspends absent holders. Returns the batches to close with missing
+    /// acknowledgements.
+    pub(crate) fn expire_batches(&mut self, network: &Network) -> BTreeSet<u64> {
+        let timeout_ms = network.genesis().parameters.acceptance_timeout_ms;
+        let stranded = self.list_stranded_batches(network, timeout_ms / OVERDUE_TIMEOUT_DIVISOR);
+        let expired = self.list_older_batches(network, timeout_ms);
+        for first_position in Vec::from_iter(expired.chain(stranded)) {
+            self.batches.entry(first_position).and_modify(OpenBatch::expire);
+        }
+        let sealed = self.unclosed.iter().copied().filter(|batch| self.batches[batch].is_sealed());
+        sealed.take(MAX_EXPIRED_BATCH_COUNT).collect()
+    }
+
+    /// Returns the unclosed batches that are `timeout_ms` old. That time must also span blocks of
+    /// enough proposers to include an honest one, so Byzantine proposers cannot force a refusal.
+    fn list_older_batches(&self, network: &Network, timeout_ms: u64) -> impl Iterator<Item = u64> {
+        let faulty_count = network.max_faulty_firm_count().max(3);
+        self.unclosed.iter().copied().take_while(move |first_position| {
+            let ordered_at = self.batches[first_position].ordered_at;
+            // A block that closely follows the ordering precedes every acknowledgement.
+            let later_proposals = self.proposals.values().filter(|proposal| {
+                proposal.height > ordered_at.height
+                    && proposal.time_ms >= ordered_at.time_ms + timeout_ms / 2
+            });
+            self.now.time_ms - ordered_at.time_ms >= timeout_ms
+                && later_proposals.count() > faulty_count
+        })
+    }
+
+    /// Returns the overdue batches with an undecided transaction whose missing holders have all left
+    /// the draw as absent. Silence alone is not enough: a follower that changes its ledger nodes is
+    /// silent too, and acknowledges in time. A batch that waits for a substitute stays open.
+    fn list_stranded_batches(&mut self, network: &Network, overdue_ms: u64) -> Vec<u64> {
+        let overdue: Vec<_> = self.list_older_batches(network, overdue_ms).collect();
+        let Self { batches, suspensions, now, .. } = self;
+        let mut undecided = overdue.clone();
+        undecided.retain(|first_position| batches[first_position].has_unstored_transaction());
+        if undecided.is_empty() {
+            return undecided;
+        }
+        let mut unserved_members = BTreeMap::<_, BTreeSet<_>>::new();
+        for batch in overdue.iter().map(|first_position| &batches[first_position]) {
+            let age_ms = now.time_ms - batch.ordered_at.time_ms;
+            if batch.acceptance_delay_ms.is_none_or(|delay_ms| age_ms < DELAY_FACTOR * delay_ms) {
+                continue;
+            }
+            // Only a stored transaction shows that the member has dealt.
+            for (auditor, _) in batch.list_missing_holders().filter(|&(_, is_stored)| is_stored) {
+                unserved_members.entry(auditor).or_default().insert(batch.member);
+            }
+        }
+        for (auditor, members) in unserved_members {
+            suspensions.record_absence(network, auditor, members.len(), overdue_ms, *now);
+        }
+        undecided.retain(|first_position| {
+            let batch = &batches[first_position];
+            batch.verifications.get_stored() == batch.verifications.get_accepted()
+                && (batch.list_missing_holders())
+                    .all(|(auditor, _)| suspensions.is_absent_after(auditor, batch.ordered_at))
+        });
+        undecided
+    }
+}

@@ -1,0 +1,404 @@
+//! The ledger's deterministic state machine: it gives transactions their positions, accepts or
+//! refuses them, records verdicts, and holds the policy and the suspensions.
+//!
+//! Consensus orders opaque entries. Invalid and repeated entries have no effect here, so authors
+//! retransmit freely and a Byzantine proposer gains nothing by including them.
+
+mod batch;
+mod clock;
+mod custody;
+mod deadline;
+mod governance;
+mod member;
+mod membership;
+mod settlement;
+mod suspension;
+mod upgrade;
+mod verifications;
+mod version_1;
+pub mod witness;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use curlew_crypto::Digest;
+use curlew_messages::block::{Batch, BatchPart, BlockResult, Event, Header, PolicyId};
+use curlew_messages::codec::{DecodeError, Stored};
+use curlew_messages::custody::Status;
+use curlew_messages::entry::{Entry, EntryBody, Submission, TransactionRecord};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::report::Report;
+use curlew_messages::roster::{RosterChange, RosterChanges};
+use curlew_messages::substitution::SubstituteReport;
+use curlew_messages::witness::{MAX_EXPIRED_BATCH_COUNT, Seal, list_witnesses};
+use curlew_messages::{LaneDraws, MAX_BATCH_SIZE, Network, NodeId};
+use curlew_rules::{MemberId, Outcome};
+use serde::{Deserialize, Serialize};
+
+use self::batch::OpenBatch;
+use self::clock::Clock;
+pub(crate) use self::clock::Instant;
+use self::governance::Governance;
+pub use self::governance::{MAX_DAILY_LIMIT_CHANGE_COUNT, create_policy_entries};
+use self::member::MemberState;
+use self::suspension::Suspensions;
+pub use self::upgrade::IdleError;
+use crate::custody::{Custody, CustodyEntries};
+
+/// The most `Settled` events that one auditor can have repeated in one block.
+const MAX_REPEATED_EVENT_COUNT: usize = 64;
+
+/// The batches that a block's reports name.
+#[derive(Default)]
+struct ReportedBatches {
+    batches: BTreeSet<u64>,
+    repeated_event_counts: BTreeMap<AuditorId, usize>,
+}
+
+/// A finalized block.
+#[derive(Clone, Copy, Debug)]
+pub struct BlockInput<'a> {
+    /// Consecutive from block to block.
+    pub height: u64,
+    /// The index of the firm that proposed the block.
+    pub proposer: u16,
+    /// The proposer's bounded estimate of the time since the previous block.
+    pub elapsed_ms: u32,
+    /// Encoded entries, valid or not.
+    pub entries: &'a [Bytes],
+}
+
+#[derive(Serialize, Deserialize)]
+struct State {
+    now: Instant,
+    clock: Clock,
+    next_position: u64,
+    /// Each firm's latest proposal.
+    proposals: BTreeMap<u16, Instant>,
+    members: Vec<MemberState>,
+    /// Batches that are not settled, by first position.
+    batches: BTreeMap<u64, OpenBatch>,
+    /// The batches among them that are not closed.
+    unclosed: BTreeSet<u64>,
+    governance: Governance,
+    suspensions: Suspensions,
+    roster_changes: RosterChanges,
+    /// Whether the roster's ledger nodes have changed since consensus was last asked for an epoch.
+    is_epoch_request_due: bool,
+    /// The latest epoch that ran while that request was due, and so lacks the roster's nodes.
+    outdated_epoch: u64,
+    custody: Custody,
+}
+
+impl Stored<'_> for State {
+    const FORMAT_VERSION: u8 = 2;
+
+    fn from_earlier_version(version: u8, record: &[u8]) -> Option<Result<Self, DecodeError>> {
+        (version == 1).then(|| {
+            curlew_messages::codec::decode_idle::<version_1::State>(record).map(Self::from)
+        })
+    }
+}
+
+/// The state machine. Calls alternate between [`Self::execute`] and [`Self::apply_beacon`].
+pub struct Ledger {
+    network: Arc<Network>,
+    state: State,
+    /// The entries of the latest proposal, each with its body if it is well formed and signed.
+    prepared: Vec<(Bytes, Option<EntryBody>)>,
+}
+
+impl Ledger {
+    /// Creates the state before the first block.
+    pub fn new(network: Arc<Network>) -> Self {
+        let network = Arc::new(network.to_genesis_version());
+        let genesis = network.genesis();
+        let state = State {
+            now: Instant::default(),
+            clock: Clock::default(),
+            next_position: 1,
+            proposals: BTreeMap::new(),
+            members: vec![MemberState::default(); genesis.members.len()],
+            batches: BTreeMap::new(),
+            unclosed: BTreeSet::new(),
+            governance: Governance::default(),
+            custody: Custody::new(genesis.parameters),
+            suspensions: Suspensions::new(network.auditor_records().len()),
+            roster_changes: RosterChanges::default(),
+            is_epoch_request_due: false,
+            outdated_epoch: 0,
+        };
+        Self { network, state, prepared: Vec::new() }
+    }
+
+    /// Authenticates the `entries` of a block that may be executed next. It changes no result: it
+    /// lets most of the execution's time overlap with the votes on the block.
+    pub fn prepare(&mut self, entries: &[Bytes]) {
+        if self.prepared.iter().map(|(bytes, _)| bytes).eq(entries) {
+            return;
+        }
+        let bodies = Entry::authenticate_all(&self.network, entries);
+        self.prepared = entries.iter().cloned().zip(bodies).collect();
+    }
+
+    /// Applies `block` and returns what changed.
+    pub fn execute(&mut self, block: BlockInput<'_>) -> BlockResult {
+        let State { now, clock, .. } = &mut self.state;
+        *now = clock.advance(&self.network, *now, block.height, block.elapsed_ms);
+        self.state.proposals.insert(block.proposer, self.state.now);
+
+        let mut events = Vec::new();
+        let mut submissions = Vec::new();
+        let mut reported = ReportedBatches::default();
+        let mut custody_entries = CustodyEntries::default();
+        self.prepare(block.entries);
+        for (entry_index, (_, body)) in (0..).zip(std::mem::take(&mut self.prepared)) {
+            match body {
+                Some(EntryBody::SessionOpening(opening)) => {
+                    let is_opened = self.get_member(opening.member).open_session(opening.session);
+                    events.extend(is_opened.then_some(Event::SessionOpened(opening)));
+                }
+                Some(EntryBody::Submission(submission)) => {
+                    submissions.push((entry_index, submission))
+                }
+                Some(EntryBody::Report(report)) => self.apply_report(&report, &mut reported),
+                Some(EntryBody::SubstituteReport(report)) => {
+                    self.apply_attestations(&report, &mut reported);
+                }
+                Some(EntryBody::Seal(Seal { firm, batches })) => {
+                    for batch in batches {
+                        self.state.batches.entry(batch).and_modify(|batch| batch.apply_seal(firm));
+                    }
+                }
+                Some(EntryBody::PolicyProposal(proposal)) => {
+                    self.state.governance.apply_proposal(&self.network, self.state.now, proposal);
+                }
+                Some(EntryBody::DiskReport(report)) => custody_entries.disk_reports.push(report),
+                Some(EntryBody::Post(post)) => custody_entries.posts.push(post),
+                Some(EntryBody::Approval(approval)) => custody_entries.approvals.push(approval),
+                Some(EntryBody::Time(attestation)) => custody_entries.times.push(attestation),
+                Some(EntryBody::CutOffV1(..)) | None => {}
+            }
+        }
+        self.advance_batches(reported.batches, &mut events);
+        // Submissions come last, so the header's policy and suspensions hold for all of them.
+        let has_new_batch = self.order_submissions(submissions, &mut events);
+        if has_new_batch && !self.network.has_lanes() {
+            // The blocks of release 0.1.0 that this release executes again order no batch.
+            let _ = self.apply_roster_changes(&[RosterChange::StartLanes]);
+        }
+        let previous_custody_height = self.state.custody.event_height;
+        let custody_events = self.execute_custody(custody_entries);
+        // Auditors report after either, so both show who is silent.
+        let is_report_due = has_new_batch || !custody_events.is_empty();
+        let settlements = self.state.apply_write_offs(&custody_events);
+        events.extend(custody_events.into_iter().map(|event| Event::Custody(Box::new(event))));
+        events.extend(settlements);
+        self.state.suspensions.advance(&self.network, self.state.now, is_report_due);
+        let header = Header {
+            height: block.height,
+            policy: self.policy().map(|(policy, _)| policy),
+            roster: self.network.roster_id(),
+            suspended: self.state.suspensions.list_suspended(),
+            previous_custody_height,
+            next_position: self.state.next_position,
+        };
+        BlockResult { header, events }
+    }
+
+    /// Draws the committees of the last executed block from its `beacon`.
+    pub fn apply_beacon(&mut self, beacon: Digest) {
+        self.state.custody.apply_beacon(beacon);
+        let State { batches, suspensions, now, next_position, .. } = &mut self.state;
+        let mut draws =
+            LaneDraws::new(&self.network, beacon, suspensions.list_suspended(), *next_position);
+        let witnesses = list_witnesses(&self.network);
+        let newest_first = batches.iter_mut().rev();
+        for (&first_position, batch) in
+            newest_first.take_while(|(_, batch)| batch.ordered_at.height == now.height)
+        {
+            let assignment =
+                draws.get_draw(first_position).assign_batch(first_position, batch.size);
+            batch.assign(assignment, witnesses.clone());
+        }
+    }
+
+    /// Whether the state changes with time alone, so that blocks are needed even without entries.
+    pub fn has_pending_deadline(&self) -> bool {
+        !self.state.unclosed.is_empty() || self.state.custody.has_pending_deadline()
+    }
+
+    /// Summarizes the work on stored shares.
+    pub fn get_status(&self) -> Status {
+        let State { governance, custody, now, .. } = &self.state;
+        custody.get_status(
+            &self.state.describe_main_path(&self.network),
+            governance.get_daily_limit_delay_ms(*now),
+            governance.list_pending(&self.network, *now),
+        )
+    }
+
+    /// The policy in force and its encoded content.
+    pub fn policy(&self) -> Option<(PolicyId, &Bytes)> {
+        self.state.governance.policy()
+    }
+
+    /// Encodes the state. Its size depends on the unsettled batches, not on the history.
+    pub fn to_snapshot(&self) -> Vec<u8> {
+        self.state.to_stored()
+    }
+
+    /// Replaces the state with the output of [`Self::to_snapshot`].
+    pub fn restore_snapshot(&mut self, snapshot: &[u8]) -> Result<(), DecodeError> {
+        let state = State::from_stored(snapshot)?;
+        let network = self.network.to_genesis_version().apply_changes(&state.roster_changes.0);
+        self.set_network(network.map_err(|_| postcard::Error::SerdeDeCustom)?);
+        self.state = state;
+        Ok(())
+    }
+
+    fn get_member(&mut self, member: MemberId) -> &mut MemberState {
+        &mut self.state.members[usize::from(member.0)]
+    }
+
+    fn apply_report(&mut self, report: &Report, reported: &mut ReportedBatches) {
+        let State { batches, suspensions, custody, now, next_position, .. } = &mut self.state;
+        for acknowledgement in &report.acknowledgements {
+            if let Some(batch) = batches.get_mut(&acknowledgement.batch) {
+                batch.apply_acknowledgement(report.auditor, acknowledgement);
+                reported.batches.insert(acknowledgement.batch);
+            }
+        }
+        // A retired holder's acknowledgement still counts, because a receipt may rest on it.
+        if !self.network.is_current(NodeId::Auditor(report.auditor)) {
+            return;
+        }
+        custody.record_disk_counter(report.auditor, report.height, report.disk_counter);
+        suspensions.record_report(report.auditor, report.height, *now);
+        for vote in report.votes.iter().filter(|vote| vote.batch < *next_position) {
+            if let Some(batch) = batches.get_mut(&vote.batch) {
+                batch.apply_vote(report.auditor, vote);
+                reported.batches.insert(vote.batch);
+            } else {
+                let count = reported.repeated_event_counts.entry(report.auditor).or_default();
+                *count += usize::from(
+                    *count < MAX_REPEATED_EVENT_COUNT && reported.batches.insert(vote.batch),
+                );
+            }
+        }
+    }
+
+    fn apply_attestations(&mut self, report: &SubstituteReport, reported: &mut ReportedBatches) {
+        for attestation in &report.attestations {
+            if let Some(batch) = self.state.batches.get_mut(&attestation.batch) {
+                batch.apply_attestation(report.auditor, attestation);
+                reported.batches.insert(attestation.batch);
+            }
+        }
+    }
+
+    /// Closes and settles the batches that are due, and emits the changes of `changed_batches`.
+    fn advance_batches(&mut self, mut changed_batches: BTreeSet<u64>, events: &mut Vec<Event>) {
+        let expired_batches = self.state.expire_batches(&self.network);
+        changed_batches.extend(&expired_batches);
+        for first_position in changed_batches {
+            let State { batches, unclosed, members, suspensions, custody, now, .. } =
+                &mut self.state;
+            let Some(batch) = batches.get_mut(&first_position) else {
+                events.push(Event::Settled { batch: first_position });
+                continue;
+            };
+            let member = &mut members[usize::from(batch.member.0)];
+            let is_expired = expired_batches.contains(&first_position);
+            let new_acceptance = batch.take_new_acceptance(*now);
+            if new_acceptance.is_some() {
+                batch.apply_early_votes();
+            }
+            member.record_acceptances(new_acceptance.map_or(0, |(_, new_count)| new_count));
+            if unclosed.contains(&first_position) && (is_expired || batch.is_fully_acknowledged()) {
+                unclosed.remove(&first_position);
+                let closing = batch.close(|auditor| suspensions.is_suspended(auditor));
+                member.record_refusals(closing.refused_count, closing.abandoned_count);
+                for (auditor, has_acknowledged) in closing.participation {
+                    suspensions.record_participation(
+                        &self.network,
+                        auditor,
+                        batch.member,
+                        has_acknowledged,
+                        *now,
+                    );
+                }
+                let (acceptance, missing) = (batch.acceptance(), closing.missing);
+                if !missing.is_empty() {
+                    custody
+                        .record_missing_seats(first_position..first_position + batch.size as u64);
+                }
+                events.push(Event::Closed { batch: first_position, acceptance, missing });
+            } else if let Some((acceptance, _)) = new_acceptance {
+                events.push(Event::Accepted { batch: first_position, acceptance });
+            }
+            if let Some(verdicts) = batch.take_new_verdicts() {
+                let ill_formed =
+                    verdicts.iter().filter(|&(_, outcome)| outcome == Outcome::IllFormed);
+                member.record_abandonments(ill_formed.count());
+                events.push(Event::Voted { batch: first_position, verdicts });
+            }
+            for auditor in batch.take_new_false_voters() {
+                suspensions.penalize(auditor, *now);
+                events.push(Event::FalseVote { batch: first_position, auditor });
+            }
+            events.extend(self.state.settle_batch(first_position));
+        }
+    }
+
+    /// Joins each member's admissible submissions into batches, and returns whether there are any.
+    fn order_submissions(
+        &mut self,
+        mut submissions: Vec<(u32, Submission)>,
+        events: &mut Vec<Event>,
+    ) -> bool {
+        let Some((PolicyId { version, .. }, _)) = self.policy() else { return false };
+        submissions.sort_by_key(|(_, submission)| (submission.member, submission.sequence));
+        submissions.retain(|(_, submission)| {
+            submission.policy_version == version
+                && self.get_member(submission.member).admit(submission)
+        });
+        let has_new_batch = !submissions.is_empty();
+        let mut submissions = submissions.into_iter().peekable();
+        while let Some(&(_, Submission { member, session, .. })) = submissions.peek() {
+            let (mut parts, mut records) = (Vec::new(), Vec::new());
+            while let Some((entry_index, submission)) = submissions.next_if(|(_, next)| {
+                next.member == member && records.len() + next.records.len() <= MAX_BATCH_SIZE
+            }) {
+                let size = submission.records.len() as u16;
+                parts.push(BatchPart { sequence: submission.sequence, size, entry_index });
+                records.extend(submission.records);
+            }
+            let State { next_position, batches, unclosed, custody, members, now, .. } =
+                &mut self.state;
+            let first_position = *next_position;
+            *next_position += records.len() as u64;
+            let terms = records.iter().map(|record| record.terms);
+            let reasons = custody.admit_batch(members.len(), member, first_position, terms);
+            let barred = reasons.values().flat_map(|indices| indices.iter()).collect();
+            let batch = OpenBatch::new(member, records.len(), barred, version, *now);
+            batches.insert(first_position, batch);
+            unclosed.insert(first_position);
+            events.push(Event::Ordered(Batch {
+                first_position,
+                member,
+                session,
+                parts,
+                statements: TransactionRecord::find_statements(&records),
+                barred,
+                commitment_root: TransactionRecord::build_tree(&records).root(),
+                tags_digest: TransactionRecord::hash_tags(&records),
+            }));
+            let explain =
+                |(reason, indices)| Event::Barred { batch: first_position, reason, indices };
+            events.extend(reasons.into_iter().map(explain));
+        }
+        has_new_batch
+    }
+}

@@ -1,0 +1,61 @@
+//! Ends the batches whose accepted transactions all have a verdict or are written off.
+
+use curlew_messages::block::Event;
+use curlew_messages::custody::{CustodyEvent, MAX_WRITE_OFF_COUNT};
+use curlew_messages::{IndexSet, Network};
+
+use crate::State;
+use crate::custody::{MainPath, UnsettledBatch};
+
+impl State {
+    pub(crate) fn describe_main_path<'a>(&self, network: &'a Network) -> MainPath<'a> {
+        let unsettled =
+            Vec::from_iter(self.batches.iter().map(|(&first_position, batch)| UnsettledBatch {
+                positions: first_position..first_position + batch.size as u64,
+                ordered_at: batch.ordered_at,
+            }));
+        let undecided = (unsettled.iter().zip(self.batches.values()))
+            .take_while(|(unsettled, _)| unsettled.is_stuck(self.now))
+            .flat_map(|(unsettled, batch)| batch.list_undecided(unsettled.positions.start));
+        let (silent, slow) = self.suspensions.list_silent_and_slow(self.now);
+        MainPath {
+            network,
+            now: self.now,
+            policy: self.governance.policy().map(|(policy, _)| policy),
+            next_position: self.next_position,
+            undecided: undecided.take(MAX_WRITE_OFF_COUNT).collect(),
+            unsettled,
+            suspended: self.suspensions.list_suspended(),
+            silent,
+            slow,
+        }
+    }
+
+    /// Removes the batch at `first_position` if it is settled, and returns the event that says so.
+    pub(crate) fn settle_batch(&mut self, first_position: u64) -> Option<Event> {
+        let batch = self.batches.get(&first_position).filter(|batch| batch.is_settled())?;
+        self.custody.settle_batch(first_position, batch.size, &batch.verdicts);
+        self.batches.remove(&first_position);
+        Some(Event::Settled { batch: first_position })
+    }
+
+    /// Applies the write-offs among `custody_events` to the unsettled batches, and returns the events.
+    pub(crate) fn apply_write_offs(&mut self, custody_events: &[CustodyEvent]) -> Vec<Event> {
+        let mut events = Vec::new();
+        for event in custody_events {
+            let CustodyEvent::WrittenOff(positions) = event else { continue };
+            for position in positions.iter() {
+                if let Some((&first_position, batch)) =
+                    self.batches.range_mut(..=position).next_back()
+                    && position - first_position < batch.size as u64
+                {
+                    let indices = IndexSet::from_iter([(position - first_position) as usize]);
+                    batch.written_off |= indices;
+                    events.push(Event::WrittenOff { batch: first_position, indices });
+                    events.extend(self.settle_batch(first_position));
+                }
+            }
+        }
+        events
+    }
+}

@@ -1,0 +1,56 @@
+//! Reads a version 1 snapshot, which release 0.1.0 wrote.
+//!
+//! Each part of the state has a module `version_1` with its fields in that release and their
+//! conversion. A field has the current type as long as that type's encoding is unchanged; before
+//! changing the type, copy it into the module. Only an idle state is read, so work in progress other
+//! than a re-audit is [`Unfinished`], and its types change freely.
+//!
+//! Nodes can start from different snapshots, so a conversion must commute with the execution of idle
+//! blocks. It must not record the snapshot's height or time.
+
+use std::collections::BTreeMap;
+
+use curlew_messages::codec::Unfinished;
+use curlew_messages::roster::RosterChanges;
+use serde::Deserialize;
+
+use crate::clock::{Clock, Instant};
+use crate::custody::version_1::Custody;
+use crate::governance::version_1::Governance;
+use crate::member::version_1::MemberState;
+use crate::suspension::Suspensions;
+
+#[derive(Deserialize)]
+pub(crate) struct State {
+    now: Instant,
+    clock: Clock,
+    next_position: u64,
+    proposals: BTreeMap<u16, Instant>,
+    members: Vec<MemberState>,
+    _batches: Vec<Unfinished>,
+    _unclosed: Vec<Unfinished>,
+    governance: Governance,
+    suspensions: Suspensions,
+    roster_changes: RosterChanges,
+    custody: Custody,
+}
+
+impl From<State> for super::State {
+    fn from(old: State) -> Self {
+        Self {
+            now: old.now,
+            clock: old.clock,
+            next_position: old.next_position,
+            proposals: old.proposals,
+            members: old.members.into_iter().map(Into::into).collect(),
+            batches: Default::default(),
+            unclosed: Default::default(),
+            governance: old.governance.into(),
+            suspensions: old.suspensions,
+            roster_changes: old.roster_changes,
+            is_epoch_request_due: false,
+            outdated_epoch: 0,
+            custody: old.custody.into(),
+        }
+    }
+}

@@ -1,0 +1,295 @@
+//! Witnessed acceptance: holders learn that a transaction will be accepted without waiting for a block.
+//!
+//! Holders and substitutes send their signed reports to every ledger node. A node that has a
+//! transaction's evidence stores it durably and sends the holders a *receipt*. The ledger refuses a
+//! transaction only after n - f nodes have *sealed* its batch, and a node seals only when the ledger
+//! has accepted all that it receipted. A holder acts on n - f receipts. The two quorums share n - 2f
+//! nodes, so a refused transaction never had enough receipts, even if f nodes lie and, of 12, 2 more
+//! lose their disks. See journal/witnessed-acceptance.md.
+
+mod log;
+mod view;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use curlew_crypto::Keystore;
+use curlew_messages::block::Acceptance;
+use curlew_messages::codec::DecodeError;
+use curlew_messages::entry::{Entry, EntryBody};
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::message::{MAX_REQUESTED_BATCH_COUNT, Message, Outbox};
+use curlew_messages::witness::Seal;
+use curlew_messages::{Network, NodeId, codec};
+
+pub use self::log::LogWrite;
+use self::log::Obligations;
+pub use self::view::LedgerView;
+use crate::MAX_EXPIRED_BATCH_COUNT;
+use crate::verifications::Verifications;
+
+/// The least time that a seventh seat may take after the sixth. It covers a holder's wait for the
+/// other deals of its lane.
+const MIN_LATENESS_MS: u64 = 25;
+/// A receipt waits for the other batches of its block for at most its batch's age divided by this.
+/// See journal/lane-cost.md.
+const RECEIPT_WAIT_DIVISOR: u64 = 4;
+/// How often the seal of an expiring batch is submitted.
+const SUBMISSION_INTERVAL_MS: u64 = 500;
+/// The most entries of one auditor that wait for the blocks of their batches.
+const MAX_EARLY_ENTRY_COUNT: usize = 16;
+
+/// A witness's count for a batch that has an undecided transaction.
+struct WitnessedBatch {
+    verifications: Verifications,
+    /// When the witness learned of the batch.
+    start_ms: u64,
+    /// When the seats that are still unverified become late. It is set while a transaction is stored
+    /// and has no receipt.
+    late_ms: Option<u64>,
+    /// Whether a seat has been late, so that complete transactions no longer wait for the others.
+    has_late_seat: bool,
+    submission_due_ms: u64,
+}
+
+/// Batches with equal keys are of one block and wait for the same kind of report: the holders' or,
+/// after a late seat, the substitutes'.
+type GroupKey = (u64, bool);
+
+impl WitnessedBatch {
+    fn get_group_key(&self) -> GroupKey {
+        (self.start_ms, self.has_late_seat)
+    }
+}
+
+/// Output that rests on a log write.
+#[derive(Default)]
+struct UnsyncedOutput {
+    receipts: BTreeMap<AuditorId, Vec<(u64, Acceptance)>>,
+    sealed_batches: Vec<u64>,
+    /// For each group in `receipts`, when its wait for further batches ends.
+    due_times: BTreeMap<GroupKey, u64>,
+    is_due: bool,
+}
+
+/// One ledger node's state machine.
+pub struct Witness {
+    firm: FirmId,
+    keystore: Arc<dyn Keystore>,
+    view: Arc<LedgerView>,
+    /// The batches of `view`.
+    batches: BTreeMap<u64, WitnessedBatch>,
+    early_entries: BTreeMap<NodeId, VecDeque<(Entry, Bytes)>>,
+    obligations: Obligations,
+    unwritten: UnsyncedOutput,
+    /// The output of the log write in progress.
+    writing: Option<UnsyncedOutput>,
+    outbox: Outbox,
+    entries: Vec<Bytes>,
+}
+
+impl Witness {
+    /// Creates the witness of `firm` from the `records` of its log, in order.
+    pub fn new<'a>(
+        firm: FirmId,
+        keystore: Arc<dyn Keystore>,
+        network: Arc<Network>,
+        records: impl IntoIterator<Item = &'a [u8]>,
+    ) -> Result<Self, DecodeError> {
+        Ok(Self {
+            firm,
+            keystore,
+            view: Arc::new(LedgerView { network, next_position: 0, batches: BTreeMap::new() }),
+            batches: BTreeMap::new(),
+            early_entries: BTreeMap::new(),
+            obligations: Obligations::load(records)?,
+            unwritten: UnsyncedOutput::default(),
+            writing: None,
+            outbox: Outbox::default(),
+            entries: Vec::new(),
+        })
+    }
+
+    /// Handles the ledger's state after a block. Views may be skipped.
+    pub fn handle_view(&mut self, now_ms: u64, view: Arc<LedgerView>) {
+        self.batches.retain(|batch, _| view.batches.contains_key(batch));
+        for (&batch, undecided) in &view.batches {
+            self.batches.entry(batch).or_insert_with(|| WitnessedBatch {
+                verifications: Verifications::new(undecided.assignment.clone(), undecided.admitted),
+                start_ms: now_ms,
+                late_ms: None,
+                has_late_seat: false,
+                submission_due_ms: 0,
+            });
+        }
+        self.obligations.retain_batches(|batch| !view.is_decided(batch));
+        self.view = view;
+        for (entry, bytes) in std::mem::take(&mut self.early_entries).into_values().flatten() {
+            self.handle_entry(now_ms, entry, bytes);
+        }
+        self.seal_expiring_batches(now_ms);
+        self.release_receipts(now_ms);
+    }
+
+    /// Handles an `entry` that its author sent. `bytes` is its encoding.
+    pub fn handle_entry(&mut self, now_ms: u64, entry: Entry, bytes: Bytes) {
+        let author = entry.body.author();
+        let named = Vec::from_iter(entry.body.list_verified_batches());
+        if named.iter().any(|&batch| batch >= self.view.next_position) {
+            let queue = self.early_entries.entry(author).or_default();
+            queue.truncate(MAX_EARLY_ENTRY_COUNT - 1);
+            return queue.push_back((entry, bytes));
+        }
+        if !named.iter().any(|batch| self.batches.contains_key(batch))
+            || !self.obligations.has_capacity(author, bytes.len())
+            || entry.verify(&self.view.network).is_err()
+        {
+            return;
+        }
+        let mut changed = Vec::new();
+        let mut count = |batch: u64, add: &dyn Fn(&mut Verifications) -> bool| {
+            let is_new = self.batches.get_mut(&batch).is_some_and(|it| add(&mut it.verifications));
+            changed.extend(is_new.then_some(batch));
+        };
+        match &entry.body {
+            EntryBody::Report(report) => report.acknowledgements.iter().for_each(|item| {
+                count(item.batch, &|counted| counted.add_acknowledgement(report.auditor, item));
+            }),
+            EntryBody::SubstituteReport(report) => report.attestations.iter().for_each(|item| {
+                count(item.batch, &|counted| counted.add_attestation(report.auditor, item));
+            }),
+            _ => {}
+        }
+        self.obligations.add_evidence(author, bytes, changed.clone());
+        changed.into_iter().for_each(|batch| self.advance_batch(now_ms, batch));
+        self.release_receipts(now_ms);
+    }
+
+    /// Receipts `batch` once all of it is complete, which gives the holders few messages. If a seat
+    /// is late, it receipts the other transactions and tells the gateway.
+    fn advance_batch(&mut self, now_ms: u64, batch: u64) {
+        let Some((witnessed, undecided)) =
+            self.batches.get_mut(&batch).zip(self.view.batches.get(&batch))
+        else {
+            return;
+        };
+        let group_key = witnessed.get_group_key();
+        let WitnessedBatch { verifications, start_ms, late_ms, has_late_seat, .. } = witnessed;
+        let incomplete = undecided.admitted - verifications.get_accepted();
+        let waiting = (verifications.get_stored() & incomplete) - undecided.accepted;
+        let is_late = late_ms.take_if(|due_ms| now_ms >= *due_ms).is_some();
+        *has_late_seat |= is_late;
+        if is_late && !waiting.is_empty() {
+            let notice = Message::LateSeats(batch, verifications.list_unverified_seats(waiting));
+            self.outbox.send(NodeId::Gateway(undecided.member), &notice);
+        }
+        let is_at_rest = incomplete.is_empty() || *has_late_seat && waiting.is_empty();
+        if is_at_rest {
+            *late_ms = None;
+        } else if !verifications.get_stored().is_empty() {
+            // Half as long as the other holders took, so it follows distance and load.
+            late_ms.get_or_insert(now_ms + ((now_ms - *start_ms) / 2).max(MIN_LATENESS_MS));
+        }
+        if (is_at_rest || is_late)
+            && undecided.witnesses.contains(&self.firm)
+            && undecided.seals.is_none()
+            && verifications.is_root_exclusive()
+            && let Some(receipt) = verifications.get_acceptance()
+            && self.obligations.add_receipt(batch, receipt)
+        {
+            let due_ms = now_ms + (now_ms - *start_ms) / RECEIPT_WAIT_DIVISOR;
+            self.unwritten.due_times.entry(group_key).or_insert(due_ms);
+            for &holder in &undecided.assignment.lane_auditors {
+                self.unwritten.receipts.entry(holder).or_default().push((batch, receipt));
+            }
+        }
+    }
+
+    /// Makes the receipts due, unless other batches of their blocks lack only their last reports. Each
+    /// write costs a sync, and causes a round of answers and votes.
+    fn release_receipts(&mut self, now_ms: u64) {
+        let is_complete = |key| {
+            !self.batches.values().any(|it| it.late_ms.is_some() && it.get_group_key() == key)
+        };
+        let UnsyncedOutput { due_times, is_due, .. } = &mut self.unwritten;
+        if due_times.iter().any(|(&key, &due_ms)| now_ms >= due_ms || is_complete(key)) {
+            due_times.clear();
+            *is_due = true;
+        }
+    }
+
+    /// Submits the evidence of the receipts that the ledger has yet to accept, and seals the expiring
+    /// batches that have none.
+    fn seal_expiring_batches(&mut self, now_ms: u64) {
+        let mut unaccepted_batches = Vec::new();
+        for ((&batch, undecided), witnessed) in
+            self.view.batches.iter().zip(self.batches.values_mut())
+        {
+            if !undecided.awaits_seal(self.firm) || now_ms < witnessed.submission_due_ms {
+                continue;
+            }
+            if self.obligations.get_receipt(batch).is_some_and(|it| undecided.awaits_evidence(it)) {
+                unaccepted_batches.push(batch);
+            } else {
+                witnessed.submission_due_ms = now_ms + SUBMISSION_INTERVAL_MS;
+                self.obligations.add_seal(batch);
+                self.unwritten.sealed_batches.push(batch);
+                self.unwritten.is_due = true;
+            }
+        }
+        // The mempool drops an entry that is already waiting.
+        self.entries.extend(self.obligations.list_evidence(&unaccepted_batches));
+    }
+
+    /// Handles late seats and due receipts. Call it at [`Self::poll_timeout`].
+    pub fn handle_timeout(&mut self, now_ms: u64) {
+        let is_due =
+            |witnessed: &WitnessedBatch| witnessed.late_ms.is_some_and(|due_ms| now_ms >= due_ms);
+        let due: Vec<_> = self.batches.iter().filter(|it| is_due(it.1)).map(|it| *it.0).collect();
+        due.into_iter().for_each(|batch| self.advance_batch(now_ms, batch));
+        self.release_receipts(now_ms);
+    }
+
+    /// Returns when to call [`Self::handle_timeout`].
+    pub fn poll_timeout(&self) -> Option<u64> {
+        let late_times = self.batches.values().filter_map(|witnessed| witnessed.late_ms);
+        late_times.chain(self.unwritten.due_times.values().copied()).min()
+    }
+
+    /// Returns the next write to the log, unless one is in progress. Call [`Self::handle_synced`]
+    /// once it is durable.
+    pub fn poll_write(&mut self) -> Option<LogWrite> {
+        if self.writing.is_some() || !self.unwritten.is_due {
+            return None;
+        }
+        self.writing = Some(std::mem::take(&mut self.unwritten));
+        Some(self.obligations.take_write())
+    }
+
+    /// Handles the completion of the last [`Self::poll_write`].
+    pub fn handle_synced(&mut self) {
+        let UnsyncedOutput { receipts, sealed_batches, .. } =
+            self.writing.take().unwrap_or_default();
+        for (holder, receipts) in receipts {
+            for receipts in receipts.chunks(MAX_REQUESTED_BATCH_COUNT) {
+                self.outbox.send(NodeId::Auditor(holder), &Message::Receipts(receipts.to_vec()));
+            }
+        }
+        for batches in sealed_batches.chunks(MAX_EXPIRED_BATCH_COUNT) {
+            let seal = EntryBody::Seal(Seal { firm: self.firm, batches: batches.to_vec() });
+            self.entries
+                .push(codec::encode(&seal.sign(&self.view.network, &*self.keystore)).into());
+        }
+    }
+
+    /// Removes and returns the frames to send.
+    pub fn poll_frames(&mut self) -> Vec<(NodeId, Bytes)> {
+        self.outbox.take()
+    }
+
+    /// Removes and returns the entries to submit to consensus.
+    pub fn poll_entries(&mut self) -> Vec<Bytes> {
+        std::mem::take(&mut self.entries)
+    }
+}

@@ -1,0 +1,73 @@
+//! What a witness needs to know of the ledger's state.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use curlew_crypto::Digest;
+use curlew_messages::block::Acceptance;
+use curlew_messages::genesis::FirmId;
+use curlew_messages::{Assignment, IndexSet, Network};
+use curlew_rules::MemberId;
+
+use crate::Ledger;
+
+/// The batches that have an undecided transaction after some block.
+pub struct LedgerView {
+    pub(super) network: Arc<Network>,
+    pub(super) next_position: u64,
+    pub(super) batches: BTreeMap<u64, UndecidedBatch>,
+}
+
+pub(super) struct UndecidedBatch {
+    pub(super) member: MemberId,
+    pub(super) assignment: Arc<Assignment>,
+    pub(super) admitted: IndexSet,
+    pub(super) accepted: IndexSet,
+    proof_root: Option<Digest>,
+    pub(super) witnesses: Vec<FirmId>,
+    /// Present once the batch is expiring.
+    pub(super) seals: Option<BTreeSet<FirmId>>,
+}
+
+impl LedgerView {
+    /// Whether the ledger has ordered `batch` and has decided all its transactions.
+    pub(super) fn is_decided(&self, batch: u64) -> bool {
+        batch < self.next_position && !self.batches.contains_key(&batch)
+    }
+}
+
+impl UndecidedBatch {
+    pub(super) fn awaits_seal(&self, firm: FirmId) -> bool {
+        self.seals.as_ref().is_some_and(|seals| !seals.contains(&firm))
+            && self.witnesses.contains(&firm)
+    }
+
+    /// Whether the evidence of `receipt` would make the ledger accept more. It has chosen another
+    /// root only if more than 3 holders acknowledged both; the batch must close even then.
+    pub(super) fn awaits_evidence(&self, receipt: Acceptance) -> bool {
+        self.proof_root.is_none_or(|chosen| chosen == receipt.proof_root)
+            && !(receipt.indices - self.accepted).is_empty()
+    }
+}
+
+impl Ledger {
+    /// Returns the view for this node's witness. Call it after [`Self::apply_beacon`].
+    pub fn create_view(&self) -> LedgerView {
+        let unclosed = self.state.unclosed.iter().map(|batch| (*batch, &self.state.batches[batch]));
+        let undecided = unclosed.filter(|(_, batch)| batch.has_undecided_transaction());
+        let batches = undecided.map(|(first_position, batch)| {
+            let undecided = UndecidedBatch {
+                member: batch.member,
+                assignment: batch.verifications.assignment.clone(),
+                admitted: batch.verifications.admitted,
+                accepted: batch.verifications.get_accepted(),
+                proof_root: batch.verifications.get_proof_root(),
+                witnesses: batch.witnesses.clone(),
+                seals: batch.seals.clone(),
+            };
+            (first_position, undecided)
+        });
+        let (network, next_position) = (self.network.clone(), self.state.next_position);
+        LedgerView { network, next_position, batches: batches.collect() }
+    }
+}

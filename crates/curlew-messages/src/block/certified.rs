@@ -1,0 +1,145 @@
+//! Block results and single events with the beacon signature that certifies them.
+
+use std::sync::OnceLock;
+
+use bytes::Bytes;
+use curlew_beacon::{BeaconSignature, BeaconVerifier};
+use curlew_crypto::merkle::MerkleTree;
+use curlew_crypto::{Digest, merkle};
+use serde::{Deserialize, Serialize};
+
+use super::{BlockResult, Event, Header, hash_result};
+use crate::codec::Stored;
+
+/// A block result or an event that the ledger did not certify.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the ledger's signature does not cover this content at height {height}")]
+pub struct UncertifiedError {
+    /// The claimed height.
+    pub height: u64,
+}
+
+/// A block result with its beacon signature.
+#[derive(Debug)]
+pub struct CertifiedBlock {
+    /// The result.
+    pub result: BlockResult,
+    signature: BeaconSignature,
+    /// A follower needs it only for a proof, or for a block that too few ledger nodes confirm.
+    event_tree: OnceLock<MerkleTree>,
+}
+
+impl CertifiedBlock {
+    /// Pairs `result` with `signature` without verifying it.
+    pub fn new(result: BlockResult, signature: BeaconSignature) -> Self {
+        Self { event_tree: OnceLock::new(), result, signature }
+    }
+
+    fn get_event_tree(&self) -> &MerkleTree {
+        self.event_tree.get_or_init(|| self.result.build_event_tree())
+    }
+
+    /// Checks the signature.
+    pub fn verify(&self, verifier: &BeaconVerifier) -> Result<(), UncertifiedError> {
+        verify_result(
+            verifier,
+            &self.result.header,
+            Some(self.get_event_tree().root()),
+            &self.signature,
+        )
+    }
+
+    /// The block's random beacon.
+    pub fn beacon(&self) -> Digest {
+        self.signature.to_beacon()
+    }
+
+    /// Returns the event at `event_index` with what it needs to be verified alone.
+    pub fn prove_event(&self, event_index: usize) -> CertifiedEvent {
+        CertifiedEvent {
+            header: self.result.header.clone(),
+            event: self.result.events[event_index].clone(),
+            event_index,
+            event_count: self.result.events.len(),
+            siblings: self.get_event_tree().prove([event_index]),
+            signature: self.signature,
+        }
+    }
+}
+
+/// The stored form of a block result with its beacon signature.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignedResult {
+    /// The stored form of the [`BlockResult`].
+    pub result: Bytes,
+    /// The signature.
+    pub signature: BeaconSignature,
+}
+
+impl SignedResult {
+    /// Returns the block if it decodes and is certified.
+    pub fn verify(&self, verifier: &BeaconVerifier) -> Option<CertifiedBlock> {
+        let result = BlockResult::from_stored(&self.result).ok()?;
+        let block = CertifiedBlock::new(result, self.signature);
+        block.verify(verifier).is_ok().then_some(block)
+    }
+
+    /// Returns the longest prefix of `results` that is certified and leaves out no block with a
+    /// custody event after `after_height`.
+    pub fn verify_chain(
+        results: &[Self],
+        verifier: &BeaconVerifier,
+        mut after_height: u64,
+    ) -> Vec<CertifiedBlock> {
+        let verify_next = |signed: &Self| {
+            let block = signed.verify(verifier)?;
+            let Header { height, previous_custody_height, .. } = block.result.header;
+            let is_next = (previous_custody_height..height).contains(&after_height);
+            after_height = height;
+            is_next.then_some(block)
+        };
+        results.iter().map_while(verify_next).collect()
+    }
+}
+
+/// One event of a certified block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CertifiedEvent {
+    /// The block's header.
+    pub header: Header,
+    /// The event.
+    pub event: Event,
+    /// The index of the event in the block.
+    pub event_index: usize,
+    /// The number of events in the block.
+    pub event_count: usize,
+    /// The Merkle proof of the event.
+    pub siblings: Vec<Digest>,
+    /// The block's beacon signature, which ledger nodes produce only after finalization.
+    pub signature: BeaconSignature,
+}
+
+impl CertifiedEvent {
+    /// Checks that the event is in a finalized block.
+    pub fn verify(&self, verifier: &BeaconVerifier) -> Result<(), UncertifiedError> {
+        let leaves = vec![(self.event_index, self.event.compute_leaf())];
+        let event_root = merkle::compute_root(self.event_count, leaves, &self.siblings);
+        verify_result(verifier, &self.header, event_root, &self.signature)
+    }
+}
+
+fn verify_result(
+    verifier: &BeaconVerifier,
+    header: &Header,
+    event_root: Option<Digest>,
+    signature: &BeaconSignature,
+) -> Result<(), UncertifiedError> {
+    event_root
+        .and_then(|root| verifier.verify(header.height, &hash_result(header, root), signature).ok())
+        .ok_or(UncertifiedError { height: header.height })
+}
+
+impl Stored<'_> for CertifiedEvent {
+    const FORMAT_VERSION: u8 = 1;
+}

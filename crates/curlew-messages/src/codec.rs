@@ -1,0 +1,155 @@
+//! The binary encoding of messages, ledger entries and stored records.
+
+use curlew_crypto::Digest;
+use serde::{Deserialize, Serialize};
+
+/// Bytes that are not the encoding of the expected type.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    /// The bytes end early or hold an invalid value.
+    #[error("malformed encoding: {0}")]
+    Malformed(#[from] postcard::Error),
+    /// Bytes follow the value.
+    #[error("{0} trailing bytes")]
+    TrailingBytes(usize),
+    /// A stored record is of another release.
+    #[error("format version is {actual:?}, expected {expected}")]
+    Version {
+        /// The version that this release writes.
+        expected: u8,
+        /// The record's first byte.
+        actual: Option<u8>,
+    },
+    /// A record of an earlier release holds work in progress.
+    #[error(
+        "it has an unsettled batch, or an unfinished checkpoint, day close, resharing or re-audit"
+    )]
+    NotIdle,
+}
+
+/// Encodes `value`.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    append(value, Vec::new())
+}
+
+/// Returns the length of the encoding of `value`, without allocating it.
+pub fn compute_length(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .unwrap_or_default()
+}
+
+/// Appends the encoding of `value` to `buffer`.
+pub fn append<T: Serialize + ?Sized>(value: &T, buffer: Vec<u8>) -> Vec<u8> {
+    postcard::to_io(value, buffer).expect("protocol types have a known length")
+}
+
+/// Decodes a value that fills `bytes` exactly. Memory use is proportional to `bytes.len()`.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    match decode_prefix(bytes)? {
+        (value, []) => Ok(value),
+        (_, trailing) => Err(DecodeError::TrailingBytes(trailing.len())),
+    }
+}
+
+/// Decodes the value at the start of `bytes`, and returns it with the bytes that follow it.
+pub fn decode_prefix<'a, T: Deserialize<'a>>(
+    bytes: &'a [u8],
+) -> Result<(T, &'a [u8]), DecodeError> {
+    Ok(postcard::take_from_bytes(bytes)?)
+}
+
+/// Work in progress in the layout of an earlier release. It never decodes, so an `Option` of it must
+/// be `None`, and a `Vec` of it, which also stands for a set or a map, must be empty.
+pub enum Unfinished {}
+
+impl<'de> Deserialize<'de> for Unfinished {
+    fn deserialize<D: serde::Deserializer<'de>>(_: D) -> Result<Self, D::Error> {
+        Err(serde::de::Error::custom(DecodeError::NotIdle))
+    }
+}
+
+/// Like [`decode`], for an intact record whose layout has [`Unfinished`] fields.
+pub fn decode_idle<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    decode(bytes).map_err(|error| match error {
+        // postcard discards the message of a custom error.
+        DecodeError::Malformed(postcard::Error::SerdeDeCustom) => DecodeError::NotIdle,
+        error => error,
+    })
+}
+
+/// Hashes the encoding of `value` in `domain`.
+pub fn hash<T: Serialize + ?Sized>(domain: &'static str, value: &T) -> Digest {
+    Digest::compute(domain, append(value, Vec::with_capacity(256)))
+}
+
+/// A record that is written to disk behind a one-byte format version.
+pub trait Stored<'a>: Serialize + Deserialize<'a> {
+    /// The version of the layout. Any change of the layout needs a new version and a migration.
+    const FORMAT_VERSION: u8;
+
+    /// Encodes the version and the record.
+    fn to_stored(&self) -> Vec<u8> {
+        let mut buffer = Vec::with_capacity(1 + self.estimate_length());
+        buffer.push(Self::FORMAT_VERSION);
+        append(self, buffer)
+    }
+
+    /// The number of bytes that [`Self::to_stored`] reserves for the record.
+    fn estimate_length(&self) -> usize {
+        0
+    }
+
+    /// Decodes and converts the `record` that follows an earlier `version` byte. Returns `None` if
+    /// this release does not read that version.
+    fn from_earlier_version(_version: u8, _record: &'a [u8]) -> Option<Result<Self, DecodeError>> {
+        None
+    }
+
+    /// Decodes the output of [`Self::to_stored`] in this or an earlier release.
+    fn from_stored(bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        let decoded = match bytes.split_first() {
+            Some((&version, record)) if version == Self::FORMAT_VERSION => Some(decode(record)),
+            Some((&version, record)) => Self::from_earlier_version(version, record),
+            None => None,
+        };
+        let actual = bytes.first().copied();
+        decoded.unwrap_or(Err(DecodeError::Version { expected: Self::FORMAT_VERSION, actual }))
+    }
+}
+
+/// For `#[serde(with)]`: bytes that are a hexadecimal string in JSON.
+pub(crate) mod hex_bytes {
+    use bytes::Bytes;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub(crate) fn serialize<S: Serializer>(bytes: &Bytes, sink: S) -> Result<S::Ok, S::Error> {
+        if sink.is_human_readable() { hex::serialize(bytes, sink) } else { bytes.serialize(sink) }
+    }
+
+    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(source: D) -> Result<Bytes, D::Error> {
+        match source.is_human_readable() {
+            true => hex::deserialize::<_, Vec<u8>>(source).map(Bytes::from),
+            false => Bytes::deserialize(source),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl Stored<'_> for (u16, bool) {
+        const FORMAT_VERSION: u8 = 3;
+    }
+
+    #[test]
+    fn stored_record_rejects_other_versions_and_trailing_bytes() {
+        let mut bytes = (300, true).to_stored();
+        assert_eq!(<(u16, bool)>::from_stored(&bytes), Ok((300, true)));
+        bytes.push(0);
+        assert_eq!(<(u16, bool)>::from_stored(&bytes), Err(DecodeError::TrailingBytes(1)));
+        bytes[0] = 4;
+        let expected = DecodeError::Version { expected: 3, actual: Some(4) };
+        assert_eq!(<(u16, bool)>::from_stored(&bytes), Err(expected));
+    }
+}

@@ -1,0 +1,170 @@
+//! The phase of each settlement date. It follows from the ledger's events, so the ledger and the
+//! gateways decide with the same code which transactions a date admits.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use curlew_api::{DayStatus, PaymentState, RefusalReason};
+use curlew_rules::{Currency, SettlementDate, TransactionKind};
+use serde::{Deserialize, Serialize};
+
+use crate::codec::Stored;
+
+/// A change of the transactions that dates admit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "snake_case")]
+pub enum DayEvent {
+    /// The date enters [`Phase::Closing`].
+    Closing(SettlementDate),
+    /// The scheduled cut-off of this date has passed. It and all earlier dates are closed, unless
+    /// they have a [`Phase`].
+    CutOff(SettlementDate),
+    /// The date enters [`Phase::CutOff`].
+    PaymentsBarred(SettlementDate),
+    /// The date enters [`Phase::TotalsFixed`].
+    TotalsFixed(SettlementDate, Filing),
+    /// Only these dates admit payments from now on.
+    WindowMoved(RangeInclusive<SettlementDate>),
+}
+
+/// The statements that a date with fixed totals expects.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Filing {
+    /// The first position that was ordered after the totals were fixed.
+    pub first_position: u64,
+    /// The currencies of the date's payments, in ascending order. Every member owes a statement in
+    /// each, so neither a statement nor its absence shows who has received a payment.
+    pub currencies: Vec<Currency>,
+}
+
+/// The steps of a date after its cut-off, in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// It admits nothing. A checkpoint fixes its totals when its payments are settled.
+    CutOff,
+    /// It admits statements.
+    TotalsFixed(Filing),
+    /// It admits nothing. A checkpoint gives its final verdicts when its statements are settled.
+    Closing,
+    /// It has its final verdicts.
+    Closed,
+}
+
+/// Why the ledger never accepts a transaction that it has ordered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BarReason {
+    /// The payment's date is cut off.
+    DayCutOff,
+    /// The date is closing or closed.
+    DayClosed,
+    /// The date is outside the window of settlement dates.
+    DateOutsideWindow,
+    /// The totals of the statement's date are not fixed yet.
+    TotalsNotFixed,
+    /// The member has too many groups on dates that are not closed.
+    GroupLimit,
+    /// The group has too many payments.
+    PaymentLimit,
+    /// ISO 4217 gives the currency no minor units.
+    UnknownCurrency,
+}
+
+impl From<BarReason> for RefusalReason {
+    fn from(reason: BarReason) -> Self {
+        match reason {
+            BarReason::DayCutOff => Self::DayCutOff,
+            BarReason::DayClosed => Self::DayClosed,
+            BarReason::DateOutsideWindow => Self::DateOutsideWindow,
+            BarReason::TotalsNotFixed => Self::TotalsNotFixed,
+            BarReason::GroupLimit => Self::GroupLimit,
+            BarReason::PaymentLimit => Self::PaymentLimit,
+            BarReason::UnknownCurrency => Self::UnknownCurrency,
+        }
+    }
+}
+
+/// The result of all [`DayEvent`]s and final verdicts so far.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Calendar {
+    /// The date of the latest [`DayEvent::CutOff`].
+    pub cut_off_date: Option<SettlementDate>,
+    /// `None` until a quorum of ledger nodes has attested the time.
+    pub window: Option<RangeInclusive<SettlementDate>>,
+    /// The phase of each date that has been cut off.
+    pub phases: BTreeMap<SettlementDate, Phase>,
+}
+
+impl Calendar {
+    /// Returns `state`, with the reason that bars a new attempt if it is a transient refusal.
+    pub fn explain_refusal(
+        &self,
+        state: PaymentState,
+        kind: TransactionKind,
+        date: SettlementDate,
+    ) -> PaymentState {
+        match state.is_transient_refusal().then(|| self.check_admission(kind, date)) {
+            Some(Err(reason)) => PaymentState::Refused(reason.into()),
+            _ => state,
+        }
+    }
+
+    /// Applies the next `event` of the ledger.
+    pub fn apply_event(&mut self, event: &DayEvent) {
+        let (date, phase) = match *event {
+            DayEvent::CutOff(date) => return self.cut_off_date = Some(date),
+            DayEvent::WindowMoved(ref window) => return self.window = Some(window.clone()),
+            DayEvent::PaymentsBarred(date) => (date, Phase::CutOff),
+            DayEvent::TotalsFixed(date, ref filing) => (date, Phase::TotalsFixed(filing.clone())),
+            DayEvent::Closing(date) => (date, Phase::Closing),
+        };
+        self.phases.insert(date, phase);
+    }
+
+    /// Records that a checkpoint has given the final verdicts of `date`.
+    pub fn record_close(&mut self, date: SettlementDate) {
+        self.phases.insert(date, Phase::Closed);
+    }
+
+    /// Returns the phase of `date`, or `None` before its cut-off.
+    pub fn get_phase(&self, date: SettlementDate) -> Option<&Phase> {
+        self.phases.get(&date).or((Some(date) <= self.cut_off_date).then_some(&Phase::Closed))
+    }
+
+    /// Returns what `date` expects while it admits statements.
+    pub fn get_filing(&self, date: SettlementDate) -> Option<&Filing> {
+        if let Phase::TotalsFixed(filing) = self.get_phase(date)? { Some(filing) } else { None }
+    }
+
+    /// Returns the progress of `date`.
+    pub fn get_status(&self, date: SettlementDate) -> DayStatus {
+        match self.get_phase(date) {
+            Some(Phase::CutOff) => DayStatus::CutOff,
+            Some(Phase::TotalsFixed(_)) => DayStatus::TotalsFixed,
+            Some(Phase::Closing) => DayStatus::Closing,
+            Some(Phase::Closed) => DayStatus::Closed,
+            None if self.window.as_ref().is_none_or(|it| it.contains(&date)) => DayStatus::Open,
+            None => DayStatus::OutsideWindow,
+        }
+    }
+
+    /// Checks that `date` admits a transaction of `kind`.
+    pub fn check_admission(
+        &self,
+        kind: TransactionKind,
+        date: SettlementDate,
+    ) -> Result<(), BarReason> {
+        match (self.get_status(date), kind == TransactionKind::Payment) {
+            (DayStatus::Open, true) | (DayStatus::TotalsFixed, false) => Ok(()),
+            (DayStatus::Open | DayStatus::CutOff, false) => Err(BarReason::TotalsNotFixed),
+            (DayStatus::CutOff | DayStatus::TotalsFixed, true) => Err(BarReason::DayCutOff),
+            (DayStatus::Closing | DayStatus::Closed, _) => Err(BarReason::DayClosed),
+            (DayStatus::OutsideWindow, _) => Err(BarReason::DateOutsideWindow),
+        }
+    }
+}
+
+impl Stored<'_> for Calendar {
+    const FORMAT_VERSION: u8 = 1;
+}

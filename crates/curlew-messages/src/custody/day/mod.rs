@@ -1,0 +1,11 @@
+//! The events and the status of settlement dates.
+
+mod calendar;
+mod clock;
+mod group;
+mod phases;
+
+pub use self::calendar::{BarReason, Calendar, DayEvent, Filing, Phase};
+pub use self::clock::{TimeAttestation, WallTime};
+pub use self::group::{Group, PartPositions};
+pub use self::phases::{DateStatus, DaysStatus};

@@ -1,0 +1,78 @@
+//! Motions, their approvals and the ledger's decisions.
+
+mod description;
+
+use curlew_crypto::Digest;
+use curlew_crypto::bounded::deserialize_bounded;
+use curlew_rules::SettlementDate;
+use serde::{Deserialize, Serialize};
+
+use super::{AuditorChange, LostTransaction, MAX_WRITE_OFF_COUNT, Schedule, Setting, reaudit};
+use crate::roster::RosterChanges;
+use crate::{FirmId, codec};
+
+/// A change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Motion {
+    /// Reshares every stored transaction, which makes all earlier shares useless.
+    Refresh,
+    /// Replaces the schedule.
+    SetSchedule(Schedule),
+    /// Cuts off a date, and requests its final verdicts after its statements. It has no effect on a
+    /// date that is closed.
+    CloseDay(SettlementDate),
+    /// Applies all of the changes or none. The auditors that become leaving are drained and then
+    /// retired; a change that retires an auditor is refused.
+    ChangeRoster(RosterChanges),
+    /// Adds, removes or replaces auditors, or declares them lost.
+    ChangeAuditors(AuditorChange),
+    /// Evaluates stored transactions against the policy in force.
+    Reaudit(reaudit::Request),
+    /// Bars a date's payments and requests its totals. It has no effect on a date that is cut off.
+    CutOffDay(SettlementDate),
+    /// Changes some values of the schedule and of the windows of days, and keeps the others.
+    ChangeSchedule(
+        #[serde(deserialize_with = "deserialize_bounded::<{ Setting::MAX_COUNT }, _, _>")]
+        Vec<Setting>,
+    ),
+    /// Lets checkpoints continue without transactions that the ledger has found lost. Their positions
+    /// ascend.
+    WriteOff(
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_WRITE_OFF_COUNT, _, _>")]
+        Vec<LostTransaction>,
+    ),
+    /// Stops a re-audit. Its verdicts stay, and a later request resumes it.
+    CancelReaudit(reaudit::RuleVersion),
+}
+
+impl Motion {
+    /// Identifies the motion in its [`Decision`].
+    pub fn compute_digest(&self) -> Digest {
+        codec::hash("custody/motion", self)
+    }
+}
+
+/// A firm's approval of a motion.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Approval {
+    /// The firm.
+    pub firm: FirmId,
+    /// A recent block. The approval counts only toward the first decision after that block, so a
+    /// replay cannot repeat a motion.
+    pub height: u64,
+    /// The motion.
+    pub motion: Motion,
+}
+
+/// What a quorum of approvals led to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decision {
+    /// [`Motion::compute_digest`].
+    pub motion: Digest,
+    /// The block that completed the quorum.
+    pub height: u64,
+    /// The firms of the quorum, in ascending order.
+    pub firms: Vec<FirmId>,
+    /// The identifier of the work that the motion started, if any, or why the ledger refused it.
+    pub result: Result<Option<u64>, String>,
+}

@@ -1,0 +1,17 @@
+//! The messages, votes and certificates of re-audits.
+
+mod certificate;
+mod message;
+mod ranges;
+mod vote;
+
+pub use curlew_api::ReauditRule as Rule;
+
+pub use self::certificate::{
+    ReauditCertificate, ReauditClaims, ReauditProof, ReauditScope, VoteRequest,
+};
+pub use self::message::{
+    Claim, Plan, ReauditEvent, ReauditPost, ReauditStatus, Recorded, Request, RuleVersion, Start,
+};
+pub use self::ranges::{list_gaps, merge_ranges};
+pub use self::vote::{SEGMENT_LENGTH, SignedVerdicts, Tally, Verdict, Verdicts, Vote, tally_votes};

@@ -1,0 +1,12 @@
+//! The messages of resharing, and the placement of reshared rows.
+
+mod campaign;
+mod message;
+mod placement;
+mod summary;
+
+pub use self::campaign::{CampaignId, CampaignStatus, Purpose};
+pub use self::message::{
+    Blame, Commit, Plan, ReshareEvent, ResharePost, Selector, Start, Stored, TagResults, Urgency,
+};
+pub use self::placement::Placement;

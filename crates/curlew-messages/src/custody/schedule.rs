@@ -1,0 +1,160 @@
+//! The periodic work of the ledger.
+
+pub mod version_1;
+
+use std::ops::RangeInclusive;
+
+use curlew_rules::SettlementDate;
+use serde::{Deserialize, Serialize};
+
+use super::day::WallTime;
+
+const DAY_MS: u64 = 24 * 3_600_000;
+/// The shortest interval or retention that the ledger accepts.
+const MIN_DURATION_MS: u64 = 1000;
+
+/// Durations in ledger time, which stands still while the ledger is down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Schedule {
+    /// The time between checkpoints.
+    pub checkpoint_interval_ms: u64,
+    /// The time between proactive refreshes; `None` refreshes only by a motion.
+    pub refresh_interval_ms: Option<u64>,
+    /// The time after which a transaction's shares are erased; `None` keeps them forever.
+    pub retention_ms: Option<u64>,
+    /// The wall-clock time at which a date is cut off and starts to close, in minutes after its
+    /// 00:00 UTC; `None` leaves that to a motion.
+    pub day_cut_off_minutes: Option<u32>,
+}
+
+impl Default for Schedule {
+    fn default() -> Self {
+        Self {
+            // A breach must show within 60 s, and a slow auditor can extend a checkpoint to 38 s.
+            checkpoint_interval_ms: 15_000,
+            refresh_interval_ms: Some(90 * DAY_MS),
+            retention_ms: None,
+            day_cut_off_minutes: None,
+        }
+    }
+}
+
+impl Schedule {
+    /// Returns the latest date whose cut-off has passed at `time`.
+    pub fn find_cut_off_date(&self, time: WallTime) -> Option<SettlementDate> {
+        Some(WallTime(time.0.checked_sub(self.day_cut_off_minutes?.into())?).to_date())
+    }
+
+    /// Checks that no duration is too short.
+    pub fn validate(&self) -> Result<(), String> {
+        check_duration("checkpoint_interval_ms", Some(self.checkpoint_interval_ms))?;
+        check_duration("refresh_interval_ms", self.refresh_interval_ms)?;
+        check_duration("retention_ms", self.retention_ms)
+    }
+}
+
+/// When a settlement date admits payments and statements. The encoding of [`Schedule`] is part of
+/// network ids and of signed motions, so these values are apart from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DayWindows {
+    /// How long a close waits for missing statements after the date's totals are fixed.
+    pub statement_window_ms: u64,
+    /// The most days by which a payment's date precedes today; `None` is unlimited.
+    pub past_day_count: Option<u16>,
+    /// The most days by which a payment's date follows today; `None` is unlimited.
+    pub future_day_count: Option<u16>,
+}
+
+impl Default for DayWindows {
+    fn default() -> Self {
+        Self {
+            statement_window_ms: 3_600_000,
+            past_day_count: Some(14),
+            future_day_count: Some(30),
+        }
+    }
+}
+
+impl DayWindows {
+    /// Returns the defaults of a local cluster, where one user files every statement and replays
+    /// old files.
+    pub fn for_local_cluster() -> Self {
+        Self { statement_window_ms: 5000, past_day_count: None, ..Self::default() }
+    }
+
+    /// Returns the dates that admit payments on `today`, unless they are cut off.
+    pub fn get_date_window(&self, today: SettlementDate) -> RangeInclusive<SettlementDate> {
+        let [past, future] =
+            [self.past_day_count, self.future_day_count].map(|count| count.unwrap_or(u16::MAX));
+        SettlementDate(today.0.saturating_sub(past))
+            ..=SettlementDate(today.0.saturating_add(future))
+    }
+
+    /// Checks that no window is too short.
+    pub fn validate(&self) -> Result<(), String> {
+        // A member's local date differs from the date in UTC by up to a day.
+        if [self.past_day_count, self.future_day_count].contains(&Some(0)) {
+            return Err("past_day_count or future_day_count is 0, expected at least 1".into());
+        }
+        check_duration("statement_window_ms", Some(self.statement_window_ms))
+    }
+}
+
+/// A new value for one field of the [`Schedule`] or the [`DayWindows`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Setting {
+    /// [`Schedule::checkpoint_interval_ms`].
+    CheckpointInterval(u64),
+    /// [`Schedule::refresh_interval_ms`].
+    RefreshInterval(Option<u64>),
+    /// [`Schedule::retention_ms`].
+    Retention(Option<u64>),
+    /// [`Schedule::day_cut_off_minutes`].
+    DayCutOff(Option<u32>),
+    /// [`DayWindows::statement_window_ms`].
+    StatementWindow(u64),
+    /// [`DayWindows::past_day_count`].
+    PastDays(Option<u16>),
+    /// [`DayWindows::future_day_count`].
+    FutureDays(Option<u16>),
+}
+
+impl Setting {
+    /// The most settings in one motion.
+    pub const MAX_COUNT: usize = 32;
+
+    /// Returns `schedule` and `windows` with `settings` applied, if the result is valid.
+    pub fn apply_all(
+        settings: &[Self],
+        (mut schedule, mut windows): (Schedule, Option<DayWindows>),
+    ) -> Result<(Schedule, Option<DayWindows>), String> {
+        for &setting in settings {
+            match setting {
+                Self::CheckpointInterval(value) => schedule.checkpoint_interval_ms = value,
+                Self::RefreshInterval(value) => schedule.refresh_interval_ms = value,
+                Self::Retention(value) => schedule.retention_ms = value,
+                Self::DayCutOff(value) => schedule.day_cut_off_minutes = value,
+                Self::StatementWindow(value) => {
+                    windows.get_or_insert_default().statement_window_ms = value
+                }
+                Self::PastDays(value) => windows.get_or_insert_default().past_day_count = value,
+                Self::FutureDays(value) => windows.get_or_insert_default().future_day_count = value,
+            }
+        }
+        schedule
+            .validate()
+            .and(windows.unwrap_or_default().validate())
+            .map(|()| (schedule, windows))
+    }
+}
+
+fn check_duration(name: &str, duration_ms: Option<u64>) -> Result<(), String> {
+    match duration_ms {
+        Some(actual @ ..MIN_DURATION_MS) => {
+            Err(format!("{name} is {actual}, expected at least {MIN_DURATION_MS}"))
+        }
+        _ => Ok(()),
+    }
+}

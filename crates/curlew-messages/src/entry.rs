@@ -1,0 +1,264 @@
+//! The signed entries that the ledger orders.
+
+use bytes::Bytes;
+use curlew_crypto::merkle::MerkleTree;
+use curlew_crypto::{Digest, Hasher, InvalidSignature, Keystore, Secret, Signature, SignedDigest};
+use curlew_rules::{MAX_POLICY_BYTES, MemberId, PublicTerms, SettlementDate, TransactionKind};
+use serde::{Deserialize, Serialize};
+
+use crate::block::PolicyId;
+use crate::custody::day::TimeAttestation;
+use crate::custody::{Approval, DiskReport, Post};
+use crate::report::Report;
+use crate::substitution::SubstituteReport;
+use crate::witness::Seal;
+use crate::{FirmId, IndexSet, Network, NodeId, codec};
+
+/// The most transactions in one submission.
+pub const MAX_SUBMISSION_SIZE: usize = 256;
+/// The length of every chunk of a policy upload but the last.
+pub const POLICY_CHUNK_BYTES: usize = 256 << 10;
+/// The length of the largest encoded entry.
+pub const MAX_ENTRY_BYTES: usize = POLICY_CHUNK_BYTES + 1024;
+
+curlew_crypto::byte_array!(
+    /// An output of a member's keystore PRF, meaningless to everyone else.
+    Tag,
+    16
+);
+
+impl Tag {
+    /// Publishes the first half of `secret`, which has no other use.
+    pub fn from_secret(secret: &Secret) -> Self {
+        Self(*secret.expose().first_chunk().expect("a secret is longer than a tag"))
+    }
+}
+
+/// What the ledger holds of one transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransactionRecord {
+    /// The tag of the payment id, from which a gateway rebuilds its idempotency index.
+    pub id_tag: Tag,
+    /// The tag of the payment id and content, which tells a repetition from a conflict.
+    pub content_tag: Tag,
+    /// The public part of the payment.
+    pub terms: PublicTerms,
+    /// The hash over the 7 share hashes.
+    pub commitment: Digest,
+}
+
+impl TransactionRecord {
+    /// Builds the tree under a batch's commitment root.
+    pub fn build_tree(records: &[Self]) -> MerkleTree {
+        let leaves = records.iter().map(|record| hash_leaf(record.terms, record.commitment));
+        MerkleTree::new(leaves.collect())
+    }
+
+    /// Returns the indices of the parts of balance statements among the `records` of a batch.
+    pub fn find_statements(records: &[Self]) -> IndexSet {
+        (0..records.len())
+            .filter(|&index| records[index].terms.kind != TransactionKind::Payment)
+            .collect()
+    }
+
+    /// Hashes the tags of a batch, which holders never need.
+    pub fn hash_tags(records: &[Self]) -> Digest {
+        let append_tags =
+            |hasher: Hasher, record: &Self| hasher.chain(record.id_tag).chain(record.content_tag);
+        records.iter().fold(Hasher::new("batch/tags"), append_tags).finish()
+    }
+}
+
+/// Returns a transaction's leaf under its batch's commitment root.
+pub fn hash_leaf(terms: PublicTerms, commitment: Digest) -> Digest {
+    codec::hash("batch/leaf", &(terms, commitment))
+}
+
+/// Voids every unordered submission of the member's earlier sessions. A gateway opens a session
+/// whenever it starts, so that nothing it sent before a crash can be ordered afterwards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SessionOpening {
+    /// The gateway's member.
+    pub member: MemberId,
+    /// Greater than the number of the member's current session.
+    pub session: u64,
+    /// A random value by which the gateway recognizes its own opening.
+    pub nonce: Tag,
+}
+
+/// Commitments that a gateway asks the ledger to order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Submission {
+    /// The gateway's member.
+    pub member: MemberId,
+    /// The member's current session.
+    pub session: u64,
+    /// Distinct for each submission of the session. The ledger orders each at most once.
+    pub sequence: u64,
+    /// The gateway will not send a lower sequence again, so the ledger can discard those.
+    pub sequence_floor: u64,
+    /// The policy that the transactions are encoded for; it must be in force when they are ordered.
+    pub policy_version: u64,
+    /// From 1 to [`MAX_SUBMISSION_SIZE`] transactions.
+    pub records: Vec<TransactionRecord>,
+}
+
+/// A firm's approval of the next policy, or one chunk of that policy's content.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PolicyProposal {
+    /// The approving firm.
+    pub firm: FirmId,
+    /// A firm's proposal replaces its proposals of lower revisions.
+    pub revision: u64,
+    /// The proposed version and the digest of its content.
+    pub policy: PolicyId,
+    /// One firm's upload is enough for all approvals.
+    pub chunk: Option<PolicyChunk>,
+}
+
+/// A part of an encoded policy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PolicyChunk {
+    /// Below `chunk_count`.
+    pub index: u16,
+    /// The number of chunks in the upload.
+    pub chunk_count: u16,
+    /// At most [`POLICY_CHUNK_BYTES`].
+    pub bytes: Bytes,
+}
+
+impl PolicyChunk {
+    /// Whether `index`, `chunk_count` and the length of `bytes` are within their bounds.
+    pub fn is_within_limits(&self) -> bool {
+        self.index < self.chunk_count
+            && usize::from(self.chunk_count) <= MAX_POLICY_BYTES.div_ceil(POLICY_CHUNK_BYTES)
+            && self.bytes.len() <= POLICY_CHUNK_BYTES
+    }
+}
+
+/// The content of an entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EntryBody {
+    /// From a gateway.
+    SessionOpening(SessionOpening),
+    /// From a gateway.
+    Submission(Submission),
+    /// From an auditor.
+    Report(Report),
+    /// From an operator.
+    PolicyProposal(PolicyProposal),
+    /// From an auditor.
+    Post(Post),
+    /// From an operator.
+    Approval(Approval),
+    /// Version 1 attested the cut-off of a date with it. It has no effect.
+    CutOffV1(FirmId, SettlementDate),
+    /// From an auditor.
+    DiskReport(DiskReport),
+    /// From an auditor.
+    SubstituteReport(SubstituteReport),
+    /// From a ledger node.
+    Time(TimeAttestation),
+    /// From a ledger node.
+    Seal(Seal),
+}
+
+impl EntryBody {
+    /// The node whose signature the entry needs.
+    pub fn author(&self) -> NodeId {
+        match self {
+            Self::SessionOpening(opening) => NodeId::Gateway(opening.member),
+            Self::Submission(submission) => NodeId::Gateway(submission.member),
+            Self::Report(report) => NodeId::Auditor(report.auditor),
+            Self::PolicyProposal(proposal) => NodeId::Operator(proposal.firm),
+            Self::DiskReport(report) => NodeId::Auditor(report.auditor),
+            Self::SubstituteReport(report) => NodeId::Auditor(report.auditor),
+            Self::Seal(seal) => NodeId::Ledger(seal.firm),
+            Self::Post(post) => NodeId::Auditor(post.auditor),
+            Self::Approval(approval) => NodeId::Operator(approval.firm),
+            &Self::CutOffV1(firm, _) | &Self::Time(TimeAttestation { firm, .. }) => {
+                NodeId::Ledger(firm)
+            }
+        }
+    }
+
+    /// Whether the entry is on the path of a payment. Its author sends it to every ledger node, so it
+    /// reaches the next leader, and each witness, in one hop.
+    pub fn is_broadcast(&self) -> bool {
+        match self {
+            Self::Submission(_) => true,
+            Self::Report(report) if !report.votes.is_empty() => true,
+            _ => self.is_evidence(),
+        }
+    }
+
+    /// Whether the entry acknowledges or attests a share.
+    pub fn is_evidence(&self) -> bool {
+        self.list_verified_batches().next().is_some()
+    }
+
+    /// The batches that the entry acknowledges or attests.
+    pub fn list_verified_batches(&self) -> impl Iterator<Item = u64> {
+        let (acknowledgements, attestations): (&[_], &[_]) = match self {
+            Self::Report(report) => (&report.acknowledgements, &[]),
+            Self::SubstituteReport(report) => (&[], &report.attestations),
+            _ => (&[], &[]),
+        };
+        acknowledgements.iter().map(|it| it.batch).chain(attestations.iter().map(|it| it.batch))
+    }
+
+    /// Signs the entry as its author.
+    pub fn sign(self, network: &Network, keystore: &dyn Keystore) -> Entry {
+        Entry { signature: keystore.sign(self.compute_digest(network).as_ref()), body: self }
+    }
+
+    fn compute_digest(&self, network: &Network) -> Digest {
+        match self {
+            Self::Report(report) => report.compute_digest(network),
+            Self::SubstituteReport(report) => report.compute_digest(network),
+            _ => codec::hash("entry", &(network.id(), self)),
+        }
+    }
+}
+
+/// An entry with its author's signature.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The content.
+    pub body: EntryBody,
+    /// The author's signature.
+    pub signature: Signature,
+}
+
+impl Entry {
+    /// Checks that the author is or was in the network and signed the body.
+    pub fn verify(&self, network: &Network) -> Result<(), InvalidSignature> {
+        self.to_claim(network).ok_or(InvalidSignature)?.verify()
+    }
+
+    /// Decodes and verifies the entries of a block together. An invalid one gives `None`, and so
+    /// does one by a retired author, unless it may be the evidence of a receipt.
+    pub fn authenticate_all(network: &Network, entries: &[Bytes]) -> Vec<Option<EntryBody>> {
+        let decode = |bytes: &Bytes| {
+            let entry = codec::decode::<Self>(bytes).ok()?;
+            let is_current = network.is_current(entry.body.author()) || entry.body.is_evidence();
+            Some((entry.to_claim(network).filter(|_| is_current)?, entry.body))
+        };
+        let decoded: Vec<_> = entries.iter().map(decode).collect();
+        let claims: Vec<_> = decoded.iter().flatten().map(|(claim, _)| *claim).collect();
+        let mut validities = SignedDigest::verify_all(&claims).into_iter();
+        let mut keep_valid = |(_, body)| validities.next()?.then_some(body);
+        decoded.into_iter().map(|entry| entry.and_then(&mut keep_valid)).collect()
+    }
+
+    fn to_claim(&self, network: &Network) -> Option<SignedDigest> {
+        let public_key = match &self.body {
+            // A node keeps its previous key until the next epoch, and that epoch waits for seals.
+            EntryBody::Seal(seal) => network.get_running_ledger_key(seal.firm),
+            body => network.get_public_key(body.author()),
+        }?;
+        let digest = self.body.compute_digest(network);
+        Some(SignedDigest { public_key, digest, signature: self.signature })
+    }
+}

@@ -1,0 +1,159 @@
+//! Collects the parts of a certificate from blocks and votes, and assembles them.
+
+use bytes::Bytes;
+use curlew_beacon::BeaconKeyCertificate;
+use curlew_crypto::THRESHOLD;
+use curlew_rules::MemberId;
+use serde::{Deserialize, Serialize};
+
+use crate::block::{Batch, BlockResult, CertifiedBlock, CertifiedEvent, Event};
+use crate::certificate::{Certificate, Inclusion, Proof, TRANSACTION_CERTIFICATE_VERSION};
+use crate::entry::{Entry, EntryBody, TransactionRecord};
+use crate::report::{SignedVote, Tally, Vote};
+use crate::roster::RosterChanges;
+use crate::{Network, codec};
+
+/// Unverified parts of one transaction's certificate.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Evidence {
+    /// The ordering of the commitment.
+    pub inclusion: Option<Inclusion>,
+    /// The latest event that shows the acceptance.
+    pub acceptance: Option<CertifiedEvent>,
+    /// Votes that cover the transaction, false ones included.
+    pub votes: Vec<SignedVote>,
+    /// The event that recorded the verdict.
+    pub recording: Option<CertifiedEvent>,
+}
+
+impl Inclusion {
+    /// Builds the proof of transaction `index` among the `records` of the batch in `ordering`.
+    pub fn new(ordering: CertifiedEvent, records: &[TransactionRecord], index: usize) -> Self {
+        let TransactionRecord { terms, commitment, .. } = records[index];
+        let siblings = TransactionRecord::build_tree(records).prove([index]);
+        Self { ordering, terms, commitment, siblings }
+    }
+}
+
+/// Returns the records of each batch of `member` in `result`, from the block's `entries`.
+pub fn extract_member_records(
+    member: MemberId,
+    result: &BlockResult,
+    entries: &[Bytes],
+) -> Vec<Vec<TransactionRecord>> {
+    let extract = |event: &Event| match event {
+        Event::Ordered(batch) if batch.member == member => extract_records(batch, entries),
+        _ => None,
+    };
+    result.events.iter().filter_map(extract).collect()
+}
+
+/// Returns the records of `batch` from the `entries` of the block that ordered it.
+pub(crate) fn extract_records(batch: &Batch, entries: &[Bytes]) -> Option<Vec<TransactionRecord>> {
+    let mut records = Vec::with_capacity(batch.size());
+    for part in &batch.parts {
+        let entry: Entry = codec::decode(entries.get(part.entry_index as usize)?).ok()?;
+        let EntryBody::Submission(submission) = entry.body else { return None };
+        records.extend(submission.records);
+    }
+    (records.len() == batch.size()).then_some(records)
+}
+
+impl Evidence {
+    /// Adds what `block` and its `entries` hold about transaction `index` of the batch that starts
+    /// at position `batch`. Blocks are added in ascending order.
+    pub fn add_block(
+        &mut self,
+        network: &Network,
+        batch: u64,
+        index: usize,
+        block: &CertifiedBlock,
+        entries: &[Bytes],
+    ) {
+        for (event_index, event) in block.result.events.iter().enumerate() {
+            match event {
+                Event::Ordered(ordered) if ordered.first_position == batch => {
+                    self.inclusion = extract_records(ordered, entries)
+                        .filter(|records| index < records.len())
+                        .map(|records| {
+                            Inclusion::new(block.prove_event(event_index), &records, index)
+                        });
+                }
+                Event::Voted { batch: voted, .. } if *voted == batch => {
+                    self.add_votes(network, batch, index, entries);
+                    if event.get_verdict(batch, index).is_some() {
+                        self.recording = Some(block.prove_event(event_index));
+                    }
+                }
+                _ if event.get_acceptance().is_some_and(|(accepted_batch, acceptance)| {
+                    accepted_batch == batch && acceptance.indices.contains(index)
+                }) =>
+                {
+                    self.acceptance = Some(block.prove_event(event_index));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn add_votes(&mut self, network: &Network, batch: u64, index: usize, entries: &[Bytes]) {
+        for entry in entries.iter().filter_map(|bytes| codec::decode::<Entry>(bytes).ok()) {
+            let EntryBody::Report(report) = &entry.body else { continue };
+            let is_relevant =
+                |vote: &Vote| vote.batch == batch && vote.outcomes.get(index).is_some();
+            if report.votes.iter().any(is_relevant) && entry.verify(network).is_ok() {
+                let votes = report.detach_votes(entry.signature);
+                self.votes.extend(votes.filter(|signed| is_relevant(&signed.vote)));
+            }
+        }
+    }
+
+    /// Adds the parts of `later`, which is about the same transaction.
+    pub fn merge(&mut self, later: Self) {
+        self.inclusion = later.inclusion.or(self.inclusion.take());
+        self.acceptance = later.acceptance.or(self.acceptance.take());
+        self.votes.extend(later.votes);
+        self.recording = later.recording.or(self.recording.take());
+    }
+
+    /// Returns a verified certificate for `position`, or `None` if the parts do not make one.
+    pub fn assemble(
+        &self,
+        network: &Network,
+        beacon_key: &BeaconKeyCertificate,
+        position: u64,
+    ) -> Option<Certificate> {
+        let (inclusion, acceptance) = (self.inclusion.clone()?, self.acceptance.clone());
+        let verifier = network.verify_beacon_key(beacon_key).ok()?;
+        let transaction = inclusion.verify(network, &verifier, position).ok()?;
+        let proof_root = match &acceptance {
+            Some(certified) => certified.event.get_acceptance()?.1.proof_root,
+            None => self.votes.first()?.vote.proof_root,
+        };
+        let mut tally = Tally::default();
+        let mut counted = Vec::new();
+        for signed in &self.votes {
+            if let Ok((seat, outcome)) = transaction.verify_vote(network, proof_root, signed)
+                && tally.insert(seat, outcome)
+            {
+                counted.push((outcome, signed));
+            }
+        }
+        let verdict = tally.get_verdict()?;
+        let matching = counted.into_iter().filter(|(outcome, _)| *outcome == verdict);
+        let votes = matching.take(THRESHOLD).map(|(_, signed)| signed.clone()).collect();
+        let roster_version = inclusion.ordering.header.roster.version as usize;
+        let roster_changes =
+            RosterChanges(network.roster_changes().get(..roster_version)?.to_vec());
+        let proof = Proof {
+            beacon_key: beacon_key.clone(),
+            roster_changes,
+            inclusion,
+            acceptance,
+            votes,
+            recording: self.recording.clone(),
+        };
+        let claims = proof.derive_claims(network, position).ok()?;
+        Some(Certificate { version: TRANSACTION_CERTIFICATE_VERSION, claims, proof })
+    }
+}

@@ -1,0 +1,35 @@
+//! The types that nodes exchange, sign and store: identifiers, the roster, ledger entries, blocks,
+//! messages and certificates, with the committee draw.
+//!
+//! Nothing here depends on a role's state machine, performs I/O or reads a clock.
+
+pub mod announcement;
+mod answer_list;
+pub mod block;
+#[cfg(feature = "byzantine")]
+pub mod byzantine;
+pub mod certificate;
+pub mod codec;
+pub mod confirmation;
+pub mod custody;
+mod draw;
+pub mod entry;
+pub mod evidence;
+pub mod genesis;
+mod index_set;
+pub mod message;
+mod network;
+pub mod policy_upload;
+pub mod report;
+pub mod roster;
+pub mod substitution;
+pub mod witness;
+
+pub use self::certificate::{Certificate, CertificateError};
+pub use self::draw::{Assignment, Committee, Draw, LaneDraws, get_lane};
+pub use self::genesis::{AuditorId, FirmId, Genesis};
+pub use self::index_set::{IndexSet, MAX_BATCH_SIZE, Outcomes};
+pub use self::network::{Network, NodeId};
+
+/// The number of holders whose acknowledgements an accepted transaction needs.
+pub const ACCEPTANCE_QUORUM: usize = 6;

@@ -1,0 +1,323 @@
+//! The messages between nodes. The transport authenticates the sender of each.
+
+use bytes::Bytes;
+use curlew_beacon::{BeaconKeyCertificate, BeaconSignature};
+use curlew_crypto::Digest;
+use curlew_crypto::bounded::deserialize_bounded;
+use curlew_proof::ANSWER_LENGTH;
+use curlew_rules::{PublicTerms, SettlementDate};
+use serde::{Deserialize, Serialize};
+
+use crate::announcement::Announcement;
+use crate::block::{Acceptance, CertifiedEvent, MAX_RESULT_ITEM_COUNT, SignedResult};
+use crate::certificate::advice::BlockLeaves;
+use crate::custody::checkpoint::TotalsShare;
+use crate::custody::reaudit::{SignedVerdicts, VoteRequest};
+use crate::custody::{JobId, Status};
+use crate::entry::TransactionRecord;
+use crate::evidence::Evidence;
+use crate::report::SignedVote;
+use crate::roster::RosterChanges;
+use crate::substitution::SeatMap;
+use crate::{IndexSet, Network, NodeId, codec};
+
+/// A message, borrowing its bulk data from the frame that it was decoded from.
+#[derive(Serialize, Deserialize)]
+pub enum Message<'a> {
+    /// To a ledger node: replaces the sender's subscription, or ends it.
+    Subscribe(Option<Subscription>),
+    /// To a ledger node: an encoded [`Entry`](crate::entry::Entry) to order.
+    Entry(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// To a ledger node: asks for the content of a policy version.
+    GetPolicy {
+        /// The version.
+        version: u64,
+    },
+    /// From a gateway to a ledger node: asks for the parts of a certificate.
+    GetEvidence(EvidenceRequest),
+    /// From a ledger node: the first message of each subscription.
+    BeaconKey(BeaconKeyCertificate),
+    /// From a ledger node: the next block of a subscription.
+    Block(FeedItem<'a>),
+    /// From a ledger node without a subscription: the
+    /// [digest](crate::confirmation::hash_block) of its latest block.
+    Confirmation(Digest),
+    /// From a ledger node: the reply to [`Self::GetPolicy`].
+    Policy {
+        /// The version.
+        version: u64,
+        /// The encoded policy; empty if the node lacks it.
+        #[serde(with = "serde_bytes")]
+        content: &'a [u8],
+    },
+    /// From a ledger node: the reply to [`Self::GetEvidence`].
+    Evidence {
+        /// The request.
+        request_id: u64,
+        /// What the blocks hold about the transaction.
+        evidence: Box<Evidence>,
+    },
+    /// From a gateway to an auditor: its shares of one batch.
+    Deal(#[serde(borrow)] Deal<'a>),
+    /// From a gateway to a substitute: the shares of one batch for the named seats.
+    SubstituteDeal(SeatMap, #[serde(borrow)] Deal<'a>),
+    /// From a [witness](crate::witness) to the holders: by batch, the transactions whose
+    /// evidence it has stored.
+    Receipts(
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_REQUESTED_BATCH_COUNT, _, _>")]
+        Vec<(u64, Acceptance)>,
+    ),
+    /// From a witness to a gateway: the seats of a batch that are late after 6 acknowledgements.
+    LateSeats(u64, SeatMap),
+    /// From a gateway to an auditor that may be cut off from the ledger: an acceptance.
+    Acceptance(Box<CertifiedEvent>),
+    /// Between auditors: the sender's answers for accepted transactions of the recipient.
+    Answers(#[serde(with = "crate::answer_list")] Vec<Answer>),
+    /// From a holder that lacks answers to another holder: asks for its answers, by batch.
+    GetAnswers(
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_REQUESTED_BATCH_COUNT, _, _>")]
+        Vec<(u64, IndexSet)>,
+    ),
+    /// From an auditor to a gateway: its votes on that member's transactions.
+    Votes(Vec<SignedVote>),
+    /// To a ledger node: asks for the changes that lead from one roster version to a later one.
+    GetRoster {
+        /// The version that the sender has.
+        known_version: u32,
+        /// The version that it needs.
+        version: u32,
+    },
+    /// From a ledger node: the reply to [`Self::GetRoster`].
+    Roster {
+        /// The version before the first change.
+        known_version: u32,
+        /// The changes.
+        changes: RosterChanges,
+    },
+    /// To a ledger node: asks for the next blocks that have custody events.
+    GetCustodyBlocks {
+        /// The last block that the sender has.
+        after_height: u64,
+    },
+    /// From a ledger node: the reply to [`Self::GetCustodyBlocks`], by ascending height.
+    CustodyBlocks(
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_BLOCK_COUNT, _, _>")]
+        Vec<SignedResult>,
+    ),
+    /// To a ledger node: asks for its status.
+    GetStatus,
+    /// From a ledger node: the reply to [`Self::GetStatus`].
+    Status(Box<Status>),
+    /// Between auditors: a part of a job's message.
+    JobFragment(JobFragment),
+    /// From a gateway to an auditor: asks for its shares of all that member's vectors of totals.
+    GetTotals,
+    /// From an auditor: the reply to [`Self::GetTotals`] for one date, unverified.
+    Totals(
+        SettlementDate,
+        #[serde(deserialize_with = "deserialize_bounded::<{ TotalsShare::MAX_COPY_COUNT }, _, _>")]
+        Vec<TotalsShare>,
+    ),
+    /// To a ledger node: asks for the votes on a re-audit verdict.
+    GetReauditVotes(VoteRequest),
+    /// From a ledger node: the reply to [`Self::GetReauditVotes`], unverified.
+    ReauditVotes {
+        /// The request.
+        request_id: u64,
+        /// The votes.
+        #[serde(deserialize_with = "deserialize_bounded::<{ VoteRequest::MAX_VOTE_COUNT }, _, _>")]
+        votes: Vec<SignedVerdicts>,
+    },
+    /// To a ledger node: asks for consecutive blocks.
+    GetBlocks {
+        /// The first block.
+        first_height: u64,
+        /// The most blocks to send.
+        count: usize,
+    },
+    /// From a ledger node: the reply to [`Self::GetBlocks`].
+    Blocks(
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_BLOCK_COUNT, _, _>")]
+        Vec<SignedResult>,
+    ),
+    /// From a gateway to a ledger node: asks for the leaves of all that some blocks ordered.
+    GetLeaves {
+        /// Repeated in the reply.
+        request_id: u64,
+        /// The blocks, in ascending order.
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_BLOCK_COUNT, _, _>")]
+        heights: Vec<u64>,
+    },
+    /// From a ledger node: the reply to [`Self::GetLeaves`].
+    Leaves {
+        /// The request.
+        request_id: u64,
+        /// A prefix of the requested blocks.
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_BLOCK_COUNT, _, _>")]
+        blocks: Vec<BlockLeaves>,
+    },
+    /// From a ledger node to a gateway: its signature share for a block that orders that member's batch.
+    Announcement(#[serde(borrow)] Announcement<'a>),
+}
+
+/// The most blocks in one message.
+pub const MAX_BLOCK_COUNT: usize = 64;
+/// The most batches in [`Message::Receipts`], and in [`Message::GetAnswers`], whose reply then has at
+/// most 3 MiB.
+pub const MAX_REQUESTED_BATCH_COUNT: usize = 128;
+
+/// A part of the one message that an auditor sends another in one round of a job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobFragment {
+    /// The job.
+    pub job: JobId,
+    /// The round.
+    pub round: u32,
+    /// The number of bytes in the earlier fragments.
+    pub offset: u64,
+    /// Whether the fragment ends the message.
+    pub is_last: bool,
+    /// The content.
+    pub bytes: Bytes,
+}
+
+/// A request for what some blocks hold about one transaction.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EvidenceRequest {
+    /// Repeated in the reply.
+    pub request_id: u64,
+    /// The first position of the transaction's batch.
+    pub batch: u64,
+    /// The transaction's index in the batch.
+    pub index: usize,
+    /// The blocks to search, in ascending order.
+    pub heights: Vec<u64>,
+}
+
+impl EvidenceRequest {
+    /// The most blocks that a ledger node searches for one request.
+    pub const MAX_HEIGHT_COUNT: usize = 16;
+
+    /// Returns the requests that together search `heights`, each with the `request_id` 0.
+    pub fn split(batch: u64, index: usize, heights: &[u64]) -> impl Iterator<Item = Self> {
+        let parts = heights.chunks(Self::MAX_HEIGHT_COUNT);
+        parts.map(move |part| Self { request_id: 0, batch, index, heights: part.to_vec() })
+    }
+}
+
+/// A request for consecutive blocks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Subscription {
+    /// The height that follows the subscriber's last block.
+    pub next_height: u64,
+    /// The subscriber does not need the blocks below this height.
+    pub skip_limit: u64,
+    /// Whether a gateway also needs the records of its member's batches.
+    pub include_records: bool,
+}
+
+impl Subscription {
+    /// A subscriber replays a backlog of up to this many blocks even if it may skip them.
+    pub const MAX_REPLAY_COUNT: u64 = 100;
+
+    /// Returns the first height to send when the ledger is at `latest_height`.
+    pub fn get_start_height(&self, latest_height: u64) -> u64 {
+        let target_height = self.skip_limit.min(latest_height);
+        let is_far = target_height.saturating_sub(self.next_height) > Self::MAX_REPLAY_COUNT;
+        if is_far { target_height } else { self.next_height }
+    }
+}
+
+/// One block of a subscription.
+#[derive(Serialize, Deserialize)]
+pub struct FeedItem<'a> {
+    /// The block's height, so that a duplicate is dropped without decoding `result`.
+    pub height: u64,
+    /// The sender's latest height. It is a hint that nothing certifies.
+    pub latest_height: u64,
+    /// The stored form of the [`BlockResult`](crate::block::BlockResult).
+    #[serde(with = "serde_bytes")]
+    pub result: &'a [u8],
+    /// The beacon signature.
+    pub signature: BeaconSignature,
+    /// If requested, the records of each of the subscriber's batches in the block.
+    #[serde(deserialize_with = "deserialize_bounded::<MAX_RESULT_ITEM_COUNT, _, _>")]
+    pub records: Vec<Vec<TransactionRecord>>,
+}
+
+/// The shares of one batch for one auditor.
+#[derive(Serialize, Deserialize)]
+pub struct Deal<'a> {
+    /// The height of the block that ordered the batch.
+    pub height: u64,
+    /// The first position of the batch.
+    pub batch: u64,
+    /// The shares, by ascending index.
+    #[serde(borrow)]
+    pub shares: Vec<DealtShare<'a>>,
+    /// The Merkle proof of the shares' commitments under the ordered commitment root.
+    pub commitment_siblings: Vec<Digest>,
+    /// The Merkle proof from which the holder computes the proof root.
+    pub proof_siblings: Vec<Digest>,
+}
+
+/// The share of one transaction for one seat.
+#[derive(Serialize, Deserialize)]
+pub struct DealtShare<'a> {
+    /// The transaction's index in the batch.
+    pub index: u16,
+    /// The public part of the payment.
+    pub terms: PublicTerms,
+    /// The share and the public part of the proof.
+    #[serde(with = "serde_bytes")]
+    pub bytes: &'a [u8],
+}
+
+/// One holder's answer for one transaction.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Answer {
+    /// The transaction.
+    pub position: u64,
+    /// A linear function of the holder's share.
+    #[serde(with = "serde_bytes")]
+    pub bytes: [u8; ANSWER_LENGTH],
+}
+
+/// Encoded messages that wait to be sent. Any may be lost; the protocol retransmits.
+#[derive(Default)]
+pub struct Outbox(Vec<(NodeId, Bytes)>);
+
+impl Outbox {
+    /// Queues `message` for `recipient`.
+    pub fn send(&mut self, recipient: NodeId, message: &Message<'_>) {
+        self.send_frame(recipient, message.to_frame());
+    }
+
+    /// Queues an encoded message for `recipient`.
+    pub fn send_frame(&mut self, recipient: NodeId, frame: Bytes) {
+        self.0.push((recipient, frame));
+    }
+
+    /// Removes and returns the queued messages.
+    pub fn take(&mut self) -> Vec<(NodeId, Bytes)> {
+        std::mem::take(&mut self.0)
+    }
+}
+
+impl Message<'_> {
+    /// Returns the reply to [`Self::GetRoster`], or `None` if `network` lacks the changes.
+    pub fn create_roster_reply(
+        network: &Network,
+        known_version: u32,
+        version: u32,
+    ) -> Option<Self> {
+        let changes = network.roster_changes().get(known_version as usize..version as usize)?;
+        Some(Self::Roster { known_version, changes: RosterChanges(changes.to_vec()) })
+    }
+
+    /// Encodes the message into a buffer of exactly its length.
+    pub fn to_frame(&self) -> Bytes {
+        let length = codec::compute_length(self);
+        codec::append(self, Vec::with_capacity(length)).into()
+    }
+}

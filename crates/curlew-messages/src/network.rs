@@ -1,0 +1,259 @@
+//! The validated membership of a network: its genesis and one version of its roster.
+
+use std::sync::Arc;
+
+use curlew_beacon::{BeaconError, BeaconKeyCertificate, BeaconVerifier, ShareSigner};
+use curlew_crypto::{Digest, PublicKey};
+use curlew_rules::MemberId;
+use serde::{Deserialize, Serialize};
+
+use crate::genesis::{Auditor, AuditorId, Firm, FirmId, Genesis, GenesisError};
+use crate::roster::{LedgerNode, Roster, RosterChange, RosterError, RosterId, Status};
+
+/// Any holder of an identity key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum NodeId {
+    /// The ledger node of a firm.
+    Ledger(FirmId),
+    /// An auditor.
+    Auditor(AuditorId),
+    /// The gateway of a member.
+    Gateway(MemberId),
+    /// The operator of a firm.
+    Operator(FirmId),
+}
+
+/// A valid genesis with one version of the roster. It is immutable: a change gives a new value.
+#[derive(Clone, Debug)]
+pub struct Network {
+    genesis: Arc<Genesis>,
+    id: Digest,
+    roster: Roster,
+}
+
+impl Network {
+    /// Validates `genesis`, and returns the network at roster version 0.
+    pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
+        genesis.validate()?;
+        let id = genesis.compute_network_id();
+        Ok(Self { roster: Roster::new(&genesis, id), id, genesis: Arc::new(genesis) })
+    }
+
+    /// The genesis. Its firms, auditors and keys are those of roster version 0.
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// The identifier that every signature binds. No change of the roster affects it.
+    pub fn id(&self) -> Digest {
+        self.id
+    }
+
+    /// The roster's version and digest.
+    pub fn roster_id(&self) -> RosterId {
+        self.roster.id
+    }
+
+    /// The changes since the genesis. The one at index `n` leads from version `n` to `n + 1`.
+    pub fn roster_changes(&self) -> &[RosterChange] {
+        &self.roster.changes
+    }
+
+    /// Returns the network after `changes`, or why one of them is refused.
+    pub fn apply_changes(&self, changes: &[RosterChange]) -> Result<Self, RosterError> {
+        let mut next = self.clone();
+        changes.iter().try_for_each(|change| next.roster.apply_change(change))?;
+        Ok(next)
+    }
+
+    /// Returns the network after `changes` if they lead to the roster `expected`. The digest is
+    /// compared first, so forged changes cost one hash each.
+    pub fn verify_changes(&self, changes: &[RosterChange], expected: RosterId) -> Option<Self> {
+        let actual = changes.iter().fold(self.roster.id, RosterId::append_change);
+        (actual == expected).then(|| self.apply_changes(changes).ok())?
+    }
+
+    /// Returns the network at roster version 0.
+    pub fn to_genesis_version(&self) -> Self {
+        let (genesis, id) = (self.genesis.clone(), self.id);
+        Self { roster: Roster::new(&genesis, id), genesis, id }
+    }
+
+    /// Returns the network at roster `version`, or `None` if that is later than this one. It repeats
+    /// the changes, so callers keep the result.
+    pub fn to_version(&self, version: u32) -> Option<Self> {
+        self.to_genesis_version().apply_changes(self.roster.changes.get(..version as usize)?).ok()
+    }
+
+    /// The most ledger nodes that may be Byzantine.
+    pub fn max_faulty_firm_count(&self) -> usize {
+        curlew_beacon::get_fault_tolerance(list_current(&self.roster.firms).count())
+    }
+
+    /// The number of firms whose approval a change needs.
+    pub fn firm_quorum(&self) -> usize {
+        list_current(&self.roster.firms).count() - self.max_faulty_firm_count()
+    }
+
+    /// Every firm that is not retired.
+    pub fn firms(&self) -> impl Iterator<Item = FirmId> + use<> {
+        let firms = list_current(&self.roster.firms).map(|index| FirmId(index as u8));
+        firms.collect::<Vec<_>>().into_iter()
+    }
+
+    /// Returns the ledger nodes that should run the ledger, by ascending firm.
+    pub fn list_ledger_nodes(&self) -> Vec<LedgerNode> {
+        self.roster.list_ledger_nodes()
+    }
+
+    /// The epoch of consensus that last started.
+    pub fn ledger_epoch(&self) -> u64 {
+        self.roster.epoch.number
+    }
+
+    /// Whether the nodes of [`Self::list_ledger_nodes`] have yet to take over.
+    pub fn is_epoch_pending(&self) -> bool {
+        self.roster.epoch.nodes != self.list_ledger_nodes()
+    }
+
+    /// Returns the share of the ledger's key that the node of `firm` holds, or `None` while the
+    /// ledger nodes are being changed.
+    pub fn find_share_signer(&self, firm: FirmId) -> Option<ShareSigner> {
+        let nodes = &self.roster.epoch.nodes;
+        let index = nodes.iter().position(|node| node.firm == firm)?;
+        let signer = ShareSigner { epoch: self.ledger_epoch(), node_count: nodes.len(), index };
+        (!self.is_epoch_pending()).then_some(signer)
+    }
+
+    /// Whether new transactions are drawn in lanes. Those of release 0.1.0 were not.
+    pub fn has_lanes(&self) -> bool {
+        self.roster.has_lanes
+    }
+
+    /// Returns the identity key of the ledger node of `firm` in the epoch that last started.
+    pub(crate) fn get_running_ledger_key(&self, firm: FirmId) -> Option<PublicKey> {
+        Some(self.roster.epoch.nodes.iter().find(|node| node.firm == firm)?.ledger_key)
+    }
+
+    /// Returns every identity key that the ledger node of `firm` has had, oldest first.
+    pub fn list_ledger_keys(&self, firm: FirmId) -> Vec<PublicKey> {
+        self.roster.list_ledger_keys(&self.genesis.firms, firm)
+    }
+
+    /// Every auditor that is not retired.
+    pub fn auditors(&self) -> impl Iterator<Item = AuditorId> + use<> {
+        let auditors = list_current(&self.roster.auditors).map(|index| AuditorId(index as u16));
+        auditors.collect::<Vec<_>>().into_iter()
+    }
+
+    /// Every firm that there has been, by ascending identifier from 0.
+    pub fn firm_records(&self) -> impl ExactSizeIterator<Item = (FirmId, &Firm, Status)> {
+        let records = self.roster.firms.iter().enumerate();
+        records.map(|(index, (firm, status))| (FirmId(index as u8), firm, *status))
+    }
+
+    /// Every auditor that there has been, by ascending identifier from 0.
+    pub fn auditor_records(&self) -> impl ExactSizeIterator<Item = (AuditorId, &Auditor, Status)> {
+        let records = self.roster.auditors.iter().enumerate();
+        records.map(|(index, (auditor, status))| (AuditorId(index as u16), auditor, *status))
+    }
+
+    /// Every identity that is not retired.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let members = (0..self.roster.members.len()).map(|index| MemberId(index as u8));
+        (self.firms().flat_map(|firm| [NodeId::Ledger(firm), NodeId::Operator(firm)]))
+            .chain(self.auditors().map(NodeId::Auditor))
+            .chain(members.map(NodeId::Gateway))
+    }
+
+    /// Returns the current keys and addresses of `firm`, retired or not.
+    pub fn get_firm_record(&self, firm: FirmId) -> Option<&Firm> {
+        self.roster.firms.get(usize::from(firm.0)).map(|(firm, _)| firm)
+    }
+
+    /// Returns the name, key and current address of `auditor`, retired or not.
+    pub fn get_auditor_record(&self, auditor: AuditorId) -> Option<&Auditor> {
+        self.roster.auditors.get(usize::from(auditor.0)).map(|(auditor, _)| auditor)
+    }
+
+    /// Returns the firm of `auditor`, retired or not.
+    pub fn get_firm(&self, auditor: AuditorId) -> Option<FirmId> {
+        self.get_auditor_record(auditor).map(|auditor| auditor.firm)
+    }
+
+    /// Returns the status of `node`, or `None` if it was never admitted.
+    pub fn get_status(&self, node: NodeId) -> Option<Status> {
+        let Roster { firms, auditors, members, .. } = &self.roster;
+        match node {
+            NodeId::Ledger(firm) | NodeId::Operator(firm) => {
+                Some(firms.get(usize::from(firm.0))?.1)
+            }
+            NodeId::Auditor(auditor) => Some(auditors.get(usize::from(auditor.0))?.1),
+            NodeId::Gateway(member) => members.get(usize::from(member.0)).map(|_| Status::Active),
+        }
+    }
+
+    /// Whether `node` is admitted and not retired.
+    pub fn is_current(&self, node: NodeId) -> bool {
+        self.get_status(node).is_some_and(|status| status != Status::Retired)
+    }
+
+    /// Returns the identity key of `node`, retired or not, or `None` if it was never admitted.
+    pub fn get_public_key(&self, node: NodeId) -> Option<PublicKey> {
+        Some(match node {
+            NodeId::Ledger(firm) => self.get_firm_record(firm)?.ledger_key,
+            NodeId::Operator(firm) => self.get_firm_record(firm)?.operator_key,
+            NodeId::Auditor(auditor) => self.get_auditor_record(auditor)?.public_key,
+            NodeId::Gateway(member) => self.roster.members.get(usize::from(member.0))?.public_key,
+        })
+    }
+
+    /// Returns the node, not retired, whose identity key is `public_key`.
+    pub fn find_node(&self, public_key: PublicKey) -> Option<NodeId> {
+        self.nodes().find(|&node| self.get_public_key(node) == Some(public_key))
+    }
+
+    /// Returns the firm named `name`, retired or not.
+    pub fn find_firm(&self, name: &str) -> Option<FirmId> {
+        self.firm_records().find(|(_, firm, _)| firm.name == name).map(|(id, ..)| id)
+    }
+
+    /// Returns the auditor named `name`, retired or not.
+    pub fn find_auditor(&self, name: &str) -> Option<AuditorId> {
+        self.auditor_records().find(|(_, auditor, _)| auditor.name == name).map(|(id, ..)| id)
+    }
+
+    /// Returns the member named `name`.
+    pub fn find_member(&self, name: &str) -> Option<MemberId> {
+        let index = self.genesis.members.iter().position(|member| member.name == name)?;
+        Some(MemberId(index as u8))
+    }
+
+    /// Returns the name of `node`, or its identifier if this version of the roster lacks it.
+    pub fn get_name(&self, node: NodeId) -> String {
+        let get_firm_name = |firm| self.get_firm_record(firm).map(|firm| &firm.name);
+        let name = match node {
+            NodeId::Ledger(firm) => get_firm_name(firm).map(|name| format!("{name}-ledger")),
+            NodeId::Operator(firm) => get_firm_name(firm).map(|name| format!("{name}-operator")),
+            NodeId::Auditor(auditor) => self.get_auditor_record(auditor).map(|it| it.name.clone()),
+            NodeId::Gateway(member) => {
+                self.roster.members.get(usize::from(member.0)).map(|it| it.name.clone())
+            }
+        };
+        name.unwrap_or_else(|| format!("{node:?}"))
+    }
+
+    /// Checks that the ledger nodes of the genesis attest the beacon key in `certificate`.
+    pub fn verify_beacon_key(
+        &self,
+        certificate: &BeaconKeyCertificate,
+    ) -> Result<BeaconVerifier, BeaconError> {
+        let ledger_keys: Vec<_> = self.genesis.firms.iter().map(|firm| firm.ledger_key).collect();
+        certificate.verify(self.id, &ledger_keys)
+    }
+}
+
+/// Returns the indices of the `records` that are not retired.
+fn list_current<T>(records: &[(T, Status)]) -> impl Iterator<Item = usize> {
+    (0..records.len()).filter(|&index| records[index].1 != Status::Retired)
+}

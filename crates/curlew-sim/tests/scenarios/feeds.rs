@@ -1,0 +1,193 @@
+//! Followers of Byzantine ledger nodes.
+
+use bytes::Bytes;
+use curlew_auditor::Auditor;
+use curlew_follower::{FIRST_HEIGHT, Follower};
+use curlew_messages::confirmation::hash_block;
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::message::{FeedItem, Message, Outbox};
+use curlew_messages::{NodeId, codec};
+use curlew_sim::{Config, FeedBehaviour, Simulation};
+
+use crate::support::*;
+
+fn start_with_three_faulty_nodes(behaviour: FeedBehaviour) -> Simulation {
+    let faulty_ledger_nodes = [4, 5, 6].map(|index| (FirmId(index), behaviour)).into();
+    start_simulation(Config { faulty_ledger_nodes, ..Config::new(0, 12) })
+}
+
+/// Returns the frames with which a ledger node sends the beacon key and block 1.
+fn capture_first_frames() -> (Simulation, [Bytes; 2]) {
+    let mut simulation = Simulation::new(Config::new(0, 7));
+    let frames = capture_frames(&mut simulation, true, |_| true);
+    simulation.run_for(1000);
+    let find_frame = |predicate: fn(&Message<'_>) -> bool| {
+        let frames = frames.borrow();
+        let mut matching =
+            frames.iter().filter(|(.., frame)| predicate(&codec::decode(frame).unwrap()));
+        matching.next().unwrap().2.clone()
+    };
+    let key = find_frame(|message| matches!(message, Message::BeaconKey(_)));
+    let block = find_frame(|message| matches!(message, Message::Block(item) if item.height == 1));
+    (simulation, [key, block])
+}
+
+#[test]
+fn ledger_node_that_forges_a_block_is_ignored_for_a_time() {
+    let (simulation, [key, block]) = capture_first_frames();
+    let Ok(Message::Block(mut item)) = codec::decode(&block) else { unreachable!() };
+    item.signature.0[47] ^= 1;
+    let forged = Message::Block(item).to_frame();
+    let policy =
+        Message::Policy { version: 1, content: &simulation.policies()[0].encode() }.to_frame();
+    let [forger, honest] = [0, 1].map(|index| NodeId::Ledger(FirmId(index)));
+    for (now_ms, sender, expected_height) in
+        [(1000, forger, 0), (1000, honest, 1), (TIMEOUT_MS, forger, 1)]
+    {
+        let (fixture, id) = (simulation.fixture(), AuditorId(0));
+        let keystore = fixture.get_keystore(NodeId::Auditor(id));
+        let mut auditor = Auditor::new(fixture.network.clone(), id, keystore, []).unwrap();
+        auditor.handle_frame(0, forger, &key);
+        auditor.handle_frame(0, forger, &forged);
+        auditor.handle_frame(now_ms, sender, &block);
+        auditor.handle_frame(now_ms, honest, &policy);
+        assert_eq!(auditor.height(), expected_height, "{sender:?} at {now_ms} ms");
+    }
+}
+
+#[test]
+fn readiness_names_a_policy_that_no_ledger_node_sends() {
+    let (simulation, frames) = capture_first_frames();
+    let (fixture, id, ledger) = (simulation.fixture(), AuditorId(0), NodeId::Ledger(FirmId(0)));
+    let keystore = fixture.get_keystore(NodeId::Auditor(id));
+    let mut auditor = Auditor::new(fixture.network.clone(), id, keystore, []).unwrap();
+    frames.iter().for_each(|frame| auditor.handle_frame(0, ledger, frame));
+    let names_policy = |auditor: &mut Auditor, now_ms| {
+        auditor.handle_timeout(now_ms);
+        auditor.check_readiness(now_ms).is_err_and(|reason| reason.contains("policy"))
+    };
+    assert!(!names_policy(&mut auditor, 1000));
+    assert!(names_policy(&mut auditor, 7000));
+    let content = &simulation.policies()[0].encode();
+    auditor.handle_frame(7000, ledger, &Message::Policy { version: 1, content }.to_frame());
+    assert!(!names_policy(&mut auditor, 7000));
+}
+
+/// A follower of 7 ledger nodes, 2 of which may be Byzantine, and the blocks that it can be sent.
+struct ConfirmationFixture {
+    simulation: Simulation,
+    follower: Follower,
+}
+
+impl ConfirmationFixture {
+    /// Returns a follower that expects block 2, and whose block 1 was confirmed in time.
+    fn new() -> Self {
+        let (simulation, [key, _]) = capture_first_frames();
+        let follower = Follower::new(simulation.fixture().network.clone(), 0, FIRST_HEIGHT);
+        let mut fixture = Self { simulation, follower };
+        fixture.send_frame(0, 0, &key);
+        let (block, confirmation) = fixture.encode_block(1, false);
+        fixture.send_frame(0, 0, &block);
+        let content = &fixture.simulation.policies()[0].encode();
+        fixture.send_frame(0, 0, &Message::Policy { version: 1, content }.to_frame());
+        assert!(fixture.send_frame(0, 1, &confirmation));
+        fixture.send_frame(0, 2, &confirmation);
+        fixture
+    }
+
+    /// Returns the frames of a block and of its confirmation.
+    fn encode_block(&self, height: u64, is_forged: bool) -> (Bytes, Bytes) {
+        let block = &self.simulation.blocks()[height as usize - 1];
+        let (result, mut signature) = (&block.stored_result[..], block.signature);
+        signature.0[47] ^= u8::from(is_forged);
+        let item = FeedItem { height, latest_height: height, result, signature, records: vec![] };
+        let confirmation = Message::Confirmation(hash_block(result, &signature));
+        (Message::Block(item).to_frame(), confirmation.to_frame())
+    }
+
+    /// Returns whether the follower yields a block after a confirmation or a later block.
+    fn send_frame(&mut self, now_ms: u64, firm: u8, frame: &Bytes) -> bool {
+        let message = codec::decode(frame).unwrap();
+        let is_policy = matches!(message, Message::Policy { .. });
+        self.follower.handle_message(now_ms, FirmId(firm), message, &mut Outbox::default());
+        !is_policy && self.follower.poll_block().is_some()
+    }
+
+    /// Returns whether the follower yields a block when its timeout ends.
+    fn end_timeout(&mut self) -> bool {
+        let due_ms = self.follower.poll_block_timeout().expect("a block waits");
+        self.follower.handle_block_timeout(due_ms, &mut Outbox::default());
+        self.follower.poll_block().is_some()
+    }
+}
+
+#[test]
+fn block_is_applied_at_the_first_confirmation_that_must_be_honest() {
+    let mut fixture = ConfirmationFixture::new();
+    let (block, confirmation) = fixture.encode_block(2, false);
+    assert!(!fixture.send_frame(100, 0, &block));
+    assert!(!fixture.send_frame(100, 1, &confirmation));
+    assert!(fixture.send_frame(100, 2, &confirmation));
+}
+
+#[test]
+fn byzantine_ledger_nodes_cannot_confirm_a_forgery() {
+    let mut fixture = ConfirmationFixture::new();
+    let (forged, confirmation) = fixture.encode_block(2, true);
+    assert!(!fixture.send_frame(100, 0, &forged));
+    let honest_confirmation = fixture.encode_block(2, false).1;
+    for (firm, frame) in [0, 1, 1].map(|firm| (firm, &confirmation)) {
+        assert!(!fixture.send_frame(100, firm, frame));
+    }
+    assert!(!(2..7).any(|firm| fixture.send_frame(100, firm, &honest_confirmation)));
+    assert!(!fixture.end_timeout());
+    assert!(fixture.send_frame(200, 2, &fixture.encode_block(2, false).0));
+}
+
+#[test]
+fn missing_confirmations_delay_one_block_only() {
+    let mut fixture = ConfirmationFixture::new();
+    assert!(!fixture.send_frame(100, 0, &fixture.encode_block(2, false).0));
+    assert!(fixture.end_timeout());
+    assert!(fixture.send_frame(200, 0, &fixture.encode_block(3, false).0));
+}
+
+#[test]
+fn idle_follower_waits_for_late_confirmations_until_a_payment_needs_the_block() {
+    let mut fixture = ConfirmationFixture::new();
+    fixture.follower.set_idle(true);
+    assert!(!fixture.send_frame(100, 0, &fixture.encode_block(2, false).0));
+    assert_eq!(fixture.follower.poll_block_timeout(), Some(200));
+    assert!(fixture.end_timeout());
+    assert!(!fixture.send_frame(300, 0, &fixture.encode_block(3, false).0));
+    fixture.follower.set_idle(false);
+    fixture.follower.handle_block_timeout(300, &mut Outbox::default());
+    assert!(fixture.follower.poll_block().is_some());
+}
+
+#[test]
+fn false_backlog_does_not_stop_a_gateway() {
+    assert_always_available(FeedBehaviour::InflatedHeight);
+}
+
+#[test]
+fn idle_followers_leave_silent_ledger_nodes_in_time() {
+    assert_always_available(FeedBehaviour::Silent);
+}
+
+/// Checks, over two rotations through all ledger nodes, that the gateway stays ready and that no
+/// transaction is refused.
+fn assert_always_available(behaviour: FeedBehaviour) {
+    let mut simulation = start_with_three_faulty_nodes(behaviour);
+    let mut unready_count = 0;
+    for tick in 0..1200 {
+        if tick % 60 == 0 {
+            submit_payment(&mut simulation, MEMBER);
+        }
+        simulation.run_for(100);
+        unready_count += usize::from(!simulation.is_gateway_ready(MEMBER));
+    }
+    let refused_count = simulation.get_gateway(MEMBER).unwrap().statistics().refused_count;
+    assert_eq!((unready_count, refused_count), (0, 0));
+    assert_clean(simulation);
+}

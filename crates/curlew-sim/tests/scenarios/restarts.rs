@@ -1,0 +1,109 @@
+//! A gateway that crashes never gets a payment accepted twice.
+
+use curlew_api::Wait;
+use curlew_messages::entry::{Entry, EntryBody};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::message::Message;
+use curlew_messages::{NodeId, codec};
+use curlew_sim::{Config, DiskState, Fault, Simulation};
+
+use crate::support::*;
+
+/// The client submits every payment without a verdict again.
+fn restart_gateway(simulation: &mut Simulation) {
+    let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Empty));
+    simulation.end_fault(crash);
+}
+
+fn assert_accepted_once(mut simulation: Simulation, payment: usize) {
+    assert!(wait_for_state(&mut simulation, payment, Wait::Verdict).get_outcome().is_some());
+    simulation.run_for(10_000);
+    assert_eq!(count_accepted(&simulation), 1);
+    assert_clean(simulation);
+}
+
+#[test]
+fn gateway_with_an_empty_disk_finds_its_payment_by_its_tag() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    let (payment, _) = accept_without_verdict(&mut simulation);
+    restart_gateway(&mut simulation);
+    simulation.run_for(5000);
+    deliver_all_frames(&mut simulation);
+    assert_accepted_once(simulation, payment);
+}
+
+#[test]
+fn gateway_resolves_its_undecided_batch_before_it_retries() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    // The two paused holders complete the acceptance only after the restart.
+    let pauses =
+        [0, 1].map(|id| simulation.begin_fault(Fault::Pause(NodeId::Auditor(AuditorId(id)))));
+    let payment = submit_payment(&mut simulation, MEMBER);
+    simulation.run_for(300);
+    assert_eq!(simulation.list_storing_auditors(1, 0).len(), 5);
+    restart_gateway(&mut simulation);
+    simulation.run_for(1500);
+    assert!(!simulation.get_gateway(MEMBER).unwrap().has_complete_index());
+    pauses.into_iter().for_each(|pause| simulation.end_fault(pause));
+    assert_eq!(wait_for_state(&mut simulation, payment, Wait::Verdict).get_position(), Some(1));
+    assert_accepted_once(simulation, payment);
+}
+
+#[test]
+fn submission_from_before_a_crash_is_never_ordered_after_it() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    let is_submission = |message: &Message<'_>| {
+        matches!(message, Message::Entry(entry)
+            if matches!(codec::decode(entry), Ok(Entry { body: EntryBody::Submission(_), .. })))
+    };
+    // With one batch before it, the delayed submission's sequence number is new to the next session.
+    complete_payment(&mut simulation, MEMBER);
+    let delayed = capture_frames(&mut simulation, false, is_submission);
+    let payment = submit_payment(&mut simulation, MEMBER);
+    simulation.run_for(300);
+    restart_gateway(&mut simulation);
+    deliver_all_frames(&mut simulation);
+    wait_for_state(&mut simulation, payment, Wait::Verdict);
+    let (sender, recipient, frame) = delayed.borrow()[0].clone();
+    simulation.send_frame(sender, recipient, frame);
+    simulation.run_for(5000);
+    assert_eq!(simulation.batches().len(), 2);
+    assert_clean(simulation);
+}
+
+/// A ledger that is forged, or started again from its genesis, can repeat a session number. With
+/// the same shares on two committees, 3 firms can hold more than 3 seats.
+#[test]
+fn repeated_session_number_does_not_repeat_the_shares() {
+    let [first, second] = [false, true].map(|has_other_nonce| {
+        let mut simulation = Simulation::new(Config::new(0, 7));
+        let payment = submit_payment(&mut simulation, MEMBER);
+        if has_other_nonce {
+            simulation.run_for(1);
+            restart_gateway(&mut simulation);
+        }
+        wait_for_state(&mut simulation, payment, Wait::Verdict);
+        let truth = &simulation.batches()[&1];
+        let (batch, record) = (&truth.batch, truth.records[0]);
+        ((record.content_tag, batch.session, batch.parts[0].sequence), record.commitment)
+    });
+    assert_eq!(first.0, second.0);
+    assert_ne!(first.1, second.1);
+}
+
+#[test]
+fn accepted_payments_get_verdicts_after_every_node_loses_power() {
+    for seed in 0..10 {
+        let mut simulation =
+            start_simulation(Config { max_work_delay_ms: 100, ..Config::new(seed, 9) });
+        let payments = simulation.submit_payments(MEMBER, 10, 0);
+        let position = wait_for_state(&mut simulation, payments[0], Wait::Accepted).get_position();
+        let nodes = simulation.list_nodes().collect();
+        simulation.begin_fault(Fault::Crash(nodes, DiskState::Current));
+        simulation.run_for(1000);
+        simulation.end_all_faults();
+        let state = wait_for_state(&mut simulation, payments[0], Wait::Verdict);
+        assert_eq!(state.get_position(), position, "seed {seed}");
+        assert_clean(simulation);
+    }
+}

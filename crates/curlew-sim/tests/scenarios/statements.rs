@@ -1,0 +1,105 @@
+//! A balance statement takes the main path, and a correction always gets a higher revision.
+
+use curlew_api::{PaymentState, PaymentStatus, RefusalReason, Wait};
+use curlew_messages::codec;
+use curlew_messages::custody::Motion;
+use curlew_messages::entry::{Entry, EntryBody};
+use curlew_messages::message::Message;
+use curlew_rules::{
+    BalanceStatement, Currency, MAX_BALANCE, Outcome, SettlementDate, TransactionKind,
+};
+use curlew_sim::{Config, DiskState, Fault, Simulation};
+
+use crate::support::*;
+
+/// The policy has no limits in its currency.
+fn create_statement(closing_balance: i128) -> BalanceStatement {
+    let (currency, settlement_date) = (Currency(*b"ISK"), SettlementDate(20_000));
+    BalanceStatement {
+        member: MEMBER,
+        currency,
+        settlement_date,
+        opening_balance: 0,
+        closing_balance,
+    }
+}
+
+/// Starts a network that takes the statements of [`create_statement`].
+fn start_filing() -> Simulation {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    simulation.fix_totals(create_statement(0).settlement_date);
+    simulation
+}
+
+/// Returns the revision of the statement once it is accepted.
+fn complete_statement(simulation: &mut Simulation, closing_balance: i128) -> u16 {
+    for _ in 0..TIMEOUT_MS / 100 {
+        let result = simulation.submit_statement(&create_statement(closing_balance));
+        match result.filter(|result| result.status == PaymentStatus::Accepted) {
+            Some(result) => return result.revision,
+            None => simulation.run_for(100),
+        }
+    }
+    panic!("the statement was not accepted within the timeout");
+}
+
+#[test]
+fn verdicts_of_a_statement_do_not_depend_on_its_balances() {
+    let mut simulation = start_filing();
+    for balance in [-MAX_BALANCE, 0, MAX_BALANCE] {
+        complete_statement(&mut simulation, balance);
+    }
+    simulation.run_for(5000);
+    let verdicts = simulation.batches().values().flat_map(|truth| truth.verdicts.iter());
+    assert_eq!(Vec::from_iter(verdicts.map(|(_, outcome)| outcome)), [Outcome::PASS; 12]);
+    assert_eq!(simulation.request_listing(OTHER_MEMBER, 0).unwrap().transactions, []);
+    assert!(simulation.request_certificate(MEMBER, 1).is_none());
+    assert_clean(simulation);
+}
+
+#[test]
+fn correction_after_a_crash_skips_a_revision_that_was_never_ordered() {
+    let mut simulation = start_filing();
+    capture_frames(&mut simulation, false, |message| {
+        let Message::Entry(entry) = message else { return false };
+        matches!(codec::decode(entry), Ok(Entry { body: EntryBody::Submission(submission), .. })
+            if matches!(submission.records[0].terms.kind, TransactionKind::Statement { revision: 0, .. }))
+    });
+    assert_eq!(simulation.submit_statement(&create_statement(1)).unwrap().revision, 0);
+    simulation.run_for(100);
+    assert_eq!(complete_statement(&mut simulation, 2), 1);
+    let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Empty));
+    simulation.end_fault(crash);
+    deliver_all_frames(&mut simulation);
+    assert_eq!([2, 1].map(|balance| complete_statement(&mut simulation, balance)), [1, 2]);
+    assert_eq!(count_accepted(&simulation), 8);
+    assert_clean(simulation);
+}
+
+#[test]
+fn transactions_that_the_close_overtakes_are_refused_without_a_retry() {
+    let mut simulation = start_filing();
+    capture_frames(&mut simulation, false, |message| {
+        matches!(message, Message::Entry(entry)
+            if matches!(codec::decode(entry), Ok(Entry { body: EntryBody::Submission(_), .. })))
+    });
+    let payment = submit_payment(&mut simulation, MEMBER);
+    let settlement_date = simulation.get_payment(payment).payment.settlement_date;
+    let statement = create_statement(1);
+    assert_eq!(simulation.submit_statement(&statement).unwrap().status, PaymentStatus::Pending);
+    for date in [settlement_date, statement.settlement_date] {
+        simulation.approve_motion(&Motion::CloseDay(date));
+    }
+    simulation.run_for(1000);
+    deliver_all_frames(&mut simulation);
+    assert_eq!(
+        wait_for_state(&mut simulation, payment, Wait::Verdict),
+        PaymentState::Refused(RefusalReason::DayClosed)
+    );
+    simulation.run_for(5000);
+    let result = simulation.submit_statement(&statement).unwrap();
+    assert_eq!(result.reason, Some(RefusalReason::DayClosed));
+    let ordered_count: usize = simulation.batches().values().map(|truth| truth.records.len()).sum();
+    assert_eq!((ordered_count, count_accepted(&simulation)), (5, 0));
+    assert_clean(simulation);
+}

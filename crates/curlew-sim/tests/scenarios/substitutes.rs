@@ -1,0 +1,279 @@
+//! The seventh verifier: no forged pass with 3 accomplices, and no refusal for one late holder.
+
+use std::collections::BTreeSet;
+
+use curlew_api::Wait;
+use curlew_auditor::AuditorStatistics;
+use curlew_crypto::{Digest, Seat};
+use curlew_history::Promise;
+use curlew_messages::byzantine::{ACCOMPLICE_FIRMS, AuditorBehaviour, MemberBehaviour};
+use curlew_messages::entry::{Entry, EntryBody};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::message::Message;
+use curlew_messages::substitution::{Attestation, SubstituteReport};
+use curlew_messages::{Network, NodeId, codec};
+use curlew_rules::{MemberId, Outcome};
+use curlew_sim::{Config, DiskState, Fault, Invariant, Simulation};
+
+use crate::support::*;
+
+/// Has a member with 3 accomplice firms submit payments, of which about half break a rule.
+fn run_forgery(seed: u64, firm_count: usize) -> Simulation {
+    // Each accomplice firm has a second auditor, which is never on the same committee.
+    let auditor_counts = vec![2; firm_count];
+    let accomplices = (0..2 * ACCOMPLICE_FIRMS.len() as u16).map(AuditorId);
+    let mut simulation = start_simulation(Config {
+        auditor_counts,
+        faulty_auditors: accomplices.map(|id| (id, AuditorBehaviour::Accomplice)).collect(),
+        faulty_members: [(MEMBER, MemberBehaviour::ForgedPass)].into(),
+        ..Config::new(seed, firm_count)
+    });
+    simulation.submit_payments(MEMBER, 60, 0);
+    simulation.run_for(12_000);
+    simulation
+}
+
+fn sum_statistics(simulation: &Simulation, get_count: fn(&AuditorStatistics) -> u64) -> u64 {
+    let auditors = simulation.fixture().network.auditors();
+    auditors.map(|id| get_count(simulation.get_auditor(id).unwrap().statistics())).sum()
+}
+
+#[test]
+fn member_with_three_accomplice_firms_gets_no_forged_pass() {
+    for (seed, firm_count) in [(0, 10), (1, 12)] {
+        let simulation = run_forgery(seed, firm_count);
+        let rejected_count =
+            sum_statistics(&simulation, |it| it.invalid_deal_counts.values().sum());
+        assert!(rejected_count > 10, "forgeries must reach substitutes");
+        // For a payment that does pass, the forgery is the honest proof.
+        let passes = |index: usize| {
+            let outcome = simulation.policies()[0].evaluate(&simulation.get_payment(index).payment);
+            outcome == Ok(Outcome::PASS)
+        };
+        let violating: Vec<_> = (0..60).filter(|&index| !passes(index)).collect();
+        assert!(violating.len() > 10);
+        for index in violating {
+            assert_eq!(simulation.get_state(index).unwrap().get_position(), None);
+        }
+        assert_clean(simulation);
+    }
+}
+
+/// Shows that the forgery of the test above is one, and pins the documented bound.
+#[test]
+fn three_accomplice_firms_exceed_the_bound_of_nine_firms() {
+    let violations = run_forgery(0, 9).finish().violations;
+    let expected = Invariant::History(Promise::CorrectVerdicts);
+    assert!(violations.iter().any(|violation| violation.invariant == expected));
+}
+
+fn start_with_withholders(seed: u64, firm_count: usize, withholders: &[u16]) -> Simulation {
+    let lies =
+        withholders.iter().map(|&id| (AuditorId(id), AuditorBehaviour::WithheldAcknowledgements));
+    start_simulation(Config { faulty_auditors: lies.collect(), ..Config::new(seed, firm_count) })
+}
+
+fn submit_workload(simulation: &mut Simulation) {
+    (0..3).for_each(|member| drop(simulation.submit_payments(MemberId(member), 20, 0)));
+}
+
+#[track_caller]
+fn assert_accepted_at_first_attempt(mut simulation: Simulation) {
+    assert!(simulation.run_until(TIMEOUT_MS, |simulation| count_accepted(simulation) == 60));
+    let ordered_count: usize = simulation.batches().values().map(|truth| truth.batch.size()).sum();
+    assert_eq!(ordered_count, 60);
+    assert!(sum_statistics(&simulation, |it| it.attested_share_count) > 0);
+    assert_clean(simulation);
+}
+
+#[test]
+fn withheld_acknowledgements_cause_no_refusal() {
+    for seed in 0..4 {
+        let mut simulation = start_with_withholders(seed, 12, &[seed as u16]);
+        submit_workload(&mut simulation);
+        assert_accepted_at_first_attempt(simulation);
+    }
+}
+
+#[test]
+fn slow_firm_causes_no_refusal() {
+    let mut simulation =
+        start_simulation(Config { auditor_counts: vec![2; 12], ..Config::new(0, 12) });
+    for id in [6, 7] {
+        simulation.begin_fault(Fault::Pause(NodeId::Auditor(AuditorId(id))));
+    }
+    submit_workload(&mut simulation);
+    assert_accepted_at_first_attempt(simulation);
+}
+
+/// With 10 firms, a committee leaves exactly 3 outside. A slow honest holder must use up none.
+#[test]
+fn third_outside_firm_attests_after_a_slow_holder_and_two_silent_substitutes() {
+    for seed in 0..4 {
+        let mut simulation = start_with_withholders(seed, 10, &[0]);
+        let silent = [1, 2].map(|id| NodeId::Auditor(AuditorId(id)));
+        simulation.set_frame_filter(move |sender, _, frame| {
+            !(silent.contains(&sender)
+                && matches!(decode_entry(frame), Some(EntryBody::SubstituteReport(_))))
+        });
+        let pause = simulation.begin_fault(Fault::Pause(NodeId::Auditor(AuditorId(5))));
+        submit_workload(&mut simulation);
+        simulation.run_for(300);
+        simulation.end_fault(pause);
+        assert_accepted_at_first_attempt(simulation);
+    }
+}
+
+#[test]
+fn only_the_late_seat_is_dealt_and_once_to_each_outside_firm() {
+    let mut simulation = start_simulation(Config {
+        auditor_counts: vec![2; 12],
+        faulty_auditors: [0, 1]
+            .map(|id| (AuditorId(id), AuditorBehaviour::WithheldAcknowledgements))
+            .into(),
+        // With longer delays, an outlier makes the seat of an honest holder late as well.
+        max_link_delay_ms: 1,
+        max_work_delay_ms: 0,
+        ..Config::new(0, 12)
+    });
+    let deals =
+        capture_frames(&mut simulation, false, |it| matches!(it, Message::SubstituteDeal(..)));
+    simulation.submit_payments(MEMBER, 20, 0);
+    simulation.run_for(2500);
+    let (network, mut dealt) = (simulation.fixture().network.clone(), BTreeSet::new());
+    for (_, recipient, frame) in deals.take() {
+        let (Ok(Message::SubstituteDeal(seats, deal)), NodeId::Auditor(substitute)) =
+            (codec::decode(&frame), recipient)
+        else {
+            unreachable!()
+        };
+        for (index, seat) in seats.iter() {
+            let holders = simulation.batches()[&deal.batch].list_holders(index);
+            let firm = network.get_firm(substitute);
+            assert!(holders[seat.index()].0 < 2);
+            assert!(holders.iter().all(|&holder| network.get_firm(holder) != firm));
+            assert!(dealt.insert((deal.batch, index, firm)));
+        }
+    }
+    assert!(!dealt.is_empty());
+    let committees = simulation.batches().values().flat_map(|truth| &truth.committees);
+    let late_count = committees.filter(|it| it.auditors().iter().any(|id| id.0 < 2)).count();
+    assert_eq!(dealt.len(), 5 * late_count);
+}
+
+/// A transaction that is alone in its batch, has 6 acknowledgements and reaches no substitute.
+struct WaitingTransaction {
+    simulation: Simulation,
+    payment: usize,
+    attestation: Attestation,
+    late_seat: Seat,
+    holders: Vec<AuditorId>,
+    outsider: AuditorId,
+}
+
+impl WaitingTransaction {
+    fn create() -> Self {
+        let mut simulation =
+            start_simulation(Config { auditor_counts: vec![2; 12], ..Config::new(0, 12) });
+        let deals = capture_frames(&mut simulation, false, |it| matches!(it, Message::Deal(_)));
+        let payment = submit_payment(&mut simulation, MEMBER);
+        assert!(simulation.run_until(TIMEOUT_MS, |_| deals.borrow().len() == 7));
+        let (holders, late_seat) = (simulation.batches()[&1].list_holders(0), Seat::ALL[4]);
+        let attestations = capture_frames(&mut simulation, false, |message| {
+            matches!(decode_entry(&message.to_frame()), Some(EntryBody::SubstituteReport(_)))
+        });
+        let late_holder = NodeId::Auditor(holders[late_seat.index()]);
+        for (sender, holder, frame) in deals.take().into_iter().filter(|it| it.1 != late_holder) {
+            simulation.send_frame(sender, holder, frame);
+        }
+        assert!(simulation.run_until(TIMEOUT_MS, |_| !attestations.borrow().is_empty()));
+        let Some(EntryBody::SubstituteReport(mut report)) = decode_entry(&attestations.take()[0].2)
+        else {
+            unreachable!()
+        };
+        let (attestation, outsider) = (report.attestations.remove(0), report.auditor);
+        Self { simulation, payment, attestation, late_seat, holders: holders.to_vec(), outsider }
+    }
+
+    /// Adds `entry` to the ledger, and returns whether the transaction is accepted afterwards.
+    fn is_accepted_after(&mut self, entry: &Entry) -> bool {
+        self.simulation.add_entry(codec::encode(entry).into());
+        self.simulation.run_for(200);
+        count_accepted(&self.simulation) == 1
+    }
+
+    fn sign_attestation(&self, network: &Network, auditor: AuditorId, it: Attestation) -> Entry {
+        let keystore = self.simulation.fixture().get_keystore(NodeId::Auditor(auditor));
+        let report = SubstituteReport { auditor, attestations: vec![it] };
+        EntryBody::SubstituteReport(report).sign(network, &*keystore)
+    }
+}
+
+#[test]
+fn attestation_binds_network_position_seat_and_proof_root_and_needs_an_outside_firm() {
+    let mut waiting = WaitingTransaction::create();
+    let (valid, outsider) = (waiting.attestation.clone(), waiting.outsider);
+    let network = waiting.simulation.fixture().network.clone();
+    let mut genesis = network.genesis().clone();
+    genesis.parameters.silence_timeout_ms += 1;
+    let with_seat =
+        |index, seat| Attestation { seats: [(index, seat)].into_iter().collect(), ..valid.clone() };
+    let get_colleague = |seat: Seat| AuditorId(waiting.holders[seat.index()].0 ^ 1);
+    let invalid = [
+        (outsider, Attestation { batch: 2, ..valid.clone() }),
+        (outsider, Attestation { proof_root: Digest([7; 32]), ..valid.clone() }),
+        (outsider, with_seat(1, waiting.late_seat)),
+        (outsider, with_seat(0, Seat::ALL[0])),
+        (waiting.holders[0], valid.clone()),
+        (get_colleague(Seat::ALL[0]), valid.clone()),
+    ];
+    let mut entries = Vec::from(invalid.map(|(id, it)| waiting.sign_attestation(&network, id, it)));
+    entries.push(waiting.sign_attestation(
+        &Network::new(genesis).unwrap(),
+        outsider,
+        valid.clone(),
+    ));
+    let valid = waiting.sign_attestation(&network, outsider, valid);
+    let other_domain = codec::hash("entry", &(network.id(), &valid.body));
+    let keystore = waiting.simulation.fixture().get_keystore(NodeId::Auditor(outsider));
+    entries.push(Entry { signature: keystore.sign(other_domain.as_ref()), ..valid.clone() });
+    for entry in &entries {
+        assert!(!waiting.is_accepted_after(entry), "{entry:?}");
+    }
+    assert!(waiting.is_accepted_after(&valid));
+}
+
+#[test]
+fn substitute_stores_nothing_and_is_no_holder() {
+    let WaitingTransaction { mut simulation, payment, outsider, .. } = WaitingTransaction::create();
+    deliver_all_frames(&mut simulation);
+    assert_eq!(wait_for_state(&mut simulation, payment, Wait::Verdict).get_position(), Some(1));
+    assert_eq!(simulation.get_auditor(outsider).unwrap().statistics().attested_share_count, 1);
+    assert!(simulation.run_until(TIMEOUT_MS, |simulation| simulation.batches()[&1].is_settled));
+    simulation.run_for(200);
+    let rows = &simulation.list_rows()[&1];
+    assert_eq!(rows.len(), 6);
+    assert!(rows.iter().all(|(holder, _)| *holder != outsider));
+    assert_eq!(simulation.get_auditor(outsider).unwrap().open_batch_count(), 0);
+}
+
+#[test]
+fn restarted_gateway_deals_no_seat_of_its_previous_process() {
+    let WaitingTransaction { mut simulation, .. } = WaitingTransaction::create();
+    let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Current));
+    simulation.end_fault(crash);
+    let deals = Frames::default();
+    let captured = deals.clone();
+    simulation.set_frame_filter(move |sender, recipient, frame| {
+        if let Ok(Message::Deal(deal) | Message::SubstituteDeal(_, deal)) = codec::decode(frame) {
+            captured
+                .borrow_mut()
+                .extend((deal.batch == 1).then(|| (sender, recipient, frame.clone())));
+        }
+        !matches!(decode_entry(frame), Some(EntryBody::SubstituteReport(_)))
+    });
+    assert!(simulation.run_until(TIMEOUT_MS, |simulation| simulation.batches()[&1].is_closed));
+    assert!(simulation.batches()[&1].acceptance.is_none() && deals.borrow().is_empty());
+    deliver_all_frames(&mut simulation);
+    assert_clean(simulation);
+}
