@@ -3,9 +3,9 @@
 //! Each `check_*` function panics on a violation, and returns `None` for input that was rejected.
 
 mod allocator;
-pub mod custody;
 pub mod files;
 pub mod ledger;
+pub mod maintenance;
 pub mod nodes;
 pub mod proof;
 pub mod protocol;
@@ -24,11 +24,15 @@ pub const TARGETS: &[Target] = &[
     ("auditor", nodes::check_auditor, nodes::create_auditor_seeds),
     ("gateway", nodes::check_gateway, nodes::create_gateway_seeds),
     ("certificate", protocol::check_certificate, protocol::create_certificate_seeds),
-    ("custody_ledger", custody::check_custody_ledger, custody::create_custody_ledger_seeds),
     (
-        "custody_certificate",
-        custody::check_custody_certificate,
-        custody::create_custody_certificate_seeds,
+        "maintenance_ledger",
+        maintenance::check_maintenance_ledger,
+        maintenance::create_maintenance_ledger_seeds,
+    ),
+    (
+        "maintenance_certificate",
+        maintenance::check_maintenance_certificate,
+        maintenance::create_maintenance_certificate_seeds,
     ),
     ("genesis", protocol::check_genesis, protocol::create_genesis_seeds),
     ("share", proof::check_share, proof::create_share_seeds),

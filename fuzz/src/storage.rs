@@ -1,4 +1,4 @@
-//! Damaged data directories, and the encodings of consensus.
+//! Corrupt data directories, and the encodings of consensus.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use curlew_consensus::fuzzing::{TRANSCODERS, read_archive, write_archive};
 use curlew_crypto::{Secret, SoftwareKeystore};
-use curlew_custody::vault::{Change, Columns, Vault};
+use curlew_jobs::vault::{Change, Columns, Vault};
 use curlew_rules::SizeClass;
 use curlew_store::ShareStore;
 use curlew_store::testing::{OWNER, PlainRow, generate_archive_record, scan_rows, to_plain_row};
@@ -36,9 +36,9 @@ impl Image {
         Self(files)
     }
 
-    /// Writes a copy with the damage in `edits`. Each 6 bytes are a file index, an operation, an
+    /// Writes a copy with the corruption in `edits`. Each 6 bytes are a file index, an operation, an
     /// offset and an operand. Checksums and tags reject whole random files too early.
-    fn write_damaged_copy(&self, edits: &[u8]) -> TempDir {
+    fn write_corrupt_copy(&self, edits: &[u8]) -> TempDir {
         let mut files = self.0.clone();
         for &[file_index, operation, a, b, c, d] in edits.as_chunks().0 {
             let content = &mut files[usize::from(file_index) % self.0.len()].1;
@@ -94,9 +94,9 @@ static STORE: LazyLock<(Image, Vec<PlainRow>)> = LazyLock::new(|| {
     (Image::read(directory.path()), rows)
 });
 
-/// A damaged store may lose items and rows, but must return no wrong bytes.
+/// A corrupt store may lose items and rows, but must return no wrong bytes.
 pub fn check_share_store(input: &[u8]) -> Option<()> {
-    let directory = STORE.0.write_damaged_copy(input);
+    let directory = STORE.0.write_corrupt_copy(input);
     let (store, recovery) = ShareStore::open(directory.path(), &create_keystore(), OWNER).ok()?;
     let (items, mut rows) = (recovery.open_items, Vec::new());
     let mut visit = |row| rows.push(to_plain_row(&row));
@@ -106,7 +106,7 @@ pub fn check_share_store(input: &[u8]) -> Option<()> {
     (items.len() as u64 == ITEM_COUNT && rows == STORE.1).then_some(())
 }
 
-/// The undamaged store.
+/// The intact store.
 pub fn create_share_store_seeds() -> Vec<Vec<u8>> {
     STORE.0.create_seeds()
 }
@@ -119,9 +119,9 @@ static ARCHIVE: LazyLock<(Image, Vec<Vec<u8>>)> = LazyLock::new(|| {
     (Image::read(directory.path()), records)
 });
 
-/// A damaged archive must open, and may lose records but must return no wrong one.
+/// A corrupt archive must open, and may lose records but must return no wrong one.
 pub fn check_consensus_archive(input: &[u8]) -> Option<()> {
-    let directory = ARCHIVE.0.write_damaged_copy(input);
+    let directory = ARCHIVE.0.write_corrupt_copy(input);
     let records = read_archive(directory.path(), ITEM_COUNT).unwrap();
     for (record, expected) in records.iter().zip(&ARCHIVE.1) {
         assert!(record.as_ref().is_none_or(|record| record == expected));
@@ -129,7 +129,7 @@ pub fn check_consensus_archive(input: &[u8]) -> Option<()> {
     records.iter().all(Option::is_some).then_some(())
 }
 
-/// The undamaged archive.
+/// The intact archive.
 pub fn create_consensus_archive_seeds() -> Vec<Vec<u8>> {
     ARCHIVE.0.create_seeds()
 }

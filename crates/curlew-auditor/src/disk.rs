@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use curlew_messages::codec;
-use curlew_messages::custody::{DiskCounter, DiskFinding, DiskReport};
 use curlew_messages::entry::EntryBody;
+use curlew_messages::maintenance::{DiskCounter, DiskFinding, DiskReport};
 
 use crate::Auditor;
 
@@ -71,8 +71,8 @@ impl Auditor {
 
     /// Reports corrupt rows at `positions`. The call has no effect until
     /// [`Self::poll_recorded_finding`] has returned the previous finding.
-    pub fn handle_damage(&mut self, positions: Range<u64>) {
-        self.disk.pending.get_or_insert(DiskFinding::Damage(positions));
+    pub fn handle_corruption(&mut self, positions: Range<u64>) {
+        self.disk.pending.get_or_insert(DiskFinding::Corruption(positions));
     }
 
     /// Removes and returns the finding that the ledger has recorded.

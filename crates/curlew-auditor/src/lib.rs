@@ -9,10 +9,10 @@ mod answers;
 mod batch;
 #[cfg(feature = "byzantine")]
 pub mod byzantine;
-mod custody;
 mod deals;
 mod disk;
 mod ledger_events;
+mod maintenance;
 mod reports;
 mod schedule;
 mod shares;
@@ -32,9 +32,9 @@ use curlew_messages::{Network, NodeId, codec};
 use curlew_rules::MemberId;
 
 use self::batch::{TrackedBatch, list_block_batches};
-use self::custody::CustodyLink;
-pub use self::custody::{CustodyBlock, CustodyInput};
 use self::disk::DiskReporter;
+use self::maintenance::MaintenanceLink;
+pub use self::maintenance::{MaintenanceBlock, MaintenanceInput};
 use self::schedule::Schedule;
 use self::shares::{HolderPolicyCache, ShareSet};
 pub use self::shares::{ShareSetHeader, StoredShares, StoredSharesError};
@@ -91,7 +91,7 @@ pub struct Auditor {
     tick_due_ms: u64,
     outbox: Outbox,
     store_commands: Vec<(u64, StoreCommand)>,
-    custody: CustodyLink,
+    maintenance: MaintenanceLink,
     disk: DiskReporter,
     statistics: AuditorStatistics,
 }
@@ -122,7 +122,7 @@ impl Auditor {
             tick_due_ms: 0,
             outbox: Outbox::default(),
             store_commands: Vec::new(),
-            custody: CustodyLink::default(),
+            maintenance: MaintenanceLink::default(),
             disk: DiskReporter::default(),
             statistics: AuditorStatistics::default(),
         };
@@ -167,7 +167,7 @@ impl Auditor {
         if let NodeId::Ledger(firm) = peer {
             self.follower.handle_connection(firm, is_connected, &mut self.outbox);
         } else if let NodeId::Auditor(auditor) = peer {
-            self.custody.set_connection(auditor, is_connected);
+            self.maintenance.set_connection(auditor, is_connected);
         }
     }
 
@@ -175,22 +175,22 @@ impl Auditor {
     pub fn handle_frame(&mut self, now_ms: u64, sender: NodeId, frame: &Bytes) {
         let Ok(message) = codec::decode(frame) else { return };
         match (sender, message) {
-            (NodeId::Ledger(_), Message::CustodyBlocks(results)) => {
-                self.custody.inputs.push(CustodyInput::FetchedBlocks(results));
+            (NodeId::Ledger(_), Message::MaintenanceBlocks(results)) => {
+                self.maintenance.inputs.push(MaintenanceInput::FetchedBlocks(results));
             }
             (NodeId::Gateway(member), Message::GetTotals) => {
-                self.custody.inputs.push(CustodyInput::TotalsRequest(member));
+                self.maintenance.inputs.push(MaintenanceInput::TotalsRequest(member));
             }
             (NodeId::Ledger(firm), Message::Receipts(receipts)) => {
                 self.handle_receipts(firm, receipts);
             }
             (NodeId::Auditor(sender), Message::JobFragment(fragment)) => {
-                self.custody.inputs.push(CustodyInput::Fragment(sender, fragment));
+                self.maintenance.inputs.push(MaintenanceInput::Fragment(sender, fragment));
             }
             (NodeId::Ledger(firm), message) => {
                 if let Message::Policy { version, content } = message {
                     let content = Bytes::copy_from_slice(content);
-                    self.custody.inputs.push(CustodyInput::Policy { version, content });
+                    self.maintenance.inputs.push(MaintenanceInput::Policy { version, content });
                 }
                 self.follower.handle_message(now_ms, firm, message, &mut self.outbox);
                 self.apply_blocks(now_ms);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::MAX_ELAPSED_MS;
 use crate::block::{Block, HashedBlock, Header};
-use crate::committee::Committee;
+use crate::committee::ValidatorSet;
 use crate::node::Node;
 
 /// How a Byzantine ledger node deviates from the protocol.
@@ -43,7 +43,7 @@ pub fn alter_proposal(node: &Node, header: Header, accepts_entries: bool) -> (He
 
 pub fn equivocate(
     node: &Node,
-    committee: &Committee,
+    committee: &ValidatorSet,
     context: &Context<sha256::Digest, ed25519::PublicKey>,
     block: &Block,
 ) {

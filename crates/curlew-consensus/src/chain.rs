@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::block::{Block, HashedBlock, Header};
-use crate::committee::Committee;
+use crate::committee::ValidatorSet;
 use crate::network::PeerKey;
 use crate::storage::{Archive, Location};
 
@@ -154,7 +154,7 @@ impl Chain {
 
     /// Cuts the chain at the parent of `committee`'s epoch. The previous epoch may have finalized
     /// further blocks, which nobody executes.
-    pub fn enter_epoch(&self, committee: &Committee) {
+    pub fn enter_epoch(&self, committee: &ValidatorSet) {
         let Some(start) = committee.handover.as_ref().map(|handover| &handover.start) else {
             return;
         };

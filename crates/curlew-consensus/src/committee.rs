@@ -79,7 +79,7 @@ pub fn list_peer_keys(peers: &[Peer]) -> Vec<PeerKey> {
 }
 
 /// The nodes that order the blocks of one epoch. A node's index is its index in `peers`.
-pub struct Committee {
+pub struct ValidatorSet {
     pub epoch: u64,
     /// What started the epoch, or `None` in epoch 0.
     pub handover: Option<Handover>,
@@ -93,7 +93,7 @@ pub struct Committee {
     elector: RoundRobinElector<Scheme>,
 }
 
-impl Committee {
+impl ValidatorSet {
     /// Creates the committee that `handover` names, or that of the genesis.
     pub fn new(config: &Config, handover: Option<Handover>) -> Self {
         let (epoch, peers) = match &handover {

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, deserialize_bounded};
-use crate::committee::{Committee, validate_peers};
+use crate::committee::{ValidatorSet, validate_peers};
 use crate::node::Node;
 use crate::storage::Register;
 use crate::{Config, MAX_NODE_COUNT, Peer};
@@ -79,7 +79,7 @@ impl Node {
         let encoding = codec::encode(&handover);
         register.write(&encoding)?;
         register.write(&encoding)?;
-        let committee = Arc::new(Committee::new(&self.config, Some(handover)));
+        let committee = Arc::new(ValidatorSet::new(&self.config, Some(handover)));
         tracing::info!(
             epoch = committee.epoch,
             node_count = committee.node_count(),

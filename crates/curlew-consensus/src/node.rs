@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::block::{Block, HashedBlock};
 use crate::chain::{Candidate, Chain};
-use crate::committee::Committee;
+use crate::committee::ValidatorSet;
 use crate::connections::Connections;
 use crate::execution::{Approval, BeaconSetup};
 use crate::handover::HandoverStore;
@@ -57,7 +57,7 @@ impl Metrics {
 pub struct Node {
     pub config: Config,
     /// The committee of the latest known epoch, which execution may not have reached.
-    pub committee: watch::Sender<Arc<Committee>>,
+    pub committee: watch::Sender<Arc<ValidatorSet>>,
     pub handovers: HandoverStore,
     pub connections: Connections,
     pub context: Context,
@@ -96,7 +96,7 @@ impl Node {
         failures: mpsc::Sender<ConsensusError>,
     ) -> io::Result<(Self, Option<StoredSnapshot>)> {
         let (handovers, handover) = HandoverStore::open(&config)?;
-        let committee = Arc::new(Committee::new(&config, handover));
+        let committee = Arc::new(ValidatorSet::new(&config, handover));
         connections.update(|sets| sets.ordering = committee.peers.clone());
         let (snapshots, snapshot) = SnapshotStore::open(config.data_directory.join("snapshots"))?;
         let chain = Chain::new(config.network_id);
@@ -139,7 +139,7 @@ impl Node {
         Ok((node, snapshot))
     }
 
-    pub fn get_committee(&self) -> Arc<Committee> {
+    pub fn get_committee(&self) -> Arc<ValidatorSet> {
         self.committee.borrow().clone()
     }
 

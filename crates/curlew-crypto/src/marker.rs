@@ -1,5 +1,5 @@
 //! One-line files that name the owner and format of a directory. The checksum distinguishes a
-//! damaged marker, which its node writes again, from the intact marker of another node or release.
+//! corrupt marker, which its node writes again, from the intact marker of another node or release.
 
 use crate::Digest;
 

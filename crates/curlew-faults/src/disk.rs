@@ -137,7 +137,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn damage_lands_in_the_content_of_a_preallocated_file() {
+    fn corruption_lands_in_the_content_of_a_preallocated_file() {
         let directory = tempfile::tempdir().unwrap();
         let journal = directory.path().join("journal");
         fs::write(&journal, [[1; 100], [0; 100]].concat()).unwrap();

@@ -9,7 +9,7 @@ use curlew::policy::PolicyUpdate;
 use curlew::workload::policy::generate_limit_rows;
 use curlew_history::Event;
 use curlew_messages::NodeId;
-use curlew_messages::custody::Status;
+use curlew_messages::maintenance::Status;
 use serde::de::DeserializeOwned;
 use tokio::process::Command;
 
@@ -68,7 +68,7 @@ impl Testbed {
         Operators::connect(&self.cluster.load_operators()?, VERDICT_TIMEOUT).await
     }
 
-    pub async fn get_custody_status(&self) -> anyhow::Result<Status> {
+    pub async fn get_maintenance_status(&self) -> anyhow::Result<Status> {
         self.connect_operators().await?.get_status().await
     }
 
@@ -76,7 +76,7 @@ impl Testbed {
     pub async fn list_checkpoint_signers(&self) -> anyhow::Result<Vec<Vec<String>>> {
         let mut ledger = self.connect_operators().await?.session.ledger;
         let (mut signers, mut height) = (Vec::new(), 0);
-        while let blocks @ [.., last] = &ledger.get_custody_blocks(height).await[..] {
+        while let blocks @ [.., last] = &ledger.get_maintenance_blocks(height).await[..] {
             height = last.result.header.height;
             let events = blocks.iter().flat_map(|block| &block.result.events);
             for completion in events.filter_map(|event| event.get_checkpoint_completion()) {

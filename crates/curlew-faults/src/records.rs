@@ -10,10 +10,10 @@ use std::ops::Range;
 use anyhow::{Context, ensure};
 use curlew::cluster::{LocalCluster, Node, Role};
 use curlew_crypto::{Digest, Element, Extension, Seat, THRESHOLD, sharing};
-use curlew_custody::vault::RowInfo;
+use curlew_jobs::vault::RowInfo;
 use curlew_messages::codec;
-use curlew_messages::custody::TOTALS_START;
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::TOTALS_START;
 use curlew_rules::{Payment, ScreeningKey};
 use curlew_store::{RowStatus, inspect_vault, list_vault_ranges};
 
@@ -211,7 +211,7 @@ fn read_shares(
     window: Range<u64>,
 ) -> anyhow::Result<Vec<Share>> {
     let mut shares = Vec::new();
-    let damage =
+    let corruption =
         inspect_vault(get_store_path(node), &open_keystore(node)?, window, |status, mut row| {
             shares.push(Share {
                 auditor,
@@ -220,7 +220,7 @@ fn read_shares(
                 record: std::mem::take(&mut row.record),
             });
         })?;
-    ensure!(damage.is_empty(), "{}", damage[0]);
+    ensure!(corruption.is_empty(), "{}", corruption[0]);
     Ok(shares)
 }
 

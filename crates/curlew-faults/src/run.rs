@@ -103,8 +103,8 @@ pub async fn run_scenarios(
     testbed = Testbed::new(cluster, recording.recorder().clone(), &options.executable)?;
     let result = inject_faults(&mut testbed, scenarios).await;
     if result.is_err() {
-        let status = testbed.get_custody_status().await;
-        testbed.notes.push(format!("custody status at the failure: {status:?}"));
+        let status = testbed.get_maintenance_status().await;
+        testbed.notes.push(format!("maintenance status at the failure: {status:?}"));
     }
     testbed.begin_phase("end");
     testbed.phases.pop();

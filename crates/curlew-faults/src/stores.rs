@@ -9,7 +9,7 @@ use curlew_auditor::StoredShares;
 use curlew_crypto::{SoftwareKeystore, THRESHOLD};
 use curlew_history::{Event, Fault, Record};
 use curlew_messages::codec::Stored;
-use curlew_messages::custody::TOTALS_START;
+use curlew_messages::maintenance::TOTALS_START;
 use curlew_messages::{ACCEPTANCE_QUORUM, NodeId};
 use curlew_rules::Payment;
 use curlew_store::{inspect_intake, inspect_vault};

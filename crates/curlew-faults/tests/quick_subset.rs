@@ -30,7 +30,7 @@ async fn expect_clean_run_with_firms(selection: &str, firm_count: usize, auditor
 }
 
 #[tokio::test]
-async fn promises_hold_while_each_role_recovers_from_disk_damage() {
+async fn promises_hold_while_each_role_recovers_from_disk_corruption() {
     let selection =
         "auditor-recovery/torn-files,ledger-recovery/corrupt-all-files,gateway-recovery/old-disk";
     expect_clean_run(selection, 1).await;

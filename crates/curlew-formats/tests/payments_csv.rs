@@ -145,7 +145,7 @@ fn party_in_an_unknown_column_is_an_error() {
 }
 
 #[test]
-fn damaged_files_name_the_cause() {
+fn corrupt_files_name_the_cause() {
     let named_header = format!("{HEADER},debtor_name");
     for (text, expected) in [
         (" \n".to_owned(), "the file is empty"),
@@ -214,7 +214,7 @@ proptest! {
     }
 
     #[test]
-    fn damaged_row_gives_a_located_error_or_no_extra_payment(
+    fn corrupt_row_gives_a_located_error_or_no_extra_payment(
         index in 0..ROW.len(),
         insertion in "[,;\"\r\n .eE0-9é\u{1a}-]{1,6}",
     ) {

@@ -131,7 +131,7 @@ proptest! {
     }
 
     #[test]
-    fn damaged_message_never_loses_a_payment(index in 0..TRANSFERS.len(), byte: u8) {
+    fn corrupt_message_never_loses_a_payment(index in 0..TRANSFERS.len(), byte: u8) {
         let mut bytes = TRANSFERS.as_bytes().to_vec();
         bytes[index] = byte;
         prop_assert_eq!(read_records(bytes).map_or(2, |records| records.len()), 2);

@@ -16,8 +16,8 @@ use curlew_crypto::{Keystore, PublicKey, Secret};
 use curlew_indexer::index::{Index, Table};
 use curlew_indexer::{GroupRow, SessionId};
 use curlew_messages::Network;
-use curlew_messages::custody::day::Group;
 use curlew_messages::entry::Tag;
+use curlew_messages::maintenance::day::Group;
 use curlew_messages::roster::RosterChange;
 use curlew_rules::MemberId;
 

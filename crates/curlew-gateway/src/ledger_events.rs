@@ -38,19 +38,24 @@ impl Gateway {
                     Session::Opening { .. } => {
                         let records =
                             fed_records.next().expect("the follower requires the records");
-                        self.register.add_own_batch(batch, records);
+                        self.index_writer.add_own_batch(batch, records);
                     }
                 },
-                Event::Custody(event) => {
+                Event::Maintenance(event) => {
                     self.totals.apply_event(event);
                     let calendar = &mut self.payments.calendar;
-                    self.register.apply_custody_event(calendar, &block, event_index, event)?;
+                    self.index_writer.apply_maintenance_event(
+                        calendar,
+                        &block,
+                        event_index,
+                        event,
+                    )?;
                 }
                 Event::Settled { batch } => drop(self.own_batches.remove(batch)),
                 _ => {}
             }
             self.activity.record_event(event);
-            let Some(change) = self.register.apply_event(&block, event)? else { continue };
+            let Some(change) = self.index_writer.apply_event(&block, event)? else { continue };
             self.activity.record_change(&change);
             if change.record.member != self.member {
                 continue;
@@ -80,14 +85,14 @@ impl Gateway {
             self.payments.pipeline.void_outdated_submissions(policy.version);
         }
         self.suspended.clone_from(&header.suspended);
-        self.register.checkpoint.height = header.height;
+        self.index_writer.cursor.height = header.height;
         // Only verdicts from votes wait. A delayed acceptance or refusal could reach a client after
         // a lookup has shown it a later state.
         self.publication_due_ms = 0;
-        self.register.write_changes()?;
+        self.index_writer.write_changes()?;
         if was_opening && matches!(self.session, Session::Open(_)) {
             self.group_keys =
-                GroupKeys::load(self.register.index(), &self.network, &self.keys)?.into();
+                GroupKeys::load(self.index_writer.index(), &self.network, &self.keys)?.into();
         }
         Ok(())
     }
@@ -99,7 +104,7 @@ impl Gateway {
     }
 
     fn apply_session(&mut self, opening: &SessionOpening) -> Result<(), GatewayError> {
-        self.register.checkpoint.session =
+        self.index_writer.cursor.session =
             Some(SessionId { number: opening.session, nonce: opening.nonce });
         self.session = match self.session {
             Session::Open(_) => return Err(GatewayError::Superseded),
@@ -126,7 +131,7 @@ impl Gateway {
         // A copy of this process, resumed from a memory snapshot, has the same session and sequence
         // numbers. Dealing its batch would report other payments as accepted.
         let commitment_tree = batch.verify_records(&records).ok_or(GatewayError::Superseded)?;
-        self.register.add_own_batch(batch, &records);
+        self.index_writer.add_own_batch(batch, &records);
         let own_batch = OwnBatch::new(records.clone(), policy.id.version, ordering, now);
         self.own_batches.insert(batch.first_position, own_batch);
         let (header, beacon) = (&block.result.header, block.beacon());
@@ -148,13 +153,13 @@ impl Gateway {
 
     pub(crate) fn apply_counted_verdicts(&mut self, now: Now, batch: u64) {
         let Some(own_batch) = self.own_batches.get_mut(&batch) else { return };
-        if let Some(change) = self.register.add_acceptances(batch, &own_batch.count.verdicts) {
+        if let Some(change) = self.index_writer.add_acceptances(batch, &own_batch.count.verdicts) {
             own_batch.discard_deals_if_complete(change.record.accepted);
             self.payments.pipeline.record_delay(change.indices.len(), own_batch.ordered_at, now);
             self.activity.record_change(&change);
             self.payments.apply_change(change, Some(own_batch));
         }
-        if let Some(change) = self.register.add_verdicts(batch, &own_batch.count.verdicts) {
+        if let Some(change) = self.index_writer.add_verdicts(batch, &own_batch.count.verdicts) {
             let duration_ms = now.time_ms - own_batch.dealt_ms;
             self.payments.pipeline.stage_times.record(
                 Stage::Audit,

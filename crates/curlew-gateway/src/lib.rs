@@ -38,7 +38,7 @@ use curlew_follower::{FIRST_HEIGHT, Follower, LoadedPolicy};
 use curlew_indexer::activity::Activity;
 use curlew_indexer::index::Index;
 use curlew_indexer::summary::Summary;
-use curlew_indexer::{Register, SessionId};
+use curlew_indexer::{IndexWriter, SessionId};
 use curlew_messages::entry::{EntryBody, SessionOpening, Tag};
 use curlew_messages::evidence::Evidence;
 use curlew_messages::genesis::AuditorId;
@@ -80,7 +80,7 @@ pub enum GatewayError {
          the ledger has lost its history or data_directory belongs to another ledger"
     )]
     ForeignIndex {
-        /// The height of the index's checkpoint.
+        /// The height of the index's cursor.
         height: u64,
     },
     /// An earlier session ordered transactions under a key that the gateway was not given.
@@ -122,7 +122,7 @@ pub struct Gateway {
     session: Session,
     recording_wait: Option<recovery::RecordingWait>,
     follower: Follower,
-    register: Register,
+    index_writer: IndexWriter,
     activity: Activity,
     vote_queue: VoteQueue,
     totals: TotalsFetcher,
@@ -152,11 +152,11 @@ impl Gateway {
         nonce: Tag,
     ) -> Result<Self, GatewayError> {
         let payments = Payments { calendar: index.get_calendar()?, ..Payments::default() };
-        let register = Register::open(index)?;
+        let index_writer = IndexWriter::open(index)?;
         let mut outbox = Outbox::default();
-        let totals = TotalsFetcher::open(member, register.index())?;
-        // The block of the checkpoint is fetched again, to check the index against it.
-        let next_height = register.checkpoint.height.max(FIRST_HEIGHT);
+        let totals = TotalsFetcher::open(member, index_writer.index())?;
+        // The block of the cursor is fetched again, to check the index against it.
+        let next_height = index_writer.cursor.height.max(FIRST_HEIGHT);
         let mut follower = Follower::new(network.clone(), member.0.into(), next_height);
         follower.set_records_member(Some(member), &mut outbox);
         let rotation_count = count_rotations(&network, member, keys.current.public_key());
@@ -169,7 +169,7 @@ impl Gateway {
             session: Session::Opening { due_ms: 0 },
             recording_wait: None,
             follower,
-            register,
+            index_writer,
             activity: Activity::default(),
             vote_queue: VoteQueue::default(),
             totals,
@@ -205,17 +205,17 @@ impl Gateway {
 
     /// The height of the last block processed.
     pub fn height(&self) -> u64 {
-        self.register.checkpoint.height
+        self.index_writer.cursor.height
     }
 
     /// Returns the smallest part of `positions` that covers those in batches that are not closed.
     pub fn find_open_positions(&self, positions: Range<u64>) -> Option<Range<u64>> {
-        self.register.find_open_positions(positions)
+        self.index_writer.find_open_positions(positions)
     }
 
     /// Returns the highest ordered position that is neither accepted nor refused.
     pub fn get_last_undecided_position(&self) -> Option<u64> {
-        self.register.get_last_undecided_position()
+        self.index_writer.get_last_undecided_position()
     }
 
     /// The auditors that are left out of new draws.
@@ -240,7 +240,7 @@ impl Gateway {
 
     /// The totals and latest violations of all members.
     pub fn summary(&self) -> &Summary {
-        &self.register.checkpoint.summary
+        &self.index_writer.cursor.summary
     }
 
     /// The recent throughput and latency of all members.
@@ -255,7 +255,7 @@ impl Gateway {
 
     /// Whether every attempt of an earlier session is decided and in the index.
     pub fn has_complete_index(&self) -> bool {
-        let oldest_session = self.register.checkpoint.unclosed_batches.values().next();
+        let oldest_session = self.index_writer.cursor.unclosed_batches.values().next();
         matches!(self.session, Session::Open(own) if oldest_session.is_none_or(|&old| old == own))
     }
 
@@ -379,8 +379,8 @@ impl Gateway {
         }
         if !self.payments.updates.is_empty() && now_ms >= self.publication_due_ms {
             self.publication_due_ms = now_ms + PUBLICATION_INTERVAL_MS;
-            if self.register.has_changes() {
-                self.register.write_changes()?;
+            if self.index_writer.has_changes() {
+                self.index_writer.write_changes()?;
             }
             self.published_updates.append(&mut self.payments.updates);
         }
@@ -421,7 +421,7 @@ impl Gateway {
         if !self.follower.is_synchronized(now_ms) {
             return;
         }
-        let session = self.register.checkpoint.session.map_or(1, |latest| latest.number + 1);
+        let session = self.index_writer.cursor.session.map_or(1, |latest| latest.number + 1);
         let opening = SessionOpening { member: self.member, session, nonce: self.nonce };
         let entry = EntryBody::SessionOpening(opening).sign(&self.network, &*self.keys.current);
         self.follower.resubmit_entry(now_ms, &codec::encode(&entry), &mut self.outbox);

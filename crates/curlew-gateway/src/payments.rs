@@ -2,8 +2,8 @@
 
 use curlew_api::{PaymentState, RefusalReason};
 use curlew_indexer::Change;
-use curlew_messages::custody::day::Calendar;
 use curlew_messages::entry::{Tag, TransactionRecord};
+use curlew_messages::maintenance::day::Calendar;
 use curlew_rules::TransactionKind;
 use foldhash::{HashMap, HashMapExt};
 
@@ -154,8 +154,8 @@ impl Gateway {
         if let Some(content_tag) = self.payments.pipeline.get_content_tag(id_tag) {
             return Ok(Some((content_tag, PaymentState::Pending)));
         }
-        let Some(row) = self.register.index().get_payment(id_tag)? else { return Ok(None) };
-        let state = self.register.get_state(row.position)?;
+        let Some(row) = self.index_writer.index().get_payment(id_tag)? else { return Ok(None) };
+        let state = self.index_writer.get_state(row.position)?;
         Ok(Some((
             row.content_tag,
             self.payments.calendar.explain_refusal(

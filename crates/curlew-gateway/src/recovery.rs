@@ -1,7 +1,7 @@
 //! What a gateway may answer after a start.
 //!
 //! An earlier process may have served more than the disk holds: the ledger's results since the last
-//! flush and, if the verdict journal is old or damaged, verdicts that the ledger lacks so far. An old
+//! flush and, if the verdict journal is old or corrupt, verdicts that the ledger lacks so far. An old
 //! journal looks like a current one, so every start waits for the ledger to record those.
 
 use curlew_api::{Page, PaymentState};
@@ -137,15 +137,15 @@ impl Gateway {
     /// Applies the blocks that have arrived. While the index's disk is behind, they wait in the
     /// follower's bounded queue.
     pub(crate) fn apply_blocks(&mut self, now_ms: u64) -> Result<(), GatewayError> {
-        while !self.register.index().is_buffer_full()
+        while !self.index_writer.index().is_buffer_full()
             && let Some(followed) = self.follower.poll_block()
         {
             let block = followed.block.clone();
             if block.result.header.height == self.height() {
-                self.verify_checkpoint(&block)?;
+                self.verify_cursor(&block)?;
                 continue;
             }
-            self.register.checkpoint.beacon = Some(block.beacon());
+            self.index_writer.cursor.beacon = Some(block.beacon());
             self.apply_block(now_ms, followed)?;
             if let super::Session::Open(_) = self.session {
                 let first_position = block.result.header.next_position;
@@ -159,10 +159,10 @@ impl Gateway {
     }
 
     /// Checks that the index was built from this ledger, whose beacon depends on the result of
-    /// `block`. The store guarantees that the other rows are those that the checkpoint was written
+    /// `block`. The store guarantees that the other rows are those that the cursor was written
     /// with.
-    fn verify_checkpoint(&self, block: &CertifiedBlock) -> Result<(), GatewayError> {
-        let is_equal = self.register.checkpoint.beacon == Some(block.beacon());
+    fn verify_cursor(&self, block: &CertifiedBlock) -> Result<(), GatewayError> {
+        let is_equal = self.index_writer.cursor.beacon == Some(block.beacon());
         if is_equal { Ok(()) } else { Err(GatewayError::ForeignIndex { height: self.height() }) }
     }
 }

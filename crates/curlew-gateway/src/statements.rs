@@ -49,7 +49,7 @@ impl Gateway {
     fn select_revision(&self, statement: &BalanceStatement) -> Result<Option<u16>, GatewayError> {
         // A crash can leave a gap below the highest ordered revision. Above it, the revisions are
         // pending in memory and consecutive.
-        let index = self.register.index();
+        let index = self.index_writer.index();
         let ordered = index.get_latest_revision(statement.settlement_date, statement.currency)?;
         let mut equal_revision = None;
         for revision in ordered.unwrap_or(0)..=u16::MAX {

@@ -12,10 +12,10 @@ use curlew_crypto::vector::add_scaled;
 use curlew_crypto::{Digest, Element, Extension, Seat, THRESHOLD, packing};
 use curlew_indexer::index::{Index, Table};
 use curlew_indexer::{HELD_DATES_KEY, HeldDates};
-use curlew_messages::custody::CustodyEvent;
-use curlew_messages::custody::checkpoint::{FixedTotals, TotalsShare};
-use curlew_messages::custody::day::Phase;
 use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::maintenance::MaintenanceEvent;
+use curlew_messages::maintenance::checkpoint::{FixedTotals, TotalsShare};
+use curlew_messages::maintenance::day::Phase;
 use curlew_messages::message::{Message, Outbox};
 use curlew_messages::{Committee, Network, NodeId};
 use curlew_proof::authenticator::create_authenticator;
@@ -75,8 +75,8 @@ impl TotalsFetcher {
         Ok(fetcher)
     }
 
-    pub(crate) fn apply_event(&mut self, event: &CustodyEvent) {
-        if let CustodyEvent::TotalsHeld(held) = event {
+    pub(crate) fn apply_event(&mut self, event: &MaintenanceEvent) {
+        if let MaintenanceEvent::TotalsHeld(held) = event {
             self.set_dates(held);
         }
     }

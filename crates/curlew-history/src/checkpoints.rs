@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use curlew_api::{DailyMark, DailyVerdicts, DayStatus, Verdict};
-use curlew_messages::custody::checkpoint::{DailyCertificate, DailyVerdict, RuleMarks};
-use curlew_messages::custody::day::Group;
+use curlew_messages::maintenance::checkpoint::{DailyCertificate, DailyVerdict, RuleMarks};
+use curlew_messages::maintenance::day::Group;
 use curlew_rules::SettlementDate;
 
 use crate::facts::Facts;
@@ -33,7 +33,7 @@ pub(crate) fn merge_checkpoints(
     report: &mut Report,
 ) -> BTreeMap<u64, Checkpoint> {
     let mut merger = Merger { facts, report, checkpoints: BTreeMap::new() };
-    for &(_, event) in &facts.custody_events {
+    for &(_, event) in &facts.maintenance_events {
         match event {
             Event::DailyCertificate(certificate) => merger.add_certificate(certificate),
             Event::DailyVerdicts { settlement_date, verdicts, .. } => {

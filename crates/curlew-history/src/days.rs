@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_api::{DayReport, DayStatus};
-use curlew_messages::custody::day::Group;
+use curlew_messages::maintenance::day::Group;
 use curlew_rules::{DailyEvaluator, Payment, PaymentRecord, Policy};
 
 use crate::checkpoints::{Checkpoint, merge_checkpoints};
@@ -93,7 +93,7 @@ fn list_errors(
 /// Checks that no payment is accepted whose date was cut off when it was first submitted.
 pub(crate) fn check_late_submissions(facts: &Facts<'_>, report: &mut Report) {
     let mut closing_times = BTreeMap::new();
-    for &(time, event) in &facts.custody_events {
+    for &(time, event) in &facts.maintenance_events {
         let date = match event {
             Event::DayClose(date) => *date,
             Event::DayReport { report, .. } if report.status > DayStatus::Open => {
@@ -139,7 +139,7 @@ pub(crate) fn check_exposure_deadlines(
         Some((position, *latest_ms))
     });
     let decided: Vec<_> = decided.collect();
-    for &(time, event) in &facts.custody_events {
+    for &(time, event) in &facts.maintenance_events {
         let Event::DayReport { gateway, report: day_report } = event else { continue };
         let Some(start_ms) = time.start_ms.checked_sub(timeout_ms) else { continue };
         // The jobs that a fault interrupts must time out, and its repairs go before a checkpoint.

@@ -91,7 +91,7 @@ pub(crate) struct Facts<'a> {
     /// With the revision.
     pub accepted_statements: Vec<(&'a StatementRecord, u16)>,
     /// The records of days, re-audits and repairs.
-    pub custody_events: Vec<(Interval, &'a Event)>,
+    pub maintenance_events: Vec<(Interval, &'a Event)>,
     pub faults: Vec<(Interval, &'a Fault)>,
     /// When the last request was sent.
     pub end_ms: u64,
@@ -122,7 +122,7 @@ impl<'a> Facts<'a> {
             listings: Vec::new(),
             certificates: Vec::new(),
             accepted_statements: Vec::new(),
-            custody_events: Vec::new(),
+            maintenance_events: Vec::new(),
             faults: faults.collect(),
             end_ms: 0,
         };
@@ -211,7 +211,7 @@ impl<'a> Facts<'a> {
             | Event::DailyVerdicts { .. }
             | Event::Reaudit { .. }
             | Event::ReauditCertificate(_)
-            | Event::HoldersAfterRepair(_) => self.custody_events.push((time, &record.event)),
+            | Event::HoldersAfterRepair(_) => self.maintenance_events.push((time, &record.event)),
             Event::Certificate { gateway, position, certificate } => {
                 self.certificates.push((gateway, *position, certificate));
                 let claims @ &Claims { position, policy_version, ref member, .. } =

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_messages::certificate::FinalVerdict;
-use curlew_messages::custody::reaudit::{ReauditCertificate, Rule};
+use curlew_messages::maintenance::reaudit::{ReauditCertificate, Rule};
 use curlew_rules::{Outcome, Payment, Policy};
 
 use crate::facts::{AcceptedPayments, Facts};
@@ -11,7 +11,7 @@ use crate::{Event, PROMISED_COMMITTEE_SIZE, Promise, ReauditResult, Report};
 
 pub(crate) fn check_reaudits(facts: &Facts<'_>, payments: &AcceptedPayments, report: &mut Report) {
     let mut results = Vec::new();
-    for &(_, event) in &facts.custody_events {
+    for &(_, event) in &facts.maintenance_events {
         match *event {
             Event::Reaudit { rule, policy_version, ref complete_positions, ref verdicts } => {
                 results.extend(verdicts.iter().map(|&verdict| (rule, policy_version, verdict)));

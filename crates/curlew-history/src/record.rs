@@ -7,9 +7,9 @@ use curlew_api::{
     DailyVerdicts, DayReport, HolderCounts, PaymentState, PaymentStatus, Transaction, VerdictPage,
 };
 use curlew_messages::certificate::Certificate;
-use curlew_messages::custody::checkpoint::DailyCertificate;
-use curlew_messages::custody::reaudit::{ReauditCertificate, Rule};
 use curlew_messages::genesis::{Auditor, Genesis};
+use curlew_messages::maintenance::checkpoint::DailyCertificate;
+use curlew_messages::maintenance::reaudit::{ReauditCertificate, Rule};
 use curlew_rules::{PaymentRecord, SettlementDate, StatementRecord};
 use serde::{Deserialize, Serialize};
 

@@ -4,7 +4,7 @@ use crate::facts::Facts;
 use crate::{Event, PROMISED_COMMITTEE_SIZE, Promise, Report};
 
 pub(crate) fn check_holder_counts(facts: &Facts<'_>, report: &mut Report) {
-    for &(time, event) in &facts.custody_events {
+    for &(time, event) in &facts.maintenance_events {
         let Event::HoldersAfterRepair(counts) = event else { continue };
         let counts = &counts.transactions_by_live_holder_count;
         let restored_count = counts.get(&(PROMISED_COMMITTEE_SIZE as u8)).copied().unwrap_or(0);

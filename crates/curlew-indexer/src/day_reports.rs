@@ -4,8 +4,8 @@ use std::io;
 
 use curlew_api::{DailyMark, DailyVerdicts, DayReport, ExposurePage, MAX_PAGE_LENGTH, Verdict};
 use curlew_messages::block::CertifiedEvent;
-use curlew_messages::custody::checkpoint::{DailyRule, DailyVerdict};
-use curlew_messages::custody::day::Group;
+use curlew_messages::maintenance::checkpoint::{DailyRule, DailyVerdict};
+use curlew_messages::maintenance::day::Group;
 use curlew_messages::{Network, NodeId};
 use curlew_rules::{MemberId, SettlementDate};
 

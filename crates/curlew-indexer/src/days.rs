@@ -9,9 +9,9 @@ use std::io;
 use curlew_api::DayStatus;
 use curlew_messages::block::{CertifiedBlock, CertifiedEvent};
 use curlew_messages::codec::Stored;
-use curlew_messages::custody::CustodyEvent;
-use curlew_messages::custody::checkpoint::{CheckpointEvent, DailyReport, DailyVerdict};
-use curlew_messages::custody::day::Calendar;
+use curlew_messages::maintenance::MaintenanceEvent;
+use curlew_messages::maintenance::checkpoint::{CheckpointEvent, DailyReport, DailyVerdict};
+use curlew_messages::maintenance::day::Calendar;
 use curlew_rules::{Account, SettlementDate};
 use serde::{Deserialize, Serialize};
 
@@ -76,20 +76,20 @@ pub(crate) fn apply_event(
     calendar: &mut Calendar,
     block: &CertifiedBlock,
     event_index: usize,
-    event: &CustodyEvent,
+    event: &MaintenanceEvent,
 ) -> io::Result<Vec<Row>> {
     Ok(match event {
-        CustodyEvent::Day(event) => {
+        MaintenanceEvent::Day(event) => {
             calendar.apply_event(event);
             vec![Key::Calendar.build_row(calendar)]
         }
-        CustodyEvent::Checkpoint(_, CheckpointEvent::Selected(_)) => {
+        MaintenanceEvent::Checkpoint(_, CheckpointEvent::Selected(_)) => {
             vec![
                 Key::Selection(block.result.header.height)
                     .build_row(&block.prove_event(event_index)),
             ]
         }
-        CustodyEvent::Checkpointed(completion) => {
+        MaintenanceEvent::Checkpointed(completion) => {
             let mut rows = build_verdict_rows(index, &completion.report)?;
             let key = Key::Completion(completion.report.checkpoint);
             rows.extend((!rows.is_empty()).then(|| key.build_row(&block.prove_event(event_index))));

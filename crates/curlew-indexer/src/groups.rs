@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use curlew_messages::codec;
 use curlew_messages::codec::Stored;
-use curlew_messages::custody::day::Group;
 use curlew_messages::entry::TransactionRecord;
+use curlew_messages::maintenance::day::Group;
 use curlew_rules::MemberId;
 use serde::{Deserialize, Serialize};
 

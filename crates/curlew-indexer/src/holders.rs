@@ -1,4 +1,4 @@
-//! Who holds each transaction now: the draw of its batch, then the custody events that moved it.
+//! Who holds each transaction now: the draw of its batch, then the maintenance events that moved it.
 //!
 //! The index stores a commit's compressed positions, split by *segment*, and no committee. A reader
 //! repeats a draw only if one of its candidates has since lost shares.
@@ -11,9 +11,11 @@ use std::ops::Range;
 use curlew_crypto::{COMMITTEE_SIZE, Digest};
 use curlew_messages::block::Header;
 use curlew_messages::codec::Stored;
-use curlew_messages::custody::reshare::{Commit, Placement, ReshareEvent};
-use curlew_messages::custody::{CustodyEvent, DiskFinding, DiskReport, PositionSet, TOTALS_START};
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::reshare::{Commit, Placement, ReshareEvent};
+use curlew_messages::maintenance::{
+    DiskFinding, DiskReport, MaintenanceEvent, PositionSet, TOTALS_START,
+};
 use curlew_messages::{Draw, Network, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -81,10 +83,14 @@ impl Index {
 }
 
 /// Returns the index rows for `event`, which has `event_index` in the block of `header`.
-pub(crate) fn build_rows(header: &Header, event_index: usize, event: &CustodyEvent) -> Vec<Row> {
+pub(crate) fn build_rows(
+    header: &Header,
+    event_index: usize,
+    event: &MaintenanceEvent,
+) -> Vec<Row> {
     let order = [header.height, event_index as u64].map(u64::to_be_bytes).concat();
     let loss = match *event {
-        CustodyEvent::Reshare(_, ReshareEvent::Committed(ref commit)) => {
+        MaintenanceEvent::Reshare(_, ReshareEvent::Committed(ref commit)) => {
             let records = split_commit(commit, header.roster.version).into_iter();
             let build_row = |record: MoveRecord| {
                 (
@@ -95,19 +101,19 @@ pub(crate) fn build_rows(header: &Header, event_index: usize, event: &CustodyEve
             };
             return records.map(build_row).collect();
         }
-        CustodyEvent::Expired(position) => {
+        MaintenanceEvent::Expired(position) => {
             return vec![(
                 Table::Progress,
                 RETAINED_START_KEY.into(),
                 RetainedStart(position).to_stored(),
             )];
         }
-        CustodyEvent::Lost(auditor, height) => {
+        MaintenanceEvent::Lost(auditor, height) => {
             LossRecord { auditor, height, positions: 0..TOTALS_START }
         }
-        CustodyEvent::DiskRecorded(DiskReport {
+        MaintenanceEvent::DiskRecorded(DiskReport {
             auditor,
-            finding: DiskFinding::Damage(ref positions),
+            finding: DiskFinding::Corruption(ref positions),
             ..
         }) => LossRecord { auditor, height: header.height, positions: positions.clone() },
         _ => return Vec::new(),

@@ -22,7 +22,7 @@ use crate::summary::Summary;
 /// A key space of the index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Table {
-    /// The checkpoint, under [`CHECKPOINT_KEY`], and the first retained position.
+    /// The cursor, under [`CURSOR_KEY`], and the first retained position.
     Progress,
     /// Batch records by their last position, big-endian.
     Batches,
@@ -36,7 +36,7 @@ pub enum Table {
     Reaudits,
     /// The commits of resharing, by segment of positions and then in ledger order.
     Moves,
-    /// The losses and damage of auditors, in ledger order.
+    /// The losses and corruption of auditors, in ledger order.
     Losses,
     /// The sessions, by member and number.
     Sessions,
@@ -44,7 +44,7 @@ pub enum Table {
     Groups,
 }
 
-const CHECKPOINT_KEY: &[u8] = b"checkpoint";
+const CURSOR_KEY: &[u8] = b"cursor";
 
 /// An insertion: the table, the key and the value.
 pub type Row = (Table, Vec<u8>, Vec<u8>);
@@ -78,7 +78,7 @@ pub trait KeyValueStore: Send + Sync {
 
 /// How far the index has followed the ledger.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Checkpoint {
+pub struct Cursor {
     /// The last block applied.
     pub height: u64,
     /// The beacon of the block at `height`.
@@ -91,7 +91,7 @@ pub struct Checkpoint {
     pub summary: Summary,
 }
 
-impl Stored<'_> for Checkpoint {
+impl Stored<'_> for Cursor {
     const FORMAT_VERSION: u8 = 2;
 }
 
@@ -240,9 +240,9 @@ impl BatchRecord {
     }
 }
 
-impl Checkpoint {
+impl Cursor {
     pub(crate) fn to_row(&self) -> Row {
-        (Table::Progress, CHECKPOINT_KEY.to_vec(), self.to_stored())
+        (Table::Progress, CURSOR_KEY.to_vec(), self.to_stored())
     }
 }
 
@@ -318,8 +318,8 @@ impl Index {
         Ok(row.filter(|row| row.subject == highest.subject).map(|row| row.revision))
     }
 
-    pub(crate) fn get_checkpoint(&self) -> io::Result<Checkpoint> {
-        Ok(self.get_row(Table::Progress, CHECKPOINT_KEY)?.unwrap_or_default())
+    pub(crate) fn get_cursor(&self) -> io::Result<Cursor> {
+        Ok(self.get_row(Table::Progress, CURSOR_KEY)?.unwrap_or_default())
     }
 
     /// Reads and decodes one row.

@@ -5,8 +5,8 @@ use std::io;
 use curlew_api::{LatestReaudit, ListedTransaction};
 use curlew_messages::block::{CertifiedBlock, CertifiedEvent};
 use curlew_messages::codec::Stored;
-use curlew_messages::custody::CustodyEvent;
-use curlew_messages::custody::reaudit::{
+use curlew_messages::maintenance::MaintenanceEvent;
+use curlew_messages::maintenance::reaudit::{
     ReauditStatus, Recorded, Rule, RuleVersion, SEGMENT_LENGTH, Verdict,
 };
 use serde::{Deserialize, Serialize};
@@ -40,14 +40,14 @@ fn build_key(prefix: u8, rule: Rule, numbers: &[u64]) -> Vec<u8> {
 pub(crate) fn build_row(
     block: &CertifiedBlock,
     event_index: usize,
-    event: &CustodyEvent,
+    event: &MaintenanceEvent,
 ) -> Option<Row> {
     let (key, value) = match event {
-        CustodyEvent::ReauditAdvanced(status) => {
+        MaintenanceEvent::ReauditAdvanced(status) => {
             let RuleVersion { rule, policy } = status.rule_version;
             (build_key(STATUS_PREFIX, rule, &[policy.version]), Value::Status((**status).clone()))
         }
-        CustodyEvent::Reaudited(recorded) => {
+        MaintenanceEvent::Reaudited(recorded) => {
             let RuleVersion { rule, policy } = recorded.rule_version;
             let segment = recorded.verdicts.iter().next()?.position / SEGMENT_LENGTH;
             let numbers = [policy.version, segment, block.result.header.height, event_index as u64];

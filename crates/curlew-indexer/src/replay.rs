@@ -5,17 +5,17 @@ use std::io;
 use std::sync::Arc;
 
 use curlew_messages::block::{CertifiedBlock, Event};
-use curlew_messages::custody::CustodyEvent;
-use curlew_messages::custody::day::Calendar;
+use curlew_messages::maintenance::MaintenanceEvent;
+use curlew_messages::maintenance::day::Calendar;
 
 use crate::index::{Index, Table};
+use crate::index_writer::IndexWriter;
 use crate::memory_store::MemoryStore;
-use crate::register::Register;
 
-/// The batches of consecutive blocks from any height on, and a selection of custody events.
+/// The batches of consecutive blocks from any height on, and a selection of maintenance events.
 pub struct Replay {
     store: Arc<MemoryStore>,
-    register: Register,
+    index_writer: IndexWriter,
     calendar: Calendar,
     /// The first position that no applied block has ordered.
     next_position: u64,
@@ -24,25 +24,26 @@ pub struct Replay {
 impl Default for Replay {
     fn default() -> Self {
         let store = Arc::<MemoryStore>::default();
-        let register = Register::open(Index::new(store.clone())).expect("the store is empty");
-        Self { store, register, calendar: Calendar::default(), next_position: 0 }
+        let index_writer =
+            IndexWriter::open(Index::new(store.clone())).expect("the store is empty");
+        Self { store, index_writer, calendar: Calendar::default(), next_position: 0 }
     }
 }
 
 impl Replay {
     /// What has been applied and not discarded.
     pub fn index(&self) -> &Index {
-        self.register.index()
+        self.index_writer.index()
     }
 
     /// Whether an applied block ordered one of `positions` in a batch that is not closed.
     pub fn has_open_batch(&self, positions: std::ops::Range<u64>) -> bool {
-        self.register.find_open_positions(positions).is_some()
+        self.index_writer.find_open_positions(positions).is_some()
     }
 
     /// Later blocks change no batch that ends below this position.
     pub fn get_first_unsettled_position(&self) -> u64 {
-        self.register.get_first_unsettled_batch().unwrap_or(self.next_position)
+        self.index_writer.get_first_unsettled_batch().unwrap_or(self.next_position)
     }
 
     /// Applies the events of `block` about the batches that it or an applied block ordered. Blocks
@@ -55,29 +56,34 @@ impl Replay {
                 | Event::Closed { batch, .. }
                 | Event::Voted { batch, .. }
                 | Event::WrittenOff { batch, .. }
-                | Event::Settled { batch } => self.register.is_unsettled(batch),
+                | Event::Settled { batch } => self.index_writer.is_unsettled(batch),
                 _ => false,
             };
             if is_relevant {
-                self.register.apply_event(block, event)?;
+                self.index_writer.apply_event(block, event)?;
             }
         }
         self.next_position = block.result.header.next_position;
-        self.register.write_changes()
+        self.index_writer.write_changes()
     }
 
-    /// Applies the custody events of `block` for which `is_selected` holds.
-    pub fn apply_custody_events(
+    /// Applies the maintenance events of `block` for which `is_selected` holds.
+    pub fn apply_maintenance_events(
         &mut self,
         block: &CertifiedBlock,
-        is_selected: impl Fn(&CustodyEvent) -> bool,
+        is_selected: impl Fn(&MaintenanceEvent) -> bool,
     ) -> io::Result<()> {
         for (event_index, event) in block.result.events.iter().enumerate() {
-            if let Some(event) = event.as_custody().filter(|event| is_selected(event)) {
-                self.register.apply_custody_event(&mut self.calendar, block, event_index, event)?;
+            if let Some(event) = event.as_maintenance().filter(|event| is_selected(event)) {
+                self.index_writer.apply_maintenance_event(
+                    &mut self.calendar,
+                    block,
+                    event_index,
+                    event,
+                )?;
             }
         }
-        self.register.write_changes()
+        self.index_writer.write_changes()
     }
 
     /// Frees the batches that end below `position`.

@@ -4,12 +4,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_api::TransactionCounts;
-use curlew_messages::custody::reaudit::Recorded;
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::reaudit::Recorded;
 use curlew_rules::{MemberId, Outcome};
 use serde::{Deserialize, Serialize};
 
-use crate::register::Change;
+use crate::index_writer::Change;
 
 /// The violations that are kept for each rule, so that a frequent kind displaces no rare one.
 const MAX_VIOLATION_COUNT: usize = 20;

@@ -1,8 +1,8 @@
 //! The dates whose member totals the auditors hold.
 
 use curlew_messages::codec::Stored;
-use curlew_messages::custody::CustodyEvent;
-use curlew_messages::custody::checkpoint::FixedTotals;
+use curlew_messages::maintenance::MaintenanceEvent;
+use curlew_messages::maintenance::checkpoint::FixedTotals;
 use serde::{Deserialize, Serialize};
 
 use crate::index::{Row, Table};
@@ -10,7 +10,7 @@ use crate::index::{Row, Table};
 /// The key of [`HeldDates`] in [`Table::Days`]. It is shorter than every other, and sorts first.
 pub const HELD_DATES_KEY: &[u8] = &[0];
 
-/// The latest [`CustodyEvent::TotalsHeld`]. It is public.
+/// The latest [`MaintenanceEvent::TotalsHeld`]. It is public.
 #[derive(Default, Serialize, Deserialize)]
 pub struct HeldDates(pub Vec<FixedTotals>);
 
@@ -19,7 +19,7 @@ impl Stored<'_> for HeldDates {
 }
 
 /// Returns the row of the index that `event` changes, if it changes one.
-pub(crate) fn build_row(event: &CustodyEvent) -> Option<Row> {
-    let CustodyEvent::TotalsHeld(dates) = event else { return None };
+pub(crate) fn build_row(event: &MaintenanceEvent) -> Option<Row> {
+    let MaintenanceEvent::TotalsHeld(dates) = event else { return None };
     Some((Table::Days, HELD_DATES_KEY.to_vec(), HeldDates(dates.clone()).to_stored()))
 }

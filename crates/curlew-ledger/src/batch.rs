@@ -14,7 +14,7 @@ use curlew_rules::MemberId;
 use serde::{Deserialize, Serialize};
 
 use crate::Instant;
-use crate::custody::UndecidedTransaction;
+use crate::maintenance::UndecidedTransaction;
 use crate::verifications::Verifications;
 
 /// A batch from its ordering until it is settled.

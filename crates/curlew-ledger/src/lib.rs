@@ -6,9 +6,9 @@
 
 mod batch;
 mod clock;
-mod custody;
 mod deadline;
 mod governance;
+mod maintenance;
 mod member;
 mod membership;
 mod settlement;
@@ -25,9 +25,9 @@ use bytes::Bytes;
 use curlew_crypto::Digest;
 use curlew_messages::block::{Batch, BatchPart, BlockResult, Event, Header, PolicyId};
 use curlew_messages::codec::{DecodeError, Stored};
-use curlew_messages::custody::Status;
 use curlew_messages::entry::{Entry, EntryBody, Submission, TransactionRecord};
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::Status;
 use curlew_messages::report::Report;
 use curlew_messages::roster::{RosterChange, RosterChanges};
 use curlew_messages::substitution::SubstituteReport;
@@ -44,7 +44,7 @@ pub use self::governance::{MAX_DAILY_LIMIT_CHANGE_COUNT, create_policy_entries};
 use self::member::MemberState;
 use self::suspension::Suspensions;
 pub use self::upgrade::IdleError;
-use crate::custody::{Custody, CustodyEntries};
+use crate::maintenance::{Maintenance, MaintenanceEntries};
 
 /// The most `Settled` events that one auditor can have repeated in one block.
 const MAX_REPEATED_EVENT_COUNT: usize = 64;
@@ -88,7 +88,7 @@ struct State {
     is_epoch_request_due: bool,
     /// The latest epoch that ran while that request was due, and so lacks the roster's nodes.
     outdated_epoch: u64,
-    custody: Custody,
+    maintenance: Maintenance,
 }
 
 impl Stored<'_> for State {
@@ -123,7 +123,7 @@ impl Ledger {
             batches: BTreeMap::new(),
             unclosed: BTreeSet::new(),
             governance: Governance::default(),
-            custody: Custody::new(genesis.parameters),
+            maintenance: Maintenance::new(genesis.parameters),
             suspensions: Suspensions::new(network.auditor_records().len()),
             roster_changes: RosterChanges::default(),
             is_epoch_request_due: false,
@@ -151,7 +151,7 @@ impl Ledger {
         let mut events = Vec::new();
         let mut submissions = Vec::new();
         let mut reported = ReportedBatches::default();
-        let mut custody_entries = CustodyEntries::default();
+        let mut maintenance_entries = MaintenanceEntries::default();
         self.prepare(block.entries);
         for (entry_index, (_, body)) in (0..).zip(std::mem::take(&mut self.prepared)) {
             match body {
@@ -174,10 +174,12 @@ impl Ledger {
                 Some(EntryBody::PolicyProposal(proposal)) => {
                     self.state.governance.apply_proposal(&self.network, self.state.now, proposal);
                 }
-                Some(EntryBody::DiskReport(report)) => custody_entries.disk_reports.push(report),
-                Some(EntryBody::Post(post)) => custody_entries.posts.push(post),
-                Some(EntryBody::Approval(approval)) => custody_entries.approvals.push(approval),
-                Some(EntryBody::Time(attestation)) => custody_entries.times.push(attestation),
+                Some(EntryBody::DiskReport(report)) => {
+                    maintenance_entries.disk_reports.push(report)
+                }
+                Some(EntryBody::Post(post)) => maintenance_entries.posts.push(post),
+                Some(EntryBody::Approval(approval)) => maintenance_entries.approvals.push(approval),
+                Some(EntryBody::Time(attestation)) => maintenance_entries.times.push(attestation),
                 Some(EntryBody::CutOffV1(..)) | None => {}
             }
         }
@@ -188,12 +190,14 @@ impl Ledger {
             // The blocks of release 0.1.0 that this release executes again order no batch.
             let _ = self.apply_roster_changes(&[RosterChange::StartLanes]);
         }
-        let previous_custody_height = self.state.custody.event_height;
-        let custody_events = self.execute_custody(custody_entries);
+        let previous_maintenance_height = self.state.maintenance.event_height;
+        let maintenance_events = self.execute_maintenance(maintenance_entries);
         // Auditors report after either, so both show who is silent.
-        let is_report_due = has_new_batch || !custody_events.is_empty();
-        let settlements = self.state.apply_write_offs(&custody_events);
-        events.extend(custody_events.into_iter().map(|event| Event::Custody(Box::new(event))));
+        let is_report_due = has_new_batch || !maintenance_events.is_empty();
+        let settlements = self.state.apply_write_offs(&maintenance_events);
+        events.extend(
+            maintenance_events.into_iter().map(|event| Event::Maintenance(Box::new(event))),
+        );
         events.extend(settlements);
         self.state.suspensions.advance(&self.network, self.state.now, is_report_due);
         let header = Header {
@@ -201,7 +205,7 @@ impl Ledger {
             policy: self.policy().map(|(policy, _)| policy),
             roster: self.network.roster_id(),
             suspended: self.state.suspensions.list_suspended(),
-            previous_custody_height,
+            previous_maintenance_height,
             next_position: self.state.next_position,
         };
         BlockResult { header, events }
@@ -209,7 +213,7 @@ impl Ledger {
 
     /// Draws the committees of the last executed block from its `beacon`.
     pub fn apply_beacon(&mut self, beacon: Digest) {
-        self.state.custody.apply_beacon(beacon);
+        self.state.maintenance.apply_beacon(beacon);
         let State { batches, suspensions, now, next_position, .. } = &mut self.state;
         let mut draws =
             LaneDraws::new(&self.network, beacon, suspensions.list_suspended(), *next_position);
@@ -226,13 +230,13 @@ impl Ledger {
 
     /// Whether the state changes with time alone, so that blocks are needed even without entries.
     pub fn has_pending_deadline(&self) -> bool {
-        !self.state.unclosed.is_empty() || self.state.custody.has_pending_deadline()
+        !self.state.unclosed.is_empty() || self.state.maintenance.has_pending_deadline()
     }
 
     /// Summarizes the work on stored shares.
     pub fn get_status(&self) -> Status {
-        let State { governance, custody, now, .. } = &self.state;
-        custody.get_status(
+        let State { governance, maintenance, now, .. } = &self.state;
+        maintenance.get_status(
             &self.state.describe_main_path(&self.network),
             governance.get_daily_limit_delay_ms(*now),
             governance.list_pending(&self.network, *now),
@@ -263,7 +267,7 @@ impl Ledger {
     }
 
     fn apply_report(&mut self, report: &Report, reported: &mut ReportedBatches) {
-        let State { batches, suspensions, custody, now, next_position, .. } = &mut self.state;
+        let State { batches, suspensions, maintenance, now, next_position, .. } = &mut self.state;
         for acknowledgement in &report.acknowledgements {
             if let Some(batch) = batches.get_mut(&acknowledgement.batch) {
                 batch.apply_acknowledgement(report.auditor, acknowledgement);
@@ -274,7 +278,7 @@ impl Ledger {
         if !self.network.is_current(NodeId::Auditor(report.auditor)) {
             return;
         }
-        custody.record_disk_counter(report.auditor, report.height, report.disk_counter);
+        maintenance.record_disk_counter(report.auditor, report.height, report.disk_counter);
         suspensions.record_report(report.auditor, report.height, *now);
         for vote in report.votes.iter().filter(|vote| vote.batch < *next_position) {
             if let Some(batch) = batches.get_mut(&vote.batch) {
@@ -303,7 +307,7 @@ impl Ledger {
         let expired_batches = self.state.expire_batches(&self.network);
         changed_batches.extend(&expired_batches);
         for first_position in changed_batches {
-            let State { batches, unclosed, members, suspensions, custody, now, .. } =
+            let State { batches, unclosed, members, suspensions, maintenance, now, .. } =
                 &mut self.state;
             let Some(batch) = batches.get_mut(&first_position) else {
                 events.push(Event::Settled { batch: first_position });
@@ -331,7 +335,7 @@ impl Ledger {
                 }
                 let (acceptance, missing) = (batch.acceptance(), closing.missing);
                 if !missing.is_empty() {
-                    custody
+                    maintenance
                         .record_missing_seats(first_position..first_position + batch.size as u64);
                 }
                 events.push(Event::Closed { batch: first_position, acceptance, missing });
@@ -375,12 +379,12 @@ impl Ledger {
                 parts.push(BatchPart { sequence: submission.sequence, size, entry_index });
                 records.extend(submission.records);
             }
-            let State { next_position, batches, unclosed, custody, members, now, .. } =
+            let State { next_position, batches, unclosed, maintenance, members, now, .. } =
                 &mut self.state;
             let first_position = *next_position;
             *next_position += records.len() as u64;
             let terms = records.iter().map(|record| record.terms);
-            let reasons = custody.admit_batch(members.len(), member, first_position, terms);
+            let reasons = maintenance.admit_batch(members.len(), member, first_position, terms);
             let barred = reasons.values().flat_map(|indices| indices.iter()).collect();
             let batch = OpenBatch::new(member, records.len(), barred, version, *now);
             batches.insert(first_position, batch);

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use curlew_messages::Network;
-use curlew_messages::custody::CustodyEvent;
+use curlew_messages::maintenance::MaintenanceEvent;
 use curlew_messages::roster::{LedgerNode, RosterChange, RosterError};
 
 use crate::batch::OpenBatch;
-use crate::custody::CustodyEntries;
+use crate::maintenance::MaintenanceEntries;
 use crate::{Ledger, State};
 
 impl Ledger {
@@ -53,16 +53,19 @@ impl Ledger {
         Ok(())
     }
 
-    /// Applies the custody entries of a block, then the changes of the roster that they cause, and
+    /// Applies the maintenance entries of a block, then the changes of the roster that they cause, and
     /// then advances the jobs.
-    pub(crate) fn execute_custody(&mut self, entries: CustodyEntries) -> Vec<CustodyEvent> {
+    pub(crate) fn execute_maintenance(
+        &mut self,
+        entries: MaintenanceEntries,
+    ) -> Vec<MaintenanceEvent> {
         let mut main_path = self.state.describe_main_path(&self.network);
-        let (mut events, changes) = self.state.custody.apply_entries(&main_path, entries);
+        let (mut events, changes) = self.state.maintenance.apply_entries(&main_path, entries);
         if !changes.is_empty() {
             self.apply_roster_changes(&changes).expect("the motions validated the changes");
             main_path = self.state.describe_main_path(&self.network);
         }
-        events.extend(self.state.custody.advance(&main_path));
+        events.extend(self.state.maintenance.advance(&main_path));
         events
     }
 

@@ -1,11 +1,11 @@
 //! Ends the batches whose accepted transactions all have a verdict or are written off.
 
 use curlew_messages::block::Event;
-use curlew_messages::custody::{CustodyEvent, MAX_WRITE_OFF_COUNT};
+use curlew_messages::maintenance::{MAX_WRITE_OFF_COUNT, MaintenanceEvent};
 use curlew_messages::{IndexSet, Network};
 
 use crate::State;
-use crate::custody::{MainPath, UnsettledBatch};
+use crate::maintenance::{MainPath, UnsettledBatch};
 
 impl State {
     pub(crate) fn describe_main_path<'a>(&self, network: &'a Network) -> MainPath<'a> {
@@ -34,16 +34,19 @@ impl State {
     /// Removes the batch at `first_position` if it is settled, and returns the event that says so.
     pub(crate) fn settle_batch(&mut self, first_position: u64) -> Option<Event> {
         let batch = self.batches.get(&first_position).filter(|batch| batch.is_settled())?;
-        self.custody.settle_batch(first_position, batch.size, &batch.verdicts);
+        self.maintenance.settle_batch(first_position, batch.size, &batch.verdicts);
         self.batches.remove(&first_position);
         Some(Event::Settled { batch: first_position })
     }
 
-    /// Applies the write-offs among `custody_events` to the unsettled batches, and returns the events.
-    pub(crate) fn apply_write_offs(&mut self, custody_events: &[CustodyEvent]) -> Vec<Event> {
+    /// Applies the write-offs among `maintenance_events` to the unsettled batches, and returns the events.
+    pub(crate) fn apply_write_offs(
+        &mut self,
+        maintenance_events: &[MaintenanceEvent],
+    ) -> Vec<Event> {
         let mut events = Vec::new();
-        for event in custody_events {
-            let CustodyEvent::WrittenOff(positions) = event else { continue };
+        for event in maintenance_events {
+            let MaintenanceEvent::WrittenOff(positions) = event else { continue };
             for position in positions.iter() {
                 if let Some((&first_position, batch)) =
                     self.batches.range_mut(..=position).next_back()

@@ -3,9 +3,9 @@
 
 use curlew_messages::block::{BlockResult, Event};
 use curlew_messages::codec;
-use curlew_messages::custody::CustodyEvent;
-use curlew_messages::custody::reaudit::ReauditEvent;
 use curlew_messages::entry::{Entry, EntryBody};
+use curlew_messages::maintenance::MaintenanceEvent;
+use curlew_messages::maintenance::reaudit::ReauditEvent;
 
 use crate::{BlockInput, Ledger};
 
@@ -61,12 +61,12 @@ fn is_idle_event(event: &Event) -> bool {
     match event {
         // A late vote repeats the `Settled` event of its batch.
         Event::SessionOpened(_) | Event::Settled { .. } => true,
-        Event::Custody(event) => match &**event {
+        Event::Maintenance(event) => match &**event {
             // The start of a job other than a re-audit's has already been refused.
-            CustodyEvent::DiskRecorded(_) | CustodyEvent::JobEnded(_) => true,
+            MaintenanceEvent::DiskRecorded(_) | MaintenanceEvent::JobEnded(_) => true,
             // The jobs of a re-audit that lacks its policy start and time out without a claim.
-            CustodyEvent::Reaudit(_, step) => matches!(step, ReauditEvent::Started(_)),
-            CustodyEvent::ReauditAdvanced(status) => !status.pending.is_empty(),
+            MaintenanceEvent::Reaudit(_, step) => matches!(step, ReauditEvent::Started(_)),
+            MaintenanceEvent::ReauditAdvanced(status) => !status.pending.is_empty(),
             _ => false,
         },
         _ => false,

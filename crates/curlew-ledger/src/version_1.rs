@@ -15,8 +15,8 @@ use curlew_messages::roster::RosterChanges;
 use serde::Deserialize;
 
 use crate::clock::{Clock, Instant};
-use crate::custody::version_1::Custody;
 use crate::governance::version_1::Governance;
+use crate::maintenance::version_1::Maintenance;
 use crate::member::version_1::MemberState;
 use crate::suspension::Suspensions;
 
@@ -32,7 +32,7 @@ pub(crate) struct State {
     governance: Governance,
     suspensions: Suspensions,
     roster_changes: RosterChanges,
-    custody: Custody,
+    maintenance: Maintenance,
 }
 
 impl From<State> for super::State {
@@ -50,7 +50,7 @@ impl From<State> for super::State {
             roster_changes: old.roster_changes,
             is_epoch_request_due: false,
             outdated_epoch: 0,
-            custody: old.custody.into(),
+            maintenance: old.maintenance.into(),
         }
     }
 }

@@ -13,10 +13,10 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::certified::{CertifiedBlock, CertifiedEvent, SignedResult, UncertifiedError};
 use crate::codec::Stored;
-use crate::custody::CustodyEvent;
-use crate::custody::day::BarReason;
 use crate::entry::{SessionOpening, TransactionRecord};
 use crate::genesis::MAX_AUDITOR_COUNT;
+use crate::maintenance::MaintenanceEvent;
+use crate::maintenance::day::BarReason;
 use crate::roster::RosterId;
 use crate::{AuditorId, IndexSet, Outcomes, codec};
 
@@ -46,8 +46,9 @@ pub struct Header {
     pub roster: RosterId,
     /// The auditors left out of this block's draws, in ascending order.
     pub suspended: Vec<AuditorId>,
-    /// The latest earlier block with a custody event, or 0.
-    pub previous_custody_height: u64,
+    /// The latest earlier block with a maintenance event, or 0.
+    #[serde(rename = "previous_custody_height")]
+    pub previous_maintenance_height: u64,
     /// The first position that neither this block nor an earlier one has ordered.
     pub next_position: u64,
 }
@@ -167,7 +168,8 @@ pub enum Event {
         auditor: AuditorId,
     },
     /// Something happened to stored shares.
-    Custody(Box<CustodyEvent>),
+    #[serde(rename = "custody")]
+    Maintenance(Box<MaintenanceEvent>),
     /// Why some transactions of the preceding [`Self::Ordered`] are never accepted.
     Barred {
         /// The batch.
@@ -187,9 +189,9 @@ pub enum Event {
 }
 
 impl Event {
-    /// Returns the custody event, if this is one.
-    pub fn as_custody(&self) -> Option<&CustodyEvent> {
-        if let Self::Custody(event) = self { Some(event) } else { None }
+    /// Returns the maintenance event, if this is one.
+    pub fn as_maintenance(&self) -> Option<&MaintenanceEvent> {
+        if let Self::Maintenance(event) = self { Some(event) } else { None }
     }
 
     /// Returns the batch and its accepted transactions, if the event states any.
@@ -233,15 +235,15 @@ impl BlockResult {
         hash_result(&self.header, self.build_event_tree().root())
     }
 
-    /// The latest block up to this one that has a custody event, or 0.
-    pub fn get_custody_height(&self) -> u64 {
-        let has_event = self.list_custody_events().next().is_some();
-        if has_event { self.header.height } else { self.header.previous_custody_height }
+    /// The latest block up to this one that has a maintenance event, or 0.
+    pub fn get_maintenance_height(&self) -> u64 {
+        let has_event = self.list_maintenance_events().next().is_some();
+        if has_event { self.header.height } else { self.header.previous_maintenance_height }
     }
 
-    /// The custody events, in order.
-    pub fn list_custody_events(&self) -> impl Iterator<Item = &CustodyEvent> {
-        self.events.iter().filter_map(Event::as_custody)
+    /// The maintenance events, in order.
+    pub fn list_maintenance_events(&self) -> impl Iterator<Item = &MaintenanceEvent> {
+        self.events.iter().filter_map(Event::as_maintenance)
     }
 
     fn build_event_tree(&self) -> MerkleTree {
@@ -267,7 +269,7 @@ mod tests {
             policy: None,
             roster,
             suspended: Vec::new(),
-            previous_custody_height: 0,
+            previous_maintenance_height: 0,
             next_position: 1,
         };
         BlockResult::from_stored(&BlockResult { header, events }.to_stored()).is_ok()

@@ -7,8 +7,8 @@ use curlew_rules::{MAX_POLICY_BYTES, MemberId, PublicTerms, SettlementDate, Tran
 use serde::{Deserialize, Serialize};
 
 use crate::block::PolicyId;
-use crate::custody::day::TimeAttestation;
-use crate::custody::{Approval, DiskReport, Post};
+use crate::maintenance::day::TimeAttestation;
+use crate::maintenance::{Approval, DiskReport, Post};
 use crate::report::Report;
 use crate::substitution::SubstituteReport;
 use crate::witness::Seal;

@@ -7,7 +7,7 @@ use curlew_rules::{DirectoryError, MAX_MEMBER_COUNT, MemberDirectory};
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
-use crate::custody::{DayWindows, Schedule};
+use crate::maintenance::{DayWindows, Schedule};
 
 /// The format version of a new genesis file. Version 1 lacks [`Parameters::day_windows`].
 pub const GENESIS_VERSION: u32 = 2;

@@ -11,11 +11,11 @@ use serde::{Deserialize, Serialize};
 use crate::announcement::Announcement;
 use crate::block::{Acceptance, CertifiedEvent, MAX_RESULT_ITEM_COUNT, SignedResult};
 use crate::certificate::advice::BlockLeaves;
-use crate::custody::checkpoint::TotalsShare;
-use crate::custody::reaudit::{SignedVerdicts, VoteRequest};
-use crate::custody::{JobId, Status};
 use crate::entry::TransactionRecord;
 use crate::evidence::Evidence;
+use crate::maintenance::checkpoint::TotalsShare;
+use crate::maintenance::reaudit::{SignedVerdicts, VoteRequest};
+use crate::maintenance::{JobId, Status};
 use crate::report::SignedVote;
 use crate::roster::RosterChanges;
 use crate::substitution::SeatMap;
@@ -94,13 +94,13 @@ pub enum Message<'a> {
         /// The changes.
         changes: RosterChanges,
     },
-    /// To a ledger node: asks for the next blocks that have custody events.
-    GetCustodyBlocks {
+    /// To a ledger node: asks for the next blocks that have maintenance events.
+    GetMaintenanceBlocks {
         /// The last block that the sender has.
         after_height: u64,
     },
-    /// From a ledger node: the reply to [`Self::GetCustodyBlocks`], by ascending height.
-    CustodyBlocks(
+    /// From a ledger node: the reply to [`Self::GetMaintenanceBlocks`], by ascending height.
+    MaintenanceBlocks(
         #[serde(deserialize_with = "deserialize_bounded::<MAX_BLOCK_COUNT, _, _>")]
         Vec<SignedResult>,
     ),

@@ -8,7 +8,7 @@ use curlew_crypto::{Digest, InvalidSignature, Seat, Signature, SignedDigest, THR
 use curlew_rules::Outcome;
 use serde::{Deserialize, Serialize};
 
-use crate::custody::DiskCounter;
+use crate::maintenance::DiskCounter;
 use crate::{AuditorId, IndexSet, Network, NodeId, Outcomes, codec};
 
 /// States that the auditor verified its shares of some transactions and stored them durably.

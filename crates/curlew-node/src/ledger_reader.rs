@@ -18,10 +18,10 @@ use curlew_indexer::replay::Replay;
 use curlew_messages::Network;
 use curlew_messages::block::CertifiedBlock;
 use curlew_messages::certificate::Certificate;
-use curlew_messages::custody::checkpoint::{CheckpointEvent, DailyCertificate};
-use curlew_messages::custody::day::Group;
-use curlew_messages::custody::{CustodyEvent, LostTransaction};
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::checkpoint::{CheckpointEvent, DailyCertificate};
+use curlew_messages::maintenance::day::Group;
+use curlew_messages::maintenance::{LostTransaction, MaintenanceEvent};
 use curlew_messages::message::MAX_BLOCK_COUNT;
 use curlew_rules::{MemberId, Outcome, SettlementDate};
 
@@ -274,30 +274,30 @@ impl LedgerReader {
 
     /// Applies the re-audit events after `reaudit_height`.
     async fn load_reaudits(&mut self) -> anyhow::Result<()> {
-        let is_selected = |event: &CustodyEvent| {
-            matches!(event, CustodyEvent::Reaudited(_) | CustodyEvent::ReauditAdvanced(_))
+        let is_selected = |event: &MaintenanceEvent| {
+            matches!(event, MaintenanceEvent::Reaudited(_) | MaintenanceEvent::ReauditAdvanced(_))
         };
         let (replay, latest_height) = (&mut self.replay, self.session.header().height);
-        let apply = |block| Ok(replay.apply_custody_events(&block, is_selected)?);
-        self.session.visit_custody_blocks(self.reaudit_height, apply).await?;
+        let apply = |block| Ok(replay.apply_maintenance_events(&block, is_selected)?);
+        self.session.visit_maintenance_blocks(self.reaudit_height, apply).await?;
         self.reaudit_height = latest_height;
         Ok(())
     }
 
     /// Applies every move, loss and expiry, and returns the first retained position.
     async fn load_holder_events(&mut self) -> anyhow::Result<u64> {
-        let is_selected = |event: &CustodyEvent| {
+        let is_selected = |event: &MaintenanceEvent| {
             matches!(
                 event,
-                CustodyEvent::Reshare(..)
-                    | CustodyEvent::Expired(_)
-                    | CustodyEvent::Lost(..)
-                    | CustodyEvent::DiskRecorded(_)
+                MaintenanceEvent::Reshare(..)
+                    | MaintenanceEvent::Expired(_)
+                    | MaintenanceEvent::Lost(..)
+                    | MaintenanceEvent::DiskRecorded(_)
             )
         };
         let replay = &mut self.replay;
-        let apply = |block| Ok(replay.apply_custody_events(&block, is_selected)?);
-        self.session.visit_custody_blocks(0, apply).await?;
+        let apply = |block| Ok(replay.apply_maintenance_events(&block, is_selected)?);
+        self.session.visit_maintenance_blocks(0, apply).await?;
         Ok(self.replay.index().get_retained_start()?)
     }
 
@@ -321,31 +321,31 @@ impl LedgerReader {
 
     /// Replaces the index by the calendar and the checkpoints that judge `date` after `after_height`.
     async fn load_day(&mut self, date: SettlementDate, after_height: u64) -> anyhow::Result<()> {
-        let is_selection = |event: &CustodyEvent| {
-            matches!(event, CustodyEvent::Checkpoint(_, CheckpointEvent::Selected(_)))
+        let is_selection = |event: &MaintenanceEvent| {
+            matches!(event, MaintenanceEvent::Checkpoint(_, CheckpointEvent::Selected(_)))
         };
-        let is_judgement = |event: &CustodyEvent| {
-            matches!(event, CustodyEvent::Checkpointed(completion)
+        let is_judgement = |event: &MaintenanceEvent| {
+            matches!(event, MaintenanceEvent::Checkpointed(completion)
                 if completion.report.closed_date == Some(date)
                     || completion.report.verdicts.iter().any(|it| it.group.date == date))
         };
         // One attempt runs at a time, so a checkpoint's committee is the latest that was drawn.
         let (mut replay, mut selection) = (Replay::default(), None);
         let apply = |block: CertifiedBlock| {
-            replay.apply_custody_events(&block, |event| {
-                is_judgement(event) || matches!(event, CustodyEvent::Day(_))
+            replay.apply_maintenance_events(&block, |event| {
+                is_judgement(event) || matches!(event, MaintenanceEvent::Day(_))
             })?;
-            if block.result.list_custody_events().any(is_judgement)
+            if block.result.list_maintenance_events().any(is_judgement)
                 && let Some(selection) = &selection
             {
-                replay.apply_custody_events(selection, is_selection)?;
+                replay.apply_maintenance_events(selection, is_selection)?;
             }
-            if block.result.list_custody_events().any(is_selection) {
+            if block.result.list_maintenance_events().any(is_selection) {
                 selection = Some(block);
             }
             Ok(())
         };
-        self.session.visit_custody_blocks(after_height, apply).await?;
+        self.session.visit_maintenance_blocks(after_height, apply).await?;
         (self.replay, self.next_height) = (replay, None);
         Ok(())
     }

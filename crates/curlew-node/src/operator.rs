@@ -8,9 +8,9 @@ use anyhow::{Context, bail};
 use curlew_crypto::{Digest, Keystore, SoftwareKeystore};
 use curlew_ledger::create_policy_entries;
 use curlew_messages::block::{BlockResult, PolicyId};
-use curlew_messages::custody::{Approval, CustodyEvent, Decision, Motion};
 use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::FirmId;
+use curlew_messages::maintenance::{Approval, Decision, MaintenanceEvent, Motion};
 use curlew_messages::{NodeId, codec};
 use curlew_rules::{Policy, PolicyDifference};
 
@@ -89,7 +89,7 @@ impl Session {
                     .for_each(|entry| follower.resubmit_entry(clock.now_ms(), entry, outbox));
             }
             self.ledger.poll().await;
-            for block in self.ledger.get_custody_blocks(searched_height).await {
+            for block in self.ledger.get_maintenance_blocks(searched_height).await {
                 searched_height = block.result.header.height;
                 if let Some(decision) = find_decision(&block.result, digest) {
                     while self.ledger.header().height < decision.height {
@@ -106,7 +106,7 @@ impl Session {
     pub async fn find_passed(&mut self, motion: &Motion) -> Option<Decision> {
         let (status, digest) = (self.ledger.get_status().await, motion.compute_digest());
         let hint = status.decisions.iter().rfind(|decision| decision.motion == digest)?;
-        let blocks = self.ledger.get_custody_blocks(hint.height.saturating_sub(1)).await;
+        let blocks = self.ledger.get_maintenance_blocks(hint.height.saturating_sub(1)).await;
         let mut decisions = blocks.iter().filter_map(|block| find_decision(&block.result, digest));
         decisions.rfind(|decision| decision.result.is_ok()).cloned()
     }
@@ -188,8 +188,8 @@ impl Session {
 }
 
 fn find_decision(result: &BlockResult, motion: Digest) -> Option<&Decision> {
-    result.list_custody_events().find_map(|event| match event {
-        CustodyEvent::Decided(decision) if decision.motion == motion => Some(decision),
+    result.list_maintenance_events().find_map(|event| match event {
+        MaintenanceEvent::Decided(decision) if decision.motion == motion => Some(decision),
         _ => None,
     })
 }

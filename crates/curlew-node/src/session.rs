@@ -10,11 +10,11 @@ use curlew_follower::{FIRST_HEIGHT, FollowedBlock, Follower, LoadedPolicy};
 use curlew_indexer::index::BatchRecord;
 use curlew_messages::block::{CertifiedBlock, CertifiedEvent, Header, SignedResult};
 use curlew_messages::certificate::Certificate;
-use curlew_messages::custody::Status;
-use curlew_messages::custody::reaudit::{
+use curlew_messages::evidence::Evidence;
+use curlew_messages::maintenance::Status;
+use curlew_messages::maintenance::reaudit::{
     ReauditCertificate, Recorded, SignedVerdicts, VoteRequest,
 };
-use curlew_messages::evidence::Evidence;
 use curlew_messages::message::{EvidenceRequest, Message, Outbox};
 use curlew_messages::{Network, NodeId, codec};
 use curlew_rules::PublicTerms;
@@ -41,7 +41,7 @@ pub(crate) enum Received {
     Nothing,
     Status(Box<Status>),
     Blocks(Vec<SignedResult>),
-    CustodyBlocks(Vec<SignedResult>),
+    MaintenanceBlocks(Vec<SignedResult>),
     Evidence(Box<Evidence>),
     ReauditVotes(Vec<SignedVerdicts>),
 }
@@ -137,19 +137,19 @@ impl LedgerSession {
         .await
     }
 
-    /// Returns the next verified blocks with custody events after `after_height`, none left out. The
+    /// Returns the next verified blocks with maintenance events after `after_height`, none left out. The
     /// result is empty only if no such block precedes the session's latest one.
-    pub async fn get_custody_blocks(&mut self, after_height: u64) -> Vec<CertifiedBlock> {
+    pub async fn get_maintenance_blocks(&mut self, after_height: u64) -> Vec<CertifiedBlock> {
         self.synchronize().await;
         if self
             .latest_block
             .as_ref()
-            .is_none_or(|it| it.result.get_custody_height() <= after_height)
+            .is_none_or(|it| it.result.get_maintenance_height() <= after_height)
         {
             return Vec::new();
         }
-        self.request(&Message::GetCustodyBlocks { after_height }, |follower, reply| {
-            let Received::CustodyBlocks(results) = reply else { return None };
+        self.request(&Message::GetMaintenanceBlocks { after_height }, |follower, reply| {
+            let Received::MaintenanceBlocks(results) = reply else { return None };
             let blocks =
                 SignedResult::verify_chain(&results, follower.beacon_key()?.1, after_height);
             (!blocks.is_empty()).then_some(blocks)
@@ -157,15 +157,15 @@ impl LedgerSession {
         .await
     }
 
-    /// Calls `visit` with each block with custody events after `after_height`, up to the latest.
-    pub(crate) async fn visit_custody_blocks(
+    /// Calls `visit` with each block with maintenance events after `after_height`, up to the latest.
+    pub(crate) async fn visit_maintenance_blocks(
         &mut self,
         mut after_height: u64,
         mut visit: impl FnMut(CertifiedBlock) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let end_height = self.header().height;
         while after_height < end_height {
-            let blocks = wait_for_response(self.get_custody_blocks(after_height)).await?;
+            let blocks = wait_for_response(self.get_maintenance_blocks(after_height)).await?;
             after_height = blocks.last().map_or(end_height, |block| block.result.header.height);
             blocks.into_iter().try_for_each(&mut visit)?;
         }
@@ -291,7 +291,9 @@ impl LedgerSession {
                 Ok(Message::Status(status)) => return Received::Status(status),
                 Ok(Message::Blocks(results)) => return Received::Blocks(results),
                 Ok(Message::Evidence { evidence, .. }) => return Received::Evidence(evidence),
-                Ok(Message::CustodyBlocks(results)) => return Received::CustodyBlocks(results),
+                Ok(Message::MaintenanceBlocks(results)) => {
+                    return Received::MaintenanceBlocks(results);
+                }
                 Ok(Message::ReauditVotes { votes, .. }) => return Received::ReauditVotes(votes),
                 Ok(message) => follower.handle_message(now_ms, firm, message, outbox),
                 Err(_) => {}

@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_auditor::byzantine::FaultyAuditor;
-use curlew_auditor::{Auditor, CustodyInput, StoreCommand, StoredShares};
-use curlew_custody::Custodian;
-use curlew_custody::vault::{Change, MemoryVault, Vault};
+use curlew_auditor::{Auditor, MaintenanceInput, StoreCommand, StoredShares};
+use curlew_jobs::JobRunner;
+use curlew_jobs::vault::{Change, MemoryVault, Vault};
 use curlew_messages::byzantine::AuditorBehaviour;
 use curlew_messages::codec::Stored;
-use curlew_messages::custody::{DiskCounter, DiskFinding, JobId};
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::{DiskCounter, DiskFinding, JobId};
 use curlew_messages::{NodeId, codec};
 use rand::Rng;
 
@@ -27,7 +27,7 @@ pub(crate) struct Disk {
     pub archive: BTreeMap<u64, Bytes>,
     counter: DiskCounter,
     /// Covers the corrupt rows, until the ledger has recorded them.
-    damage: Option<Range<u64>>,
+    corruption: Option<Range<u64>>,
 }
 
 impl Disk {
@@ -50,7 +50,7 @@ pub(crate) struct AuditorNode {
     id: AuditorId,
     /// `None` while the process is down.
     pub machine: Option<Auditor>,
-    pub custodian: Option<Custodian>,
+    pub job_runner: Option<JobRunner>,
     pub disk: Disk,
     /// Every write to it is durable at once.
     pub vault: Arc<MemoryVault>,
@@ -79,7 +79,7 @@ impl AuditorNode {
         Self {
             id,
             machine: None,
-            custodian: None,
+            job_runner: None,
             disk: Disk::default(),
             vault: Arc::new(MemoryVault::new(id)),
             disk_loss_ms: None,
@@ -106,7 +106,7 @@ impl AuditorNode {
 
     /// Ends the process. A prefix of the unsynced commands reaches the disk.
     pub fn crash(&mut self, disk_state: DiskState, now_ms: u64, random: &mut impl Rng) {
-        (self.machine, self.custodian) = (None, None);
+        (self.machine, self.job_runner) = (None, None);
         self.staged_jobs.clear();
         let kept_count = random.random_range(0..=self.unsynced_commands.len());
         for (batch, command) in self.unsynced_commands.drain(..).take(kept_count) {
@@ -131,12 +131,12 @@ impl Simulation {
     }
 
     /// Makes the rows of `id` at `positions` unreadable. Its scrub finds that at once.
-    pub(crate) fn damage_rows(&mut self, id: AuditorId, positions: Range<u64>) {
+    pub(crate) fn corrupt_rows(&mut self, id: AuditorId, positions: Range<u64>) {
         let height = self.blocks().len() as u64;
         let node = &mut self.auditors[usize::from(id.0)];
-        if node.disk.damage.is_none() {
+        if node.disk.corruption.is_none() {
             node.vault.apply(0, &[Change::Erase(positions.clone())]).expect("it is in memory");
-            (node.disk.damage, node.loss_height) = (Some(positions), Some(height));
+            (node.disk.corruption, node.loss_height) = (Some(positions), Some(height));
             node.was_disturbed = true;
         }
     }
@@ -168,7 +168,7 @@ impl Simulation {
             vault: node.vault.clone(),
             planted_bug: self.config.planted_bug,
         });
-        node.custodian = Some(Custodian::new(network.clone(), id, keystore.clone(), vault, seed));
+        node.job_runner = Some(JobRunner::new(network.clone(), id, keystore.clone(), vault, seed));
         let machine = Auditor::new(network.clone(), id, keystore, records);
         let machine = node.machine.insert(machine.expect("the auditor encoded its records"));
         if !self.config.has_bug(PlantedBug::UncheckedDisks) {
@@ -196,12 +196,12 @@ impl Simulation {
                     }
                     node.disk.apply_command(batch, command);
                 }
-                let custodian = node.custodian.as_mut().expect("the process runs");
+                let job_runner = node.job_runner.as_mut().expect("the process runs");
                 for job in node.staged_jobs.drain(..) {
                     node.disk.counter.count += 1;
                     machine.handle_disk_counter(node.disk.counter);
-                    let input = CustodyInput::DiskCounter(job, node.disk.counter);
-                    custodian.handle_input(now_ms, input).expect("it is in memory");
+                    let input = MaintenanceInput::DiskCounter(job, node.disk.counter);
+                    job_runner.handle_input(now_ms, input).expect("it is in memory");
                 }
                 if self.scheduler.random.random_ratio(1, 6) && !node.is_backup_fixed {
                     node.back_up_disk();
@@ -224,11 +224,11 @@ impl Simulation {
                 node.is_counter_confirmed = true;
                 machine.handle_disk_counter(node.disk.counter);
             }
-            Some(DiskFinding::Damage(_)) => node.disk.damage = None,
+            Some(DiskFinding::Corruption(_)) => node.disk.corruption = None,
             None => {}
         }
-        if let Some(positions) = node.disk.damage.clone() {
-            machine.handle_damage(positions);
+        if let Some(positions) = node.disk.corruption.clone() {
+            machine.handle_corruption(positions);
         }
         machine.handle_timeout(now_ms);
         let (mut frames, mut commands) = (machine.poll_frames(), machine.poll_store_commands());
@@ -263,8 +263,8 @@ impl Simulation {
         for (_, frame) in &frames {
             self.check_sent_votes(id, frame);
         }
-        let (custody_frames, custody_timeout_ms) = self.run_custodian(id, now_ms);
-        frames.extend(custody_frames);
-        self.finish_round(sender, frames, timeout_ms.min(custody_timeout_ms));
+        let (maintenance_frames, maintenance_timeout_ms) = self.run_job_runner(id, now_ms);
+        frames.extend(maintenance_frames);
+        self.finish_round(sender, frames, timeout_ms.min(maintenance_timeout_ms));
     }
 }

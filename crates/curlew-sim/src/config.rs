@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use curlew_messages::NodeId;
 use curlew_messages::byzantine::{AuditorBehaviour, MemberBehaviour};
-use curlew_messages::custody::{DayWindows, Schedule};
 use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::maintenance::{DayWindows, Schedule};
 use curlew_rules::MemberId;
 
 use crate::{AcceptanceFaults, FeedBehaviour, JobLiar};

@@ -174,7 +174,7 @@ impl Simulation {
             );
         }
         self.check_last_block();
-        self.check_custody_events();
+        self.check_maintenance_events();
         self.apply_roster(&previous_network);
         for firm in self.fixture.network.firms() {
             self.announce_latest_block(firm);

@@ -5,10 +5,10 @@ use curlew_history::Event as HistoryEvent;
 use curlew_indexer::day_reports::{read_exposure_page, read_report};
 use curlew_messages::NodeId;
 use curlew_messages::block::{CertifiedEvent, Event};
-use curlew_messages::custody::Motion;
-use curlew_messages::custody::checkpoint::DailyCertificate;
-use curlew_messages::custody::day::{Group, TimeAttestation, WallTime};
 use curlew_messages::entry::EntryBody;
+use curlew_messages::maintenance::Motion;
+use curlew_messages::maintenance::checkpoint::DailyCertificate;
+use curlew_messages::maintenance::day::{Group, TimeAttestation, WallTime};
 use curlew_rules::{BalanceStatement, DailyEvaluator, MemberId, SettlementDate, StatementRecord};
 use rand::Rng;
 

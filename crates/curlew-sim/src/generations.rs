@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_crypto::{Extension, Seat};
-use curlew_custody::vault::{Row, read_settled_rows};
 use curlew_history::{Event as HistoryEvent, PROMISED_HOLDER_COUNT, PROMISED_THRESHOLD};
+use curlew_jobs::vault::{Row, read_settled_rows};
 use curlew_messages::NodeId;
-use curlew_messages::custody::checkpoint::Completion;
-use curlew_messages::custody::day::DayEvent;
-use curlew_messages::custody::reshare::{Commit, Placement, ReshareEvent, Urgency};
-use curlew_messages::custody::{CustodyEvent, JobId, TOTALS_START};
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::checkpoint::Completion;
+use curlew_messages::maintenance::day::DayEvent;
+use curlew_messages::maintenance::reshare::{Commit, Placement, ReshareEvent, Urgency};
+use curlew_messages::maintenance::{JobId, MaintenanceEvent, TOTALS_START};
 use curlew_rules::Outcome;
 
 use crate::{Invariant, Simulation, reconstruct};
@@ -82,9 +82,9 @@ impl Simulation {
         }
     }
 
-    pub(crate) fn check_custody_events(&mut self) {
+    pub(crate) fn check_maintenance_events(&mut self) {
         let block = &self.blocks().last().expect("a block was finalized").certified;
-        let events: Vec<_> = block.result.list_custody_events().cloned().collect();
+        let events: Vec<_> = block.result.list_maintenance_events().cloned().collect();
         let height = block.result.header.height;
         for event in &events {
             tracing::debug!("{} block {height}: {event:?}", self.now_ms());
@@ -92,22 +92,22 @@ impl Simulation {
                 self.generations.running_jobs.entry(job).or_insert(height);
             }
             match event {
-                CustodyEvent::JobEnded(job) => drop(self.generations.running_jobs.remove(job)),
-                &CustodyEvent::Lost(auditor, height) => {
+                MaintenanceEvent::JobEnded(job) => drop(self.generations.running_jobs.remove(job)),
+                &MaintenanceEvent::Lost(auditor, height) => {
                     self.auditors[usize::from(auditor.0)].distrusted_height = height;
                 }
-                &CustodyEvent::Day(DayEvent::PaymentsBarred(date)) => {
+                &MaintenanceEvent::Day(DayEvent::PaymentsBarred(date)) => {
                     self.record_event(HistoryEvent::DayClose(date));
                 }
-                CustodyEvent::Reshare(_, ReshareEvent::Planned(plan)) => {
+                MaintenanceEvent::Reshare(_, ReshareEvent::Planned(plan)) => {
                     self.generations.omitted.extend(&plan.ambiguous);
                     let urgency = self.generations.urgencies.entry(height).or_default();
                     *urgency = plan.urgency.max(*urgency);
                 }
-                CustodyEvent::Reshare(_, ReshareEvent::Committed(commit)) => {
+                MaintenanceEvent::Reshare(_, ReshareEvent::Committed(commit)) => {
                     self.check_commit(commit)
                 }
-                CustodyEvent::Checkpointed(completion) => self.add_totals(completion),
+                MaintenanceEvent::Checkpointed(completion) => self.add_totals(completion),
                 _ => {}
             }
         }

@@ -1,11 +1,11 @@
 //! Auditors that follow the main path, and lie in resharing, checkpoints and re-audits.
 
 use curlew_crypto::{Element, Extension};
-use curlew_messages::custody::checkpoint::{CheckpointPost, Failure, Shortfall};
-use curlew_messages::custody::reaudit::ReauditPost;
-use curlew_messages::custody::reshare::{Blame, ResharePost, TagResults};
-use curlew_messages::custody::{PositionSet, Post, PostBody};
 use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::maintenance::checkpoint::{CheckpointPost, Failure, Shortfall};
+use curlew_messages::maintenance::reaudit::ReauditPost;
+use curlew_messages::maintenance::reshare::{Blame, ResharePost, TagResults};
+use curlew_messages::maintenance::{PositionSet, Post, PostBody};
 use curlew_messages::message::JobFragment;
 use rand::Rng;
 

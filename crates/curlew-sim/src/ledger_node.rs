@@ -100,10 +100,11 @@ impl Simulation {
                 self.send_frame(NodeId::Ledger(firm), peer, key.to_frame());
                 self.stream_blocks(firm, behaviour);
             }
-            Ok(Message::GetCustodyBlocks { after_height }) => {
+            Ok(Message::GetMaintenanceBlocks { after_height }) => {
                 let blocks = self.consensus.blocks.iter().skip(after_height as usize);
-                let blocks = blocks
-                    .filter(|block| block.certified.result.list_custody_events().next().is_some());
+                let blocks = blocks.filter(|block| {
+                    block.certified.result.list_maintenance_events().next().is_some()
+                });
                 // A Byzantine node leaves the first one out.
                 let results =
                     blocks.skip(behaviour.is_some().into()).take(MAX_BLOCK_COUNT).map(|block| {
@@ -115,7 +116,7 @@ impl Simulation {
                 self.send_frame(
                     NodeId::Ledger(firm),
                     peer,
-                    Message::CustodyBlocks(results.collect()).to_frame(),
+                    Message::MaintenanceBlocks(results.collect()).to_frame(),
                 );
             }
             Ok(Message::GetPolicy { version }) => {

@@ -31,7 +31,7 @@ struct Arguments {
     /// Writes the history of each failed seed to SEED.jsonl in this directory.
     #[arg(long)]
     history_directory: Option<PathBuf>,
-    /// With `debug`, prints the configuration, the actions and the custody events, each after its
+    /// With `debug`, prints the configuration, the actions and the maintenance events, each after its
     /// virtual time in ms. `trace` adds the auditors' posts.
     #[arg(long, default_value_t = LevelFilter::OFF)]
     log_level: LevelFilter,

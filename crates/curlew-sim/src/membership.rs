@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use curlew_history::{Event as HistoryEvent, Fault as HistoryFault};
-use curlew_messages::custody::{AuditorChange, CustodyEvent, Departure, Motion};
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::{AuditorChange, Departure, MaintenanceEvent, Motion};
 use curlew_messages::roster::Status;
 use curlew_messages::{Network, NodeId};
 
@@ -73,8 +73,8 @@ impl Simulation {
 
     fn stop_retired_auditor(&mut self, auditor: AuditorId) {
         let result = &self.blocks().last().expect("a block retired it").certified.result;
-        let loss = CustodyEvent::Lost(auditor, u64::MAX);
-        let is_lost = result.list_custody_events().any(|event| *event == loss);
+        let loss = MaintenanceEvent::Lost(auditor, u64::MAX);
+        let is_lost = result.list_maintenance_events().any(|event| *event == loss);
         self.declared_losses.extend(is_lost.then_some((auditor, self.scheduler.now_ms)));
         let node = NodeId::Auditor(auditor);
         self.get_process(node).crash_count += 1;

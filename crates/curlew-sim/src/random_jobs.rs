@@ -1,8 +1,8 @@
 //! Draws refreshes, re-audits, losses and liars in jobs, and faults that interrupt the jobs.
 
 use curlew_messages::NodeId;
-use curlew_messages::custody::reaudit::Rule;
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::reaudit::Rule;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -49,7 +49,7 @@ pub(crate) fn add_jobs(
                 schedule.push((time_ms, Action::Reaudit(choose(&Rule::ALL, random), range)));
             }
             5 => schedule
-                .push((time_ms, Action::Damage(draw_auditor(random), start..start + length))),
+                .push((time_ms, Action::Corruption(draw_auditor(random), start..start + length))),
             _ => {
                 let node_count = choose(&[1, 1, 2, 3], random);
                 let nodes =

@@ -6,9 +6,9 @@ use std::ops::Range;
 use curlew_history::VERDICT_TIMEOUT_MS;
 use curlew_messages::NodeId;
 use curlew_messages::byzantine::{AuditorBehaviour, Behaviour};
-use curlew_messages::custody::reaudit::Rule;
-use curlew_messages::custody::{Departure, Motion};
 use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::maintenance::reaudit::Rule;
+use curlew_messages::maintenance::{Departure, Motion};
 use curlew_messages::roster::{RosterChange, RosterChanges};
 use curlew_rules::MemberId;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -47,7 +47,7 @@ pub(crate) enum Action {
     SubmitLate(MemberId),
     Refresh,
     Reaudit(Rule, Range<u64>),
-    Damage(AuditorId, Range<u64>),
+    Corruption(AuditorId, Range<u64>),
     BeginFault(Fault),
     /// With the index of its `BeginFault` in the schedule.
     EndFault(usize),
@@ -116,7 +116,7 @@ pub fn run_seed(seed: u64, planted_bug: Option<PlantedBug>) -> RunResult {
             Action::SubmitLate(member) => simulation.submit_late_payment(member),
             Action::Refresh => simulation.approve_motion(&Motion::Refresh),
             Action::Reaudit(rule, range) => simulation.request_reaudit(rule, range),
-            Action::Damage(auditor, positions) => simulation.damage_rows(auditor, positions),
+            Action::Corruption(auditor, positions) => simulation.corrupt_rows(auditor, positions),
             Action::BeginFault(fault) => drop(faults.insert(index, simulation.begin_fault(fault))),
             Action::EndFault(index) => simulation.end_fault(faults[&index]),
         }

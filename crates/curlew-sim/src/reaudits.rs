@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use curlew_history::{Event as HistoryEvent, ReauditResult};
-use curlew_messages::custody::reaudit::{
+use curlew_messages::maintenance::reaudit::{
     ReauditCertificate, Recorded, Request, Rule, RuleVersion, Verdict, VoteRequest, list_gaps,
 };
-use curlew_messages::custody::{CustodyEvent, Motion};
+use curlew_messages::maintenance::{MaintenanceEvent, Motion};
 
 use crate::Simulation;
 
@@ -14,8 +14,8 @@ impl Simulation {
     /// Returns the recorded verdicts of `rule_version` by ascending position, repetitions included.
     pub fn list_reaudit_verdicts(&self, rule_version: RuleVersion) -> Vec<Verdict> {
         let mut verdicts = Vec::new();
-        for event in self.list_custody_events() {
-            if let CustodyEvent::Reaudited(recorded) = event
+        for event in self.list_maintenance_events() {
+            if let MaintenanceEvent::Reaudited(recorded) = event
                 && recorded.rule_version == rule_version
             {
                 verdicts.extend(recorded.verdicts.iter());

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_api::HolderCounts;
-use curlew_custody::vault::Row;
 use curlew_history::{
     Event as HistoryEvent, PROMISED_COMMITTEE_SIZE, PROMISED_THRESHOLD, VERDICT_TIMEOUT_MS,
 };
 use curlew_indexer::holders::HolderReader;
+use curlew_jobs::vault::Row;
 use curlew_messages::NodeId;
 use curlew_messages::byzantine::AuditorBehaviour;
 use curlew_messages::genesis::AuditorId;

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use curlew_gateway::TotalsError;
-use curlew_messages::custody::CustodyEvent;
-use curlew_messages::custody::checkpoint::FixedTotals;
+use curlew_messages::maintenance::MaintenanceEvent;
+use curlew_messages::maintenance::checkpoint::FixedTotals;
 use curlew_rules::{MemberId, MemberTotals, Outcome, SettlementDate};
 
 use crate::{Invariant, Simulation};
@@ -25,9 +25,9 @@ impl Simulation {
     /// Returns the dates whose member vectors the ledger lists.
     pub fn list_held_totals(&self) -> Vec<FixedTotals> {
         let events =
-            self.blocks().iter().rev().flat_map(|it| it.certified.result.list_custody_events());
+            self.blocks().iter().rev().flat_map(|it| it.certified.result.list_maintenance_events());
         let mut lists = events.filter_map(|event| match event {
-            CustodyEvent::TotalsHeld(dates) => Some(dates.clone()),
+            MaintenanceEvent::TotalsHeld(dates) => Some(dates.clone()),
             _ => None,
         });
         lists.next().unwrap_or_default()

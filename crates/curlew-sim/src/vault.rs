@@ -1,12 +1,12 @@
-//! The vault as a custodian sees it: it can hold a planted bug.
+//! The vault as a job runner sees it: it can hold a planted bug.
 
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use curlew_crypto::Extension;
-use curlew_custody::vault::{Change, Columns, MemoryVault, Row, RowInfo, Vault};
-use curlew_messages::custody::JobId;
+use curlew_jobs::vault::{Change, Columns, MemoryVault, Row, RowInfo, Vault};
+use curlew_messages::maintenance::JobId;
 
 use crate::PlantedBug;
 

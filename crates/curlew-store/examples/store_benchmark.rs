@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Barrier;
 use std::time::{Duration, Instant};
 
-use curlew_custody::vault::{Columns, Vault};
+use curlew_jobs::vault::{Columns, Vault};
 use curlew_rules::SizeClass;
 use curlew_store::testing::{generate_archive_record, generate_open_record};
 

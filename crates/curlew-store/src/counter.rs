@@ -2,7 +2,7 @@
 //! also commits the count that covers them.
 
 use curlew_messages::codec::Stored;
-use curlew_messages::custody::DiskCounter;
+use curlew_messages::maintenance::DiskCounter;
 use serde::{Deserialize, Serialize};
 
 /// Above every ledger position.

@@ -1,4 +1,4 @@
-//! Failures of the store, and reports of damaged data.
+//! Failures of the store, and reports of corrupt data.
 
 use std::io;
 use std::ops::Range;
@@ -102,19 +102,19 @@ impl<T> IoContext<T> for io::Result<T> {
     }
 }
 
-/// Data that was durable and no longer reads back. The torn tail of a crash is not damage.
+/// Data that was durable and no longer reads back. The torn tail of a crash is not corruption.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{path}: {kind}")]
-pub struct Damage {
-    /// The damaged file, or the directory of a partition.
+pub struct Corruption {
+    /// The corrupt file, or the directory of a partition.
     pub path: PathBuf,
     /// What is lost.
-    pub kind: DamageKind,
+    pub kind: CorruptionKind,
 }
 
-/// The extent of a [`Damage`].
+/// The extent of a [`Corruption`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum DamageKind {
+pub enum CorruptionKind {
     /// One item is lost.
     #[error("item {key} is corrupt")]
     Item {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use crate::attachment::{Attachments, BatchReferences, Reference};
-use crate::error::{Damage, Result};
+use crate::error::{Corruption, Result};
 use crate::maintenance::{ActiveSegment, FileNumber, Outcome, Plan, Victim};
 use crate::segment::{Label, Location};
 
@@ -180,8 +180,8 @@ impl Intake {
         victims
     }
 
-    /// Applies the outcome of a round, and returns the damage that it met.
-    pub(crate) fn finish_round(&mut self, outcome: Outcome) -> Vec<Damage> {
+    /// Applies the outcome of a round, and returns the corruption that it met.
+    pub(crate) fn finish_round(&mut self, outcome: Outcome) -> Vec<Corruption> {
         self.spare = self.spare.take().or(outcome.spare);
         self.unsynced_archive_keys[1].clear();
         for (label, file_number) in outcome.new_segments {
@@ -200,7 +200,7 @@ impl Intake {
                 (false, None) => {}
             }
         }
-        outcome.damage
+        outcome.corruption
     }
 
     /// Returns the keys of which the finished rounds erased the last copy. No round may be running.

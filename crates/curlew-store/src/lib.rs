@@ -23,7 +23,7 @@ pub mod testing;
 mod tests;
 mod vault;
 
-pub use error::{Damage, DamageKind, StoreError};
+pub use error::{Corruption, CorruptionKind, StoreError};
 pub use recovery::{Recovery, inspect_intake};
 pub use store::ShareStore;
 pub use vault::{DiskVault, RowStatus, inspect_vault, list_vault_ranges};

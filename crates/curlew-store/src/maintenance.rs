@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use crate::directory::{Directory, INTAKE};
 use crate::erased_files::ErasedFiles;
-use crate::error::{Damage, IoContext, Result};
+use crate::error::{Corruption, IoContext, Result};
 use crate::intake::ItemAddress;
 use crate::segment::{Label, Location, SegmentReader, SegmentWriter, erase_segment};
 
@@ -62,7 +62,7 @@ pub(crate) struct Outcome {
     pub(crate) new_segments: Vec<(Label, FileNumber)>,
     /// Key, old address and new address, which is `None` for a corrupt item.
     pub(crate) moved_items: Vec<(u64, ItemAddress, Option<ItemAddress>)>,
-    pub(crate) damage: Vec<Damage>,
+    pub(crate) corruption: Vec<Corruption>,
 }
 
 pub(crate) struct Maintainer {
@@ -135,8 +135,8 @@ impl Maintainer {
                 let source = ItemAddress { segment: victim.label, location };
                 let bytes = match reader.read_item(key, location)? {
                     Ok(bytes) => bytes,
-                    Err(damage) => {
-                        outcome.damage.push(damage);
+                    Err(corruption) => {
+                        outcome.corruption.push(corruption);
                         outcome.moved_items.push((key, source, None));
                         continue;
                     }

@@ -10,7 +10,7 @@ use curlew_messages::MAX_BATCH_SIZE;
 use crate::counter::COUNTER_KEY;
 use crate::directory::{Directory, INTAKE};
 use crate::disk::SystemDisk;
-use crate::error::{Damage, DamageKind, Result};
+use crate::error::{Corruption, CorruptionKind, Result};
 use crate::intake::{Intake, ItemAddress};
 use crate::maintenance::{Maintainer, Plan, Victim};
 use crate::segment::{ERASED_EPOCH, ScanEvent, SegmentReader};
@@ -21,8 +21,8 @@ pub struct Recovery {
     /// The open items in key order, all of them durable. They include every committed item that
     /// was not closed, and may include uncommitted and recently archived ones.
     pub open_items: Vec<(u64, Vec<u8>)>,
-    /// Damage in the intake log.
-    pub damage: Vec<Damage>,
+    /// Corruption in the intake log.
+    pub corruption: Vec<Corruption>,
 }
 
 /// Calls `visit` on the key and bytes of every item that can be decrypted from the intake log of the
@@ -60,7 +60,7 @@ pub(crate) fn recover_store(directory: &Arc<Directory>) -> Result<(Intake, Maint
     }
     segments.sort_by_key(|segment| segment.label);
 
-    let mut damage = Vec::new();
+    let mut corruption = Vec::new();
     let mut items = BTreeMap::new();
     for segment in &mut segments {
         for event in open_segment(segment.file_number)?.scan()? {
@@ -73,12 +73,12 @@ pub(crate) fn recover_store(directory: &Arc<Directory>) -> Result<(Intake, Maint
                     items.insert(key, (ItemAddress { segment: segment.label, location }, body));
                 }
                 ScanEvent::Tombstone { key } => drop(items.remove(&key)),
-                ScanEvent::Damage(found) => {
+                ScanEvent::Corruption(found) => {
                     // The version that a corrupt item replaced must not take its place.
-                    if let DamageKind::Item { key } = found.kind {
+                    if let CorruptionKind::Item { key } = found.kind {
                         items.remove(&key);
                     }
-                    damage.push(found);
+                    corruption.push(found);
                 }
             }
         }
@@ -104,7 +104,7 @@ pub(crate) fn recover_store(directory: &Arc<Directory>) -> Result<(Intake, Maint
     for (key, _, _) in outcome.moved_items.iter().filter(|(_, _, copy)| copy.is_none()) {
         items.remove(key);
     }
-    damage.extend(intake.finish_round(outcome));
+    corruption.extend(intake.finish_round(outcome));
     let open_items = items.into_iter().map(|(key, (_, body))| (key, body)).collect();
-    Ok((intake, maintainer, Recovery { open_items, damage }))
+    Ok((intake, maintainer, Recovery { open_items, corruption }))
 }

@@ -7,16 +7,16 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use curlew_crypto::Keystore;
-use curlew_custody::vault::Vault;
-use curlew_messages::custody::DiskCounter;
+use curlew_jobs::vault::Vault;
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::DiskCounter;
 use foldhash::HashMap;
 
 use crate::attachment::{Attachments, BatchReferences};
 use crate::counter::{COUNTER_KEY, Counter};
 use crate::directory::{Directory, INTAKE};
 use crate::disk::{Disk, SystemDisk};
-use crate::error::{Damage, IoContext, Result, StoreError};
+use crate::error::{Corruption, IoContext, Result, StoreError};
 use crate::intake::Intake;
 use crate::maintenance::{Maintainer, Outcome, Plan};
 use crate::recovery::{Recovery, recover_store};
@@ -46,7 +46,7 @@ pub struct ShareStore {
     running_round: Option<JoinHandle<Result<(Maintainer, Outcome)>>>,
     last_round_time: Instant,
     last_write_time: Instant,
-    unreported_damage: Vec<Damage>,
+    unreported_corruption: Vec<Corruption>,
     failure: Option<String>,
     _lock: Option<File>,
 }
@@ -82,7 +82,7 @@ impl ShareStore {
             recovery.open_items.pop_if(|item| item.0 == COUNTER_KEY).map(|item| item.1);
         let open_batches = recovery.open_items.iter().map(|item| item.0).collect();
         let vault = DiskVault::open(directory.clone(), layout, owner, open_batches)?;
-        vault.record_intake_damage(&recovery.damage)?;
+        vault.record_intake_corruption(&recovery.corruption)?;
         let store = Self {
             directory,
             counter: Counter::recover(counter_item.as_deref(), vault.get_height()),
@@ -94,7 +94,7 @@ impl ShareStore {
             running_round: None,
             last_round_time: Instant::now(),
             last_write_time: Instant::now(),
-            unreported_damage: Vec::new(),
+            unreported_corruption: Vec::new(),
             failure: None,
             _lock: lock,
         };
@@ -170,8 +170,8 @@ impl ShareStore {
 
     /// Starts a round of archiving and erasure on another thread when one is due. Call it a few
     /// times a second, also when idle, and preferably right after a commit: starting a round
-    /// commits. Returns the damage found in open items and rows, which are then lost.
-    pub fn maintain(&mut self) -> Result<Vec<Damage>> {
+    /// commits. Returns the corruption found in open items and rows, which are then lost.
+    pub fn maintain(&mut self) -> Result<Vec<Corruption>> {
         self.run_operation(|store| {
             if store.running_round.as_ref().is_none_or(JoinHandle::is_finished) {
                 store.finish_round()?;
@@ -179,21 +179,21 @@ impl ShareStore {
                     store.begin_round(store.last_write_time.elapsed() >= IDLE_TIMEOUT)?;
                 }
             }
-            Ok(store.take_damage())
+            Ok(store.take_corruption())
         })
     }
 
     /// Blocks until all earlier calls are durable, all closed and replaced items are erased, and
-    /// the files kept for recycling are deleted. Returns damage like [`Self::maintain`].
-    pub fn flush(&mut self) -> Result<Vec<Damage>> {
+    /// the files kept for recycling are deleted. Returns corruption like [`Self::maintain`].
+    pub fn flush(&mut self) -> Result<Vec<Corruption>> {
         self.run_operation(|store| {
             while store.begin_round(true)? {}
-            Ok(store.take_damage())
+            Ok(store.take_corruption())
         })
     }
 
-    fn take_damage(&mut self) -> Vec<Damage> {
-        [std::mem::take(&mut self.unreported_damage), self.vault.take_damage()].concat()
+    fn take_corruption(&mut self) -> Vec<Corruption> {
+        [std::mem::take(&mut self.unreported_corruption), self.vault.take_corruption()].concat()
     }
 
     fn discard_references(&mut self, key: u64) {
@@ -249,9 +249,9 @@ impl ShareStore {
             let (maintainer, outcome) =
                 round.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
             self.maintainer = Some(maintainer);
-            let damage = self.intake.finish_round(outcome);
-            self.vault.record_intake_damage(&damage)?;
-            self.unreported_damage.extend(damage);
+            let corruption = self.intake.finish_round(outcome);
+            self.vault.record_intake_corruption(&corruption)?;
+            self.unreported_corruption.extend(corruption);
             self.vault.release_batches(&self.intake.take_erased_keys());
         }
         Ok(())

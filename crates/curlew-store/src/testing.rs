@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use curlew_auditor::{ShareSetHeader, StoredShares};
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Element, Extension, Secret, expand_key, packing};
-use curlew_custody::vault::{Columns, Row, RowInfo, Vault};
+use curlew_jobs::vault::{Columns, Row, RowInfo, Vault};
 use curlew_messages::codec::Stored;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::{Committee, IndexSet, Outcomes};

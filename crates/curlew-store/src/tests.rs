@@ -14,6 +14,7 @@ use std::sync::Arc;
 use curlew_crypto::SoftwareKeystore;
 use rand::Rng;
 use rand::rngs::StdRng;
+pub(crate) use simulated_disk::SimulatedDisk;
 
 use crate::directory::Directory;
 use crate::error::Result;
@@ -22,8 +23,7 @@ use crate::maintenance::Maintainer;
 use crate::recovery::recover_store;
 use crate::testing::{OWNER, PlainRow, to_plain_row};
 use crate::vault::{Layout, inspect_rows};
-use crate::{Damage, DiskVault, Recovery, RowStatus};
-pub(crate) use simulated_disk::SimulatedDisk;
+use crate::{Corruption, DiskVault, Recovery, RowStatus};
 
 /// Small, so that a few hundred rows span partitions, and are merged and compacted.
 const TEST_LAYOUT: Layout = Layout {
@@ -49,7 +49,7 @@ impl TestStore {
         Ok((Self { intake, maintainer }, recovery))
     }
 
-    fn run_round(&mut self) -> Result<Vec<Damage>> {
+    fn run_round(&mut self) -> Result<Vec<Corruption>> {
         let Some(plan) = self.intake.begin_round(false)? else { return Ok(Vec::new()) };
         Ok(self.intake.finish_round(self.maintainer.run_round(plan, || Ok(()))?))
     }
@@ -64,12 +64,12 @@ fn open_vault(disk: &SimulatedDisk, open_batches: BTreeSet<u64>) -> Result<DiskV
     DiskVault::open(create_directory(disk), TEST_LAYOUT, OWNER, open_batches)
 }
 
-/// Returns every row that can be decrypted, and the damage.
-fn inspect_disk(disk: &SimulatedDisk) -> (Vec<(RowStatus, PlainRow)>, Vec<Damage>) {
+/// Returns every row that can be decrypted, and the corruption.
+fn inspect_disk(disk: &SimulatedDisk) -> (Vec<(RowStatus, PlainRow)>, Vec<Corruption>) {
     let mut rows = Vec::new();
     let mut visit = |status, row| rows.push((status, to_plain_row(&row)));
-    let damage = inspect_rows(&create_directory(disk), &TEST_LAYOUT, 0..u64::MAX, &mut visit);
-    (rows, damage.unwrap())
+    let corruption = inspect_rows(&create_directory(disk), &TEST_LAYOUT, 0..u64::MAX, &mut visit);
+    (rows, corruption.unwrap())
 }
 
 /// Returns bytes that no other call returns, mostly short and sometimes longer than one write.

@@ -23,12 +23,12 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use curlew_custody::vault::{
+use curlew_jobs::vault::{
     Change, Columns, Row, RowInfo, Vault, get_covering_range, read_settled_rows,
 };
 use curlew_messages::MAX_BATCH_SIZE;
-use curlew_messages::custody::{JobId, TOTALS_START};
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::{JobId, TOTALS_START};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
@@ -43,7 +43,7 @@ use self::writer::Writer;
 use crate::attachment::BatchReferences;
 use crate::counter::COUNTER_KEY;
 use crate::directory::Directory;
-use crate::error::{Damage, DamageKind, Result, StoreError};
+use crate::error::{Corruption, CorruptionKind, Result, StoreError};
 
 /// The part of the vault that never waits for the disk.
 #[derive(Default)]
@@ -60,8 +60,8 @@ struct Memory {
     flow_start: u64,
     /// The number of jobs that this process has staged.
     stage_count: u64,
-    damage: Vec<Damage>,
-    damaged_positions: Option<Range<u64>>,
+    corruption: Vec<Corruption>,
+    corrupt_positions: Option<Range<u64>>,
 }
 
 /// The [`Vault`] of a [`ShareStore`](crate::ShareStore). After an I/O error in a write, every call
@@ -130,37 +130,37 @@ impl DiskVault {
         self.run_operation(|writer| self.write_inserted_rows(writer))
     }
 
-    /// Returns the damage that was found since the last call.
-    pub(crate) fn take_damage(&self) -> Vec<Damage> {
-        std::mem::take(&mut self.memory.lock().damage)
+    /// Returns the corruption that was found since the last call.
+    pub(crate) fn take_corruption(&self) -> Vec<Corruption> {
+        std::mem::take(&mut self.memory.lock().corruption)
     }
 
-    /// Returns a range of positions that covers corrupt rows, until [`Self::clear_damage`] clears it.
+    /// Returns a range of positions that covers corrupt rows, until [`Self::clear_corruption`] clears it.
     /// It survives a restart.
-    pub fn get_damaged_positions(&self) -> Option<Range<u64>> {
-        self.memory.lock().damaged_positions.clone()
+    pub fn get_corrupt_positions(&self) -> Option<Range<u64>> {
+        self.memory.lock().corrupt_positions.clone()
     }
 
-    /// Forgets the damage at `positions`, which the ledger has recorded.
-    pub fn clear_damage(&self, positions: Range<u64>) -> Result<()> {
+    /// Forgets the corruption at `positions`, which the ledger has recorded.
+    pub fn clear_corruption(&self, positions: Range<u64>) -> Result<()> {
         self.run_operation(|writer| {
             if !positions.is_empty() {
-                writer.root.damaged_positions.remove(positions);
+                writer.root.corrupt_positions.remove(positions);
             }
             writer.write_root()
         })
     }
 
     /// Adds the positions of the open items that `damage` may have destroyed.
-    pub(crate) fn record_intake_damage(&self, damage: &[Damage]) -> Result<()> {
-        let mut ranges = damage.iter().filter_map(|damage| match damage.kind {
-            DamageKind::Item { key: COUNTER_KEY } | DamageKind::HeaderCopy => None,
-            DamageKind::Item { key } => Some(key..key.saturating_add(MAX_BATCH_SIZE as u64)),
+    pub(crate) fn record_intake_corruption(&self, corruption: &[Corruption]) -> Result<()> {
+        let mut ranges = corruption.iter().filter_map(|corruption| match corruption.kind {
+            CorruptionKind::Item { key: COUNTER_KEY } | CorruptionKind::HeaderCopy => None,
+            CorruptionKind::Item { key } => Some(key..key.saturating_add(MAX_BATCH_SIZE as u64)),
             _ => Some(0..TOTALS_START),
         });
         ranges.try_for_each(|range| {
             self.run_operation(|writer| {
-                writer.root.damaged_positions.insert(range);
+                writer.root.corrupt_positions.insert(range);
                 writer.write_root()
             })
         })
@@ -189,8 +189,8 @@ impl DiskVault {
         let writer = state.as_mut().map_err(|cause| StoreError::Failed { cause: cause.clone() })?;
         let result = operation(writer);
         let mut memory = self.memory.lock();
-        memory.damage.append(&mut writer.damage);
-        memory.damaged_positions = writer.root.get_damaged_positions();
+        memory.corruption.append(&mut writer.corruption);
+        memory.corrupt_positions = writer.root.get_corrupt_positions();
         result.inspect_err(|error| *state = Err(error.to_string()))
     }
 

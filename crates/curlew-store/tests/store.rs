@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use curlew_crypto::SoftwareKeystore;
-use curlew_custody::vault::{Change, Columns, MemoryVault, Vault};
-use curlew_messages::custody::{DiskCounter, JobId, PositionSet};
+use curlew_jobs::vault::{Change, Columns, MemoryVault, Vault};
+use curlew_messages::maintenance::{DiskCounter, JobId, PositionSet};
 use curlew_rules::SizeClass;
 use curlew_store::testing::{OWNER, generate_archive_record, scan_rows, to_plain_row};
 use curlew_store::{MAX_ITEM_BYTES, Recovery, RowStatus, ShareStore, StoreError, inspect_vault};
@@ -65,7 +65,7 @@ fn items_are_open_archived_or_gone_after_reopening() {
     drop(store);
 
     let (store, recovery) = open_store(directory.path());
-    assert_eq!(recovery.damage, []);
+    assert_eq!(recovery.corruption, []);
     assert_eq!(recovery.open_items, [(0, b"replacement".to_vec()), (3, vec![3; 5000])]);
     let model = MemoryVault::new(OWNER);
     model.insert_batch(2, &create_record(1)).unwrap();
@@ -135,7 +135,7 @@ fn batch_that_is_archived_again_after_a_crash_does_not_revive_a_moved_row() {
 }
 
 #[test]
-fn concurrent_scan_sees_a_growing_prefix_without_damage() {
+fn concurrent_scan_sees_a_growing_prefix_without_corruption() {
     let directory = tempfile::tempdir().unwrap();
     let (mut store, _) = open_store(directory.path());
     let (vault, record, row_count) = (store.vault().clone(), create_record(4), 320);
@@ -269,7 +269,7 @@ fn store_without_its_intake_log_or_its_vault_counts_as_empty() {
 }
 
 #[test]
-fn corrupt_open_item_is_damage_at_the_positions_of_its_batch() {
+fn corrupt_open_item_is_corruption_at_the_positions_of_its_batch() {
     let directory = tempfile::tempdir().unwrap();
     let mut store = commit_counted_item(directory.path(), 100);
     store.put(700, b"later").unwrap();
@@ -280,5 +280,5 @@ fn corrupt_open_item_is_damage_at_the_positions_of_its_batch() {
     let mut content = fs::read(path).unwrap();
     content[14_000] ^= 1;
     fs::write(path, content).unwrap();
-    assert_eq!(open_store(directory.path()).0.vault().get_damaged_positions(), Some(100..612));
+    assert_eq!(open_store(directory.path()).0.vault().get_corrupt_positions(), Some(100..612));
 }

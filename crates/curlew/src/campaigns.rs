@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::bail;
 use curlew_client::api::CampaignSummary;
 use curlew_messages::Network;
-use curlew_messages::custody::reshare::{CampaignStatus, Purpose};
+use curlew_messages::maintenance::reshare::{CampaignStatus, Purpose};
 
 use crate::operators::Operators;
 use crate::progress;

@@ -5,8 +5,8 @@
 use anyhow::{Context, bail, ensure};
 use curlew_client::api::CampaignSummary;
 use curlew_crypto::{Keystore, PublicKey};
-use curlew_messages::custody::reshare::{CampaignStatus, Purpose};
 use curlew_messages::genesis::FirmId;
+use curlew_messages::maintenance::reshare::{CampaignStatus, Purpose};
 use curlew_messages::roster::{RosterChange, Status};
 use curlew_messages::{Network, NodeId};
 use serde::Serialize;

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use curlew_client::api::CampaignSummary;
-use curlew_messages::custody::reshare::{CampaignStatus, Purpose};
-use curlew_messages::custody::{AuditorChange, Departure, Motion};
 use curlew_messages::genesis::{Auditor, AuditorId, FirmId};
+use curlew_messages::maintenance::reshare::{CampaignStatus, Purpose};
+use curlew_messages::maintenance::{AuditorChange, Departure, Motion};
 use curlew_messages::roster::Status;
 use curlew_messages::{Network, NodeId};
 use serde::Serialize;

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use curlew_messages::Network;
-use curlew_messages::custody::{Motion, Status};
 use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::maintenance::{Motion, Status};
 use curlew_messages::roster::{RosterChange, RosterChanges};
 use curlew_node::config::OperatorConfig;
 use curlew_node::operator::Session;

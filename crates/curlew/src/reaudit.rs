@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use curlew_messages::custody::CustodyEvent;
-use curlew_messages::custody::reaudit::{
+use curlew_messages::maintenance::MaintenanceEvent;
+use curlew_messages::maintenance::reaudit::{
     ReauditStatus, Rule, RuleVersion, SEGMENT_LENGTH, Verdict, Verdicts, list_gaps,
 };
 
@@ -61,11 +61,17 @@ impl VerdictReader {
 
     /// Reads the `events` of the block at `height`, which must be the next one after
     /// [`Self::height`]. That moves back if they show that the hint named too late a block.
-    pub fn read_events<'a>(&mut self, height: u64, events: impl Iterator<Item = &'a CustodyEvent>) {
+    pub fn read_events<'a>(
+        &mut self,
+        height: u64,
+        events: impl Iterator<Item = &'a MaintenanceEvent>,
+    ) {
         self.height = height;
         for event in events {
             match event {
-                CustodyEvent::Reaudited(recorded) if self.is_selected(recorded.rule_version) => {
+                MaintenanceEvent::Reaudited(recorded)
+                    if self.is_selected(recorded.rule_version) =>
+                {
                     if let Some(verdict) = recorded
                         .verdicts
                         .iter()
@@ -77,7 +83,9 @@ impl VerdictReader {
                             .push(recorded.verdicts.clone());
                     }
                 }
-                CustodyEvent::ReauditAdvanced(status) if self.is_selected(status.rule_version) => {
+                MaintenanceEvent::ReauditAdvanced(status)
+                    if self.is_selected(status.rule_version) =>
+                {
                     if status.start_height <= self.first_height {
                         *self = Self::new(
                             self.rule,
@@ -140,7 +148,7 @@ impl VerdictReader {
 mod tests {
     use curlew_crypto::Digest;
     use curlew_messages::block::PolicyId;
-    use curlew_messages::custody::reaudit::Recorded;
+    use curlew_messages::maintenance::reaudit::Recorded;
     use curlew_rules::MemberId;
 
     use super::*;
@@ -182,8 +190,8 @@ mod tests {
             Box::new(Recorded { rule_version: RULE_VERSION, verdicts, vote_heights: Vec::new() })
         };
         let mut events: Vec<_> =
-            segments.into_iter().map(record).map(CustodyEvent::Reaudited).collect();
-        events.push(CustodyEvent::ReauditAdvanced(Box::new(status)));
+            segments.into_iter().map(record).map(MaintenanceEvent::Reaudited).collect();
+        events.push(MaintenanceEvent::ReauditAdvanced(Box::new(status)));
         reader.read_events(reader.height + 1, events.iter());
         std::iter::from_fn(|| reader.pop_verdicts(false))
             .flatten()

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_crypto::Keystore;
-use curlew_messages::custody::checkpoint::{CheckpointPost, Failure};
-use curlew_messages::custody::reaudit::ReauditPost;
-use curlew_messages::custody::reshare::ResharePost;
-use curlew_messages::custody::{Post, PostBody};
 use curlew_messages::entry::{Entry, EntryBody};
+use curlew_messages::maintenance::checkpoint::{CheckpointPost, Failure};
+use curlew_messages::maintenance::reaudit::ReauditPost;
+use curlew_messages::maintenance::reshare::ResharePost;
+use curlew_messages::maintenance::{Post, PostBody};
 use curlew_messages::message::Message;
 use curlew_messages::{Network, codec};
 
@@ -50,7 +50,7 @@ impl FromStr for JobLie {
 }
 
 /// Rewrites the job fragments and posts of an auditor.
-pub struct FaultyCustodian {
+pub struct FaultyJobRunner {
     /// The auditor's network.
     pub network: Arc<Network>,
     /// The auditor's keys.
@@ -59,7 +59,7 @@ pub struct FaultyCustodian {
     pub lie: JobLie,
 }
 
-impl FaultyCustodian {
+impl FaultyJobRunner {
     /// Returns the frame to send instead of `frame`, if any.
     pub fn rewrite_frame(&self, frame: &Bytes) -> Option<Bytes> {
         match (self.lie, codec::decode(frame).ok()?) {

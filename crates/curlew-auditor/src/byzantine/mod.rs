@@ -5,4 +5,4 @@ mod collusion;
 mod job;
 
 pub use self::auditor::FaultyAuditor;
-pub use self::job::{FaultyCustodian, JobLie};
+pub use self::job::{FaultyJobRunner, JobLie};

@@ -11,12 +11,11 @@ use commonware_cryptography::{ed25519, sha256};
 use curlew_crypto::Digest;
 use tokio::sync::oneshot;
 
-use super::Proposal;
-use super::{Activity, progress};
+use super::{Activity, Proposal, progress};
 use crate::MAX_ELAPSED_MS;
 use crate::block::{Block, HashedBlock, Header};
 use crate::chain::Candidate;
-use crate::committee::Committee;
+use crate::committee::ValidatorSet;
 use crate::node::Node;
 use crate::storage::run_blocking;
 use crate::sync::obtain_block;
@@ -32,7 +31,7 @@ type Context = types::Context<sha256::Digest, ed25519::PublicKey>;
 #[derive(Clone)]
 pub struct Adapter {
     pub node: Arc<Node>,
-    pub committee: Arc<Committee>,
+    pub committee: Arc<ValidatorSet>,
 }
 
 /// Runs `task` until it ends or Simplex drops the receiver.
@@ -59,7 +58,7 @@ async fn persist_block(node: Arc<Node>, candidate: Arc<Candidate>) -> Option<()>
 }
 
 fn create_header(
-    committee: &Committee,
+    committee: &ValidatorSet,
     context: &Context,
     parent: &Candidate,
     elapsed_ms: u32,

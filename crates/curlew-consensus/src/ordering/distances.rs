@@ -3,7 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
-use crate::committee::Committee;
+use crate::committee::ValidatorSet;
 use crate::network::PeerKey;
 
 /// The shortest of this many round trips is that of the path, without queueing.
@@ -18,7 +18,12 @@ pub struct Distances {
 }
 
 impl Distances {
-    pub fn record_round_trip(&mut self, committee: &Committee, peer: PeerKey, duration: Duration) {
+    pub fn record_round_trip(
+        &mut self,
+        committee: &ValidatorSet,
+        peer: PeerKey,
+        duration: Duration,
+    ) {
         let samples = self.round_trips.entry(peer).or_default();
         samples.truncate(SAMPLE_COUNT - 1);
         samples.push_front(duration);

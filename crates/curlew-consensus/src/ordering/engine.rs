@@ -19,7 +19,7 @@ use super::automaton::Adapter;
 use super::journal::{Artifact, JOURNAL_BUFFER_BYTES, JournalStorage, create_page_cache};
 use super::{Activity, Vote, guard, progress};
 use crate::ConsensusError;
-use crate::committee::Committee;
+use crate::committee::ValidatorSet;
 use crate::context::SimplexContext;
 use crate::network::{EpochChannels, SimplexChannels};
 use crate::node::Node;
@@ -34,7 +34,7 @@ fn get_partition(epoch: u64) -> String {
 
 /// What Simplex's journal held for an epoch when this process entered it.
 pub struct VoteJournal {
-    committee: Arc<Committee>,
+    committee: Arc<ValidatorSet>,
     storage: JournalStorage,
     /// This node's encoded votes.
     pub(super) votes: Vec<Bytes>,
@@ -130,7 +130,7 @@ async fn run_epoch(
     let adapter = Adapter { node: node.clone(), committee: committee.clone() };
     let config = simplex::Config {
         scheme: committee.scheme.clone(),
-        elector: Committee::get_elector_config(),
+        elector: ValidatorSet::get_elector_config(),
         blocker: channels.blocker,
         automaton: adapter.clone(),
         relay: adapter.clone(),

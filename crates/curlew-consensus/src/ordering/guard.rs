@@ -23,7 +23,7 @@ use super::engine::VoteJournal;
 use super::{Activity, Certificate, Vote, progress};
 use crate::ConsensusError;
 use crate::chain::Tip;
-use crate::committee::Committee;
+use crate::committee::ValidatorSet;
 use crate::network::PeerKey;
 use crate::node::Node;
 use crate::sync::{Request, Response};
@@ -73,7 +73,7 @@ impl Guard {
 /// `committee` never can.
 pub async fn wait_until_safe(
     node: &Node,
-    committee: &Committee,
+    committee: &ValidatorSet,
     journal: &VoteJournal,
     certificates: &mut impl Receiver<PublicKey = PeerKey>,
 ) -> Result<(), ConsensusError> {
@@ -118,7 +118,7 @@ pub async fn wait_until_safe(
     }
 }
 
-fn apply_certificate(node: &Node, committee: &Committee, encoding: Bytes) {
+fn apply_certificate(node: &Node, committee: &ValidatorSet, encoding: Bytes) {
     let scheme = &committee.scheme;
     let Ok(certificate) = Certificate::decode_cfg(encoding, &scheme.certificate_codec_config())
     else {
@@ -144,7 +144,7 @@ fn apply_certificate(node: &Node, committee: &Committee, encoding: Bytes) {
 }
 
 /// Returns the view of `encoding` if it is a vote of this node that `journal` should hold but lacks.
-fn find_lost_vote(committee: &Committee, journal: &VoteJournal, encoding: Bytes) -> Option<u64> {
+fn find_lost_vote(committee: &ValidatorSet, journal: &VoteJournal, encoding: Bytes) -> Option<u64> {
     let (vote, scheme) = (Vote::decode(encoding).ok()?, &committee.scheme);
     let (signer, is_valid) = match &vote {
         Vote::Notarize(vote) => (vote.signer(), vote.verify(&mut sys_rng(), scheme, &Sequential)),

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::scheduler::State;
 use super::{Activity, Certificate, Finalization, Scheduler, Vote};
 use crate::chain::Tip;
-use crate::committee::Committee;
+use crate::committee::ValidatorSet;
 use crate::network::PeerKey;
 use crate::node::Node;
 use crate::storage::{Register, run_blocking};
@@ -76,7 +76,7 @@ impl Progress {
 }
 
 /// Applies a vote from its signer, or a verified certificate, of `committee`'s epoch.
-pub(super) fn handle_activity(node: &Node, committee: &Committee, activity: Activity) {
+pub(super) fn handle_activity(node: &Node, committee: &ValidatorSet, activity: Activity) {
     let (epoch, view, now) = (committee.epoch, activity.view().get(), Instant::now());
     let update = |change: &dyn Fn(&mut State)| node.scheduler.update_in_epoch(epoch, change);
     let record = |signer: usize, vote| record_vote(node, committee, signer, vote);
@@ -120,7 +120,7 @@ pub(super) fn handle_activity(node: &Node, committee: &Committee, activity: Acti
     }
 }
 
-fn record_vote(node: &Node, committee: &Committee, participant: usize, vote: Vote) {
+fn record_vote(node: &Node, committee: &ValidatorSet, participant: usize, vote: Vote) {
     if let Some(peer_index) = committee.find_participant_index(participant) {
         let mut votes = node.progress.peer_votes.lock();
         let get_round = |vote: &Vote| (vote.epoch(), vote.view());

@@ -14,7 +14,7 @@ use super::mempool::{Entry, Mempool};
 use super::pacer::Pacer;
 use crate::block::HashedBlock;
 use crate::codec::deserialize_bounded;
-use crate::committee::Committee;
+use crate::committee::ValidatorSet;
 use crate::context::PacedClock;
 use crate::network::{PeerKey, Receiver};
 use crate::node::Node;
@@ -38,7 +38,7 @@ pub struct Forward {
 
 pub struct State {
     /// Every view in this state is of this committee's epoch.
-    pub committee: Arc<Committee>,
+    pub committee: Arc<ValidatorSet>,
     pub is_voting: bool,
     pub mempool: Mempool,
     pub pacer: Pacer,
@@ -52,7 +52,7 @@ impl State {
         self.pacer.get_due_time(self.mempool.has_waiting_entries())
     }
 
-    pub fn enter_epoch(&mut self, committee: Arc<Committee>) {
+    pub fn enter_epoch(&mut self, committee: Arc<ValidatorSet>) {
         self.mempool.enter_epoch();
         self.pacer.enter_epoch(committee.node_count(), Instant::now());
         (self.committee, self.is_voting) = (committee, false);
@@ -105,7 +105,7 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
-    pub fn new(config: &Config, committee: Arc<Committee>) -> Self {
+    pub fn new(config: &Config, committee: Arc<ValidatorSet>) -> Self {
         let pacer = Pacer::new(config.min_block_interval, committee.node_count(), Instant::now());
         Self {
             state: Mutex::new(State {

@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 
 use super::{Envelope, Request, Response};
 use crate::ConsensusError;
-use crate::committee::Committee;
+use crate::committee::ValidatorSet;
 use crate::network::{PeerKey, Receiver};
 use crate::node::Node;
 
@@ -58,7 +58,7 @@ impl Node {
     /// Asks every other node of `committee` until it answers, and yields the answers.
     pub fn poll_peers(
         &self,
-        committee: &Committee,
+        committee: &ValidatorSet,
         request: Request,
     ) -> impl Stream<Item = (PeerKey, Response)> + Unpin {
         let poll_peer = |peer: PeerKey| {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::StreamExt;
 
 use super::{Request, Response, TARGET_RESPONSE_BYTES};
-use crate::committee::Committee;
+use crate::committee::ValidatorSet;
 use crate::network::PeerKey;
 use crate::node::Node;
 use crate::storage::SnapshotInfo;
@@ -45,7 +45,11 @@ pub async fn download_snapshot(node: &Node, min_height: u64) -> Option<(u64, Vec
 }
 
 /// Returns `None` if the reports neither agree on a snapshot nor permit a replay.
-async fn collect_reports(node: &Node, committee: &Committee, min_height: u64) -> Option<Reports> {
+async fn collect_reports(
+    node: &Node,
+    committee: &ValidatorSet,
+    min_height: u64,
+) -> Option<Reports> {
     let is_at_genesis = node.chain.get_executed_height() == 0;
     let mut responses = node.poll_peers(committee, Request::Snapshots);
     // The count of the nodes that permit a replay includes this one.

@@ -126,18 +126,18 @@ fn old_disk_is_detected_after_every_node_restarts() {
 
 fn torn_and_corrupt_files_are_repaired() {
     let mut cluster = start_all(create_snapshotting_cluster());
-    let damages: [fn(&File, u64); 3] = [
+    let corrupts: [fn(&File, u64); 3] = [
         |file, length| file.set_len(length.saturating_sub(5)).unwrap(),
         |file, length| file.set_len(length / 2).unwrap(),
         |file, length| file.write_all_at(&[0xa5; 9], length / 3).unwrap(),
     ];
-    for (index, damage) in damages.into_iter().enumerate() {
+    for (index, corruption) in corrupts.into_iter().enumerate() {
         cluster.commit_entries(3, 10);
         cluster.kill([index]);
         for path in list_files(&cluster.get_data_directory(index)) {
             // A changed identity file is refused on purpose.
             if !path.ends_with("identity") {
-                damage(&open_for_writing(&path), path.metadata().unwrap().len());
+                corruption(&open_for_writing(&path), path.metadata().unwrap().len());
             }
         }
         cluster.start([index]);

@@ -8,7 +8,7 @@ use curlew::cluster::{Node, Role};
 use curlew_client::api::HolderCounts;
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
 use curlew_history::Event;
-use curlew_messages::custody::{AuditorChange, Departure, Motion};
+use curlew_messages::maintenance::{AuditorChange, Departure, Motion};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -56,7 +56,7 @@ pub async fn run_destroyed_firm(testbed: &mut Testbed) -> anyhow::Result<()> {
     expect_restoration(testbed).await.map(drop)
 }
 
-pub async fn run_damaged_disks(testbed: &mut Testbed) -> anyhow::Result<()> {
+pub async fn run_corrupt_disks(testbed: &mut Testbed) -> anyhow::Result<()> {
     let faults = [NodeFault::EmptyDisk, NodeFault::OldDisk, NodeFault::CorruptFiles(usize::MAX)];
     for (index, fault) in faults.into_iter().enumerate() {
         testbed.begin_phase(format!("  {fault:?}"));
@@ -109,7 +109,7 @@ pub async fn run_liar(testbed: &mut Testbed, lie: &str) -> anyhow::Result<()> {
     testbed.start_behaviour(liar, lie).await?;
     testbed.run_motion("refresh --wait").await?;
     ensure!(testbed.has_lied(liar), "{} had no occasion for {lie}", liar[0].name);
-    let suspects = testbed.get_custody_status().await?.suspects;
+    let suspects = testbed.get_maintenance_status().await?.suspects;
     let liar_id = testbed.cluster.network().find_auditor(&liar[0].name);
     let is_framed = |&(auditor, is_evicted): &(_, bool)| is_evicted && Some(auditor) != liar_id;
     ensure!(!suspects.iter().any(is_framed), "an honest auditor is evicted: {suspects:?}");
@@ -145,7 +145,7 @@ pub async fn run_four_holders(testbed: &mut Testbed) -> anyhow::Result<()> {
     testbed.connect_operators().await?.approve_motion(Motion::ChangeAuditors(change)).await?;
     testbed.update_roster().await?;
     let failed_count = wait_until(async || {
-        let campaigns = testbed.get_custody_status().await?.campaigns;
+        let campaigns = testbed.get_maintenance_status().await?.campaigns;
         let count: u64 = campaigns.iter().map(|campaign| campaign.failed_tag_count).sum();
         ensure!(count >= exposed.len() as u64, "{} lies, but {campaigns:?}", exposed.len());
         Ok(count)

@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use curlew_client::api::{DailyCertificateQuery, DayQuery, DayReport, DayStatus, Verdict};
 use curlew_crypto::COMMITTEE_SIZE;
 use curlew_history::Event;
-use curlew_messages::custody::checkpoint::DailyCertificate;
+use curlew_messages::maintenance::checkpoint::DailyCertificate;
 use curlew_rules::{
     Currency, DailyEvaluator, MemberId, PaymentRecord, Policy, SettlementDate, StatementRecord,
     format_amount,
@@ -78,7 +78,7 @@ pub async fn run_cheater(testbed: &mut Testbed, cheat: &str) -> anyhow::Result<(
     expect_breach(testbed, date, last_position).await?;
     close_day(testbed, date).await?;
     ensure!(testbed.has_lied(liar), "the liar read no share");
-    let campaigns = testbed.get_custody_status().await?.campaigns;
+    let campaigns = testbed.get_maintenance_status().await?.campaigns;
     ensure!(campaigns.iter().any(|campaign| campaign.moved_count > 0), "no row has moved");
     testbed.stop_behaviour(&[liar, cheater].concat()).await?;
     testbed.restart_nodes(absent).await
@@ -244,7 +244,7 @@ async fn expect_breach(
         Ok(())
     })
     .await;
-    let status = testbed.get_custody_status().await?;
+    let status = testbed.get_maintenance_status().await?;
     result.context(format!("{:?}, suspects {:?}", status.checkpoints, status.suspects))?;
     testbed.notes.push(format!("the breaches showed after {:.1?}", start.elapsed()));
     Ok(())

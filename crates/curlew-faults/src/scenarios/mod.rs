@@ -42,7 +42,7 @@ enum Kind {
     FaultyLedger(&'static str),
     Recovery(usize, Role, NodeFault),
     DestroyedFirm,
-    DamagedDisks,
+    CorruptDisks,
     RandomKills,
     OldShare,
     FourHolders,
@@ -96,7 +96,7 @@ impl Scenario {
             }
         }
         add("churn/destroyed-firm".into(), Kind::DestroyedFirm);
-        add("churn/damaged-disks".into(), Kind::DamagedDisks);
+        add("churn/damaged-disks".into(), Kind::CorruptDisks);
         add("churn/random-kills".into(), Kind::RandomKills);
         add("churn/old-share".into(), Kind::OldShare);
         add("churn/four-holders".into(), Kind::FourHolders);
@@ -193,7 +193,7 @@ impl Scenario {
                 recovery::run_recovery(testbed, index, role, fault).await
             }
             Kind::DestroyedFirm => churn::run_destroyed_firm(testbed).await,
-            Kind::DamagedDisks => churn::run_damaged_disks(testbed).await,
+            Kind::CorruptDisks => churn::run_corrupt_disks(testbed).await,
             Kind::RandomKills => churn::run_random_kills(testbed).await,
             Kind::OldShare => churn::run_old_share(testbed).await,
             Kind::FourHolders => churn::run_four_holders(testbed).await,

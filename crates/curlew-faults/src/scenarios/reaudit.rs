@@ -8,7 +8,7 @@ use curlew::policy::PolicyUpdate;
 use curlew::workload::policy::generate_sanctions_keys;
 use curlew_client::api::Verdict;
 use curlew_history::{Event, ReauditResult};
-use curlew_messages::custody::reaudit::Rule;
+use curlew_messages::maintenance::reaudit::Rule;
 use curlew_rules::{Outcome, ScreeningKey};
 use serde::Deserialize;
 
@@ -93,7 +93,7 @@ async fn record_reaudit(testbed: &mut Testbed, rule: Rule, version: u64) -> anyh
         verdicts.len(),
         flagged.len()
     ));
-    let end = testbed.get_custody_status().await?.positions.end;
+    let end = testbed.get_maintenance_status().await?.positions.end;
     let event =
         Event::Reaudit { rule, policy_version: version, complete_positions: 0..end, verdicts };
     testbed.recorder.add_record(start_ms, event);

@@ -71,9 +71,9 @@ pub async fn run_recovery(
             testbed.expect_service(PAUSE_DURATION).await?;
             testbed.resume_nodes(nodes)?;
         }
-        NodeFault::TornFiles => damage_disk(testbed, nodes, || tear_files(directory)).await?,
+        NodeFault::TornFiles => corrupt_disk(testbed, nodes, || tear_files(directory)).await?,
         NodeFault::CorruptFiles(count) => {
-            damage_disk(testbed, nodes, || corrupt_files(directory, count)).await?;
+            corrupt_disk(testbed, nodes, || corrupt_files(directory, count)).await?;
         }
         NodeFault::OldDisk => {
             let backup = tempfile::tempdir_in(&nodes[0].directory)?;
@@ -81,7 +81,7 @@ pub async fn run_recovery(
             copy_directory(directory, backup.path())?;
             testbed.restart_nodes(nodes).await?;
             testbed.expect_service(BASELINE_DURATION).await?;
-            damage_disk(testbed, nodes, || {
+            corrupt_disk(testbed, nodes, || {
                 clear_directory(directory)?;
                 copy_directory(backup.path(), directory)
             })
@@ -95,14 +95,14 @@ pub async fn run_recovery(
     expect_participation(testbed, nodes).await
 }
 
-async fn damage_disk<T>(
+async fn corrupt_disk<T>(
     testbed: &mut Testbed,
     nodes: &[Node],
-    damage: impl FnOnce() -> anyhow::Result<T>,
+    corruption: impl FnOnce() -> anyhow::Result<T>,
 ) -> anyhow::Result<()> {
     testbed.kill_nodes(nodes).await?;
     testbed.open_outages(nodes, Fault::DiskLoss);
-    damage().map(drop)
+    corruption().map(drop)
 }
 
 /// Keeps the disk of the one node in `nodes` full until it exits, starts it once like that, and
@@ -123,7 +123,7 @@ async fn fill_disk(testbed: &mut Testbed, nodes: &[Node]) -> anyhow::Result<()> 
         format!("{} still runs after {FULL_DISK_DURATION:?} with a full disk", node.name)
     } else {
         let note = format!("{} exits with a full disk: {}", node.name, read_last_log_line(node));
-        // A supervisor would do this. The start may fail, but must not damage the data.
+        // A supervisor would do this. The start may fail, but must not corrupt the data.
         volume.fill()?;
         drop(tokio::time::timeout(BASELINE_DURATION, testbed.cluster.start_nodes(nodes)).await);
         note

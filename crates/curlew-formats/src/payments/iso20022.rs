@@ -6,6 +6,7 @@ mod totals;
 use std::collections::{HashMap, VecDeque};
 
 use curlew_rules::{Currency, MAX_PAYMENT_ID_LENGTH, PaymentRecord, parse_amount};
+use totals::Totals;
 
 use crate::iso20022::{
     check_header_size, check_text_length, get_required, parse_currency, parse_date_element,
@@ -13,7 +14,6 @@ use crate::iso20022::{
 use crate::source::Source;
 use crate::xml::{Element, XmlReader};
 use crate::{InputError, MemberCodes};
-use totals::Totals;
 
 /// The message elements of pacs.008, pacs.009 and the early versions of pacs.009.
 const MESSAGE_ELEMENTS: [&str; 3] = ["FIToFICstmrCdtTrf", "FICdtTrf", "FinInstnCdtTrf"];
@@ -110,7 +110,7 @@ impl<'a> IsoPayments<'a> {
             }
             self.checked_payments.push_back((transaction.line, record));
         }
-        // A mismatch is reported first: it means that the message is damaged or incomplete.
+        // A mismatch is reported first: it means that the message is corrupt or incomplete.
         totals.check_header(&header)?;
         payment_error.map_or(Ok(()), Err)
     }

@@ -85,7 +85,7 @@ impl SignedResult {
     }
 
     /// Returns the longest prefix of `results` that is certified and leaves out no block with a
-    /// custody event after `after_height`.
+    /// maintenance event after `after_height`.
     pub fn verify_chain(
         results: &[Self],
         verifier: &BeaconVerifier,
@@ -93,8 +93,8 @@ impl SignedResult {
     ) -> Vec<CertifiedBlock> {
         let verify_next = |signed: &Self| {
             let block = signed.verify(verifier)?;
-            let Header { height, previous_custody_height, .. } = block.result.header;
-            let is_next = (previous_custody_height..height).contains(&after_height);
+            let Header { height, previous_maintenance_height, .. } = block.result.header;
+            let is_next = (previous_maintenance_height..height).contains(&after_height);
             after_height = height;
             is_next.then_some(block)
         };

@@ -1,21 +1,21 @@
 //! The auditor process.
 
-mod custody_thread;
+mod job_thread;
 mod scrub_thread;
 mod store_thread;
 
 use anyhow::Context;
 use curlew_auditor::Auditor;
 use curlew_crypto::Secret;
-use curlew_custody::CustodianOutput;
+use curlew_jobs::JobRunnerOutput;
 use curlew_messages::NodeId;
 use curlew_store::ShareStore;
 use curlew_transport::Event;
 use prometheus_client::registry::Registry;
 use tracing::info;
 
-use self::custody_thread::CustodyThread;
-use self::store_thread::{Completion, Request, StoreThread, log_damage};
+use self::job_thread::JobThread;
+use self::store_thread::{Completion, Request, StoreThread, log_corruption};
 use crate::behaviour::Hooks;
 use crate::config::AuditorConfig;
 use crate::links::{send_frames, start_endpoint};
@@ -35,7 +35,7 @@ pub fn run_auditor(config: AuditorConfig) -> anyhow::Result<()> {
     identity.claim_data_directory(&config.node.data_directory)?;
     let (store, recovery) =
         ShareStore::open(config.node.data_directory.join("shares"), &*identity.keystore, id)?;
-    log_damage(&recovery.damage);
+    log_corruption(&recovery.corruption);
     info!(name = identity.get_name(), open_batch_count = recovery.open_items.len(), "starting");
     let Identity { network, keystore, .. } = identity.clone();
     let mut auditor = Auditor::new(network, id, keystore, recovery.open_items)?;
@@ -59,8 +59,8 @@ async fn drive_auditor(
     let mut registry = Registry::default();
     let NodeId::Auditor(id) = identity.node else { unreachable!("the role is checked") };
     let hooks = Hooks::start(&identity, &config.node.data_directory)?;
-    let mut custody = CustodyThread::spawn(&identity, id, hooks.wrap_vault(store.vault().clone()))?;
-    let mut store = StoreThread::spawn(store, custody.inputs.clone(), &mut registry)?;
+    let mut maintenance = JobThread::spawn(&identity, id, hooks.wrap_vault(store.vault().clone()))?;
+    let mut store = StoreThread::spawn(store, maintenance.inputs.clone(), &mut registry)?;
     let (endpoint, mut events) =
         start_endpoint(&identity, Some(config.listen_address), &mut registry).await?;
     let mut monitor = Monitor::start(config.node.monitoring_address, registry).await?;
@@ -87,15 +87,15 @@ async fn drive_auditor(
                         auditor.handle_disk_counter(counter);
                         batches.into_iter().for_each(|batch| auditor.handle_stored(batch));
                     }
-                    Completion::Damaged(positions) => auditor.handle_damage(positions),
+                    Completion::Corrupt(positions) => auditor.handle_corruption(positions),
                 }
             }
-            outputs = custody.outputs.recv() => {
-                for output in outputs.context("the custody thread stopped")?? {
+            outputs = maintenance.outputs.recv() => {
+                for output in outputs.context("the job thread stopped")?? {
                     match output {
-                        CustodianOutput::Frame(peer, frame) => send_frames(&endpoint, hooks.filter_frames(vec![(peer, frame)])),
-                        CustodianOutput::Entry(entry) => auditor.submit_entry(clock.now_ms(), &entry),
-                        CustodianOutput::CounterRequest(job) => store.send_request(Request { staged_job: Some(job), ..Request::default() }),
+                        JobRunnerOutput::Frame(peer, frame) => send_frames(&endpoint, hooks.filter_frames(vec![(peer, frame)])),
+                        JobRunnerOutput::Entry(entry) => auditor.submit_entry(clock.now_ms(), &entry),
+                        JobRunnerOutput::CounterRequest(job) => store.send_request(Request { staged_job: Some(job), ..Request::default() }),
                     }
                 }
             }
@@ -104,7 +104,7 @@ async fn drive_auditor(
         let now_ms = clock.now_ms();
         auditor.handle_timeout(now_ms);
         roster.update_roster(auditor.network());
-        let blocks = custody.inputs.send_all_but_blocks(auditor.poll_custody_inputs());
+        let blocks = maintenance.inputs.send_all_but_blocks(auditor.poll_maintenance_inputs());
         let commands = hooks.filter_store_commands(auditor.poll_store_commands());
         let recorded_finding = auditor.poll_recorded_finding();
         store.send_request(Request { commands, blocks, recorded_finding, staged_job: None });

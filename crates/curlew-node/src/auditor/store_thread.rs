@@ -5,16 +5,16 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use curlew_auditor::{CustodyBlock, StoreCommand};
-use curlew_custody::vault::Vault;
-use curlew_messages::custody::{DiskCounter, DiskFinding, JobId};
-use curlew_store::{Damage, ShareStore};
+use curlew_auditor::{MaintenanceBlock, StoreCommand};
+use curlew_jobs::vault::Vault;
+use curlew_messages::maintenance::{DiskCounter, DiskFinding, JobId};
+use curlew_store::{Corruption, ShareStore};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tracing::error;
 
-use super::custody_thread::CustodyInputs;
+use super::job_thread::MaintenanceInputs;
 use super::scrub_thread::spawn_scrub_thread;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -26,8 +26,8 @@ const QUEUE_CAPACITY: usize = 4096;
 #[derive(Default)]
 pub(super) struct Request {
     pub(super) commands: Vec<(u64, StoreCommand)>,
-    /// The blocks that the custodian may see once the commands are applied.
-    pub(super) blocks: Vec<CustodyBlock>,
+    /// The blocks that the job runner may see once the commands are applied.
+    pub(super) blocks: Vec<MaintenanceBlock>,
     /// What the ledger has recorded about the disk.
     pub(super) recorded_finding: Option<DiskFinding>,
     /// A job that waits for a durable counter that covers its staged rows.
@@ -38,8 +38,8 @@ pub(super) struct Request {
 pub(super) enum Completion {
     /// A commit made these batches durable, with a counter that covers them.
     Committed(Vec<u64>, DiskCounter),
-    /// Rows are corrupt. No further damage follows until the ledger has recorded this one.
-    Damaged(Range<u64>),
+    /// Rows are corrupt. No further corruption follows until the ledger has recorded this one.
+    Corrupt(Range<u64>),
 }
 
 pub(super) struct StoreThread {
@@ -51,7 +51,7 @@ pub(super) struct StoreThread {
 impl StoreThread {
     pub(super) fn spawn(
         store: ShareStore,
-        custody: CustodyInputs,
+        maintenance: MaintenanceInputs,
         registry: &mut Registry,
     ) -> std::io::Result<Self> {
         let commit_seconds = Histogram::new(exponential_buckets(0.001, 2.0, 12));
@@ -64,7 +64,8 @@ impl StoreThread {
             _ = failures.send(Err(error.into()))
         })?;
         thread::Builder::new().name("store".into()).spawn(move || {
-            let result = run_requests(store, &custody, &request_receiver, &sender, &commit_seconds);
+            let result =
+                run_requests(store, &maintenance, &request_receiver, &sender, &commit_seconds);
             if let Err(error) = result {
                 let _ = sender.send(Err(error));
             }
@@ -86,15 +87,15 @@ impl StoreThread {
     }
 }
 
-pub(super) fn log_damage(damage: &[Damage]) {
-    for damage in damage {
-        error!(%damage, "stored shares are damaged; this auditor no longer holds them");
+pub(super) fn log_corruption(corruption: &[Corruption]) {
+    for corruption in corruption {
+        error!(%corruption, "stored shares are corrupt; this auditor no longer holds them");
     }
 }
 
 fn run_requests(
     mut store: ShareStore,
-    custody: &CustodyInputs,
+    maintenance: &MaintenanceInputs,
     requests: &mpsc::Receiver<Request>,
     completions: &UnboundedSender<anyhow::Result<Completion>>,
     commit_seconds: &Histogram,
@@ -110,7 +111,7 @@ fn run_requests(
         let (mut stored_batches, mut staged_jobs) = (Vec::new(), Vec::new());
         for request in first.into_iter().chain(requests.try_iter().take(QUEUE_CAPACITY)) {
             apply_commands(&mut store, request.commands, &mut stored_batches)?;
-            request.blocks.into_iter().for_each(|block| custody.send_block(block));
+            request.blocks.into_iter().for_each(|block| maintenance.send_block(block));
             staged_jobs.extend(request.staged_job);
             if let Some(finding) = request.recorded_finding {
                 has_pending_finding = false;
@@ -123,13 +124,13 @@ fn run_requests(
             commit_seconds.observe(started_at.elapsed().as_secs_f64());
             let _ = completions.send(Ok(Completion::Committed(stored_batches, store.counter())));
         }
-        staged_jobs.into_iter().for_each(|job| custody.send_disk_counter(job, store.counter()));
+        staged_jobs.into_iter().for_each(|job| maintenance.send_disk_counter(job, store.counter()));
         if Instant::now() >= maintenance_due {
             maintenance_due = Instant::now() + MAINTENANCE_INTERVAL;
-            log_damage(&store.maintain()?);
-            if !has_pending_finding && let Some(positions) = store.vault().get_damaged_positions() {
+            log_corruption(&store.maintain()?);
+            if !has_pending_finding && let Some(positions) = store.vault().get_corrupt_positions() {
                 has_pending_finding = true;
-                let _ = completions.send(Ok(Completion::Damaged(positions)));
+                let _ = completions.send(Ok(Completion::Corrupt(positions)));
             }
         }
     }
@@ -164,7 +165,7 @@ fn apply_recorded_finding(store: &mut ShareStore, finding: DiskFinding) -> anyho
             }
             store.confirm_counter(counter);
         }
-        DiskFinding::Damage(positions) => store.vault().clear_damage(positions)?,
+        DiskFinding::Corruption(positions) => store.vault().clear_corruption(positions)?,
     }
     Ok(())
 }

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_auditor::StoreCommand;
-use curlew_auditor::byzantine::{FaultyAuditor, FaultyCustodian, JobLie};
+use curlew_auditor::byzantine::{FaultyAuditor, FaultyJobRunner, JobLie};
 use curlew_consensus::Misbehavior;
-use curlew_custody::vault::Vault;
 use curlew_gateway::byzantine::FaultyMember;
 use curlew_gateway::{Job, JobOutput};
+use curlew_jobs::vault::Vault;
 use curlew_messages::NodeId;
 use curlew_messages::byzantine::Behaviour;
 use tokio::sync::watch;
@@ -29,7 +29,7 @@ enum Fault {
     None,
     Auditor(Arc<FaultyAuditor>),
     /// The `Once` logs the first lie.
-    Custodian(Arc<(FaultyCustodian, Once)>),
+    JobRunner(Arc<(FaultyJobRunner, Once)>),
     Member(Arc<FaultyMember>),
     Ledger(Misbehavior),
 }
@@ -45,8 +45,8 @@ impl Fault {
             return Ok(Self::Ledger(serde_json::from_value(name.replace('-', "_").into())?));
         }
         if let Ok(lie) = name.parse() {
-            let faulty = FaultyCustodian { network, keystore, lie };
-            return Ok(Self::Custodian(Arc::new((faulty, Once::new()))));
+            let faulty = FaultyJobRunner { network, keystore, lie };
+            return Ok(Self::JobRunner(Arc::new((faulty, Once::new()))));
         }
         Ok(match name.parse()? {
             Behaviour::Auditor(lie) => {
@@ -98,7 +98,7 @@ impl Hooks {
     pub(crate) fn filter_frames(&self, frames: Vec<(NodeId, Bytes)>) -> Vec<(NodeId, Bytes)> {
         match &*self.fault.borrow() {
             Fault::Auditor(faulty) => faulty.filter_frames(frames),
-            Fault::Custodian(faulty) => {
+            Fault::JobRunner(faulty) => {
                 let rewrite = |(recipient, frame)| {
                     let rewritten = faulty.0.rewrite_frame(&frame);
                     (rewritten.as_ref() != Some(&frame)).then(|| log_lie(&faulty.1));
@@ -113,7 +113,7 @@ impl Hooks {
     pub(crate) fn wrap_vault(&self, vault: Arc<dyn Vault>) -> Arc<dyn Vault> {
         let fault = self.fault.clone();
         let is_lying = move || match &*fault.borrow() {
-            Fault::Custodian(faulty) if faulty.0.lie == JobLie::WrongShares => {
+            Fault::JobRunner(faulty) if faulty.0.lie == JobLie::WrongShares => {
                 log_lie(&faulty.1);
                 true
             }

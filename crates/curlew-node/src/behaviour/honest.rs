@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_auditor::StoreCommand;
-use curlew_custody::vault::Vault;
 use curlew_gateway::{Job, JobOutput};
+use curlew_jobs::vault::Vault;
 use curlew_messages::NodeId;
 
 use crate::process::Identity;

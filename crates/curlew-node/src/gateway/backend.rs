@@ -19,9 +19,9 @@ use curlew_indexer::day_reports;
 use curlew_indexer::index::{BatchRecord, Index};
 use curlew_indexer::listing::read_page;
 use curlew_messages::certificate::CertificateError;
-use curlew_messages::custody::checkpoint::DailyCertificate;
-use curlew_messages::custody::day::Group;
 use curlew_messages::evidence::Evidence;
+use curlew_messages::maintenance::checkpoint::DailyCertificate;
+use curlew_messages::maintenance::day::Group;
 use curlew_messages::{Network, NodeId};
 use curlew_rules::{
     Account, BalanceStatement, MemberId, MemberTotals, Payment, Policy, SettlementDate,

@@ -42,7 +42,7 @@ fn encode_slot(position: u64, value: Digest) -> Vec<u8> {
     [&value.0, &checksum.0[..SLOT_BYTES - value.0.len()]].concat()
 }
 
-/// Returns `None` if the slot is damaged or past the end of `file`.
+/// Returns `None` if the slot is corrupt or past the end of `file`.
 fn read_slot(file: &File, position: u64) -> io::Result<Option<Digest>> {
     let mut slot = [0; SLOT_BYTES];
     file.read_at(&mut slot, position * SLOT_BYTES as u64)?;
@@ -54,7 +54,7 @@ fn count_slots(file: &File) -> io::Result<u64> {
 }
 
 impl CommitmentFile {
-    /// Opens the file. If it is missing or its header is damaged, a new one ends at `height`.
+    /// Opens the file. If it is missing or its header is corrupt, a new one ends at `height`.
     fn open(path: &Path, height: u64) -> io::Result<Self> {
         let open_file = || OpenOptions::new().read(true).write(true).open(path);
         let header = if path.try_exists()? { read_slot(&open_file()?, 0)? } else { None };
@@ -71,7 +71,7 @@ impl CommitmentFile {
         self.file.lock().expect("no holder of the lock panics")
     }
 
-    /// Returns the leaf of `position` if the file has it. A damaged slot empties the file, because a
+    /// Returns the leaf of `position` if the file has it. A corrupt slot empties the file, because a
     /// download from that slot on would show the position.
     fn read_leaf(&self, position: u64) -> io::Result<Option<Digest>> {
         let file = self.lock_file();
@@ -196,7 +196,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn damaged_byte_gives_no_wrong_leaf_and_restarts_the_whole_download() {
+    fn corrupt_byte_gives_no_wrong_leaf_and_restarts_the_whole_download() {
         let directory = tempfile::tempdir().unwrap();
         let (path, leaves) =
             (directory.path().join("commitments"), [1, 2].map(|n| Digest([n; 32])));
@@ -207,9 +207,9 @@ mod tests {
         let actual = [3, 2, 1].map(|position| file.read_leaf(position).unwrap());
         assert_eq!(actual, [None, Some(leaves[1]), Some(leaves[0])]);
         for offset in [0, 31, 39, 80, 119] {
-            let mut damaged = intact.clone();
-            damaged[offset] ^= 1;
-            std::fs::write(&path, damaged).unwrap();
+            let mut corrupt = intact.clone();
+            corrupt[offset] ^= 1;
+            std::fs::write(&path, corrupt).unwrap();
             let file = CommitmentFile::open(&path, 9).unwrap();
             assert_eq!(file.read_leaf(2).unwrap(), None, "offset {offset}");
             file.append_leaves(3, leaves.to_vec()).unwrap();

@@ -11,9 +11,9 @@ use curlew_http::{BackendError, GatewayBackend};
 use curlew_indexer::index::Index;
 use curlew_indexer::listing::{add_reaudits, read_transactions};
 use curlew_indexer::summary::Summary;
-use curlew_messages::custody::reaudit::ReauditStatus;
+use curlew_messages::maintenance::reaudit::ReauditStatus;
 use curlew_messages::roster::Status;
-use curlew_messages::{Network, NodeId, custody};
+use curlew_messages::{Network, NodeId, maintenance};
 use curlew_rules::SettlementDate;
 use curlew_transport::Endpoint;
 use tracing::warn;
@@ -33,7 +33,7 @@ const MAX_STATUS_LAG_BLOCKS: u64 = 20;
 #[derive(Clone, Default)]
 pub(super) struct OverviewCaches {
     holders: BackgroundCache<HolderSnapshot>,
-    custody: BackgroundCache<CustodySnapshot>,
+    maintenance: BackgroundCache<CustodySnapshot>,
 }
 
 pub(super) async fn get_overview(
@@ -63,7 +63,7 @@ pub(super) async fn get_overview(
         violations,
         reaudit_failures,
         holders: get_holders(backend, &overview.firms),
-        custody: get_custody(backend, overview.status.ledger_height),
+        custody: get_maintenance(backend, overview.status.ledger_height),
         ..overview
     })
 }
@@ -88,23 +88,23 @@ fn get_holders(backend: &Backend, firms: &[FirmHealth]) -> Option<HolderSnapshot
     snapshot
 }
 
-fn get_custody(backend: &Backend, height: u64) -> Option<CustodySnapshot> {
+fn get_maintenance(backend: &Backend, height: u64) -> Option<CustodySnapshot> {
     let (ledger, network) = (backend.ledger.clone(), backend.driver.get_network());
-    let cache = &backend.overview_caches.custody;
+    let cache = &backend.overview_caches.maintenance;
     cache.refresh_if_due(1, async move {
         let (node, status) =
             ledger.fetch_status(height.saturating_sub(MAX_STATUS_LAG_BLOCKS)).await?;
-        Some(summarize_custody(&network, node, &status))
+        Some(summarize_maintenance(&network, node, &status))
     });
     cache.get_value().map(|(value, age_ms)| CustodySnapshot { age_ms, ..value })
 }
 
-fn summarize_custody(
+fn summarize_maintenance(
     network: &Network,
     source: NodeId,
-    status: &custody::Status,
+    status: &maintenance::Status,
 ) -> CustodySnapshot {
-    let custody::Status { time_ms, campaigns, checkpoints, reaudits, .. } = status;
+    let maintenance::Status { time_ms, campaigns, checkpoints, reaudits, .. } = status;
     let format_dates = |dates: &[SettlementDate]| dates.iter().map(ToString::to_string).collect();
     CustodySnapshot {
         source: network.get_name(source),

@@ -103,7 +103,7 @@ impl PolicyArchive {
     }
 }
 
-/// Returns `None` if the file is missing, unreadable or damaged.
+/// Returns `None` if the file is missing, unreadable or corrupt.
 fn read_policy(path: &Path, version: u64) -> Option<Policy> {
     let archived = ArchivedPolicy::from_stored(&fs::read(path).ok()?).ok()?;
     archived.decode_policy().filter(|_| archived.id.version == version)

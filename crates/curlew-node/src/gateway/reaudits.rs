@@ -9,7 +9,7 @@ use curlew_api::{
 use curlew_http::BackendError;
 use curlew_indexer::index::Index;
 use curlew_messages::NodeId;
-use curlew_messages::custody::reaudit::{ReauditCertificate, ReauditStatus, Verdict};
+use curlew_messages::maintenance::reaudit::{ReauditCertificate, ReauditStatus, Verdict};
 use curlew_rules::MemberId;
 
 use super::backend::{Backend, INCOMPLETE_INDEX_REASON, create_unavailable_error};

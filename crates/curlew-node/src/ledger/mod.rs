@@ -1,7 +1,7 @@
 //! The ledger process.
 
-mod custody_blocks;
 mod load;
+mod maintenance_blocks;
 mod peers;
 mod policies;
 mod policy_history;
@@ -22,15 +22,15 @@ use curlew_ledger::witness::LedgerView;
 use curlew_ledger::{BlockInput, Ledger};
 use curlew_messages::announcement::{AnnouncementFrames, list_recipients};
 use curlew_messages::codec::Stored;
-use curlew_messages::custody::Status;
 use curlew_messages::genesis::MAX_FIRM_COUNT;
+use curlew_messages::maintenance::Status;
 use curlew_messages::{Network, NodeId};
 use prometheus_client::registry::Registry;
 use tokio::sync::{mpsc, watch};
 use tracing::info;
 
-use self::custody_blocks::CustodyBlocks;
 use self::load::LoadEstimate;
+use self::maintenance_blocks::MaintenanceBlocks;
 use self::peers::{configure_consensus, describe_peer};
 use self::policies::PolicyFiles;
 use self::policy_history::PolicyHistory;
@@ -104,7 +104,7 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
         tokio::spawn(attest_time(firm, genesis, keystore, status.clone(), consensus.clone()));
         let history = PolicyHistory { consensus: consensus.clone(), network: network.clone() };
         tokio::spawn(policies.clone().run_repair(history));
-        let custody_blocks = CustodyBlocks::default();
+        let maintenance_blocks = MaintenanceBlocks::default();
         tokio::spawn(
             Server {
                 firm,
@@ -113,7 +113,7 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
                 endpoint,
                 policies,
                 status,
-                custody_blocks,
+                maintenance_blocks,
                 witness_entries,
                 announcements,
             }

@@ -11,7 +11,7 @@ use curlew_messages::policy_upload::{ChunkLocation, UploadSearch, decode_chunk};
 use curlew_rules::Policy;
 use tokio::sync::watch;
 
-use super::custody_blocks::read_result;
+use super::maintenance_blocks::read_result;
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum RecoveryError {

@@ -11,18 +11,18 @@ use curlew_messages::block::{BlockResult, CertifiedBlock, SignedResult};
 use curlew_messages::certificate::advice::BlockLeaves;
 use curlew_messages::codec::Stored;
 use curlew_messages::confirmation::{hash_block, is_confirmer};
-use curlew_messages::custody::Status;
-use curlew_messages::custody::reaudit::VoteRequest;
 use curlew_messages::entry::Entry;
 use curlew_messages::evidence::{Evidence, extract_member_records};
 use curlew_messages::genesis::FirmId;
+use curlew_messages::maintenance::Status;
+use curlew_messages::maintenance::reaudit::VoteRequest;
 use curlew_messages::message::{EvidenceRequest, FeedItem, Message, Subscription};
 use curlew_messages::{Network, NodeId, codec};
 use curlew_transport::{Endpoint, Event, Events};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::AbortHandle;
 
-use super::custody_blocks::{CustodyBlocks, read_signed_results};
+use super::maintenance_blocks::{MaintenanceBlocks, read_signed_results};
 use super::policies::PolicyFiles;
 use crate::links::send_frames;
 use crate::process::Clock;
@@ -78,7 +78,7 @@ pub(super) struct Server {
     pub(super) endpoint: Endpoint<NodeId>,
     pub(super) policies: PolicyFiles,
     pub(super) status: watch::Receiver<Status>,
-    pub(super) custody_blocks: CustodyBlocks,
+    pub(super) maintenance_blocks: MaintenanceBlocks,
     pub(super) announcements: watch::Receiver<AnnouncementFrames>,
     pub(super) witness_entries: mpsc::Sender<(Entry, Bytes)>,
 }
@@ -168,12 +168,14 @@ impl Server {
             Ok(Message::GetEvidence(request)) => {
                 self.spawn_reply(peer, state, self.clone().collect_evidence(request));
             }
-            Ok(Message::GetCustodyBlocks { after_height }) => {
-                let (blocks, consensus) = (self.custody_blocks.clone(), self.consensus.clone());
+            Ok(Message::GetMaintenanceBlocks { after_height }) => {
+                let (blocks, consensus) = (self.maintenance_blocks.clone(), self.consensus.clone());
                 self.spawn_reply(peer, state, async move {
                     Some(
-                        Message::CustodyBlocks(blocks.read_blocks(&consensus, after_height).await?)
-                            .to_frame(),
+                        Message::MaintenanceBlocks(
+                            blocks.read_blocks(&consensus, after_height).await?,
+                        )
+                        .to_frame(),
                     )
                 });
             }

@@ -5,10 +5,10 @@ use std::time::{Duration, SystemTime};
 
 use curlew_consensus::Handle;
 use curlew_crypto::Keystore;
-use curlew_messages::custody::Status;
-use curlew_messages::custody::day::{TimeAttestation, WallTime};
 use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::FirmId;
+use curlew_messages::maintenance::Status;
+use curlew_messages::maintenance::day::{TimeAttestation, WallTime};
 use curlew_messages::{Network, codec};
 use tokio::sync::watch;
 use tracing::debug;

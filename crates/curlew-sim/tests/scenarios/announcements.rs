@@ -54,7 +54,7 @@ impl TestFollower {
             policy: None,
             roster: network.roster_id(),
             suspended: Vec::new(),
-            previous_custody_height: 0,
+            previous_maintenance_height: 0,
             next_position,
         };
         let result = BlockResult { header, events: Vec::new() };

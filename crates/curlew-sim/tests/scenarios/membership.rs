@@ -3,10 +3,10 @@
 use bytes::Bytes;
 use curlew_crypto::{Digest, Keystore};
 use curlew_messages::block::{BlockResult, Event};
-use curlew_messages::custody::reshare::Purpose;
-use curlew_messages::custody::{Approval, AuditorChange, CustodyEvent, Departure, Motion};
 use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::{Auditor, AuditorId, FirmId};
+use curlew_messages::maintenance::reshare::Purpose;
+use curlew_messages::maintenance::{Approval, AuditorChange, Departure, MaintenanceEvent, Motion};
 use curlew_messages::report::{Report, Vote};
 use curlew_messages::roster::{RosterChange, RosterChanges, Status};
 use curlew_messages::{NodeId, Outcomes, codec};
@@ -51,11 +51,11 @@ fn sign_approvals(chain: &Chain, firm_count: u8, motion: &Motion) -> Vec<Bytes> 
 }
 
 fn list_refusals(result: &BlockResult) -> Vec<Option<String>> {
-    let get_refusal = |event: &CustodyEvent| match event {
-        CustodyEvent::Decided(decision) => Some(decision.result.clone().err()),
+    let get_refusal = |event: &MaintenanceEvent| match event {
+        MaintenanceEvent::Decided(decision) => Some(decision.result.clone().err()),
         _ => None,
     };
-    result.list_custody_events().filter_map(get_refusal).collect()
+    result.list_maintenance_events().filter_map(get_refusal).collect()
 }
 
 /// Returns why the ledger refused `motion`, if it did.

@@ -2,8 +2,8 @@
 
 use curlew_api::{PaymentState, PaymentStatus, RefusalReason, Wait};
 use curlew_messages::codec;
-use curlew_messages::custody::Motion;
 use curlew_messages::entry::{Entry, EntryBody};
+use curlew_messages::maintenance::Motion;
 use curlew_messages::message::Message;
 use curlew_rules::{
     BalanceStatement, Currency, MAX_BALANCE, Outcome, SettlementDate, TransactionKind,

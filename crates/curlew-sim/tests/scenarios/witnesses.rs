@@ -5,9 +5,9 @@ use std::ops::Range;
 
 use curlew_api::{PaymentState, Wait};
 use curlew_crypto::Digest;
-use curlew_messages::custody::{AuditorChange, Departure, Motion};
 use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::FirmId;
+use curlew_messages::maintenance::{AuditorChange, Departure, Motion};
 use curlew_messages::message::Message;
 use curlew_messages::report::{Acknowledgement, Report};
 use curlew_messages::roster::{RosterChange, RosterChanges};

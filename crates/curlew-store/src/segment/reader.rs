@@ -7,7 +7,7 @@ use super::item::{Item, decode_item};
 use super::record::{DESCRIPTOR_BYTES, Descriptor, Location, RecordKind};
 use crate::directory::Directory;
 use crate::disk::{BLOCK_BYTES, ReadableFile};
-use crate::error::{Damage, DamageKind, IoContext, Result, StoreError};
+use crate::error::{Corruption, CorruptionKind, IoContext, Result, StoreError};
 
 /// More than the intake log writes to one segment.
 const MAX_SEGMENT_BYTES: usize = 256 << 20;
@@ -23,7 +23,7 @@ pub(crate) struct SegmentReader {
 pub(crate) enum ScanEvent {
     Item { key: u64, location: Location, body: Vec<u8>, has_attachments: bool },
     Tombstone { key: u64 },
-    Damage(Damage),
+    Corruption(Corruption),
 }
 
 impl SegmentReader {
@@ -52,20 +52,22 @@ impl SegmentReader {
         &self,
         key: u64,
         location: Location,
-    ) -> Result<std::result::Result<Vec<u8>, Damage>> {
+    ) -> Result<std::result::Result<Vec<u8>, Corruption>> {
         let offset = u64::from(location.offset) + DESCRIPTOR_BYTES as u64;
         let body =
             self.file.read_range(offset, location.length as usize).context("read", &self.path)?;
         let item = (self.header.as_ref())
             .and_then(|header| decode_item(&header.cipher, location.offset, &body));
-        Ok(item.map(|item| item.bytes).ok_or_else(|| self.create_damage(DamageKind::Item { key })))
+        Ok(item
+            .map(|item| item.bytes)
+            .ok_or_else(|| self.create_corruption(CorruptionKind::Item { key })))
     }
 
     /// Returns the segment's content in file order, without any torn tail.
     pub(crate) fn scan(&self) -> Result<Vec<ScanEvent>> {
-        let report = |kind| ScanEvent::Damage(self.create_damage(kind));
+        let report = |kind| ScanEvent::Corruption(self.create_corruption(kind));
         let Some(Header { cipher, label }) = &self.header else {
-            return Ok(vec![report(DamageKind::Header)]);
+            return Ok(vec![report(CorruptionKind::Header)]);
         };
         // The key of an erased segment has encrypted nothing.
         let length = if label.0 == ERASED_EPOCH { 0 } else { MAX_SEGMENT_BYTES };
@@ -84,10 +86,10 @@ impl SegmentReader {
 
         let report_gap = |start: usize, end: usize| {
             let offsets = start as u64..end.min(durable_offset) as u64;
-            (!offsets.is_empty()).then(|| report(DamageKind::Bytes { offsets }))
+            (!offsets.is_empty()).then(|| report(CorruptionKind::Bytes { offsets }))
         };
         let mut events = Vec::new();
-        events.extend(self.has_corrupt_header_copy.then(|| report(DamageKind::HeaderCopy)));
+        events.extend(self.has_corrupt_header_copy.then(|| report(CorruptionKind::HeaderCopy)));
         let mut previous_end = FIRST_RECORD_OFFSET;
         for (offset, descriptor) in descriptors {
             events.extend(report_gap(previous_end, offset));
@@ -101,7 +103,9 @@ impl SegmentReader {
                         Some(Item { bytes: body, has_attachments }) => {
                             Some(ScanEvent::Item { key, location, body, has_attachments })
                         }
-                        None => (offset < durable_offset).then(|| report(DamageKind::Item { key })),
+                        None => {
+                            (offset < durable_offset).then(|| report(CorruptionKind::Item { key }))
+                        }
                     }
                 }
                 RecordKind::Tombstone => Some(ScanEvent::Tombstone { key }),
@@ -112,7 +116,7 @@ impl SegmentReader {
         Ok(events)
     }
 
-    fn create_damage(&self, kind: DamageKind) -> Damage {
-        Damage { path: self.path.clone(), kind }
+    fn create_corruption(&self, kind: CorruptionKind) -> Corruption {
+        Corruption { path: self.path.clone(), kind }
     }
 }

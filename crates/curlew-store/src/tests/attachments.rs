@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 
-use curlew_custody::vault::{Change, MemoryVault, Vault};
+use curlew_jobs::vault::{Change, MemoryVault, Vault};
 use curlew_messages::MAX_BATCH_SIZE;
 use curlew_rules::SizeClass;
 use rand::rngs::StdRng;
@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 use super::{SimulatedDisk, TEST_LAYOUT, create_directory, inspect_disk};
 use crate::error::Result;
 use crate::testing::{OWNER, generate_archive_record, generate_open_record, scan_rows};
-use crate::{DamageKind, Recovery, ShareStore};
+use crate::{CorruptionKind, Recovery, ShareStore};
 
 const BATCH_SIZE: u64 = 16;
 
@@ -88,7 +88,7 @@ fn scrub_reports_a_corrupt_attachment() {
     // The middle of the only item is in an attachment.
     disk.edit_file(&list_intake_paths(&disk)[0], |content| content[18_000] ^= 1);
     while store.vault().scrub_next_partition(|_| {}).unwrap() {}
-    assert_eq!(store.flush().unwrap()[0].kind, DamageKind::Rows { positions: 0..BATCH_SIZE });
+    assert_eq!(store.flush().unwrap()[0].kind, CorruptionKind::Rows { positions: 0..BATCH_SIZE });
     assert_eq!(inspect_disk(&disk).1, []);
 }
 
@@ -121,7 +121,7 @@ impl Progress {
                 Some((batch, _)) => archive_batch(store, batch),
                 None => Ok(()),
             },
-            8 => store.flush().map(|damage| assert_eq!(damage, [])),
+            8 => store.flush().map(|corruption| assert_eq!(corruption, [])),
             // A scan makes the inserted rows durable, also before a commit.
             9..11 => store.vault().sync_rows(),
             _ => {
@@ -140,7 +140,7 @@ fn failures_and_power_loss_lose_no_committed_flow() {
         let (disk, mut progress) = (SimulatedDisk::default(), Progress::default());
         let restart = |progress: &mut Progress| {
             let (store, recovery) = open_store(&disk).ok()?;
-            assert_eq!(recovery.damage, [], "seed {seed}");
+            assert_eq!(recovery.corruption, [], "seed {seed}");
             for (batch, item) in &recovery.open_items {
                 assert!(*item == generate_open_record(&create_record(*batch)), "seed {seed}");
             }

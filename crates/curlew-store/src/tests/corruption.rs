@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 
 use super::{Items, SimulatedDisk, TestStore, generate_item};
 use crate::disk::BLOCK_BYTES;
-use crate::{DamageKind, StoreError};
+use crate::{CorruptionKind, StoreError};
 
 const ITEM_COUNT: u64 = 40;
 
@@ -53,7 +53,7 @@ fn flipped_bit_loses_at_most_one_item_and_the_loss_is_reported() {
         if items.len() < expected.len() {
             loss_count += 1;
             assert_eq!(items.len(), expected.len() - 1, "seed {seed}");
-            assert_ne!(recovery.damage, [], "seed {seed}");
+            assert_ne!(recovery.corruption, [], "seed {seed}");
         }
     }
     assert!(loss_count > 100, "only {loss_count} seeds corrupted an item");
@@ -76,14 +76,14 @@ fn corrupt_replacement_does_not_restore_the_replaced_bytes() {
     corrupt_second_item([7, 7], &disk);
     let (_, recovery) = TestStore::open(&disk).unwrap();
     assert_eq!(recovery.open_items, []);
-    assert_eq!(recovery.damage[0].kind, DamageKind::Item { key: 7 });
+    assert_eq!(recovery.corruption[0].kind, CorruptionKind::Item { key: 7 });
 }
 
 #[test]
 fn round_reports_a_corrupt_item_that_it_copies() {
     let mut store = corrupt_second_item([1, 2], &SimulatedDisk::default());
     store.intake.remove(1).unwrap();
-    assert_eq!(store.run_round().unwrap()[0].kind, DamageKind::Item { key: 2 });
+    assert_eq!(store.run_round().unwrap()[0].kind, CorruptionKind::Item { key: 2 });
     assert_eq!(store.intake.count_open_items(), 0);
 }
 

@@ -166,7 +166,7 @@ impl Driver<'_> {
 fn restart_store<'a>(disk: &SimulatedDisk, model: &'a mut Model, seed: u64) -> Option<Driver<'a>> {
     let (store, recovery) = TestStore::open(disk).ok()?;
     let archive = model.archive.clone();
-    assert_eq!(recovery.damage, [], "seed {seed}");
+    assert_eq!(recovery.corruption, [], "seed {seed}");
     model.handle_restart(&recovery.open_items.into_iter().collect(), &archive, seed);
     Some(Driver {
         store,
@@ -178,7 +178,7 @@ fn restart_store<'a>(disk: &SimulatedDisk, model: &'a mut Model, seed: u64) -> O
 }
 
 #[test]
-fn failures_and_power_loss_lose_nothing_and_report_no_damage() {
+fn failures_and_power_loss_lose_nothing_and_report_no_corruption() {
     let mut restart_count = 0;
     for seed in 0..300 {
         let rng = &mut StdRng::seed_from_u64(seed);

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::PathBuf;
 
-use curlew_custody::vault::{Change, Columns, Vault};
-use curlew_messages::custody::{JobId, PositionSet};
+use curlew_jobs::vault::{Change, Columns, Vault};
+use curlew_messages::maintenance::{JobId, PositionSet};
 use curlew_rules::SizeClass;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -14,7 +14,7 @@ use super::{SimulatedDisk, TEST_LAYOUT, create_directory, inspect_disk, open_vau
 use crate::disk::Disk;
 use crate::testing::{OWNER, PlainRow, generate_archive_record, scan_rows};
 use crate::vault::Layout;
-use crate::{DamageKind, DiskVault};
+use crate::{CorruptionKind, DiskVault};
 
 const POSITION_COUNT: u64 = 384;
 
@@ -51,13 +51,13 @@ fn count_bytes(disk: &SimulatedDisk) -> usize {
 
 /// Checks that every missing row is in a reported range, and returns their number.
 fn check_losses(vault: &DiskVault, expected: &[PlainRow], actual: &[PlainRow]) -> usize {
-    let damage = vault.take_damage();
+    let corruption = vault.take_corruption();
     let is_reported = |row: &PlainRow| {
-        let mut kinds = damage.iter().map(|damage| &damage.kind);
-        kinds.any(|kind| matches!(kind, DamageKind::Rows { positions } if positions.contains(&row.0.position)))
+        let mut kinds = corruption.iter().map(|corruption| &corruption.kind);
+        kinds.any(|kind| matches!(kind, CorruptionKind::Rows { positions } if positions.contains(&row.0.position)))
     };
     assert!(actual.iter().all(|row| expected.contains(row)), "a row is wrong");
-    assert!(expected.iter().all(|row| actual.contains(row) || is_reported(row)), "{damage:?}");
+    assert!(expected.iter().all(|row| actual.contains(row) || is_reported(row)), "{corruption:?}");
     expected.len() - actual.len()
 }
 
@@ -85,7 +85,7 @@ fn flipped_bit_loses_at_most_one_chunk_and_a_scan_or_scrub_reports_it_once() {
         );
         loss_count += usize::from(lost_count > 0);
         scan_rows(&vault, 0..u64::MAX);
-        assert_eq!(vault.take_damage(), [], "seed {seed}");
+        assert_eq!(vault.take_corruption(), [], "seed {seed}");
     }
     assert!(loss_count > 50, "only {loss_count} seeds corrupted a row");
 }
@@ -118,12 +118,13 @@ fn scrub_repairs_a_manifest_copy_and_reports_a_missing_partition() {
     }
     let vault = open_vault(&disk, BTreeSet::new()).unwrap();
     while vault.scrub_next_partition(|_| {}).unwrap() {}
-    let kinds: Vec<_> = vault.take_damage().into_iter().map(|damage| damage.kind).collect();
-    assert_eq!(kinds, [DamageKind::Rows { positions: 128..256 }]);
+    let kinds: Vec<_> =
+        vault.take_corruption().into_iter().map(|corruption| corruption.kind).collect();
+    assert_eq!(kinds, [CorruptionKind::Rows { positions: 128..256 }]);
     let vault = open_vault(&disk, BTreeSet::new()).unwrap();
-    assert_eq!(vault.get_damaged_positions(), Some(128..256));
-    vault.clear_damage(128..256).unwrap();
-    assert_eq!(vault.get_damaged_positions(), None);
+    assert_eq!(vault.get_corrupt_positions(), Some(128..256));
+    vault.clear_corruption(128..256).unwrap();
+    assert_eq!(vault.get_corrupt_positions(), None);
     disk.remove_file(&get_path("0000002/manifest.1")).unwrap();
     let intact = expected.into_iter().filter(|row| !(128..256).contains(&row.0.position));
     assert!(scan_rows(&vault, 0..u64::MAX).into_iter().eq(intact));
@@ -141,7 +142,7 @@ fn corrupt_root_is_rebuilt_so_that_every_change_can_be_applied_again() {
         disk.edit_file(name.as_ref(), |content| content[90] ^= 1);
     }
     let vault = open_vault(&disk, BTreeSet::new()).unwrap();
-    assert_eq!((vault.get_height(), &vault.take_damage()[0].kind), (1, &DamageKind::Root));
+    assert_eq!((vault.get_height(), &vault.take_corruption()[0].kind), (1, &CorruptionKind::Root));
     vault.apply(51, &[Change::Discard(JobId(9))]).unwrap();
     assert_eq!(inspect_disk(&disk).0.len(), expected.len());
     assert!(scan_rows(&vault, 0..u64::MAX) == expected);
@@ -175,7 +176,7 @@ fn scan_holds_no_lock_and_reads_the_rows_of_its_start() {
     let (disk, expected) = create_populated_disk();
     let vault = open_vault(&disk, BTreeSet::new()).unwrap();
     let mut positions = Vec::new();
-    let mut visit = |row: curlew_custody::vault::Row| {
+    let mut visit = |row: curlew_jobs::vault::Row| {
         vault.apply(2, &[Change::Erase(0..128)]).unwrap();
         positions.push(row.info.position);
     };
@@ -183,7 +184,7 @@ fn scan_holds_no_lock_and_reads_the_rows_of_its_start() {
     assert!(
         positions.into_iter().eq(expected.iter().map(|row| row.0.position).filter(|&at| at < 128))
     );
-    assert_eq!(vault.take_damage(), []);
+    assert_eq!(vault.take_corruption(), []);
 }
 
 fn open_full_size_vault(disk: &SimulatedDisk) -> DiskVault {

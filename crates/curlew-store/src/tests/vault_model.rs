@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use curlew_custody::vault::{Change, Columns, MemoryVault, Row, RowInfo, Vault};
-use curlew_messages::custody::{JobId, PositionSet, TOTALS_START};
+use curlew_jobs::vault::{Change, Columns, MemoryVault, Row, RowInfo, Vault};
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::{JobId, PositionSet, TOTALS_START};
 use curlew_rules::SizeClass;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -185,7 +185,7 @@ impl Driver {
         run_operation(&self.model, &insertion).unwrap();
     }
 
-    /// Runs one operation. If the disk fails, it restarts and recovers as the custodian would.
+    /// Runs one operation. If the disk fails, it restarts and recovers as the job runner would.
     fn run_step(&mut self, failure_probability: f64) -> bool {
         let mut operation = self.generate_operation();
         let mut has_failed = false;
@@ -202,7 +202,7 @@ impl Driver {
                     self.jobs.remove(&job.0);
                     operation = Operation::Apply(self.height, vec![Change::Discard(job)]);
                 }
-                // The custodian does not repeat the changes at or below the stored height.
+                // The job runner does not repeat the changes at or below the stored height.
                 Operation::Apply(height @ 1.., _) if self.vault.get_height() == height => break,
                 _ => {}
             }
@@ -238,12 +238,12 @@ impl Driver {
             scan_rows(&self.vault, 0..u64::MAX) == scan_rows(&self.model, 0..u64::MAX),
             "seed {seed}"
         );
-        assert_eq!(self.vault.take_damage(), [], "seed {seed}");
+        assert_eq!(self.vault.take_corruption(), [], "seed {seed}");
         self.vault.sync_rows().unwrap();
         let disk = self.disk.copy_disk();
         disk.lose_power(&mut self.rng);
-        let (rows, damage) = inspect_disk(&disk);
-        assert_eq!(damage, [], "seed {seed}");
+        let (rows, corruption) = inspect_disk(&disk);
+        assert_eq!(corruption, [], "seed {seed}");
         let mut actual: Vec<_> = rows.into_iter().map(|(_, row)| row).collect();
         let mut expected: Vec<_> = self.model.list_all_rows().iter().map(to_plain_row).collect();
         // The disk vault also drops the flows of staged rows at once.

@@ -4,9 +4,9 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use curlew_custody::vault::Change;
-use curlew_messages::custody::JobId;
+use curlew_jobs::vault::Change;
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::JobId;
 
 use super::chunk::{Chunk, RowEdit};
 use super::partition::Update;

@@ -6,8 +6,8 @@
 
 use std::ops::Range;
 
-use curlew_custody::vault::{Columns, Row};
-use curlew_messages::custody::JobId;
+use curlew_jobs::vault::{Columns, Row};
+use curlew_messages::maintenance::JobId;
 use serde::{Deserialize, Serialize};
 
 use super::blob::{Blob, BlobReader, BlobWriter, Lifetime};

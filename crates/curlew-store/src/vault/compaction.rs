@@ -56,7 +56,7 @@ impl Compaction {
                 Ok(live_rows) => rows.extend(live_rows),
                 Err(error) => {
                     error.ignore_corruption()?;
-                    update.damaged_positions.push(chunk.positions);
+                    update.corrupt_positions.push(chunk.positions);
                 }
             }
             if chunks.peek().is_none()

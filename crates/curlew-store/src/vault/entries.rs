@@ -6,7 +6,7 @@
 mod version_1;
 
 use curlew_crypto::COMMITTEE_SIZE;
-use curlew_custody::vault::RowInfo;
+use curlew_jobs::vault::RowInfo;
 use curlew_messages::codec;
 use curlew_messages::genesis::AuditorId;
 use curlew_rules::MemberId;

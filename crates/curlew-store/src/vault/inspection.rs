@@ -5,8 +5,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use curlew_crypto::Keystore;
-use curlew_custody::vault::{Columns, Row};
-use curlew_messages::custody::JobId;
+use curlew_jobs::vault::{Columns, Row};
+use curlew_messages::maintenance::JobId;
 
 use super::Layout;
 use super::blob::BlobReader;
@@ -15,7 +15,7 @@ use super::partition::Partition;
 use super::root::Root;
 use crate::directory::Directory;
 use crate::disk::SystemDisk;
-use crate::error::{Damage, DamageKind, ReadError, Result};
+use crate::error::{Corruption, CorruptionKind, ReadError, Result};
 
 /// The role of a stored row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,14 +31,14 @@ pub enum RowStatus {
 }
 
 /// Calls `visit`, in no particular order, on every row in `positions` whose key is in the store at
-/// `directory`, and returns the damage. It takes no lock and writes nothing, so it reports damage
+/// `directory`, and returns the corruption. It takes no lock and writes nothing, so it reports corruption
 /// if a running store deletes a file meanwhile.
 pub fn inspect_vault(
     directory: impl AsRef<Path>,
     keystore: &dyn Keystore,
     positions: Range<u64>,
     mut visit: impl FnMut(RowStatus, Row),
-) -> Result<Vec<Damage>> {
+) -> Result<Vec<Corruption>> {
     let directory = Directory::new(Arc::new(SystemDisk), directory.as_ref(), keystore);
     directory.check_keystore()?;
     inspect_rows(&directory, &Layout::DEFAULT, positions, &mut visit)
@@ -64,14 +64,15 @@ pub(crate) fn inspect_rows(
     layout: &Layout,
     positions: Range<u64>,
     visit: &mut dyn FnMut(RowStatus, Row),
-) -> Result<Vec<Damage>> {
-    let (mut partitions, mut damage) = (layout.get_partitions(&positions), Vec::new());
-    let (_, root) = Root::open(directory, &mut damage)?;
+) -> Result<Vec<Corruption>> {
+    let (mut partitions, mut corruption) = (layout.get_partitions(&positions), Vec::new());
+    let (_, root) = Root::open(directory, &mut corruption)?;
     while let Some(index) = root.find_partition(partitions.clone()) {
         partitions.start = index + 1;
         let Partition { path, manifests, .. } = Partition::open(directory, index)?;
         let mut report = |positions| {
-            damage.push(Damage { path: path.clone(), kind: DamageKind::Rows { positions } });
+            corruption
+                .push(Corruption { path: path.clone(), kind: CorruptionKind::Rows { positions } });
         };
         if manifests.is_empty() {
             report(layout.get_positions(index));
@@ -93,7 +94,7 @@ pub(crate) fn inspect_rows(
             }
         }
     }
-    Ok(damage)
+    Ok(corruption)
 }
 
 fn visit_chunk(

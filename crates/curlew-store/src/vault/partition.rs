@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::PathBuf;
 
-use curlew_messages::custody::JobId;
+use curlew_messages::maintenance::JobId;
 use serde::{Deserialize, Serialize};
 
 use super::Layout;
@@ -91,7 +91,7 @@ pub(super) struct Update<'a> {
     pub(super) writer: BlobWriter<'a>,
     pub(super) is_changed: bool,
     /// The positions of the chunks that were removed because they are corrupt.
-    pub(super) damaged_positions: Vec<Range<u64>>,
+    pub(super) corrupt_positions: Vec<Range<u64>>,
 }
 
 impl Update<'_> {
@@ -107,7 +107,7 @@ impl Update<'_> {
                 Ok(is_changed) => self.is_changed |= is_changed,
                 Err(error) => {
                     error.ignore_corruption()?;
-                    self.damaged_positions.push(chunk.positions.clone());
+                    self.corrupt_positions.push(chunk.positions.clone());
                     chunk.live_row_count = 0;
                 }
             }

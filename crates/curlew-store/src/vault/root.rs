@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use curlew_messages::custody::{JobId, TOTALS_START};
+use curlew_messages::maintenance::{JobId, TOTALS_START};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +11,7 @@ use super::layout::list_partition_directories;
 use super::mirror::Mirror;
 use super::partition::Partition;
 use crate::directory::{Directory, VAULT};
-use crate::error::{Damage, DamageKind, Result};
+use crate::error::{Corruption, CorruptionKind, Result};
 
 const ROOT_NAME: &str = "root";
 /// Above every partition's identifier.
@@ -37,14 +37,17 @@ pub(super) struct Root {
     /// By position, for the batches that the intake log may still hold.
     pub(super) deferred_changes: BTreeMap<u64, DeferredChange>,
     /// The positions at which corruption may have destroyed rows, until the ledger knows.
-    pub(super) damaged_positions: RangeSet<u64>,
+    pub(super) corrupt_positions: RangeSet<u64>,
     /// The scrub continues at this partition.
     pub(super) scrub_partition: u64,
 }
 
 impl Root {
     /// Reads the root, or rebuilds it and reports that in `damage`.
-    pub(super) fn open(directory: &Directory, damage: &mut Vec<Damage>) -> Result<(Mirror, Self)> {
+    pub(super) fn open(
+        directory: &Directory,
+        corruption: &mut Vec<Corruption>,
+    ) -> Result<(Mirror, Self)> {
         let path = directory.get_path(VAULT).join(ROOT_NAME);
         let (mirror, copies) = Mirror::open(directory, path.clone(), ROOT_IDENTIFIER)?;
         if let Some(root) = copies.into_iter().next() {
@@ -61,15 +64,15 @@ impl Root {
         if !root.partitions.is_empty() {
             // Height 0 would mean a new vault. From height 1, every change is applied again.
             root.height = 1;
-            damage.push(Damage { path, kind: DamageKind::Root });
+            corruption.push(Corruption { path, kind: CorruptionKind::Root });
         }
         Ok((mirror, root))
     }
 
-    /// Returns one range that covers the damaged transactions, or else the damaged totals.
-    pub(super) fn get_damaged_positions(&self) -> Option<Range<u64>> {
-        let start = self.damaged_positions.first()?.start;
-        let mut ranges = self.damaged_positions.iter();
+    /// Returns one range that covers the corrupt transactions, or else the corrupt totals.
+    pub(super) fn get_corrupt_positions(&self) -> Option<Range<u64>> {
+        let start = self.corrupt_positions.first()?.start;
+        let mut ranges = self.corrupt_positions.iter();
         Some(start..ranges.rfind(|range| range.start < TOTALS_START || start >= TOTALS_START)?.end)
     }
 

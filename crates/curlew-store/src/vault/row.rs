@@ -5,7 +5,7 @@
 //! [`Reference`] to the whole share in the intake log's files.
 
 use curlew_crypto::{Element, Extension, Secret, packing};
-use curlew_custody::vault::{Columns, Row, RowInfo};
+use curlew_jobs::vault::{Columns, Row, RowInfo};
 use curlew_proof::{RetainedShare, ShareContent, expand_seeded_share};
 use serde::{Deserialize, Serialize};
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use curlew_custody::vault::{Columns, Row, RowInfo};
+use curlew_jobs::vault::{Columns, Row, RowInfo};
 
 use super::blob::BlobReader;
 use super::chunk::{Chunk, ChunkReader};

@@ -13,7 +13,7 @@ use super::partition::{Manifest, Partition, Update};
 use super::root::Root;
 use super::scan::Snapshot;
 use crate::directory::Directory;
-use crate::error::{Damage, DamageKind, IoContext, Result};
+use crate::error::{Corruption, CorruptionKind, IoContext, Result};
 use crate::segment::generate_random_bytes;
 
 /// Must be dropped after an error. A field of `root` changes only after the partitions that it
@@ -25,8 +25,8 @@ pub(super) struct Writer {
     pub(super) root: Root,
     root_mirror: Mirror,
     process_id: u64,
-    /// The damage that was found since the last call took it.
-    pub(super) damage: Vec<Damage>,
+    /// The corruption that was found since the last call took it.
+    pub(super) corruption: Vec<Corruption>,
 }
 
 impl Writer {
@@ -35,10 +35,11 @@ impl Writer {
         layout: Layout,
         owner: AuditorId,
     ) -> Result<Self> {
-        let mut damage = Vec::new();
-        let (root_mirror, root) = Root::open(&directory, &mut damage)?;
+        let mut corruption = Vec::new();
+        let (root_mirror, root) = Root::open(&directory, &mut corruption)?;
         let process_id = u64::from_le_bytes(generate_random_bytes());
-        let mut writer = Self { directory, layout, owner, root, root_mirror, process_id, damage };
+        let mut writer =
+            Self { directory, layout, owner, root, root_mirror, process_id, corruption };
         writer.write_root()?;
         Ok(writer)
     }
@@ -105,10 +106,10 @@ impl Writer {
         let directory = &self.directory.clone();
         let mut partition = Partition::open(directory, index)?;
         let path = partition.path.clone();
-        let mut damaged_positions = Vec::new();
+        let mut corrupt_positions = Vec::new();
         let previous = std::mem::take(&mut partition.manifests).into_iter().next();
         if previous.is_none() {
-            damaged_positions.push(self.layout.get_positions(index));
+            corrupt_positions.push(self.layout.get_positions(index));
             directory.disk.create_directory(&path).context("create", &path)?;
         }
         let Manifest { process_id, table, chunks } = previous.unwrap_or_default();
@@ -118,20 +119,22 @@ impl Writer {
             files: BlobReader::open(directory, &path, &table)?,
             writer: BlobWriter::new(directory, &self.layout, path.clone(), table),
             is_changed: process_id != self.process_id || partition.mirror.has_invalid_copy(),
-            damaged_positions,
+            corrupt_positions,
         };
         edit(&mut update)?;
         if !update.is_changed && !update.chunks.is_empty() {
             return Ok(None);
         }
-        let damaged_positions = std::mem::take(&mut update.damaged_positions);
+        let corrupt_positions = std::mem::take(&mut update.corrupt_positions);
         let manifest = update.finish(self.process_id)?;
         // The loss is durable before the manifest that removes its evidence.
-        if !damaged_positions.is_empty() {
-            for positions in damaged_positions {
-                self.root.damaged_positions.insert(positions.clone());
-                self.damage
-                    .push(Damage { path: path.clone(), kind: DamageKind::Rows { positions } });
+        if !corrupt_positions.is_empty() {
+            for positions in corrupt_positions {
+                self.root.corrupt_positions.insert(positions.clone());
+                self.corruption.push(Corruption {
+                    path: path.clone(),
+                    kind: CorruptionKind::Rows { positions },
+                });
             }
             self.write_root()?;
         }

@@ -4,8 +4,8 @@ use std::array;
 use std::net::Ipv4Addr;
 
 use curlew_messages::Network;
-use curlew_messages::custody::DayWindows;
 use curlew_messages::genesis::{Genesis, Parameters};
+use curlew_messages::maintenance::DayWindows;
 
 use super::addresses::assign_addresses;
 use super::layout::Layout;

@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use curlew_messages::Network;
-use curlew_messages::custody::AuditorChange;
 use curlew_messages::genesis::{Auditor, FirmId};
+use curlew_messages::maintenance::AuditorChange;
 use curlew_messages::roster::{RosterChange, Status};
 use curlew_node::config::AuditorConfig;
 use curlew_node::membership::load_roster;

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use curlew_messages::NodeId;
-use curlew_messages::custody::Departure;
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::Departure;
 use curlew_messages::roster::RosterChange;
 
 use super::arguments::OperatorArguments;

@@ -6,8 +6,8 @@ use clap::{Args, Subcommand};
 use curlew_client::api::{
     DailyCertificateQuery, DayQuery, DayReport, DayStatus, ExposurePage, ExposureQuery,
 };
-use curlew_messages::custody::checkpoint::DailyCertificate;
-use curlew_messages::custody::day::{DaysStatus, Group, WallTime};
+use curlew_messages::maintenance::checkpoint::DailyCertificate;
+use curlew_messages::maintenance::day::{DaysStatus, Group, WallTime};
 use curlew_rules::{Currency, SettlementDate};
 use serde_json::json;
 

@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use clap::{Args, Subcommand};
 use curlew_crypto::PublicKey;
-use curlew_messages::custody::Departure;
 use curlew_messages::genesis::FirmId;
+use curlew_messages::maintenance::Departure;
 use curlew_messages::roster::Status;
 
 use super::arguments::OperatorArguments;

@@ -7,7 +7,6 @@ mod auditor;
 mod bench;
 mod certificate;
 mod cluster;
-mod custody;
 mod day;
 mod day_totals;
 mod demo;
@@ -15,6 +14,7 @@ mod deployment;
 mod firm;
 mod generate;
 mod holders;
+mod maintenance;
 mod node;
 mod payments;
 mod policy;
@@ -231,10 +231,10 @@ async fn run_client_command(command: Command, output: Option<Format>) -> anyhow:
         }
         Command::Firm(command) => firm::run_firm_command(command, table).await,
         Command::Reaudit(arguments) => reaudit::run_reaudit(arguments, output).await,
-        Command::Refresh(arguments) => custody::run_refresh(arguments, table).await,
+        Command::Refresh(arguments) => maintenance::run_refresh(arguments, table).await,
         Command::Schedule(command) => schedule::run_schedule_command(command, table).await,
         Command::WriteOff(arguments) => write_off::run_write_off(arguments, table).await,
-        Command::Status(arguments) => custody::run_status(arguments, table).await,
+        Command::Status(arguments) => maintenance::run_status(arguments, table).await,
         Command::Auditor(AuditorCommand::Node(_))
         | Command::Ledger(_)
         | Command::Gateway(GatewayCommand::Node(_) | GatewayCommand::RestoreAdvices(_)) => {

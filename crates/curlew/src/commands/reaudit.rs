@@ -7,10 +7,10 @@ use anyhow::{Context, bail, ensure};
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use curlew_client::api;
-use curlew_messages::custody::reaudit::{
+use curlew_messages::maintenance::reaudit::{
     ReauditCertificate, ReauditStatus, Recorded, Request, Rule, RuleVersion, list_gaps,
 };
-use curlew_messages::custody::{Motion, Status};
+use curlew_messages::maintenance::{Motion, Status};
 use curlew_messages::{Network, NodeId};
 use curlew_node::session::wait_for_response;
 
@@ -212,10 +212,11 @@ async fn print_verdicts(
     let (mut known_verdict_count, mut progress_time) = (0, Instant::now());
     loop {
         let blocks =
-            wait_for_response(operators.session.ledger.get_custody_blocks(reader.height)).await?;
+            wait_for_response(operators.session.ledger.get_maintenance_blocks(reader.height))
+                .await?;
         for block in &blocks {
             let height = block.result.header.height;
-            reader.read_events(height, block.result.list_custody_events());
+            reader.read_events(height, block.result.list_maintenance_events());
             if reader.height != height {
                 break;
             }
@@ -325,7 +326,8 @@ pub async fn fetch_reaudit_certificate(
     let reader = open_reader(operators, rule, policy_version, 0..0).await?;
     let (mut height, end_height) = (reader.height, operators.session.ledger.header().height);
     while height < end_height {
-        let blocks = wait_for_response(operators.session.ledger.get_custody_blocks(height)).await?;
+        let blocks =
+            wait_for_response(operators.session.ledger.get_maintenance_blocks(height)).await?;
         height = blocks.last().map_or(end_height, |block| block.result.header.height);
         for block in &blocks {
             let has_verdict = |(_, recorded): &(_, &Recorded)| {

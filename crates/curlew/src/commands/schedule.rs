@@ -2,8 +2,8 @@
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use curlew_messages::custody::{DayWindows, Motion, Setting, Status};
 use curlew_messages::genesis::Parameters;
+use curlew_messages::maintenance::{DayWindows, Motion, Setting, Status};
 
 use super::arguments::OperatorArguments;
 use crate::operators::Operators;

@@ -109,7 +109,7 @@ async fn failed_start_names_the_node_and_leaves_no_process() {
     assert_eq!(error.to_string(), "cannot start f05-ledger");
     assert_eq!(count_stopped_nodes(), 15);
 
-    cluster.write_file("cluster/nodes/f03-a1/node.key", "damaged");
+    cluster.write_file("cluster/nodes/f03-a1/node.key", "corrupt");
     cluster.run_command("cluster up").expect_error(&["f03-a1 exited", "node.key"]);
     assert_eq!(count_stopped_nodes(), 15);
 }

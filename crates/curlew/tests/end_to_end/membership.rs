@@ -6,7 +6,7 @@ use std::net::TcpListener;
 
 use curlew::cluster::{Node, Role};
 use curlew_crypto::SoftwareKeystore;
-use curlew_messages::custody::TOTALS_START;
+use curlew_messages::maintenance::TOTALS_START;
 use serde_json::{Value, json};
 
 use crate::advice::assert_same_advice;

@@ -7,7 +7,7 @@ use commonware_runtime::{IoBufMut, Runner as _};
 use futures::FutureExt;
 
 use super::*;
-use crate::committee::Committee;
+use crate::committee::ValidatorSet;
 use crate::config::create_test_configs;
 
 #[test]
@@ -16,7 +16,7 @@ fn sync_makes_each_vote_durable_with_all_that_precedes_it() {
     let path = directory.path().join("journal");
     let config = RuntimeConfig::new().with_storage_directory(directory.path().join("runtime"));
     Runner::new(config).start(|context| async move {
-        let scheme = Committee::new(&create_test_configs(0..4)[0], None).scheme;
+        let scheme = ValidatorSet::new(&create_test_configs(0..4)[0], None).scheme;
         let round = Round::new(Epoch::new(0), View::new(2));
         let proposal = Proposal::new(round, View::new(1), sha256::Digest([1; 32]));
         let open_storage = || JournalStorage::open(context.child("storage"), &path).unwrap();

@@ -1,7 +1,7 @@
 //! The header of a public column in format version 1. Its rows are read in place, and take the
 //! current format when they are reshared.
 
-use curlew_custody::vault::RowInfo;
+use curlew_jobs::vault::RowInfo;
 use curlew_messages::Committee;
 use curlew_messages::report::SeatSet;
 use curlew_rules::{MemberId, Outcome, PublicTerms};

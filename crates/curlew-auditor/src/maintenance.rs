@@ -1,0 +1,116 @@
+//! What the auditor passes on to its job runner, which works on the settled shares.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use curlew_beacon::BeaconVerifier;
+use curlew_follower::FollowedBlock;
+use curlew_messages::Network;
+use curlew_messages::block::{CertifiedBlock, PolicyId, SignedResult};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::{DiskCounter, JobId, MaintenanceEvent};
+use curlew_messages::message::JobFragment;
+use curlew_rules::{MemberId, Policy};
+
+use crate::Auditor;
+
+/// A verified block that has maintenance events, or that follows skipped blocks.
+pub struct MaintenanceBlock {
+    /// The block.
+    pub block: Arc<CertifiedBlock>,
+    /// The network at the block.
+    pub network: Arc<Network>,
+    /// The policy in force at the block.
+    pub policy: Option<(PolicyId, Arc<Policy>)>,
+    /// Verifies the blocks that were skipped.
+    pub verifier: Box<BeaconVerifier>,
+    /// Whether the auditor takes part in the jobs that start here. The ledger must have checked its
+    /// disk, and after a long backlog such a job is probably over.
+    pub may_start_jobs: bool,
+}
+
+/// An input of the job runner.
+pub enum MaintenanceInput {
+    /// It must be handled after the store commands that were polled with it or before it.
+    Block(MaintenanceBlock),
+    /// Unverified blocks from a ledger node.
+    FetchedBlocks(Vec<SignedResult>),
+    /// An unverified policy from a ledger node.
+    Policy {
+        /// The version.
+        version: u64,
+        /// The encoded policy.
+        content: Bytes,
+    },
+    /// A part of another auditor's message.
+    Fragment(AuditorId, JobFragment),
+    /// The gateway of this member asks for the member's totals.
+    TotalsRequest(MemberId),
+    /// The auditors that are now disconnected.
+    Unreachable(BTreeSet<AuditorId>),
+    /// The connection to this auditor ended, so it may have restarted and left its jobs.
+    Disconnected(AuditorId),
+    /// The store's durable counter, which covers the rows that the job has staged.
+    DiskCounter(JobId, DiskCounter),
+}
+
+#[derive(Default)]
+pub(crate) struct MaintenanceLink {
+    pub(crate) inputs: Vec<MaintenanceInput>,
+    disconnected: BTreeSet<AuditorId>,
+}
+
+impl MaintenanceLink {
+    pub(crate) fn set_connection(&mut self, auditor: AuditorId, is_connected: bool) {
+        if is_connected && self.disconnected.remove(&auditor) {
+            self.forward_unreachable();
+        } else if !is_connected && self.disconnected.insert(auditor) {
+            self.inputs.push(MaintenanceInput::Disconnected(auditor));
+            self.forward_unreachable();
+        }
+    }
+
+    fn forward_unreachable(&mut self) {
+        self.inputs.push(MaintenanceInput::Unreachable(self.disconnected.clone()));
+    }
+}
+
+impl Auditor {
+    /// Removes and returns the inputs of the job runner.
+    pub fn poll_maintenance_inputs(&mut self) -> Vec<MaintenanceInput> {
+        std::mem::take(&mut self.maintenance.inputs)
+    }
+
+    /// Sends an entry of the job runner to so many ledger nodes that one is honest. A job does not wait
+    /// for a retry, and holds a late post against its author.
+    pub fn submit_entry(&mut self, now_ms: u64, entry: &[u8]) {
+        self.follower.resubmit_entry(now_ms, entry, &mut self.outbox);
+    }
+
+    pub(crate) fn forward_block(&mut self, followed: &FollowedBlock, follows_gap: bool) {
+        let FollowedBlock { block, network, .. } = followed;
+        for event in block.result.list_maintenance_events() {
+            if let MaintenanceEvent::DiskRecorded(report) = event
+                && report.auditor == self.id
+            {
+                self.disk.handle_event(report);
+            }
+        }
+        let has_event = block.result.list_maintenance_events().next().is_some();
+        self.schedule.is_progress_due |= has_event;
+        if let Some((_, verifier)) = self.follower.beacon_key().filter(|_| has_event || follows_gap)
+        {
+            self.maintenance.inputs.push(MaintenanceInput::Block(MaintenanceBlock {
+                block: block.clone(),
+                network: network.clone(),
+                policy: self
+                    .follower
+                    .policy()
+                    .map(|loaded| (loaded.id, loaded.compiled.policy().clone())),
+                verifier: Box::new(verifier.clone()),
+                may_start_jobs: self.follower.is_last_block_recent() && self.disk.is_checked(),
+            }));
+        }
+    }
+}

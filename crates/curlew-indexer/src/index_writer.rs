@@ -1,0 +1,285 @@
+//! Applies ledger events to the index, through a cache of the unsettled batches.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+
+use curlew_api::{PaymentState, RefusalReason};
+use curlew_messages::block::{Batch, CertifiedBlock, Event};
+use curlew_messages::entry::TransactionRecord;
+use curlew_messages::maintenance::MaintenanceEvent;
+use curlew_messages::maintenance::day::Calendar;
+use curlew_messages::{IndexSet, Outcomes};
+
+use crate::groups::GroupRow;
+use crate::index::{BatchRecord, Cursor, Index, PaymentRow, RevisionRow, Row, SessionRow};
+use crate::verdict_journal::VerdictJournal;
+use crate::{days, holders, reaudits};
+
+/// The transactions of one batch whose state an event or a vote changed.
+pub struct Change<'a> {
+    /// The batch after the change.
+    pub record: &'a BatchRecord,
+    /// The transactions that changed.
+    pub indices: IndexSet,
+}
+
+/// Applies ledger events to the index.
+pub struct IndexWriter {
+    index: Index,
+    /// The position in the ledger up to which events are applied.
+    pub cursor: Cursor,
+    /// The verdicts that the ledger has not recorded.
+    pub journal: VerdictJournal,
+    cache: BTreeMap<u64, BatchRecord>,
+    changed_batches: BTreeSet<u64>,
+    unwritten_rows: Vec<Row>,
+}
+
+impl IndexWriter {
+    /// Resumes at the stored position of `index`.
+    pub fn open(index: Index) -> io::Result<Self> {
+        let (cache, changed_batches, unwritten_rows) = Default::default();
+        Ok(Self {
+            cursor: index.get_cursor()?,
+            journal: VerdictJournal::default(),
+            index,
+            cache,
+            changed_batches,
+            unwritten_rows,
+        })
+    }
+
+    /// The index, without the changes that are not written.
+    pub fn index(&self) -> &Index {
+        &self.index
+    }
+
+    /// Returns the state of the transaction at `position`, which is ordered. It never shows a verdict
+    /// that is not yet in the index, from which listings are read.
+    pub fn get_state(&self, position: u64) -> io::Result<PaymentState> {
+        let cached = self.cache.range(..=position).next_back().map(|(_, record)| record);
+        let written =
+            cached.filter(|record| !self.changed_batches.contains(&record.first_position));
+        match written.filter(|record| record.positions().contains(&position)) {
+            Some(record) => Ok(record.get_state(position)),
+            None => Ok(load_batch(&self.index, position)?.get_state(position)),
+        }
+    }
+
+    /// Points the payments of the member's own `batch` at their new positions.
+    pub fn add_own_batch(&mut self, batch: &Batch, records: &[TransactionRecord]) {
+        let session = self.cursor.session.expect("a session opens before its batches");
+        let sequences = batch
+            .parts
+            .iter()
+            .flat_map(|part| std::iter::repeat_n(part.sequence, part.size.into()));
+        for ((position, record), sequence) in (batch.first_position..).zip(records).zip(sequences) {
+            let (content_tag, settlement_date) = (record.content_tag, record.terms.settlement_date);
+            let row = PaymentRow { content_tag, position, settlement_date, session, sequence };
+            self.unwritten_rows.push(row.to_row(record.id_tag));
+            self.unwritten_rows.extend(RevisionRow::build_row(record.terms));
+        }
+        self.unwritten_rows.extend(GroupRow::build_rows(batch.member, session, records));
+        self.cursor.unclosed_batches.insert(batch.first_position, batch.session);
+    }
+
+    /// Applies one event of the next block.
+    pub fn apply_event(
+        &mut self,
+        block: &CertifiedBlock,
+        event: &Event,
+    ) -> io::Result<Option<Change<'_>>> {
+        let header = &block.result.header;
+        let batch = match *event {
+            Event::Ordered(ref batch) => {
+                self.cache.insert(batch.first_position, create_record(block, batch));
+                batch.first_position
+            }
+            Event::Closed { batch, .. } => {
+                self.cursor.unclosed_batches.remove(&batch);
+                batch
+            }
+            Event::Accepted { batch, .. }
+            | Event::Voted { batch, .. }
+            | Event::WrittenOff { batch, .. }
+            | Event::Barred { batch, .. } => batch,
+            Event::Settled { batch } => {
+                self.journal.remove_batch(batch);
+                let record =
+                    self.cache.remove(&batch).filter(|_| self.changed_batches.remove(&batch));
+                self.unwritten_rows.extend(record.as_ref().map(BatchRecord::to_row));
+                return Ok(None);
+            }
+            Event::FalseVote { auditor, .. } => {
+                *self.cursor.summary.false_vote_counts.entry(auditor).or_default() += 1;
+                return Ok(None);
+            }
+            Event::SessionOpened(opening) => {
+                self.unwritten_rows.push(SessionRow::build_row(opening, header.next_position));
+                return Ok(None);
+            }
+            Event::Maintenance(_) => {
+                return Ok(None);
+            }
+        };
+        let record = self.modify_batch(batch)?;
+        if record.heights.last() != Some(&header.height) {
+            record.heights.push(header.height);
+        }
+        let accepted = event.get_acceptance().map(|(_, acceptance)| acceptance.indices);
+        let mut indices = accepted.unwrap_or_default() - record.accepted;
+        record.accepted |= indices;
+        match event {
+            Event::Closed { missing, .. } => {
+                (record.is_closed, record.missing) = (true, missing.clone());
+                indices |= (0..record.size).collect::<IndexSet>() - record.accepted;
+            }
+            &Event::Barred { reason, indices, .. } => record.barred.push((reason.into(), indices)),
+            Event::Voted { verdicts, .. } => indices = record.verdicts.merge(verdicts),
+            &Event::WrittenOff { indices: lost, .. } => {
+                // A verdict that the gateway has served stays final.
+                indices = lost - record.verdicts.indices() - record.written_off;
+                record.written_off |= indices;
+            }
+            _ => {}
+        }
+        Ok(Some(self.summarize_change(batch, indices)))
+    }
+
+    /// Marks the transactions with `verdicts` as accepted. One of 4 voters is honest, and votes only
+    /// on a transaction that the ledger has accepted or is certain to accept.
+    pub fn add_acceptances(&mut self, batch: u64, verdicts: &Outcomes) -> Option<Change<'_>> {
+        let record = self.cache.get_mut(&batch).filter(|record| !record.is_closed)?;
+        // An acceptance that is published alone would delay the publication of its verdict.
+        let indices =
+            self.journal.add_verdicts(batch, record.beacon, verdicts).indices() - record.accepted;
+        record.accepted |= indices;
+        self.record_counted_change(batch, indices)
+    }
+
+    /// Adds the verdicts of accepted transactions that the gateway counted from the holders' votes.
+    /// Those that the journal has not written yet need another call afterwards.
+    pub fn add_verdicts(&mut self, batch: u64, verdicts: &Outcomes) -> Option<Change<'_>> {
+        let record = self.cache.get_mut(&batch)?;
+        let missing = verdicts.select(verdicts.indices() - record.verdicts.indices());
+        let verdicts = self.journal.add_verdicts(batch, record.beacon, &missing);
+        let indices = record.verdicts.merge(&verdicts.select(record.accepted - record.written_off));
+        self.record_counted_change(batch, indices)
+    }
+
+    fn record_counted_change(&mut self, batch: u64, indices: IndexSet) -> Option<Change<'_>> {
+        if indices.is_empty() {
+            return None;
+        }
+        self.changed_batches.insert(batch);
+        Some(self.summarize_change(batch, indices))
+    }
+
+    fn summarize_change(&mut self, batch: u64, indices: IndexSet) -> Change<'_> {
+        let change = Change { record: &self.cache[&batch], indices };
+        self.cursor.summary.record_change(&change);
+        change
+    }
+
+    /// Applies `event`, which has `event_index` in `block`, to `calendar` and the next write.
+    pub fn apply_maintenance_event(
+        &mut self,
+        calendar: &mut Calendar,
+        block: &CertifiedBlock,
+        event_index: usize,
+        event: &MaintenanceEvent,
+    ) -> io::Result<()> {
+        if let MaintenanceEvent::Reaudited(recorded) = event {
+            self.cursor.summary.record_reaudit(recorded);
+        }
+        let rows = &mut self.unwritten_rows;
+        rows.extend(days::apply_event(&self.index, calendar, block, event_index, event)?);
+        rows.extend(super::totals::build_row(event));
+        rows.extend(reaudits::build_row(block, event_index, event));
+        rows.extend(holders::build_rows(&block.result.header, event_index, event));
+        Ok(())
+    }
+
+    /// Whether an event since the opening has changed `batch`, and none has settled it.
+    pub(crate) fn is_unsettled(&self, batch: u64) -> bool {
+        self.cache.contains_key(&batch)
+    }
+
+    /// Returns the first batch for which [`Self::is_unsettled`] holds.
+    pub(crate) fn get_first_unsettled_batch(&self) -> Option<u64> {
+        self.cache.keys().next().copied()
+    }
+
+    /// Returns the smallest part of `positions` that covers those in batches that are not closed.
+    pub fn find_open_positions(&self, positions: Range<u64>) -> Option<Range<u64>> {
+        let open_batches = self.cache.values().filter(|record| !record.is_closed);
+        (open_batches.map(BatchRecord::positions))
+            .map(|open| open.start.max(positions.start)..open.end.min(positions.end))
+            .filter(|open| !open.is_empty())
+            .reduce(|first, last| first.start..last.end)
+    }
+
+    /// Returns the highest position that is neither accepted nor refused.
+    pub fn get_last_undecided_position(&self) -> Option<u64> {
+        self.cache.values().rev().filter(|record| !record.is_closed).find_map(|record| {
+            record
+                .positions()
+                .rfind(|&position| record.get_state(position) == PaymentState::Pending)
+        })
+    }
+
+    /// Writes every change together with the cursor.
+    pub fn write_changes(&mut self) -> io::Result<()> {
+        let mut rows = std::mem::take(&mut self.unwritten_rows);
+        let changed_batches = std::mem::take(&mut self.changed_batches);
+        rows.extend(changed_batches.iter().map(|batch| self.cache[batch].to_row()));
+        rows.push(self.cursor.to_row());
+        self.index.write(rows)
+    }
+
+    /// Whether any change is not written to the index.
+    pub fn has_changes(&self) -> bool {
+        !self.changed_batches.is_empty()
+    }
+
+    /// Returns the record of `batch`, and marks it as changed.
+    pub fn modify_batch(&mut self, batch: u64) -> io::Result<&mut BatchRecord> {
+        let record = match self.cache.entry(batch) {
+            Entry::Occupied(cached) => cached.into_mut(),
+            Entry::Vacant(vacant) => vacant.insert(load_batch(&self.index, batch)?),
+        };
+        self.changed_batches.insert(batch);
+        Ok(record)
+    }
+}
+
+fn create_record(block: &CertifiedBlock, batch: &Batch) -> BatchRecord {
+    let header = &block.result.header;
+    BatchRecord {
+        first_position: batch.first_position,
+        size: batch.size(),
+        member: batch.member,
+        policy_version: header.policy.map_or(0, |policy| policy.version),
+        beacon: block.beacon(),
+        roster_version: header.roster.version,
+        lane: curlew_messages::get_lane(batch.first_position, header.next_position),
+        suspended: header.suspended.clone(),
+        heights: Vec::new(),
+        statements: batch.statements,
+        barred: Vec::from_iter(
+            (!batch.barred.is_empty()).then_some((RefusalReason::DayClosed, batch.barred)),
+        ),
+        accepted: IndexSet::default(),
+        is_closed: false,
+        missing: Vec::new(),
+        verdicts: Outcomes::default(),
+        written_off: IndexSet::default(),
+    }
+}
+
+fn load_batch(index: &Index, position: u64) -> io::Result<BatchRecord> {
+    let message = || format!("the index lacks the batch of ordered position {position}");
+    index.get_batch(position)?.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, message()))
+}

@@ -1,0 +1,21 @@
+//! An auditor's part in a census: it posts the positions of the rows that it holds.
+
+use std::io;
+
+use curlew_messages::maintenance::{CensusStart, PostBody};
+
+use crate::job::Job;
+use crate::vault::{Columns, RowInfo};
+
+/// Answers the census that `start` begins.
+pub(crate) async fn run_job(job: Job, start: CensusStart) -> io::Result<()> {
+    let mut positions = Vec::new();
+    let mut record_position = |info: &RowInfo| {
+        let is_held = info.get_live_seats(&start.losses).any(|(_, holder)| holder == job.auditor);
+        positions.extend(is_held.then_some(info.position));
+        false
+    };
+    job.vault.scan(start.range.clone(), Columns::Flow, &mut record_position, &mut drop)?;
+    job.post(PostBody::Census(positions.into_iter().collect()));
+    Ok(())
+}

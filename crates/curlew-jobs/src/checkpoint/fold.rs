@@ -1,0 +1,113 @@
+//! A participant's two passes over its rows. It keeps only their positions in memory.
+
+use std::io;
+
+use curlew_crypto::vector::{add_scaled, dot};
+use curlew_crypto::{Digest, Element, Extension};
+use curlew_messages::maintenance::checkpoint::{Shortfall, Start};
+use curlew_messages::maintenance::{PositionSet, TOTALS_START};
+use curlew_rules::Outcome;
+
+use super::claims::Claim;
+use super::dealing::{Words, create_zeros};
+use super::layout::{Layout, ROW_COUNT_SLOT};
+use super::quorums::{Holders, MAIN_RUN, Quorums, RunSums};
+use crate::pacing::Pacer;
+use crate::vault::{Columns, Row, RowInfo, Vault};
+
+/// A participant's term of the vector.
+pub(super) struct Sums {
+    pub(super) words: Words,
+    /// By slot, whether some row was added.
+    pub(super) is_used: Vec<bool>,
+    pub(super) shortfall: Shortfall,
+}
+
+/// Returns the weight of each element of the vector in a run, from the `beacon` after the freeze.
+pub(super) fn derive_challenges(layout: &Layout<'_>, beacon: Digest) -> Vec<Extension> {
+    let challenge = Extension::from_digest(&Digest::compute("checkpoint/challenge", beacon));
+    challenge.powers().skip(1).take(layout.element_count()).collect()
+}
+
+pub(super) struct Accumulator<'a> {
+    pub(super) vault: &'a dyn Vault,
+    pub(super) pacer: Pacer<'a>,
+    pub(super) start: &'a Start,
+    pub(super) layout: &'a Layout<'a>,
+    pub(super) quorums: &'a Quorums,
+}
+
+impl Accumulator<'_> {
+    /// Adds up the weighted shares of the rows in whose main quorum this auditor is.
+    pub(super) async fn compute_sums(&self) -> io::Result<Sums> {
+        let mut words = create_zeros(self.layout.element_count());
+        let mut is_used = vec![false; self.layout.slot_count()];
+        is_used[ROW_COUNT_SLOT] = true;
+        let sums = Extension::from_words_mut(&mut words);
+        let get_weight = |holders: &Holders| self.quorums.get_weight(holders, MAIN_RUN);
+        let shortfall = self
+            .scan_rows(
+                |holders, _| get_weight(holders) != Element::ZERO,
+                |holders, row| {
+                    let weight = get_weight(holders).into();
+                    let slot = self.layout.project_row(row, |index, shares| {
+                        add_scaled(&mut sums[index..][..shares.len()], shares, weight);
+                    });
+                    is_used[slot.unwrap_or(ROW_COUNT_SLOT)] = true;
+                },
+            )
+            .await?;
+        Ok(Sums { words, is_used, shortfall })
+    }
+
+    /// Returns this auditor's term of each run: the inner product of `challenges` with its sums
+    /// under that run's quorums, and its claim. Each row takes one inner product for all runs.
+    pub(super) async fn compute_runs(
+        &self,
+        challenges: &[Extension],
+    ) -> io::Result<(RunSums<'_>, Claim)> {
+        let (mut runs, mut flows, mut totals) =
+            (RunSums::new(self.quorums), Vec::new(), Vec::new());
+        let select = |holders: &Holders, position| {
+            let positions = if position < TOTALS_START { &mut flows } else { &mut totals };
+            positions.extend(holders.has_own_seat().then_some(position));
+            holders.has_own_term()
+        };
+        self.scan_rows(select, |holders, row| {
+            let mut share = Extension::ZERO;
+            self.layout
+                .project_row(row, |index, shares| share += dot(shares, &challenges[index..]));
+            runs.add_share(holders, share);
+        })
+        .await?;
+        let [flows, totals] = [flows, totals].map(PositionSet::from_iter);
+        Ok((runs, Claim { flows, totals }))
+    }
+
+    /// Visits the well-formed input rows that have enough holders and that `is_needed` accepts.
+    /// The ledger locks both ranges for the attempt, so no resharing moves a row between two slices.
+    async fn scan_rows(
+        &self,
+        mut is_needed: impl FnMut(&Holders, u64) -> bool,
+        mut visit: impl FnMut(&Holders, &Row),
+    ) -> io::Result<Shortfall> {
+        let inputs = &self.start.inputs;
+        let skipped = Vec::from_iter(inputs.skipped.iter());
+        let mut scan = |range, is_short: &mut bool| {
+            let mut select = |info: &RowInfo| {
+                let holders = self.quorums.find_holders(info);
+                let is_input = info.outcome != Outcome::IllFormed
+                    && skipped.binary_search(&info.position).is_err();
+                *is_short |= is_input && !holders.can_avoid_any_pair();
+                is_input && holders.can_avoid_any_pair() && is_needed(&holders, info.position)
+            };
+            let mut visit_row = |row: Row| visit(&self.quorums.find_holders(&row.info), &row);
+            self.vault.scan(range, Columns::Flow, &mut select, &mut visit_row)
+        };
+        let mut shortfall = Shortfall::default();
+        let scan_flows = |slice| scan(slice, &mut shortfall.in_flows);
+        self.pacer.scan_slices(inputs.flows.clone(), scan_flows).await?;
+        scan(inputs.totals.clone(), &mut shortfall.in_totals)?;
+        Ok(shortfall)
+    }
+}

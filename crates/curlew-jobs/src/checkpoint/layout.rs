@@ -1,0 +1,208 @@
+//! Where each total lies in the one vector that a checkpoint computes, and what a row adds to it.
+//!
+//! The vector is a sequence of *slots*: the number of folded rows, the totals of each group with
+//! payments by counterparty, the four parts of each statement, then each copied member vector. A group's
+//! totals, each part and each member vector are followed by their authenticator. The last element of
+//! every slot but the first counts its unverified rows.
+
+use std::iter::repeat_n;
+use std::ops::Range;
+
+use curlew_crypto::{Element, Extension};
+use curlew_messages::maintenance::TOTALS_START;
+use curlew_messages::maintenance::checkpoint::{
+    FinalCheck, FixedTotals, MEMBER_VECTOR_CURRENCY, Plan, Predecessor, Start, StatementId,
+};
+use curlew_messages::maintenance::day::Group;
+use curlew_rules::{StatementPart, TransactionKind};
+
+use crate::vault::Row;
+
+/// The slot with the number of folded rows as its real word, and that of statement parts as its
+/// imaginary word. A constant is its own share at every seat.
+pub(super) const ROW_COUNT_SLOT: usize = 0;
+
+const PART_COUNT: usize = StatementPart::ALL.len();
+/// A part of a statement is its limbs and their authenticator.
+const PART_LENGTH: usize = 2;
+
+/// What one part of a statement adds to [`ROW_COUNT_SLOT`].
+const ONE_PART: Extension = Extension::new(Element::ZERO, Element::ONE);
+
+pub(super) struct Layout<'a> {
+    pub(super) plan: &'a Plan,
+    pub(super) member_count: usize,
+    /// The first transaction that the input totals do not include.
+    flow_start: u64,
+    /// The index of the first element of each slot, then the number of elements.
+    offsets: Vec<usize>,
+}
+
+impl<'a> Layout<'a> {
+    pub(super) fn new(start: &'a Start, member_count: usize) -> Self {
+        let plan = &start.plan;
+        let vectors = plan.list_member_vectors().take(plan.copied_totals.len() * member_count);
+        let lengths = (repeat_n(member_count + 1, plan.payments.len()))
+            .chain(repeat_n(PART_COUNT * PART_LENGTH, plan.statements.len()))
+            .chain(vectors.map(|(fixed, member)| fixed.count_elements(member)));
+        let mut offsets = vec![0, 1];
+        lengths.for_each(|length| offsets.push(offsets[offsets.len() - 1] + length + 1));
+        Self { plan, member_count, flow_start: start.inputs.flows.start, offsets }
+    }
+
+    pub(super) fn slot_count(&self) -> usize {
+        self.offsets.len() - 1
+    }
+
+    /// The number of elements in the vector.
+    pub(super) fn element_count(&self) -> usize {
+        self.get_offset(self.slot_count())
+    }
+
+    /// Returns the indices of the elements of `slot`.
+    pub(super) fn get_range(&self, slot: usize) -> Range<usize> {
+        self.get_offset(slot)..self.get_offset(slot + 1)
+    }
+
+    /// Returns the elements of `slot` in `vector`, without the count of unverified rows.
+    pub(super) fn get_elements<'v>(&self, vector: &'v [Extension], slot: usize) -> &'v [Extension] {
+        &vector[self.get_offset(slot)..self.get_unverified_index(slot)]
+    }
+
+    /// Returns the totals by counterparty of the payment `slot` in `vector`.
+    pub(super) fn get_totals<'v>(&self, vector: &'v [Extension], slot: usize) -> &'v [Extension] {
+        &vector[self.get_offset(slot)..][..self.member_count]
+    }
+
+    /// Returns the totals of a payment `slot` in `vector`, each part of a statement, or a member
+    /// vector, with their authenticator.
+    pub(super) fn list_vectors<'v>(
+        &self,
+        vector: &'v [Extension],
+        slot: usize,
+    ) -> impl Iterator<Item = (&'v [Extension], Extension)> + use<'v> {
+        let is_statement =
+            (1 + self.plan.payments.len()..self.get_first_member_slot()).contains(&slot);
+        let elements = self.get_elements(vector, slot);
+        let length = if is_statement { PART_LENGTH } else { elements.len() };
+        elements.chunks(length).map(move |chunk| (&chunk[..length - 1], chunk[length - 1]))
+    }
+
+    /// Returns the number of flows whose sum each of [`Self::list_vectors`] is.
+    pub(super) fn get_flow_count(&self, slot: usize) -> u64 {
+        self.plan.payment_counts.get(slot - 1).copied().unwrap_or(1)
+    }
+
+    pub(super) fn get_unverified_index(&self, slot: usize) -> usize {
+        self.get_offset(slot + 1) - 1
+    }
+
+    /// Returns the share of what `vector` lacks of `row_count` rows and of the plan's parts.
+    pub(super) fn compute_missing_counts(&self, vector: &[Extension], row_count: u64) -> Extension {
+        let part_count = self.plan.statements.iter().flat_map(|(_, parts)| parts).flatten().count();
+        let expected = Extension::new(Element::new(row_count), Element::new(part_count as u64));
+        expected - vector[self.get_offset(ROW_COUNT_SLOT)]
+    }
+
+    pub(super) fn find_payment_slot(&self, group: Group) -> Option<usize> {
+        // Every row takes this search, and comparing one integer needs no branch.
+        let pack = |&Group { date, currency, member }: &Group| {
+            let ([first, second], [third, fourth, fifth]) = (date.0.to_be_bytes(), currency.0);
+            u64::from_be_bytes([first, second, third, fourth, fifth, member.0, 0, 0])
+        };
+        Some(1 + self.plan.payments.binary_search_by_key(&pack(&group), pack).ok()?)
+    }
+
+    pub(super) fn find_statement_slot(&self, statement: StatementId) -> Option<usize> {
+        let index = self.plan.statements.binary_search_by_key(&statement, |&(id, _)| id).ok()?;
+        Some(1 + self.plan.payments.len() + index)
+    }
+
+    /// Returns the description and the slot of the member vector that has the entries of `group`.
+    pub(super) fn find_member_slot(&self, group: Group) -> Option<(&FixedTotals, usize)> {
+        let mut dates = self.plan.copied_totals.iter().enumerate();
+        let (index, fixed) = dates.find(|(_, fixed)| fixed.date == group.date)?;
+        let first_slot = self.get_first_member_slot() + index * self.member_count;
+        Some((fixed, first_slot + usize::from(group.member.0)))
+    }
+
+    /// Returns the slots that the `daily_conservation` of `check` reads: its statement, the previous one
+    /// and its member vector.
+    pub(super) fn list_conservation_slots(
+        &self,
+        check: &FinalCheck,
+    ) -> impl Iterator<Item = usize> {
+        let own = check.revision.map(|revision| StatementId { group: check.group, revision });
+        let previous = match check.predecessor {
+            Predecessor::Statement(previous) => Some(previous),
+            Predecessor::None | Predecessor::Forgotten => None,
+        };
+        let statements =
+            own.into_iter().chain(previous).filter_map(|id| self.find_statement_slot(id));
+        statements.chain(self.find_member_slot(check.group).map(|(_, slot)| slot))
+    }
+
+    /// Calls `add` with each run of shares that the well-formed `row` adds to the vector and with the
+    /// index of its first element. Returns the slot of the row, unless the plan no longer needs it.
+    pub(super) fn project_row(
+        &self,
+        row: &Row,
+        mut add: impl FnMut(usize, &[Extension]),
+    ) -> Option<usize> {
+        let (info, is_total) = (&row.info, row.info.position >= TOTALS_START);
+        let group = Group::new(info.member, info.terms);
+        let is_statement = info.terms.kind != TransactionKind::Payment;
+        let is_member_vector = is_total && group.currency == MEMBER_VECTOR_CURRENCY;
+        let member_slot = is_member_vector.then(|| Some(self.find_member_slot(group)?.1));
+        let length = match member_slot {
+            Some(Some(slot)) => self.get_range(slot).len() - 1,
+            Some(None) => row.flow.len(),
+            None if is_total && is_statement => PART_COUNT * PART_LENGTH,
+            None => self.member_count + 1,
+        };
+        // A row without its flow is not counted, so the checkpoint fails and repairs it.
+        let flow = Some(&row.flow[..]).filter(|flow| flow.len() == length)?;
+        add(self.get_offset(ROW_COUNT_SLOT), &[Extension::ONE]);
+        let slot = match info.terms.kind {
+            TransactionKind::Payment => {
+                let slot = member_slot.unwrap_or_else(|| self.find_payment_slot(group))?;
+                add(self.get_offset(slot), flow);
+                slot
+            }
+            TransactionKind::Statement { revision, part } => {
+                let slot = self.find_statement_slot(StatementId { group, revision })?;
+                let (_, positions) = self.plan.statements[slot - 1 - self.plan.payments.len()];
+                if is_total {
+                    let is_held =
+                        |index: &usize| positions[*index].is_some_and(|at| at < self.flow_start);
+                    for index in (0..PART_COUNT).filter(is_held) {
+                        let start = index * PART_LENGTH;
+                        add(self.get_offset(slot) + start, &flow[start..][..PART_LENGTH]);
+                        add(self.get_offset(ROW_COUNT_SLOT), &[ONE_PART]);
+                    }
+                } else if positions[part as usize] == Some(info.position) {
+                    // A flow has one entry that is not zero, whichever counterparty it names.
+                    let (&authenticator, entries) = flow.split_last()?;
+                    let shares = [entries.iter().copied().sum(), authenticator];
+                    add(self.get_offset(slot) + part as usize * PART_LENGTH, &shares);
+                    add(self.get_offset(ROW_COUNT_SLOT), &[ONE_PART]);
+                } else {
+                    return None;
+                }
+                slot
+            }
+        };
+        if info.is_unverified {
+            add(self.get_unverified_index(slot), &[Extension::ONE]);
+        }
+        Some(slot)
+    }
+
+    fn get_first_member_slot(&self) -> usize {
+        1 + self.plan.payments.len() + self.plan.statements.len()
+    }
+
+    fn get_offset(&self, slot: usize) -> usize {
+        self.offsets[slot]
+    }
+}

@@ -1,0 +1,87 @@
+//! The members' own totals of a fixed date: a committee tags them, and their holders serve them.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use curlew_crypto::{Extension, packing};
+use curlew_messages::NodeId;
+use curlew_messages::maintenance::TOTALS_START;
+use curlew_messages::maintenance::checkpoint::{FixedTotals, MEMBER_VECTOR_CURRENCY, TotalsShare};
+use curlew_messages::message::Message;
+use curlew_mpc::{Abort, Exchange, Session, create_authenticators};
+use curlew_rules::MemberId;
+
+use super::dealing::{Words, create_zeros};
+use super::rules::Totals;
+use crate::JobRunnerOutput;
+use crate::vault::{Columns, RowInfo, Vault};
+
+/// Returns the shares of each member's vector that the plan tags, with a new authenticator.
+pub(super) async fn tag_member_vectors<E: Exchange>(
+    session: &mut Session<E>,
+    totals: &Totals<'_>,
+) -> Result<Vec<Words>, Abort> {
+    let Some(fixed) = &totals.layout.plan.tagged_totals else { return Ok(Vec::new()) };
+    let mut vectors: Vec<_> =
+        fixed.list_members().map(|member| collect_entries(totals, fixed, member)).collect();
+    let entries: Vec<_> = vectors.iter().map(|words| &words[..words.len() - 2]).collect();
+    let authenticators = create_authenticators(session, &entries).await?;
+    for (words, authenticator) in vectors.iter_mut().zip(authenticators) {
+        *Extension::from_words_mut(words).last_mut().expect("it has this element") = authenticator;
+    }
+    Ok(vectors)
+}
+
+/// Returns the entries of `member`, followed by a zero for the authenticator.
+///
+/// The totals of an unauthenticated sender count as they are. Leaving them out would be an error of the
+/// secret amount, and exactly its receivers would fail. An error that liars add is known to them.
+fn collect_entries(totals: &Totals<'_>, fixed: &FixedTotals, member: MemberId) -> Words {
+    let (layout, mut words) = (totals.layout, create_zeros(fixed.count_elements(member)));
+    let entries = Extension::from_words_mut(&mut words).iter_mut();
+    for (entry, (sender, receiver)) in entries.zip(fixed.list_entries(member)) {
+        if !sender.is_written_off
+            && let Some(slot) = layout.find_payment_slot(fixed.get_group(sender))
+        {
+            *entry = layout.get_totals(totals.shares, slot)[usize::from(receiver.0)];
+        }
+    }
+    words
+}
+
+/// Answers the gateways' requests for their members' vectors.
+#[derive(Default)]
+pub(crate) struct TotalsServer {
+    /// The time from which each member's next request is answered.
+    reply_due_ms: BTreeMap<MemberId, u64>,
+}
+
+impl TotalsServer {
+    /// Returns the replies to the gateway of `member`, which the transport has authenticated: one for each
+    /// date of which this auditor holds a share, or none if it has just answered.
+    pub(crate) fn handle_request(
+        &mut self,
+        now_ms: u64,
+        vault: &dyn Vault,
+        member: MemberId,
+    ) -> io::Result<Vec<JobRunnerOutput>> {
+        let due_ms = self.reply_due_ms.entry(member).or_default();
+        if now_ms < *due_ms {
+            return Ok(Vec::new());
+        }
+        *due_ms = now_ms + TotalsShare::MIN_REPLY_INTERVAL_MS;
+        let mut shares = BTreeMap::<_, Vec<_>>::new();
+        let mut is_own =
+            |info: &RowInfo| info.member == member && info.terms.currency == MEMBER_VECTOR_CURRENCY;
+        vault.scan(TOTALS_START..u64::MAX, Columns::Flow, &mut is_own, &mut |row| {
+            let RowInfo { position, generation, committee, terms, .. } = row.info;
+            let mut words = Vec::new();
+            packing::pack(Extension::as_words(&row.flow), &mut words);
+            let share = TotalsShare { position, generation, committee, words: words.into() };
+            shares.entry(terms.settlement_date).or_default().push(share);
+        })?;
+        let frames =
+            shares.into_iter().map(|(date, shares)| Message::Totals(date, shares).to_frame());
+        Ok(frames.map(|frame| JobRunnerOutput::Frame(NodeId::Gateway(member), frame)).collect())
+    }
+}

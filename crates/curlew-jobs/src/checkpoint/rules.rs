@@ -1,0 +1,202 @@
+//! The daily rules on a committee's shares of the verified totals. Only the verdicts are opened.
+
+use std::collections::BTreeSet;
+use std::iter::repeat_n;
+
+use curlew_crypto::{Element, Extension};
+use curlew_messages::maintenance::checkpoint::{
+    DailyOutcomes, FinalCheck, Predecessor, RuleOutcome, StatementId, SubjectOutcome,
+};
+use curlew_messages::maintenance::day::Group;
+use curlew_mpc::{
+    Abort, Exchange, INTEGER_LIMB_COUNT, Lanes, Session, evaluate_exposure,
+    evaluate_integer_equalities,
+};
+use curlew_rules::{BALANCE_DIGIT_WEIGHTS, Policy};
+
+use super::authentication::authenticate_slots;
+use super::layout::Layout;
+
+/// Shares of the radix-2^24 digits of an integer, which may be negative or exceed the radix.
+type Digits = [Element; INTEGER_LIMB_COUNT];
+
+/// One committee member's shares of the vector.
+pub(super) struct Totals<'a> {
+    pub(super) layout: &'a Layout<'a>,
+    pub(super) shares: &'a [Extension],
+    /// By slot, whether one of its rows is unverified.
+    pub(super) is_unverified: Vec<bool>,
+    /// The slots whose owners fail the rules that read them, without an evaluation.
+    unauthenticated_slots: BTreeSet<usize>,
+}
+
+impl<'a> Totals<'a> {
+    /// Opens the counts of unverified rows, which follow from public events, and checks the
+    /// authenticators.
+    pub(super) async fn check<E: Exchange>(
+        session: &mut Session<E>,
+        layout: &'a Layout<'a>,
+        shares: &'a [Extension],
+    ) -> Result<Self, Abort> {
+        let counts =
+            (1..layout.slot_count()).map(|slot| shares[layout.get_unverified_index(slot)].real);
+        let counts = session.open_unauthenticated(&Lanes::from_single(counts.collect())).await;
+        let marks = counts.get_lane(0)?.iter().map(|&count| count != Element::ZERO);
+        let is_unverified = [false].into_iter().chain(marks).collect();
+        let mut unauthenticated_slots = BTreeSet::new();
+        for (slot, matches) in authenticate_slots(session, layout, shares).await? {
+            unauthenticated_slots.extend((!matches).then_some(slot));
+        }
+        Ok(Self { layout, shares, is_unverified, unauthenticated_slots })
+    }
+
+    /// Returns the outcome of each subject of the plan, from the results of the two rules.
+    pub(super) fn create_outcomes(
+        &self,
+        exposures: Vec<bool>,
+        conservations: Vec<bool>,
+    ) -> DailyOutcomes {
+        let plan = self.layout.plan;
+        let exposures = plan.list_subjects().zip(exposures).map(|(group, is_pass)| {
+            self.create_outcome(is_pass, self.layout.find_payment_slot(group))
+        });
+        let conservations = (plan.finals.iter().zip(conservations))
+            .map(|(check, is_pass)| self.create_conservation_outcome(check, is_pass));
+        let conservations =
+            repeat_n(RuleOutcome::default(), plan.intraday.len()).chain(conservations);
+        (exposures.zip(conservations))
+            .map(|(exposure, conservation)| SubjectOutcome { exposure, conservation })
+            .collect()
+    }
+
+    fn create_conservation_outcome(&self, check: &FinalCheck, is_pass: bool) -> RuleOutcome {
+        // The member vector was computed from the member's payments, so it has their marks.
+        let payments = self.layout.find_payment_slot(check.group);
+        let slots = self.layout.list_conservation_slots(check).chain(payments);
+        let mut outcome = self.create_outcome(is_pass, slots);
+        outcome.is_unverified |= check.predecessor == Predecessor::Forgotten;
+        outcome.is_unauthenticated |= (self.layout.find_member_slot(check.group))
+            .is_some_and(|(fixed, _)| fixed.is_unauthenticated(check.group));
+        outcome
+    }
+
+    /// Returns the outcome of a rule, with the marks of the `slots` that it reads.
+    fn create_outcome(&self, is_pass: bool, slots: impl IntoIterator<Item = usize>) -> RuleOutcome {
+        let mut outcome = RuleOutcome { is_pass, ..RuleOutcome::default() };
+        for slot in slots {
+            outcome.is_unverified |= self.is_unverified[slot];
+            outcome.is_unauthenticated |= !self.is_authenticated(slot);
+        }
+        outcome
+    }
+
+    /// Returns whether each subject with final verdicts passes `daily_conservation`.
+    pub(super) async fn evaluate_conservations<E: Exchange>(
+        &self,
+        session: &mut Session<E>,
+    ) -> Result<Vec<bool>, Abort> {
+        let finals = &self.layout.plan.finals;
+        let checks: Vec<_> = finals.iter().map(|check| self.list_differences(check)).collect();
+        let stated: Vec<_> = checks.iter().flatten().cloned().collect();
+        let mut equalities = match stated.is_empty() {
+            true => Vec::new().into_iter(),
+            false => evaluate_integer_equalities(session, &stated).await?.into_iter(),
+        };
+        // A missing statement fails whatever the member's activity.
+        Ok(checks.iter().map(|check| check.is_some() && equalities.next() == Some(true)).collect())
+    }
+
+    /// Returns whether each subject of the plan passes `daily_exposure`.
+    pub(super) async fn evaluate_exposures<E: Exchange>(
+        &self,
+        session: &mut Session<E>,
+        policy: &Policy,
+    ) -> Result<Vec<bool>, Abort> {
+        let layout = self.layout;
+        let (mut totals, mut limits) = (Vec::new(), Vec::new());
+        for group in layout.plan.list_subjects() {
+            let Some(slot) = self.find_complete_slot(group) else { continue };
+            totals.extend_from_slice(layout.get_totals(self.shares, slot));
+            // A policy for fewer members has no limit for the others, which allows them nothing.
+            limits.extend_from_slice(policy.get_daily_limits(group.member, group.currency));
+            limits.resize(totals.len(), 0);
+        }
+        let mut passes = match totals.is_empty() {
+            true => Vec::new().into_iter(),
+            false => {
+                evaluate_exposure(session, &totals, &limits, layout.member_count).await?.into_iter()
+            }
+        };
+        let evaluate = |group| {
+            layout.find_payment_slot(group).is_none()
+                || self.find_complete_slot(group).is_some() && passes.next() == Some(true)
+        };
+        Ok(layout.plan.list_subjects().map(evaluate).collect())
+    }
+
+    /// Returns the integers that must be zero for `daily_conservation`, if there is a statement and
+    /// all inputs are authenticated. Liars can change none of them, so every attempt at the close gives
+    /// the same verdict or none, and they cannot test guesses of a discrepancy.
+    fn list_differences(&self, check: &FinalCheck) -> Option<Vec<Digits>> {
+        if check.is_written_off || self.create_conservation_outcome(check, false).is_unauthenticated
+        {
+            return None;
+        }
+        let group = check.group;
+        let [opening, closing] =
+            self.get_balances(StatementId { group, revision: check.revision? })?;
+        let Extension { real, imaginary } = self.compute_net_inflow(group);
+        let inflow = [real, imaginary, Element::ZERO, Element::ZERO];
+        let mut differences = vec![subtract(subtract(closing, opening), inflow)];
+        if let Predecessor::Statement(previous) = check.predecessor {
+            let [_, previous_closing] = self.get_balances(previous)?;
+            differences.push(subtract(opening, previous_closing));
+        }
+        Some(differences)
+    }
+
+    /// Returns the opening and the closing balance, each plus the same public constant.
+    fn get_balances(&self, statement: StatementId) -> Option<[Digits; 2]> {
+        let parts =
+            self.layout.list_vectors(self.shares, self.layout.find_statement_slot(statement)?);
+        let parts: Vec<_> = parts.map(|(limbs, _)| limbs[0]).collect();
+        let weigh = |(&limb, weight): (&Element, i64)| {
+            let term = limb * Element::new(weight.unsigned_abs());
+            if weight < 0 { -term } else { term }
+        };
+        Some([&parts[..2], &parts[2..]].map(|halves| {
+            let limbs = Extension::as_words(halves);
+            BALANCE_DIGIT_WEIGHTS.map(|weights| limbs.iter().zip(weights).map(weigh).sum())
+        }))
+    }
+
+    /// Returns the slot of the totals of `group`, if they are authenticated and lack no payment.
+    fn find_complete_slot(&self, group: Group) -> Option<usize> {
+        let slot = self.layout.find_payment_slot(group)?;
+        (self.is_authenticated(slot) && !self.layout.plan.is_written_off(group)).then_some(slot)
+    }
+
+    fn is_authenticated(&self, slot: usize) -> bool {
+        !self.unauthenticated_slots.contains(&slot)
+    }
+
+    /// Returns what the member of `group` has received minus what it has sent, by its member vector. A
+    /// date without payments has no vectors.
+    fn compute_net_inflow(&self, group: Group) -> Extension {
+        let Some((fixed, slot)) = self.layout.find_member_slot(group) else {
+            return Extension::ZERO;
+        };
+        let entries =
+            fixed.list_entries(group.member).zip(self.layout.get_elements(self.shares, slot));
+        let get_weight = |member| Element::from(member == group.member);
+        (entries.filter(|((sender, _), _)| sender.currency == group.currency))
+            .map(|((sender, receiver), &total)| {
+                total * (get_weight(receiver) - get_weight(sender.member))
+            })
+            .sum()
+    }
+}
+
+fn subtract(left: Digits, right: Digits) -> Digits {
+    std::array::from_fn(|index| left[index] - right[index])
+}

@@ -1,0 +1,22 @@
+//! An auditor's work on the shares that it has stored: resharing, checkpoints and re-audits.
+//!
+//! The [`JobRunner`] applies the ledger's maintenance events to a [`vault::Vault`] and runs one task for
+//! each job. A task is an `async fn` that only the job runner polls, so a protocol of many rounds
+//! reads from top to bottom and still touches no socket and no clock.
+
+mod auditor_set;
+mod census;
+mod chain;
+mod checkpoint;
+mod cubic;
+mod exchange;
+mod job;
+mod job_runner;
+mod mailbox;
+mod pacing;
+mod reaudit;
+mod reshare;
+mod totals_tags;
+pub mod vault;
+
+pub use job_runner::{JobRunner, JobRunnerOutput};

@@ -1,0 +1,180 @@
+//! Who deals and who receives each row of a job. Every participant derives the same from the plan.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use arrayvec::ArrayVec;
+use curlew_crypto::{COMMITTEE_SIZE, Digest, Hasher, Seat, THRESHOLD};
+use curlew_messages::Committee;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::reshare::{Placement, Plan, Selector, Start};
+use serde::{Deserialize, Serialize};
+
+use crate::auditor_set::AuditorSet;
+use crate::job::Job;
+use crate::vault::{Row, RowInfo};
+
+/// Some of the seats of a committee, with their auditors.
+pub(super) type Seats = ArrayVec<(Seat, AuditorId), COMMITTEE_SIZE>;
+
+/// The four old holders that deal a row. The first also sends its [`Description`].
+pub(super) type Dealers = [(Seat, AuditorId); THRESHOLD];
+
+/// What a new holder must know about a row.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Description {
+    pub(super) info: RowInfo,
+    pub(super) record_length: u16,
+    pub(super) flow_length: u16,
+}
+
+impl Description {
+    pub(super) fn new(row: &Row) -> Self {
+        let (record_length, flow_length) = (row.record.len() as u16, row.flow.len() as u16);
+        Self { info: row.info, record_length, flow_length }
+    }
+
+    /// The number of elements that move.
+    pub(super) fn len(&self) -> usize {
+        usize::from(self.record_length) + usize::from(self.flow_length)
+    }
+}
+
+/// A row that this auditor holds and that the plan moves.
+pub(super) struct OldRow {
+    pub(super) row: Row,
+    pub(super) dealers: Dealers,
+    pub(super) new_committee: Committee,
+}
+
+pub(super) struct Assignment<'a> {
+    auditor: AuditorId,
+    pub(super) plan: &'a Plan,
+    selector: &'a Selector,
+    pub(super) generation: u64,
+    beacon: Digest,
+    placement: Placement,
+    holders: AuditorSet,
+    /// [`Plan::partial_claims`].
+    partial_claims: BTreeMap<AuditorId, Vec<u64>>,
+    suspects: AuditorSet,
+    avoided: AuditorSet,
+    /// Random multipliers, one for each seat, that order a row's holders.
+    seat_keys: [u64; COMMITTEE_SIZE],
+    /// The auditors that can have a new seat.
+    pub(super) receivers: BTreeSet<AuditorId>,
+}
+
+impl<'a> Assignment<'a> {
+    pub(super) fn new(
+        job: &Job,
+        start: &'a Start,
+        plan: &'a Plan,
+        generation: u64,
+        beacon: Digest,
+    ) -> Self {
+        let seat_keys = Seat::ALL.map(|seat| {
+            let digest =
+                Hasher::new("reshare/dealers").chain(beacon).chain([u8::from(seat)]).finish();
+            u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes")) | 1
+        });
+        let seed = if plan.is_redrawn(&start.selector) { beacon } else { job.network.id() };
+        Self {
+            auditor: job.auditor,
+            plan,
+            selector: &start.selector,
+            generation,
+            beacon,
+            placement: Placement::new(&job.network, seed, &plan.excluded),
+            holders: plan.holders.iter().copied().collect(),
+            partial_claims: (plan.partial_claims.iter())
+                .map(|(auditor, claim)| (*auditor, claim.iter().collect()))
+                .collect(),
+            suspects: plan.suspects.iter().copied().collect(),
+            avoided: start.selector.avoided.iter().copied().collect(),
+            seat_keys,
+            receivers: job
+                .network
+                .auditors()
+                .filter(|id| plan.excluded.binary_search(id).is_err())
+                .collect(),
+        }
+    }
+
+    /// The number of elements that a dealer shares to the old holders: the mask, and in a diagnostic
+    /// attempt its blinding.
+    pub(super) fn get_old_share_count(&self) -> usize {
+        1 + usize::from(self.plan.is_diagnostic)
+    }
+
+    /// The number of new seats that one auditor can expect in `row_count` rows.
+    pub(super) fn count_seats_per_receiver(&self, row_count: usize) -> usize {
+        row_count * COMMITTEE_SIZE / self.receivers.len().max(COMMITTEE_SIZE)
+    }
+
+    /// Hashes an encoded [`Description`].
+    pub(super) fn compute_fingerprint(&self, description: &[u8]) -> [u8; 16] {
+        let digest = Hasher::new("reshare/row").chain(self.beacon).chain(description).finish();
+        *digest.0.first_chunk().expect("a digest has 32 bytes")
+    }
+
+    /// Returns the holders of a row that take part, and the dealers among them if there are enough.
+    ///
+    /// The dealers differ in every attempt, so a retry gets past a liar that no check identifies.
+    pub(super) fn find_dealers(&self, info: &RowInfo) -> Option<(Seats, Dealers)> {
+        let (mut holders, mut ranks) = (Seats::new(), [u64::MAX; COMMITTEE_SIZE]);
+        for (seat, auditor) in info.get_live_seats(&self.selector.losses) {
+            if self.holders.contains(auditor) && !self.is_corrupt(auditor, info.position) {
+                let random = self.seat_keys[seat.index()].wrapping_mul(info.position);
+                let penalty = 2 * u64::from(self.suspects.contains(auditor))
+                    + u64::from(self.avoided.contains(auditor));
+                // The low bits are the index in `holders`.
+                ranks[holders.len()] = (penalty << 61 | random >> 3) & !7 | holders.len() as u64;
+                holders.push((seat, auditor));
+            }
+        }
+        ranks.sort_unstable();
+        let dealers = (holders.len() >= THRESHOLD)
+            .then(|| std::array::from_fn(|index| holders[ranks[index] as usize & 7]))?;
+        Some((holders, dealers))
+    }
+
+    /// Whether `auditor` has reported corrupt rows, and has not claimed the one at `position`.
+    fn is_corrupt(&self, auditor: AuditorId, position: u64) -> bool {
+        let claim = self.partial_claims.get(&auditor);
+        claim.is_some_and(|claim| claim.binary_search(&position).is_err())
+    }
+
+    /// Whether a row's holders are down to 4 for good. It waits for a fifth that is only away, unless
+    /// the plan is urgent, because the member can give a liar the keys of the tags.
+    pub(super) fn has_only_four_holders(&self, info: &RowInfo) -> bool {
+        let holders = info.get_live_seats(&self.selector.losses);
+        let is_gone = |auditor| {
+            self.plan.evicted.contains(&auditor)
+                || self.is_corrupt(auditor, info.position)
+                || self.plan.non_holders.binary_search(&auditor).is_ok()
+        };
+        holders.filter(|&(_, auditor)| !is_gone(auditor)).count() == THRESHOLD
+    }
+
+    /// Whether a holder of a row is left out on evidence that 2 of the others could have fabricated.
+    pub(super) fn has_ambiguous_eviction(&self, info: &RowInfo) -> bool {
+        let mut holders = info.get_live_seats(&self.selector.losses);
+        holders.any(|(_, auditor)| self.plan.ambiguous.contains(&auditor))
+    }
+
+    /// Returns a planned `row` with its holders, if this auditor is one of at least 4.
+    pub(super) fn assign_old_row(&self, row: Row) -> Option<(OldRow, Seats)> {
+        let (holders, dealers) = self.find_dealers(&row.info)?;
+        holders.iter().find(|&&(_, holder)| holder == self.auditor)?;
+        let new_committee = self.placement.get_committee(row.info.position);
+        Some((OldRow { row, dealers, new_committee }, holders))
+    }
+
+    /// Returns those of the plan's `positions` whose new committee includes this auditor.
+    pub(super) fn list_new_seats(&self, positions: Vec<u64>) -> Vec<(u64, Committee)> {
+        match self.receivers.contains(&self.auditor) {
+            true => self.placement.list_committees_of(self.auditor, &positions),
+            false => Vec::new(),
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! One auditor's share of one transaction, or of one vector of totals.
+
+use std::io;
+
+use curlew_auditor::StoredShares;
+use curlew_crypto::{Extension, Seat};
+use curlew_messages::Committee;
+use curlew_messages::codec::Stored;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::Losses;
+use curlew_messages::report::SeatSet;
+use curlew_proof::RetainedShare;
+use curlew_proof::authenticator::TaggedVector;
+use curlew_rules::{MAX_SCREENING_KEY_COUNT, MemberId, Outcome, PublicTerms};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroize;
+
+pub(crate) const MAX_RECORD_WORD_COUNT: usize = 2 + 2 * MAX_SCREENING_KEY_COUNT;
+
+/// The public part of a row. It is equal for all honest holders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RowInfo {
+    /// The ledger position.
+    pub position: u64,
+    /// The submitting member.
+    pub member: MemberId,
+    /// The public part of the payment.
+    pub terms: PublicTerms,
+    /// The policy that the transaction was first audited under.
+    pub policy_version: u64,
+    /// The verdicts under that policy.
+    pub outcome: Outcome,
+    /// The height of the block whose beacon drew `committee`.
+    pub generation: u64,
+    /// The auditors that were dealt a share, by seat.
+    pub committee: Committee,
+    /// The seats that acknowledged their shares.
+    pub holders: SeatSet,
+    /// Whether the row has ever been reshared, which could have changed it if 3 firms lied.
+    pub is_reshared: bool,
+    /// Whether the row has moved without a check that shows it unchanged.
+    pub is_unverified: bool,
+}
+
+impl RowInfo {
+    /// Returns the acknowledged seats whose shares are not lost, with their holders.
+    pub(crate) fn get_live_seats(
+        &self,
+        losses: &Losses,
+    ) -> impl Iterator<Item = (Seat, AuditorId)> {
+        self.committee.seats().filter(move |&(seat, auditor)| {
+            self.holders.contains(seat) && !losses.contains(auditor, self.generation)
+        })
+    }
+}
+
+/// A row. Every word is a degree-3 share at the auditor's seat.
+#[derive(Clone)]
+pub struct Row {
+    /// The public part.
+    pub info: RowInfo,
+    /// Amount and counterparty, each screening key's bucket and fingerprint, and the authenticator.
+    /// Totals have the authenticators of their committee instead, or none if release 0.1.0 stored them.
+    pub record: Vec<Extension>,
+    /// One entry per member, and the authenticator. It is empty once the flow is dropped.
+    pub flow: Vec<Extension>,
+}
+
+impl Drop for Row {
+    fn drop(&mut self) {
+        Extension::as_words_mut(&mut self.record).zeroize();
+        Extension::as_words_mut(&mut self.flow).zeroize();
+    }
+}
+
+impl Row {
+    /// Expands a share of the first generation.
+    pub fn expand(info: RowInfo, share: &RetainedShare) -> Self {
+        let words = share.expand_words();
+        let [record, flow] = TaggedVector::ALL.map(|vector| words.get_vector(vector).to_vec());
+        Self { info, record, flow }
+    }
+}
+
+/// Decodes the archive record of the batch at position `batch` into the first generation's rows.
+pub fn read_settled_rows(batch: u64, record: &[u8]) -> io::Result<Vec<(RowInfo, RetainedShare)>> {
+    let StoredShares { header, transactions, missing, failures, shares: mut bytes } =
+        StoredShares::from_stored(record).map_err(io::Error::other)?;
+    let rows = header.indices.iter().zip(transactions).map(|(index, (terms, committee))| {
+        let share = RetainedShare::read(&mut bytes).map_err(io::Error::other)?;
+        let is_missing =
+            |auditor| missing.iter().any(|(id, at)| *id == auditor && at.contains(index));
+        let holders = committee.seats().filter(|&(_, auditor)| !is_missing(auditor));
+        let info = RowInfo {
+            position: batch + index as u64,
+            member: header.member,
+            terms,
+            policy_version: header.policy_version,
+            outcome: failures.get(index).unwrap_or(Outcome::PASS),
+            generation: header.height,
+            committee,
+            holders: holders.map(|(seat, _)| seat).collect(),
+            is_reshared: false,
+            is_unverified: false,
+        };
+        Ok((info, share))
+    });
+    rows.collect()
+}

@@ -1,0 +1,245 @@
+//! Transactions that have lost their holders, and the motion that lets checkpoints continue.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use curlew_api::{StatementCheck, Verdicts, Wait};
+use curlew_indexer::listing::read_page;
+use curlew_jobs::vault::{Change, Vault};
+use curlew_messages::NodeId;
+use curlew_messages::byzantine::{AuditorBehaviour, MemberBehaviour};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::checkpoint::{DailyRule, DailyVerdict, RuleMarks};
+use curlew_messages::maintenance::day::Group;
+use curlew_messages::maintenance::{Departure, LostTransaction, Motion, PostBody};
+use curlew_rules::{Currency, MemberId};
+use curlew_sim::{DiskState, Fault};
+
+use super::harness::*;
+use super::totals::{RECEIVER, erase_latest_totals, wait_for_totals};
+use crate::support::{crash_auditors, decide_motion};
+
+const PAYMENT_COUNT: usize = 60;
+const USD: Currency = Currency(*b"USD");
+const BYSTANDER: Group = Group { member: MemberId(2), ..GROUP };
+const CONSERVATION_ONLY: RuleMarks = RuleMarks::Only(DailyRule::Conservation);
+
+fn describe_transaction(harness: &Harness, position: u64) -> LostTransaction {
+    let (first_position, batch) =
+        harness.simulation.batches().range(..=position).next_back().unwrap();
+    let terms = batch.records[(position - first_position) as usize].terms;
+    LostTransaction { position, member: batch.batch.member, terms }
+}
+
+fn write_off(harness: &mut Harness, positions: &[u64]) -> Result<(), String> {
+    let transactions = positions.iter().map(|&it| describe_transaction(harness, it)).collect();
+    decide_motion(&mut harness.simulation, &Motion::WriteOff(transactions))
+}
+
+#[track_caller]
+fn assert_write_off_is_refused(harness: &mut Harness, positions: &[u64]) {
+    assert!(write_off(harness, positions).unwrap_err().contains("is not lost"));
+}
+
+fn list_holders(harness: &Harness, position: u64) -> Vec<AuditorId> {
+    harness.simulation.list_rows()[&position].iter().map(|&(holder, _)| holder).collect()
+}
+
+fn erase_shares(harness: &Harness, position: u64, share_count: usize) {
+    for &holder in &list_holders(harness, position)[..share_count] {
+        let vault = harness.simulation.get_vault(holder);
+        vault.apply(vault.get_height(), &[Change::Erase(position..position + 1)]).unwrap();
+    }
+}
+
+/// Requests the close of [`DATE`], and writes off `positions` when the status lists exactly those.
+#[track_caller]
+fn close_with_write_off(harness: &mut Harness, positions: &[u64]) -> BTreeMap<Group, DailyVerdict> {
+    harness.simulation.approve_motion(&Motion::CloseDay(DATE));
+    harness.wait_until(|it| it.simulation.get_status().blockage.lost.iter().eq(positions));
+    write_off(harness, positions).unwrap();
+    assert_write_off_is_refused(harness, positions);
+    let verdicts = harness.wait_for_close(DATE);
+    assert_eq!(harness.simulation.get_status().blockage, Default::default());
+    verdicts
+}
+
+/// Checks that a payment of [`GROUP`] is written off, and that nothing singles out its receiver.
+#[track_caller]
+fn assert_receiver_is_hidden(harness: &mut Harness, verdicts: &BTreeMap<Group, DailyVerdict>) {
+    let DailyVerdict { exposure, written_off, unauthenticated, .. } = verdicts[&GROUP];
+    assert_eq!((exposure, written_off, unauthenticated), (false, RuleMarks::All, RuleMarks::None));
+    assert_eq!(verdicts[&BYSTANDER].written_off, CONSERVATION_ONLY);
+    assert_eq!(verdicts[&RECEIVER], DailyVerdict { group: RECEIVER, ..verdicts[&BYSTANDER] });
+    for group in [RECEIVER, BYSTANDER] {
+        assert_eq!(wait_for_totals(harness, group)[0].1, 0);
+        let totals = harness.simulation.get_totals(group.member, DATE).unwrap();
+        assert_eq!(totals.written_off, [(GROUP.member, EUR)]);
+        let check = StatementCheck::new(&harness.create_statement(group, 0), &totals);
+        assert!(check.matches_totals && check.written_off);
+    }
+}
+
+/// Checks that exactly `positions` are written off in every listing and in the sender's lookups, that
+/// nothing is pending, and that gateways with empty disks agree.
+fn assert_gateways_serve_write_offs(harness: &mut Harness, positions: &[u64]) {
+    let members = [GROUP.member, BYSTANDER.member];
+    for has_empty_disks in [false, true] {
+        if has_empty_disks {
+            let crash = Fault::Crash(members.map(NodeId::Gateway).into(), DiskState::Empty);
+            let crash = harness.simulation.begin_fault(crash);
+            harness.simulation.end_fault(crash);
+        }
+        harness.run_for(5000);
+        let states = (0..PAYMENT_COUNT).map(|it| harness.simulation.get_state(it).unwrap());
+        let written_off = states.filter(|state| state.get_verdicts() == Verdicts::WRITTEN_OFF);
+        let written_off = written_off.inspect(|state| assert!(state.satisfies(Wait::Verdict)));
+        assert!(
+            BTreeSet::from_iter(written_off.flat_map(|it| it.get_position())).iter().eq(positions)
+        );
+        for member in members {
+            let listed = read_page(&harness.simulation.get_index(member), 0, usize::MAX)
+                .unwrap()
+                .transactions;
+            assert!(listed.iter().all(|it| it.is_written_off == it.outcome.is_none()));
+            assert!(
+                listed.iter().filter(|it| it.is_written_off).map(|it| &it.position).eq(positions)
+            );
+            let totals = harness.simulation.get_gateway(member).unwrap().summary().totals;
+            let expected = [listed.len(), positions.len()].map(|count| count as u64);
+            assert_eq!([totals.accepted_count, totals.written_off_count], expected);
+        }
+    }
+}
+
+#[test]
+fn day_closes_after_the_write_off_of_payments_that_accomplices_discarded() {
+    let mut config = create_config(0, 10);
+    config.faulty_auditors =
+        [1, 2, 3].map(|id| (AuditorId(id), AuditorBehaviour::DiscardedShares)).into();
+    config.faulty_members.extend([(GROUP.member, MemberBehaviour::WithheldShares)]);
+    let mut harness = Harness::start(config);
+    (0..PAYMENT_COUNT).for_each(|_| _ = harness.submit_payment(GROUP, 1, 1));
+    harness.run_for(20_000);
+    let mut undecided = Vec::new();
+    for (first_position, batch) in harness.simulation.batches() {
+        let indices = batch.get_accepted() - batch.verdicts.indices();
+        undecided.extend(indices.iter().map(|index| first_position + index as u64));
+    }
+    assert_write_off_is_refused(&mut harness, &undecided);
+    harness.wait_until(|it| it.simulation.get_status().blockage.lost.iter().eq(&undecided));
+    write_off(&mut harness, &undecided).unwrap();
+    assert!(harness.simulation.batches().values().all(|batch| batch.is_settled));
+    assert_gateways_serve_write_offs(&mut harness, &undecided);
+    // They have also discarded their shares of the other payments, which keep 4 holders.
+    harness.simulation.change_auditors(
+        0,
+        &[1, 2, 3].map(AuditorId),
+        Departure::Loss { is_forced: true },
+    );
+    let verdicts = harness.close_day(DATE);
+    assert_receiver_is_hidden(&mut harness, &verdicts);
+    let rows = harness.simulation.list_rows();
+    assert!(!undecided.iter().any(|position| rows.contains_key(position)));
+}
+
+#[test]
+fn write_off_of_a_settled_payment_names_no_receiver_and_spares_other_currencies() {
+    for erased_count in [4, 7] {
+        let mut harness = Harness::start(create_config(0, 8));
+        harness.set_policy(create_policy(3, &[EUR, USD], DAILY_LIMIT));
+        let dollars = Group { currency: USD, ..GROUP };
+        let positions = harness.pay([(GROUP, 1, 5), (GROUP, 2, 7), (dollars, 1, 9)]);
+        erase_shares(&harness, positions[0], erased_count);
+        harness.simulation.approve_motion(&Motion::CutOffDay(DATE));
+        harness.wait_until(|it| !it.simulation.get_status().blockage.lost.is_empty());
+        assert_write_off_is_refused(&mut harness, &positions[..2]);
+        let misnamed =
+            LostTransaction { member: MemberId(2), ..describe_transaction(&harness, positions[0]) };
+        let refusal = decide_motion(&mut harness.simulation, &Motion::WriteOff(vec![misnamed]));
+        assert!(refusal.unwrap_err().contains("another member"));
+        write_off(&mut harness, &positions[..1]).unwrap();
+
+        harness.state_balances(
+            &[GROUP, RECEIVER, BYSTANDER, dollars].map(|it| harness.create_statement(it, 0)),
+        );
+        let verdicts = harness.close_day(DATE);
+        assert_receiver_is_hidden(&mut harness, &verdicts);
+        assert_eq!(verdicts[&dollars].conservation, Some(true));
+        let checkpoint = harness.reports.last().unwrap().checkpoint;
+        let certificate =
+            harness.simulation.create_daily_certificate(checkpoint, RECEIVER).unwrap();
+        assert_eq!(certificate.claims.written_off, CONSERVATION_ONLY);
+    }
+}
+
+#[test]
+fn true_statement_of_a_member_that_received_nothing_is_not_evaluated_either() {
+    let mut harness = Harness::start(create_config(0, 8));
+    let positions = harness.pay([(GROUP, 1, 5)]);
+    erase_shares(&harness, positions[0], 4);
+    harness.simulation.approve_motion(&Motion::CutOffDay(DATE));
+    harness.wait_until(|it| !it.simulation.get_status().blockage.lost.is_empty());
+    write_off(&mut harness, &positions).unwrap();
+    harness.state_balances(&[RECEIVER, BYSTANDER].map(|it| harness.create_statement(it, 0)));
+    let verdicts = harness.close_day(DATE);
+    assert_receiver_is_hidden(&mut harness, &verdicts);
+}
+
+#[test]
+fn payment_is_written_off_after_four_holders_lose_their_disks() {
+    let mut harness = Harness::start(create_config(0, 8));
+    let positions = harness.pay([(GROUP, 1, 5)]);
+    let nodes = list_holders(&harness, positions[0]).into_iter().take(4).map(NodeId::Auditor);
+    let crash = harness.simulation.begin_fault(Fault::Crash(nodes.collect(), DiskState::Empty));
+    harness.simulation.end_fault(crash);
+    let verdicts = close_with_write_off(&mut harness, &positions);
+    assert_receiver_is_hidden(&mut harness, &verdicts);
+}
+
+#[test]
+fn three_liars_and_an_outage_get_no_row_written_off_until_the_absent_are_declared_lost() {
+    let mut harness = Harness::start(create_config(0, 12));
+    let positions = harness.pay([(GROUP, 1, 5)]);
+    let holders = list_holders(&harness, positions[0]);
+    crash_auditors(&mut harness.simulation, &holders[3..]);
+    let liars = holders[..3].to_vec();
+    harness.simulation.set_post_filter(move |post| {
+        if let (true, PostBody::Census(held)) = (liars.contains(&post.auditor), &mut post.body) {
+            *held = Default::default();
+        }
+        true
+    });
+    harness.simulation.approve_motion(&Motion::CutOffDay(DATE));
+    harness.wait_until(|it| !it.simulation.get_status().blockage.absent.is_empty());
+    let blockage = harness.simulation.get_status().blockage;
+    assert_eq!(blockage.waiting, BTreeSet::from([positions[0]]));
+    assert_eq!(blockage.absent, holders[3..].iter().copied().collect());
+    assert_write_off_is_refused(&mut harness, &positions);
+    harness.simulation.change_auditors(0, &holders[3..], Departure::Loss { is_forced: true });
+    assert_eq!(close_with_write_off(&mut harness, &positions)[&GROUP].written_off, RuleMarks::All);
+}
+
+#[test]
+fn folded_payment_is_written_off_if_the_totals_that_include_it_are_lost() {
+    let mut harness = Harness::start(create_config(0, 8));
+    let positions = harness.pay([(GROUP, 1, 5), (BYSTANDER, 0, 7)]);
+    assert!(harness.evaluate_exposure());
+    erase_shares(&harness, positions[0], 4);
+    erase_latest_totals(&harness);
+    let verdicts = close_with_write_off(&mut harness, &positions[..1]);
+    assert_receiver_is_hidden(&mut harness, &verdicts);
+}
+
+#[test]
+fn written_off_statement_marks_only_its_own_conservation() {
+    let mut harness = Harness::start(create_config(0, 8));
+    harness.pay([(GROUP, 1, 5)]);
+    harness.state_balances(&[harness.create_statement(RECEIVER, 0)]);
+    harness.state_balances(&[harness.create_statement(GROUP, 0)]);
+    harness.run_for(1000);
+    let position = harness.simulation.get_status().positions.end - 1;
+    erase_shares(&harness, position, 4);
+    let verdicts = close_with_write_off(&mut harness, &[position]);
+    assert_eq!(verdicts[&GROUP].written_off, CONSERVATION_ONLY);
+    assert_eq!(verdicts[&RECEIVER].conservation, Some(true));
+}

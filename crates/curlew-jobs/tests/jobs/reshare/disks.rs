@@ -1,0 +1,272 @@
+//! Auditors that come back with an old or an empty disk, or report corruption.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use curlew_jobs::vault::{Change, Vault};
+use curlew_messages::entry::{Entry, EntryBody};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::reshare::ReshareEvent;
+use curlew_messages::maintenance::{DiskCounter, DiskFinding, DiskReport, JobId, MaintenanceEvent};
+use curlew_messages::report::Report;
+use curlew_messages::{NodeId, codec};
+use curlew_rules::MemberId;
+use curlew_sim::{DiskState, Fault, FaultId, Simulation};
+
+use super::holders::assert_index_matches_vaults;
+use super::support::*;
+use crate::support::{TIMEOUT_MS, crash_auditors};
+
+const AUDITOR: AuditorId = AuditorId(4);
+
+fn restart_auditor(simulation: &mut Simulation, disk_state: DiskState, run_ms: u64) {
+    let crash = simulation.begin_fault(Fault::Crash(vec![NodeId::Auditor(AUDITOR)], disk_state));
+    simulation.end_fault(crash);
+    simulation.run_for(run_ms);
+}
+
+fn count_losses(simulation: &Simulation) -> usize {
+    simulation
+        .list_maintenance_events()
+        .filter(|event| matches!(event, MaintenanceEvent::Lost(..)))
+        .count()
+}
+
+fn list_recorded(simulation: &Simulation) -> Vec<DiskReport> {
+    let reports = simulation.list_maintenance_events().filter_map(|event| match event {
+        MaintenanceEvent::DiskRecorded(report) if report.auditor == AUDITOR => Some(report.clone()),
+        _ => None,
+    });
+    reports.collect()
+}
+
+fn add_report(simulation: &mut Simulation, report: DiskReport) {
+    simulation.add_entry(simulation.fixture().sign_entry(EntryBody::DiskReport(report)));
+}
+
+fn add_finding(simulation: &mut Simulation, finding: DiskFinding) {
+    let height = simulation.blocks().len() as u64;
+    add_report(simulation, DiskReport { auditor: AUDITOR, height, nonce: u64::MAX, finding });
+}
+
+fn add_payments(simulation: &mut Simulation) {
+    simulation.submit_payments(MemberId(0), 20, 3);
+    simulation.run_for(2000);
+}
+
+#[track_caller]
+fn assert_repaired(network: &mut Network, positions: Range<u64>) {
+    network.simulation.run_for(10_000);
+    assert!(network.wait_for_campaigns(TIMEOUT_MS));
+    network.assert_unchanged(7, &[]);
+    network.assert_erased_before(0);
+    assert_index_matches_vaults(&network.simulation, &[]);
+    let rows = network.simulation.list_rows();
+    assert!(rows.keys().copied().eq(positions));
+    assert!(rows.values().all(|rows| rows.len() == 7));
+}
+
+#[test]
+fn empty_disk_is_a_loss_and_its_shares_are_repaired() {
+    let mut network = Network::start(0, 30);
+    restart_auditor(&mut network.simulation, DiskState::Empty, 0);
+    assert_repaired(&mut network, 1..31);
+    restart_auditor(&mut network.simulation, DiskState::Current, 5000);
+    assert_eq!(count_losses(&network.simulation), 1);
+}
+
+#[test]
+fn old_disk_is_a_loss_and_erases_the_generations_that_it_missed() {
+    let mut network = Network::start(1, 30);
+    network.simulation.back_up_disk(AUDITOR);
+    let height = network.simulation.blocks().len() as u64;
+    network.refresh();
+    add_payments(&mut network.simulation);
+    restart_auditor(&mut network.simulation, DiskState::Old, 0);
+    assert_repaired(&mut network, 1..51);
+    network.assert_erased_before(height);
+    assert_eq!(count_losses(&network.simulation), 1);
+}
+
+#[test]
+fn copy_from_before_a_loss_is_a_loss_although_its_count_is_higher() {
+    let mut network = Network::start(2, 30);
+    (0..5).for_each(|_| add_payments(&mut network.simulation));
+    network.simulation.back_up_disk(AUDITOR);
+    restart_auditor(&mut network.simulation, DiskState::Empty, 10_000);
+    restart_auditor(&mut network.simulation, DiskState::Old, 0);
+    assert_repaired(&mut network, 1..131);
+    assert_eq!(count_losses(&network.simulation), 2);
+}
+
+/// Runs a refresh up to the acknowledgement of [`AUDITOR`], which has a backup from before it, and
+/// returns that entry. Neither the entry nor a later report has left the auditor, which is down.
+/// The acknowledgement of `straggler` is withheld too.
+fn crash_at_acknowledgement(
+    network: &mut Network,
+    straggler: Option<AuditorId>,
+) -> (Bytes, FaultId) {
+    let withheld = Rc::new(RefCell::new(None));
+    let captured = withheld.clone();
+    network.simulation.set_post_filter(move |post| {
+        let is_first = post.job == JobId(1) && is_acknowledgement(post);
+        if is_first && post.auditor == AUDITOR {
+            captured.replace(Some(post.clone()));
+        }
+        !is_first || post.auditor != AUDITOR && Some(post.auditor) != straggler
+    });
+    network.simulation.back_up_disk(AUDITOR);
+    network.start_refresh();
+    let simulation = &mut network.simulation;
+    assert!(simulation.run_until(TIMEOUT_MS, |_| withheld.borrow().is_some()));
+    let crash =
+        simulation.begin_fault(Fault::Crash(vec![NodeId::Auditor(AUDITOR)], DiskState::Old));
+    let post = withheld.borrow().clone().unwrap();
+    (simulation.fixture().sign_entry(EntryBody::Post(post)), crash)
+}
+
+#[test]
+fn old_disk_right_after_an_acknowledgement_is_a_loss() {
+    let mut network = Network::start(7, 30);
+    let (acknowledgement, crash) = crash_at_acknowledgement(&mut network, None);
+    network.simulation.add_entry(acknowledgement);
+    network.wait_for_event(|event| matches!(event, ReshareEvent::Committed(_)));
+    assert_eq!(network.list_commits()[0].missing, []);
+    network.simulation.end_fault(crash);
+    assert_repaired(&mut network, 1..31);
+    assert_eq!(count_losses(&network.simulation), 1);
+}
+
+#[test]
+fn acknowledgement_that_is_ordered_after_the_disk_check_does_not_count() {
+    let mut network = Network::start(7, 30);
+    // The straggler keeps the step open.
+    let (acknowledgement, crash) = crash_at_acknowledgement(&mut network, Some(AuditorId(0)));
+    network.simulation.end_fault(crash);
+    assert!(network.simulation.run_until(TIMEOUT_MS, |it| list_recorded(it).len() == 2));
+    assert!(network.list_commits().is_empty());
+    network.simulation.add_entry(acknowledgement);
+    network.wait_for_event(|event| matches!(event, ReshareEvent::Committed(_)));
+    assert_repaired(&mut network, 1..31);
+    assert_eq!(count_losses(&network.simulation), 0);
+}
+
+#[test]
+fn report_that_is_ordered_after_the_disk_check_still_shows_an_old_disk() {
+    let mut network = Network::start(9, 30);
+    let simulation = &mut network.simulation;
+    let height = simulation.blocks().len() as u64;
+    restart_auditor(simulation, DiskState::Current, 2000);
+    let DiskFinding::Start(start) = list_recorded(simulation).remove(1).finding else { panic!() };
+    for (extra_count, expected) in [(0, 0), (1, 1), (2, 1)] {
+        let disk_counter = DiskCounter { count: start.count + extra_count, ..start };
+        let (acknowledgements, votes) = Default::default();
+        let report = Report { auditor: AUDITOR, height, disk_counter, acknowledgements, votes };
+        simulation.add_entry(simulation.fixture().sign_entry(EntryBody::Report(report)));
+        simulation.run_for(2000);
+        assert_eq!(count_losses(simulation), expected);
+    }
+    assert_repaired(&mut network, 1..31);
+}
+
+#[test]
+fn power_loss_ends_the_running_job_at_once() {
+    let mut network = Network::start(8, 30);
+    network.start_refresh();
+    network.wait_for_event(|event| matches!(event, ReshareEvent::Planned(_)));
+    let auditors = Vec::from_iter(network.simulation.network().auditors());
+    let crash = crash_auditors(&mut network.simulation, &auditors);
+    network.simulation.end_fault(crash);
+    assert!(network.wait_for_campaigns(3000));
+    network.assert_unchanged(7, &[]);
+    assert_eq!(network.simulation.get_status().suspects, []);
+}
+
+#[test]
+fn restarts_under_load_are_never_a_loss() {
+    let mut network = Network::start(3, 1);
+    // Most restarts come before the ledger has recorded the previous one.
+    for index in 0..80 {
+        network.simulation.submit_payments(MemberId(0), 5, 40);
+        network.simulation.run_for(index * 7 % 150);
+        restart_auditor(&mut network.simulation, DiskState::Current, index * 137 % 1500);
+    }
+    // The ledger checks the last start after a delay.
+    network.simulation.run_for(10_000);
+    let recorded_count = list_recorded(&network.simulation).len();
+    assert!(recorded_count > 20, "{recorded_count} starts are recorded");
+    assert_eq!(count_losses(&network.simulation), 0);
+}
+
+#[test]
+fn no_share_is_acknowledged_under_the_counter_of_the_start() {
+    let mut network = Network::start(10, 1);
+    let simulation = &mut network.simulation;
+    restart_auditor(simulation, DiskState::Current, 0);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| list_recorded(it).len() == 2));
+    // The ledger delays the check of this second start, while payments go on.
+    restart_auditor(simulation, DiskState::Current, 0);
+    let height = simulation.blocks().len();
+    simulation.run_for(200);
+    add_payments(simulation);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| list_recorded(it).len() == 3));
+    let DiskFinding::Start(start) = list_recorded(simulation).remove(2).finding else { panic!() };
+    let entries = simulation.blocks()[height..].iter().flat_map(|block| &block.entries);
+    let counters = entries.filter_map(|entry| match codec::decode(entry) {
+        Ok(Entry { body: EntryBody::Report(report), .. }) if report.auditor == AUDITOR => {
+            (!report.acknowledgements.is_empty()).then_some(report.disk_counter)
+        }
+        _ => None,
+    });
+    assert!(counters.min().unwrap() > start);
+}
+
+#[test]
+fn replayed_start_has_no_effect() {
+    let mut network = Network::start(4, 30);
+    let first = list_recorded(&network.simulation).remove(0);
+    assert_eq!(first.finding, DiskFinding::Start(DiskCounter::default()));
+    add_report(&mut network.simulation, first);
+    network.simulation.run_for(2000);
+    assert_eq!(
+        (list_recorded(&network.simulation).len(), count_losses(&network.simulation)),
+        (1, 0)
+    );
+}
+
+#[test]
+fn reported_corruption_moves_only_the_rows_in_its_range() {
+    let mut network = Network::start(5, 60);
+    let vault = network.simulation.get_vault(AUDITOR);
+    let positions = vault.list_all_rows().into_iter().map(|row| row.info.position);
+    let corrupt: Vec<_> = positions.filter(|position| (20..40).contains(position)).collect();
+    vault.apply(0, &[Change::Erase(20..40)]).unwrap();
+    add_finding(&mut network.simulation, DiskFinding::Corruption(20..40));
+    network.simulation.set_post_filter(|_| false);
+    network.simulation.run_for(1000);
+    assert_eq!(assert_index_matches_vaults(&network.simulation, &[])[6], corrupt.len() as u64);
+    network.simulation.set_post_filter(|_| true);
+    assert_repaired(&mut network, 1..61);
+    let commits = network.list_commits();
+    assert!(commits.iter().flat_map(|commit| commit.positions.iter()).eq(corrupt));
+}
+
+#[test]
+fn liar_gets_few_findings_recorded_and_one_campaign_of_each_kind() {
+    let mut network = Network::start(6, 5);
+    for index in 0..600 {
+        let finding = match index % 3 {
+            0 => DiskFinding::Start(DiskCounter { incarnation: u64::MAX - index, count: u64::MAX }),
+            1 => DiskFinding::Corruption(0..u64::MAX),
+            _ => DiskFinding::Corruption(u64::MAX - index..index),
+        };
+        add_finding(&mut network.simulation, finding);
+        network.simulation.run_for(100);
+        let campaigns = network.simulation.get_status().campaigns;
+        assert!(campaigns.iter().filter(|campaign| campaign.end_time_ms.is_none()).count() <= 2);
+    }
+    assert_eq!(list_recorded(&network.simulation).len(), 1 + 7);
+    assert_repaired(&mut network, 1..6);
+}

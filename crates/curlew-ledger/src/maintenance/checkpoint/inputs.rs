@@ -1,0 +1,98 @@
+//! The exact set of rows that a checkpoint folds.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use curlew_messages::IndexSet;
+use curlew_messages::maintenance::PositionSet;
+use curlew_messages::maintenance::checkpoint::Inputs;
+use serde::{Deserialize, Serialize};
+
+use super::{Base, Checkpoints, EXCLUSIVE_ATTEMPT_COUNT, Task};
+use crate::maintenance::Context;
+use crate::maintenance::day::Days;
+use crate::maintenance::reshare::Resharing;
+
+/// The settled positions that add nothing to the totals.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct SkippedPositions {
+    /// By batch, the transactions without a verdict of being well-formed.
+    uncounted: BTreeMap<u64, IndexSet>,
+    /// Well-formed transactions that have been written off.
+    written_off: BTreeSet<u64>,
+}
+
+impl SkippedPositions {
+    /// Forgets the positions below `start`, which lies between two batches.
+    pub(super) fn remove_below(&mut self, start: u64) {
+        self.uncounted = self.uncounted.split_off(&start);
+        self.written_off = self.written_off.split_off(&start);
+    }
+
+    fn select_range(&self, range: Range<u64>) -> PositionSet {
+        let uncounted = (self.uncounted.range(range.clone()))
+            .flat_map(|(&batch, indices)| indices.iter().map(move |index| batch + index as u64));
+        uncounted.chain(self.written_off.range(range).copied()).collect()
+    }
+}
+
+impl Checkpoints {
+    /// Records which of the `size` transactions of the settled batch at `first_position` are
+    /// `well_formed`.
+    pub(in crate::maintenance) fn record_settlement(
+        &mut self,
+        first_position: u64,
+        size: usize,
+        well_formed: IndexSet,
+    ) {
+        self.windows.record_settlement(first_position, well_formed.len() as u64);
+        if well_formed.len() < size {
+            let uncounted = IndexSet::from_iter(0..size) - well_formed;
+            self.skipped.uncounted.insert(first_position, uncounted);
+        }
+    }
+
+    pub(in crate::maintenance) fn get_inputs(&self, uses_fallback: bool) -> Inputs {
+        let (Base { totals, end: start }, end) = (self.get_base(uses_fallback), self.windows.start);
+        let flows = start.position..end.position;
+        let flow_count = (end.well_formed_count - start.well_formed_count)
+            .saturating_sub(self.skipped.written_off.range(flows.clone()).count() as u64);
+        Inputs {
+            totals: totals.clone(),
+            skipped: self.skipped.select_range(flows.clone()),
+            flows,
+            row_count: totals.end - totals.start + flow_count,
+        }
+    }
+
+    pub(super) fn get_base(&self, uses_fallback: bool) -> &Base {
+        if uses_fallback { &self.fallback } else { &self.latest }
+    }
+
+    /// Whether the running checkpoint has lacked rows again after its first recovery, or keeps failing.
+    /// Holders that have discarded their shares cause no shortfall, but runs that disagree.
+    pub(in crate::maintenance) fn is_stalled(&self) -> bool {
+        self.task.as_ref().is_some_and(|task| {
+            task.shortfall_count > 1 || task.attempt_count > EXCLUSIVE_ATTEMPT_COUNT
+        })
+    }
+
+    /// Plans the running checkpoint again without the settled `positions`. No rule that would read
+    /// their rows is evaluated, so the two plans open no difference.
+    pub(in crate::maintenance) fn write_off(
+        &mut self,
+        context: &mut Context<'_>,
+        days: &Days,
+        resharing: &mut Resharing,
+        positions: Vec<u64>,
+        uses_fallback: bool,
+    ) {
+        self.skipped.written_off.extend(positions);
+        let Some(Task { plan, attempt, repair, .. }) = self.task.take() else { return };
+        attempt.into_iter().for_each(|attempt| context.end_job(attempt.job));
+        repair.into_iter().for_each(|(campaign, _)| resharing.cancel(campaign));
+        self.held_totals.discard_tagged();
+        let task = self.create_task(context, days, plan.positions, plan.policy);
+        self.task = Some(Task { uses_fallback, ..task });
+    }
+}

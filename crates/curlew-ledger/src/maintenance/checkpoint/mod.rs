@@ -1,0 +1,369 @@
+//! Checkpoints on the ledger. Each adds a settled range of flows to the secret-shared totals of the
+//! open dates, and has a freshly drawn committee evaluate the daily rules on them.
+//! `docs/daily-rules.md` specifies the protocol.
+
+mod attempt;
+mod blame;
+mod fixed_totals;
+mod inputs;
+mod recovery;
+pub(super) mod version_1;
+mod windows;
+
+use std::ops::Range;
+
+use curlew_crypto::Digest;
+use curlew_messages::block::PolicyId;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::checkpoint::{
+    CheckpointPost, CheckpointStatus, Completion, Plan, Selection, Shortfall, Start,
+};
+use curlew_messages::maintenance::reshare::CampaignId;
+use curlew_messages::maintenance::{JobId, MaintenanceEvent, TOTALS_START};
+use serde::{Deserialize, Serialize};
+
+use self::attempt::{Attempt, Ending, ROW_COUNT_PER_MS};
+use self::blame::Blame;
+use self::fixed_totals::HeldTotals;
+use self::inputs::SkippedPositions;
+use self::windows::{Boundary, Windows};
+use super::Context;
+use super::day::Days;
+use super::jobs::Access;
+use super::reshare::Resharing;
+
+/// The attempts that keep their rows locked. After each later one, a waiting repair gets its turn.
+const EXCLUSIVE_ATTEMPT_COUNT: u32 = 4;
+/// The attempts that follow each other at once. They suffice to leave out each of 12 firms in turn.
+const IMMEDIATE_ATTEMPT_COUNT: u32 = 16;
+/// The delay before each later attempt.
+const RETRY_DELAY_MS: u64 = 10_000;
+/// A silent committee member delays the first attempt by this much, and each later one by 1 s more.
+const MIN_RECEIVE_TIMEOUT_MS: u64 = 5000;
+const CONGESTED_RECEIVE_TIMEOUT_MS: u64 = 15_000;
+const MAX_RECEIVE_TIMEOUT_MS: u64 = 60_000;
+/// One liar has lost its seat after this many attempts with a late member. Each further one points
+/// to slow links, and quadruples the delay budget.
+const MAX_LIAR_ATTEMPT_COUNT: u32 = 2;
+/// An attempt with fewer rows is not paced.
+const MIN_PACED_ROW_COUNT: u64 = 1 << 16;
+/// Two such scans, a timeout and a second attempt still show a breach within 60 s.
+const MAX_SCAN_DURATION_MS: u64 = 5000;
+
+/// The totals of a stored checkpoint.
+#[derive(Clone, Serialize, Deserialize)]
+struct Base {
+    totals: Range<u64>,
+    end: Boundary,
+}
+
+/// A checkpoint from its plan until it is stored.
+#[derive(Serialize, Deserialize)]
+struct Task {
+    plan: Plan,
+    attempt: Option<Attempt>,
+    attempt_count: u32,
+    /// The attempts that lacked the holders of some row.
+    shortfall_count: u32,
+    expired_repair_count: u32,
+    /// The attempts that failed with a silent or late committee member.
+    late_attempt_count: u32,
+    uses_fallback: bool,
+    /// A repair, and the ledger time until which to wait for it.
+    repair: Option<(CampaignId, u64)>,
+    due_ms: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Checkpoints {
+    windows: Windows,
+    checkpoint_count: u64,
+    latest: Base,
+    /// The totals that `latest` was computed from. With the flows since, they replace `latest` if
+    /// its committee is lost.
+    fallback: Base,
+    policy_version: u64,
+    /// When the latest window was sealed.
+    sealed_ms: u64,
+    stored_ms: Option<u64>,
+    task: Option<Task>,
+    blame: Blame,
+    held_totals: HeldTotals,
+    /// From the end of `fallback` on.
+    skipped: SkippedPositions,
+}
+
+impl Default for Checkpoints {
+    fn default() -> Self {
+        let windows = Windows::default();
+        let base = Base { totals: TOTALS_START..TOTALS_START, end: windows.start };
+        Self {
+            windows,
+            checkpoint_count: 0,
+            latest: base.clone(),
+            fallback: base,
+            policy_version: 0,
+            sealed_ms: 0,
+            stored_ms: None,
+            task: None,
+            blame: Blame::default(),
+            held_totals: HeldTotals::default(),
+            skipped: SkippedPositions::default(),
+        }
+    }
+}
+
+impl Checkpoints {
+    /// Returns the start of the range of the checkpoint that folds the unsettled batch at
+    /// `first_position`.
+    pub(super) fn find_window_start(&self, first_position: u64) -> u64 {
+        self.windows.find_start(first_position)
+    }
+
+    pub(super) fn apply_post(
+        &mut self,
+        context: &Context<'_>,
+        job: JobId,
+        auditor: AuditorId,
+        post: CheckpointPost,
+    ) {
+        if let Some(Task { plan, attempt: Some(attempt), .. }) = &mut self.task
+            && attempt.job == job
+        {
+            attempt.apply_post(context, plan, auditor, post);
+        }
+    }
+
+    pub(super) fn apply_beacon(&mut self, beacon: Digest) {
+        if let Some(Task { attempt: Some(attempt), .. }) = &mut self.task {
+            attempt.apply_beacon(beacon);
+        }
+    }
+
+    /// Advances the running checkpoint, and plans and starts the next one when it is due.
+    pub(super) fn advance(
+        &mut self,
+        context: &mut Context<'_>,
+        days: &mut Days,
+        resharing: &mut Resharing,
+    ) {
+        self.advance_attempt(context, days, resharing);
+        self.windows.seal_if_full(context.next_position);
+        if self.task.is_none() {
+            self.plan_checkpoint(context, days);
+        }
+        self.start_attempt(context, days, resharing);
+    }
+
+    pub(super) fn get_status(&self, days: &Days) -> CheckpointStatus {
+        CheckpointStatus {
+            checkpoint_count: self.checkpoint_count,
+            end_position: self.latest.end.position,
+            stored_time_ms: self.stored_ms,
+            attempt_count: self.task.as_ref().map_or(0, |task| task.attempt_count),
+            repair: self.task.as_ref().and_then(|task| Some(task.repair?.0)),
+            open_dates: days.list_dates().into_iter().collect(),
+            closing_dates: days.list_closing_dates().collect(),
+        }
+    }
+
+    fn plan_checkpoint(&mut self, context: &Context<'_>, days: &Days) {
+        let Some(policy) = context.policy else { return };
+        let is_policy_new = policy.version != self.policy_version;
+        // One more checkpoint follows the last transaction, so that its flow can be erased.
+        let has_work = || {
+            context.next_position > self.fallback.end.position
+                || is_policy_new && days.has_payments()
+        };
+        let is_due =
+            context.now.time_ms - self.sealed_ms >= context.schedule.checkpoint_interval_ms;
+        if !self.windows.has_sealed_window()
+            && (days.is_awaiting_checkpoint() || is_due && has_work())
+        {
+            self.windows.seal(context.next_position);
+            self.sealed_ms = context.now.time_ms;
+        }
+        let Some(start) = self.windows.take_settled(context.get_settled_end()) else { return };
+        self.task =
+            Some(self.create_task(context, days, start..self.windows.start.position, policy));
+    }
+
+    fn create_task(
+        &self,
+        context: &Context<'_>,
+        days: &Days,
+        positions: Range<u64>,
+        policy: PolicyId,
+    ) -> Task {
+        let plan = days.create_plan(
+            context.network.genesis().members.len(),
+            self.checkpoint_count + 1,
+            positions,
+            policy,
+            policy.version != self.policy_version,
+        );
+        Task {
+            plan,
+            attempt: None,
+            attempt_count: 0,
+            shortfall_count: 0,
+            expired_repair_count: 0,
+            late_attempt_count: 0,
+            uses_fallback: false,
+            repair: None,
+            due_ms: 0,
+        }
+    }
+
+    fn start_attempt(&mut self, context: &mut Context<'_>, days: &Days, resharing: &mut Resharing) {
+        let now_ms = context.now.time_ms;
+        let Some(mut task) = self.task.take_if(|task| task.attempt.is_none()) else { return };
+        // The next attempt counts the rows, so it notices one that nobody has claimed.
+        if let Some((campaign, end_ms)) = task.repair.take_if(|&mut (campaign, end_ms)| {
+            resharing.has_moved_claimed_rows(campaign) || now_ms >= end_ms
+        }) {
+            resharing.cancel(campaign);
+            task.expired_repair_count += u32::from(now_ms >= end_ms);
+        }
+        // The lock also covers the rows that the checkpoint erases.
+        let locked = vec![
+            self.fallback.totals.start..self.latest.totals.end,
+            self.fallback.end.position..task.plan.positions.end,
+        ];
+        if task.repair.is_none()
+            && now_ms >= task.due_ms
+            && let Some(job) = context.start_job(Access::Read, locked)
+        {
+            let first_timeout_ms = match context.is_congested() {
+                true => CONGESTED_RECEIVE_TIMEOUT_MS,
+                false => MIN_RECEIVE_TIMEOUT_MS,
+            };
+            let receive_timeout_ms =
+                MAX_RECEIVE_TIMEOUT_MS.min(first_timeout_ms + 1000 * u64::from(task.attempt_count));
+            let budget_factor =
+                4u64.saturating_pow(task.late_attempt_count.saturating_sub(MAX_LIAR_ATTEMPT_COUNT));
+            let inputs = self.get_inputs(task.uses_fallback);
+            let scan_duration_ms = match days.is_awaiting_checkpoint() {
+                true => 0,
+                false => compute_scan_duration_ms(inputs.row_count, task.attempt_count),
+            };
+            let (member_count, first_total) =
+                (context.network.genesis().members.len(), self.latest.totals.end);
+            self.held_totals.prepare_attempt(
+                &mut task.plan,
+                member_count,
+                first_total,
+                task.uses_fallback,
+            );
+            let start = Start {
+                plan: task.plan.clone(),
+                inputs,
+                losses: resharing.losses.clone(),
+                first_total,
+                receive_timeout_ms,
+                delay_budget_ms: receive_timeout_ms.saturating_mul(budget_factor),
+                scan_duration_ms,
+            };
+            task.attempt = Some(Attempt::start(context, job, task.attempt_count, start));
+            task.attempt_count += 1;
+        }
+        self.task = Some(task);
+    }
+
+    fn advance_attempt(
+        &mut self,
+        context: &mut Context<'_>,
+        days: &mut Days,
+        resharing: &mut Resharing,
+    ) {
+        let Some(Task { plan, attempt: Some(attempt), .. }) = &mut self.task else { return };
+        let Some(ending) = attempt.advance(context, plan, &mut self.blame) else { return };
+        let has_late_member = attempt.has_late_member();
+        let mut task = self.task.take().expect("an attempt has ended");
+        task.late_attempt_count += u32::from(has_late_member);
+        let Attempt { job, draw_height, selection, .. } = task.attempt.take().expect("see above");
+        let shortfall = match ending {
+            Ending::Stored { report, votes, missing } => {
+                let totals = self.store(context, &task, resharing);
+                let has_other_dates = self.held_totals.finish_plan(&mut task.plan, &report);
+                if missing.is_some() && !totals.is_empty() {
+                    resharing.record_missing_seats(totals.clone());
+                }
+                context.emit(MaintenanceEvent::Checkpointed(Box::new(Completion {
+                    job,
+                    draw_height,
+                    report,
+                    votes,
+                    missing,
+                    totals,
+                    kept_totals_start: resharing.totals.start,
+                    kept_flow_start: resharing.flow_start,
+                })));
+                if has_other_dates {
+                    context.emit(MaintenanceEvent::TotalsHeld(self.held_totals.list_fixed()));
+                }
+                days.finish_plan(context, &task.plan);
+                return context.end_job(job);
+            }
+            Ending::Shortfall(shortfall) => Some(shortfall),
+            Ending::MissingRows => Some(Shortfall { in_totals: true, in_flows: true }),
+            Ending::Failed => None,
+        };
+        context.end_job(job);
+        self.blame.evicted = resharing.list_evicted(context.network);
+        if let Some((shortfall, Selection { participants, .. })) = shortfall.zip(selection) {
+            self.recover_rows(context, &mut task, shortfall, &participants, resharing);
+        }
+        task.due_ms = context.now.time_ms
+            + match task.attempt_count {
+                ..EXCLUSIVE_ATTEMPT_COUNT => 0,
+                EXCLUSIVE_ATTEMPT_COUNT..IMMEDIATE_ATTEMPT_COUNT => 1,
+                _ => RETRY_DELAY_MS,
+            };
+        self.task = Some(task);
+    }
+
+    /// Makes the totals of `task` the latest ones, and returns their rows.
+    fn store(
+        &mut self,
+        context: &Context<'_>,
+        task: &Task,
+        resharing: &mut Resharing,
+    ) -> Range<u64> {
+        let first_total = self.latest.totals.end;
+        let totals = first_total..first_total + task.plan.count_stored_rows();
+        self.fallback = self.get_base(task.uses_fallback).clone();
+        self.latest = Base { totals: totals.clone(), end: self.windows.start };
+        self.skipped.remove_below(self.fallback.end.position);
+        resharing.flow_start = self.fallback.end.position;
+        resharing.totals = self.fallback.totals.start..totals.end;
+        self.checkpoint_count = task.plan.checkpoint;
+        self.policy_version = task.plan.policy.version;
+        self.stored_ms = Some(context.now.time_ms);
+        // The checkpoint that copies new member vectors follows at once, and avoids the same suspects.
+        if task.plan.tagged_totals.is_none() {
+            self.blame.record_success(context.network, context.now.time_ms);
+        }
+        totals
+    }
+}
+
+/// Returns how long each scan of `row_count` rows takes after `attempt_count` failed attempts.
+fn compute_scan_duration_ms(row_count: u64, attempt_count: u32) -> u64 {
+    if row_count < MIN_PACED_ROW_COUNT {
+        return 0;
+    }
+    MAX_SCAN_DURATION_MS.min(row_count / ROW_COUNT_PER_MS) / (1 + u64::from(attempt_count))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn scan_duration_is_zero_for_few_rows_and_falls_with_each_attempt() {
+        let attempts = [(MIN_PACED_ROW_COUNT - 1, 0), (100_000, 0), (1 << 21, 0), (1 << 21, 1)];
+        let durations_ms = attempts.map(|(rows, index)| compute_scan_duration_ms(rows, index));
+        assert_eq!(durations_ms, [0, 1000, MAX_SCAN_DURATION_MS, MAX_SCAN_DURATION_MS / 2]);
+    }
+}

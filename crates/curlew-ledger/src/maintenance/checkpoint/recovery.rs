@@ -1,0 +1,57 @@
+//! What a checkpoint does about rows that have too few participating holders.
+
+use curlew_messages::ACCEPTANCE_QUORUM;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::checkpoint::{Inputs, Shortfall};
+use curlew_messages::maintenance::reshare::Urgency;
+
+use super::{Checkpoints, IMMEDIATE_ATTEMPT_COUNT, Task};
+use crate::maintenance::Context;
+use crate::maintenance::reshare::{Resharing, Scope};
+
+/// How long a checkpoint waits for a repair before it tries again with whoever is then available.
+const REPAIR_TIMEOUT_MS: u64 = 60_000;
+/// After this many such timeouts, rows with failing tags or none move as unverified.
+const MAX_EXPIRED_REPAIR_COUNT: u32 = 10;
+
+impl Checkpoints {
+    /// Arranges that the next attempt has 6 holders of every row among `participants`.
+    pub(super) fn recover_rows(
+        &mut self,
+        context: &Context<'_>,
+        task: &mut Task,
+        shortfall: Shortfall,
+        participants: &[AuditorId],
+        resharing: &mut Resharing,
+    ) {
+        task.shortfall_count += 1;
+        // Computing totals again is faster than waiting for their repair. Later attempts alternate,
+        // since either base can be beyond repair.
+        let switches_base =
+            (shortfall.in_totals || task.uses_fallback) && task.shortfall_count % 2 == 1;
+        task.uses_fallback ^= switches_base;
+        let Inputs { totals, flows, .. } = self.get_inputs(task.uses_fallback);
+        let ranges = [(shortfall.in_totals && !switches_base, totals), (shortfall.in_flows, flows)];
+        let ranges: Vec<_> = ranges.into_iter().filter(|pair| pair.0).map(|pair| pair.1).collect();
+        if !ranges.is_empty() {
+            let is_absent = |auditor: &AuditorId| participants.binary_search(auditor).is_err();
+            let urgency = match task.expired_repair_count {
+                ..MAX_EXPIRED_REPAIR_COUNT => Urgency::CheckTags,
+                _ => Urgency::AssumeLoss,
+            };
+            let scope = Scope {
+                ranges,
+                max_holder_count: ACCEPTANCE_QUORUM as u8 - 1,
+                avoided: context.network.auditors().filter(is_absent).collect(),
+                positions: None,
+                deadline: Some((context.now.time_ms + REPAIR_TIMEOUT_MS / 2, urgency)),
+            };
+            let end_ms = context.now.time_ms + REPAIR_TIMEOUT_MS;
+            task.repair = Some((resharing.request_repair(context, scope), end_ms));
+        }
+        // A row that cannot be repaired without the suspects must not block the checkpoint forever.
+        if task.shortfall_count.is_multiple_of(IMMEDIATE_ATTEMPT_COUNT / 2) {
+            self.blame.clear();
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! What the maintenance logic sees of the ledger while a block is executed.
+
+use std::ops::Range;
+
+use curlew_crypto::THRESHOLD;
+use curlew_messages::Network;
+use curlew_messages::block::PolicyId;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::{JobId, MaintenanceEvent, Schedule};
+
+use super::jobs::{Access, Jobs};
+use super::round::count_firms;
+use crate::Instant;
+
+/// A batch that is unsettled for this long no longer holds up the positions after it.
+const STUCK_BATCH_AGE_MS: u64 = 30_000;
+
+/// A batch that is not settled, so that its holders have no rows for it yet.
+pub(crate) struct UnsettledBatch {
+    pub(crate) positions: Range<u64>,
+    pub(crate) ordered_at: Instant,
+}
+
+/// An accepted transaction of a stuck batch that has no verdict.
+pub(crate) struct UndecidedTransaction {
+    pub(crate) position: u64,
+    /// The height of the block that ordered it.
+    pub(crate) generation: u64,
+    /// The auditors that acknowledged its shares.
+    pub(crate) holders: Vec<AuditorId>,
+}
+
+impl UnsettledBatch {
+    pub(crate) fn is_stuck(&self, now: Instant) -> bool {
+        now.time_ms - self.ordered_at.time_ms > STUCK_BATCH_AGE_MS
+    }
+}
+
+/// The state of the main path after a block's reports.
+pub(crate) struct MainPath<'a> {
+    pub(crate) network: &'a Network,
+    pub(crate) now: Instant,
+    pub(crate) policy: Option<PolicyId>,
+    /// The position that the next transaction gets.
+    pub(crate) next_position: u64,
+    /// By ascending position.
+    pub(crate) unsettled: Vec<UnsettledBatch>,
+    /// The first ones, as many as one write-off takes.
+    pub(crate) undecided: Vec<UndecidedTransaction>,
+    /// The auditors that are left out of draws, in ascending order.
+    pub(crate) suspended: Vec<AuditorId>,
+    /// Those among them that do not report.
+    pub(crate) silent: Vec<AuditorId>,
+    /// Those among them that report late.
+    pub(crate) slow: Vec<AuditorId>,
+}
+
+pub(crate) struct Context<'a> {
+    pub(super) main_path: &'a MainPath<'a>,
+    pub(crate) schedule: Schedule,
+    pub(super) jobs: &'a mut Jobs,
+    pub(super) events: Vec<MaintenanceEvent>,
+}
+
+impl<'a> std::ops::Deref for Context<'a> {
+    type Target = MainPath<'a>;
+
+    fn deref(&self) -> &Self::Target {
+        self.main_path
+    }
+}
+
+impl MainPath<'_> {
+    pub(crate) fn is_silent(&self, auditor: AuditorId) -> bool {
+        self.silent.binary_search(&auditor).is_ok()
+    }
+
+    /// Whether more firms are slow than can lie, so that the network is short of capacity.
+    pub(crate) fn is_congested(&self) -> bool {
+        count_firms(self.network, self.slow.iter().copied()) >= THRESHOLD
+    }
+
+    /// The position below which every batch is settled.
+    pub(crate) fn get_settled_end(&self) -> u64 {
+        self.unsettled.first().map_or(self.next_position, |batch| batch.positions.start)
+    }
+}
+
+impl Context<'_> {
+    pub(crate) fn emit(&mut self, event: MaintenanceEvent) {
+        self.events.push(event);
+    }
+
+    /// Locks `ranges` for a new job, unless a running or waiting job conflicts. The caller emits the
+    /// event that starts the job, and later calls [`Self::end_job`].
+    pub(crate) fn start_job(&mut self, access: Access, ranges: Vec<Range<u64>>) -> Option<JobId> {
+        self.jobs.start(access, ranges)
+    }
+
+    /// Releases the job's locks. Auditors drop its task and erase what it staged and did not commit.
+    pub(crate) fn end_job(&mut self, job: JobId) {
+        self.jobs.end(job);
+        self.emit(MaintenanceEvent::JobEnded(job));
+    }
+}

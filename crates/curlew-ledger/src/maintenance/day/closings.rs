@@ -1,0 +1,132 @@
+//! The statements whose closing balances later opening balances are compared with.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use curlew_messages::maintenance::checkpoint::{Predecessor, StatementId};
+use curlew_messages::maintenance::day::{Group, PartPositions};
+use curlew_rules::{Currency, MemberId, SettlementDate};
+use serde::{Deserialize, Serialize};
+
+/// The most closing balances of one member besides the latest in each currency, which bounds a
+/// checkpoint's plan. Each gap between its closed dates takes one for each of its currencies.
+pub(super) const MAX_EARLIER_BALANCE_COUNT: usize = 512;
+
+/// The final verdicts of one account on one date.
+#[derive(Serialize, Deserialize)]
+struct Closing {
+    /// The revision that counted and its parts, if there was a statement.
+    revision: Option<(u16, PartPositions)>,
+    /// The dates before this one have the closing as their predecessor; `None` for the latest.
+    next_date: Option<SettlementDate>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct History {
+    /// The account's earliest date with final verdicts.
+    first_date: SettlementDate,
+    /// The latest closing, and the earlier ones that some date may still need.
+    closings: BTreeMap<SettlementDate, Closing>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Closings(BTreeMap<(Currency, MemberId), History>);
+
+impl History {
+    /// Returns the latest date before `date` with final verdicts, if its closing is held.
+    fn find_previous(&self, date: SettlementDate) -> Option<(SettlementDate, &Closing)> {
+        let (&previous_date, closing) = self.closings.range(..date).next_back()?;
+        closing.next_date.is_none_or(|next| date < next).then_some((previous_date, closing))
+    }
+}
+
+impl Closings {
+    /// Records that `group` has its final verdicts, with the `revision` that counted and its parts.
+    /// No account has final verdicts between its date and `next_closed_date`.
+    pub(super) fn insert(
+        &mut self,
+        group: Group,
+        revision: Option<(u16, PartPositions)>,
+        next_closed_date: Option<SettlementDate>,
+    ) {
+        let Group { date, currency, member } = group;
+        let empty = History { first_date: date, closings: BTreeMap::new() };
+        let history = self.0.entry((currency, member)).or_insert(empty);
+        let next_date = match history.find_previous(date) {
+            Some((previous_date, &Closing { revision, next_date })) => {
+                history.closings.insert(previous_date, Closing { revision, next_date: Some(date) });
+                next_date
+            }
+            None if history.closings.is_empty() => None,
+            None if date < history.first_date => Some(history.first_date),
+            // The account's closings around `date` are gone.
+            None => next_closed_date,
+        };
+        history.first_date = history.first_date.min(date);
+        history.closings.insert(date, Closing { revision, next_date });
+    }
+
+    /// Records that `group`, whose account has later closings, had final verdicts.
+    pub(super) fn insert_forgotten(&mut self, group: Group) {
+        let history = self.0.entry((group.currency, group.member));
+        history.and_modify(|history| history.first_date = history.first_date.min(group.date));
+    }
+
+    /// Forgets the closing of `group` if a part of its statement is at `position`.
+    pub(super) fn remove_part(&mut self, group: Group, position: u64) {
+        if let Some(history) = self.0.get_mut(&(group.currency, group.member)) {
+            history.closings.retain(|_, closing| {
+                closing.revision.is_none_or(|(_, parts)| !parts.contains(&Some(position)))
+            });
+        }
+    }
+
+    /// Keeps the latest closing of each account, and each one for which `can_close` holds with the
+    /// dates that have it as their predecessor.
+    pub(super) fn retain_needed(&mut self, can_close: impl Fn(Range<SettlementDate>) -> bool) {
+        let mut earlier_balances = BTreeMap::<_, Vec<_>>::new();
+        for (&(currency, member), history) in &mut self.0 {
+            history.closings.retain(|&date, closing| {
+                let Some(next_date) = closing.next_date else { return true };
+                let is_needed = can_close(SettlementDate(date.0 + 1)..next_date);
+                if is_needed && closing.revision.is_some() {
+                    earlier_balances.entry(member).or_default().push(Reverse((date, currency)));
+                }
+                is_needed
+            });
+        }
+        for (member, mut balances) in earlier_balances {
+            balances.sort_unstable();
+            for Reverse((date, currency)) in balances.into_iter().skip(MAX_EARLIER_BALANCE_COUNT) {
+                let history = self.0.get_mut(&(currency, member)).expect("it has the balance");
+                history.closings.remove(&date);
+            }
+        }
+    }
+
+    /// Returns the account's statement on the latest earlier date that has final verdicts for it.
+    pub(super) fn get_predecessor(&self, group: Group) -> Predecessor {
+        let Some(history) = self.0.get(&(group.currency, group.member)) else {
+            return Predecessor::None;
+        };
+        match history.find_previous(group.date) {
+            Some((date, &Closing { revision: Some((revision, _)), .. })) => {
+                Predecessor::Statement(StatementId { group: Group { date, ..group }, revision })
+            }
+            None if history.first_date < group.date => Predecessor::Forgotten,
+            _ => Predecessor::None,
+        }
+    }
+
+    /// The statements whose balances stay in the totals. A checkpoint that starts from older totals
+    /// reads their parts from the flows again.
+    pub(super) fn list_statements(&self) -> impl Iterator<Item = (StatementId, PartPositions)> {
+        self.0.iter().flat_map(|(&(currency, member), history)| {
+            history.closings.iter().filter_map(move |(&date, closing)| {
+                let (revision, parts) = closing.revision?;
+                Some((StatementId { group: Group { date, currency, member }, revision }, parts))
+            })
+        })
+    }
+}

@@ -1,0 +1,92 @@
+//! What the ledger knows of one member's transactions in one currency on one open date.
+
+use std::collections::BTreeMap;
+
+use curlew_messages::maintenance::day::PartPositions;
+use curlew_rules::TransactionKind;
+use serde::{Deserialize, Serialize};
+
+/// The most revisions of a statement that a group tracks. Beyond that, the lowest incomplete one is
+/// forgotten.
+const MAX_REVISION_COUNT: usize = 4;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct GroupState {
+    /// The admitted transactions whose batches are not settled.
+    pending_count: u32,
+    /// The payments that are pending, or accepted and well-formed.
+    pub(super) payment_count: u64,
+    /// The accepted, well-formed payments, by the start of their checkpoint's range. Those of stored
+    /// checkpoints are under 0.
+    pub(super) settled_counts: BTreeMap<u64, u64>,
+    /// The first accepted, well-formed transaction of each part, by revision.
+    pub(super) statements: BTreeMap<u16, PartPositions>,
+}
+
+impl GroupState {
+    pub(super) fn is_empty(&self) -> bool {
+        self.pending_count == 0 && self.settled_counts.is_empty() && self.statements.is_empty()
+    }
+
+    pub(super) fn admit(&mut self, kind: TransactionKind) {
+        self.pending_count += 1;
+        self.payment_count += u64::from(kind == TransactionKind::Payment);
+    }
+
+    /// Records the end of an admitted transaction, which counts if it is accepted and well-formed.
+    pub(super) fn settle(
+        &mut self,
+        kind: TransactionKind,
+        position: u64,
+        window_start: u64,
+        counts: bool,
+    ) {
+        self.pending_count -= 1;
+        match kind {
+            TransactionKind::Payment if counts => {
+                *self.settled_counts.entry(window_start).or_default() += 1;
+            }
+            TransactionKind::Payment => self.payment_count -= 1,
+            TransactionKind::Statement { revision, part } if counts => {
+                let known = &mut self.statements.entry(revision).or_default()[part as usize];
+                *known = Some(known.map_or(position, |known| known.min(position)));
+                self.prune_statements();
+            }
+            TransactionKind::Statement { .. } => {}
+        }
+    }
+
+    /// Returns the number of accepted, well-formed payments below the `end` of a checkpoint's range.
+    pub(super) fn count_payments(&self, end: u64) -> u64 {
+        self.settled_counts.range(..end).map(|(_, count)| count).sum()
+    }
+
+    /// Records that a stored checkpoint covers the payments below `end`.
+    pub(super) fn merge_counts(&mut self, end: u64) {
+        let count = self.count_payments(end);
+        self.settled_counts.retain(|&start, _| start >= end);
+        self.settled_counts.extend((count > 0).then_some((0, count)));
+    }
+
+    /// Returns the statement that counts: the highest revision that has all its parts.
+    pub(super) fn get_complete_revision(&self) -> Option<u16> {
+        let is_complete = |parts: &PartPositions| parts.iter().all(Option::is_some);
+        self.statements.iter().rfind(|(_, parts)| is_complete(parts)).map(|(&revision, _)| revision)
+    }
+
+    /// Whether a statement counts, and was completed at `position` or later.
+    pub(super) fn has_statement_from(&self, position: u64) -> bool {
+        let parts = self.get_complete_revision().map(|revision| self.statements[&revision]);
+        parts.into_iter().flatten().any(|part| part >= Some(position))
+    }
+
+    fn prune_statements(&mut self) {
+        let complete = self.get_complete_revision();
+        self.statements.retain(|&revision, _| Some(revision) >= complete);
+        if self.statements.len() > MAX_REVISION_COUNT
+            && let Some(&lowest) = self.statements.keys().find(|&&key| Some(key) != complete)
+        {
+            self.statements.remove(&lowest);
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! Moves dates from their cut-off to their close.
+
+use std::collections::BTreeSet;
+use std::ops::RangeBounds;
+
+use curlew_messages::maintenance::MaintenanceEvent;
+use curlew_messages::maintenance::day::{
+    DateStatus, DayEvent, DaysStatus, Filing, Group, Phase, TimeAttestation, WallTime,
+};
+use curlew_rules::SettlementDate;
+use serde::{Deserialize, Serialize};
+
+use super::Days;
+use crate::maintenance::{Context, MainPath};
+
+/// A date from its cut-off until its final verdicts.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Progress {
+    /// When the date entered its phase, in the confirmed ledger time, which Byzantine proposers
+    /// cannot advance.
+    phase_start_ms: u64,
+    /// The transactions of the date's earlier phases lie below this position.
+    pub(super) phase_start_position: u64,
+    /// Without it, the date stays in [`Phase::TotalsFixed`].
+    pub(super) is_close_requested: bool,
+}
+
+impl Days {
+    pub(in crate::maintenance) fn apply_attestation(
+        &mut self,
+        context: &Context<'_>,
+        attestation: TimeAttestation,
+    ) {
+        self.clock.apply_attestation(context.network, attestation);
+    }
+
+    /// Bars the payments of `date` and requests its totals, unless that has been done.
+    pub(in crate::maintenance) fn cut_off_date(
+        &mut self,
+        context: &mut Context<'_>,
+        date: SettlementDate,
+    ) -> Result<(), String> {
+        if self.calendar.get_phase(date).is_some() {
+            return Ok(());
+        }
+        let tomorrow = self.clock.time.map(|it| SettlementDate(it.to_date().0.saturating_add(1)));
+        if let Some(tomorrow) = tomorrow.filter(|&tomorrow| date > tomorrow) {
+            return Err(format!("the date is {date}, expected {tomorrow} (tomorrow) or earlier"));
+        }
+        self.enter_phase(context, date, DayEvent::PaymentsBarred(date));
+        Ok(())
+    }
+
+    /// Cuts off `date`, and lets it close after its statements.
+    pub(in crate::maintenance) fn request_close(
+        &mut self,
+        context: &mut Context<'_>,
+        date: SettlementDate,
+    ) -> Result<(), String> {
+        self.cut_off_date(context, date)?;
+        self.progress.entry(date).and_modify(|progress| progress.is_close_requested = true);
+        Ok(())
+    }
+
+    /// Takes every step that needs no checkpoint.
+    pub(in crate::maintenance) fn advance(&mut self, context: &mut Context<'_>) {
+        if let Some(time) = self.clock.time {
+            self.move_window(context, time.to_date());
+            self.apply_scheduled_cut_off(context, time);
+        }
+        // An opening balance is compared with the latest earlier closing balance, so dates whose
+        // close is requested close in ascending order.
+        let mut is_earlier_date_waiting = false;
+        for date in Vec::from_iter(self.progress.keys().copied()) {
+            if self.calendar.get_phase(date) == Some(&Phase::CutOff)
+                && self.list_groups(date).all(|(_, state)| state.payment_count == 0)
+            {
+                self.fix_totals(context, date);
+            }
+            if !self.progress[&date].is_close_requested {
+                continue;
+            }
+            if !is_earlier_date_waiting && self.is_filing_over(context, date) {
+                self.enter_phase(context, date, DayEvent::Closing(date));
+            }
+            is_earlier_date_waiting |= self.calendar.get_phase(date) != Some(&Phase::Closing);
+        }
+    }
+
+    /// Starts the statement window of `date`, whose payments are all in stored totals.
+    pub(super) fn fix_totals(&mut self, context: &mut Context<'_>, date: SettlementDate) {
+        let (first_position, currencies) = (context.next_position, self.list_currencies(date));
+        let event = DayEvent::TotalsFixed(date, Filing { first_position, currencies });
+        self.enter_phase(context, date, event);
+    }
+
+    /// The dates whose close is requested and that lack final verdicts.
+    pub(in crate::maintenance) fn list_closing_dates(
+        &self,
+    ) -> impl Iterator<Item = SettlementDate> {
+        self.progress.iter().filter(|(_, it)| it.is_close_requested).map(|(&date, _)| date)
+    }
+
+    pub(in crate::maintenance) fn get_status(&self, main_path: &MainPath<'_>) -> DaysStatus {
+        let describe_date = |date| {
+            let filing = self.calendar.get_filing(date);
+            DateStatus {
+                date,
+                phase: self.calendar.get_status(date),
+                is_close_requested: self
+                    .progress
+                    .get(&date)
+                    .is_some_and(|it| it.is_close_requested),
+                remaining_window_ms: filing.map(|_| self.get_remaining_window_ms(main_path, date)),
+                missing_statement_count: filing
+                    .map(|filing| self.list_missing_statements(main_path, date, filing).count()),
+            }
+        };
+        DaysStatus {
+            windows: self.windows,
+            attested_time: self.clock.time,
+            date_window: self.calendar.window.clone(),
+            dates: self.list_active_dates().into_iter().map(describe_date).collect(),
+        }
+    }
+
+    /// The dates that have transactions or are cut off, and lack final verdicts.
+    pub(super) fn list_active_dates(&self) -> BTreeSet<SettlementDate> {
+        self.list_dates().into_iter().chain(self.progress.keys().copied()).collect()
+    }
+
+    /// A date that precedes the first window never leaves one. It closes by a motion or by the
+    /// scheduled cut-off, so an upgrade gives no final verdicts that nobody has asked for.
+    fn move_window(&mut self, context: &mut Context<'_>, today: SettlementDate) {
+        let window = self.windows.unwrap_or_default().get_date_window(today);
+        match &self.calendar.window {
+            Some(previous) if *previous == window => return,
+            Some(previous) => self.close_active_dates(context, *previous.start()..*window.start()),
+            None => {}
+        }
+        self.emit_event(context, DayEvent::WindowMoved(window));
+    }
+
+    fn apply_scheduled_cut_off(&mut self, context: &mut Context<'_>, time: WallTime) {
+        let date = context.schedule.find_cut_off_date(time);
+        if let Some(date) = date.filter(|_| date > self.calendar.cut_off_date) {
+            self.close_active_dates(context, ..date);
+            self.request_close(context, date).expect("a cut-off follows the start of its date");
+            self.emit_event(context, DayEvent::CutOff(date));
+        }
+    }
+
+    fn close_active_dates(
+        &mut self,
+        context: &mut Context<'_>,
+        past_dates: impl RangeBounds<SettlementDate>,
+    ) {
+        for date in self.list_active_dates().into_iter().filter(|it| past_dates.contains(it)) {
+            self.request_close(context, date).expect("the date is in the past");
+        }
+    }
+
+    fn is_filing_over(&self, main_path: &MainPath<'_>, date: SettlementDate) -> bool {
+        self.calendar.get_filing(date).is_some_and(|filing| {
+            self.get_remaining_window_ms(main_path, date) == 0
+                || self.list_missing_statements(main_path, date, filing).next().is_none()
+        })
+    }
+
+    fn get_remaining_window_ms(&self, main_path: &MainPath<'_>, date: SettlementDate) -> u64 {
+        let elapsed_ms = main_path.now.confirmed_ms - self.progress[&date].phase_start_ms;
+        self.windows.unwrap_or_default().statement_window_ms.saturating_sub(elapsed_ms)
+    }
+
+    /// A statement that version 1 accepted before the totals were fixed counts at the close. It is
+    /// missing here, so that its member has the whole window to check it.
+    fn list_missing_statements(
+        &self,
+        main_path: &MainPath<'_>,
+        date: SettlementDate,
+        filing: &Filing,
+    ) -> impl Iterator<Item = Group> {
+        let member_count = main_path.network.genesis().members.len();
+        Group::list_all(date, &filing.currencies, member_count).filter(|group| {
+            !self.groups.get(group).is_some_and(|it| it.has_statement_from(filing.first_position))
+        })
+    }
+
+    fn enter_phase(&mut self, context: &mut Context<'_>, date: SettlementDate, event: DayEvent) {
+        let progress = self.progress.entry(date).or_default();
+        progress.phase_start_ms = context.now.confirmed_ms;
+        progress.phase_start_position = context.next_position;
+        self.emit_event(context, event);
+    }
+
+    fn emit_event(&mut self, context: &mut Context<'_>, event: DayEvent) {
+        self.calendar.apply_event(&event);
+        context.emit(MaintenanceEvent::Day(event));
+    }
+}

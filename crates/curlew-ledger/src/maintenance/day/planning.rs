@@ -1,0 +1,141 @@
+//! Derives a checkpoint's totals and verdicts from the state of the dates.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use curlew_api::DayStatus;
+use curlew_messages::block::PolicyId;
+use curlew_messages::maintenance::checkpoint::{FinalCheck, Plan, StatementId};
+use curlew_messages::maintenance::day::{Group, Phase};
+use curlew_rules::SettlementDate;
+
+use super::Days;
+use crate::maintenance::Context;
+
+impl Days {
+    /// Whether some date waits for its totals or for its final verdicts.
+    pub(in crate::maintenance) fn is_awaiting_checkpoint(&self) -> bool {
+        self.progress.keys().any(|&date| self.calendar.get_filing(date).is_none())
+    }
+
+    /// Whether some payment counts toward an open date.
+    pub(in crate::maintenance) fn has_payments(&self) -> bool {
+        self.groups.values().any(|state| !state.settled_counts.is_empty())
+    }
+
+    /// Plans the checkpoint that adds the settled `positions` to the totals. It fixes the totals of
+    /// at most one date, and closes at most one.
+    pub(in crate::maintenance) fn create_plan(
+        &self,
+        member_count: usize,
+        checkpoint: u64,
+        positions: Range<u64>,
+        policy: PolicyId,
+        is_policy_new: bool,
+    ) -> Plan {
+        let Range { start, end } = positions;
+        let [fixed_date, closed_date] =
+            [Phase::CutOff, Phase::Closing].map(|phase| self.find_settled_date(&phase, end));
+        let (mut payments, mut payment_counts, mut intraday) = (Vec::new(), Vec::new(), Vec::new());
+        let mut statements: Vec<_> = self.closings.list_statements().collect();
+        for (&group, state) in &self.groups {
+            if let count @ 1.. = state.count_payments(end) {
+                payments.push(group);
+                payment_counts.push(count);
+                let has_changed = is_policy_new || count > state.count_payments(start);
+                intraday.extend((has_changed && Some(group.date) != closed_date).then_some(group));
+            }
+            statements.extend(state.statements.iter().filter_map(|(&revision, parts)| {
+                let parts = parts.map(|part| part.filter(|&position| position < end));
+                parts
+                    .iter()
+                    .any(Option::is_some)
+                    .then_some((StatementId { group, revision }, parts))
+            }));
+        }
+        statements.sort_unstable();
+        let finals = closed_date.map(|date| self.list_final_checks(member_count, date));
+        let finals = finals.unwrap_or_default();
+        Plan {
+            checkpoint,
+            positions,
+            policy,
+            closed_date,
+            fixed_date,
+            written_off: payments
+                .iter()
+                .copied()
+                .filter(|it| self.written_off.payments.contains(it))
+                .collect(),
+            payments,
+            payment_counts,
+            statements,
+            intraday,
+            finals,
+            copied_totals: Vec::new(),
+            tagged_totals: None,
+        }
+    }
+
+    /// Records that `plan` is stored, and moves the dates that it names to their next phases.
+    pub(in crate::maintenance) fn finish_plan(&mut self, context: &mut Context<'_>, plan: &Plan) {
+        self.merge_counts(plan.positions.end);
+        if let Some(date) = plan.fixed_date {
+            self.fix_totals(context, date);
+        }
+        if let Some(date) = plan.closed_date {
+            self.record_close(date, &plan.finals);
+        }
+    }
+
+    /// Records that a stored checkpoint covers the payments below `end`.
+    pub(super) fn merge_counts(&mut self, end: u64) {
+        self.groups.values_mut().for_each(|state| state.merge_counts(end));
+    }
+
+    fn record_close(&mut self, date: SettlementDate, finals: &[FinalCheck]) {
+        self.progress.remove(&date);
+        self.written_off.remove_date(date);
+        self.calendar.record_close(date);
+        let mut later_phases = self.calendar.phases.range(date..).skip(1);
+        let next_closed_date = later_phases.find(|it| *it.1 == Phase::Closed).map(|it| *it.0);
+        for check in finals {
+            let add_parts = |revision| (revision, self.groups[&check.group].statements[&revision]);
+            self.closings.insert(check.group, check.revision.map(add_parts), next_closed_date);
+        }
+        let groups: Vec<_> = self.list_groups(date).map(|(&group, _)| group).collect();
+        groups.into_iter().for_each(|group| self.remove_group(group));
+        let active_dates = self.list_active_dates();
+        self.closings.retain_needed(|dates| {
+            (dates.start.0..dates.end.0).map(SettlementDate).any(|date| {
+                active_dates.contains(&date) || self.calendar.get_status(date) == DayStatus::Open
+            })
+        });
+    }
+
+    /// Returns the earliest date in `phase`, if all its transactions lie below `end`.
+    fn find_settled_date(&self, phase: &Phase, end: u64) -> Option<SettlementDate> {
+        let mut dates = self.progress.iter();
+        let (&date, progress) = dates.find(|it| self.calendar.get_phase(*it.0) == Some(phase))?;
+        (progress.phase_start_position <= end).then_some(date)
+    }
+
+    /// Every member has verdicts in each currency of the date's payments. Otherwise a missing
+    /// statement would fail only for those that have received a payment, and reveal them.
+    fn list_final_checks(&self, member_count: usize, date: SettlementDate) -> Vec<FinalCheck> {
+        let stated = self.list_groups(date).filter(|it| it.1.get_complete_revision().is_some());
+        let mut groups: BTreeSet<_> = stated.map(|(&group, _)| group).collect();
+        groups.extend(Group::list_all(date, &self.list_currencies(date), member_count));
+        groups.extend(self.written_off.list_stated(date));
+        let create_check = |group| {
+            let revision = self.groups.get(&group).and_then(|state| state.get_complete_revision());
+            FinalCheck {
+                group,
+                revision,
+                predecessor: self.closings.get_predecessor(group),
+                is_written_off: self.written_off.covers_conservation(group, revision),
+            }
+        };
+        groups.into_iter().map(create_check).collect()
+    }
+}

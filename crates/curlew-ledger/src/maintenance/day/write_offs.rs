@@ -1,0 +1,90 @@
+//! What a write-off changes in the groups of the open dates.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use curlew_messages::IndexSet;
+use curlew_messages::maintenance::LostTransaction;
+use curlew_messages::maintenance::day::Group;
+use curlew_rules::{MemberId, SettlementDate, TransactionKind};
+use serde::{Deserialize, Serialize};
+
+use super::Days;
+
+/// The groups with written-off transactions.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct WrittenOffGroups {
+    pub(super) payments: BTreeSet<Group>,
+    /// The highest revision of a statement with a written-off part.
+    revisions: BTreeMap<Group, u16>,
+}
+
+impl WrittenOffGroups {
+    /// Whether the conservation of `group`, whose statement of `revision` counts, is not evaluated.
+    pub(super) fn covers_conservation(&self, group: Group, revision: Option<u16>) -> bool {
+        let [first, last] = [0, u8::MAX].map(|index| Group { member: MemberId(index), ..group });
+        self.payments.range(first..=last).next().is_some()
+            || revision < self.revisions.get(&group).copied()
+    }
+
+    pub(super) fn list_stated(&self, date: SettlementDate) -> impl Iterator<Item = Group> {
+        self.revisions.keys().copied().filter(move |group| group.date == date)
+    }
+
+    pub(super) fn remove_date(&mut self, date: SettlementDate) {
+        self.payments.retain(|group| group.date != date);
+        self.revisions.retain(|group, _| group.date != date);
+    }
+}
+
+impl Days {
+    /// Fails if `transaction` contradicts what the ledger still knows of its position.
+    pub(in crate::maintenance) fn check_write_off(
+        &self,
+        transaction: &LostTransaction,
+    ) -> Result<(), String> {
+        let &LostTransaction { position, member, terms } = transaction;
+        let matches = match self.find_pending(position) {
+            Some((batch, index)) => {
+                let batch = &self.batches[&batch];
+                (batch.member, batch.terms[index]) == (member, Some(terms))
+            }
+            None => {
+                terms.kind != TransactionKind::Payment
+                    || (self.groups.get(&Group::new(member, terms)))
+                        .is_some_and(|state| state.count_payments(position + 1) > 0)
+            }
+        };
+        matches
+            .then_some(())
+            .ok_or_else(|| format!("position {position} has another member or other terms"))
+    }
+
+    /// A written-off payment stays in its group's counts, so that the group keeps its verdicts.
+    pub(in crate::maintenance) fn write_off(&mut self, transaction: &LostTransaction) {
+        let &LostTransaction { position, member, terms } = transaction;
+        let group = Group::new(member, terms);
+        let TransactionKind::Statement { revision, part } = terms.kind else {
+            self.written_off.payments.insert(group);
+            if let Some((batch, index)) = self.find_pending(position) {
+                self.batches
+                    .entry(batch)
+                    .and_modify(|it| it.written_off_payments |= IndexSet::from_iter([index]));
+            }
+            return;
+        };
+        self.closings.remove_part(group, position);
+        let Some(state) = self.groups.get_mut(&group) else { return };
+        if let Some(parts) = state.statements.get_mut(&revision) {
+            parts[part as usize].take_if(|known| *known == position);
+        }
+        let known = self.written_off.revisions.entry(group).or_default();
+        *known = revision.max(*known);
+    }
+
+    /// Returns the batch and the index of `position`, unless it is settled.
+    fn find_pending(&self, position: u64) -> Option<(u64, usize)> {
+        let (&first_position, batch) = self.batches.range(..=position).next_back()?;
+        let index = (position - first_position) as usize;
+        (index < batch.terms.len()).then_some((first_position, index))
+    }
+}

@@ -1,0 +1,131 @@
+//! Notices that an auditor has come back with an empty or an old disk, or has found corruption.
+//!
+//! A store counts the commits that it acknowledges, and every report, and every post that
+//! acknowledges staged rows, carries the durable count. A restarted auditor stops counting, and
+//! acknowledges nothing, until the ledger has compared its count with the greatest one reported. An
+//! honest restart therefore never shows a regression, and an old copy always does, however often it
+//! is restarted.
+
+use std::collections::BTreeMap;
+
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::{DiskCounter, DiskFinding, DiskReport, MaintenanceEvent};
+use serde::{Deserialize, Serialize};
+
+use super::Context;
+use super::reshare::Resharing;
+
+/// The least time between two recorded findings of one auditor. Each loss or corruption doubles it, up
+/// to [`MAX_INTERVAL_MS`], which bounds the scans that a liar can cause.
+const MIN_INTERVAL_MS: u64 = 500;
+const MAX_INTERVAL_MS: u64 = 120_000;
+
+#[derive(Default, Serialize, Deserialize)]
+struct DiskState {
+    counter: DiskCounter,
+    /// The block that recorded the latest finding.
+    height: u64,
+    /// The block that recorded the latest start, and the count that it was checked with.
+    start: Option<(u64, u64)>,
+    /// Whether a report of the previous process, ordered after that start, had a higher count.
+    has_unrecorded_loss: bool,
+    /// The earliest time of the next finding.
+    due_ms: u64,
+    /// The interval after the latest loss or corruption, and its end. Only another one waits for that.
+    repair_interval_ms: u64,
+    repair_due_ms: u64,
+}
+
+impl DiskState {
+    fn delay_after_repair(&mut self, now_ms: u64) {
+        let is_repeated = now_ms < self.repair_due_ms + MAX_INTERVAL_MS;
+        let doubled_ms = if is_repeated { 2 * self.repair_interval_ms } else { 0 };
+        self.repair_interval_ms = doubled_ms.clamp(MIN_INTERVAL_MS, MAX_INTERVAL_MS);
+        self.repair_due_ms = now_ms + self.repair_interval_ms;
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Disks(BTreeMap<AuditorId, DiskState>);
+
+impl Disks {
+    /// Records the counter in a report or a post. A replayed one is lower, or of an earlier
+    /// incarnation.
+    pub(super) fn record_counter(&mut self, auditor: AuditorId, counter: DiskCounter) {
+        let known = &mut self.0.entry(auditor).or_default().counter;
+        if counter.incarnation == known.incarnation {
+            known.count = known.count.max(counter.count);
+        }
+    }
+
+    /// Records the counter in a report of the block at `height`. A process counts only after it has
+    /// seen its start recorded, so a higher count from before that block shows an old disk.
+    pub(super) fn record_report(&mut self, auditor: AuditorId, height: u64, counter: DiskCounter) {
+        let state = self.0.entry(auditor).or_default();
+        let incarnation = state.counter.incarnation;
+        let is_ahead = |&mut (start_height, count): &mut (u64, u64)| {
+            height < start_height && counter.incarnation == incarnation && counter.count > count
+        };
+        state.has_unrecorded_loss |= state.start.take_if(is_ahead).is_some();
+        self.record_counter(auditor, counter);
+    }
+
+    /// Repairs the losses that late reports have shown.
+    pub(super) fn record_late_losses(
+        &mut self,
+        context: &mut Context<'_>,
+        resharing: &mut Resharing,
+    ) {
+        let now = context.now;
+        for (&auditor, state) in &mut self.0 {
+            if state.has_unrecorded_loss && now.time_ms >= state.repair_due_ms {
+                state.has_unrecorded_loss = false;
+                state.delay_after_repair(now.time_ms);
+                if !resharing.losses.is_permanent(auditor) {
+                    resharing.record_loss(context, vec![auditor], now.height);
+                }
+            }
+        }
+    }
+
+    pub(super) fn apply_report(
+        &mut self,
+        context: &mut Context<'_>,
+        resharing: &mut Resharing,
+        mut report: DiskReport,
+    ) {
+        let (auditor, now) = (report.auditor, context.now);
+        let state = self.0.entry(auditor).or_default();
+        let needs_repair = match report.finding {
+            DiskFinding::Start(counter) => {
+                counter.incarnation != state.counter.incarnation || counter < state.counter
+            }
+            DiskFinding::Corruption(_) => true,
+        };
+        // An auditor that was declared lost has no share that could be repaired.
+        if !(state.height..now.height).contains(&report.height)
+            || now.time_ms < state.due_ms
+            || needs_repair && now.time_ms < state.repair_due_ms
+            || resharing.losses.contains(auditor, now.height)
+        {
+            return;
+        }
+        (state.height, state.due_ms) = (now.height, now.time_ms + MIN_INTERVAL_MS);
+        match &mut report.finding {
+            DiskFinding::Start(counter) => {
+                context.jobs.record_restart(auditor);
+                if needs_repair {
+                    *counter = DiskCounter { incarnation: now.height, count: 0 };
+                    resharing.record_loss(context, vec![auditor], now.height);
+                    state.delay_after_repair(now.time_ms);
+                }
+                (state.counter, state.start) = (*counter, Some((now.height, counter.count)));
+            }
+            DiskFinding::Corruption(positions) => {
+                resharing.record_corruption(context, auditor, positions.clone());
+                state.delay_after_repair(now.time_ms);
+            }
+        }
+        context.emit(MaintenanceEvent::DiskRecorded(report));
+    }
+}

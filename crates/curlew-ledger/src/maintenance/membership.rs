@@ -1,0 +1,201 @@
+//! The motions that change the roster, and the life cycle of an auditor that leaves.
+//!
+//! A leaver is left out of draws, then a campaign moves its rows, and only then is it retired. A
+//! lost auditor is retired at once, and the other holders repair its rows.
+
+use std::collections::BTreeMap;
+
+use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::reshare::CampaignId;
+use curlew_messages::maintenance::{AuditorChange, Departure};
+use curlew_messages::roster::{RosterChange, RosterError, Status};
+use curlew_messages::{Network, NodeId};
+use serde::{Deserialize, Serialize};
+
+use super::Context;
+use super::reshare::Resharing;
+use super::round::count_firms;
+
+/// The time between the end of a drain and the retirement, in which the leaver processes the last
+/// commit and erases its shares.
+const ERASURE_PERIOD_MS: u64 = 3000;
+
+/// The reason that the ledger refuses a change of membership.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum MembershipError {
+    #[error(transparent)]
+    Roster(#[from] RosterError),
+    #[error("an auditor is retired only after its drain, or when it is declared lost")]
+    EarlyRetirement,
+    #[error("an epoch starts only when consensus reports it")]
+    EarlyEpoch,
+    #[error("{0} already waits for its replacement to report")]
+    AlreadyReplaced(String),
+    #[error(
+        "with unrepaired losses in {firm_count} firms, a transaction could have {holder_count} \
+         holders, expected at least {THRESHOLD}; wait for the repairs, or force the declaration"
+    )]
+    TooFewHolders { firm_count: usize, holder_count: usize },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Replacement {
+    joiners: Vec<AuditorId>,
+    leavers: Vec<AuditorId>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Leaver {
+    Draining(CampaignId),
+    Erasing {
+        end_ms: u64,
+    },
+    /// Some rows could not move, so its shares may still be needed. Only a declared loss retires it.
+    Stranded,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Membership {
+    replacements: Vec<Replacement>,
+    leavers: BTreeMap<AuditorId, Leaver>,
+    /// The valid changes of the block in execution, until the ledger takes them.
+    pub(super) roster_changes: Vec<RosterChange>,
+}
+
+fn has_status(network: &Network, auditor: AuditorId, status: Status) -> bool {
+    network.get_status(NodeId::Auditor(auditor)) == Some(status)
+}
+
+impl Membership {
+    /// Applies `changes`, and returns the campaign that drains the auditors that they make leave.
+    pub(super) fn change_roster(
+        &mut self,
+        context: &Context<'_>,
+        resharing: &mut Resharing,
+        changes: &[RosterChange],
+    ) -> Result<Option<CampaignId>, MembershipError> {
+        if changes.iter().any(|change| matches!(change, RosterChange::RetireAuditor(_))) {
+            return Err(MembershipError::EarlyRetirement);
+        }
+        if changes.iter().any(|change| matches!(change, RosterChange::StartEpoch(_))) {
+            return Err(MembershipError::EarlyEpoch);
+        }
+        let network = self.stage_changes(context, changes)?;
+        let is_new_leaver = |&id: &AuditorId| {
+            has_status(&network, id, Status::Leaving) && !self.leavers.contains_key(&id)
+        };
+        let leavers: Vec<_> = network.auditors().filter(is_new_leaver).collect();
+        if leavers.is_empty() {
+            return Ok(None);
+        }
+        let campaign = resharing.drain(context, leavers.clone());
+        self.leavers.extend(leavers.into_iter().map(|id| (id, Leaver::Draining(campaign))));
+        Ok(Some(campaign))
+    }
+
+    /// Applies `change`, and returns the campaign that it starts at once, if any.
+    pub(super) fn change_auditors(
+        &mut self,
+        context: &mut Context<'_>,
+        resharing: &mut Resharing,
+        change: AuditorChange,
+    ) -> Result<Option<CampaignId>, MembershipError> {
+        let network = context.network.apply_changes(&self.roster_changes)?;
+        let changes = change.list_roster_changes(&network);
+        let AuditorChange { joiners, leavers, departure } = change;
+        if leavers.is_empty() || joiners.is_empty() && departure == Departure::Drain {
+            return self.change_roster(context, resharing, &changes);
+        }
+        let next = network.apply_changes(&changes)?;
+        if let Departure::Loss { is_forced } = departure {
+            if !is_forced {
+                check_loss(&network, resharing, &leavers)?;
+            }
+            self.stage_changes(context, &changes)?;
+            return Ok(Some(resharing.record_loss(context, leavers, u64::MAX)));
+        }
+        let mut waiting = self.replacements.iter().flat_map(|replacement| &replacement.leavers);
+        if let Some(&leaver) = waiting.find(|leaver| leavers.contains(leaver)) {
+            return Err(MembershipError::AlreadyReplaced(
+                network.get_name(NodeId::Auditor(leaver)),
+            ));
+        }
+        self.stage_changes(context, &changes[..joiners.len()])?;
+        let added = next.auditor_records().skip(network.auditor_records().len());
+        self.replacements
+            .push(Replacement { joiners: added.map(|(id, ..)| id).collect(), leavers });
+        Ok(None)
+    }
+
+    /// Drains the auditors whose replacements report, and retires those that are drained. It runs
+    /// before the block's motions, so `context` has the current roster.
+    pub(super) fn advance(&mut self, context: &Context<'_>, resharing: &mut Resharing) {
+        let is_active = |id: &AuditorId| has_status(context.network, *id, Status::Active);
+        // Removing a replacement that never started cancels it.
+        self.replacements.retain(|replacement| replacement.joiners.iter().all(is_active));
+        let is_due = |replacement: &mut Replacement| {
+            !replacement.joiners.iter().any(|id| context.suspended.contains(id))
+        };
+        for replacement in self.replacements.extract_if(.., is_due).collect::<Vec<_>>() {
+            let leavers = replacement.leavers.iter().copied().filter(is_active);
+            let changes: Vec<_> = leavers.map(RosterChange::DrainAuditor).collect();
+            // It is refused only for a joiner of another firm, after further removals.
+            if self.change_roster(context, resharing, &changes).is_err() {
+                self.replacements.push(replacement);
+            }
+        }
+
+        let now_ms = context.now.time_ms;
+        self.leavers.retain(|&id, _| context.network.is_current(NodeId::Auditor(id)));
+        let mut retirements = Vec::new();
+        for (&auditor, leaver) in &mut self.leavers {
+            match *leaver {
+                Leaver::Draining(campaign) if !resharing.is_running(campaign) => {
+                    let status =
+                        resharing.list_campaigns().into_iter().find(|it| it.id == campaign);
+                    *leaver = match status.map(|status| status.stranded_count) {
+                        Some(0) => Leaver::Erasing { end_ms: now_ms + ERASURE_PERIOD_MS },
+                        _ => Leaver::Stranded,
+                    };
+                }
+                Leaver::Erasing { end_ms } if now_ms >= end_ms => {
+                    retirements.push(RosterChange::RetireAuditor(auditor));
+                }
+                _ => {}
+            }
+        }
+        if !retirements.is_empty() {
+            // Only a roster at its limit of changes refuses. The auditors then stay leaving.
+            let _ = self.stage_changes(context, &retirements);
+        }
+    }
+
+    /// Adds `changes` to those of this block if they are valid, and returns the resulting network.
+    fn stage_changes(
+        &mut self,
+        context: &Context<'_>,
+        changes: &[RosterChange],
+    ) -> Result<Network, RosterError> {
+        let staged = [&self.roster_changes[..], changes].concat();
+        let network = context.network.apply_changes(&staged)?;
+        self.roster_changes = staged;
+        Ok(network)
+    }
+}
+
+/// Each firm with a loss costs a transaction at most one holder, of the 6 or 7 that it has.
+fn check_loss(
+    network: &Network,
+    resharing: &Resharing,
+    leavers: &[AuditorId],
+) -> Result<(), MembershipError> {
+    let lost = resharing.losses.iter().map(|(auditor, _)| auditor).chain(leavers.iter().copied());
+    let firm_count = count_firms(network, lost);
+    let holder_count =
+        (COMMITTEE_SIZE - usize::from(resharing.has_missing_seats())).saturating_sub(firm_count);
+    if holder_count < THRESHOLD {
+        return Err(MembershipError::TooFewHolders { firm_count, holder_count });
+    }
+    Ok(())
+}

@@ -1,0 +1,199 @@
+//! The ledger's part in all that happens to shares after their verdict.
+//!
+//! The ledger keeps no state for a settled transaction; its holders do. Work on stored shares is
+//! therefore a *job* over a range of positions, in which the ledger emits events and the auditors
+//! answer with posts. What the auditors of 4 firms state about a position includes an honest word.
+
+pub mod checkpoint;
+mod context;
+pub mod day;
+mod disk;
+mod jobs;
+mod membership;
+mod motion;
+pub mod reaudit;
+pub mod reshare;
+mod retention;
+mod round;
+mod services;
+pub(crate) mod version_1;
+mod write_off;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use curlew_crypto::Digest;
+use curlew_messages::genesis::{AuditorId, FirmId, Parameters};
+use curlew_messages::maintenance::day::{BarReason, TimeAttestation};
+use curlew_messages::maintenance::{
+    Approval, DiskCounter, DiskReport, MaintenanceEvent, Post, Schedule, Status,
+};
+use curlew_messages::roster::RosterChange;
+use curlew_messages::{IndexSet, Outcomes};
+use curlew_rules::{MemberId, PolicyDifference, PublicTerms};
+use serde::{Deserialize, Serialize};
+
+use self::checkpoint::Checkpoints;
+pub(crate) use self::context::{Context, MainPath, UndecidedTransaction, UnsettledBatch};
+use self::day::Days;
+use self::disk::Disks;
+use self::jobs::Jobs;
+use self::membership::Membership;
+use self::motion::Motions;
+use self::reaudit::Reaudits;
+use self::reshare::Resharing;
+use self::retention::Retention;
+use self::write_off::WriteOffs;
+
+/// The maintenance entries of one block.
+#[derive(Default)]
+pub(crate) struct MaintenanceEntries {
+    pub(crate) posts: Vec<Post>,
+    pub(crate) approvals: Vec<Approval>,
+    pub(crate) disk_reports: Vec<DiskReport>,
+    pub(crate) times: Vec<TimeAttestation>,
+}
+
+/// The parts that do the work. They are apart from [`Maintenance`] so that a [`Context`] can borrow it.
+#[derive(Default, Serialize, Deserialize)]
+struct Services {
+    membership: Membership,
+    motions: Motions,
+    resharing: Resharing,
+    retention: Retention,
+    disks: Disks,
+    days: Days,
+    checkpoints: Checkpoints,
+    reaudits: Reaudits,
+    write_offs: WriteOffs,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Maintenance {
+    schedule: Schedule,
+    jobs: Jobs,
+    services: Services,
+    /// The latest block with a maintenance event.
+    pub(crate) event_height: u64,
+}
+
+impl Maintenance {
+    pub(crate) fn new(Parameters { schedule, day_windows, .. }: Parameters) -> Self {
+        let services = Services { days: Days::new(day_windows), ..Services::default() };
+        Self { schedule, jobs: Jobs::default(), services, event_height: 0 }
+    }
+
+    pub(crate) fn has_pending_deadline(&self) -> bool {
+        !self.jobs.is_empty() || self.services.days.list_closing_dates().next().is_some()
+    }
+
+    /// Records the `counter` in the report that `auditor` made at the block of `height`.
+    pub(crate) fn record_disk_counter(
+        &mut self,
+        auditor: AuditorId,
+        height: u64,
+        counter: DiskCounter,
+    ) {
+        self.services.disks.record_report(auditor, height, counter);
+    }
+
+    /// Records that some accepted transactions in `positions` have only 6 holders.
+    pub(crate) fn record_missing_seats(&mut self, positions: Range<u64>) {
+        self.services.resharing.record_missing_seats(positions);
+    }
+
+    /// Records the `terms` of a new batch's transactions, and returns those that are barred.
+    pub(crate) fn admit_batch(
+        &mut self,
+        member_count: usize,
+        member: MemberId,
+        first_position: u64,
+        terms: impl Iterator<Item = PublicTerms>,
+    ) -> BTreeMap<BarReason, IndexSet> {
+        self.services.days.admit_batch(member_count, member, first_position, terms)
+    }
+
+    /// Records the `verdicts` of the `size` transactions of the settled batch at `first_position`.
+    pub(crate) fn settle_batch(&mut self, first_position: u64, size: usize, verdicts: &Outcomes) {
+        let Services { days, checkpoints, .. } = &mut self.services;
+        let window_start = checkpoints.find_window_start(first_position);
+        let well_formed = days.settle_batch(first_position, window_start, verdicts);
+        checkpoints.record_settlement(first_position, size, well_formed);
+    }
+
+    /// Applies the entries of a block, and returns the events and the valid changes of the roster.
+    pub(crate) fn apply_entries(
+        &mut self,
+        main_path: &MainPath<'_>,
+        entries: MaintenanceEntries,
+    ) -> (Vec<MaintenanceEvent>, Vec<RosterChange>) {
+        let events = self.run_step(main_path, |services, context| {
+            services.membership.advance(context, &mut services.resharing);
+            entries.posts.into_iter().for_each(|post| services.apply_post(context, post));
+            for report in entries.disk_reports {
+                services.disks.apply_report(context, &mut services.resharing, report);
+            }
+            services.disks.record_late_losses(context, &mut services.resharing);
+            for approval in entries.approvals {
+                services.apply_approval(context, approval);
+            }
+            for attestation in entries.times {
+                services.days.apply_attestation(context, attestation);
+            }
+        });
+        (events, std::mem::take(&mut self.services.membership.roster_changes))
+    }
+
+    /// Advances all work, and returns the events. `main_path` has the roster that the block's header
+    /// names, since auditors repeat the draws of these events with it.
+    pub(crate) fn advance(&mut self, main_path: &MainPath<'_>) -> Vec<MaintenanceEvent> {
+        self.run_step(main_path, Services::advance)
+    }
+
+    fn run_step(
+        &mut self,
+        main_path: &MainPath<'_>,
+        step: impl FnOnce(&mut Services, &mut Context<'_>),
+    ) -> Vec<MaintenanceEvent> {
+        let Self { schedule, jobs, services, event_height } = self;
+        let mut context = Context { main_path, schedule: *schedule, jobs, events: Vec::new() };
+        step(services, &mut context);
+        *schedule = context.schedule;
+        if !context.events.is_empty() {
+            *event_height = main_path.now.height;
+        }
+        context.events
+    }
+
+    /// Passes on the beacon of the last executed block.
+    pub(crate) fn apply_beacon(&mut self, beacon: Digest) {
+        self.services.resharing.apply_beacon(beacon);
+        self.services.checkpoints.apply_beacon(beacon);
+    }
+
+    pub(crate) fn get_status(
+        &self,
+        main_path: &MainPath<'_>,
+        daily_limit_delay_ms: u64,
+        pending_policy_changes: Vec<(PolicyDifference, Vec<FirmId>)>,
+    ) -> Status {
+        let Services { motions, resharing, .. } = &self.services;
+        Status {
+            height: main_path.now.height,
+            time_ms: main_path.now.time_ms,
+            positions: resharing.retained_start..main_path.next_position,
+            schedule: self.schedule,
+            campaigns: resharing.list_campaigns(),
+            suspects: resharing.list_suspects(main_path.network),
+            pending_motions: motions.list_pending(),
+            decisions: motions.decisions.iter().cloned().collect(),
+            checkpoints: self.services.checkpoints.get_status(&self.services.days),
+            blockage: self.services.write_offs.blockage.clone(),
+            days: self.services.days.get_status(main_path),
+            reaudits: self.services.reaudits.list_statuses(),
+            daily_limit_delay_ms,
+            pending_policy_changes,
+            motion_descriptions: motions.describe_motions(main_path.network),
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Changes that take effect when a quorum of firms has approved them.
+
+pub(super) mod version_1;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use curlew_crypto::Digest;
+use curlew_messages::Network;
+use curlew_messages::genesis::FirmId;
+use curlew_messages::maintenance::{Approval, Decision, Motion};
+use serde::{Deserialize, Serialize};
+
+use super::Context;
+
+/// The most undecided approvals of one firm. A further one replaces its oldest.
+const MAX_APPROVAL_COUNT: usize = 16;
+/// How long an approval counts, in ledger time.
+const APPROVAL_LIFETIME_MS: u64 = 7 * 24 * 3_600_000;
+/// The most decisions that the ledger remembers.
+const MAX_DECISION_COUNT: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+struct PendingApproval {
+    motion: Digest,
+    height: u64,
+    time_ms: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Motions {
+    approvals: BTreeMap<FirmId, VecDeque<PendingApproval>>,
+    /// For each firm, the greatest height among its expired and replaced approvals.
+    void_heights: BTreeMap<FirmId, u64>,
+    /// Oldest first.
+    pub(super) decisions: VecDeque<Decision>,
+    /// The height of the latest decision that is no longer remembered.
+    forgotten_height: u64,
+    /// The motions of `approvals` and `decisions`, except those that version 1 recorded.
+    contents: BTreeMap<Digest, Motion>,
+}
+
+impl Motions {
+    /// Counts `approval`, and returns whether it completes a quorum.
+    pub(super) fn add_approval(&mut self, context: &Context<'_>, approval: &Approval) -> bool {
+        let (now, motion) = (context.now, approval.motion.compute_digest());
+        self.expire_approvals(now.time_ms);
+        let decided = self.decisions.iter().rfind(|decision| decision.motion == motion);
+        let min_height = decided.map_or(self.forgotten_height, |decision| decision.height);
+        let void_height = self.void_heights.get(&approval.firm);
+        let pending = self.approvals.entry(approval.firm).or_default();
+        if !(min_height..now.height).contains(&approval.height)
+            || void_height.is_some_and(|&height| approval.height <= height)
+            || pending.iter().any(|known| known.motion == motion)
+        {
+            return false;
+        }
+        pending.push_back(PendingApproval {
+            motion,
+            height: approval.height,
+            time_ms: now.time_ms,
+        });
+        let approved = self.approvals.values().flatten().map(|approval| approval.motion);
+        let known: BTreeSet<_> =
+            approved.chain(self.decisions.iter().map(|it| it.motion)).collect();
+        self.contents.retain(|digest, _| known.contains(digest));
+        self.contents.insert(motion, approval.motion.clone());
+        self.list_approvers(context, motion).len() >= context.network.firm_quorum()
+    }
+
+    pub(super) fn record_decision(&mut self, decision: Decision) {
+        for pending in self.approvals.values_mut() {
+            pending.retain(|approval| approval.motion != decision.motion);
+        }
+        if self.decisions.len() == MAX_DECISION_COUNT {
+            self.forgotten_height = self.decisions.pop_front().map_or(0, |oldest| oldest.height);
+        }
+        self.decisions.push_back(decision);
+    }
+
+    /// Returns the approving firms of each undecided motion.
+    pub(super) fn list_pending(&self) -> Vec<(Digest, Vec<FirmId>)> {
+        let mut firms = BTreeMap::<_, Vec<_>>::new();
+        for (&firm, pending) in &self.approvals {
+            pending
+                .iter()
+                .for_each(|approval| firms.entry(approval.motion).or_default().push(firm));
+        }
+        firms.into_iter().collect()
+    }
+
+    pub(super) fn describe_motions(&self, network: &Network) -> BTreeMap<Digest, String> {
+        self.contents
+            .iter()
+            .map(|(&digest, motion)| (digest, motion.format_description(network)))
+            .collect()
+    }
+
+    pub(super) fn list_approvers(&self, context: &Context<'_>, motion: Digest) -> Vec<FirmId> {
+        let has_approved = |firm: &FirmId| {
+            self.approvals.get(firm).into_iter().flatten().any(|it| it.motion == motion)
+        };
+        context.network.firms().filter(has_approved).collect()
+    }
+
+    fn expire_approvals(&mut self, now_ms: u64) {
+        for (&firm, pending) in &mut self.approvals {
+            while let Some(oldest) = pending.front()
+                && (pending.len() > MAX_APPROVAL_COUNT
+                    || now_ms - oldest.time_ms > APPROVAL_LIFETIME_MS)
+            {
+                let void_height = self.void_heights.entry(firm).or_default();
+                *void_height = oldest.height.max(*void_height);
+                pending.pop_front();
+            }
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! Re-audits on the ledger: it admits requests, runs jobs over their ranges, records the verdicts
+//! that 7 firms sign, and has the other transactions reshared and evaluated again.
+
+mod attempt;
+mod blame;
+mod task;
+pub(super) mod version_1;
+
+use std::collections::BTreeMap;
+
+use curlew_api::ReauditRule as Rule;
+use curlew_messages::block::PolicyId;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::JobId;
+use curlew_messages::maintenance::reaudit::{ReauditPost, ReauditStatus, Request, RuleVersion};
+use serde::{Deserialize, Serialize};
+
+use self::task::Task;
+use super::Context;
+use super::reshare::Resharing;
+
+/// While one job waits for the ledger, the others compute.
+const MAX_RUNNING_JOB_COUNT: usize = 2;
+/// The most rule versions with pending positions.
+const MAX_UNFINISHED_COUNT: usize = 16;
+/// The most rule versions that the ledger remembers, unless the rate limits need more.
+const MAX_TASK_COUNT: usize = 64;
+const DAY_MS: u64 = 24 * 3_600_000;
+
+/// Each policy version reveals one more bit about a record, so a rule is re-audited under at
+/// most this many versions in this many days of ledger time.
+fn get_rate_limit(rule: Rule) -> (usize, u64) {
+    match rule {
+        Rule::CounterpartyLimit => (8, 30),
+        Rule::Sanctions => (24, 1),
+    }
+}
+
+/// The policy that each position was ordered under.
+#[derive(Default, Serialize, Deserialize)]
+struct PolicyHistory {
+    /// By the first position of each policy.
+    policies: BTreeMap<u64, PolicyId>,
+    /// The next position as of the previous block.
+    end: u64,
+}
+
+impl PolicyHistory {
+    /// A block's positions are all ordered under the policy that is in force at its end.
+    fn record_block(&mut self, context: &Context<'_>) {
+        if let Some(policy) = context.policy
+            && context.next_position > self.end
+        {
+            if self.policies.last_key_value().is_none_or(|(_, last)| *last != policy) {
+                self.policies.insert(self.end, policy);
+            }
+            self.end = context.next_position;
+        }
+    }
+
+    /// Returns the policy of the ordered `position`, and the first position under a later one.
+    fn find_policy(&self, position: u64) -> (PolicyId, u64) {
+        let (_, &policy) =
+            self.policies.range(..=position).next_back().expect("the first policy starts at 0");
+        (policy, self.policies.range(position + 1..).next().map_or(u64::MAX, |(&start, _)| start))
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Reaudits {
+    /// Oldest first.
+    tasks: Vec<Task>,
+    policies: PolicyHistory,
+}
+
+impl Reaudits {
+    /// Takes on the positions of `request` that are neither decided nor pending, or refuses it.
+    pub(super) fn add_request(
+        &mut self,
+        context: &mut Context<'_>,
+        resharing: &Resharing,
+        request: Request,
+    ) -> Result<(), String> {
+        let Request { rule_version, range } = request;
+        // Only the latest version can be requested, so the ranges of earlier ones can be forgotten.
+        if Some(rule_version.policy) != context.policy {
+            return Err(format!("policy version {} is not in force", rule_version.policy.version));
+        }
+        let range = range.start.max(resharing.retained_start)..range.end.min(context.next_position);
+        if range.is_empty() {
+            return Err("no stored transaction is in the range".into());
+        }
+        let others = self.tasks.iter().filter(|task| task.rule_version() != rule_version);
+        if others.filter(|task| !task.is_finished()).count() >= MAX_UNFINISHED_COUNT {
+            return Err(format!(
+                "{MAX_UNFINISHED_COUNT} re-audits are unfinished, which is the limit; cancel one first"
+            ));
+        }
+        if let Some(task) = self.tasks.iter_mut().find(|task| task.rule_version() == rule_version) {
+            return task.add_range(context, range);
+        }
+        self.check_rate_limit(context, rule_version.rule)?;
+        let mut task = Task::new(context, rule_version);
+        task.add_range(context, range)?;
+        self.tasks.push(task);
+        if self.tasks.len() > MAX_TASK_COUNT {
+            let is_obsolete = |task: &Task| {
+                task.is_finished()
+                    && !is_rate_limited(context, task)
+                    && Some(task.rule_version().policy) != context.policy
+            };
+            if let Some(index) = self.tasks.iter().position(is_obsolete) {
+                self.tasks.remove(index);
+            }
+        }
+        Ok(())
+    }
+
+    /// Stops the work on the pending positions of `rule_version`. Its verdicts stay.
+    pub(super) fn cancel_request(
+        &mut self,
+        context: &mut Context<'_>,
+        resharing: &mut Resharing,
+        rule_version: RuleVersion,
+    ) -> Result<(), String> {
+        let task =
+            self.tasks.iter_mut().find(|it| it.rule_version() == rule_version && !it.is_finished());
+        task.ok_or_else(|| format!("no position is pending for {rule_version}"))?
+            .cancel(context, resharing);
+        Ok(())
+    }
+
+    fn check_rate_limit(&self, context: &Context<'_>, rule: Rule) -> Result<(), String> {
+        let (max_count, day_count) = get_rate_limit(rule);
+        let is_counted =
+            |task: &&Task| task.rule_version().rule == rule && is_rate_limited(context, task);
+        if self.tasks.iter().filter(is_counted).count() >= max_count {
+            let name = rule.name();
+            return Err(format!(
+                "{name} was re-audited under {max_count} policy versions within {} hours, which is the limit",
+                24 * day_count
+            ));
+        }
+        Ok(())
+    }
+
+    pub(super) fn apply_post(
+        &mut self,
+        context: &Context<'_>,
+        job: JobId,
+        auditor: AuditorId,
+        post: ReauditPost,
+    ) {
+        if let Some(task) = self.tasks.iter_mut().find(|task| task.has_job(job)) {
+            task.apply_post(context, job, auditor, post);
+        }
+    }
+
+    /// Advances the running jobs, and starts at most one, so that the jobs' steps interleave.
+    pub(super) fn advance(&mut self, context: &mut Context<'_>, resharing: &mut Resharing) {
+        self.policies.record_block(context);
+        self.tasks.iter_mut().for_each(|task| task.advance_jobs(context, resharing));
+        let max_job_count = if context.is_congested() { 1 } else { MAX_RUNNING_JOB_COUNT };
+        if self.tasks.iter().map(Task::running_job_count).sum::<usize>() < max_job_count {
+            let unfinished = Task::rank_unfinished(&mut self.tasks);
+            unfinished.into_iter().any(|task| task.start_job(context, resharing, &self.policies));
+        }
+    }
+
+    /// Oldest first.
+    pub(super) fn list_statuses(&self) -> Vec<ReauditStatus> {
+        self.tasks.iter().map(Task::get_status).collect()
+    }
+}
+
+/// Whether `task` still counts toward its rule's rate limit.
+fn is_rate_limited(context: &Context<'_>, task: &Task) -> bool {
+    let (_, day_count) = get_rate_limit(task.rule_version().rule);
+    context.now.time_ms - task.start_time_ms < day_count * DAY_MS
+}

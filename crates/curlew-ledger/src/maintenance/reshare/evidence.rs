@@ -1,0 +1,65 @@
+//! What one job holds against whom, including what too few firms reported for a finding.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use curlew_messages::Network;
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::maintenance::reshare::Blame;
+use serde::{Deserialize, Serialize};
+
+use crate::maintenance::round::MAX_LYING_FIRM_COUNT;
+
+/// A row fails only if 2 of its new holders do.
+const MIN_REPORTER_COUNT: usize = 2;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Evidence {
+    /// The auditors that reported to the ledger and yet let a step time out.
+    pub(super) absent: BTreeSet<AuditorId>,
+    /// The new holders that left the most rows incomplete.
+    pub(super) obstructors: Vec<AuditorId>,
+    /// The new holders' reports, unless the network was the likelier cause of the failures.
+    pub(super) reports: Vec<(AuditorId, Blame)>,
+}
+
+impl Evidence {
+    /// Returns the firms that the evidence points to, each with the number of firms that name it.
+    pub(super) fn count_reporters(&self, network: &Network) -> BTreeMap<FirmId, u32> {
+        let mut reporters = BTreeMap::<_, BTreeSet<_>>::new();
+        for (reporter, Blame { accused, disputes, suspected, .. }) in &self.reports {
+            let disputants = disputes.iter().flat_map(|(holder, dealer)| [holder, dealer]);
+            let named = accused.iter().chain(suspected).chain(disputants);
+            for firm in named.filter_map(|&auditor| network.get_firm(auditor)) {
+                reporters.entry(firm).or_default().extend(network.get_firm(*reporter));
+            }
+        }
+        // Every firm sees an absence or an obstruction.
+        for firm in self
+            .absent
+            .iter()
+            .chain(&self.obstructors)
+            .filter_map(|&auditor| network.get_firm(auditor))
+        {
+            reporters.insert(firm, network.firms().collect());
+        }
+        reporters.retain(|_, firms| firms.len() >= MIN_REPORTER_COUNT);
+        reporters.into_iter().map(|(firm, firms)| (firm, firms.len() as u32)).collect()
+    }
+
+    /// Returns each accusation as the accuser's firm, the accused, and whether it is ambiguous. An
+    /// auditor that accuses more firms than can lie is at fault itself.
+    pub(super) fn list_accusations(&self, network: &Network) -> Vec<(FirmId, AuditorId, bool)> {
+        let mut accusations = Vec::new();
+        for (reporter, blame) in &self.reports {
+            let firms: Option<BTreeSet<_>> =
+                blame.accused.iter().map(|&auditor| network.get_firm(auditor)).collect();
+            if firms.is_some_and(|firms| firms.len() <= MAX_LYING_FIRM_COUNT)
+                && let Some(firm) = network.get_firm(*reporter)
+            {
+                let to_accusation = |id: &AuditorId| (firm, *id, blame.ambiguous.contains(id));
+                accusations.extend(blame.accused.iter().map(to_accusation));
+            }
+        }
+        accusations
+    }
+}

@@ -1,0 +1,389 @@
+//! Resharing on the ledger: it turns losses, departures and refreshes into campaigns, and runs their
+//! jobs, fewest holders first.
+//!
+//! A moved row's committee follows from its position and the job's plan. The ledger can
+//! therefore count the new holders' acknowledgements without knowing the old committee, which only
+//! the holders remember.
+
+mod attempt;
+mod campaign;
+mod evidence;
+mod obstructors;
+mod planning;
+mod retry;
+mod seats;
+mod suspects;
+pub(super) mod version_1;
+mod window;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use curlew_crypto::{COMMITTEE_SIZE, Digest};
+use curlew_messages::Network;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::reshare::{CampaignId, CampaignStatus, Purpose, ResharePost};
+use curlew_messages::maintenance::{JobId, Losses, MaintenanceEvent, TOTALS_START};
+use serde::{Deserialize, Serialize};
+
+use self::attempt::Attempt;
+use self::campaign::Campaign;
+pub(crate) use self::campaign::Scope;
+use self::suspects::Suspects;
+use super::Context;
+use super::jobs::Access;
+use super::round::count_firms;
+
+/// While some jobs wait for the ledger, others compute or write.
+const MAX_RUNNING_JOB_COUNT: usize = 4;
+/// Missing seats are collected for this long, so that an outage starts few campaigns.
+const MISSING_SEAT_DELAY_MS: u64 = 5000;
+/// A campaign that has had no job for this many blocks goes first, whatever its priority, and
+/// among several the one that has waited longest.
+const MAX_STARVED_BLOCK_COUNT: u64 = 600;
+/// The number of finished campaigns that the status shows.
+const MAX_FINISHED_COUNT: usize = 32;
+/// A row with a lost or avoided holder has at most this many others.
+const INCOMPLETE_HOLDER_COUNT: u8 = COMMITTEE_SIZE as u8 - 1;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Resharing {
+    /// The transactions below this position are erased.
+    pub(super) retained_start: u64,
+    /// The transactions below this position have no flows.
+    pub(super) flow_start: u64,
+    /// The positions of the stored totals.
+    pub(super) totals: Range<u64>,
+    /// The losses that are not yet repaired.
+    pub(super) losses: Losses,
+    last_campaign_id: u64,
+    campaigns: BTreeMap<CampaignId, Campaign>,
+    finished: VecDeque<CampaignStatus>,
+    attempts: BTreeMap<JobId, Attempt>,
+    suspects: Suspects,
+    /// Ranges of transactions and of totals that cover the rows with only 6 acknowledged holders.
+    missing_seats: [Option<Range<u64>>; 2],
+    missing_seats_due_ms: Option<u64>,
+    last_refresh_ms: u64,
+}
+
+impl Default for Resharing {
+    fn default() -> Self {
+        Self {
+            retained_start: 1,
+            flow_start: 1,
+            totals: TOTALS_START..TOTALS_START,
+            losses: Losses::default(),
+            last_campaign_id: 0,
+            campaigns: BTreeMap::new(),
+            finished: VecDeque::new(),
+            attempts: BTreeMap::new(),
+            suspects: Suspects::default(),
+            missing_seats: [None, None],
+            missing_seats_due_ms: None,
+            last_refresh_ms: 0,
+        }
+    }
+}
+
+fn cover_ranges(known: Option<Range<u64>>, range: Range<u64>) -> Range<u64> {
+    known.map_or(range.clone(), |known| known.start.min(range.start)..known.end.max(range.end))
+}
+
+impl Resharing {
+    /// Moves the rows of `scope` ahead of all other resharing.
+    pub(crate) fn request_repair(&mut self, context: &Context<'_>, scope: Scope) -> CampaignId {
+        // A running suspect that a checkpoint lacks could also stretch the repair to its timeouts.
+        let is_lacking = |id: &AuditorId| {
+            scope.deadline.is_some() && scope.avoided.contains(id) && !context.is_silent(*id)
+        };
+        let suspect = self.suspects.list().into_iter().find(is_lacking);
+        let id = self.start_campaign(context, Purpose::Request, scope, Losses::default());
+        if let Some(firm) = suspect.and_then(|suspect| context.network.get_firm(suspect)) {
+            self.campaigns.entry(id).and_modify(|campaign| campaign.omit_firm_first(firm));
+        }
+        id
+    }
+
+    /// Whether `campaign` has ended, or waits only for absent auditors.
+    pub(crate) fn has_moved_claimed_rows(&self, campaign: CampaignId) -> bool {
+        self.campaigns.get(&campaign).is_none_or(Campaign::has_moved_claimed_rows)
+    }
+
+    /// Whether `campaign` has rows left to move.
+    pub(crate) fn is_running(&self, campaign: CampaignId) -> bool {
+        self.campaigns.contains_key(&campaign)
+    }
+
+    /// Starts no further job of `campaign`.
+    pub(crate) fn cancel(&mut self, campaign: CampaignId) {
+        self.campaigns.remove(&campaign);
+    }
+
+    /// Records that `auditors` have no share of a generation below `height`, and repairs that.
+    pub(crate) fn record_loss(
+        &mut self,
+        context: &mut Context<'_>,
+        auditors: Vec<AuditorId>,
+        height: u64,
+    ) -> CampaignId {
+        for &auditor in &auditors {
+            self.losses.insert(auditor, height);
+            context.emit(MaintenanceEvent::Lost(auditor, height));
+        }
+        let losses = auditors.iter().map(|&auditor| (auditor, height)).collect();
+        let purpose = Purpose::Loss(auditors);
+        self.campaigns.retain(|_, campaign| campaign.status.purpose != purpose);
+        self.start_campaign(context, purpose, self.create_full_scope(context, Vec::new()), losses)
+    }
+
+    /// Moves the rows that `auditor` holds in `range`, some of which are corrupt.
+    pub(crate) fn record_corruption(
+        &mut self,
+        context: &Context<'_>,
+        auditor: AuditorId,
+        range: Range<u64>,
+    ) -> CampaignId {
+        let (purpose, mut scope) =
+            (Purpose::Corruption(auditor), self.create_full_scope(context, Vec::new()));
+        let earlier =
+            self.campaigns.extract_if(.., |_, campaign| campaign.status.purpose == purpose);
+        let ranges: Vec<_> =
+            earlier.flat_map(|(_, campaign)| campaign.scope.ranges).chain([range]).collect();
+        for stored in &mut scope.ranges {
+            let parts =
+                ranges.iter().map(|range| range.start.max(stored.start)..range.end.min(stored.end));
+            let covered = parts
+                .filter(|part| !part.is_empty())
+                .fold(None, |known, part| Some(cover_ranges(known, part)));
+            *stored = covered.unwrap_or_default();
+        }
+        self.start_campaign(
+            context,
+            purpose,
+            scope,
+            [(auditor, context.now.height)].into_iter().collect(),
+        )
+    }
+
+    /// Moves every row away from `auditors`, which must be left out of draws from now on.
+    pub(crate) fn drain(
+        &mut self,
+        context: &Context<'_>,
+        mut auditors: Vec<AuditorId>,
+    ) -> CampaignId {
+        auditors.sort_unstable();
+        let scope = self.create_full_scope(context, auditors.clone());
+        self.start_campaign(context, Purpose::Drain(auditors), scope, Losses::default())
+    }
+}
+
+impl Resharing {
+    /// Moves every row. A refresh that is running is replaced.
+    pub(super) fn refresh(&mut self, context: &Context<'_>) -> CampaignId {
+        self.last_refresh_ms = context.now.time_ms;
+        self.campaigns.retain(|_, campaign| campaign.status.purpose != Purpose::Refresh);
+        let scope = Scope {
+            max_holder_count: COMMITTEE_SIZE as u8,
+            ..self.create_full_scope(context, Vec::new())
+        };
+        self.start_campaign(context, Purpose::Refresh, scope, Losses::default())
+    }
+
+    /// Records that some rows in `positions` have only 6 holders.
+    pub(super) fn record_missing_seats(&mut self, positions: Range<u64>) {
+        let known = &mut self.missing_seats[usize::from(positions.start >= TOTALS_START)];
+        *known = Some(cover_ranges(known.take(), positions));
+    }
+
+    pub(super) fn apply_post(
+        &mut self,
+        context: &Context<'_>,
+        job: JobId,
+        auditor: AuditorId,
+        post: ResharePost,
+    ) {
+        if let Some(attempt) = self.attempts.get_mut(&job) {
+            attempt.apply_post(context, auditor, post);
+        }
+    }
+
+    pub(super) fn apply_beacon(&mut self, beacon: Digest) {
+        self.attempts.values_mut().for_each(|attempt| attempt.apply_beacon(beacon));
+    }
+
+    /// Advances the running jobs, and finishes the campaigns that are done.
+    pub(super) fn advance_jobs(&mut self, context: &mut Context<'_>) {
+        let now_ms = context.now.time_ms;
+        self.suspects.expire(now_ms);
+        let corrupt = self.list_corrupt();
+        for (job, mut attempt) in std::mem::take(&mut self.attempts) {
+            let Some(progress) = attempt.advance(context, &mut self.suspects, &corrupt) else {
+                self.attempts.insert(job, attempt);
+                continue;
+            };
+            if progress.has_missing_seats {
+                self.record_missing_seats(attempt.piece.range.clone());
+            }
+            context.end_job(job);
+            if let Some(campaign) = self.campaigns.get_mut(&attempt.campaign) {
+                campaign.running_job_count -= 1;
+                campaign.record_progress(context, attempt.piece, &progress);
+            }
+        }
+        for (_, campaign) in self.campaigns.extract_if(.., |_, campaign| campaign.is_finished()) {
+            // A stranded row still names its lost holders.
+            if matches!(campaign.status.purpose, Purpose::Loss(_))
+                && campaign.status.stranded_count == 0
+            {
+                self.losses.remove_repaired(&campaign.losses);
+            }
+            self.finished
+                .push_front(CampaignStatus { end_time_ms: Some(now_ms), ..campaign.status });
+            self.finished.truncate(MAX_FINISHED_COUNT);
+        }
+    }
+
+    /// Starts the jobs that go before re-audits: those of the repair that a checkpoint waits for,
+    /// and of starved campaigns.
+    pub(super) fn start_priority_jobs(&mut self, context: &mut Context<'_>) {
+        // Only a checkpoint has asked for a lock so far. A liar can stretch a retry to several
+        // timeouts, and the checkpoint requests those of its rows that it needs.
+        let is_preempted = |&job: &JobId, attempt: &mut Attempt| {
+            attempt.repairs_missing_seats
+                && attempt.piece.retries.attempt_count > 0
+                && context.jobs.is_blocking(job)
+        };
+        for (job, attempt) in Vec::from_iter(self.attempts.extract_if(.., is_preempted)) {
+            context.end_job(job);
+            if let Some(campaign) = self.campaigns.get_mut(&attempt.campaign) {
+                campaign.return_piece(attempt.piece);
+            }
+        }
+        self.start_campaign_jobs(context, true);
+    }
+
+    /// Starts the campaigns that are due, and other jobs while there is room.
+    pub(super) fn start_jobs(&mut self, context: &mut Context<'_>) {
+        self.start_due_campaigns(context);
+        self.start_campaign_jobs(context, false);
+    }
+
+    fn start_campaign_jobs(&mut self, context: &mut Context<'_>, has_priority: bool) {
+        let height = context.now.height;
+        let get_rank = |campaign: &Campaign| match campaign.last_start_height {
+            _ if campaign.has_deadline() => 0,
+            last_height if height - last_height > MAX_STARVED_BLOCK_COUNT => last_height,
+            _ => u64::MAX,
+        };
+        let mut campaigns: Vec<_> = self.campaigns.values_mut().collect();
+        campaigns.retain(|campaign| (get_rank(campaign) < u64::MAX) == has_priority);
+        campaigns.sort_by_key(|campaign| (get_rank(campaign), campaign.get_priority()));
+        for campaign in campaigns {
+            // Jobs start a block apart, so that their steps interleave. Congestion causes missing
+            // seats, so repairing them at once would make it worse.
+            if self.attempts.len() < MAX_RUNNING_JOB_COUNT
+                && campaign.has_room_for_job()
+                && (campaign.is_urgent() || !context.is_congested())
+                && let Some((piece, job)) =
+                    campaign.take_piece(context, self.flow_start, |context, piece| {
+                        context.start_job(Access::Write, vec![piece.range.clone()])
+                    })
+            {
+                (campaign.running_job_count, campaign.last_start_height) =
+                    (campaign.running_job_count + 1, height);
+                let start = campaign.create_start(&piece, &self.losses, self.flow_start);
+                let attempt = Attempt::start(context, job, campaign, piece, start, &self.suspects);
+                self.attempts.insert(job, attempt);
+            }
+        }
+    }
+
+    /// Whether some rows may lack a holder for another reason than a recorded loss.
+    pub(super) fn has_missing_seats(&self) -> bool {
+        let mut purposes = self.campaigns.values().map(|campaign| &campaign.status.purpose);
+        self.missing_seats.iter().any(Option::is_some)
+            || purposes
+                .any(|purpose| matches!(purpose, Purpose::MissingSeats | Purpose::Corruption(_)))
+    }
+
+    /// The auditors whose corrupt rows are being repaired.
+    pub(super) fn list_corrupt(&self) -> Vec<AuditorId> {
+        let get_auditor = |campaign: &Campaign| match campaign.status.purpose {
+            Purpose::Corruption(auditor) => Some(auditor),
+            _ => None,
+        };
+        self.campaigns.values().filter_map(get_auditor).collect()
+    }
+
+    pub(super) fn list_campaigns(&self) -> Vec<CampaignStatus> {
+        let running = self.campaigns.values().map(|campaign| &campaign.status);
+        running.chain(&self.finished).cloned().collect()
+    }
+
+    /// The auditors that resharing has found to lie, in ascending order.
+    pub(super) fn list_evicted(&self, network: &Network) -> Vec<AuditorId> {
+        self.suspects.list_evicted(network)
+    }
+
+    pub(super) fn list_suspects(&self, network: &Network) -> Vec<(AuditorId, bool)> {
+        let (suspects, evicted) =
+            (self.suspects.list().into_iter(), self.suspects.list_evicted(network));
+        suspects.map(|auditor| (auditor, evicted.contains(&auditor))).collect()
+    }
+
+    fn start_due_campaigns(&mut self, context: &Context<'_>) {
+        let now_ms = context.now.time_ms;
+        let count_running = |purpose| {
+            self.campaigns.values().filter(|campaign| campaign.status.purpose == purpose).count()
+        };
+        let (refresh_count, repair_count) =
+            (count_running(Purpose::Refresh), count_running(Purpose::MissingSeats));
+        let interval_ms = context.schedule.refresh_interval_ms;
+        if interval_ms.is_some_and(|interval_ms| now_ms - self.last_refresh_ms >= interval_ms)
+            && refresh_count == 0
+        {
+            self.refresh(context);
+        }
+        // Several may run, so that a row that cannot move does not stop the repair of later ones.
+        if self.missing_seats.iter().any(Option::is_some)
+            && now_ms
+                >= *self
+                    .missing_seats_due_ms
+                    .get_or_insert(now_ms + (MISSING_SEAT_DELAY_MS << repair_count))
+        {
+            self.missing_seats_due_ms = None;
+            let ranges = std::mem::take(&mut self.missing_seats).into_iter().flatten().collect();
+            let scope =
+                Scope { ranges, max_holder_count: INCOMPLETE_HOLDER_COUNT, ..Scope::default() };
+            self.start_campaign(context, Purpose::MissingSeats, scope, Losses::default());
+        }
+    }
+
+    fn create_full_scope(&self, context: &Context<'_>, avoided: Vec<AuditorId>) -> Scope {
+        let ranges = vec![self.totals.clone(), self.retained_start..context.next_position];
+        Scope { ranges, max_holder_count: INCOMPLETE_HOLDER_COUNT, avoided, ..Scope::default() }
+    }
+
+    fn start_campaign(
+        &mut self,
+        context: &Context<'_>,
+        purpose: Purpose,
+        scope: Scope,
+        losses: Losses,
+    ) -> CampaignId {
+        self.last_campaign_id += 1;
+        let id = CampaignId(self.last_campaign_id);
+        // Each firm with a loss costs a row at most one holder.
+        let lost_firm_count =
+            count_firms(context.network, self.losses.iter().map(|(auditor, _)| auditor));
+        let min_holder_count = match purpose {
+            Purpose::Loss(_) => COMMITTEE_SIZE.saturating_sub(lost_firm_count) as u8,
+            _ => scope.max_holder_count,
+        };
+        let mut campaign = Campaign::new(context, id, purpose, scope, losses, min_holder_count);
+        campaign.last_start_height = context.now.height;
+        self.campaigns.insert(id, campaign);
+        id
+    }
+}

@@ -1,0 +1,241 @@
+//! Turns the claims of a job into its plan: which rows move, who holds them and who gets seats.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use curlew_crypto::{COMMITTEE_SIZE, Digest, THRESHOLD};
+use curlew_messages::NodeId;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::reshare::{Plan, Selector, Start, Urgency};
+use curlew_messages::maintenance::{PositionSet, count_firms_by_position};
+use curlew_messages::roster::Status;
+use serde::{Deserialize, Serialize};
+
+use super::campaign::{Campaign, Piece};
+use super::retry::Strategy;
+use super::suspects::Suspects;
+use crate::maintenance::Context;
+use crate::maintenance::round::{count_firms, is_credible_remnant};
+
+pub(super) const PLAN_HAS_SEED: &str = "the beacon of the plan precedes the next block";
+
+pub(super) type Claims = BTreeMap<AuditorId, PositionSet>;
+
+/// What the claims showed.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Assignment {
+    pub(super) positions: PositionSet,
+    pub(super) excluded: Vec<AuditorId>,
+    /// The holders and the receivers.
+    pub(super) participants: Vec<AuditorId>,
+    pub(super) generation: u64,
+    /// That of the placement, or `None` until the plan's beacon gives it.
+    pub(super) seed: Option<Digest>,
+    /// Positions with too few claims that absent auditors could complete.
+    pub(super) uncertain_count: u64,
+    pub(super) stranded_count: u64,
+    /// Whether so many firms are absent that a row could have no claim at all.
+    pub(super) may_miss_rows: bool,
+    /// The end of the range, if the job leaves that to another.
+    pub(super) remainder: Option<Range<u64>>,
+}
+
+/// What is fixed at the start of a job.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Planner {
+    /// The auditors whose claims the job waits for.
+    pub(super) expected: Vec<AuditorId>,
+    selector: Selector,
+    lost: Vec<AuditorId>,
+    /// The auditors that can hold a share and count as absent.
+    evicted: Vec<AuditorId>,
+    ambiguous: Vec<AuditorId>,
+    urgency: Urgency,
+    max_row_count: usize,
+}
+
+fn is_active(context: &Context<'_>, auditor: AuditorId) -> bool {
+    context.network.get_status(NodeId::Auditor(auditor)) == Some(Status::Active)
+}
+
+fn can_form_committee(context: &Context<'_>, auditors: &BTreeSet<AuditorId>) -> bool {
+    count_firms(context.network, auditors.iter().copied()) >= COMMITTEE_SIZE
+}
+
+impl Planner {
+    pub(super) fn new(
+        context: &Context<'_>,
+        Campaign { scope, window, .. }: &Campaign,
+        start: &Start,
+        strategy: Strategy,
+        suspects: &Suspects,
+    ) -> Self {
+        let (network, selector) = (context.network, &start.selector);
+        let mut evicted = suspects.list_evicted(network);
+        evicted.retain(|_| strategy != Strategy::Lenient);
+        let is_available = |&id: &AuditorId| {
+            is_active(context, id) && !context.is_silent(id) && !evicted.contains(&id)
+        };
+        let needs_evicted_receivers =
+            !can_form_committee(context, &network.auditors().filter(is_available).collect());
+        let expected = (network.auditors())
+            .filter(|&auditor| !selector.losses.is_permanent(auditor))
+            .filter(|auditor| needs_evicted_receivers || !evicted.contains(auditor));
+        Self {
+            expected: expected.collect(),
+            selector: selector.clone(),
+            lost: selector.losses.iter().map(|(auditor, _)| auditor).collect(),
+            ambiguous: evicted.iter().copied().filter(|&id| suspects.is_ambiguous(id)).collect(),
+            evicted,
+            urgency: (scope.deadline.filter(|&(time_ms, _)| context.now.time_ms >= time_ms))
+                .map_or(Urgency::Normal, |(_, urgency)| urgency),
+            max_row_count: window.get_row_count(network, start.has_flows) as usize * 3 / 2,
+        }
+    }
+
+    /// Returns no plan if nothing can move. It cuts `piece` at the job's size limit. The `corrupt`
+    /// auditors have reported corrupt rows that are not repaired yet.
+    pub(super) fn create_plan(
+        &self,
+        context: &Context<'_>,
+        piece: &mut Piece,
+        mut claims: Claims,
+        suspects: &Suspects,
+        corrupt: &[AuditorId],
+    ) -> (Assignment, Option<Plan>) {
+        let (network, retries) = (context.network, piece.retries.clone());
+        let is_omitted = |&id: &AuditorId| {
+            network.get_firm(id).map(Strategy::Omitting) == Some(retries.strategy)
+        };
+        let receivers = self.select_receivers(context, piece, &claims, suspects, is_omitted);
+        claims.retain(|id, _| !self.evicted.contains(id));
+        let omitted: Vec<_> = (claims.extract_if(.., |id, set| is_omitted(id) && !set.is_empty()))
+            .map(|(id, _)| id)
+            .collect();
+        let mut assignment = self.count_claims(context, piece, &claims, corrupt);
+        let Some(receivers) = receivers.filter(|_| !assignment.positions.is_empty()) else {
+            return (assignment, None);
+        };
+        assignment.excluded = network.auditors().filter(|id| !receivers.contains(id)).collect();
+        let is_participant = |id: &_| claims.contains_key(id) || receivers.contains(id);
+        assignment.participants = network.auditors().filter(is_participant).collect();
+
+        let (holders, non_holders): (Vec<_>, _) =
+            claims.keys().partition(|id| !claims[id].is_empty());
+        let partial_claims = (claims.keys().filter(|id| corrupt.contains(id)))
+            .map(|&id| {
+                let mut is_planned = assignment.positions.to_cursor();
+                (id, claims[&id].iter().filter(|&position| is_planned(position)).collect())
+            })
+            .collect();
+        let suspects = suspects.list();
+        let plan = Plan {
+            positions: assignment.positions.clone(),
+            holders,
+            non_holders,
+            partial_claims,
+            excluded: assignment.excluded.clone(),
+            is_diagnostic: retries.attempt_count > 0 || !suspects.is_empty(),
+            suspects: if retries.strategy == Strategy::Lenient { Vec::new() } else { suspects },
+            evicted: self.evicted.clone(),
+            ambiguous: [&self.ambiguous[..], &omitted].concat(),
+            urgency: if omitted.is_empty() { self.urgency } else { Urgency::Normal },
+            receive_timeout_ms: retries.get_receive_timeout(),
+        };
+        assignment.seed = (!plan.is_redrawn(&self.selector)).then(|| network.id());
+        (assignment, Some(plan))
+    }
+
+    fn count_claims(
+        &self,
+        context: &Context<'_>,
+        piece: &mut Piece,
+        claims: &Claims,
+        corrupt: &[AuditorId],
+    ) -> Assignment {
+        let (network, range) = (context.network, piece.range.clone());
+        let absent =
+            self.expected.iter().chain(&self.evicted).filter(|id| !claims.contains_key(id));
+        let absent_firm_count = count_firms(network, absent.clone().copied());
+        let missing_firm_count =
+            count_firms(network, absent.chain(&self.lost).chain(corrupt).copied());
+        let sets = claims.iter().map(|(&id, set)| (id, set));
+        let counts = count_firms_by_position(network, range.clone(), sets);
+        let (mut positions, mut assignment) = (Vec::new(), Assignment::default());
+        for (position, count) in range.zip(counts.into_iter().map(usize::from)) {
+            match count {
+                0 => {}
+                // The claims are cheap, so the range can be far longer than a job is able to move.
+                THRESHOLD.. if positions.len() == self.max_row_count => {
+                    assignment.remainder =
+                        Some(position..std::mem::replace(&mut piece.range.end, position));
+                    break;
+                }
+                THRESHOLD.. => positions.push(position),
+                _ if count + absent_firm_count >= THRESHOLD => assignment.uncertain_count += 1,
+                _ => {
+                    assignment.stranded_count +=
+                        u64::from(is_credible_remnant(count, missing_firm_count));
+                }
+            }
+        }
+        // Only a leaver's own word keeps it from retiring, or any liar could.
+        if !self.selector.avoided.is_empty() {
+            let held = self.selector.avoided.iter().filter_map(|auditor| claims.get(auditor));
+            let held = held.flat_map(|set| set.iter_range(piece.range.clone()));
+            assignment.stranded_count =
+                held.filter(|position| positions.binary_search(position).is_err()).count() as u64;
+        }
+        Assignment {
+            may_miss_rows: absent_firm_count >= THRESHOLD,
+            positions: PositionSet::from_ascending(&positions),
+            generation: context.now.height,
+            ..assignment
+        }
+    }
+
+    /// Returns the auditors on which the new committees are placed, unless they are too few.
+    fn select_receivers(
+        &self,
+        context: &Context<'_>,
+        piece: &Piece,
+        claims: &Claims,
+        suspects: &Suspects,
+        is_omitted: impl Fn(&AuditorId) -> bool,
+    ) -> Option<BTreeSet<AuditorId>> {
+        let suspected = suspects.list();
+        // Each class gets seats only if the ones before it span too few firms.
+        let get_class = |id: &AuditorId| match id {
+            _ if self.evicted.contains(id) => 4,
+            _ if self.selector.avoided.contains(id) => 3,
+            _ if is_omitted(id) => 2,
+            _ => usize::from(suspected.contains(id) || context.suspended.contains(id)),
+        };
+        // A request avoids auditors on a hint, which must not keep rows with an evicted holder.
+        let last_class = if self.evicted.is_empty() { 2 } else { 4 };
+        let active = claims.keys().copied().filter(|&id| is_active(context, id));
+        let mut receivers = (0..=last_class)
+            .map(|class| active.clone().filter(|id| get_class(id) <= class).collect())
+            .find(|receivers| can_form_committee(context, receivers))?;
+        let mut remove_if_dispensable = |is_removed: &dyn Fn(AuditorId) -> bool| {
+            let others =
+                BTreeSet::iter(&receivers).copied().filter(|&id| !is_removed(id)).collect();
+            if can_form_committee(context, &others) {
+                receivers = others;
+            }
+        };
+        // Without its accusers, a holder that withholds its value must choose new ones, or send it.
+        if piece.retries.failure_count > 0 && piece.retries.strategy != Strategy::Lenient {
+            let holders = claims.iter().filter(|(_, set)| !set.is_empty());
+            for firm in holders.flat_map(|(&holder, _)| suspects.list_complainants(holder)) {
+                remove_if_dispensable(&|id| context.network.get_firm(id) == Some(firm));
+            }
+        }
+        for obstructor in suspects.obstructors.iter() {
+            let firm = context.network.get_firm(obstructor);
+            remove_if_dispensable(&|id| context.network.get_firm(id) == firm);
+            remove_if_dispensable(&|id| id == obstructor);
+        }
+        Some(receivers)
+    }
+}

@@ -1,0 +1,88 @@
+//! Which new holders of a job have stored which rows.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::PositionSet;
+use curlew_messages::maintenance::reshare::{Placement, Stored};
+use curlew_messages::{ACCEPTANCE_QUORUM, Network};
+
+use super::planning::{Assignment, PLAN_HAS_SEED};
+
+pub(super) struct NewSeats {
+    placement: Placement,
+    /// For each row that lacks an acknowledgement, the new holders that have sent none.
+    absences: BTreeMap<u64, Vec<AuditorId>>,
+}
+
+impl NewSeats {
+    /// Compares the `stored` posts with the committees of the planned rows.
+    pub(super) fn new(
+        network: &Network,
+        Assignment { positions, excluded, seed, .. }: &Assignment,
+        stored: &BTreeMap<AuditorId, Stored>,
+    ) -> Self {
+        let seed = seed.expect(PLAN_HAS_SEED);
+        let (placement, mut absences) = (Placement::new(network, seed, excluded), BTreeMap::new());
+        let has_stored_all = |auditor| {
+            excluded.binary_search(&auditor).is_ok()
+                || stored.get(&auditor).is_some_and(|post| post.failed.is_empty())
+        };
+        if !network.auditors().all(has_stored_all) {
+            let mut failures: BTreeMap<_, _> =
+                stored.iter().map(|(&id, post)| (id, post.failed.to_cursor())).collect();
+            for position in positions.iter() {
+                let holders = placement.get_committee(position).auditors().into_iter();
+                let absent: Vec<_> = holders
+                    .filter(|id| failures.get_mut(id).is_none_or(|has_failed| has_failed(position)))
+                    .collect();
+                absences.extend((!absent.is_empty()).then_some((position, absent)));
+            }
+        }
+        Self { placement, absences }
+    }
+
+    /// Returns the `positions` that all 7 new holders have stored.
+    pub(super) fn select_complete(&self, positions: &PositionSet) -> PositionSet {
+        positions.subtract(&self.absences.keys().copied().collect())
+    }
+
+    /// Returns the `positions` that have at least 6 new holders, and the missing seventh holders.
+    pub(super) fn select_held(
+        &self,
+        positions: &PositionSet,
+    ) -> (PositionSet, Vec<(AuditorId, PositionSet)>) {
+        let (mut failed, mut missing) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        let mut is_listed = positions.to_cursor();
+        for (&position, absent) in self.absences.iter().filter(|&(&at, _)| is_listed(at)) {
+            match COMMITTEE_SIZE - absent.len() >= ACCEPTANCE_QUORUM {
+                true => missing.entry(absent[0]).or_default().push(position),
+                false => failed.push(position),
+            }
+        }
+        let missing = missing.into_iter().map(|(id, at)| (id, PositionSet::from_ascending(&at)));
+        (positions.subtract(&PositionSet::from_ascending(&failed)), missing.collect())
+    }
+
+    /// Returns the new holders with the most seats in rows whose check of the tags is `aborted`, and
+    /// those that most often lack a row that 4 others have stored.
+    ///
+    /// The two are counted apart. A lying dealer can make an honest holder lack a row, and in a sum
+    /// that holder would outrank the liar that aborts every check.
+    pub(super) fn list_obstructors(&self, aborted: &PositionSet) -> Vec<AuditorId> {
+        let absences = self.absences.values().filter(|ids| COMMITTEE_SIZE - ids.len() >= THRESHOLD);
+        let seats = aborted.iter().flat_map(|at| self.placement.get_committee(at).auditors());
+        let mut obstructors = select_most_frequent(seats);
+        obstructors.extend(select_most_frequent(absences.flatten().copied()));
+        obstructors.into_iter().collect()
+    }
+}
+
+fn select_most_frequent(auditors: impl Iterator<Item = AuditorId>) -> BTreeSet<AuditorId> {
+    let mut counts = BTreeMap::<_, usize>::new();
+    auditors.for_each(|id| *counts.entry(id).or_default() += 1);
+    let max_count = counts.values().max().copied();
+    counts.retain(|_, count| Some(*count) == max_count);
+    counts.into_keys().collect()
+}

@@ -1,0 +1,46 @@
+//! Resharing in a version 1 snapshot.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use curlew_messages::codec::Unfinished;
+use curlew_messages::maintenance::Losses;
+use curlew_messages::maintenance::reshare::CampaignStatus;
+use serde::Deserialize;
+
+use super::suspects::SuspectsVersion1;
+
+#[derive(Deserialize)]
+pub(crate) struct Resharing {
+    retained_start: u64,
+    flow_start: u64,
+    totals: Range<u64>,
+    losses: Losses,
+    last_campaign_id: u64,
+    _campaigns: Vec<Unfinished>,
+    finished: VecDeque<CampaignStatus>,
+    _attempts: Vec<Unfinished>,
+    suspects: SuspectsVersion1,
+    _missing_seats: [Option<Unfinished>; 2],
+    missing_seats_due_ms: Option<u64>,
+    last_refresh_ms: u64,
+}
+
+impl From<Resharing> for super::Resharing {
+    fn from(old: Resharing) -> Self {
+        Self {
+            retained_start: old.retained_start,
+            flow_start: old.flow_start,
+            totals: old.totals,
+            losses: old.losses,
+            last_campaign_id: old.last_campaign_id,
+            campaigns: Default::default(),
+            finished: old.finished,
+            attempts: Default::default(),
+            suspects: old.suspects.into(),
+            missing_seats: Default::default(),
+            missing_seats_due_ms: old.missing_seats_due_ms,
+            last_refresh_ms: old.last_refresh_ms,
+        }
+    }
+}

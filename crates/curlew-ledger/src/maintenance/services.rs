@@ -1,0 +1,96 @@
+//! Passes posts and motions to the services, and advances the services in the order of their priority.
+
+use curlew_messages::maintenance::reshare::CampaignId;
+use curlew_messages::maintenance::{
+    Approval, Decision, MaintenanceEvent, Motion, Post, PostBody, Setting,
+};
+
+use super::membership::MembershipError;
+use super::{Context, Services};
+
+impl Services {
+    pub(super) fn apply_post(&mut self, context: &Context<'_>, Post { auditor, job, body }: Post) {
+        // The disk was checked without this post, so it may lack the rows that the post acknowledges.
+        if context.jobs.has_left(job, auditor) {
+            return;
+        }
+        if let Some(counter) = body.get_disk_counter() {
+            self.disks.record_counter(auditor, counter);
+        }
+        match body {
+            PostBody::Checkpoint(post) => self.checkpoints.apply_post(context, job, auditor, post),
+            PostBody::Reaudit(post) => self.reaudits.apply_post(context, job, auditor, post),
+            PostBody::Census(held) => self.write_offs.apply_post(context, job, auditor, held),
+            PostBody::Reshare(post) => self.resharing.apply_post(context, job, auditor, post),
+        }
+    }
+
+    pub(super) fn apply_approval(&mut self, context: &mut Context<'_>, approval: Approval) {
+        if self.motions.add_approval(context, &approval) {
+            let (motion, height) = (approval.motion.compute_digest(), context.now.height);
+            let result = self.apply_motion(context, approval.motion);
+            let firms = self.motions.list_approvers(context, motion);
+            let decision = Decision { motion, height, firms, result };
+            context.emit(MaintenanceEvent::Decided(decision.clone()));
+            self.motions.record_decision(decision);
+        }
+    }
+
+    /// Returns the [`Decision::result`].
+    fn apply_motion(
+        &mut self,
+        context: &mut Context<'_>,
+        motion: Motion,
+    ) -> Result<Option<u64>, String> {
+        let to_result = |result: Result<Option<CampaignId>, MembershipError>| {
+            result.map(|campaign| campaign.map(|id| id.0)).map_err(|error| error.to_string())
+        };
+        match motion {
+            Motion::Refresh => Ok(Some(self.resharing.refresh(context).0)),
+            Motion::CutOffDay(date) => self.days.cut_off_date(context, date).map(|()| None),
+            Motion::CloseDay(date) => self.days.request_close(context, date).map(|()| None),
+            Motion::ChangeSchedule(settings) => {
+                (context.schedule, self.days.windows) =
+                    Setting::apply_all(&settings, (context.schedule, self.days.windows))?;
+                Ok(None)
+            }
+            Motion::ChangeRoster(changes) => {
+                to_result(self.membership.change_roster(context, &mut self.resharing, &changes.0))
+            }
+            Motion::ChangeAuditors(change) => {
+                to_result(self.membership.change_auditors(context, &mut self.resharing, change))
+            }
+            Motion::Reaudit(request) => {
+                self.reaudits.add_request(context, &self.resharing, request).map(|()| None)
+            }
+            Motion::CancelReaudit(rule_version) => self
+                .reaudits
+                .cancel_request(context, &mut self.resharing, rule_version)
+                .map(|()| None),
+            Motion::WriteOff(transactions) => {
+                let Self { write_offs, days, checkpoints, resharing, .. } = self;
+                write_offs
+                    .write_off(context, days, checkpoints, resharing, &transactions)
+                    .map(|()| None)
+            }
+            Motion::SetSchedule(schedule) => {
+                schedule.validate()?;
+                context.schedule = schedule;
+                Ok(None)
+            }
+        }
+    }
+
+    pub(super) fn advance(&mut self, context: &mut Context<'_>) {
+        self.resharing.advance_jobs(context);
+        self.days.advance(context);
+        self.checkpoints.advance(context, &mut self.days, &mut self.resharing);
+        self.write_offs.advance(context, &self.checkpoints, &self.resharing.losses);
+        self.resharing.start_priority_jobs(context);
+        self.reaudits.advance(context, &mut self.resharing);
+        self.retention.advance(context, &mut self.resharing);
+        // Other resharing starts last, so that it cannot keep readers from a range.
+        self.resharing.start_jobs(context);
+        context.jobs.clear_waiting();
+    }
+}

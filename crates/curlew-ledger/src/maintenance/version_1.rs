@@ -1,0 +1,61 @@
+//! The work on stored shares in a version 1 snapshot.
+
+use curlew_messages::maintenance::schedule::version_1::Schedule;
+use serde::Deserialize;
+
+use super::checkpoint::version_1::Checkpoints;
+use super::day::version_1::Days;
+use super::disk::Disks;
+use super::jobs::Jobs;
+use super::membership::Membership;
+use super::motion::version_1::Motions;
+use super::reaudit::version_1::Reaudits;
+use super::reshare::version_1::Resharing;
+use super::retention::Retention;
+
+#[derive(Deserialize)]
+pub(crate) struct Maintenance {
+    schedule: Schedule,
+    jobs: Jobs,
+    services: Services,
+    event_height: u64,
+}
+
+impl From<Maintenance> for super::Maintenance {
+    fn from(old: Maintenance) -> Self {
+        Self {
+            schedule: old.schedule.into(),
+            jobs: old.jobs,
+            services: old.services.into(),
+            event_height: old.event_height,
+        }
+    }
+}
+
+#[derive(Deserialize)]
+struct Services {
+    membership: Membership,
+    motions: Motions,
+    resharing: Resharing,
+    retention: Retention,
+    disks: Disks,
+    days: Days,
+    checkpoints: Checkpoints,
+    reaudits: Reaudits,
+}
+
+impl From<Services> for super::Services {
+    fn from(old: Services) -> Self {
+        Self {
+            membership: old.membership,
+            motions: old.motions.into(),
+            resharing: old.resharing.into(),
+            retention: old.retention,
+            disks: old.disks,
+            days: old.days.into(),
+            checkpoints: old.checkpoints.into(),
+            reaudits: old.reaudits.into(),
+            write_offs: Default::default(),
+        }
+    }
+}

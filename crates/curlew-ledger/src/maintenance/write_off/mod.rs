@@ -1,0 +1,116 @@
+//! Writes off transactions that have lost their holders, so that checkpoints continue without them.
+//! `docs/write-offs.md` specifies the protocol.
+
+mod census;
+
+use std::collections::BTreeSet;
+
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::{
+    Blockage, JobId, Losses, LostTransaction, MaintenanceEvent, PositionSet,
+};
+use serde::{Deserialize, Serialize};
+
+use self::census::Census;
+use super::Context;
+use super::checkpoint::Checkpoints;
+use super::day::Days;
+use super::reshare::Resharing;
+
+/// The time between two censuses. It exceeds two retransmissions of a holder's answers and votes.
+const CENSUS_INTERVAL_MS: u64 = 10_000;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct WriteOffs {
+    pub(super) blockage: Blockage,
+    census: Option<Census>,
+    census_due_ms: u64,
+    /// [`Census::attended`] of the previous census.
+    attended: BTreeSet<u64>,
+}
+
+impl WriteOffs {
+    pub(super) fn apply_post(
+        &mut self,
+        context: &Context<'_>,
+        job: JobId,
+        auditor: AuditorId,
+        positions: PositionSet,
+    ) {
+        if let Some(Census { job: Some((id, round)), .. }) = &mut self.census
+            && *id == job
+        {
+            round.add_post(context.now, auditor, positions);
+        }
+    }
+
+    /// Repeats the census while a checkpoint lacks rows or a transaction lacks its verdict.
+    pub(super) fn advance(
+        &mut self,
+        context: &mut Context<'_>,
+        checkpoints: &Checkpoints,
+        losses: &Losses,
+    ) {
+        let is_stored =
+            |event: &MaintenanceEvent| matches!(event, MaintenanceEvent::Checkpointed(_));
+        if !checkpoints.is_stalled() && context.undecided.is_empty()
+            || context.events.iter().any(is_stored)
+        {
+            self.end_census(context);
+            *self = Self::default();
+            return;
+        }
+        if context.now.confirmed_ms < self.census_due_ms {
+            return;
+        }
+        let census = self.census.get_or_insert_with(|| Census::new(checkpoints));
+        if census.advance(context, checkpoints, losses, &self.attended) {
+            let Census { blockage, attended, .. } = self.census.take().expect("it has ended");
+            let census_due_ms = context.now.confirmed_ms + CENSUS_INTERVAL_MS;
+            *self = Self { blockage, census: None, census_due_ms, attended };
+        }
+    }
+
+    /// Writes off all of `transactions` or none.
+    pub(super) fn write_off(
+        &mut self,
+        context: &mut Context<'_>,
+        days: &mut Days,
+        checkpoints: &mut Checkpoints,
+        resharing: &mut Resharing,
+        transactions: &[LostTransaction],
+    ) -> Result<(), String> {
+        let positions = Vec::from_iter(transactions.iter().map(|it| it.position));
+        if positions.is_empty() || !positions.is_sorted_by(|left, right| left < right) {
+            return Err("expected at least one position, in ascending order".into());
+        }
+        let mut settled = Vec::new();
+        for transaction @ &LostTransaction { position, .. } in transactions {
+            // A transaction can have got its verdict since the census.
+            let is_settled = !context.undecided.iter().any(|it| it.position == position);
+            if !self.blockage.lost.contains(&position)
+                || is_settled && self.attended.contains(&position)
+            {
+                return Err(format!(
+                    "position {position} is not lost: it may still have 4 holders, or no checkpoint needs it"
+                ));
+            }
+            days.check_write_off(transaction)?;
+            settled.extend(is_settled.then_some(position));
+        }
+        transactions.iter().for_each(|transaction| days.write_off(transaction));
+        if !settled.is_empty() {
+            checkpoints.write_off(context, days, resharing, settled, self.blockage.are_totals_lost);
+        }
+        self.blockage.lost.retain(|position| positions.binary_search(position).is_err());
+        self.end_census(context);
+        context.emit(MaintenanceEvent::WrittenOff(PositionSet::from_ascending(&positions)));
+        Ok(())
+    }
+
+    fn end_census(&mut self, context: &mut Context<'_>) {
+        if let Some(Census { job: Some((job, _)), .. }) = self.census.take() {
+            context.end_job(job);
+        }
+    }
+}

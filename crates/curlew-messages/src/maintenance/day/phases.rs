@@ -1,0 +1,38 @@
+//! The status of the settlement dates, as a ledger node reports it.
+
+use std::ops::RangeInclusive;
+
+use curlew_api::DayStatus;
+use curlew_rules::SettlementDate;
+use serde::{Deserialize, Serialize};
+
+use super::WallTime;
+use crate::maintenance::DayWindows;
+
+/// The settlement dates in a ledger node's status.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DaysStatus {
+    /// `None` if neither the genesis nor a motion has set them, so that the defaults hold.
+    pub windows: Option<DayWindows>,
+    /// The time that a quorum of ledger nodes attested last.
+    pub attested_time: Option<WallTime>,
+    /// The dates around that time that admit payments until their cut-off.
+    pub date_window: Option<RangeInclusive<SettlementDate>>,
+    /// The dates that have transactions or are cut off, and lack final verdicts, in ascending order.
+    pub dates: Vec<DateStatus>,
+}
+
+/// The progress of a date that lacks final verdicts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DateStatus {
+    /// The date.
+    pub date: SettlementDate,
+    /// Its phase.
+    pub phase: DayStatus,
+    /// Whether it closes without a further motion.
+    pub is_close_requested: bool,
+    /// While it admits statements, the rest of its statement window.
+    pub remaining_window_ms: Option<u64>,
+    /// While it admits statements, the number that members still owe.
+    pub missing_statement_count: Option<usize>,
+}

@@ -1,0 +1,44 @@
+//! An auditor's reports on the state of its disk.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::AuditorId;
+
+/// The progress of an auditor's store. An empty store has the default value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DiskCounter {
+    /// The height at which the ledger last found a regression. Every copy of the store from before
+    /// that stays behind, whatever its count.
+    pub incarnation: u64,
+    /// The number of commits in this incarnation.
+    pub count: u64,
+}
+
+/// What an auditor tells the ledger about its disk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "snake_case")]
+pub enum DiskFinding {
+    /// The process started with this counter. In an event, it is the counter to continue from.
+    Start(DiskCounter),
+    /// Some of the auditor's rows at these positions are corrupt.
+    #[serde(rename = "damage")]
+    Corruption(Range<u64>),
+}
+
+/// An auditor's entry, which the ledger repeats in [`MaintenanceEvent::DiskRecorded`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DiskReport {
+    /// The author.
+    pub auditor: AuditorId,
+    /// The last block that the auditor has processed. The entry counts only if that block is not
+    /// before the one that recorded the auditor's previous finding, so a replay has no effect.
+    pub height: u64,
+    /// The value by which the auditor recognizes the event.
+    pub nonce: u64,
+    /// The content.
+    pub finding: DiskFinding,
+}

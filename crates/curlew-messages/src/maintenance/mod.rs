@@ -1,0 +1,165 @@
+//! The events and posts of all that happens to shares after their verdict.
+//!
+//! The ledger keeps no state for a settled transaction; its holders do. Work on stored shares is
+//! therefore a *job* over a range of positions, in which the ledger emits events and the auditors
+//! answer with posts.
+
+pub mod checkpoint;
+pub mod day;
+mod disk;
+mod jobs;
+mod losses;
+mod membership;
+mod motion;
+mod position_set;
+pub mod reaudit;
+pub mod reshare;
+mod round;
+pub mod schedule;
+mod write_off;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use curlew_crypto::Digest;
+use curlew_rules::PolicyDifference;
+use serde::{Deserialize, Serialize};
+
+use self::checkpoint::{
+    CheckpointEvent, CheckpointPost, CheckpointStatus, Completion, FixedTotals,
+};
+use self::day::{DayEvent, DaysStatus};
+pub use self::disk::{DiskCounter, DiskFinding, DiskReport};
+pub use self::jobs::JobId;
+pub use self::losses::Losses;
+pub use self::membership::{AuditorChange, Departure};
+pub use self::motion::{Approval, Decision, Motion};
+pub use self::position_set::PositionSet;
+use self::reaudit::{ReauditEvent, ReauditPost, ReauditStatus, Recorded};
+use self::reshare::{CampaignStatus, ReshareEvent, ResharePost};
+pub use self::round::count_firms_by_position;
+pub use self::schedule::{DayWindows, Schedule, Setting};
+pub use self::write_off::{Blockage, CensusStart, LostTransaction, MAX_WRITE_OFF_COUNT};
+use crate::{AuditorId, FirmId};
+
+/// The first position of the rows that hold totals instead of transactions.
+pub const TOTALS_START: u64 = 1 << 62;
+
+/// An auditor's answer to the latest event of a job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Post {
+    /// The author.
+    pub auditor: AuditorId,
+    /// The job.
+    pub job: JobId,
+    /// The content.
+    pub body: PostBody,
+}
+
+/// The content of a post.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PostBody {
+    /// For a resharing job.
+    Reshare(ResharePost),
+    /// For an attempt at a checkpoint.
+    Checkpoint(CheckpointPost),
+    /// For a re-audit job.
+    Reaudit(ReauditPost),
+    /// For a census: the rows that the auditor holds.
+    Census(PositionSet),
+}
+
+impl PostBody {
+    /// The store's counter, if the post acknowledges staged rows.
+    pub fn get_disk_counter(&self) -> Option<DiskCounter> {
+        match self {
+            Self::Reshare(ResharePost::Stored(stored)) => Some(stored.disk_counter),
+            Self::Checkpoint(CheckpointPost::Vote { disk_counter, .. }) => Some(*disk_counter),
+            _ => None,
+        }
+    }
+}
+
+/// A change that every auditor must process, however long it was away.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "snake_case")]
+pub enum MaintenanceEvent {
+    /// A step of a resharing job.
+    Reshare(JobId, ReshareEvent),
+    /// A job is over, with or without success.
+    JobEnded(JobId),
+    /// The auditor no longer has its shares of the generations below the height.
+    Lost(AuditorId, u64),
+    /// The ledger has checked an auditor's counter, or begun to repair its corruption.
+    DiskRecorded(DiskReport),
+    /// The transactions below this position have passed the retention period.
+    Expired(u64),
+    /// A quorum approved a motion.
+    Decided(Decision),
+    /// A step of an attempt at a checkpoint.
+    Checkpoint(JobId, CheckpointEvent),
+    /// A checkpoint is stored, and has its verdicts.
+    Checkpointed(Box<Completion>),
+    /// A date no longer admits transactions.
+    Day(DayEvent),
+    /// A step of a re-audit job.
+    Reaudit(JobId, ReauditEvent),
+    /// Some transactions got a verdict under a later policy.
+    Reaudited(Box<Recorded>),
+    /// A re-audit was requested, or one of its jobs ended. It follows that job's verdicts.
+    ReauditAdvanced(Box<ReauditStatus>),
+    /// From now on, the auditors hold the member vectors of exactly these dates.
+    TotalsHeld(Vec<FixedTotals>),
+    /// The only step of a job that counts the holders of rows.
+    Census(JobId, Box<CensusStart>),
+    /// These transactions are in no total. Those without a verdict never get one.
+    WrittenOff(PositionSet),
+}
+
+impl MaintenanceEvent {
+    /// The job whose task receives the event.
+    pub fn get_job(&self) -> Option<JobId> {
+        match *self {
+            Self::Reshare(job, _)
+            | Self::Checkpoint(job, _)
+            | Self::Reaudit(job, _)
+            | Self::Census(job, _) => Some(job),
+            _ => None,
+        }
+    }
+}
+
+/// A ledger node's summary of its state, for people. Nothing certifies it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// The last executed block.
+    pub height: u64,
+    /// Its ledger time.
+    pub time_ms: u64,
+    /// The positions whose shares are stored.
+    pub positions: Range<u64>,
+    /// The schedule in force.
+    pub schedule: Schedule,
+    /// The running campaigns, then the latest finished ones.
+    pub campaigns: Vec<CampaignStatus>,
+    /// The auditors that resharing avoids, each with whether it is evicted.
+    pub suspects: Vec<(AuditorId, bool)>,
+    /// The undecided motions with their approving firms.
+    pub pending_motions: Vec<(Digest, Vec<FirmId>)>,
+    /// The latest decisions, oldest first.
+    pub decisions: Vec<Decision>,
+    /// The progress of checkpoints.
+    pub checkpoints: CheckpointStatus,
+    /// The transactions that hold them back.
+    pub blockage: Blockage,
+    /// The phases of settlement dates.
+    pub days: DaysStatus,
+    /// The latest re-audits, oldest first.
+    pub reaudits: Vec<ReauditStatus>,
+    /// The time until a policy with other daily limits can come into force.
+    pub daily_limit_delay_ms: u64,
+    /// The changes of the policy that are not in force, with their approving firms.
+    pub pending_policy_changes: Vec<(PolicyDifference, Vec<FirmId>)>,
+    /// The motions of `pending_motions` and `decisions` in words, except those that version 1 recorded.
+    pub motion_descriptions: BTreeMap<Digest, String>,
+}

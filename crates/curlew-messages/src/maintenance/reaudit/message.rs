@@ -1,0 +1,168 @@
+//! The request, events and posts of a re-audit.
+
+use std::fmt;
+use std::ops::Range;
+
+use curlew_api::ReauditSummary;
+use serde::{Deserialize, Serialize};
+
+use super::{Rule, Verdicts, Vote};
+use crate::AuditorId;
+use crate::block::PolicyId;
+use crate::maintenance::{Losses, PositionSet};
+
+/// A rule under one policy version. A transaction has at most one verdict for each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RuleVersion {
+    /// The rule.
+    pub rule: Rule,
+    /// The policy.
+    pub policy: PolicyId,
+}
+
+impl fmt::Display for RuleVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} under policy version {}", self.rule.name(), self.policy.version)
+    }
+}
+
+/// What a quorum of firms approves.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// The rule. Its policy must be in force when the quorum is reached.
+    pub rule_version: RuleVersion,
+    /// The positions. The ledger leaves out those that it has not yet ordered or no longer stores.
+    pub range: Range<u64>,
+}
+
+/// The start of a job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Start {
+    /// What is evaluated.
+    pub rule_version: RuleVersion,
+    /// The policy that all transactions in `range` were first audited under.
+    pub original_policy: PolicyId,
+    /// The positions, all of them settled.
+    pub range: Range<u64>,
+    /// If present, only these positions are evaluated.
+    pub positions: Option<PositionSet>,
+    /// The shares that are gone.
+    pub losses: Losses,
+    /// About how many multiplications one auditor should perform.
+    pub multiplication_budget: u64,
+}
+
+/// What a job evaluates.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    /// The positions that participants of 7 firms claimed.
+    pub positions: PositionSet,
+    /// The auditors that take part, in ascending order.
+    pub participants: Vec<AuditorId>,
+}
+
+/// A step of a job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "snake_case")]
+pub enum ReauditEvent {
+    /// Auditors answer with [`ReauditPost::Claim`].
+    Started(Box<Start>),
+    /// The participants evaluate the rule and answer with [`ReauditPost::Vote`].
+    Planned(Box<Plan>),
+}
+
+/// Verdicts that the auditors of 7 firms signed. They are final.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Recorded {
+    /// What was evaluated.
+    pub rule_version: RuleVersion,
+    /// The verdicts.
+    pub verdicts: Verdicts,
+    /// The blocks whose entries hold the votes, in ascending order.
+    pub vote_heights: Vec<u64>,
+}
+
+/// The payments of a job's range that an auditor holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    /// Their positions.
+    pub positions: PositionSet,
+    /// The position at which they exhaust the multiplication budget, or the end of the range.
+    pub budget_end: u64,
+}
+
+/// An auditor's answer to a [`ReauditEvent`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReauditPost {
+    /// The rows that the auditor can evaluate.
+    Claim(Claim),
+    /// The verdicts of the lanes that did not abort.
+    Vote {
+        /// The signed verdicts.
+        vote: Vote,
+        /// The peers of which a message was missing or malformed.
+        silent: Vec<AuditorId>,
+    },
+}
+
+/// The progress of all requests for one [`RuleVersion`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReauditStatus {
+    /// What is evaluated.
+    pub rule_version: RuleVersion,
+    /// The requested positions, as ascending and disjoint ranges.
+    pub requested: Vec<Range<u64>>,
+    /// The ranges among them that may still get verdicts.
+    pub pending: Vec<Range<u64>>,
+    /// The block of the first request. All verdicts are in later blocks.
+    pub start_height: u64,
+    /// The number of verdicts so far.
+    pub verdict_count: u64,
+    /// Those that are `fail`.
+    pub failure_count: u64,
+    /// The transactions that await a resharing and another attempt. If nothing is pending, it is
+    /// [`Self::count_cancelled`].
+    pub retry_count: u64,
+    /// The transactions that fewer than 4 firms claimed, so that they get no verdict.
+    pub stranded_count: u64,
+}
+
+impl ReauditStatus {
+    /// Returns the number of positions that a cancellation has left without an evaluation.
+    pub fn count_cancelled(&self) -> u64 {
+        if self.pending.is_empty() { self.retry_count } else { 0 }
+    }
+
+    /// Returns the form that the API and the command line show.
+    pub fn summarize(&self) -> ReauditSummary {
+        let &Self {
+            rule_version, verdict_count, failure_count, retry_count, stranded_count, ..
+        } = self;
+        let to_pairs = |ranges: &[Range<u64>]| {
+            ranges.iter().map(|range| [range.start, range.end.saturating_sub(1)]).collect()
+        };
+        let count_positions = |ranges: &[Range<u64>]| {
+            ranges
+                .iter()
+                .map(|range| range.end.saturating_sub(range.start))
+                .fold(0, u64::saturating_add)
+        };
+        ReauditSummary {
+            rule: rule_version.rule,
+            policy_version: rule_version.policy.version,
+            requested: to_pairs(&self.requested),
+            pending: to_pairs(&self.pending),
+            position_count: count_positions(&self.requested),
+            pending_count: count_positions(&self.pending),
+            verdict_count,
+            failure_count,
+            retry_count: retry_count - self.count_cancelled(),
+            cancelled_count: self.count_cancelled(),
+            stranded_count,
+        }
+    }
+}

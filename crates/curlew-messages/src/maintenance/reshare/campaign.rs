@@ -1,0 +1,55 @@
+//! The identifier, purpose and status of a resharing campaign.
+
+use serde::{Deserialize, Serialize};
+
+use crate::AuditorId;
+
+/// Identifies a campaign.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CampaignId(pub u64);
+
+/// Why a campaign runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Purpose {
+    /// A checkpoint or a re-audit waits for it.
+    Request,
+    /// These auditors lost their shares.
+    Loss(Vec<AuditorId>),
+    /// This auditor found some of its rows corrupt.
+    #[serde(rename = "damage")]
+    Corruption(AuditorId),
+    /// Some transactions have only 6 acknowledged holders.
+    MissingSeats,
+    /// These auditors are leaving.
+    Drain(Vec<AuditorId>),
+    /// Every share is replaced.
+    Refresh,
+}
+
+/// The progress of a campaign.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CampaignStatus {
+    /// The campaign.
+    pub id: CampaignId,
+    /// Why it runs.
+    pub purpose: Purpose,
+    /// The number of positions to examine, over all passes.
+    pub position_count: u64,
+    /// Those that are done.
+    pub finished_position_count: u64,
+    /// The transactions that moved.
+    pub moved_count: u64,
+    /// The transactions that failed to move so far and await a retry.
+    pub exception_count: u64,
+    /// The transactions that fewer than 4 firms claimed, so that they cannot move.
+    pub stranded_count: u64,
+    /// The transactions that moved without a check that shows them unchanged.
+    pub unverified_count: u64,
+    /// The transactions whose tags showed that a holder lies.
+    pub failed_tag_count: u64,
+    /// The ledger time of the start.
+    pub start_time_ms: u64,
+    /// The ledger time of the end.
+    pub end_time_ms: Option<u64>,
+}

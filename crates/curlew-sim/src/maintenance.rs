@@ -1,0 +1,153 @@
+//! The job runners of the simulated auditors, and the handles by which a test makes them lie.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use curlew_crypto::{Extension, Seat, THRESHOLD, sharing};
+use curlew_jobs::JobRunnerOutput;
+use curlew_jobs::vault::{Columns, MemoryVault, Row, Vault};
+use curlew_messages::entry::{Entry, EntryBody};
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::{Approval, MaintenanceEvent, Motion, Post, Status};
+use curlew_messages::message::{JobFragment, Message};
+use curlew_messages::{NodeId, codec};
+
+use crate::Simulation;
+
+/// Sees a fragment with its sender and recipient, may change it, and returns whether to send it.
+pub(crate) type FragmentFilter = Box<dyn FnMut(AuditorId, AuditorId, &mut JobFragment) -> bool>;
+/// Sees a post, may change it, and returns whether to submit it.
+pub(crate) type PostFilter = Box<dyn FnMut(&mut Post) -> bool>;
+
+const MEMORY_CANNOT_FAIL: &str = "a vault in memory does not fail";
+
+/// Returns the elements that the first 4 of `shares` give.
+pub fn reconstruct(shares: &[(Seat, &[Extension])]) -> Vec<Extension> {
+    let shares = shares.first_chunk::<THRESHOLD>().expect("4 shares");
+    let weights = sharing::compute_lagrange_weights(shares.map(|(seat, _)| seat));
+    let combine =
+        |index| shares.iter().zip(weights).map(|((_, share), weight)| share[index] * weight).sum();
+    (0..shares[0].1.len()).map(combine).collect()
+}
+
+impl Simulation {
+    /// The ledger's status.
+    pub fn get_status(&self) -> Status {
+        self.consensus.ledger.get_status()
+    }
+
+    /// The maintenance events of all blocks, in order.
+    pub fn list_maintenance_events(&self) -> impl DoubleEndedIterator<Item = &MaintenanceEvent> {
+        self.blocks()
+            .iter()
+            .flat_map(|block| block.certified.result.list_maintenance_events().collect::<Vec<_>>())
+    }
+
+    /// Has a quorum of firms approve `motion`.
+    pub fn approve_motion(&mut self, motion: &Motion) {
+        let (network, height) =
+            (self.consensus.ledger.network().clone(), self.blocks().len() as u64);
+        for firm in network.firms().take(network.firm_quorum()) {
+            let approval = EntryBody::Approval(Approval { firm, height, motion: motion.clone() });
+            self.add_entry(self.fixture.sign_entry(approval));
+        }
+    }
+
+    /// Returns the vault of `auditor`.
+    pub fn get_vault(&self, auditor: AuditorId) -> &MemoryVault {
+        &self.auditors[usize::from(auditor.0)].vault
+    }
+
+    /// Returns the current rows of all auditors, by position.
+    pub fn list_rows(&self) -> BTreeMap<u64, Vec<(AuditorId, Row)>> {
+        let mut rows = BTreeMap::<_, Vec<_>>::new();
+        for (auditor, node) in (0..).map(AuditorId).zip(&self.auditors) {
+            let mut visit =
+                |row: Row| rows.entry(row.info.position).or_default().push((auditor, row));
+            node.vault
+                .scan(0..u64::MAX, Columns::All, &mut |_| true, &mut visit)
+                .expect(MEMORY_CANNOT_FAIL);
+        }
+        rows
+    }
+
+    /// Passes every later fragment between two auditors through `filter`. A message below 256 KiB
+    /// is one fragment.
+    pub fn set_fragment_filter(
+        &mut self,
+        filter: impl FnMut(AuditorId, AuditorId, &mut JobFragment) -> bool + 'static,
+    ) {
+        self.fragment_filter = Some(Box::new(filter));
+    }
+
+    /// Passes every later post through `filter`, before its author signs it.
+    pub fn set_post_filter(&mut self, filter: impl FnMut(&mut Post) -> bool + 'static) {
+        self.post_filter = Some(Box::new(filter));
+    }
+
+    /// Runs the job runner of `id` on its auditor's inputs, and returns its frames and its timeout.
+    pub(crate) fn run_job_runner(
+        &mut self,
+        id: AuditorId,
+        now_ms: u64,
+    ) -> (Vec<(NodeId, Bytes)>, u64) {
+        let node = &mut self.auditors[usize::from(id.0)];
+        let (machine, job_runner) =
+            node.machine.as_mut().zip(node.job_runner.as_mut()).expect("the process runs");
+        for input in machine.poll_maintenance_inputs() {
+            job_runner.handle_input(now_ms, input).expect(MEMORY_CANNOT_FAIL);
+        }
+        job_runner.handle_timeout(now_ms).expect(MEMORY_CANNOT_FAIL);
+        let (outputs, timeout_ms) = (job_runner.poll_outputs(), job_runner.poll_timeout());
+        let (mut frames, mut entries) = (Vec::new(), Vec::new());
+        for output in outputs {
+            match output {
+                JobRunnerOutput::Frame(recipient, frame) => {
+                    frames
+                        .extend(self.filter_frame(id, recipient, frame).map(|it| (recipient, it)));
+                }
+                JobRunnerOutput::Entry(entry) => entries.extend(self.filter_entry(entry)),
+                JobRunnerOutput::CounterRequest(job) => self.request_disk_counter(id, job),
+            }
+        }
+        let machine = self.auditors[usize::from(id.0)].machine.as_mut().expect("the process runs");
+        for entry in entries {
+            machine.submit_entry(now_ms, &entry);
+        }
+        frames.extend(machine.poll_frames());
+        (frames, timeout_ms)
+    }
+
+    fn filter_frame(
+        &mut self,
+        sender: AuditorId,
+        recipient: NodeId,
+        frame: Bytes,
+    ) -> Option<Bytes> {
+        let (NodeId::Auditor(peer), Ok(Message::JobFragment(mut fragment))) =
+            (recipient, codec::decode(&frame))
+        else {
+            return Some(frame);
+        };
+        let is_sent = self.falsify_fragment(sender, &mut fragment)
+            && self
+                .fragment_filter
+                .as_mut()
+                .is_none_or(|filter| filter(sender, peer, &mut fragment));
+        is_sent.then(|| Message::JobFragment(fragment).to_frame())
+    }
+
+    fn filter_entry(&mut self, entry: Bytes) -> Option<Bytes> {
+        let Ok(Entry { body: EntryBody::Post(original), .. }) = codec::decode(&entry) else {
+            return Some(entry);
+        };
+        let mut post = original.clone();
+        tracing::trace!("{} {post:?}", self.now_ms());
+        let is_submitted = self.falsify_post(&mut post)
+            && self.post_filter.as_mut().is_none_or(|filter| filter(&mut post));
+        is_submitted.then(|| match post == original {
+            true => entry,
+            false => self.fixture.sign_entry(EntryBody::Post(post)),
+        })
+    }
+}
