@@ -11,6 +11,8 @@ mod governance;
 mod maintenance;
 mod member;
 mod membership;
+mod ordering;
+mod reports;
 mod settlement;
 mod suspension;
 mod upgrade;
@@ -23,17 +25,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_crypto::Digest;
-use curlew_messages::block::{Batch, BatchPart, BlockResult, Event, Header, PolicyId};
+use curlew_messages::block::{BlockResult, Event, Header, PolicyId};
 use curlew_messages::codec::{DecodeError, Stored};
-use curlew_messages::entry::{Entry, EntryBody, Submission, TransactionRecord};
-use curlew_messages::genesis::AuditorId;
+use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::maintenance::Status;
-use curlew_messages::report::Report;
 use curlew_messages::roster::{RosterChange, RosterChanges};
-use curlew_messages::substitution::SubstituteReport;
 use curlew_messages::witness::{MAX_EXPIRED_BATCH_COUNT, Seal, list_witnesses};
-use curlew_messages::{LaneDraws, MAX_BATCH_SIZE, Network, NodeId};
-use curlew_rules::{MemberId, Outcome};
+use curlew_messages::{LaneDraws, Network};
+use curlew_rules::MemberId;
 use serde::{Deserialize, Serialize};
 
 use self::batch::OpenBatch;
@@ -42,19 +41,10 @@ pub(crate) use self::clock::Instant;
 use self::governance::Governance;
 pub use self::governance::{MAX_DAILY_LIMIT_CHANGE_COUNT, create_policy_entries};
 use self::member::MemberState;
+use self::reports::ReportedBatches;
 use self::suspension::Suspensions;
 pub use self::upgrade::IdleError;
 use crate::maintenance::{Maintenance, MaintenanceEntries};
-
-/// The most `Settled` events that one auditor can have repeated in one block.
-const MAX_REPEATED_EVENT_COUNT: usize = 64;
-
-/// The batches that a block's reports name.
-#[derive(Default)]
-struct ReportedBatches {
-    batches: BTreeSet<u64>,
-    repeated_event_counts: BTreeMap<AuditorId, usize>,
-}
 
 /// A finalized block.
 #[derive(Clone, Copy, Debug)]
@@ -264,145 +254,5 @@ impl Ledger {
 
     fn get_member(&mut self, member: MemberId) -> &mut MemberState {
         &mut self.state.members[usize::from(member.0)]
-    }
-
-    fn apply_report(&mut self, report: &Report, reported: &mut ReportedBatches) {
-        let State { batches, suspensions, maintenance, now, next_position, .. } = &mut self.state;
-        for acknowledgement in &report.acknowledgements {
-            if let Some(batch) = batches.get_mut(&acknowledgement.batch) {
-                batch.apply_acknowledgement(report.auditor, acknowledgement);
-                reported.batches.insert(acknowledgement.batch);
-            }
-        }
-        // A retired holder's acknowledgement still counts, because a receipt may rest on it.
-        if !self.network.is_current(NodeId::Auditor(report.auditor)) {
-            return;
-        }
-        maintenance.record_disk_counter(report.auditor, report.height, report.disk_counter);
-        suspensions.record_report(report.auditor, report.height, *now);
-        for vote in report.votes.iter().filter(|vote| vote.batch < *next_position) {
-            if let Some(batch) = batches.get_mut(&vote.batch) {
-                batch.apply_vote(report.auditor, vote);
-                reported.batches.insert(vote.batch);
-            } else {
-                let count = reported.repeated_event_counts.entry(report.auditor).or_default();
-                *count += usize::from(
-                    *count < MAX_REPEATED_EVENT_COUNT && reported.batches.insert(vote.batch),
-                );
-            }
-        }
-    }
-
-    fn apply_attestations(&mut self, report: &SubstituteReport, reported: &mut ReportedBatches) {
-        for attestation in &report.attestations {
-            if let Some(batch) = self.state.batches.get_mut(&attestation.batch) {
-                batch.apply_attestation(report.auditor, attestation);
-                reported.batches.insert(attestation.batch);
-            }
-        }
-    }
-
-    /// Closes and settles the batches that are due, and emits the changes of `changed_batches`.
-    fn advance_batches(&mut self, mut changed_batches: BTreeSet<u64>, events: &mut Vec<Event>) {
-        let expired_batches = self.state.expire_batches(&self.network);
-        changed_batches.extend(&expired_batches);
-        for first_position in changed_batches {
-            let State { batches, unclosed, members, suspensions, maintenance, now, .. } =
-                &mut self.state;
-            let Some(batch) = batches.get_mut(&first_position) else {
-                events.push(Event::Settled { batch: first_position });
-                continue;
-            };
-            let member = &mut members[usize::from(batch.member.0)];
-            let is_expired = expired_batches.contains(&first_position);
-            let new_acceptance = batch.take_new_acceptance(*now);
-            if new_acceptance.is_some() {
-                batch.apply_early_votes();
-            }
-            member.record_acceptances(new_acceptance.map_or(0, |(_, new_count)| new_count));
-            if unclosed.contains(&first_position) && (is_expired || batch.is_fully_acknowledged()) {
-                unclosed.remove(&first_position);
-                let closing = batch.close(|auditor| suspensions.is_suspended(auditor));
-                member.record_refusals(closing.refused_count, closing.abandoned_count);
-                for (auditor, has_acknowledged) in closing.participation {
-                    suspensions.record_participation(
-                        &self.network,
-                        auditor,
-                        batch.member,
-                        has_acknowledged,
-                        *now,
-                    );
-                }
-                let (acceptance, missing) = (batch.acceptance(), closing.missing);
-                if !missing.is_empty() {
-                    maintenance
-                        .record_missing_seats(first_position..first_position + batch.size as u64);
-                }
-                events.push(Event::Closed { batch: first_position, acceptance, missing });
-            } else if let Some((acceptance, _)) = new_acceptance {
-                events.push(Event::Accepted { batch: first_position, acceptance });
-            }
-            if let Some(verdicts) = batch.take_new_verdicts() {
-                let ill_formed =
-                    verdicts.iter().filter(|&(_, outcome)| outcome == Outcome::IllFormed);
-                member.record_abandonments(ill_formed.count());
-                events.push(Event::Voted { batch: first_position, verdicts });
-            }
-            for auditor in batch.take_new_false_voters() {
-                suspensions.penalize(auditor, *now);
-                events.push(Event::FalseVote { batch: first_position, auditor });
-            }
-            events.extend(self.state.settle_batch(first_position));
-        }
-    }
-
-    /// Joins each member's admissible submissions into batches, and returns whether there are any.
-    fn order_submissions(
-        &mut self,
-        mut submissions: Vec<(u32, Submission)>,
-        events: &mut Vec<Event>,
-    ) -> bool {
-        let Some((PolicyId { version, .. }, _)) = self.policy() else { return false };
-        submissions.sort_by_key(|(_, submission)| (submission.member, submission.sequence));
-        submissions.retain(|(_, submission)| {
-            submission.policy_version == version
-                && self.get_member(submission.member).admit(submission)
-        });
-        let has_new_batch = !submissions.is_empty();
-        let mut submissions = submissions.into_iter().peekable();
-        while let Some(&(_, Submission { member, session, .. })) = submissions.peek() {
-            let (mut parts, mut records) = (Vec::new(), Vec::new());
-            while let Some((entry_index, submission)) = submissions.next_if(|(_, next)| {
-                next.member == member && records.len() + next.records.len() <= MAX_BATCH_SIZE
-            }) {
-                let size = submission.records.len() as u16;
-                parts.push(BatchPart { sequence: submission.sequence, size, entry_index });
-                records.extend(submission.records);
-            }
-            let State { next_position, batches, unclosed, maintenance, members, now, .. } =
-                &mut self.state;
-            let first_position = *next_position;
-            *next_position += records.len() as u64;
-            let terms = records.iter().map(|record| record.terms);
-            let reasons = maintenance.admit_batch(members.len(), member, first_position, terms);
-            let barred = reasons.values().flat_map(|indices| indices.iter()).collect();
-            let batch = OpenBatch::new(member, records.len(), barred, version, *now);
-            batches.insert(first_position, batch);
-            unclosed.insert(first_position);
-            events.push(Event::Ordered(Batch {
-                first_position,
-                member,
-                session,
-                parts,
-                statements: TransactionRecord::find_statements(&records),
-                barred,
-                commitment_root: TransactionRecord::build_tree(&records).root(),
-                tags_digest: TransactionRecord::hash_tags(&records),
-            }));
-            let explain =
-                |(reason, indices)| Event::Barred { batch: first_position, reason, indices };
-            events.extend(reasons.into_iter().map(explain));
-        }
-        has_new_batch
     }
 }

@@ -1,0 +1,122 @@
+//! Applies the auditors' reports to the open batches, and emits the changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use curlew_messages::NodeId;
+use curlew_messages::block::Event;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::report::Report;
+use curlew_messages::substitution::SubstituteReport;
+use curlew_rules::Outcome;
+
+use crate::{Ledger, State};
+
+/// The most `Settled` events that one auditor can have repeated in one block.
+const MAX_REPEATED_EVENT_COUNT: usize = 64;
+
+/// The batches that a block's reports name.
+#[derive(Default)]
+pub(crate) struct ReportedBatches {
+    pub(crate) batches: BTreeSet<u64>,
+    repeated_event_counts: BTreeMap<AuditorId, usize>,
+}
+
+impl Ledger {
+    pub(crate) fn apply_report(&mut self, report: &Report, reported: &mut ReportedBatches) {
+        let State { batches, suspensions, maintenance, now, next_position, .. } = &mut self.state;
+        for acknowledgement in &report.acknowledgements {
+            if let Some(batch) = batches.get_mut(&acknowledgement.batch) {
+                batch.apply_acknowledgement(report.auditor, acknowledgement);
+                reported.batches.insert(acknowledgement.batch);
+            }
+        }
+        // A retired holder's acknowledgement still counts, because a receipt may rest on it.
+        if !self.network.is_current(NodeId::Auditor(report.auditor)) {
+            return;
+        }
+        maintenance.record_disk_counter(report.auditor, report.height, report.disk_counter);
+        suspensions.record_report(report.auditor, report.height, *now);
+        for vote in report.votes.iter().filter(|vote| vote.batch < *next_position) {
+            if let Some(batch) = batches.get_mut(&vote.batch) {
+                batch.apply_vote(report.auditor, vote);
+                reported.batches.insert(vote.batch);
+            } else {
+                let count = reported.repeated_event_counts.entry(report.auditor).or_default();
+                *count += usize::from(
+                    *count < MAX_REPEATED_EVENT_COUNT && reported.batches.insert(vote.batch),
+                );
+            }
+        }
+    }
+
+    pub(crate) fn apply_attestations(
+        &mut self,
+        report: &SubstituteReport,
+        reported: &mut ReportedBatches,
+    ) {
+        for attestation in &report.attestations {
+            if let Some(batch) = self.state.batches.get_mut(&attestation.batch) {
+                batch.apply_attestation(report.auditor, attestation);
+                reported.batches.insert(attestation.batch);
+            }
+        }
+    }
+
+    /// Closes and settles the batches that are due, and emits the changes of `changed_batches`.
+    pub(crate) fn advance_batches(
+        &mut self,
+        mut changed_batches: BTreeSet<u64>,
+        events: &mut Vec<Event>,
+    ) {
+        let expired_batches = self.state.expire_batches(&self.network);
+        changed_batches.extend(&expired_batches);
+        for first_position in changed_batches {
+            let State { batches, unclosed, members, suspensions, maintenance, now, .. } =
+                &mut self.state;
+            let Some(batch) = batches.get_mut(&first_position) else {
+                events.push(Event::Settled { batch: first_position });
+                continue;
+            };
+            let member = &mut members[usize::from(batch.member.0)];
+            let is_expired = expired_batches.contains(&first_position);
+            let new_acceptance = batch.take_new_acceptance(*now);
+            if new_acceptance.is_some() {
+                batch.apply_early_votes();
+            }
+            member.record_acceptances(new_acceptance.map_or(0, |(_, new_count)| new_count));
+            if unclosed.contains(&first_position) && (is_expired || batch.is_fully_acknowledged()) {
+                unclosed.remove(&first_position);
+                let closing = batch.close(|auditor| suspensions.is_suspended(auditor));
+                member.record_refusals(closing.refused_count, closing.abandoned_count);
+                for (auditor, has_acknowledged) in closing.participation {
+                    suspensions.record_participation(
+                        &self.network,
+                        auditor,
+                        batch.member,
+                        has_acknowledged,
+                        *now,
+                    );
+                }
+                let (acceptance, missing) = (batch.acceptance(), closing.missing);
+                if !missing.is_empty() {
+                    maintenance
+                        .record_missing_seats(first_position..first_position + batch.size as u64);
+                }
+                events.push(Event::Closed { batch: first_position, acceptance, missing });
+            } else if let Some((acceptance, _)) = new_acceptance {
+                events.push(Event::Accepted { batch: first_position, acceptance });
+            }
+            if let Some(verdicts) = batch.take_new_verdicts() {
+                let ill_formed =
+                    verdicts.iter().filter(|&(_, outcome)| outcome == Outcome::IllFormed);
+                member.record_abandonments(ill_formed.count());
+                events.push(Event::Voted { batch: first_position, verdicts });
+            }
+            for auditor in batch.take_new_false_voters() {
+                suspensions.penalize(auditor, *now);
+                events.push(Event::FalseVote { batch: first_position, auditor });
+            }
+            events.extend(self.state.settle_batch(first_position));
+        }
+    }
+}
