@@ -10,6 +10,7 @@ mod keystore;
 pub mod marker;
 pub mod merkle;
 pub mod packing;
+pub mod parallel;
 mod prg;
 mod seat;
 pub mod sharing;

@@ -1,12 +1,11 @@
 //! The gateway's cryptography, packaged as jobs that can run on any thread and in any order.
 
 use std::collections::BTreeMap;
-use std::panic::resume_unwind;
 use std::sync::Arc;
-use std::thread;
 
 use bytes::Bytes;
 use curlew_crypto::merkle::MerkleTree;
+use curlew_crypto::parallel::map_in_parallel;
 use curlew_crypto::{Digest, Keystore, Secret};
 use curlew_indexer::SessionId;
 use curlew_messages::entry::{EntryBody, Submission, Tag, TransactionRecord};
@@ -19,10 +18,8 @@ use crate::dealer::{Dealer, group_seats_by_holder};
 use crate::keys::GroupKeys;
 use crate::tags::TaggedPayment;
 
-/// A larger batch is dealt on several threads, so that its acknowledgements can make the next block.
-const MAX_TRANSACTIONS_PER_THREAD: usize = 128;
-/// The batches of one block are dealt at the same time, and divide this many threads among them.
-const MAX_THREAD_COUNT: usize = 4;
+/// The fewest payments that repay the wake-up of another thread.
+const MIN_PAYMENTS_PER_THREAD: usize = 48;
 
 /// CPU-bound work for [`Job::run`].
 pub enum Job {
@@ -89,17 +86,30 @@ impl CommitJob {
             &Payment,
             &Secret,
             &Secret,
-        ) -> Result<CommittedPayment, CommitError>,
+        ) -> Result<CommittedPayment, CommitError>
+        + Sync,
     ) -> Committed {
         let (session, sequence) = (self.session, self.submission.sequence);
         let (mut payments, mut invalid_tags) =
             (Vec::with_capacity(self.payments.len()), Vec::new());
         let mut group_keys = BTreeMap::new();
-        for tagged @ &TaggedPayment { id_tag, content_tag, .. } in &self.payments {
-            let seed = tagged.derive_seed(keystore, session, sequence);
-            let group_key = (group_keys.entry(tagged.get_group()))
+        for tagged in &self.payments {
+            (group_keys.entry(tagged.get_group()))
                 .or_insert_with_key(|&group| self.group_keys.derive_key(network, keystore, group));
-            let Ok(committed) = commit(&self.policy, &tagged.payment, &seed, group_key) else {
+        }
+        let commit_payment = |tagged: &TaggedPayment| {
+            let seed = tagged.derive_seed(keystore, session, sequence);
+            commit(&self.policy, &tagged.payment, &seed, &group_keys[&tagged.get_group()])
+        };
+        let results = map_in_parallel(
+            self.payments.iter().collect(),
+            MIN_PAYMENTS_PER_THREAD,
+            commit_payment,
+        );
+        for (&TaggedPayment { id_tag, content_tag, .. }, result) in
+            self.payments.iter().zip(results)
+        {
+            let Ok(committed) = result else {
                 invalid_tags.push(id_tag);
                 continue;
             };
@@ -126,8 +136,6 @@ pub struct DealJob {
     /// the proof's challenges before it commits.
     pub(crate) beacon: Digest,
     pub(crate) draw: Draw,
-    /// The number of the member's batches in that block.
-    pub(crate) batch_count: usize,
     pub(crate) policy: Arc<CompiledPolicy>,
     pub(crate) records: Vec<TransactionRecord>,
     pub(crate) commitment_tree: MerkleTree,
@@ -144,11 +152,10 @@ pub(crate) struct Dealt {
 impl DealJob {
     pub(crate) fn run(mut self) -> Dealt {
         let challenge = BlockChallenge::new(self.policy.clone(), &self.beacon);
-        let thread_count = self.count_threads();
         let payments = std::mem::take(&mut self.payments).into_iter().zip(self.batch..).collect();
         let prove =
             |(payment, position): (CommittedPayment, _)| payment.prove(&challenge, position);
-        self.encode_deals(map_in_parallel(payments, thread_count, prove))
+        self.encode_deals(map_in_parallel(payments, MIN_PAYMENTS_PER_THREAD, prove))
     }
 
     /// Encodes each holder's deal from the `dealings` of the batch's transactions.
@@ -158,46 +165,9 @@ impl DealJob {
         let holders = group_seats_by_holder(&assignment.committees).into_iter().collect();
         let encode_frame =
             |(holder, seats): (AuditorId, Vec<_>)| (holder, dealer.encode_holder_deal(&seats));
-        let frames = map_in_parallel(holders, self.count_threads(), encode_frame);
+        // One holder's deal takes about a sixteenth of the time of the batch's proofs.
+        let min_holder_count = (16 * MIN_PAYMENTS_PER_THREAD).div_ceil(self.records.len());
+        let frames = map_in_parallel(holders, min_holder_count, encode_frame);
         Dealt { batch: self.batch, frames, dealer, assignment }
-    }
-
-    fn count_threads(&self) -> usize {
-        let max_count = MAX_THREAD_COUNT.div_ceil(self.batch_count);
-        self.records.len().div_ceil(MAX_TRANSACTIONS_PER_THREAD).min(max_count)
-    }
-}
-
-/// Maps `items` in order, on the calling thread and `thread_count - 1` others.
-fn map_in_parallel<T: Send, U: Send>(
-    mut items: Vec<T>,
-    thread_count: usize,
-    function: impl Fn(T) -> U + Sync,
-) -> Vec<U> {
-    let map_chunk = |chunk: Vec<T>| chunk.into_iter().map(&function).collect::<Vec<_>>();
-    thread::scope(|scope| {
-        let later_chunks = (2..=thread_count).rev().map(|remaining_count| {
-            let chunk = items.split_off(items.len() - items.len() / remaining_count);
-            scope.spawn(|| map_chunk(chunk))
-        });
-        let threads: Vec<_> = later_chunks.collect();
-        let mut outputs = map_chunk(items);
-        for thread in threads.into_iter().rev() {
-            outputs.extend(thread.join().unwrap_or_else(|panic| resume_unwind(panic)));
-        }
-        outputs
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn parallel_map_keeps_the_order_for_any_number_of_threads() {
-        for (item_count, thread_count) in [(0, 0), (1, 4), (7, 1), (7, 3), (512, 4)] {
-            let outputs = map_in_parallel((0..item_count).collect(), thread_count, |item| 2 * item);
-            assert!(outputs.into_iter().eq((0..item_count).map(|item| 2 * item)));
-        }
     }
 }

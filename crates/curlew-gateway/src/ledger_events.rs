@@ -97,12 +97,6 @@ impl Gateway {
         Ok(())
     }
 
-    fn count_own_batches(&self, block: &CertifiedBlock) -> usize {
-        let is_own =
-            |event: &&Event| matches!(event, Event::Ordered(it) if it.member == self.member);
-        block.result.events.iter().filter(is_own).count()
-    }
-
     fn apply_session(&mut self, opening: &SessionOpening) -> Result<(), GatewayError> {
         self.index_writer.cursor.session =
             Some(SessionId { number: opening.session, nonce: opening.nonce });
@@ -142,7 +136,6 @@ impl Gateway {
             draw: LaneDraws::from_header(network, header, beacon)
                 .get_draw(batch.first_position)
                 .clone(),
-            batch_count: self.count_own_batches(block),
             policy: policy.compiled.clone(),
             records,
             commitment_tree,
