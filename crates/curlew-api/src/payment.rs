@@ -130,6 +130,8 @@ pub enum RefusalReason {
     PaymentLimit,
     /// ISO 4217 gives the currency no minor units.
     UnknownCurrency,
+    /// The sender or the receiver has been removed, or joins the network after the settlement date.
+    MemberNotEligible,
 }
 
 impl RefusalReason {
@@ -151,6 +153,9 @@ impl RefusalReason {
             Self::GroupLimit => "their member has too many open currencies and dates",
             Self::PaymentLimit => "their member has too many payments in that currency and day",
             Self::UnknownCurrency => "their currency has no minor units in ISO 4217",
+            Self::MemberNotEligible => {
+                "their member or counterparty has been removed, or joins after their date"
+            }
         }
     }
 }

@@ -54,7 +54,7 @@ pub fn create_session_nonce(rotation_count: u16, Tag(mut random): Tag) -> Tag {
 /// The keys that a gateway holds.
 #[derive(Clone)]
 pub struct MemberKeys {
-    /// The key in the genesis.
+    /// The key that the member was admitted with.
     pub first: Arc<dyn Keystore>,
     /// The keys between the first and the current one.
     pub former: Vec<Arc<dyn Keystore>>,

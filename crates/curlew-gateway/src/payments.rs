@@ -3,7 +3,7 @@
 use curlew_api::{PaymentState, RefusalReason};
 use curlew_indexer::Change;
 use curlew_messages::entry::{Tag, TransactionRecord};
-use curlew_messages::maintenance::day::Calendar;
+use curlew_messages::maintenance::day::{BarReason, Calendar};
 use curlew_rules::TransactionKind;
 use foldhash::{HashMap, HashMapExt};
 
@@ -86,9 +86,10 @@ impl Gateway {
         now_ms: u64,
         payments: Vec<TaggedPayment>,
     ) -> Result<Result<Vec<PaymentState>, Rejection>, GatewayError> {
-        if let Err(reason) = self.check_readiness(now_ms) {
-            return Ok(Err(Rejection::NotReady(reason)));
-        }
+        let policy = match self.check_readiness(now_ms) {
+            Ok(loaded) => loaded.compiled.policy(),
+            Err(reason) => return Ok(Err(Rejection::NotReady(reason))),
+        };
         let recovery = self.get_recovery();
         let mut states = Vec::with_capacity(payments.len());
         let mut new_contents = HashMap::with_capacity(payments.len());
@@ -98,7 +99,9 @@ impl Gateway {
                 state.get_refusal_reason().is_none_or(RefusalReason::is_transient)
             });
             let (kind, date) = (payment.payment.kind, payment.payment.settlement_date);
-            let admission = self.payments.calendar.check_admission(kind, date);
+            let admission = self.payments.calendar.check_admission(kind, date).and_then(|()| {
+                policy.check_eligibility(&payment.payment).or(Err(BarReason::MemberNotEligible))
+            });
             let (content_tag, state) = match (known, admission) {
                 (Some(known), _) if !known.1.is_transient_refusal() => known,
                 (_, Err(reason)) => (payment.content_tag, PaymentState::Refused(reason.into())),

@@ -83,7 +83,8 @@ impl TotalsFetcher {
 
     fn set_dates(&mut self, held: &[FixedTotals]) {
         self.dates.retain(|&date, _| held.iter().any(|fixed| fixed.date == date));
-        for fixed in held {
+        // A date that was fixed before the member joined has no vector for it.
+        for fixed in held.iter().filter(|fixed| usize::from(self.member.0) < fixed.member_count) {
             let entry = self.dates.entry(fixed.date);
             entry.or_insert_with(|| (fixed.clone(), Progress::Fetching(Vec::new())));
         }
@@ -138,7 +139,7 @@ impl Gateway {
             None if !self.has_complete_index() => Err(TotalsError::Fetching),
             None => match self.payments.calendar.get_phase(date) {
                 None | Some(Phase::CutOff) => Err(TotalsError::NotFixed),
-                // The vectors stay until the close, so this date has no payments.
+                // The vectors stay until the close, so the member has no payments on this date.
                 Some(Phase::TotalsFixed(_) | Phase::Closing) => Ok(MemberTotals::default()),
                 Some(Phase::Closed) => Err(TotalsError::NotHeld),
             },

@@ -2,10 +2,12 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_crypto::{Digest, Secret};
 use curlew_rules::{MemberDirectory, MemberId};
+use tokio::sync::watch;
 
 /// The settings of one gateway's API.
 #[derive(Clone, Debug)]
@@ -24,15 +26,20 @@ pub struct ApiConfig {
     pub web_listen_address: Option<SocketAddr>,
     /// The member that runs the gateway.
     pub member: MemberId,
-    /// The members of the network.
-    pub directory: MemberDirectory,
+    /// The members of the network. Each value extends the previous one, and has every member that the
+    /// backend has listed.
+    pub directory: watch::Receiver<Arc<MemberDirectory>>,
     /// The bounds on resource use.
     pub limits: Limits,
 }
 
 impl ApiConfig {
-    pub(crate) fn get_member_name(&self) -> &str {
-        self.directory.get_name(self.member).expect("`serve` checks the member")
+    pub(crate) fn get_directory(&self) -> Arc<MemberDirectory> {
+        self.directory.borrow().clone()
+    }
+
+    pub(crate) fn get_member_name(&self) -> String {
+        self.get_directory().get_name(self.member).expect("`serve` checks the member").to_owned()
     }
 }
 

@@ -34,7 +34,7 @@ pub async fn serve<B: GatewayBackend>(
     encode_metrics: impl Fn() -> String + Send + Sync + 'static,
 ) -> Result<Server, ServerError> {
     let ApiConfig { listen_address, web_listen_address, limits, member, .. } = config;
-    config.directory.get_name(member).ok_or(ServerError::UnknownMember(member.0))?;
+    config.get_directory().get_name(member).ok_or(ServerError::UnknownMember(member.0))?;
     let tls = Some(tls::load_acceptor(&config.certificate_file, &config.key_file)?);
     let gateway = Arc::new(Gateway {
         viewer_key: ViewerKey::new(&config.viewer_secret),

@@ -2,7 +2,8 @@
 //!
 //! A firm proposes a whole policy, and thereby approves its difference from the one in force. A
 //! version comes into force when a quorum has approved its difference and one firm has uploaded it
-//! whole, so the archive holds the content of every version.
+//! whole, so the archive holds its content. After a change of members, the ledger derives the next
+//! version from the one in force and the roster.
 
 mod approvals;
 pub(crate) mod version_1;
@@ -71,11 +72,32 @@ pub(crate) struct Governance {
     daily_limits: Option<Digest>,
     /// The confirmed times of their latest changes, oldest first.
     change_times_ms: VecDeque<u64>,
+    /// Whether the last block added or removed a member.
+    pub(crate) has_outdated_members: bool,
 }
 
 impl Governance {
     pub(crate) fn policy(&self) -> Option<(PolicyId, &Bytes)> {
         self.in_force.as_ref().map(|(policy, content)| (*policy, content))
+    }
+
+    /// Gives the policy the members of `network`. It runs at the start of a block, so every transaction
+    /// is ordered under a policy that agrees with the roster.
+    pub(crate) fn update_members(&mut self, network: &Network, now: Instant) {
+        if !std::mem::take(&mut self.has_outdated_members) {
+            return;
+        }
+        // Their uploads have the previous members. The approvals cover only the changed parts, and stay.
+        self.proposals.clear();
+        let Some((id, content)) = &self.in_force else { return };
+        let previous = Policy::decode(content).expect("the policy in force is valid");
+        let policy = (previous.replace_members(&network.list_eligibilities()))
+            .expect("the roster has every member that a limit row names");
+        let id = PolicyId { version: id.version + 1, digest: policy.digest() };
+        self.in_force = Some((id, policy.encode().into()));
+        // No limit between two earlier members changes, so this reveals nothing about a total.
+        self.daily_limits = Some(policy.compute_daily_limits_digest());
+        self.approvals.carry_over(&PolicyDifference::default(), now.confirmed_ms);
     }
 
     /// Returns the time from `now` until the daily limits can change again.
@@ -186,7 +208,7 @@ impl Proposal {
             .flatten()
             // No approval covers the encoding version, and an old one would disable variant keys.
             .filter(Policy::has_current_encoding)
-            .filter(|policy| policy.member_count() == network.genesis().members.len());
+            .filter(|policy| policy.eligibilities() == network.list_eligibilities());
         self.upload = policy.map_or(Upload::Invalid, |policy| Upload::Valid {
             content: content.into(),
             daily_limits: policy.compute_daily_limits_digest(),

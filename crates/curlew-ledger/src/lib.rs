@@ -137,6 +137,7 @@ impl Ledger {
         let State { now, clock, .. } = &mut self.state;
         *now = clock.advance(&self.network, *now, block.height, block.elapsed_ms);
         self.state.proposals.insert(block.proposer, self.state.now);
+        self.state.governance.update_members(&self.network, self.state.now);
 
         let mut events = Vec::new();
         let mut submissions = Vec::new();

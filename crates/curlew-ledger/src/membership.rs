@@ -47,6 +47,9 @@ impl Ledger {
         let network = self.network.apply_changes(changes)?;
         self.state.is_epoch_request_due |=
             network.list_ledger_nodes() != self.network.list_ledger_nodes();
+        self.state.governance.has_outdated_members |=
+            network.list_eligibilities() != self.network.list_eligibilities();
+        self.state.members.resize_with(network.member_count(), Default::default);
         self.set_network(network);
         self.state.roster_changes.0.extend_from_slice(changes);
         self.state.suspensions.apply_roster(&self.network);

@@ -195,7 +195,8 @@ impl Suspensions {
 }
 
 fn is_sufficient_evidence(network: &Network, unserved_member_count: usize) -> bool {
-    unserved_member_count > (network.genesis().members.len() / 3).max(1)
+    let active_members = network.member_records().filter(|(_, it)| it.status == Status::Active);
+    unserved_member_count > (active_members.count() / 3).max(1)
 }
 
 impl AuditorState {

@@ -148,6 +148,9 @@ pub enum GenesisError {
     /// Two nodes share a name or a key.
     #[error("name or key {0} appears twice in the genesis")]
     Duplicate(String),
+    /// A file could not name some member.
+    #[error(transparent)]
+    MemberName(#[from] DirectoryError),
 }
 
 impl Genesis {
@@ -185,7 +188,7 @@ impl Genesis {
         let mut seen = HashSet::new();
         match self.list_labels().find(|label| !seen.insert(label.clone())) {
             Some(label) => Err(GenesisError::Duplicate(label)),
-            None => Ok(()),
+            None => Ok(self.create_member_directory().map(drop)?),
         }
     }
 

@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use curlew_beacon::{BeaconError, BeaconKeyCertificate, BeaconVerifier, ShareSigner};
 use curlew_crypto::{Digest, PublicKey};
-use curlew_rules::MemberId;
+use curlew_rules::{Eligibility, MemberDirectory, MemberId};
 use serde::{Deserialize, Serialize};
 
 use crate::genesis::{Auditor, AuditorId, Firm, FirmId, Genesis, GenesisError};
-use crate::roster::{LedgerNode, Roster, RosterChange, RosterError, RosterId, Status};
+use crate::roster::{
+    LedgerNode, MemberRecord, Roster, RosterChange, RosterError, RosterId, Status,
+};
 
 /// Any holder of an identity key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -158,12 +160,38 @@ impl Network {
         records.map(|(index, (auditor, status))| (AuditorId(index as u16), auditor, *status))
     }
 
+    /// Every member that there has been, by ascending identifier from 0.
+    pub fn member_records(&self) -> impl ExactSizeIterator<Item = (MemberId, &MemberRecord)> {
+        self.roster.members.iter().enumerate().map(|(index, it)| (MemberId(index as u8), it))
+    }
+
+    /// The number of members that there have been, which is the number of entries in a new flow.
+    pub fn member_count(&self) -> usize {
+        self.roster.members.len()
+    }
+
+    /// The names of all members that there have been.
+    pub fn member_directory(&self) -> &Arc<MemberDirectory> {
+        &self.roster.member_directory
+    }
+
+    /// Returns the [`Policy::eligibilities`](curlew_rules::Policy::eligibilities) of this roster.
+    pub fn list_eligibilities(&self) -> Vec<Eligibility> {
+        self.roster.members.iter().map(MemberRecord::to_eligibility).collect()
+    }
+
+    /// Returns the name, keys and status of `member`, retired or not.
+    pub fn get_member_record(&self, member: MemberId) -> Option<&MemberRecord> {
+        self.roster.members.get(usize::from(member.0))
+    }
+
     /// Every identity that is not retired.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
-        let members = (0..self.roster.members.len()).map(|index| MemberId(index as u8));
+        let members = self.member_records().filter(|(_, record)| record.status != Status::Retired);
+        let gateways = Vec::from_iter(members.map(|(member, _)| NodeId::Gateway(member)));
         (self.firms().flat_map(|firm| [NodeId::Ledger(firm), NodeId::Operator(firm)]))
             .chain(self.auditors().map(NodeId::Auditor))
-            .chain(members.map(NodeId::Gateway))
+            .chain(gateways)
     }
 
     /// Returns the current keys and addresses of `firm`, retired or not.
@@ -189,7 +217,7 @@ impl Network {
                 Some(firms.get(usize::from(firm.0))?.1)
             }
             NodeId::Auditor(auditor) => Some(auditors.get(usize::from(auditor.0))?.1),
-            NodeId::Gateway(member) => members.get(usize::from(member.0)).map(|_| Status::Active),
+            NodeId::Gateway(member) => members.get(usize::from(member.0)).map(|it| it.status),
         }
     }
 
@@ -223,10 +251,9 @@ impl Network {
         self.auditor_records().find(|(_, auditor, _)| auditor.name == name).map(|(id, ..)| id)
     }
 
-    /// Returns the member named `name`.
+    /// Returns the member named `name`, retired or not.
     pub fn find_member(&self, name: &str) -> Option<MemberId> {
-        let index = self.genesis.members.iter().position(|member| member.name == name)?;
-        Some(MemberId(index as u8))
+        self.member_records().find(|(_, record)| record.name == name).map(|(id, _)| id)
     }
 
     /// Returns the name of `node`, or its identifier if this version of the roster lacks it.

@@ -5,16 +5,19 @@
 //! append-only, and no name or key is used twice.
 
 mod firms;
+mod members;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use curlew_crypto::bounded::deserialize_bounded;
 use curlew_crypto::{COMMITTEE_SIZE, Digest, PublicKey};
-use curlew_rules::MemberId;
+use curlew_rules::{MAX_MEMBER_COUNT, MemberDirectory, MemberId, SettlementDate};
 use serde::{Deserialize, Serialize};
 
 use self::firms::Epoch;
 pub use self::firms::LedgerNode;
+pub use self::members::MemberRecord;
 use crate::codec;
 use crate::genesis::{
     Auditor, AuditorId, Firm, FirmId, Genesis, MAX_AUDITOR_COUNT, MAX_FIRM_COUNT, Member,
@@ -43,13 +46,13 @@ impl RosterId {
     }
 }
 
-/// The status of an auditor or a firm. It only advances.
+/// The status of an auditor, a firm or a member. It only advances.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Status {
-    /// Takes part in draws, unless it is suspended.
+    /// Takes part in draws, unless it is suspended. A member sends and receives payments.
     Active,
-    /// Is left out of draws, and still serves and deals its shares.
+    /// Is left out of draws, and still serves and deals its shares. A member only files statements.
     Leaving,
     /// Is no longer a peer. Its key verifies old votes and has no other effect.
     Retired,
@@ -123,6 +126,17 @@ pub enum RosterChange {
     StartEpoch(u64),
     /// Makes a network with a genesis of version 1 draw in lanes. Only the ledger makes this change.
     StartLanes,
+    /// Admits an active member under the next identifier. Only the ledger makes this change.
+    AddMember {
+        /// The member.
+        member: Member,
+        /// The earliest settlement date of its payments.
+        first_date: SettlementDate,
+    },
+    /// Makes an active member a leaving one. Only the ledger makes this change.
+    RemoveMember(MemberId),
+    /// Makes a leaving member a retired one. Only the ledger makes this change.
+    RetireMember(MemberId),
 }
 
 /// Consecutive changes, of a length that is bounded when they are decoded.
@@ -142,13 +156,13 @@ pub enum RosterError {
     /// The change names a firm that was never admitted.
     #[error("the roster has no firm with index {}", .0.0)]
     UnknownFirm(FirmId),
-    /// The change names a member that the genesis does not list.
+    /// The change names a member that was never admitted.
     #[error("the roster has no member with index {}", .0.0)]
     UnknownMember(MemberId),
-    /// The change does not apply to an auditor or a firm of this status.
+    /// The change does not apply to an auditor, a firm or a member of this status.
     #[error("{name} is {actual}, expected {expected}")]
     UnexpectedStatus {
-        /// The auditor or firm.
+        /// The auditor, firm or member.
         name: String,
         /// Its status.
         actual: Status,
@@ -193,6 +207,12 @@ pub enum RosterError {
     /// The roster takes no further change.
     #[error("the roster has reached its limit of {MAX_ROSTER_CHANGE_COUNT} changes")]
     TooManyChanges,
+    /// Every member identifier is taken.
+    #[error("the roster has reached its limit of {MAX_MEMBER_COUNT} members, removed included")]
+    TooManyMembers,
+    /// The change removes the last member.
+    #[error("0 members would be active, expected at least 1")]
+    NoActiveMember,
 }
 
 /// Every firm, auditor and member there has been, indexed by identifier.
@@ -202,7 +222,8 @@ pub(crate) struct Roster {
     pub(crate) changes: Vec<RosterChange>,
     pub(crate) firms: Vec<(Firm, Status)>,
     pub(crate) auditors: Vec<(Auditor, Status)>,
-    pub(crate) members: Vec<Member>,
+    pub(crate) members: Vec<MemberRecord>,
+    pub(crate) member_directory: Arc<MemberDirectory>,
     pub(crate) epoch: Epoch,
     pub(crate) has_lanes: bool,
     /// The firms whose addresses a change has set.
@@ -218,7 +239,11 @@ impl Roster {
             changes: Vec::new(),
             firms: genesis.firms.iter().map(|firm| (firm.clone(), Status::Active)).collect(),
             auditors: genesis.auditors.iter().map(|it| (it.clone(), Status::Active)).collect(),
-            members: genesis.members.clone(),
+            members: genesis.members.iter().map(|it| MemberRecord::new(it, None)).collect(),
+            member_directory: genesis
+                .create_member_directory()
+                .expect("the genesis is valid")
+                .into(),
             epoch: Epoch::default(),
             has_lanes: genesis.version > 1,
             addressed_firms: BTreeSet::new(),
@@ -250,8 +275,8 @@ impl Roster {
             }
             RosterChange::RotateGatewayKey { member, public_key } => {
                 self.claim_label(public_key.to_string())?;
-                let record = self.members.get_mut(usize::from(member.0));
-                record.ok_or(RosterError::UnknownMember(*member))?.public_key = *public_key;
+                self.get_member(*member, &[Status::Active, Status::Leaving])?.public_key =
+                    *public_key;
             }
             RosterChange::RotateOperatorKey { firm, public_key } => {
                 self.claim_label(public_key.to_string())?;
@@ -268,6 +293,13 @@ impl Roster {
             }
             RosterChange::StartEpoch(number) => self.start_epoch(*number),
             RosterChange::StartLanes => self.has_lanes = true,
+            RosterChange::AddMember { member, first_date } => {
+                self.add_member(member, *first_date)?
+            }
+            RosterChange::RemoveMember(member) => self.remove_member(*member)?,
+            RosterChange::RetireMember(member) => {
+                self.get_member(*member, &[Status::Leaving])?.status = Status::Retired;
+            }
         }
         self.id = self.id.append_change(change);
         self.changes.push(change.clone());

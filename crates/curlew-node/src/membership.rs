@@ -11,6 +11,7 @@ use curlew_crypto::Keystore;
 use curlew_messages::codec::Stored;
 use curlew_messages::roster::{RosterChanges, RosterId};
 use curlew_messages::{Network, NodeId};
+use curlew_rules::MemberDirectory;
 use curlew_transport::{Endpoint, Peer};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -76,6 +77,7 @@ pub(crate) struct RosterUpdater {
     node: NodeId,
     endpoint: Endpoint<NodeId>,
     network: watch::Sender<Arc<Network>>,
+    members: watch::Sender<Arc<MemberDirectory>>,
 }
 
 impl RosterUpdater {
@@ -83,12 +85,18 @@ impl RosterUpdater {
     pub(crate) fn start(identity: &Identity, endpoint: Endpoint<NodeId>, directory: &Path) -> Self {
         let (network, receiver) = watch::channel(identity.network.clone());
         tokio::spawn(store_rosters(receiver, directory.to_owned()));
-        Self { node: identity.node, endpoint, network }
+        let members = watch::Sender::new(identity.network.member_directory().clone());
+        Self { node: identity.node, endpoint, network, members }
     }
 
     /// Returns a receiver of the latest version.
     pub(crate) fn subscribe(&self) -> watch::Receiver<Arc<Network>> {
         self.network.subscribe()
+    }
+
+    /// Returns a receiver of the latest version's members.
+    pub(crate) fn subscribe_members(&self) -> watch::Receiver<Arc<MemberDirectory>> {
+        self.members.subscribe()
     }
 
     /// Applies `network` if it is a later version.
@@ -139,6 +147,7 @@ impl RosterUpdater {
     fn publish_network(&self, network: Arc<Network>) {
         let status = network.get_status(self.node).map(tracing::field::display);
         info!(version = network.roster_id().version, status, "the roster changed");
+        self.members.send_replace(network.member_directory().clone());
         self.network.send_replace(network);
     }
 

@@ -42,6 +42,11 @@ impl Identity {
         if let Some((_, auditor, _)) = network.auditor_records().find(is_own) {
             bail!("{} is retired; destroy its key_file and data_directory", auditor.name);
         }
+        if let Some((_, member)) =
+            network.member_records().find(|(_, it)| it.public_key == keystore.public_key())
+        {
+            bail!("{} has left the network, so its gateway cannot run", member.name);
+        }
         let is_former_ledger_key =
             |firm| network.list_ledger_keys(firm).contains(&keystore.public_key());
         if let Some((firm, ..)) = network.firm_records().find(|it| is_former_ledger_key(it.0)) {

@@ -96,6 +96,8 @@ pub(crate) struct Circuit<'a> {
     kind: TransactionKind,
     /// The limbs of the sender's limits, indexed by counterparty.
     limits: Vec<Extension>,
+    /// By member, 1 if it can receive the flow and otherwise 0.
+    receiver_mask: Vec<Element>,
 }
 
 impl<'a> Circuit<'a> {
@@ -108,11 +110,16 @@ impl<'a> Circuit<'a> {
         let policy = &challenges.policy;
         let limits = policy.policy().get_applicable_limits(terms.kind, member, terms.currency)?;
         let limits = limits.iter().copied().map(split_limbs).collect();
+        let is_statement = terms.kind != TransactionKind::Payment;
+        let receiver_mask = (policy.policy().eligibilities().iter())
+            .map(|eligibility| (is_statement || eligibility.includes(terms.settlement_date)).into())
+            .collect();
         Some(Self {
             challenges,
             layout: policy.get_layout(terms.size_class),
             kind: terms.kind,
             limits,
+            receiver_mask,
         })
     }
 
@@ -251,9 +258,10 @@ impl<'a> Circuit<'a> {
         rows.push(amount, words[layout.amount_inverse], Element::ONE);
 
         // The flow sums to the non-zero limbs, and flow[j] * (j - counterparty) is zero for all j.
+        // The sum skips the members that are not eligible, so the counterparty is none of them.
         let flow = Extension::from_words(&words[retained.flow.clone()]);
         let limbs = Extension::new(low, high);
-        rows.push_zero(dot_words(&ONES[..flow.len()], flow) - limbs);
+        rows.push_zero(dot_words(&self.receiver_mask, flow) - limbs);
         rows.push(
             counterparty,
             dot(flow, &challenges.entry_weights),

@@ -187,6 +187,7 @@ pub(crate) fn encode_payment(
     payment: &Payment,
 ) -> Result<(PublicTerms, SecretWords), CommitError> {
     let terms = policy.policy().get_public_terms(payment)?;
+    policy.policy().check_eligibility(payment)?;
     if let Some(key_index) = (payment.screening_keys.iter())
         .position(|key| usize::from(key.bucket) >= BUCKET_COUNT || key.fingerprint >= MODULUS)
     {

@@ -28,6 +28,8 @@ struct Day {
     totals: BTreeMap<(Currency, MemberId, MemberId), u128>,
     /// The amounts of the parts, by revision.
     statements: BTreeMap<Account, BTreeMap<u16, [Option<u64>; 4]>>,
+    /// The members that were removed while the day had transactions.
+    leavers: BTreeSet<MemberId>,
 }
 
 /// The totals and statements of the open days, in plaintext. A checkpoint committee reaches the
@@ -65,6 +67,13 @@ impl DailyEvaluator {
         }
     }
 
+    /// Records the removal of `member`. It keeps its verdicts on the days that have transactions.
+    pub fn remove_member(&mut self, member: MemberId) {
+        for day in self.days.values_mut() {
+            day.leavers.insert(member);
+        }
+    }
+
     /// Evaluates `daily_exposure` on the payments added so far.
     pub fn evaluate_exposure(
         &self,
@@ -77,8 +86,9 @@ impl DailyEvaluator {
 
     /// Returns the final verdicts of `date` and removes the day. Days close in ascending order.
     ///
-    /// Every member has verdicts in each currency of the day's payments. In another currency, only
-    /// a member with a statement has. The opening balance is compared with the closing balance of
+    /// Every member that could be a party to the day's payments has verdicts in each of their
+    /// currencies. In another currency, only a member with a statement has.
+    /// The opening balance is compared with the closing balance of
     /// the last day on which the account had verdicts, unless that day's statement was missing.
     pub fn close_day(
         &mut self,
@@ -96,7 +106,7 @@ impl DailyEvaluator {
             });
             DailyOutcome { exposure: day.evaluate_exposure(policy, account), conservation }
         };
-        let accounts = day.list_accounts(policy.member_count());
+        let accounts = day.list_accounts(policy, date);
         accounts.into_iter().map(|account| (account, evaluate_account(account))).collect()
     }
 
@@ -107,9 +117,13 @@ impl DailyEvaluator {
 }
 
 impl Day {
-    fn list_accounts(&self, member_count: usize) -> BTreeSet<Account> {
+    fn list_accounts(&self, policy: &Policy, date: SettlementDate) -> BTreeSet<Account> {
         let currencies: BTreeSet<_> = self.totals.keys().map(|&(currency, ..)| currency).collect();
-        let members = (0..=u8::MAX).map(MemberId).take(member_count);
+        let members =
+            (0..=u8::MAX).map(MemberId).zip(policy.eligibilities()).filter_map(|(member, it)| {
+                let has_left = it.is_removed && !self.leavers.contains(&member);
+                (date >= it.first_date && !has_left).then_some(member)
+            });
         (members.flat_map(|member| currencies.iter().map(move |&currency| (member, currency))))
             .chain(self.statements.keys().copied().filter(|&key| self.get_balances(key).is_some()))
             .collect()

@@ -34,7 +34,7 @@ pub use outcome::Outcome;
 pub use parties::{GUARANTEED_PARTY_COUNT, PaymentKeys, is_placeholder};
 pub use payment::{Payment, PublicTerms, SizeClass, TransactionKind};
 pub use policy::{
-    Exemption, LimitRow, MAX_BUCKET_SIZE, MAX_EXEMPT_KEY_COUNT, MAX_LIMIT_ROW_COUNT,
+    Eligibility, Exemption, LimitRow, MAX_BUCKET_SIZE, MAX_EXEMPT_KEY_COUNT, MAX_LIMIT_ROW_COUNT,
     MAX_POLICY_BYTES, MAX_SANCTIONS_KEY_COUNT, PartDifference, Policy, PolicyDifference,
     PolicyError, PolicyPart,
 };

@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
 
-/// The most members that a network can have.
+/// The most members that a network can have, removed ones included.
 pub const MAX_MEMBER_COUNT: usize = 256;
 
 /// The index of a member in the membership.

@@ -2,6 +2,7 @@
 
 mod codec;
 mod difference;
+mod eligibility;
 mod exemptions;
 
 use std::collections::BTreeMap;
@@ -9,6 +10,7 @@ use std::fmt;
 
 use curlew_crypto::{Digest, Hasher};
 pub use difference::{PartDifference, PolicyDifference, PolicyPart};
+pub use eligibility::Eligibility;
 pub use exemptions::{Exemption, MAX_EXEMPT_KEY_COUNT};
 
 use crate::{
@@ -109,12 +111,14 @@ pub struct Policy {
     bucket_starts: Vec<u32>,
     largest_bucket_size: usize,
     exemptions: Vec<Exemption>,
+    /// By member.
+    eligibilities: Vec<Eligibility>,
     digest: Digest,
 }
 
 impl Policy {
-    /// Builds a policy without exemptions. The order and repetitions of `limit_rows` and
-    /// `sanctions_keys` have no effect.
+    /// Builds a policy without exemptions, in which every member is eligible on every date. The order
+    /// and repetitions of `limit_rows` and `sanctions_keys` have no effect.
     pub fn new(
         member_count: usize,
         limit_rows: impl IntoIterator<Item = LimitRow>,
@@ -167,6 +171,7 @@ impl Policy {
             largest_bucket_size,
             encoding_version: codec::VERSION,
             exemptions: Vec::new(),
+            eligibilities: vec![Eligibility::UNRESTRICTED; member_count],
             digest: Digest([0; 32]),
         })
     }
@@ -181,7 +186,7 @@ impl Policy {
         self.digest
     }
 
-    /// The number of members that the limits are indexed by.
+    /// The number of members that the limits are indexed by, removed ones included.
     pub fn member_count(&self) -> usize {
         self.member_count
     }
@@ -298,7 +303,7 @@ impl Policy {
     /// Evaluates the rules in plaintext. A committee reaches the same outcome on shares.
     pub fn evaluate(&self, payment: &Payment) -> Result<Outcome, PaymentError> {
         let limit = self.get_payment_limit(payment)?;
-        if !(1..=MAX_AMOUNT).contains(&payment.amount) {
+        if !(1..=MAX_AMOUNT).contains(&payment.amount) || self.check_eligibility(payment).is_err() {
             return Ok(Outcome::IllFormed);
         }
         Ok(Outcome::WellFormed {

@@ -100,6 +100,9 @@ pub enum PaymentFault {
     /// The member is not in the directory or policy.
     #[error("is not a member of the network")]
     UnknownMember,
+    /// The member is outside its [`Eligibility`](crate::Eligibility).
+    #[error("has been removed from the network, or joins it after the settlement date")]
+    IneligibleMember,
     /// The debtor or creditor is not named.
     #[error("has no letter or digit, and the party has no name either")]
     MissingParty,

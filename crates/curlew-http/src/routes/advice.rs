@@ -56,7 +56,7 @@ pub(crate) async fn verify_advice<B: GatewayBackend>(
             .with_field("version")
             .into());
     }
-    let payment = (payment.to_payment(&config.directory))
+    let payment = (payment.to_payment(&config.get_directory()))
         .map_err(|error| ApiError::from_payment_error(0, error))?;
     if payment.counterparty != config.member {
         let detail =
@@ -64,7 +64,7 @@ pub(crate) async fn verify_advice<B: GatewayBackend>(
         let problem = Problem::new(ProblemKind::AdviceMismatch, detail);
         return Err(problem.with_field("counterparty").into());
     }
-    let member = config.directory.names()[usize::from(payment.member.0)].clone();
+    let member = config.get_directory().names()[usize::from(payment.member.0)].clone();
     let proof = AdviceProof { position, opening, certificate };
     let VerifiedAdvice { is_new, policy_version, outcome } =
         gateway.await_backend(gateway.backend.verify_advice(payment, proof)).await?;

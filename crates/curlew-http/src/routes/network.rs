@@ -44,7 +44,7 @@ pub(crate) async fn get_encoded_policy<B: GatewayBackend>(
 pub(crate) async fn list_members<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
 ) -> Json<MemberList> {
-    Json(MemberList { members: gateway.config.directory.names().to_vec() })
+    Json(MemberList { members: gateway.config.get_directory().names().to_vec() })
 }
 
 /// Get the genesis document

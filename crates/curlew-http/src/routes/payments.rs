@@ -179,7 +179,7 @@ pub(super) fn convert_own_payment(
     index: usize,
     record: PaymentRecord,
 ) -> Result<NewPayment, ApiError> {
-    let payment = (record.to_payment(&config.directory))
+    let payment = (record.to_payment(&config.directory.borrow()))
         .map_err(|error| ApiError::from_payment_error(index, error))?;
     if let Err(detail) = check_own_member(config, payment.member) {
         let problem = Problem::new(ProblemKind::InvalidPayment, detail);

@@ -31,7 +31,8 @@ pub(crate) async fn list_reaudit_verdicts<B: GatewayBackend>(
     query: QueryResult<ReauditQuery>,
 ) -> Result<Json<ReauditPage>, ApiError> {
     let Query(ReauditQuery { rule, policy_version, from, member }) = query?;
-    let member = member.map(|name| resolve_member(&gateway.config.directory, &name)).transpose()?;
+    let member =
+        member.map(|name| resolve_member(&gateway.config.get_directory(), &name)).transpose()?;
     let page = gateway.backend.list_reaudit_verdicts(rule, policy_version, member, from);
     let detail = "no re-audit of this rule under this policy version was requested";
     gateway

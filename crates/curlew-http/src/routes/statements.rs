@@ -87,7 +87,7 @@ fn validate_statements(
         let build_error = |field, detail: String| {
             Problem::new(ProblemKind::InvalidStatement, detail).with_index(index).with_field(field)
         };
-        let statement = (record.to_statement(&config.directory))
+        let statement = (record.to_statement(&config.get_directory()))
             .map_err(|error| build_error(error.field(), error.to_string()))?;
         check_own_member(config, statement.member)
             .map_err(|detail| build_error("member", detail))?;

@@ -35,7 +35,7 @@ pub(crate) async fn get_day_totals<B: GatewayBackend>(
 ) -> Result<Json<DayTotals>, ApiError> {
     let Path(date) = date?;
     let totals = gateway.await_backend(gateway.backend.get_totals(date)).await?;
-    Ok(Json(DayTotals::new(&gateway.config.directory, gateway.config.member, date, &totals)))
+    Ok(Json(DayTotals::new(&gateway.config.get_directory(), gateway.config.member, date, &totals)))
 }
 
 /// Check balance statements without submitting them

@@ -100,7 +100,7 @@ impl<B: GatewayBackend> Follower<B> {
     }
 
     fn create_event(&self, entry: Option<ListedTransaction>) -> VerdictEvent {
-        let directory = &self.gateway.config.directory;
+        let directory = &self.gateway.config.get_directory();
         let transaction = entry.map(|entry| describe_transaction(directory, &entry));
         VerdictEvent { cursor: self.get_cursor(), transaction, reaudit_verdict_count: None }
     }

@@ -35,8 +35,7 @@ pub(crate) async fn list_verdicts<B: GatewayBackend>(
     query: QueryResult<VerdictQuery>,
 ) -> Result<Json<VerdictPage>, ApiError> {
     let Query(query) = query?;
-    let directory = &gateway.config.directory;
-    let filter = MemberFilter::parse(directory, query.member.as_deref())?;
+    let filter = MemberFilter::parse(&gateway.config.get_directory(), query.member.as_deref())?;
     let limit = query.limit.unwrap_or(DEFAULT_PAGE_LENGTH);
     if !(1..=MAX_PAGE_LENGTH).contains(&limit) {
         let detail = format!("limit is {limit}, expected 1..={MAX_PAGE_LENGTH}");
@@ -58,6 +57,7 @@ pub(crate) async fn list_verdicts<B: GatewayBackend>(
         }
     }
     let next = transactions.get(limit).map_or(next, |first_omitted| first_omitted.position);
+    let directory = &gateway.config.get_directory();
     let transactions =
         transactions.iter().take(limit).map(|entry| describe_transaction(directory, entry));
     Ok(Json(VerdictPage { transactions: transactions.collect(), next }))
@@ -80,7 +80,7 @@ pub(crate) async fn stream_verdicts<B: GatewayBackend>(
     query: QueryResult<VerdictStreamQuery>,
 ) -> Result<Response, ApiError> {
     let Query(query) = query?;
-    let filter = MemberFilter::parse(&gateway.config.directory, query.member.as_deref())?;
+    let filter = MemberFilter::parse(&gateway.config.get_directory(), query.member.as_deref())?;
     let permit = gateway.verdict_streams.reserve_units(1)?;
     // A backend that cannot list fails here, while the status code can still report it.
     gateway.await_backend(gateway.backend.list_transactions(query.from, 1)).await?;

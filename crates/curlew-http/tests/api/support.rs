@@ -52,7 +52,10 @@ impl Fixture {
             viewer_secret: [1; 32].into(),
             web_listen_address: Some("127.0.0.1:0".parse().unwrap()),
             member: MemberId(0),
-            directory: MemberDirectory::new(["m01", "m02", "m03"]).unwrap(),
+            directory: tokio::sync::watch::channel(
+                MemberDirectory::new(["m01", "m02", "m03"]).unwrap().into(),
+            )
+            .1,
             limits,
         };
         let backend = Arc::new(TestBackend::new(build_policy()));

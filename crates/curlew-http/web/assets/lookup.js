@@ -28,6 +28,7 @@ const REFUSAL_EXPLANATIONS = {
   group_limit: "its member has too many open currencies and dates",
   payment_limit: "its member has too many payments in that currency on that date",
   unknown_currency: "its currency has no minor units in ISO 4217",
+  member_not_eligible: "its member or counterparty has been removed, or joins after its date",
 };
 
 const PROVISIONAL_WARNING =

@@ -5,9 +5,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use curlew_crypto::Extension;
+use curlew_crypto::{Element, Extension};
+use curlew_messages::maintenance::checkpoint::FlowCount;
 use curlew_mpc::{Abort, AuthenticatedSum, Exchange, Lanes, Session, verify_authenticators};
 
+use super::dealing::{Words, create_zeros};
 use super::layout::Layout;
 
 /// Returns whether the authenticators match, for each slot that a subject of the plan owns. If they do
@@ -26,11 +28,13 @@ pub(super) async fn authenticate_slots<E: Exchange>(
     let (mut slots, mut sums) = (Vec::new(), Vec::new());
     for slot in BTreeSet::from_iter(payment_slots.chain(final_slots)) {
         for (totals, authenticator) in layout.list_vectors(shares, slot) {
-            let (words, vector_count) = (Extension::as_words(totals), layout.get_flow_count(slot));
-            sums.push(AuthenticatedSum { words, authenticator, vector_count });
+            sums.push(normalize_sum(totals, authenticator, layout.get_flow_counts(slot)));
             slots.push(slot);
         }
     }
+    let sums = Vec::from_iter(sums.iter().map(|&(ref words, authenticator, vector_count)| {
+        AuthenticatedSum { words, authenticator, vector_count }
+    }));
     let Some(max_word_count) = sums.iter().map(|sum| sum.words.len()).max() else {
         return Ok(BTreeMap::new());
     };
@@ -41,4 +45,28 @@ pub(super) async fn authenticate_slots<E: Exchange>(
         *matches_by_slot.entry(slot).or_insert(true) &= matches;
     }
     Ok(matches_by_slot)
+}
+
+/// Rewrites the sum of flows of the widths in `flow_counts` as a sum of the widest ones alone, and
+/// returns its words, its authenticator and their number. Without `flow_counts` it is one vector.
+///
+/// The tag of a flow of d words has the leading term `k^(d + 2)`. In a wider flow that is the term of word
+/// d + 1, so the number of such flows is a public offset to that word. The result is an ordinary
+/// authenticator of the offset words, and detects a change with the same probability.
+fn normalize_sum(
+    totals: &[Extension],
+    mut authenticator: Extension,
+    flow_counts: &[FlowCount],
+) -> (Words, Extension, u64) {
+    let mut words = create_zeros(totals.len());
+    words.copy_from_slice(Extension::as_words(totals));
+    let Some((widest, narrower)) = flow_counts.split_last() else {
+        return (words, authenticator, 1);
+    };
+    if !narrower.is_empty() {
+        narrower.iter().for_each(|flows| words[2 * flows.width + 1] += Element::new(flows.count));
+        let total_count = Element::new(flow_counts.iter().map(|flows| flows.count).sum());
+        authenticator.real *= Element::new(widest.count) * total_count.invert();
+    }
+    (words, authenticator, widest.count)
 }

@@ -4,6 +4,9 @@
 //! payments by counterparty, the four parts of each statement, then each copied member vector. A group's
 //! totals, each part and each member vector are followed by their authenticator. The last element of
 //! every slot but the first counts its unverified rows.
+//!
+//! A group has as many totals as its widest flow has entries. A flow or a row of totals from before a
+//! member joined is narrower, and adds nothing to the others.
 
 use std::iter::repeat_n;
 use std::ops::Range;
@@ -11,7 +14,8 @@ use std::ops::Range;
 use curlew_crypto::{Element, Extension};
 use curlew_messages::maintenance::TOTALS_START;
 use curlew_messages::maintenance::checkpoint::{
-    FinalCheck, FixedTotals, MEMBER_VECTOR_CURRENCY, Plan, Predecessor, Start, StatementId,
+    FinalCheck, FixedTotals, FlowCount, MEMBER_VECTOR_CURRENCY, Plan, Predecessor, Start,
+    StatementId,
 };
 use curlew_messages::maintenance::day::Group;
 use curlew_rules::{StatementPart, TransactionKind};
@@ -31,7 +35,6 @@ const ONE_PART: Extension = Extension::new(Element::ZERO, Element::ONE);
 
 pub(super) struct Layout<'a> {
     pub(super) plan: &'a Plan,
-    pub(super) member_count: usize,
     /// The first transaction that the input totals do not include.
     flow_start: u64,
     /// The index of the first element of each slot, then the number of elements.
@@ -39,15 +42,16 @@ pub(super) struct Layout<'a> {
 }
 
 impl<'a> Layout<'a> {
-    pub(super) fn new(start: &'a Start, member_count: usize) -> Self {
+    pub(super) fn new(start: &'a Start) -> Self {
         let plan = &start.plan;
-        let vectors = plan.list_member_vectors().take(plan.copied_totals.len() * member_count);
-        let lengths = (repeat_n(member_count + 1, plan.payments.len()))
+        let vectors = plan.list_member_vectors().take(count_vectors(&plan.copied_totals));
+        let lengths = (plan.payment_counts.iter())
+            .map(|counts| counts.last().map_or(0, |widest| widest.width) + 1)
             .chain(repeat_n(PART_COUNT * PART_LENGTH, plan.statements.len()))
             .chain(vectors.map(|(fixed, member)| fixed.count_elements(member)));
         let mut offsets = vec![0, 1];
         lengths.for_each(|length| offsets.push(offsets[offsets.len() - 1] + length + 1));
-        Self { plan, member_count, flow_start: start.inputs.flows.start, offsets }
+        Self { plan, flow_start: start.inputs.flows.start, offsets }
     }
 
     pub(super) fn slot_count(&self) -> usize {
@@ -71,7 +75,7 @@ impl<'a> Layout<'a> {
 
     /// Returns the totals by counterparty of the payment `slot` in `vector`.
     pub(super) fn get_totals<'v>(&self, vector: &'v [Extension], slot: usize) -> &'v [Extension] {
-        &vector[self.get_offset(slot)..][..self.member_count]
+        &vector[self.get_offset(slot)..self.get_authenticator_index(slot)]
     }
 
     /// Returns the totals of a payment `slot` in `vector`, each part of a statement, or a member
@@ -88,9 +92,9 @@ impl<'a> Layout<'a> {
         elements.chunks(length).map(move |chunk| (&chunk[..length - 1], chunk[length - 1]))
     }
 
-    /// Returns the number of flows whose sum each of [`Self::list_vectors`] is.
-    pub(super) fn get_flow_count(&self, slot: usize) -> u64 {
-        self.plan.payment_counts.get(slot - 1).copied().unwrap_or(1)
+    /// Returns the flows whose sum a payment `slot` is, by ascending width. Other slots have none.
+    pub(super) fn get_flow_counts(&self, slot: usize) -> &[FlowCount] {
+        self.plan.payment_counts.get(slot - 1).map_or(&[], Vec::as_slice)
     }
 
     pub(super) fn get_unverified_index(&self, slot: usize) -> usize {
@@ -122,7 +126,8 @@ impl<'a> Layout<'a> {
     pub(super) fn find_member_slot(&self, group: Group) -> Option<(&FixedTotals, usize)> {
         let mut dates = self.plan.copied_totals.iter().enumerate();
         let (index, fixed) = dates.find(|(_, fixed)| fixed.date == group.date)?;
-        let first_slot = self.get_first_member_slot() + index * self.member_count;
+        let first_slot =
+            self.get_first_member_slot() + count_vectors(&self.plan.copied_totals[..index]);
         Some((fixed, first_slot + usize::from(group.member.0)))
     }
 
@@ -154,19 +159,29 @@ impl<'a> Layout<'a> {
         let is_statement = info.terms.kind != TransactionKind::Payment;
         let is_member_vector = is_total && group.currency == MEMBER_VECTOR_CURRENCY;
         let member_slot = is_member_vector.then(|| Some(self.find_member_slot(group)?.1));
-        let length = match member_slot {
-            Some(Some(slot)) => self.get_range(slot).len() - 1,
-            Some(None) => row.flow.len(),
-            None if is_total && is_statement => PART_COUNT * PART_LENGTH,
-            None => self.member_count + 1,
+        let dense_slot = match is_statement {
+            true => None,
+            false => member_slot.unwrap_or_else(|| self.find_payment_slot(group)),
+        };
+        let flow = &row.flow[..];
+        let has_valid_length = match dense_slot.map(|slot| self.get_range(slot).len() - 1) {
+            Some(length) if is_member_vector => flow.len() == length,
+            Some(length) => flow.len() <= length,
+            None => !(is_total && is_statement) || flow.len() == PART_COUNT * PART_LENGTH,
         };
         // A row without its flow is not counted, so the checkpoint fails and repairs it.
-        let flow = Some(&row.flow[..]).filter(|flow| flow.len() == length)?;
+        let (&authenticator, entries) = flow.split_last().filter(|_| has_valid_length)?;
         add(self.get_offset(ROW_COUNT_SLOT), &[Extension::ONE]);
         let slot = match info.terms.kind {
             TransactionKind::Payment => {
-                let slot = member_slot.unwrap_or_else(|| self.find_payment_slot(group))?;
-                add(self.get_offset(slot), flow);
+                let slot = dense_slot?;
+                let (start, end) = (self.get_offset(slot), self.get_authenticator_index(slot));
+                if entries.len() == end - start {
+                    add(start, flow);
+                } else {
+                    add(start, entries);
+                    add(end, &[authenticator]);
+                }
                 slot
             }
             TransactionKind::Statement { revision, part } => {
@@ -182,7 +197,6 @@ impl<'a> Layout<'a> {
                     }
                 } else if positions[part as usize] == Some(info.position) {
                     // A flow has one entry that is not zero, whichever counterparty it names.
-                    let (&authenticator, entries) = flow.split_last()?;
                     let shares = [entries.iter().copied().sum(), authenticator];
                     add(self.get_offset(slot) + part as usize * PART_LENGTH, &shares);
                     add(self.get_offset(ROW_COUNT_SLOT), &[ONE_PART]);
@@ -205,4 +219,12 @@ impl<'a> Layout<'a> {
     fn get_offset(&self, slot: usize) -> usize {
         self.offsets[slot]
     }
+
+    fn get_authenticator_index(&self, slot: usize) -> usize {
+        self.get_unverified_index(slot) - 1
+    }
+}
+
+fn count_vectors(dates: &[FixedTotals]) -> usize {
+    dates.iter().map(|fixed| fixed.member_count).sum()
 }

@@ -42,8 +42,10 @@ fn collect_entries(totals: &Totals<'_>, fixed: &FixedTotals, member: MemberId) -
     for (entry, (sender, receiver)) in entries.zip(fixed.list_entries(member)) {
         if !sender.is_written_off
             && let Some(slot) = layout.find_payment_slot(fixed.get_group(sender))
+            && let Some(&total) =
+                layout.get_totals(totals.shares, slot).get(usize::from(receiver.0))
         {
-            *entry = layout.get_totals(totals.shares, slot)[usize::from(receiver.0)];
+            *entry = total;
         }
     }
     words

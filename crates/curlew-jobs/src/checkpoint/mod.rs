@@ -57,7 +57,7 @@ pub(crate) fn get_changes(completion: &Completion) -> Vec<Change> {
 /// Takes part in one attempt, as a participant and, if drawn, as a committee member.
 pub(crate) async fn run_job(job: Job, start: Start) -> io::Result<()> {
     let post = |post| job.post(PostBody::Checkpoint(post));
-    let layout = &Layout::new(&start, job.network.genesis().members.len());
+    let layout = &Layout::new(&start);
     // Unlike other jobs, a checkpoint cannot be divided to fit a fixed budget.
     let dealing_bytes = layout.element_count() * size_of::<Extension>();
     job.shared.borrow_mut().mailbox.reserve_bytes(job.id, dealing_bytes);

@@ -117,15 +117,16 @@ impl<'a> Totals<'a> {
         for group in layout.plan.list_subjects() {
             let Some(slot) = self.find_complete_slot(group) else { continue };
             totals.extend_from_slice(layout.get_totals(self.shares, slot));
-            // A policy for fewer members has no limit for the others, which allows them nothing.
             limits.extend_from_slice(policy.get_daily_limits(group.member, group.currency));
-            limits.resize(totals.len(), 0);
+            // No flow is wider than the plan's policy. Members that joined after the group's last
+            // payment have received nothing.
+            totals.resize(limits.len(), Extension::ZERO);
         }
         let mut passes = match totals.is_empty() {
             true => Vec::new().into_iter(),
-            false => {
-                evaluate_exposure(session, &totals, &limits, layout.member_count).await?.into_iter()
-            }
+            false => evaluate_exposure(session, &totals, &limits, policy.member_count())
+                .await?
+                .into_iter(),
         };
         let evaluate = |group| {
             layout.find_payment_slot(group).is_none()

@@ -54,7 +54,7 @@ pub(super) async fn check_tags(job: &Job, rows: &[Row], timeout_ms: u64) -> TagR
             })
         })
         .collect();
-    let max_word_count = MAX_RECORD_WORD_COUNT.max(2 * job.network.genesis().members.len());
+    let max_word_count = MAX_RECORD_WORD_COUNT.max(2 * job.network.member_count());
     let results = verify_authenticators(&mut session, &sums, max_word_count).await;
     let list_positions = |expected: bool| {
         let rows = rows.iter().zip(results.iter()).filter(|(_, result)| {

@@ -3,6 +3,8 @@
 //! A leaver is left out of draws, then a campaign moves its rows, and only then is it retired. A
 //! lost auditor is retired at once, and the other holders repair its rows.
 
+mod members;
+
 use std::collections::BTreeMap;
 
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
@@ -30,6 +32,8 @@ pub(super) enum MembershipError {
     EarlyRetirement,
     #[error("an epoch starts only when consensus reports it")]
     EarlyEpoch,
+    #[error("members are added and removed only by their own motions")]
+    MemberChange,
     #[error("{0} already waits for its replacement to report")]
     AlreadyReplaced(String),
     #[error(
@@ -80,6 +84,12 @@ impl Membership {
         }
         if changes.iter().any(|change| matches!(change, RosterChange::StartEpoch(_))) {
             return Err(MembershipError::EarlyEpoch);
+        }
+        if changes.iter().any(|change| {
+            use RosterChange::{AddMember, RemoveMember, RetireMember};
+            matches!(change, AddMember { .. } | RemoveMember(_) | RetireMember(_))
+        }) {
+            return Err(MembershipError::MemberChange);
         }
         let network = self.stage_changes(context, changes)?;
         let is_new_leaver = |&id: &AuditorId| {

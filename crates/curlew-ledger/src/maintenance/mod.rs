@@ -129,6 +129,7 @@ impl Maintenance {
     ) -> (Vec<MaintenanceEvent>, Vec<RosterChange>) {
         let events = self.run_step(main_path, |services, context| {
             services.membership.advance(context, &mut services.resharing);
+            services.membership.retire_members(context, &mut services.days);
             entries.posts.into_iter().for_each(|post| services.apply_post(context, post));
             for report in entries.disk_reports {
                 services.disks.apply_report(context, &mut services.resharing, report);

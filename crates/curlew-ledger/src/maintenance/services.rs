@@ -60,6 +60,15 @@ impl Services {
             Motion::ChangeAuditors(change) => {
                 to_result(self.membership.change_auditors(context, &mut self.resharing, change))
             }
+            Motion::AddMember { member, first_date } => {
+                let result =
+                    self.membership.add_member(context, &mut self.days, member, first_date);
+                result.map(|()| None).map_err(|error| error.to_string())
+            }
+            Motion::RemoveMember(member) => {
+                let result = self.membership.remove_member(context, &mut self.days, member);
+                result.map(|()| None).map_err(|error| error.to_string())
+            }
             Motion::Reaudit(request) => {
                 self.reaudits.add_request(context, &self.resharing, request).map(|()| None)
             }

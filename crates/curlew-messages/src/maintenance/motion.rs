@@ -4,10 +4,11 @@ mod description;
 
 use curlew_crypto::Digest;
 use curlew_crypto::bounded::deserialize_bounded;
-use curlew_rules::SettlementDate;
+use curlew_rules::{MemberId, SettlementDate};
 use serde::{Deserialize, Serialize};
 
 use super::{AuditorChange, LostTransaction, MAX_WRITE_OFF_COUNT, Schedule, Setting, reaudit};
+use crate::genesis::Member;
 use crate::roster::RosterChanges;
 use crate::{FirmId, codec};
 
@@ -43,6 +44,17 @@ pub enum Motion {
     ),
     /// Stops a re-audit. Its verdicts stay, and a later request resumes it.
     CancelReaudit(reaudit::RuleVersion),
+    /// Admits a member. The next block has a policy version that includes it.
+    AddMember {
+        /// The member.
+        member: Member,
+        /// The earliest settlement date of its payments, or `None` for the attested date. The ledger
+        /// moves it past every date that is cut off.
+        first_date: Option<SettlementDate>,
+    },
+    /// Ends a member's payments with the next block's policy version. It is retired once the dates that
+    /// have transactions by then are closed.
+    RemoveMember(MemberId),
 }
 
 impl Motion {

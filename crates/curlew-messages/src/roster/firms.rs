@@ -140,6 +140,6 @@ impl Roster {
 }
 
 /// Consensus ignores a list of nodes in which a key does not decode.
-fn check_keys(keys: &[PublicKey]) -> Result<(), RosterError> {
+pub(super) fn check_keys(keys: &[PublicKey]) -> Result<(), RosterError> {
     keys.iter().find(|key| !key.is_valid()).map_or(Ok(()), |key| Err(RosterError::InvalidKey(*key)))
 }

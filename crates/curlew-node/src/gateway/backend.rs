@@ -220,6 +220,11 @@ impl GatewayBackend for Backend {
     async fn list_transactions(&self, from: u64, limit: usize) -> Result<Page, BackendError> {
         let recovery = self.driver.get_recovery();
         let page = self.read_index(move |index| read_page(index, from, limit)).await?;
+        // While the gateway catches up, its index can be ahead of the roster that it has published.
+        let member_count = self.driver.get_network().member_count();
+        if page.transactions.iter().any(|it| usize::from(it.member.0) >= member_count) {
+            return Err(create_unavailable_error(INCOMPLETE_INDEX_REASON));
+        }
         recovery.truncate_page(page, from).map_err(create_unavailable_error)
     }
 
@@ -232,7 +237,7 @@ impl GatewayBackend for Backend {
         date: SettlementDate,
         member: Option<MemberId>,
     ) -> Result<DayReport, BackendError> {
-        let network = self.identity.network.clone();
+        let network = self.driver.get_network();
         self.read_day(date, move |index| day_reports::read_report(index, &network, date, member))
             .await
     }
@@ -247,7 +252,7 @@ impl GatewayBackend for Backend {
         member: Option<MemberId>,
         from: u64,
     ) -> Result<ExposurePage, BackendError> {
-        let network = self.identity.network.clone();
+        let network = self.driver.get_network();
         self.read_day(date, move |index| {
             day_reports::read_exposure_page(index, &network, date, member, from)
         })

@@ -11,7 +11,7 @@ use curlew_rules::MemberId;
 use crate::config::GatewayConfig;
 use crate::process::Identity;
 
-/// Fails unless the first key is that of `member` in the genesis. Under any other, a repeated payment
+/// Fails unless the first key is that of the admission of `member`. Under any other, a repeated payment
 /// would have a new id tag and be accepted twice.
 pub(super) fn open_member_keys(
     identity: &Identity,
@@ -23,10 +23,11 @@ pub(super) fn open_member_keys(
     };
     let current = identity.keystore.clone();
     let first = config.tag_key_file.as_ref().map_or(Ok(current.clone()), open_key)?;
-    let expected = identity.network.genesis().members[usize::from(member.0)].public_key;
+    let expected =
+        identity.network.get_member_record(member).expect("it has an identity").first_key;
     ensure!(
         first.public_key() == expected,
-        "tag_key_file must hold the key that the genesis lists for {}, {expected}",
+        "tag_key_file must hold the key that {} was admitted with, {expected}",
         identity.get_name()
     );
     let former = config.former_key_files.iter().map(open_key).collect::<Result<_, _>>()?;

@@ -112,6 +112,7 @@ async fn serve_gateway(
     let monitor = Monitor::start(config.node.monitoring_address, registry).await?;
     let hooks = Hooks::start(&identity, &config.node.data_directory)?;
     let roster = RosterUpdater::start(&identity, endpoint.clone(), &config.node.data_directory);
+    let directory = roster.subscribe_members();
     let (driver, handle) = Driver::new(hooks, gateway, endpoint.clone(), roster);
     // Rotating an API token revokes the viewer tokens that it may have created.
     let token_digests: Vec<_> = config.token_digests.iter().flat_map(|digest| digest.0).collect();
@@ -139,7 +140,7 @@ async fn serve_gateway(
         viewer_secret,
         web_listen_address: config.web_listen_address,
         member,
-        directory: network.genesis().create_member_directory()?,
+        directory,
         limits: Limits::default(),
     };
     let _server =

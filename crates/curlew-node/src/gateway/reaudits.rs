@@ -41,10 +41,11 @@ pub(super) async fn list_verdicts(
         index.list_reaudit_verdicts(rule, policy_version, from, MAX_PAGE_LENGTH)
     };
     let Some((verdicts, next)) = read_complete_index(backend, read).await? else { return Ok(None) };
+    let network = backend.driver.get_network();
     let describe =
         |Verdict { position, member, passes, is_unverified, is_unauthenticated }| ReauditVerdict {
             position,
-            member: backend.identity.network.get_name(NodeId::Gateway(member)),
+            member: network.get_name(NodeId::Gateway(member)),
             verdict: passes.into(),
             unverified: is_unverified,
             unauthenticated: is_unauthenticated,

@@ -22,7 +22,7 @@ fn authenticate_forgery(
     }
 }
 
-fn decide_forgery(
+pub(super) fn decide_forgery(
     network: &mut Network,
     payment: &Payment,
     forge: impl FnOnce(&Layout, &mut [Element]),
@@ -81,7 +81,7 @@ fn count_violated_rows(
 }
 
 /// Asserts that a forgery violates exactly one row, and is ill-formed.
-fn check_forgery(
+pub(super) fn check_forgery(
     network: &mut Network,
     payment: &Payment,
     forge: impl Fn(&Layout, &mut [Element]),

@@ -2,6 +2,7 @@
 
 #[path = "../../tests/common/mod.rs"]
 mod common;
+mod eligibility;
 mod false_proof;
 mod forgery;
 mod privacy;

@@ -10,15 +10,19 @@
 //! | each of the 4,096 buckets | key count (`u16`), ascending `u64` fingerprints |
 //! | exemption count | `u32` |
 //! | each exemption, by ascending key | bucket (`u16`), fingerprint (`u64`), 1 if it is listed or else 0 (`u8`) |
+//! | to the end, each member whose eligibility is restricted, by ascending index | index (`u8`), first date (`u16`), 1 if it is removed or else 0 (`u8`) |
 //!
 //! Version 1 ends after the buckets.
 
 use super::{
-    Exemption, LimitRow, MAX_EXEMPT_KEY_COUNT, MAX_LIMIT_ROW_COUNT, MAX_POLICY_BYTES,
+    Eligibility, Exemption, LimitRow, MAX_EXEMPT_KEY_COUNT, MAX_LIMIT_ROW_COUNT, MAX_POLICY_BYTES,
     MAX_SANCTIONS_KEY_COUNT,
 };
 use crate::PolicyError::{self, InvalidEncoding};
-use crate::{BUCKET_COUNT, Currency, MemberId, Policy, ScreeningKey, SizeClass};
+use crate::{
+    BUCKET_COUNT, Currency, MAX_MEMBER_COUNT, MemberId, Policy, ScreeningKey, SettlementDate,
+    SizeClass,
+};
 
 pub(super) const VERSION: u8 = 2;
 
@@ -28,6 +32,7 @@ const fn compute_encoded_length(row_count: usize, key_count: usize, exempt_count
 
 const _: () = assert!(
     compute_encoded_length(MAX_LIMIT_ROW_COUNT, MAX_SANCTIONS_KEY_COUNT, MAX_EXEMPT_KEY_COUNT)
+        + 4 * MAX_MEMBER_COUNT
         <= MAX_POLICY_BYTES
 );
 
@@ -82,6 +87,12 @@ impl Policy {
             bytes.push((*is_listed).into());
         }
         debug_assert_eq!(bytes.len(), length);
+        for (&eligibility, index) in self.eligibilities.iter().zip(0..=u8::MAX) {
+            if eligibility != Eligibility::UNRESTRICTED {
+                let [low, high] = eligibility.first_date.0.to_le_bytes();
+                bytes.extend([index, low, high, eligibility.is_removed.into()]);
+            }
+        }
         bytes
     }
 
@@ -105,6 +116,7 @@ impl Policy {
             (0..row_count).map(|_| decoder.read_limit_row()).collect::<Result<_, _>>()?;
         let keys = decoder.read_buckets()?;
         let exemptions = if version == 1 { Vec::new() } else { decoder.read_exemptions()? };
+        let restrictions = if version == 1 { Vec::new() } else { decoder.read_restrictions()? };
         if !decoder.0.is_empty() {
             return Err(InvalidEncoding("it has trailing bytes"));
         }
@@ -115,6 +127,11 @@ impl Policy {
         }
         let mut policy = Self::from_sorted(member_count, rows, keys, minimum_size_class)?;
         policy.set_exemptions(exemptions)?;
+        for (index, eligibility) in restrictions {
+            *(policy.eligibilities.get_mut(usize::from(index)))
+                .ok_or(InvalidEncoding("a restricted member is outside the membership"))? =
+                eligibility;
+        }
         policy.encoding_version = version;
         policy.digest = Self::compute_digest(bytes);
         Ok(policy)
@@ -160,6 +177,21 @@ impl<'a> Decoder<'a> {
             }
         };
         (0..exemption_count).map(read_exemption).collect()
+    }
+
+    /// Reads the index and the eligibility of each restricted member.
+    fn read_restrictions(&mut self) -> Result<Vec<(u8, Eligibility)>, PolicyError> {
+        let mut restrictions = Vec::new();
+        while let Ok([index, low, high, flag]) = self.read_array() {
+            let first_date = SettlementDate(u16::from_le_bytes([low, high]));
+            let eligibility = Eligibility { first_date, is_removed: flag == 1 };
+            let is_ascending = restrictions.last().is_none_or(|&(last, _)| last < index);
+            if flag > 1 || eligibility == Eligibility::UNRESTRICTED || !is_ascending {
+                return Err(InvalidEncoding("the restricted members are not in canonical form"));
+            }
+            restrictions.push((index, eligibility));
+        }
+        Ok(restrictions)
     }
 
     fn read_buckets(&mut self) -> Result<Vec<ScreeningKey>, PolicyError> {

@@ -68,8 +68,8 @@ impl PartDifference {
 }
 
 /// The parts in which a policy differs from its predecessor. Together with the predecessor, it
-/// determines every part of that policy.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// determines every part of that policy. The members are no part: they follow the roster.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PolicyDifference(BTreeMap<PolicyPart, PartDifference>);
 
 impl PolicyDifference {
@@ -142,12 +142,13 @@ impl PolicyDifference {
     /// Returns `base` with the changed parts taken from `source`.
     pub fn merge_policies(&self, source: &Policy, base: &Policy) -> Result<Policy, PolicyError> {
         let select_policy = |part| if self.0.contains_key(&part) { source } else { base };
-        let policy = Policy::new(
+        let mut policy = Policy::new(
             base.member_count,
             select_policy(PolicyPart::Limits).limit_rows.iter().copied(),
             select_policy(PolicyPart::SanctionsList).iter_list_keys(),
             select_policy(PolicyPart::MinimumSizeClass).minimum_size_class,
         )?;
+        policy.eligibilities.clone_from(&base.eligibilities);
         policy.replace_exemptions(select_policy(PolicyPart::Exemptions).iter_exempt_keys())
     }
 }

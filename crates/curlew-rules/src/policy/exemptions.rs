@@ -36,6 +36,7 @@ impl Policy {
         let rows = self.limit_rows.clone();
         let mut policy = Self::from_sorted(self.member_count, rows, keys, self.minimum_size_class)?;
         policy.set_exemptions(exemptions)?;
+        policy.eligibilities.clone_from(&self.eligibilities);
         policy.digest = Self::compute_digest(&policy.encode());
         Ok(policy)
     }

@@ -254,7 +254,7 @@ impl Attempt {
     /// Members abort by themselves when a message is late, so this timeout can be long. Each
     /// compared total gets 1 ms, which is several times its cost.
     fn get_vote_timeout(&self, context: &Context<'_>, plan: &Plan) -> u64 {
-        let member_count = context.network.genesis().members.len();
+        let member_count = context.network.member_count();
         6 * self.step_timeout_ms + (plan.list_subjects().count() * member_count) as u64
     }
 

@@ -196,7 +196,7 @@ impl Checkpoints {
         policy: PolicyId,
     ) -> Task {
         let plan = days.create_plan(
-            context.network.genesis().members.len(),
+            context.network.member_count(),
             self.checkpoint_count + 1,
             positions,
             policy,
@@ -248,7 +248,7 @@ impl Checkpoints {
                 false => compute_scan_duration_ms(inputs.row_count, task.attempt_count),
             };
             let (member_count, first_total) =
-                (context.network.genesis().members.len(), self.latest.totals.end);
+                (context.network.member_count(), self.latest.totals.end);
             self.held_totals.prepare_attempt(
                 &mut task.plan,
                 member_count,

@@ -10,15 +10,23 @@ use serde::{Deserialize, Serialize};
 /// forgotten.
 const MAX_REVISION_COUNT: usize = 4;
 
+/// The payments of a group that are counted together.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct CountKey {
+    /// The start of their checkpoint's range, or 0 once that checkpoint is stored.
+    pub(super) window_start: u64,
+    /// The members that had been added to the genesis at their ordering. Each widens a flow by an entry.
+    pub(super) added_member_count: usize,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct GroupState {
     /// The admitted transactions whose batches are not settled.
-    pending_count: u32,
+    pub(super) pending_count: u32,
     /// The payments that are pending, or accepted and well-formed.
     pub(super) payment_count: u64,
-    /// The accepted, well-formed payments, by the start of their checkpoint's range. Those of stored
-    /// checkpoints are under 0.
-    pub(super) settled_counts: BTreeMap<u64, u64>,
+    /// The accepted, well-formed payments.
+    pub(super) settled_counts: BTreeMap<CountKey, u64>,
     /// The first accepted, well-formed transaction of each part, by revision.
     pub(super) statements: BTreeMap<u16, PartPositions>,
 }
@@ -38,13 +46,13 @@ impl GroupState {
         &mut self,
         kind: TransactionKind,
         position: u64,
-        window_start: u64,
+        key: CountKey,
         counts: bool,
     ) {
         self.pending_count -= 1;
         match kind {
             TransactionKind::Payment if counts => {
-                *self.settled_counts.entry(window_start).or_default() += 1;
+                *self.settled_counts.entry(key).or_default() += 1;
             }
             TransactionKind::Payment => self.payment_count -= 1,
             TransactionKind::Statement { revision, part } if counts => {
@@ -58,14 +66,29 @@ impl GroupState {
 
     /// Returns the number of accepted, well-formed payments below the `end` of a checkpoint's range.
     pub(super) fn count_payments(&self, end: u64) -> u64 {
-        self.settled_counts.range(..end).map(|(_, count)| count).sum()
+        self.list_counts(end).map(|(_, count)| count).sum()
+    }
+
+    /// Returns [`Self::count_payments`] by [`CountKey::added_member_count`].
+    pub(super) fn count_payments_by_width(&self, end: u64) -> BTreeMap<usize, u64> {
+        let mut counts = BTreeMap::new();
+        for (key, count) in self.list_counts(end) {
+            *counts.entry(key.added_member_count).or_default() += count;
+        }
+        counts
+    }
+
+    fn list_counts(&self, end: u64) -> impl Iterator<Item = (&CountKey, &u64)> {
+        self.settled_counts.range(..CountKey { window_start: end, added_member_count: 0 })
     }
 
     /// Records that a stored checkpoint covers the payments below `end`.
     pub(super) fn merge_counts(&mut self, end: u64) {
-        let count = self.count_payments(end);
-        self.settled_counts.retain(|&start, _| start >= end);
-        self.settled_counts.extend((count > 0).then_some((0, count)));
+        let counts = self.count_payments_by_width(end);
+        self.settled_counts.retain(|key, _| key.window_start >= end);
+        for (added_member_count, count) in counts {
+            self.settled_counts.insert(CountKey { window_start: 0, added_member_count }, count);
+        }
     }
 
     /// Returns the statement that counts: the highest revision that has all its parts.

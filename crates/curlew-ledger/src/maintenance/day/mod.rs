@@ -4,6 +4,7 @@
 mod clock;
 mod closings;
 mod group;
+mod members;
 mod phases;
 mod planning;
 #[cfg(test)]
@@ -21,7 +22,8 @@ use serde::{Deserialize, Serialize};
 
 use self::clock::WallClock;
 use self::closings::Closings;
-use self::group::GroupState;
+use self::group::{CountKey, GroupState};
+use self::members::MemberChanges;
 use self::phases::Progress;
 use self::write_offs::WrittenOffGroups;
 
@@ -42,6 +44,8 @@ struct PendingBatch {
     /// `None` for a barred transaction.
     terms: Vec<Option<PublicTerms>>,
     written_off_payments: IndexSet,
+    /// [`CountKey::added_member_count`].
+    added_member_count: usize,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -58,10 +62,15 @@ pub(crate) struct Days {
     pub(super) windows: Option<DayWindows>,
     closings: Closings,
     written_off: WrittenOffGroups,
+    members: MemberChanges,
 }
 
 fn get_group_limit(member_count: usize) -> usize {
     (MAX_TOTAL_COUNT / member_count.pow(2)).clamp(MIN_GROUP_LIMIT, MAX_GROUP_COUNT)
+}
+
+fn get_payment_limit(member_count: usize) -> u64 {
+    MAX_TOTAL_PAYMENT_COUNT / member_count as u64
 }
 
 impl Days {
@@ -85,7 +94,12 @@ impl Days {
         let terms = terms.enumerate().map(admit).collect();
         self.batches.insert(
             first_position,
-            PendingBatch { member, terms, written_off_payments: IndexSet::default() },
+            PendingBatch {
+                member,
+                terms,
+                written_off_payments: IndexSet::default(),
+                added_member_count: self.members.added_count(),
+            },
         );
         barred
     }
@@ -99,7 +113,7 @@ impl Days {
         verdicts: &Outcomes,
     ) -> IndexSet {
         let mut well_formed = IndexSet::default();
-        let Some(PendingBatch { member, terms, written_off_payments }) =
+        let Some(PendingBatch { member, terms, written_off_payments, added_member_count }) =
             self.batches.remove(&first_position)
         else {
             return well_formed;
@@ -113,7 +127,8 @@ impl Days {
                 well_formed.insert(index);
             }
             let counts = counts || written_off_payments.contains(index);
-            state.settle(terms.kind, first_position + index as u64, window_start, counts);
+            let key = CountKey { window_start, added_member_count };
+            state.settle(terms.kind, first_position + index as u64, key, counts);
             if state.is_empty() {
                 self.remove_group(group);
             }
@@ -147,6 +162,9 @@ impl Days {
     ) -> Result<(), BarReason> {
         let group = Group::new(member, terms);
         self.calendar.check_admission(terms.kind, group.date)?;
+        if !self.members.can_submit(member, terms) {
+            return Err(BarReason::MemberNotEligible);
+        }
         if !self.groups.contains_key(&group) {
             group.currency.get_decimal_count().ok_or(BarReason::UnknownCurrency)?;
             let group_count = self.group_counts.entry(member).or_default();
@@ -157,7 +175,7 @@ impl Days {
         }
         let state = self.groups.entry(group).or_default();
         if terms.kind == TransactionKind::Payment
-            && state.payment_count >= MAX_TOTAL_PAYMENT_COUNT / member_count as u64
+            && state.payment_count >= get_payment_limit(member_count)
         {
             return Err(BarReason::PaymentLimit);
         }

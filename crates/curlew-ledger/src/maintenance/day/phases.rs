@@ -180,9 +180,13 @@ impl Days {
         date: SettlementDate,
         filing: &Filing,
     ) -> impl Iterator<Item = Group> {
-        let member_count = main_path.network.genesis().members.len();
+        let member_count = main_path.network.member_count();
         Group::list_all(date, &filing.currencies, member_count).filter(|group| {
-            !self.groups.get(group).is_some_and(|it| it.has_statement_from(filing.first_position))
+            self.members.is_participant(group.member, group.date)
+                && !self
+                    .groups
+                    .get(group)
+                    .is_some_and(|it| it.has_statement_from(filing.first_position))
         })
     }
 

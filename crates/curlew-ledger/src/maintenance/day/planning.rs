@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use curlew_api::DayStatus;
 use curlew_messages::block::PolicyId;
-use curlew_messages::maintenance::checkpoint::{FinalCheck, Plan, StatementId};
+use curlew_messages::maintenance::checkpoint::{FinalCheck, FlowCount, Plan, StatementId};
 use curlew_messages::maintenance::day::{Group, Phase};
 use curlew_rules::SettlementDate;
 
@@ -34,6 +34,7 @@ impl Days {
         is_policy_new: bool,
     ) -> Plan {
         let Range { start, end } = positions;
+        let genesis_width = member_count - self.members.added_count();
         let [fixed_date, closed_date] =
             [Phase::CutOff, Phase::Closing].map(|phase| self.find_settled_date(&phase, end));
         let (mut payments, mut payment_counts, mut intraday) = (Vec::new(), Vec::new(), Vec::new());
@@ -41,7 +42,11 @@ impl Days {
         for (&group, state) in &self.groups {
             if let count @ 1.. = state.count_payments(end) {
                 payments.push(group);
-                payment_counts.push(count);
+                let flow_counts =
+                    state.count_payments_by_width(end).into_iter().map(|(added_count, count)| {
+                        FlowCount { width: genesis_width + added_count, count }
+                    });
+                payment_counts.push(flow_counts.collect());
                 let has_changed = is_policy_new || count > state.count_payments(start);
                 intraday.extend((has_changed && Some(group.date) != closed_date).then_some(group));
             }
@@ -120,12 +125,15 @@ impl Days {
         (progress.phase_start_position <= end).then_some(date)
     }
 
-    /// Every member has verdicts in each currency of the date's payments. Otherwise a missing
+    /// Every participant has verdicts in each currency of the date's payments. Otherwise a missing
     /// statement would fail only for those that have received a payment, and reveal them.
     fn list_final_checks(&self, member_count: usize, date: SettlementDate) -> Vec<FinalCheck> {
         let stated = self.list_groups(date).filter(|it| it.1.get_complete_revision().is_some());
         let mut groups: BTreeSet<_> = stated.map(|(&group, _)| group).collect();
-        groups.extend(Group::list_all(date, &self.list_currencies(date), member_count));
+        groups.extend(
+            Group::list_all(date, &self.list_currencies(date), member_count)
+                .filter(|group| self.members.is_participant(group.member, date)),
+        );
         groups.extend(self.written_off.list_stated(date));
         let create_check = |group| {
             let revision = self.groups.get(&group).and_then(|state| state.get_complete_revision());

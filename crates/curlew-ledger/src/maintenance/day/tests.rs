@@ -1,7 +1,7 @@
 use curlew_crypto::Digest;
 use curlew_messages::block::PolicyId;
 use curlew_messages::codec;
-use curlew_messages::maintenance::checkpoint::{FinalCheck, Predecessor, StatementId};
+use curlew_messages::maintenance::checkpoint::{FinalCheck, FlowCount, Predecessor, StatementId};
 use curlew_messages::maintenance::day::{DayEvent, Filing};
 use curlew_rules::{Currency, MAX_MEMBER_COUNT, SizeClass, StatementPart};
 
@@ -89,7 +89,11 @@ fn plan_counts_only_the_well_formed_payments_below_its_end() {
     let policy = PolicyId { version: 1, digest: Digest([0; 32]) };
     for (start, expected) in [(1, (2, 1)), (101, (2, 0)), (201, (4, 1)), (301, (4, 0))] {
         let plan = days.create_plan(MEMBER_COUNT, 1, start..start + 100, policy, false);
-        assert_eq!((plan.payment_counts[0], plan.intraday.len()), expected, "from {start}");
+        assert_eq!(
+            (plan.payment_counts[0][0].count, plan.intraday.len()),
+            expected,
+            "from {start}"
+        );
         days.merge_counts(plan.positions.end);
     }
     assert_eq!(days.groups[&Group::new(MEMBER, PAYMENT)].settled_counts.len(), 1);
@@ -224,7 +228,9 @@ fn largest_plan_fits_in_a_block_result() {
     })
     .len();
     // A group has payments and their count, a write-off, an intraday verdict and 4 revisions.
-    let count_bytes = codec::encode(&MAX_TOTAL_PAYMENT_COUNT).len();
+    let count_bytes =
+        codec::encode(&vec![FlowCount { width: MAX_MEMBER_COUNT, count: MAX_TOTAL_PAYMENT_COUNT }])
+            .len();
     let group_bytes = 3 * codec::encode(&group).len() + count_bytes + 4 * statement_bytes;
     for member_count in 1..=MAX_MEMBER_COUNT {
         let account_bytes = CURRENCY_COUNT * (statement_bytes + check_bytes)

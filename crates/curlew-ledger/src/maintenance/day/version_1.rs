@@ -9,7 +9,7 @@ use curlew_rules::{Currency, MemberId, SettlementDate};
 use serde::Deserialize;
 
 use super::closings::Closings;
-use super::group::GroupState;
+use super::group::{self, CountKey};
 
 #[derive(Deserialize)]
 pub(crate) struct Days {
@@ -21,6 +21,25 @@ pub(crate) struct Days {
     _attested_dates: BTreeMap<FirmId, SettlementDate>,
     cut_off_date: Option<SettlementDate>,
     closings: BTreeMap<(Currency, MemberId), History>,
+}
+
+#[derive(Deserialize)]
+struct GroupState {
+    pending_count: u32,
+    payment_count: u64,
+    settled_counts: BTreeMap<u64, u64>,
+    statements: BTreeMap<u16, PartPositions>,
+}
+
+impl From<GroupState> for group::GroupState {
+    fn from(
+        GroupState { pending_count, payment_count, settled_counts, statements }: GroupState,
+    ) -> Self {
+        let settled_counts = (settled_counts.into_iter())
+            .map(|(window_start, count)| (CountKey { window_start, added_member_count: 0 }, count))
+            .collect();
+        Self { pending_count, payment_count, settled_counts, statements }
+    }
 }
 
 /// An account's 4 latest closed dates, and the earliest of the others.
@@ -43,7 +62,7 @@ impl From<Days> for super::Days {
         }
         let phases = old.barred_dates.into_iter().map(|date| (date, Phase::Closed)).collect();
         Self {
-            groups: old.groups,
+            groups: old.groups.into_iter().map(|(group, state)| (group, state.into())).collect(),
             group_counts: old.group_counts,
             calendar: Calendar { cut_off_date: old.cut_off_date, window: None, phases },
             closings,

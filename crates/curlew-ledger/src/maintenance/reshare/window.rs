@@ -40,7 +40,7 @@ impl Window {
     /// Returns the number of rows that one job should move.
     pub(super) fn get_row_count(&self, network: &Network, has_flows: bool) -> u64 {
         // A flow has one element for each member, and the smallest record has 5 elements.
-        let member_count = network.genesis().members.len() as u64;
+        let member_count = network.member_count() as u64;
         let size_factor = if has_flows { 1 + member_count.div_ceil(5) } else { 1 };
         let row_count =
             FULL_JOB_ROW_COUNT * self.get_job_unit_count() as u64 / UNITS_PER_JOB as u64;

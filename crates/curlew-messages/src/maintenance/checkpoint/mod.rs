@@ -16,7 +16,7 @@ pub use self::marks::{DailyRule, RuleMarks};
 pub use self::message::{
     CheckpointEvent, CheckpointPost, Failure, Inputs, Selection, Shortfall, Start, StartV1,
 };
-pub use self::plan::{FinalCheck, Plan, Predecessor, StatementId};
+pub use self::plan::{FinalCheck, FlowCount, Plan, Predecessor, StatementId};
 pub use self::report::{
     Completion, DailyOutcomes, DailyReport, DailyVerdict, DailyVote, RuleOutcome, SubjectOutcome,
 };

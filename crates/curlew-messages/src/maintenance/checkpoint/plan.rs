@@ -46,6 +46,15 @@ pub struct FinalCheck {
     pub is_written_off: bool,
 }
 
+/// The number of a group's payments whose flows have one width.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlowCount {
+    /// The entries of each flow: the number of members when it was ordered.
+    pub width: usize,
+    /// The number of flows, which is not zero.
+    pub count: u64,
+}
+
 /// The totals and verdicts of one checkpoint. Every list of groups ascends.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Plan {
@@ -59,10 +68,10 @@ pub struct Plan {
     pub closed_date: Option<SettlementDate>,
     /// The date whose totals are fixed. All its payments are below the end of `positions`.
     pub fixed_date: Option<SettlementDate>,
-    /// The groups with payments. Each has a total for every counterparty.
+    /// The groups with payments. Each has a total for every entry of its widest flow.
     pub payments: Vec<Group>,
-    /// For each of those groups, the number of payments in its totals.
-    pub payment_counts: Vec<u64>,
+    /// For each of those groups, the numbers of payments in its totals, by ascending width.
+    pub payment_counts: Vec<Vec<FlowCount>>,
     /// Those among them with a written-off payment. No rule reads their totals.
     pub written_off: Vec<Group>,
     /// The statements to hold, with the position of each part that has arrived.

@@ -69,6 +69,8 @@ pub enum BarReason {
     PaymentLimit,
     /// ISO 4217 gives the currency no minor units.
     UnknownCurrency,
+    /// The sender has been removed, or the date precedes its first one.
+    MemberNotEligible,
 }
 
 impl From<BarReason> for RefusalReason {
@@ -81,6 +83,7 @@ impl From<BarReason> for RefusalReason {
             BarReason::GroupLimit => Self::GroupLimit,
             BarReason::PaymentLimit => Self::PaymentLimit,
             BarReason::UnknownCurrency => Self::UnknownCurrency,
+            BarReason::MemberNotEligible => Self::MemberNotEligible,
         }
     }
 }

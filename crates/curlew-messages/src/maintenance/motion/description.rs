@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use curlew_rules::SettlementDate;
 use itertools::Itertools;
 
 use super::Motion;
-use crate::genesis::Auditor;
+use crate::genesis::{Auditor, Member};
 use crate::maintenance::reaudit::RuleVersion;
 use crate::maintenance::{AuditorChange, Departure, Schedule, Setting};
 use crate::roster::RosterChange;
@@ -43,6 +44,10 @@ impl Motion {
             Self::CancelReaudit(rule_version) => {
                 format!("cancel the re-audit of {}", describe_rule(rule_version))
             }
+            Self::AddMember { member, first_date } => describe_new_member(member, *first_date),
+            Self::RemoveMember(member) => {
+                describe_roster_change(network, &RosterChange::RemoveMember(*member))
+            }
             Self::WriteOff(transactions) => {
                 let positions = transactions.iter().map(|it| it.position).join(", ");
                 format!(
@@ -74,6 +79,11 @@ fn describe_joiner(
         "add auditor {name} of {} at {address} with key {public_key}",
         get_firm_name(network, *firm)
     )
+}
+
+fn describe_new_member(member: &Member, first_date: Option<SettlementDate>) -> String {
+    let start = first_date.map(|date| format!(", from settlement date {date}")).unwrap_or_default();
+    format!("add member {} with key {}{start}", member.name, member.public_key)
 }
 
 fn describe_auditor_change(network: &Network, change: &AuditorChange) -> String {
@@ -137,6 +147,15 @@ fn describe_roster_change(network: &Network, change: &RosterChange) -> String {
         }
         RosterChange::StartEpoch(epoch) => format!("start ledger epoch {epoch}"),
         RosterChange::StartLanes => "draw committees in lanes".to_owned(),
+        RosterChange::AddMember { member, first_date } => {
+            describe_new_member(member, Some(*first_date))
+        }
+        RosterChange::RemoveMember(member) => {
+            format!("remove member {}", network.get_name(NodeId::Gateway(*member)))
+        }
+        RosterChange::RetireMember(member) => {
+            format!("retire member {}", network.get_name(NodeId::Gateway(*member)))
+        }
     }
 }
 

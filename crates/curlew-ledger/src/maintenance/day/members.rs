@@ -1,0 +1,108 @@
+//! Which members take part in a settlement date, and when a removed one is retired.
+//!
+//! Receivers are secret, so every member that could have received a payment on a date owes its
+//! statements and gets its verdicts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use curlew_rules::{MemberId, PublicTerms, SettlementDate, TransactionKind};
+use serde::{Deserialize, Serialize};
+
+use super::{Days, get_payment_limit};
+
+#[derive(Serialize, Deserialize)]
+enum Leaver {
+    /// The dates that had transactions at its removal, and lack final verdicts.
+    Filing(BTreeSet<SettlementDate>),
+    /// Its gateway can fetch the last verdicts and their certificates until this confirmed time.
+    Fetching {
+        end_ms: u64,
+    },
+    Retired,
+}
+
+/// The members that were added or removed since the genesis.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct MemberChanges {
+    first_dates: BTreeMap<MemberId, SettlementDate>,
+    leavers: BTreeMap<MemberId, Leaver>,
+}
+
+impl MemberChanges {
+    /// The number of entries by which a new flow is wider than one under the genesis.
+    pub(super) fn added_count(&self) -> usize {
+        self.first_dates.len()
+    }
+
+    /// Whether `member` owes statements and gets verdicts on `date`.
+    pub(super) fn is_participant(&self, member: MemberId, date: SettlementDate) -> bool {
+        self.first_dates.get(&member).is_none_or(|&first_date| date >= first_date)
+            && (self.leavers.get(&member)).is_none_or(
+                |leaver| matches!(leaver, Leaver::Filing(dates) if dates.contains(&date)),
+            )
+    }
+
+    /// Whether `member` may submit a transaction with `terms`.
+    pub(super) fn can_submit(&self, member: MemberId, terms: PublicTerms) -> bool {
+        self.is_participant(member, terms.settlement_date)
+            && (terms.kind != TransactionKind::Payment || !self.leavers.contains_key(&member))
+    }
+}
+
+impl Days {
+    /// Returns the first date of the member that raises their number to `member_count`: the `requested`
+    /// or else the attested one, but after every date that cannot take another member.
+    pub(in crate::maintenance) fn select_first_date(
+        &self,
+        member_count: usize,
+        requested: Option<SettlementDate>,
+    ) -> SettlementDate {
+        // Each member's part of a date's payments shrinks, and no group may already exceed it.
+        let full_dates = (self.groups.iter())
+            .filter(|(_, state)| state.payment_count > get_payment_limit(member_count))
+            .map(|(group, _)| group.date);
+        let cut_off_dates = self.calendar.phases.keys().next_back().copied();
+        (full_dates.chain(cut_off_dates).chain(self.calendar.cut_off_date))
+            .map(|date| SettlementDate(date.0.saturating_add(1)))
+            .chain(requested.or(self.clock.time.map(|time| time.to_date())))
+            .max()
+            .unwrap_or(SettlementDate(0))
+    }
+
+    pub(in crate::maintenance) fn add_member(
+        &mut self,
+        member: MemberId,
+        first_date: SettlementDate,
+    ) {
+        self.members.first_dates.insert(member, first_date);
+    }
+
+    pub(in crate::maintenance) fn remove_member(&mut self, member: MemberId) {
+        self.members.leavers.insert(member, Leaver::Filing(self.list_dates()));
+    }
+
+    /// Returns the removed members to retire at the confirmed time `now_ms`, which is one statement
+    /// window after the close of their last date.
+    pub(in crate::maintenance) fn take_retirements(&mut self, now_ms: u64) -> Vec<MemberId> {
+        let (mut leavers, mut retirements) =
+            (std::mem::take(&mut self.members.leavers), Vec::new());
+        for (&member, leaver) in &mut leavers {
+            match leaver {
+                Leaver::Filing(dates) => {
+                    dates.retain(|&date| self.list_groups(date).next().is_some());
+                    if dates.is_empty() {
+                        let end_ms = now_ms + self.windows.unwrap_or_default().statement_window_ms;
+                        *leaver = Leaver::Fetching { end_ms };
+                    }
+                }
+                Leaver::Fetching { end_ms } if now_ms >= *end_ms => {
+                    *leaver = Leaver::Retired;
+                    retirements.push(member);
+                }
+                Leaver::Fetching { .. } | Leaver::Retired => {}
+            }
+        }
+        self.members.leavers = leavers;
+        retirements
+    }
+}

@@ -1,0 +1,47 @@
+//! The motions that add and remove members.
+
+use curlew_messages::genesis::Member;
+use curlew_messages::roster::{RosterChange, RosterError};
+use curlew_rules::{MemberId, SettlementDate};
+
+use super::Membership;
+use crate::maintenance::Context;
+use crate::maintenance::day::Days;
+
+impl Membership {
+    pub(in crate::maintenance) fn add_member(
+        &mut self,
+        context: &Context<'_>,
+        days: &mut Days,
+        member: Member,
+        requested_date: Option<SettlementDate>,
+    ) -> Result<(), RosterError> {
+        let index = context.network.apply_changes(&self.roster_changes)?.member_count();
+        let first_date = days.select_first_date(index + 1, requested_date);
+        self.stage_changes(context, &[RosterChange::AddMember { member, first_date }])?;
+        days.add_member(MemberId(index as u8), first_date);
+        Ok(())
+    }
+
+    pub(in crate::maintenance) fn remove_member(
+        &mut self,
+        context: &Context<'_>,
+        days: &mut Days,
+        member: MemberId,
+    ) -> Result<(), RosterError> {
+        self.stage_changes(context, &[RosterChange::RemoveMember(member)])?;
+        days.remove_member(member);
+        Ok(())
+    }
+
+    pub(in crate::maintenance) fn retire_members(
+        &mut self,
+        context: &Context<'_>,
+        days: &mut Days,
+    ) {
+        for member in days.take_retirements(context.now.confirmed_ms) {
+            // Only a roster at its limit of changes refuses. The member then stays leaving.
+            let _ = self.stage_changes(context, &[RosterChange::RetireMember(member)]);
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! The settlement dates on which each member can be a party to a payment.
+
+use super::{Policy, PolicyError};
+use crate::{MemberId, Payment, PaymentError, PaymentFault, SettlementDate, TransactionKind};
+
+/// The payments that one member can send and receive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Eligibility {
+    /// The earliest settlement date of such a payment.
+    pub first_date: SettlementDate,
+    /// Whether the member has been removed, so that it is a party to no further payment.
+    pub is_removed: bool,
+}
+
+impl Eligibility {
+    /// The eligibility of a member of the genesis until its removal.
+    pub const UNRESTRICTED: Self = Self { first_date: SettlementDate(0), is_removed: false };
+
+    /// Whether the member can be a party to a new payment that settles on `date`.
+    pub fn includes(self, date: SettlementDate) -> bool {
+        !self.is_removed && date >= self.first_date
+    }
+}
+
+impl Policy {
+    /// The eligibility of each member, by index.
+    pub fn eligibilities(&self) -> &[Eligibility] {
+        &self.eligibilities
+    }
+
+    /// Returns this policy for one member for each of `eligibilities`. The limit rows stay, so a new
+    /// member has the limits of the rows with `*`, and a removed one keeps its own.
+    pub fn replace_members(&self, eligibilities: &[Eligibility]) -> Result<Self, PolicyError> {
+        let (rows, keys) = (self.limit_rows.clone(), self.sanctions_keys.clone());
+        let mut policy =
+            Self::from_sorted(eligibilities.len(), rows, keys, self.minimum_size_class)?;
+        policy.exemptions.clone_from(&self.exemptions);
+        policy.eligibilities = eligibilities.to_vec();
+        policy.digest = Self::compute_digest(&policy.encode());
+        Ok(policy)
+    }
+
+    /// Checks that both members of `payment` are eligible on its settlement date. A part of a
+    /// statement moves no money, so only the ledger restricts its date.
+    pub fn check_eligibility(&self, payment: &Payment) -> Result<(), PaymentError> {
+        let is_eligible = |member: MemberId| {
+            let eligibility = self.eligibilities.get(usize::from(member.0));
+            eligibility.is_some_and(|it| it.includes(payment.settlement_date))
+        };
+        for (field, member) in [("member", payment.member), ("counterparty", payment.counterparty)]
+        {
+            if payment.kind == TransactionKind::Payment && !is_eligible(member) {
+                return Err(PaymentError::new(field, PaymentFault::IneligibleMember));
+            }
+        }
+        Ok(())
+    }
+}
