@@ -3,19 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use curlew_crypto::COMMITTEE_SIZE;
 use curlew_messages::block::Acceptance;
 use curlew_messages::genesis::{AuditorId, FirmId};
-use curlew_messages::report::{Acknowledgement, SeatSet, Tally, Vote};
+use curlew_messages::report::{Acknowledgement, Vote};
 use curlew_messages::substitution::Attestation;
 use curlew_messages::witness::get_witness_quorum;
-use curlew_messages::{ACCEPTANCE_QUORUM, Assignment, Committee, IndexSet, Outcomes};
+use curlew_messages::{IndexSet, Outcomes};
 use curlew_rules::MemberId;
 use serde::{Deserialize, Serialize};
 
 use crate::Instant;
+use crate::assignment::IndexedAssignment;
 use crate::maintenance::UndecidedTransaction;
-use crate::verifications::Verifications;
+use crate::tally::BatchTally;
+use crate::verifications::{SPARE_SEAT_COUNT, Verifications};
 
 /// A batch from its ordering until it is settled.
 #[derive(Serialize, Deserialize)]
@@ -35,20 +36,18 @@ pub(crate) struct OpenBatch {
     /// The votes of each auditor of the lane on transactions that are neither accepted nor refused. A
     /// gateway may have served their verdicts, and a holder that loses its disk cannot vote again.
     early_votes: BTreeMap<AuditorId, Vote>,
-    tallies: Vec<Tally>,
+    tally: BatchTally,
     pub(crate) verdicts: Outcomes,
     /// The accepted transactions that never get a verdict.
     pub(crate) written_off: IndexSet,
+    // The remaining fields track what events have announced.
     false_voters: BTreeSet<AuditorId>,
-    // The remaining fields track what events have not yet announced.
     announced_accepted_count: usize,
     announced_verdicts: IndexSet,
     has_new_vote: bool,
-    new_false_voters: Vec<AuditorId>,
 }
 
 /// What the end of a batch's acknowledgements shows.
-#[derive(Default)]
 pub(crate) struct Closing {
     pub(crate) refused_count: usize,
     /// Refused transactions that suspended holders do not account for.
@@ -72,26 +71,22 @@ impl OpenBatch {
             acceptance_delay_ms: None,
             size,
             policy_version,
-            verifications: Verifications::new(
-                Arc::default(),
-                (0..size).collect::<IndexSet>() - barred,
-            ),
+            verifications: Verifications::new(Arc::default(), IndexSet::from_size(size) - barred),
             witnesses: Vec::new(),
             seals: None,
             is_closed: false,
             early_votes: BTreeMap::new(),
-            tallies: vec![Tally::default(); size],
+            tally: BatchTally::default(),
             verdicts: Outcomes::default(),
             written_off: IndexSet::default(),
             false_voters: BTreeSet::new(),
             announced_accepted_count: 0,
             announced_verdicts: IndexSet::default(),
             has_new_vote: false,
-            new_false_voters: Vec::new(),
         }
     }
 
-    pub(crate) fn assign(&mut self, assignment: Assignment, witnesses: Vec<FirmId>) {
+    pub(crate) fn assign(&mut self, assignment: IndexedAssignment, witnesses: Vec<FirmId>) {
         (self.verifications.assignment, self.witnesses) = (Arc::new(assignment), witnesses);
     }
 
@@ -136,12 +131,6 @@ impl OpenBatch {
         })
     }
 
-    /// Each transaction's committee and acknowledged seats.
-    fn list_seats(&self) -> impl Iterator<Item = (&Committee, SeatSet)> {
-        let committees = self.verifications.assignment.committees.iter();
-        committees.zip(self.verifications.list_acknowledged_seats())
-    }
-
     /// Counts `vote`, and keeps the part that precedes its transactions' acceptance.
     pub(crate) fn apply_vote(&mut self, auditor: AuditorId, vote: &Vote) {
         let Verifications { assignment, admitted, .. } = &self.verifications;
@@ -175,33 +164,16 @@ impl OpenBatch {
             .outcomes
             .select(acceptance.indices - self.written_off)
             .exclude_matches(&self.verdicts);
-        for (index, outcome) in outcomes.iter() {
-            let (committee, tally) =
-                (&self.verifications.assignment.committees[index], &mut self.tallies[index]);
-            if !committee.find_seat(auditor).is_some_and(|seat| tally.insert(seat, outcome)) {
-                continue;
-            }
-            let known_verdict = self.verdicts.get(index);
-            self.has_new_vote |= known_verdict.is_none();
-            let new_verdict = tally.is_verdict(outcome).then_some(outcome);
-            let Some(verdict) = known_verdict.or(new_verdict) else { continue };
-            self.verdicts.insert(index, verdict);
-            let dissenters = tally.get_dissenters(verdict);
-            if dissenters.is_empty() {
-                continue;
-            }
-            for (_, voter) in committee.seats().filter(|&(seat, _)| dissenters.contains(seat)) {
-                if self.false_voters.insert(voter) {
-                    self.new_false_voters.push(voter);
-                }
-            }
+        let assignment = &self.verifications.assignment;
+        let (counted, decided) = self.tally.add_vote(assignment, auditor, &outcomes);
+        self.has_new_vote |= !(counted - self.verdicts.indices()).is_empty();
+        if !decided.is_empty() {
+            self.verdicts.merge(&outcomes.select(decided).to_canonical());
         }
     }
 
     pub(crate) fn is_fully_acknowledged(&self) -> bool {
-        self.list_seats().enumerate().all(|(index, (_, seats))| {
-            seats.len() == COMMITTEE_SIZE || !self.verifications.admitted.contains(index)
-        })
+        self.verifications.list_missing_holders(self.verifications.admitted).next().is_none()
     }
 
     pub(crate) fn is_settled(&self) -> bool {
@@ -218,60 +190,43 @@ impl OpenBatch {
         if !self.is_closed || undecided.is_empty() {
             return Vec::new();
         }
-        let describe = |(index, (committee, acknowledged)): (usize, (&Committee, SeatSet))| {
-            let holders = committee.seats().filter(|&(seat, _)| acknowledged.contains(seat));
+        let missing = BTreeMap::from_iter(self.verifications.list_missing_holders(undecided));
+        let describe = |index: usize| {
+            let holders = self.verifications.assignment.committees[index].auditors().into_iter();
+            let has_acknowledged = |id: &_| missing.get(id).is_none_or(|set| !set.contains(index));
             UndecidedTransaction {
                 position: first_position + index as u64,
                 generation: self.ordered_at.height,
-                holders: holders.map(|(_, auditor)| auditor).collect(),
+                holders: holders.filter(has_acknowledged).collect(),
             }
         };
-        self.list_seats()
-            .enumerate()
-            .filter(|(index, _)| undecided.contains(*index))
-            .map(describe)
-            .collect()
+        undecided.iter().map(describe).collect()
     }
 
     /// Whether a transaction is not refused and has fewer than 6 acknowledgements.
     pub(crate) fn has_unstored_transaction(&self) -> bool {
-        !self.is_closed && self.verifications.get_stored().len() < self.size
-    }
-
-    /// Returns the holder of each seat that lacks an acknowledgement, and whether the seat's
-    /// transaction has the other 6.
-    pub(crate) fn list_missing_holders(&self) -> impl Iterator<Item = (AuditorId, bool)> {
-        self.list_seats().flat_map(|(committee, seats)| {
-            let missing = committee.seats().filter(move |&(seat, _)| !seats.contains(seat));
-            missing.map(move |(_, auditor)| (auditor, seats.len() >= ACCEPTANCE_QUORUM))
-        })
+        !self.is_closed && self.verifications.get_stored() != self.verifications.admitted
     }
 
     /// Stops counting acknowledgements, which refuses every transaction that is not accepted.
     pub(crate) fn close(&mut self, is_suspended: impl Fn(AuditorId) -> bool) -> Closing {
         self.is_closed = true;
         let (admitted, accepted) = (self.verifications.admitted, self.verifications.get_accepted());
-        let mut closing = Closing::default();
-        let mut missing = BTreeMap::<AuditorId, IndexSet>::new();
-        for (index, (committee, seats)) in self.list_seats().enumerate() {
-            let absent = committee.seats().filter(|&(seat, _)| !seats.contains(seat));
-            if seats.len() == COMMITTEE_SIZE {
-                continue;
-            } else if accepted.contains(index) {
-                absent.for_each(|(_, auditor)| missing.entry(auditor).or_default().insert(index));
-            } else {
-                let excused_count = absent.filter(|&(_, auditor)| is_suspended(auditor)).count();
-                closing.refused_count += 1;
-                let is_excused =
-                    excused_count > 0 && seats.len() + excused_count >= ACCEPTANCE_QUORUM;
-                closing.abandoned_count += usize::from(!is_excused && admitted.contains(index));
+        let (mut excused, mut unexcused) = (IndexSet::default(), Vec::new());
+        for (holder, indices) in self.verifications.list_missing_holders(admitted - accepted) {
+            match is_suspended(holder) {
+                true => excused |= indices,
+                false => unexcused.push(indices),
             }
         }
-        closing
-            .participation
-            .extend(self.verifications.list_backers().map(|auditor| (auditor, true)));
-        closing.participation.extend(missing.keys().map(|&auditor| (auditor, false)));
-        closing.missing = missing.into_iter().collect();
+        let excused = excused - IndexSet::find_common(unexcused, SPARE_SEAT_COUNT + 1);
+        let mut closing = Closing {
+            refused_count: self.size - accepted.len(),
+            abandoned_count: (admitted - accepted - excused).len(),
+            missing: self.verifications.list_missing_holders(accepted).collect(),
+            participation: self.verifications.list_backers().map(|id| (id, true)).collect(),
+        };
+        closing.participation.extend(closing.missing.iter().map(|&(id, _)| (id, false)));
         closing
     }
 
@@ -292,6 +247,7 @@ impl OpenBatch {
     }
 
     pub(crate) fn take_new_false_voters(&mut self) -> Vec<AuditorId> {
-        std::mem::take(&mut self.new_false_voters)
+        let dissenters = self.tally.list_dissenters(&self.verifications.assignment, &self.verdicts);
+        dissenters.filter(|&auditor| self.false_voters.insert(auditor)).collect()
     }
 }

@@ -65,7 +65,8 @@ impl State {
                 continue;
             }
             // Only a stored transaction shows that the member has dealt.
-            for (auditor, _) in batch.list_missing_holders().filter(|&(_, is_stored)| is_stored) {
+            let stored = batch.verifications.get_stored();
+            for (auditor, _) in batch.verifications.list_missing_holders(stored) {
                 unserved_members.entry(auditor).or_default().insert(batch.member);
             }
         }
@@ -75,7 +76,7 @@ impl State {
         undecided.retain(|first_position| {
             let batch = &batches[first_position];
             batch.verifications.get_stored() == batch.verifications.get_accepted()
-                && (batch.list_missing_holders())
+                && (batch.verifications.list_missing_holders(batch.verifications.admitted))
                     .all(|(auditor, _)| suspensions.is_absent_after(auditor, batch.ordered_at))
         });
         undecided

@@ -4,6 +4,7 @@
 //! Consensus orders opaque entries. Invalid and repeated entries have no effect here, so authors
 //! retransmit freely and a Byzantine proposer gains nothing by including them.
 
+mod assignment;
 mod batch;
 mod clock;
 mod deadline;
@@ -12,9 +13,11 @@ mod maintenance;
 mod member;
 mod membership;
 mod ordering;
+mod parallel;
 mod reports;
 mod settlement;
 mod suspension;
+mod tally;
 mod upgrade;
 mod verifications;
 mod version_1;
@@ -27,7 +30,7 @@ use bytes::Bytes;
 use curlew_crypto::Digest;
 use curlew_messages::block::{BlockResult, Event, Header, PolicyId};
 use curlew_messages::codec::{DecodeError, Stored};
-use curlew_messages::entry::{Entry, EntryBody};
+use curlew_messages::entry::{Entry, EntryBody, TransactionRecord};
 use curlew_messages::maintenance::Status;
 use curlew_messages::roster::{RosterChange, RosterChanges};
 use curlew_messages::witness::{MAX_EXPIRED_BATCH_COUNT, Seal, list_witnesses};
@@ -41,10 +44,14 @@ pub(crate) use self::clock::Instant;
 use self::governance::Governance;
 pub use self::governance::{MAX_DAILY_LIMIT_CHANGE_COUNT, create_policy_entries};
 use self::member::MemberState;
+use self::parallel::map_items;
 use self::reports::ReportedBatches;
 use self::suspension::Suspensions;
 pub use self::upgrade::IdleError;
 use crate::maintenance::{Maintenance, MaintenanceEntries};
+
+/// The entries whose signatures are verified together. A larger batch saves little more.
+const SIGNATURE_BATCH_SIZE: usize = 128;
 
 /// A finalized block.
 #[derive(Clone, Copy, Debug)]
@@ -128,8 +135,12 @@ impl Ledger {
         if self.prepared.iter().map(|(bytes, _)| bytes).eq(entries) {
             return;
         }
-        let bodies = Entry::authenticate_all(&self.network, entries);
-        self.prepared = entries.iter().cloned().zip(bodies).collect();
+        let groups = Vec::from_iter(entries.chunks(SIGNATURE_BATCH_SIZE));
+        let byte_count: usize = entries.iter().map(Bytes::len).sum();
+        let bodies = map_items(&groups, byte_count / size_of::<TransactionRecord>(), |group| {
+            Entry::authenticate_all(&self.network, group)
+        });
+        self.prepared = entries.iter().cloned().zip(bodies.into_iter().flatten()).collect();
     }
 
     /// Applies `block` and returns what changed.
@@ -208,13 +219,17 @@ impl Ledger {
         let State { batches, suspensions, now, next_position, .. } = &mut self.state;
         let mut draws =
             LaneDraws::new(&self.network, beacon, suspensions.list_suspended(), *next_position);
+        let newest_first = batches.iter().rev();
+        let new_batches: Vec<_> = newest_first
+            .take_while(|(_, batch)| batch.ordered_at.height == now.height)
+            .map(|(&position, batch)| (draws.get_draw(position).clone(), position, batch.size))
+            .collect();
+        let transaction_count = new_batches.iter().map(|(.., size)| size).sum();
+        let assignments = map_items(&new_batches, transaction_count, |(draw, position, size)| {
+            draw.assign_batch(*position, *size).into()
+        });
         let witnesses = list_witnesses(&self.network);
-        let newest_first = batches.iter_mut().rev();
-        for (&first_position, batch) in
-            newest_first.take_while(|(_, batch)| batch.ordered_at.height == now.height)
-        {
-            let assignment =
-                draws.get_draw(first_position).assign_batch(first_position, batch.size);
+        for (batch, assignment) in batches.values_mut().rev().zip(assignments) {
             batch.assign(assignment, witnesses.clone());
         }
     }

@@ -3,9 +3,39 @@
 use curlew_messages::MAX_BATCH_SIZE;
 use curlew_messages::block::{Batch, BatchPart, Event, PolicyId};
 use curlew_messages::entry::{Submission, TransactionRecord};
+use curlew_rules::MemberId;
 
 use crate::batch::OpenBatch;
+use crate::parallel::map_items;
 use crate::{Ledger, State};
+
+/// The submissions of one batch.
+struct JoinedBatch {
+    member: MemberId,
+    session: u64,
+    parts: Vec<BatchPart>,
+    records: Vec<TransactionRecord>,
+}
+
+/// Joins consecutive `submissions` of one session, each given with its entry's index, while they fit.
+fn join_submissions(submissions: Vec<(u32, Submission)>) -> Vec<JoinedBatch> {
+    let mut batches = Vec::<JoinedBatch>::new();
+    for (entry_index, Submission { member, session, sequence, records, .. }) in submissions {
+        let part = BatchPart { sequence, size: records.len() as u16, entry_index };
+        let has_capacity =
+            |last: &JoinedBatch| last.records.len() + records.len() <= MAX_BATCH_SIZE;
+        match batches.last_mut() {
+            Some(last)
+                if (last.member, last.session) == (member, session) && has_capacity(last) =>
+            {
+                last.parts.push(part);
+                last.records.extend(records);
+            }
+            _ => batches.push(JoinedBatch { member, session, parts: vec![part], records }),
+        }
+    }
+    batches
+}
 
 impl Ledger {
     /// Joins each member's admissible submissions into batches, and returns whether there are any.
@@ -20,17 +50,14 @@ impl Ledger {
             submission.policy_version == version
                 && self.get_member(submission.member).admit(submission)
         });
-        let has_new_batch = !submissions.is_empty();
-        let mut submissions = submissions.into_iter().peekable();
-        while let Some(&(_, Submission { member, session, .. })) = submissions.peek() {
-            let (mut parts, mut records) = (Vec::new(), Vec::new());
-            while let Some((entry_index, submission)) = submissions.next_if(|(_, next)| {
-                next.member == member && records.len() + next.records.len() <= MAX_BATCH_SIZE
-            }) {
-                let size = submission.records.len() as u16;
-                parts.push(BatchPart { sequence: submission.sequence, size, entry_index });
-                records.extend(submission.records);
-            }
+        let joined = join_submissions(submissions);
+        let transaction_count = joined.iter().map(|batch| batch.records.len()).sum();
+        let digests = map_items(&joined, transaction_count, |JoinedBatch { records, .. }| {
+            (TransactionRecord::build_tree(records).root(), TransactionRecord::hash_tags(records))
+        });
+        let has_new_batch = !joined.is_empty();
+        for (batch, (commitment_root, tags_digest)) in joined.into_iter().zip(digests) {
+            let JoinedBatch { member, session, parts, records } = batch;
             let State { next_position, batches, unclosed, maintenance, members, now, .. } =
                 &mut self.state;
             let first_position = *next_position;
@@ -48,8 +75,8 @@ impl Ledger {
                 parts,
                 statements: TransactionRecord::find_statements(&records),
                 barred,
-                commitment_root: TransactionRecord::build_tree(&records).root(),
-                tags_digest: TransactionRecord::hash_tags(&records),
+                commitment_root,
+                tags_digest,
             }));
             let explain =
                 |(reason, indices)| Event::Barred { batch: first_position, reason, indices };

@@ -1,16 +1,20 @@
 //! The acknowledgements and attestations of one batch, as the ledger and each witness count them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use curlew_crypto::{COMMITTEE_SIZE, Digest, Seat, THRESHOLD};
+use curlew_crypto::{COMMITTEE_SIZE, Digest, THRESHOLD};
 use curlew_messages::block::Acceptance;
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::report::{Acknowledgement, SeatSet};
+use curlew_messages::report::Acknowledgement;
 use curlew_messages::substitution::{Attestation, SeatMap};
-use curlew_messages::{ACCEPTANCE_QUORUM, Assignment, IndexSet};
+use curlew_messages::{ACCEPTANCE_QUORUM, IndexSet};
 use serde::{Deserialize, Serialize};
 
+use crate::assignment::{HolderSets, IndexedAssignment};
+
+/// The seats of a stored transaction that may lack an acknowledgement.
+pub(crate) const SPARE_SEAT_COUNT: usize = COMMITTEE_SIZE - ACCEPTANCE_QUORUM;
 /// With this many acknowledgements of one proof root, another root cannot get 6 for the transaction:
 /// only the remaining holders and 3 liars acknowledge it.
 const EXCLUSIVE_SEAT_COUNT: usize = COMMITTEE_SIZE + THRESHOLD - ACCEPTANCE_QUORUM;
@@ -22,10 +26,10 @@ struct Candidate {
     /// The first auditor that named the root, and whether it did so as a holder.
     starter: (AuditorId, bool),
     backers: BTreeSet<AuditorId>,
-    /// By transaction, the seats that their holders acknowledged.
-    acknowledged: Vec<SeatSet>,
-    /// By transaction, the seats that their holders or substitutes verified.
-    verified: Vec<SeatSet>,
+    /// The seats that their holders acknowledged.
+    acknowledged: HolderSets,
+    /// The seats that their holders or substitutes verified.
+    verified: HolderSets,
     /// The transactions with at least 6 acknowledgements.
     stored: IndexSet,
     /// The stored transactions that lack no verifier.
@@ -34,7 +38,7 @@ struct Candidate {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Verifications {
-    pub(crate) assignment: Arc<Assignment>,
+    pub(crate) assignment: Arc<IndexedAssignment>,
     /// The transactions that are not barred.
     pub(crate) admitted: IndexSet,
     /// Once a candidate has a stored transaction, it is the only one.
@@ -42,7 +46,7 @@ pub(crate) struct Verifications {
 }
 
 impl Verifications {
-    pub(crate) fn new(assignment: Arc<Assignment>, admitted: IndexSet) -> Self {
+    pub(crate) fn new(assignment: Arc<IndexedAssignment>, admitted: IndexSet) -> Self {
         Self { assignment, admitted, candidates: Vec::new() }
     }
 
@@ -52,47 +56,55 @@ impl Verifications {
         holder: AuditorId,
         item: &Acknowledgement,
     ) -> bool {
-        let assignment = self.assignment.clone();
-        let find_seat = |index| Some((index, assignment.find_seat(index, holder)?));
-        self.add_seats(holder, item.proof_root, true, item.indices.iter().filter_map(find_seat))
+        let Some((holder_index, held)) = self.assignment.find_holder(holder) else { return false };
+        self.add_seats(holder, item.proof_root, true, [(holder_index, item.indices & held)])
     }
 
     /// Counts the seats that `substitute` verified for committees without its firm, and returns
     /// whether any was new. Seven verified seats, 6 of them acknowledged, are thus of 7 firms.
     pub(crate) fn add_attestation(&mut self, substitute: AuditorId, item: &Attestation) -> bool {
-        let assignment = self.assignment.clone();
-        let seats =
-            item.seats.iter().filter(|&(index, _)| assignment.is_substitute(index, substitute));
-        self.add_seats(substitute, item.proof_root, false, seats)
+        let (assignment, mut sets) = (&self.assignment, self.assignment.create_holder_sets());
+        for (index, seat) in item.seats.iter() {
+            if assignment.is_substitute(index, substitute) {
+                let holder = assignment.committees[index].auditors()[seat.index()];
+                sets[assignment.find_holder(holder).expect("it has a seat").0].insert(index);
+            }
+        }
+        self.add_seats(substitute, item.proof_root, false, sets.into_iter().enumerate())
     }
 
+    /// Counts `seats`, each of which is a holder's index with some of its transactions.
     fn add_seats(
         &mut self,
         auditor: AuditorId,
         proof_root: Digest,
         is_holder: bool,
-        seats: impl Iterator<Item = (usize, Seat)>,
+        seats: impl IntoIterator<Item = (usize, IndexSet)>,
     ) -> bool {
-        let (admitted, needs_all) = (self.admitted, self.assignment.requires_seven_verifiers());
-        let mut seats = seats.filter(|&(index, _)| admitted.contains(index)).peekable();
-        let Some(candidate) =
+        let (admitted, assignment) = (self.admitted, self.assignment.clone());
+        let seats = seats.into_iter().map(|(holder_index, set)| (holder_index, set & admitted));
+        let mut seats = seats.filter(|(_, indices)| !indices.is_empty()).peekable();
+        let Some(Candidate { backers, acknowledged, verified, stored, accepted, .. }) =
             seats.peek().and_then(|_| self.find_candidate(auditor, proof_root, is_holder))
         else {
             return false;
         };
-        candidate.backers.insert(auditor);
+        backers.insert(auditor);
         let mut is_new = false;
-        for (index, seat) in seats {
-            is_new |= candidate.verified[index].insert(seat);
-            is_new |= is_holder && candidate.acknowledged[index].insert(seat);
-            if candidate.acknowledged[index].len() >= ACCEPTANCE_QUORUM {
-                candidate.stored.insert(index);
-                if !needs_all || candidate.verified[index].len() == COMMITTEE_SIZE {
-                    candidate.accepted.insert(index);
-                }
-            }
+        for (holder_index, indices) in seats {
+            let counted = if is_holder { &mut *acknowledged } else { &mut *verified };
+            is_new |= !(indices - counted[holder_index]).is_empty();
+            counted[holder_index] |= indices;
+            verified[holder_index] |= indices;
         }
-        if !candidate.stored.is_empty() {
+        if is_new && backers.len() >= ACCEPTANCE_QUORUM {
+            *stored = admitted - assignment.find_incomplete(acknowledged, SPARE_SEAT_COUNT);
+            *accepted = match assignment.requires_seven_verifiers() {
+                true => *stored - assignment.find_incomplete(verified, 0),
+                false => *stored,
+            };
+        }
+        if !stored.is_empty() {
             self.candidates.retain(|candidate| candidate.proof_root == proof_root);
         }
         is_new
@@ -113,7 +125,7 @@ impl Verifications {
                 && other.starter != (auditor, is_holder)
         });
         if can_start {
-            let seats = vec![SeatSet::default(); self.assignment.committees.len()];
+            let seats = self.assignment.create_holder_sets();
             let (backers, stored, accepted) = Default::default();
             let (acknowledged, verified) = (seats.clone(), seats);
             self.candidates.push(Candidate {
@@ -158,32 +170,37 @@ impl Verifications {
     /// Whether the chosen root is the only one that any order of acknowledgements can choose.
     pub(crate) fn is_root_exclusive(&self) -> bool {
         self.get_chosen_candidate().is_some_and(|chosen| {
-            self.admitted
-                .iter()
-                .all(|index| chosen.acknowledged[index].len() >= EXCLUSIVE_SEAT_COUNT)
+            let spare_count = COMMITTEE_SIZE - EXCLUSIVE_SEAT_COUNT;
+            let incomplete = self.assignment.find_incomplete(&chosen.acknowledged, spare_count);
+            (incomplete & self.admitted).is_empty()
         })
     }
 
     /// Returns the unverified seat of each stored transaction among `indices` that has one.
     pub(crate) fn list_unverified_seats(&self, indices: IndexSet) -> SeatMap {
         let Some(chosen) = self.get_chosen_candidate() else { return SeatMap::default() };
-        let find_seat = |index: usize| {
-            Some((
-                index,
-                Seat::ALL.into_iter().find(|&seat| !chosen.verified[index].contains(seat))?,
-            ))
-        };
-        ((chosen.stored - chosen.accepted) & indices).iter().filter_map(find_seat).collect()
+        let waiting = (chosen.stored - chosen.accepted) & indices;
+        let mut seats = BTreeMap::new();
+        for (holder, missing) in self.assignment.list_missing(&chosen.verified) {
+            let find_seat = |index| Some((index, self.assignment.find_seat(index, holder)?));
+            seats.extend((missing & waiting).iter().filter_map(find_seat));
+        }
+        seats.into_iter().collect()
     }
 
-    /// Returns each transaction's acknowledged seats under the root that most auditors back.
-    pub(crate) fn list_acknowledged_seats(&self) -> impl Iterator<Item = SeatSet> {
-        let best = self.find_best_candidate();
-        let get_seats = move |index| best.map(|best| best.acknowledged[index]).unwrap_or_default();
-        (0..self.assignment.committees.len()).map(get_seats)
+    /// Returns, in ascending order, the holders that have not acknowledged some of `indices` under the
+    /// root that most auditors back, each with those transactions.
+    pub(crate) fn list_missing_holders(
+        &self,
+        indices: IndexSet,
+    ) -> impl Iterator<Item = (AuditorId, IndexSet)> {
+        let acknowledged = self.find_best_candidate().map_or(&[][..], |best| &best.acknowledged);
+        (self.assignment.list_missing(acknowledged))
+            .map(move |(holder, missing)| (holder, missing & indices))
+            .filter(|(_, missing)| !missing.is_empty())
     }
 
-    /// The auditors behind [`Self::list_acknowledged_seats`].
+    /// The auditors behind the root that most auditors back.
     pub(crate) fn list_backers(&self) -> impl Iterator<Item = AuditorId> {
         self.find_best_candidate().into_iter().flat_map(|best| &best.backers).copied()
     }

@@ -16,10 +16,18 @@ const WORD_COUNT: usize = MAX_BATCH_SIZE / 64;
 pub struct IndexSet([u64; WORD_COUNT]);
 
 impl IndexSet {
+    /// Returns the indices below `size`, which is at most [`MAX_BATCH_SIZE`].
+    pub fn from_size(size: usize) -> Self {
+        let get_word =
+            |index: usize| !u64::MAX.unbounded_shl(size.saturating_sub(64 * index) as u32);
+        Self(std::array::from_fn(get_word))
+    }
+
     /// Adds `index`.
     ///
     /// # Panics
     /// If `index` is not below [`MAX_BATCH_SIZE`].
+    #[inline]
     pub fn insert(&mut self, index: usize) {
         self.0[index / 64] |= 1 << (index % 64);
     }
@@ -44,6 +52,7 @@ impl IndexSet {
     }
 
     /// Whether the set has no index.
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.iter().fold(0, u64::bitor) == 0
     }
@@ -63,16 +72,19 @@ impl IndexSet {
 
     /// Returns the indices that are in at least `count` of `sets`. `count` is positive.
     pub fn find_common(sets: impl IntoIterator<Item = Self>, count: usize) -> Self {
-        // Element `n` has the indices that were in more than `n` sets.
         let mut levels = vec![Self::default(); count];
-        for set in sets {
-            levels
-                .iter_mut()
-                .fold(set, |carried, level| std::mem::replace(level, *level | carried) & carried);
-        }
+        sets.into_iter().for_each(|set| set.add_to_levels(&mut levels));
         levels[count - 1]
     }
 
+    /// Counts this set in `levels`, whose element `n` has the indices of more than `n` counted sets.
+    #[inline]
+    pub fn add_to_levels(self, levels: &mut [Self]) {
+        let add = |carried, level: &mut Self| std::mem::replace(level, *level | carried) & carried;
+        levels.iter_mut().fold(self, add);
+    }
+
+    #[inline]
     fn combine(self, other: Self, operation: impl Fn(u64, u64) -> u64) -> Self {
         Self(std::array::from_fn(|index| operation(self.0[index], other.0[index])))
     }
@@ -81,12 +93,14 @@ impl IndexSet {
 impl BitOr for IndexSet {
     type Output = Self;
 
+    #[inline]
     fn bitor(self, other: Self) -> Self {
         self.combine(other, u64::bitor)
     }
 }
 
 impl BitOrAssign for IndexSet {
+    #[inline]
     fn bitor_assign(&mut self, other: Self) {
         *self = *self | other;
     }
@@ -95,6 +109,7 @@ impl BitOrAssign for IndexSet {
 impl BitAnd for IndexSet {
     type Output = Self;
 
+    #[inline]
     fn bitand(self, other: Self) -> Self {
         self.combine(other, u64::bitand)
     }
@@ -103,6 +118,7 @@ impl BitAnd for IndexSet {
 impl Sub for IndexSet {
     type Output = Self;
 
+    #[inline]
     fn sub(self, other: Self) -> Self {
         self.combine(other, |included, excluded| included & !excluded)
     }
@@ -162,6 +178,27 @@ pub struct Outcomes {
 }
 
 impl Outcomes {
+    /// The number of distinct outcomes.
+    pub const KIND_COUNT: usize = 5;
+
+    /// Returns the transactions of each distinct outcome, in a fixed order.
+    pub fn partition_indices(&self) -> [IndexSet; Self::KIND_COUNT] {
+        let (limit, sanctions) = (self.fails_counterparty_limit, self.fails_sanctions);
+        let well_formed = self.indices - self.fails_well_formed;
+        let (within, beyond) = (well_formed - limit, well_formed & limit);
+        let ill_formed = self.indices - well_formed;
+        [within - sanctions, within & sanctions, beyond - sanctions, beyond & sanctions, ill_formed]
+    }
+
+    /// Returns the same outcomes as [`Self::insert`] encodes them. A decoded value may set the other
+    /// rules of an ill-formed transaction either way.
+    #[must_use]
+    pub fn to_canonical(self) -> Self {
+        let fails_counterparty_limit = self.fails_counterparty_limit | self.fails_well_formed;
+        let fails_sanctions = self.fails_sanctions | self.fails_well_formed;
+        Self { fails_counterparty_limit, fails_sanctions, ..self }.select(self.indices)
+    }
+
     /// The transactions that have an outcome.
     pub fn indices(&self) -> IndexSet {
         self.indices

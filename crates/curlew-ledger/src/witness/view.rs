@@ -6,10 +6,11 @@ use std::sync::Arc;
 use curlew_crypto::Digest;
 use curlew_messages::block::Acceptance;
 use curlew_messages::genesis::FirmId;
-use curlew_messages::{Assignment, IndexSet, Network};
+use curlew_messages::{IndexSet, Network};
 use curlew_rules::MemberId;
 
 use crate::Ledger;
+use crate::assignment::IndexedAssignment;
 
 /// The batches that have an undecided transaction after some block.
 pub struct LedgerView {
@@ -20,7 +21,7 @@ pub struct LedgerView {
 
 pub(super) struct UndecidedBatch {
     pub(super) member: MemberId,
-    pub(super) assignment: Arc<Assignment>,
+    pub(super) assignment: Arc<IndexedAssignment>,
     pub(super) admitted: IndexSet,
     pub(super) accepted: IndexSet,
     proof_root: Option<Digest>,
