@@ -8,7 +8,7 @@ use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::report::{Acknowledgement, Vote};
 use curlew_messages::substitution::Attestation;
 use curlew_messages::witness::get_witness_quorum;
-use curlew_messages::{IndexSet, Outcomes};
+use curlew_messages::{IndexSet, NodeId, Outcomes};
 
 use crate::shares::{Ordering, ShareSet};
 use crate::substitute::Substitution;
@@ -23,6 +23,8 @@ pub(crate) struct TrackedBatch {
     pub(crate) ordering: Option<Ordering>,
     /// Whether the one deal that the auditor considers as a holder has arrived.
     pub(crate) has_deal: bool,
+    /// The process that counts the votes. After a restart, it is known from a relayed acceptance.
+    pub(crate) gateway: Option<NodeId>,
     pub(crate) substitution: Substitution,
     pub(crate) shares: Option<ShareSet>,
     pub(crate) is_durable: bool,

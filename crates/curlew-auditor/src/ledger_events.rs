@@ -6,7 +6,7 @@ use curlew_follower::FollowedBlock;
 use curlew_messages::block::{Acceptance, Batch, CertifiedEvent, Event};
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::witness::{get_witness_quorum, list_witnesses};
-use curlew_messages::{Draw, IndexSet, LaneDraws};
+use curlew_messages::{Draw, IndexSet, LaneDraws, NodeId};
 use curlew_rules::MemberId;
 
 use crate::batch::TrackedBatch;
@@ -126,18 +126,21 @@ impl Auditor {
     }
 
     /// Verification takes a pairing, so a member gets at most one failed attempt for each own batch.
-    pub(crate) fn handle_relayed_event(&mut self, member: MemberId, certified: &CertifiedEvent) {
+    pub(crate) fn handle_relayed_event(
+        &mut self,
+        member: MemberId,
+        sender: NodeId,
+        certified: &CertifiedEvent,
+    ) {
         let Some((batch, acceptance)) = certified.event.get_acceptance() else { return };
-        let tracked = self.batches.get_mut(&batch).filter(|tracked| {
-            !tracked.has_forged_relay
-                && tracked.shares.as_ref().is_some_and(|shares| shares.header.member == member)
-                && tracked
-                    .acceptance
-                    .is_none_or(|known| !(acceptance.indices - known.indices).is_empty())
-        });
-        let Some((tracked, (_, verifier))) = tracked.zip(self.follower.beacon_key()) else {
-            return;
+        let is_own = |tracked: &&mut Box<TrackedBatch>| {
+            tracked.shares.as_ref().is_some_and(|shares| shares.header.member == member)
         };
+        let Some(tracked) = self.batches.get_mut(&batch).filter(is_own) else { return };
+        tracked.gateway.get_or_insert(sender);
+        let is_needed = !tracked.has_forged_relay
+            && tracked.acceptance.is_none_or(|it| !(acceptance.indices - it.indices).is_empty());
+        let Some((_, verifier)) = self.follower.beacon_key().filter(|_| is_needed) else { return };
         match certified.verify(verifier) {
             Ok(()) => self.apply_acceptance(batch, acceptance),
             Err(_) => tracked.has_forged_relay = true,

@@ -174,12 +174,12 @@ impl Auditor {
     /// Handles a frame from an authenticated peer. An unexpected one is dropped.
     pub fn handle_frame(&mut self, now_ms: u64, sender: NodeId, frame: &Bytes) {
         let Ok(message) = codec::decode(frame) else { return };
-        match (sender, message) {
+        match (sender.to_identity(), message) {
             (NodeId::Ledger(_), Message::MaintenanceBlocks(results)) => {
                 self.maintenance.inputs.push(MaintenanceInput::FetchedBlocks(results));
             }
-            (NodeId::Gateway(member), Message::GetTotals) => {
-                self.maintenance.inputs.push(MaintenanceInput::TotalsRequest(member));
+            (NodeId::Gateway(_), Message::GetTotals) => {
+                self.maintenance.inputs.push(MaintenanceInput::TotalsRequest(sender));
             }
             (NodeId::Ledger(firm), Message::Receipts(receipts)) => {
                 self.handle_receipts(firm, receipts);
@@ -207,7 +207,7 @@ impl Auditor {
                 self.handle_substitute_deal(member, &seats, &deal);
             }
             (NodeId::Gateway(member), Message::Acceptance(event)) => {
-                self.handle_relayed_event(member, &event);
+                self.handle_relayed_event(member, sender, &event);
             }
             (NodeId::Auditor(sender), Message::Answers(answers)) => {
                 self.handle_answers(sender, &answers);

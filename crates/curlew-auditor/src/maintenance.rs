@@ -6,12 +6,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use curlew_beacon::BeaconVerifier;
 use curlew_follower::FollowedBlock;
-use curlew_messages::Network;
 use curlew_messages::block::{CertifiedBlock, PolicyId, SignedResult};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::{DiskCounter, JobId, MaintenanceEvent};
 use curlew_messages::message::JobFragment;
-use curlew_rules::{MemberId, Policy};
+use curlew_messages::{Network, NodeId};
+use curlew_rules::Policy;
 
 use crate::Auditor;
 
@@ -45,8 +45,8 @@ pub enum MaintenanceInput {
     },
     /// A part of another auditor's message.
     Fragment(AuditorId, JobFragment),
-    /// The gateway of this member asks for the member's totals.
-    TotalsRequest(MemberId),
+    /// This gateway process asks for its member's totals.
+    TotalsRequest(NodeId),
     /// The auditors that are now disconnected.
     Unreachable(BTreeSet<AuditorId>),
     /// The connection to this auditor ended, so it may have restarted and left its jobs.

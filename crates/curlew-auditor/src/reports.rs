@@ -70,12 +70,14 @@ impl Auditor {
         let EntryBody::Report(report) = &entry.body else { return };
         let mut votes = BTreeMap::<_, Vec<_>>::new();
         for signed in report.detach_votes(entry.signature) {
-            if let Some(shares) = &self.batches[&signed.vote.batch].shares {
-                votes.entry(shares.header.member).or_default().push(signed);
+            let tracked = &self.batches[&signed.vote.batch];
+            if let Some(shares) = &tracked.shares {
+                let gateway = tracked.gateway.unwrap_or(NodeId::Gateway(shares.header.member));
+                votes.entry(gateway).or_default().push(signed);
             }
         }
-        for (member, votes) in votes {
-            self.outbox.send(NodeId::Gateway(member), &Message::Votes(votes));
+        for (gateway, votes) in votes {
+            self.outbox.send(gateway, &Message::Votes(votes));
         }
     }
 }

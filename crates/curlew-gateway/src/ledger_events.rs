@@ -3,7 +3,6 @@
 use curlew_follower::FollowedBlock;
 use curlew_follower::pacing::Now;
 use curlew_follower::stages::Stage;
-use curlew_indexer::SessionId;
 use curlew_messages::block::{Batch, CertifiedBlock, Event};
 use curlew_messages::entry::SessionOpening;
 use curlew_messages::{LaneDraws, Network};
@@ -38,7 +37,7 @@ impl Gateway {
                     Session::Opening { .. } => {
                         let records =
                             fed_records.next().expect("the follower requires the records");
-                        self.index_writer.add_own_batch(batch, records);
+                        self.index_writer.add_own_batch(now.height, batch, Some(records));
                     }
                 },
                 Event::Maintenance(event) => {
@@ -98,8 +97,7 @@ impl Gateway {
     }
 
     fn apply_session(&mut self, opening: &SessionOpening) -> Result<(), GatewayError> {
-        self.index_writer.cursor.session =
-            Some(SessionId { number: opening.session, nonce: opening.nonce });
+        self.index_writer.apply_own_claim(&(*opening).into())?;
         self.session = match self.session {
             Session::Open(_) => return Err(GatewayError::Superseded),
             Session::Opening { .. } if opening.nonce == self.nonce => {
@@ -125,7 +123,7 @@ impl Gateway {
         // A copy of this process, resumed from a memory snapshot, has the same session and sequence
         // numbers. Dealing its batch would report other payments as accepted.
         let commitment_tree = batch.verify_records(&records).ok_or(GatewayError::Superseded)?;
-        self.index_writer.add_own_batch(batch, &records);
+        self.index_writer.add_own_batch(now.height, batch, Some(&records));
         let own_batch = OwnBatch::new(records.clone(), policy.id.version, ordering, now);
         self.own_batches.insert(batch.first_position, own_batch);
         let (header, beacon) = (&block.result.header, block.beacon());

@@ -421,7 +421,8 @@ impl Gateway {
         if !self.follower.is_synchronized(now_ms) {
             return;
         }
-        let session = self.index_writer.cursor.session.map_or(1, |latest| latest.number + 1);
+        let session =
+            self.index_writer.cursor.sessions.iter().last().map_or(1, |latest| latest.number + 1);
         let opening = SessionOpening { member: self.member, session, nonce: self.nonce };
         let entry = EntryBody::SessionOpening(opening).sign(&self.network, &*self.keys.current);
         self.follower.resubmit_entry(now_ms, &codec::encode(&entry), &mut self.outbox);

@@ -3,15 +3,17 @@
 //! All of it follows from the ledger. It is written atomically but without waiting for the disk; a
 //! gateway that loses a suffix of its writes, or all of them, follows the ledger from there again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
 use curlew_api::{PaymentState, RefusalReason};
 use curlew_crypto::Digest;
+use curlew_messages::block::Batch;
 use curlew_messages::codec::Stored;
 use curlew_messages::entry::{SessionOpening, Tag};
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::shards::SessionTable;
 use curlew_messages::{IndexSet, Outcomes};
 use curlew_rules::{Currency, MemberId, PublicTerms, SettlementDate, TransactionKind};
 use serde::{Deserialize, Serialize};
@@ -83,8 +85,10 @@ pub struct Cursor {
     pub height: u64,
     /// The beacon of the block at `height`.
     pub beacon: Option<Digest>,
-    /// The member's latest session.
-    pub session: Option<SessionId>,
+    /// The member's current sessions, with their nonces.
+    pub sessions: SessionTable<Tag>,
+    /// The batches of the member's other replicas whose records the index lacks, in ledger order.
+    pub unindexed_batches: VecDeque<UnindexedBatch>,
     /// The member's batches that are not closed, with their sessions.
     pub unclosed_batches: BTreeMap<u64, u64>,
     /// The totals up to `height`.
@@ -93,6 +97,17 @@ pub struct Cursor {
 
 impl Stored<'_> for Cursor {
     const FORMAT_VERSION: u8 = 2;
+}
+
+/// A batch of the member whose payment rows are not written yet.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UnindexedBatch {
+    /// The block that ordered it.
+    pub height: u64,
+    /// The session of its submissions.
+    pub session: SessionId,
+    /// What its records are verified with.
+    pub batch: Batch,
 }
 
 /// A session that the ledger has opened.
@@ -175,6 +190,11 @@ pub struct BatchRecord {
     pub size: usize,
     /// The submitting member.
     pub member: MemberId,
+    /// The number of the submitting session.
+    pub session: u64,
+    /// Whether a replica of the gateway's own member found the submitting one failed before the batch
+    /// closed. Its refusals are then not final.
+    pub is_orphaned: bool,
     /// The policy that the transactions are audited under.
     pub policy_version: u64,
     /// The beacon of the draw.

@@ -10,12 +10,15 @@ use curlew_messages::block::{Batch, CertifiedBlock, Event};
 use curlew_messages::entry::TransactionRecord;
 use curlew_messages::maintenance::MaintenanceEvent;
 use curlew_messages::maintenance::day::Calendar;
+use curlew_messages::shards::{ReplicaId, ShardClaim};
 use curlew_messages::{IndexSet, Outcomes};
 
 use crate::groups::GroupRow;
-use crate::index::{BatchRecord, Cursor, Index, PaymentRow, RevisionRow, Row, SessionRow};
+use crate::index::{
+    BatchRecord, Cursor, Index, PaymentRow, RevisionRow, Row, SessionRow, UnindexedBatch,
+};
 use crate::verdict_journal::VerdictJournal;
-use crate::{days, holders, reaudits};
+use crate::{SessionId, days, holders, reaudits};
 
 /// The transactions of one batch whose state an event or a vote changed.
 pub struct Change<'a> {
@@ -59,18 +62,63 @@ impl IndexWriter {
     /// Returns the state of the transaction at `position`, which is ordered. It never shows a verdict
     /// that is not yet in the index, from which listings are read.
     pub fn get_state(&self, position: u64) -> io::Result<PaymentState> {
+        self.read_batch(position, |record| record.get_state(position))
+    }
+
+    /// Calls `read` with the written record of the batch that has the ordered `position`.
+    pub fn read_batch<T>(
+        &self,
+        position: u64,
+        read: impl FnOnce(&BatchRecord) -> T,
+    ) -> io::Result<T> {
         let cached = self.cache.range(..=position).next_back().map(|(_, record)| record);
         let written =
             cached.filter(|record| !self.changed_batches.contains(&record.first_position));
         match written.filter(|record| record.positions().contains(&position)) {
-            Some(record) => Ok(record.get_state(position)),
-            None => Ok(load_batch(&self.index, position)?.get_state(position)),
+            Some(record) => Ok(read(record)),
+            None => Ok(read(&load_batch(&self.index, position)?)),
+        }
+    }
+
+    /// Applies a `claim` of the gateway's own member.
+    pub fn apply_own_claim(&mut self, claim: &ShardClaim) -> io::Result<()> {
+        let Cursor { sessions, unclosed_batches, .. } = &mut self.cursor;
+        sessions.open_session(claim.opening.session, claim.shards, claim.opening.nonce);
+        let orphaned = unclosed_batches.iter().filter(|&(_, &it)| claim.orphans_session(it));
+        for batch in Vec::from_iter(orphaned.map(|(&batch, _)| batch)) {
+            self.modify_batch(batch)?.is_orphaned = true;
+        }
+        Ok(())
+    }
+
+    /// Adds the member's own `batch`, which the block at `height` orders. Without `records`, it joins
+    /// [`Cursor::unindexed_batches`].
+    pub fn add_own_batch(
+        &mut self,
+        height: u64,
+        batch: &Batch,
+        records: Option<&[TransactionRecord]>,
+    ) {
+        let session = self.cursor.sessions.get_session(ReplicaId::from_session(batch.session));
+        let nonce = session.expect("a session opens before its batches").state;
+        let session = SessionId { number: batch.session, nonce };
+        self.cursor.unclosed_batches.insert(batch.first_position, batch.session);
+        match records {
+            Some(records) => self.add_records(session, batch, records),
+            None => {
+                let unindexed = UnindexedBatch { height, session, batch: batch.clone() };
+                self.cursor.unindexed_batches.push_back(unindexed);
+            }
         }
     }
 
     /// Points the payments of the member's own `batch` at their new positions.
-    pub fn add_own_batch(&mut self, batch: &Batch, records: &[TransactionRecord]) {
-        let session = self.cursor.session.expect("a session opens before its batches");
+    pub fn add_records(
+        &mut self,
+        session: SessionId,
+        batch: &Batch,
+        records: &[TransactionRecord],
+    ) {
         let sequences = batch
             .parts
             .iter()
@@ -82,7 +130,6 @@ impl IndexWriter {
             self.unwritten_rows.extend(RevisionRow::build_row(record.terms));
         }
         self.unwritten_rows.extend(GroupRow::build_rows(batch.member, session, records));
-        self.cursor.unclosed_batches.insert(batch.first_position, batch.session);
     }
 
     /// Applies one event of the next block.
@@ -116,8 +163,10 @@ impl IndexWriter {
                 *self.cursor.summary.false_vote_counts.entry(auditor).or_default() += 1;
                 return Ok(None);
             }
-            Event::SessionOpened(opening) => {
-                self.unwritten_rows.push(SessionRow::build_row(opening, header.next_position));
+            Event::SessionOpened(_) | Event::ShardsClaimed(_) => {
+                let build_row =
+                    |claim: ShardClaim| SessionRow::build_row(claim.opening, header.next_position);
+                self.unwritten_rows.extend(event.get_claim().map(build_row));
                 return Ok(None);
             }
             Event::Maintenance(_) => {
@@ -261,6 +310,8 @@ fn create_record(block: &CertifiedBlock, batch: &Batch) -> BatchRecord {
         first_position: batch.first_position,
         size: batch.size(),
         member: batch.member,
+        session: batch.session,
+        is_orphaned: false,
         policy_version: header.policy.map_or(0, |policy| policy.version),
         beacon: block.beacon(),
         roster_version: header.roster.version,

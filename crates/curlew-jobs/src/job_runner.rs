@@ -168,8 +168,8 @@ impl JobRunner {
                 counters.insert(job, counter);
                 counters.retain(|job, _| self.tasks.contains_key(job));
             }
-            MaintenanceInput::TotalsRequest(member) => {
-                let reply = self.totals_server.handle_request(now_ms, &*self.vault, member)?;
+            MaintenanceInput::TotalsRequest(gateway) => {
+                let reply = self.totals_server.handle_request(now_ms, &*self.vault, gateway)?;
                 self.shared.borrow_mut().outputs.extend(reply);
                 return Ok(());
             }

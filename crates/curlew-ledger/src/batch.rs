@@ -22,6 +22,9 @@ use crate::verifications::{SPARE_SEAT_COUNT, Verifications};
 #[derive(Serialize, Deserialize)]
 pub(crate) struct OpenBatch {
     pub(crate) member: MemberId,
+    pub(crate) session: u64,
+    /// Whether another of the member's gateway processes has found that of `session` failed.
+    pub(crate) is_orphaned: bool,
     pub(crate) ordered_at: Instant,
     /// The time from the ordering to the first acceptance.
     pub(crate) acceptance_delay_ms: Option<u64>,
@@ -60,6 +63,7 @@ pub(crate) struct Closing {
 impl OpenBatch {
     pub(crate) fn new(
         member: MemberId,
+        session: u64,
         size: usize,
         barred: IndexSet,
         policy_version: u64,
@@ -67,6 +71,8 @@ impl OpenBatch {
     ) -> Self {
         Self {
             member,
+            session,
+            is_orphaned: false,
             ordered_at: now,
             acceptance_delay_ms: None,
             size,

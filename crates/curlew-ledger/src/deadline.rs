@@ -2,7 +2,7 @@
 //!
 //! The acceptance timeout allows for a congested network. A transaction that waits only for holders
 //! that are absent for everyone is refused much earlier, so that its retry draws other ones. See
-//! journal/absent-holders.md.
+//! journal/absent-holders.md. So is one whose gateway process has failed, so that another can retry it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,9 +22,12 @@ impl State {
     /// acknowledgements.
     pub(crate) fn expire_batches(&mut self, network: &Network) -> BTreeSet<u64> {
         let timeout_ms = network.genesis().parameters.acceptance_timeout_ms;
-        let stranded = self.list_stranded_batches(network, timeout_ms / OVERDUE_TIMEOUT_DIVISOR);
+        let overdue_ms = timeout_ms / OVERDUE_TIMEOUT_DIVISOR;
+        let stranded = self.list_stranded_batches(network, overdue_ms);
+        let orphaned = (self.list_older_batches(network, overdue_ms))
+            .filter(|first_position| self.batches[first_position].is_orphaned);
         let expired = self.list_older_batches(network, timeout_ms);
-        for first_position in Vec::from_iter(expired.chain(stranded)) {
+        for first_position in Vec::from_iter(expired.chain(stranded).chain(orphaned)) {
             self.batches.entry(first_position).and_modify(OpenBatch::expire);
         }
         let sealed = self.unclosed.iter().copied().filter(|batch| self.batches[batch].is_sealed());

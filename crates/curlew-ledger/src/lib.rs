@@ -161,6 +161,7 @@ impl Ledger {
                     let is_opened = self.get_member(opening.member).open_session(opening.session);
                     events.extend(is_opened.then_some(Event::SessionOpened(opening)));
                 }
+                Some(EntryBody::ShardClaim(claim)) => events.extend(self.state.apply_claim(claim)),
                 Some(EntryBody::Submission(submission)) => {
                     submissions.push((entry_index, submission))
                 }

@@ -1,27 +1,43 @@
-//! Which submissions of a member the ledger admits: its session, sequence numbers and throttle.
+//! Which submissions of a member the ledger admits: its sessions, their shards and sequence numbers,
+//! and its throttle.
 
 pub(crate) mod version_1;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use curlew_messages::entry::{MAX_SUBMISSION_SIZE, Submission};
+use curlew_messages::block::Event;
+use curlew_messages::entry::{MAX_SUBMISSION_SIZE, Submission, TransactionRecord};
+use curlew_messages::shards::{SessionTable, Shard, ShardClaim, ShardSet};
 use serde::{Deserialize, Serialize};
 
-/// The bounds of a member's window of undecided transactions.
+use crate::State;
+
+/// The bounds of a member's window of undecided transactions. The maximum allows 170,000 payments a
+/// second even if each takes the default acceptance timeout.
 const MIN_WINDOW: usize = 256;
-const MAX_WINDOW: usize = 65_536;
+const INITIAL_WINDOW: usize = 1 << 16;
+const MAX_WINDOW: usize = 1 << 19;
 /// An abandoned draw shrinks the window by as much as this many acceptances grow it.
 const ABANDONMENT_COST: usize = 16;
-/// The most ordered sequence numbers remembered above a member's floor.
+/// The most ordered sequence numbers remembered above a session's floor.
 const MAX_SEQUENCE_COUNT: usize = 4096;
 
+/// The sequence numbers that a session can no longer use.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Sequences {
+    floor: u64,
+    ordered: BTreeSet<u64>,
+}
+
+/// The throttle covers all of a member's sessions, or each replica would multiply the draws that the
+/// member can discard.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct MemberState {
-    /// 0 before the first session.
-    session: u64,
-    sequence_floor: u64,
-    ordered_sequences: BTreeSet<u64>,
+    sessions: SessionTable<Sequences>,
     undecided_count: usize,
+    /// The refused transactions of orphaned batches, by the time of their regular deadline. They stay
+    /// in `undecided_count` until then, so a takeover discards draws no faster than a timeout.
+    early_refusal_counts: BTreeMap<u64, usize>,
     /// A refusal takes the whole acceptance timeout, so a small window limits how many committees a
     /// member can discard per second.
     window: usize,
@@ -30,43 +46,49 @@ pub(crate) struct MemberState {
 impl Default for MemberState {
     fn default() -> Self {
         Self {
-            session: 0,
-            sequence_floor: 0,
-            ordered_sequences: BTreeSet::new(),
+            sessions: SessionTable::default(),
             undecided_count: 0,
-            window: MAX_WINDOW,
+            early_refusal_counts: BTreeMap::new(),
+            window: INITIAL_WINDOW,
         }
     }
 }
 
 impl MemberState {
-    /// Begins `session` if it is newer than the current one, and returns whether it did.
+    /// Begins `session` with every shard if it is newer than all others, and returns whether it did.
     pub(crate) fn open_session(&mut self, session: u64) -> bool {
-        let is_newer = session > self.session;
+        let is_newer = session > self.sessions.iter().map(|it| it.number).max().unwrap_or(0);
         if is_newer {
-            (self.session, self.sequence_floor) = (session, 0);
-            self.ordered_sequences.clear();
+            self.sessions.open_session(session, ShardSet::ALL, Sequences::default());
         }
         is_newer
     }
 
-    /// Returns whether to order `submission`. A throttled one can be sent again unchanged.
-    pub(crate) fn admit(&mut self, submission: &Submission) -> bool {
-        if self.session == 0 || submission.session != self.session {
+    /// Returns whether to order `submission` at the ledger time `now_ms`. A throttled one can be sent
+    /// again unchanged.
+    pub(crate) fn admit(&mut self, now_ms: u64, submission: &Submission) -> bool {
+        let expired = self.early_refusal_counts.extract_if(..=now_ms, |_, _| true);
+        self.undecided_count -= expired.map(|(_, count)| count).sum::<usize>();
+        let Some(session) = self.sessions.find_session_mut(submission.session) else {
             return false;
-        }
-        if submission.sequence_floor > self.sequence_floor {
-            self.sequence_floor = submission.sequence_floor;
-            self.ordered_sequences = self.ordered_sequences.split_off(&self.sequence_floor);
+        };
+        let (shards, sequences) = (session.shards, &mut session.state);
+        if submission.sequence_floor > sequences.floor {
+            sequences.floor = submission.sequence_floor;
+            sequences.ordered = sequences.ordered.split_off(&sequences.floor);
         }
         // The floor's own submission always fits, so a full set cannot block the floor's advance.
-        let has_sequence_capacity = self.ordered_sequences.len() < MAX_SEQUENCE_COUNT
-            || submission.sequence == self.sequence_floor;
+        let has_sequence_capacity =
+            sequences.ordered.len() < MAX_SEQUENCE_COUNT || submission.sequence == sequences.floor;
+        let is_owned = |record: &TransactionRecord| {
+            shards.contains(Shard::from_transaction(record.terms.kind, record.id_tag))
+        };
         let is_admitted = (1..=MAX_SUBMISSION_SIZE).contains(&submission.records.len())
-            && submission.sequence >= self.sequence_floor
+            && submission.sequence >= sequences.floor
             && self.undecided_count < self.window
             && has_sequence_capacity
-            && self.ordered_sequences.insert(submission.sequence);
+            && submission.records.iter().all(is_owned)
+            && sequences.ordered.insert(submission.sequence);
         if is_admitted {
             self.undecided_count += submission.records.len();
         }
@@ -78,14 +100,37 @@ impl MemberState {
         self.window = (self.window + accepted_count).min(MAX_WINDOW);
     }
 
-    pub(crate) fn record_refusals(&mut self, refused_count: usize, abandoned_count: usize) {
-        self.undecided_count -= refused_count;
-        self.record_abandonments(abandoned_count);
+    /// `deadline_ms` is the regular deadline of a batch that was orphaned.
+    pub(crate) fn record_refusals(&mut self, refused_count: usize, deadline_ms: Option<u64>) {
+        match deadline_ms.filter(|_| refused_count > 0) {
+            Some(time_ms) => {
+                *self.early_refusal_counts.entry(time_ms).or_default() += refused_count
+            }
+            None => self.undecided_count -= refused_count,
+        }
     }
 
     /// An ill-formed transaction counts too: it discards a draw as well as withheld shares do.
     pub(crate) fn record_abandonments(&mut self, abandoned_count: usize) {
         self.window =
             self.window.saturating_sub(ABANDONMENT_COST * abandoned_count).max(MIN_WINDOW);
+    }
+}
+
+impl State {
+    /// Opens the session of `claim` and returns its event, unless the claim is outdated.
+    pub(crate) fn apply_claim(&mut self, claim: ShardClaim) -> Option<Event> {
+        let member = claim.opening.member;
+        let sessions = &mut self.members[usize::from(member.0)].sessions;
+        if !sessions.admits_claim(&claim) {
+            return None;
+        }
+        sessions.open_session(claim.opening.session, claim.shards, Sequences::default());
+        if !claim.failed_replicas.is_empty() {
+            for batch in self.batches.values_mut().filter(|batch| batch.member == member) {
+                batch.is_orphaned |= claim.orphans_session(batch.session);
+            }
+        }
+        Some(Event::ShardsClaimed(Box::new(claim)))
     }
 }

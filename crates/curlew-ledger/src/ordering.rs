@@ -38,17 +38,18 @@ fn join_submissions(submissions: Vec<(u32, Submission)>) -> Vec<JoinedBatch> {
 }
 
 impl Ledger {
-    /// Joins each member's admissible submissions into batches, and returns whether there are any.
+    /// Joins each session's admissible submissions into batches, and returns whether there are any.
     pub(crate) fn order_submissions(
         &mut self,
         mut submissions: Vec<(u32, Submission)>,
         events: &mut Vec<Event>,
     ) -> bool {
         let Some((PolicyId { version, .. }, _)) = self.policy() else { return false };
-        submissions.sort_by_key(|(_, submission)| (submission.member, submission.sequence));
+        submissions.sort_by_key(|(_, it)| (it.member, it.session, it.sequence));
+        let now_ms = self.state.now.time_ms;
         submissions.retain(|(_, submission)| {
             submission.policy_version == version
-                && self.get_member(submission.member).admit(submission)
+                && self.get_member(submission.member).admit(now_ms, submission)
         });
         let joined = join_submissions(submissions);
         let transaction_count = joined.iter().map(|batch| batch.records.len()).sum();
@@ -65,7 +66,7 @@ impl Ledger {
             let terms = records.iter().map(|record| record.terms);
             let reasons = maintenance.admit_batch(members.len(), member, first_position, terms);
             let barred = reasons.values().flat_map(|indices| indices.iter()).collect();
-            let batch = OpenBatch::new(member, records.len(), barred, version, *now);
+            let batch = OpenBatch::new(member, session, records.len(), barred, version, *now);
             batches.insert(first_position, batch);
             unclosed.insert(first_position);
             events.push(Event::Ordered(Batch {

@@ -87,7 +87,11 @@ impl Ledger {
             if unclosed.contains(&first_position) && (is_expired || batch.is_fully_acknowledged()) {
                 unclosed.remove(&first_position);
                 let closing = batch.close(|auditor| suspensions.is_suspended(auditor));
-                member.record_refusals(closing.refused_count, closing.abandoned_count);
+                let timeout_ms = self.network.genesis().parameters.acceptance_timeout_ms;
+                let deadline_ms =
+                    batch.is_orphaned.then_some(batch.ordered_at.time_ms + timeout_ms);
+                member.record_refusals(closing.refused_count, deadline_ms);
+                member.record_abandonments(closing.abandoned_count);
                 for (auditor, has_acknowledged) in closing.participation {
                     suspensions.record_participation(
                         &self.network,

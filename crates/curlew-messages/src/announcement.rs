@@ -44,7 +44,7 @@ pub fn hash_stored_result(result: &[u8]) -> Digest {
 /// Returns the gateways that have a batch ordered in `result`.
 pub fn list_recipients(result: &BlockResult) -> BTreeSet<NodeId> {
     let get_gateway = |event: &Event| match event {
-        Event::Ordered(batch) => Some(NodeId::Gateway(batch.member)),
+        Event::Ordered(batch) => Some(batch.get_gateway()),
         _ => None,
     };
     result.events.iter().filter_map(get_gateway).collect()

@@ -18,6 +18,7 @@ use crate::genesis::MAX_AUDITOR_COUNT;
 use crate::maintenance::MaintenanceEvent;
 use crate::maintenance::day::BarReason;
 use crate::roster::RosterId;
+use crate::shards::ShardClaim;
 use crate::{AuditorId, IndexSet, Outcomes, codec};
 
 /// The most events and missing holders in one result. A follower decodes a result before it can
@@ -126,7 +127,7 @@ pub struct Acceptance {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "snake_case")]
 pub enum Event {
-    /// A member's session began.
+    /// A member's session of release 0.1.0 began.
     SessionOpened(SessionOpening),
     /// Transactions were assigned their positions. This block's beacon draws their committees.
     Ordered(Batch),
@@ -186,6 +187,8 @@ pub enum Event {
         /// The transactions.
         indices: IndexSet,
     },
+    /// The session of one of a member's gateway processes began.
+    ShardsClaimed(Box<ShardClaim>),
 }
 
 impl Event {

@@ -20,6 +20,7 @@ pub fn is_confirmer(firm: FirmId, follower: NodeId) -> bool {
     let follower_index = match follower {
         NodeId::Auditor(auditor) => auditor.0,
         NodeId::Gateway(member) => member.0.into(),
+        NodeId::Replica(member, replica) => (member.0 ^ replica.0).into(),
         NodeId::Ledger(_) | NodeId::Operator(_) => return false,
     };
     u16::from(firm.0) % 2 == follower_index % 2

@@ -10,6 +10,7 @@ use crate::block::PolicyId;
 use crate::maintenance::day::TimeAttestation;
 use crate::maintenance::{Approval, DiskReport, Post};
 use crate::report::Report;
+use crate::shards::ShardClaim;
 use crate::substitution::SubstituteReport;
 use crate::witness::Seal;
 use crate::{FirmId, IndexSet, Network, NodeId, codec};
@@ -74,14 +75,14 @@ pub fn hash_leaf(terms: PublicTerms, commitment: Digest) -> Digest {
     codec::hash("batch/leaf", &(terms, commitment))
 }
 
-/// Voids every unordered submission of the member's earlier sessions. A gateway opens a session
+/// Voids every unordered submission of its replica's earlier sessions. A gateway opens a session
 /// whenever it starts, so that nothing it sent before a crash can be ordered afterwards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SessionOpening {
     /// The gateway's member.
     pub member: MemberId,
-    /// Greater than the number of the member's current session.
+    /// Greater than the number of the replica's current session.
     pub session: u64,
     /// A random value by which the gateway recognizes its own opening.
     pub nonce: Tag,
@@ -92,7 +93,7 @@ pub struct SessionOpening {
 pub struct Submission {
     /// The gateway's member.
     pub member: MemberId,
-    /// The member's current session.
+    /// The current session of one of the member's replicas.
     pub session: u64,
     /// Distinct for each submission of the session. The ledger orders each at most once.
     pub sequence: u64,
@@ -140,7 +141,7 @@ impl PolicyChunk {
 /// The content of an entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EntryBody {
-    /// From a gateway.
+    /// From a gateway of release 0.1.0.
     SessionOpening(SessionOpening),
     /// From a gateway.
     Submission(Submission),
@@ -162,6 +163,8 @@ pub enum EntryBody {
     Time(TimeAttestation),
     /// From a ledger node.
     Seal(Seal),
+    /// From a gateway.
+    ShardClaim(ShardClaim),
 }
 
 impl EntryBody {
@@ -169,6 +172,7 @@ impl EntryBody {
     pub fn author(&self) -> NodeId {
         match self {
             Self::SessionOpening(opening) => NodeId::Gateway(opening.member),
+            Self::ShardClaim(claim) => NodeId::Gateway(claim.opening.member),
             Self::Submission(submission) => NodeId::Gateway(submission.member),
             Self::Report(report) => NodeId::Auditor(report.auditor),
             Self::PolicyProposal(proposal) => NodeId::Operator(proposal.firm),
@@ -187,7 +191,7 @@ impl EntryBody {
     /// reaches the next leader, and each witness, in one hop.
     pub fn is_broadcast(&self) -> bool {
         match self {
-            Self::Submission(_) => true,
+            Self::Submission(_) | Self::ShardClaim(_) => true,
             Self::Report(report) if !report.votes.is_empty() => true,
             _ => self.is_evidence(),
         }

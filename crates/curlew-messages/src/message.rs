@@ -104,6 +104,34 @@ pub enum Message<'a> {
         #[serde(deserialize_with = "deserialize_bounded::<MAX_BLOCK_COUNT, _, _>")]
         Vec<SignedResult>,
     ),
+    /// From a gateway to a ledger node: asks for the height of its last executed block.
+    GetHeight {
+        /// Repeated in the reply.
+        request_id: u64,
+    },
+    /// From a ledger node: the reply to [`Self::GetHeight`].
+    Height {
+        /// The request.
+        request_id: u64,
+        /// The height.
+        height: u64,
+    },
+    /// From a gateway to a ledger node: asks for the submissions of its member's other replicas.
+    GetEntries {
+        /// The block.
+        height: u64,
+        /// The indices of the entries in it.
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_REQUESTED_ENTRY_COUNT, _, _>")]
+        indices: Vec<u32>,
+    },
+    /// From a ledger node: the reply to [`Self::GetEntries`], unverified.
+    Entries {
+        /// The block.
+        height: u64,
+        /// The entries with their indices; none if the node lacks the block.
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_REQUESTED_ENTRY_COUNT, _, _>")]
+        entries: Vec<(u32, Bytes)>,
+    },
     /// To a ledger node: asks for its status.
     GetStatus,
     /// From a ledger node: the reply to [`Self::GetStatus`].
@@ -160,6 +188,8 @@ pub enum Message<'a> {
     Announcement(#[serde(borrow)] Announcement<'a>),
 }
 
+/// The most entries in one message, which covers the submissions of any batch.
+pub const MAX_REQUESTED_ENTRY_COUNT: usize = crate::MAX_BATCH_SIZE;
 /// The most blocks in one message.
 pub const MAX_BLOCK_COUNT: usize = 64;
 /// The most batches in [`Message::Receipts`], and in [`Message::GetAnswers`], whose reply then has at
@@ -313,6 +343,15 @@ impl Message<'_> {
     ) -> Option<Self> {
         let changes = network.roster_changes().get(known_version as usize..version as usize)?;
         Some(Self::Roster { known_version, changes: RosterChanges(changes.to_vec()) })
+    }
+
+    /// Returns the reply to [`Self::GetEntries`] from the `entries` of the block at `height`. It has
+    /// no entry twice, so it is no larger than the block.
+    pub fn create_entries_reply(height: u64, mut indices: Vec<u32>, entries: &[Bytes]) -> Self {
+        indices.sort_unstable();
+        indices.dedup();
+        let select_entry = |index| Some((index, entries.get(index as usize)?.clone()));
+        Self::Entries { height, entries: indices.into_iter().filter_map(select_entry).collect() }
     }
 
     /// Encodes the message into a buffer of exactly its length.

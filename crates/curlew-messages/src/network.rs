@@ -11,18 +11,21 @@ use crate::genesis::{Auditor, AuditorId, Firm, FirmId, Genesis, GenesisError};
 use crate::roster::{
     LedgerNode, MemberRecord, Roster, RosterChange, RosterError, RosterId, Status,
 };
+use crate::shards::ReplicaId;
 
-/// Any holder of an identity key.
+/// Any process with an identity key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum NodeId {
     /// The ledger node of a firm.
     Ledger(FirmId),
     /// An auditor.
     Auditor(AuditorId),
-    /// The gateway of a member.
+    /// The gateway of a member, or the first of its processes.
     Gateway(MemberId),
     /// The operator of a firm.
     Operator(FirmId),
+    /// A further gateway process of a member, with the same key. [`Self::from_replica`] creates it.
+    Replica(MemberId, ReplicaId),
 }
 
 /// A valid genesis with one version of the roster. It is immutable: a change gives a new value.
@@ -217,7 +220,9 @@ impl Network {
                 Some(firms.get(usize::from(firm.0))?.1)
             }
             NodeId::Auditor(auditor) => Some(auditors.get(usize::from(auditor.0))?.1),
-            NodeId::Gateway(member) => members.get(usize::from(member.0)).map(|it| it.status),
+            NodeId::Gateway(member) | NodeId::Replica(member, _) => {
+                members.get(usize::from(member.0)).map(|it| it.status)
+            }
         }
     }
 
@@ -232,7 +237,9 @@ impl Network {
             NodeId::Ledger(firm) => self.get_firm_record(firm)?.ledger_key,
             NodeId::Operator(firm) => self.get_firm_record(firm)?.operator_key,
             NodeId::Auditor(auditor) => self.get_auditor_record(auditor)?.public_key,
-            NodeId::Gateway(member) => self.roster.members.get(usize::from(member.0))?.public_key,
+            NodeId::Gateway(member) | NodeId::Replica(member, _) => {
+                self.roster.members.get(usize::from(member.0))?.public_key
+            }
         })
     }
 
@@ -265,6 +272,9 @@ impl Network {
             NodeId::Auditor(auditor) => self.get_auditor_record(auditor).map(|it| it.name.clone()),
             NodeId::Gateway(member) => {
                 self.roster.members.get(usize::from(member.0)).map(|it| it.name.clone())
+            }
+            NodeId::Replica(member, replica) => {
+                self.get_member_record(member).map(|it| replica.format_name(&it.name))
             }
         };
         name.unwrap_or_else(|| format!("{node:?}"))

@@ -7,6 +7,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use curlew_messages::entry::MAX_ENTRY_BYTES;
 use curlew_messages::genesis::FirmId;
+use curlew_messages::shards::{MAX_REPLICA_COUNT, ReplicaId};
 use curlew_messages::{Network, NodeId};
 use curlew_transport::{Config, Endpoint, Events, MAX_FRAME_BYTES, Peer};
 use prometheus_client::registry::Registry;
@@ -35,15 +36,30 @@ pub(crate) async fn start_endpoint_with_peers(
     registry: &mut Registry,
 ) -> anyhow::Result<(Endpoint<NodeId>, Events<NodeId>)> {
     let Identity { network, keystore, .. } = identity;
-    let config =
-        Config { keystore: keystore.clone(), network_id: network.id(), listen_address, peers };
+    let config = Config {
+        keystore: keystore.clone(),
+        instance: get_instance(identity.node),
+        network_id: network.id(),
+        listen_address,
+        peers,
+    };
     let describe = || format!("cannot start the transport on {listen_address:?}");
     Endpoint::start(config, registry).await.with_context(describe)
 }
 
 /// Returns the peers of `own` in the roster of `network`.
 pub(crate) fn list_peers(network: &Network, own: NodeId) -> Vec<Peer<NodeId>> {
-    network.nodes().filter_map(|peer| describe_link(network, own, peer)).collect()
+    let members = network.nodes().filter_map(NodeId::as_replica);
+    let further_replicas = members.flat_map(|(member, _)| {
+        ReplicaId::list(MAX_REPLICA_COUNT).skip(1).map(move |it| NodeId::Replica(member, it))
+    });
+    let processes = network.nodes().chain(further_replicas);
+    processes.filter_map(|peer| describe_link(network, own, peer)).collect()
+}
+
+/// Returns the number that tells `node` from the other processes with its key.
+pub(crate) fn get_instance(node: NodeId) -> u8 {
+    node.as_replica().map_or(0, |(_, replica)| replica.0)
 }
 
 /// Returns the ledger nodes as the peers of any other node.
@@ -64,7 +80,7 @@ fn describe_link(network: &Network, own: NodeId, peer: NodeId) -> Option<Peer<No
     use NodeId::{Auditor, Gateway, Ledger};
 
     let get_auditor_address = |auditor| Some(network.get_auditor_record(auditor)?.address.clone());
-    let (dial_address, max_frame_bytes) = match (own, peer) {
+    let (dial_address, max_frame_bytes) = match (own.to_identity(), peer.to_identity()) {
         // A new ledger node connects to the others until it has read its admission.
         (Ledger(own), Ledger(other)) if own == other => return None,
         (Ledger(_), _) => (None, MAX_ENTRY_BYTES + 16),
@@ -85,6 +101,7 @@ fn describe_link(network: &Network, own: NodeId, peer: NodeId) -> Option<Peer<No
         id: peer,
         name: network.get_name(peer),
         public_key: network.get_public_key(peer)?,
+        instance: get_instance(peer),
         dial_address,
         max_frame_bytes,
         added_delay,

@@ -66,6 +66,7 @@ impl LedgerSession {
     ) -> anyhow::Result<Self> {
         let config = Config {
             keystore,
+            instance: 0,
             network_id: network.id(),
             listen_address: None,
             peers: list_ledger_peers(&network),

@@ -80,7 +80,9 @@ impl Config {
     pub(crate) fn is_byzantine(&self, node: NodeId) -> bool {
         match node {
             NodeId::Auditor(auditor) => self.faulty_auditors.contains_key(&auditor),
-            NodeId::Gateway(member) => self.faulty_members.contains_key(&member),
+            NodeId::Gateway(member) | NodeId::Replica(member, _) => {
+                self.faulty_members.contains_key(&member)
+            }
             NodeId::Ledger(firm) => self.faulty_ledger_nodes.contains_key(&firm),
             NodeId::Operator(_) => false,
         }

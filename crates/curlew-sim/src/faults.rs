@@ -152,7 +152,7 @@ impl Simulation {
                     auditor.loss_height = Some(self.consensus.blocks.len() as u64);
                 }
             }
-            NodeId::Gateway(member) => {
+            NodeId::Gateway(member) | NodeId::Replica(member, _) => {
                 self.gateways[usize::from(member.0)].crash(disk_state, random);
                 self.client.handle_gateway_crash(member, random);
             }

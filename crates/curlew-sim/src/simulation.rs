@@ -306,7 +306,7 @@ impl Simulation {
         process.start_clock(&mut self.scheduler);
         match node {
             NodeId::Auditor(auditor) => self.start_auditor(auditor),
-            NodeId::Gateway(member) => {
+            NodeId::Gateway(member) | NodeId::Replica(member, _) => {
                 self.start_gateway(member);
                 // Clients reconnect before the gateway has caught up.
                 self.request_states(member);
@@ -361,7 +361,9 @@ impl Simulation {
             _ if process.crash_count > 0 => {}
             _ if process.pause_count > 0 => process.backlog.push(input),
             NodeId::Auditor(auditor) => self.handle_auditor_input(auditor, input),
-            NodeId::Gateway(member) => self.handle_gateway_input(member, input),
+            NodeId::Gateway(member) | NodeId::Replica(member, _) => {
+                self.handle_gateway_input(member, input)
+            }
             NodeId::Ledger(firm) | NodeId::Operator(firm) => self.handle_ledger_input(firm, input),
         }
     }

@@ -40,6 +40,7 @@ fn read_statistic(path: &str, prefix: &str) -> u64 {
 
 async fn run_node(mesh: &Mesh, id: usize) -> NodeResult {
     let config = Config {
+        instance: 0,
         keystore: mesh.keystores[id].clone(),
         network_id: Digest([0; 32]),
         listen_address: Some(([127, 0, 0, 1], 0).into()),
@@ -51,6 +52,7 @@ async fn run_node(mesh: &Mesh, id: usize) -> NodeResult {
     let node_count = mesh.keystores.len();
     let peer_ids = (1..node_count).map(|offset| (id + offset) % node_count);
     let create_peer = |peer: usize| Peer {
+        instance: 0,
         id: peer,
         name: format!("node-{peer}"),
         public_key: mesh.keystores[peer].public_key(),

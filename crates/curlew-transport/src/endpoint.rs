@@ -36,7 +36,7 @@ struct Shared<P: PeerId> {
 
 struct PeerTable<P: PeerId> {
     by_id: BTreeMap<P, PeerTask<P>>,
-    ids_by_key: HashMap<PublicKey, P>,
+    ids_by_key: HashMap<(PublicKey, u8), P>,
 }
 
 struct PeerTask<P: PeerId> {
@@ -67,7 +67,8 @@ impl<P: PeerId> Endpoint<P> {
         config: Config<P>,
         registry: &mut Registry,
     ) -> io::Result<(Self, Events<P>)> {
-        let services = Arc::new(Services::new(config.keystore, config.network_id)?);
+        let services =
+            Arc::new(Services::new(config.keystore, config.instance, config.network_id)?);
         let listener = config.listen_address.map(|address| {
             bind_listener(address).map_err(|error| {
                 io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
@@ -78,7 +79,8 @@ impl<P: PeerId> Endpoint<P> {
         let (events, receiver) = mpsc::unbounded_channel();
         let endpoint = Self(Arc::new_cyclic(|shared: &Weak<Shared<P>>| {
             let shared = shared.clone();
-            let find_peer = move |key: &PublicKey| shared.upgrade()?.find_session_sender(key);
+            let find_peer =
+                move |key, instance| shared.upgrade()?.find_session_sender(key, instance);
             let listener_task = listener.map(|listener| {
                 tokio::spawn(run_listener(
                     listener,
@@ -105,12 +107,14 @@ impl<P: PeerId> Endpoint<P> {
     }
 
     /// Replaces the peer list. Unchanged peers keep their connections; removed and changed ones
-    /// are disconnected. Fails, without any change, if two peers share an id or a key.
+    /// are disconnected. Fails, without any change, if two peers share an id, or a key and an instance.
     pub fn set_peers(&self, peers: Vec<Peer<P>>) -> io::Result<()> {
         let mut ids_by_key = HashMap::new();
         let mut new_peers = BTreeMap::<P, Peer<P>>::new();
         for peer in peers {
-            let problem = if let Some(other_id) = ids_by_key.insert(peer.public_key, peer.id) {
+            let problem = if let Some(other_id) =
+                ids_by_key.insert((peer.public_key, peer.instance), peer.id)
+            {
                 let Peer { name: other_name, .. } = &new_peers[&other_id];
                 format!("peers {other_name} and {} have the same public_key", peer.name)
             } else if let Some(Peer { name, .. }) = new_peers.insert(peer.id, peer) {
@@ -121,7 +125,9 @@ impl<P: PeerId> Endpoint<P> {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, problem));
         }
         let mut table = self.0.peers.write();
-        self.0.services.peer_count.store(new_peers.len(), Ordering::Relaxed);
+        // Most further instances are listed only so that they may connect.
+        let peer_count = new_peers.values().filter(|peer| peer.instance == 0).count();
+        self.0.services.peer_count.store(peer_count, Ordering::Relaxed);
         table.ids_by_key = ids_by_key;
         table.by_id.retain(|id, task| new_peers.get(id) == Some(&task.link.peer));
         for (id, peer) in new_peers {
@@ -174,9 +180,13 @@ impl<P: PeerId> Shared<P> {
         PeerTask { link, accepted_sessions, _task: TaskGuard(task.abort_handle()) }
     }
 
-    fn find_session_sender(&self, key: &PublicKey) -> Option<mpsc::Sender<Box<Session>>> {
+    fn find_session_sender(
+        &self,
+        key: PublicKey,
+        instance: u8,
+    ) -> Option<mpsc::Sender<Box<Session>>> {
         let table = self.peers.read();
-        Some(table.by_id.get(table.ids_by_key.get(key)?)?.accepted_sessions.clone())
+        Some(table.by_id.get(table.ids_by_key.get(&(key, instance))?)?.accepted_sessions.clone())
     }
 }
 

@@ -48,6 +48,8 @@ pub(crate) enum ConnectionError {
     UnknownKey(PublicKey),
     #[error("peer has public key {actual}, expected {expected}")]
     KeyMismatch { expected: PublicKey, actual: PublicKey },
+    #[error("peer dialed instance {actual}, expected {expected}")]
+    InstanceMismatch { expected: u8, actual: u8 },
     #[error("peer closed the connection in the handshake; its peer list may lack this node's key")]
     NotAdmitted,
     #[error("frame has {length} bytes, max_frame_bytes is {limit}")]

@@ -1,7 +1,8 @@
 //! Framed messages between known peers over mutual TLS 1.3.
 //!
 //! A peer's identity is the Ed25519 key of its [`Keystore`], presented as a raw public key
-//! (RFC 7250). Each pair of peers has one duplex connection, which exactly one of them dials.
+//! (RFC 7250). Processes that share a key differ in their instance number. Each pair of peers has
+//! one duplex connection, which exactly one of them dials.
 //!
 //! Between an [`Event::Connected`] and the next [`Event::Disconnected`] of a peer, its messages
 //! arrive once and in order. Messages that are queued or in flight when a connection closes are
@@ -37,7 +38,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_crypto::{Digest, Keystore, PublicKey};
-
 pub use delay::start_delay_proxy;
 pub use endpoint::{Endpoint, Events};
 pub use error::SendError;
@@ -54,11 +54,13 @@ impl<P: Copy + Ord + Hash + Debug + Send + Sync + 'static> PeerId for P {}
 pub struct Config<P> {
     /// Holds this node's identity key.
     pub keystore: Arc<dyn Keystore>,
+    /// Tells this process from others that hold the same key.
+    pub instance: u8,
     /// Handshakes with a node of another network fail.
     pub network_id: Digest,
     /// Where to accept connections; `None` for a node that only dials.
     pub listen_address: Option<SocketAddr>,
-    /// The initial peers, with distinct ids and distinct keys.
+    /// The initial peers, with distinct ids and distinct pairs of key and instance.
     pub peers: Vec<Peer<P>>,
 }
 
@@ -71,6 +73,8 @@ pub struct Peer<P> {
     pub name: String,
     /// The key that the peer must prove in the handshake.
     pub public_key: PublicKey,
+    /// The peer's [`Config::instance`].
+    pub instance: u8,
     /// The `host:port` to dial, resolved on every attempt; `None` if the peer dials this node.
     pub dial_address: Option<String>,
     /// A longer frame from this peer closes its connection.

@@ -33,7 +33,7 @@ pub(crate) async fn run_listener<F>(
     services: Arc<Services>,
     find_peer: F,
 ) where
-    F: Fn(&PublicKey) -> Option<mpsc::Sender<Box<Session>>> + Clone + Send + 'static,
+    F: Fn(PublicKey, u8) -> Option<mpsc::Sender<Box<Session>>> + Clone + Send + 'static,
 {
     let mut handshakes = JoinSet::new();
     let mut oldest_first = VecDeque::<(AbortHandle, SocketAddr)>::new();
@@ -91,10 +91,10 @@ mod tests {
     #[tokio::test]
     async fn connection_beyond_the_limit_evicts_only_the_oldest_handshake() {
         let keystore = Arc::new(SoftwareKeystore::from_seed(&[0; 32].into()));
-        let services = Arc::new(Services::new(keystore, Digest([0; 32])).unwrap());
+        let services = Arc::new(Services::new(keystore, 0, Digest([0; 32])).unwrap());
         let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
         let address = listener.local_addr().unwrap();
-        tokio::spawn(run_listener(listener, 2, services.clone(), |_| None));
+        tokio::spawn(run_listener(listener, 2, services.clone(), |_, _| None));
         let mut streams = Vec::new();
         for _ in 0..3 {
             streams.push(TcpStream::connect(address).await.unwrap());

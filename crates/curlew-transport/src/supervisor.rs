@@ -37,9 +37,14 @@ pub(crate) struct Services {
 }
 
 impl Services {
-    pub(crate) fn new(keystore: Arc<dyn Keystore>, network_id: Digest) -> std::io::Result<Self> {
+    pub(crate) fn new(
+        keystore: Arc<dyn Keystore>,
+        instance: u8,
+        network_id: Digest,
+    ) -> std::io::Result<Self> {
         Ok(Self {
-            handshaker: Handshaker::new(keystore, network_id).map_err(std::io::Error::other)?,
+            handshaker: Handshaker::new(keystore, instance, network_id)
+                .map_err(std::io::Error::other)?,
             metrics: Arc::default(),
             peer_count: AtomicUsize::new(0),
             ticks: TickSchedule::start(),
@@ -118,7 +123,7 @@ async fn dial_until_connected<P: PeerId>(
             let stream =
                 run_with_timeout("connect", CONNECT_TIMEOUT, TcpStream::connect(address)).await?;
             let socket = services.create_socket(stream)?;
-            services.handshaker.connect(socket, link.peer.public_key).await
+            services.handshaker.connect(socket, link.peer.public_key, link.peer.instance).await
         };
         let failure = match attempt.await {
             Ok(session) => return Box::new(session),

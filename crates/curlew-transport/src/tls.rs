@@ -42,10 +42,15 @@ pub(crate) struct Session {
 pub(crate) struct Handshaker {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
+    instance: u8,
 }
 
 impl Handshaker {
-    pub(crate) fn new(keystore: Arc<dyn Keystore>, network_id: Digest) -> Result<Self, Error> {
+    pub(crate) fn new(
+        keystore: Arc<dyn Keystore>,
+        instance: u8,
+        network_id: Digest,
+    ) -> Result<Self, Error> {
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
             // Recorded traffic contains shares, which must stay secret for decades.
@@ -77,7 +82,7 @@ impl Handshaker {
         server.send_tls13_tickets = 0;
         server.session_storage = Arc::new(NoServerSessionStorage {});
 
-        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into(), instance })
     }
 
     /// Runs the dialer's side with a peer that must hold the key `expected`.
@@ -85,6 +90,7 @@ impl Handshaker {
         &self,
         socket: Socket,
         expected: PublicKey,
+        expected_instance: u8,
     ) -> Result<Session, ConnectionError> {
         run_with_timeout("handshake", HANDSHAKE_TIMEOUT, async {
             let name = ServerName::try_from("curlew").expect("the name is a valid DNS label");
@@ -93,6 +99,8 @@ impl Handshaker {
             if actual != expected {
                 return Err(ConnectionError::KeyMismatch { expected, actual });
             }
+            stream.write_all(&[self.instance, expected_instance]).await?;
+            stream.flush().await?;
             // A TLS 1.3 client finishes before the server has seen its key, so the listener
             // confirms admission with a heartbeat.
             let mut greeting = [0; HEARTBEAT.len()];
@@ -105,20 +113,26 @@ impl Handshaker {
         .await
     }
 
-    /// Runs the listener's side, and admits the dialer if `find_peer` knows its key.
+    /// Runs the listener's side, and admits the dialer if `find_peer` knows its key and instance.
     pub(crate) async fn accept<T>(
         &self,
         socket: Socket,
-        find_peer: impl FnOnce(&PublicKey) -> Option<T>,
+        find_peer: impl FnOnce(PublicKey, u8) -> Option<T>,
     ) -> Result<(T, Session), ConnectionError> {
         run_with_timeout("handshake", HANDSHAKE_TIMEOUT, async {
             let mut stream = self.acceptor.accept(socket).await.map_err(convert_error)?;
             let key = get_peer_key(stream.get_ref().1)?;
-            let peer = find_peer(&key).ok_or(ConnectionError::UnknownKey(key))?;
+            let mut instances = [0; 2];
+            stream.read_exact(&mut instances).await?;
+            let [dialer_instance, actual] = instances;
+            if actual != self.instance {
+                return Err(ConnectionError::InstanceMismatch { expected: self.instance, actual });
+            }
+            let peer = find_peer(key, dialer_instance).ok_or(ConnectionError::UnknownKey(key))?;
             stream.write_all(&HEARTBEAT).await?;
             stream.flush().await?;
             let (socket, tls) = stream.into_inner();
-            Ok::<_, ConnectionError>((peer, Session { socket, tls: tls.into() }))
+            Ok((peer, Session { socket, tls: tls.into() }))
         })
         .await
     }

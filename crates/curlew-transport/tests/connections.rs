@@ -212,3 +212,27 @@ async fn one_way_traffic_and_unread_events_do_not_time_out() {
     // The second length fills the receive window.
     tokio::join!(run_case(1), run_case(1 << 20));
 }
+
+#[tokio::test]
+async fn unlisted_or_unexpected_instance_is_refused() {
+    assert_handshake_fails(|_| {}, |dialer| dialer.instance = 1).await;
+    assert_handshake_fails(|listener| listener.instance = 1, |_| {}).await;
+}
+
+#[tokio::test]
+async fn instances_of_one_key_have_separate_connections() {
+    let second_instance = Peer { id: 2, instance: 1, ..create_peer(1, None) };
+    let peers = vec![create_peer(1, None), second_instance];
+    let mut listener = Node::start(create_config(0, peers)).await;
+    let mut dialers = Vec::new();
+    for (instance, id) in [(0, 1), (1, 2)] {
+        let config = create_config(1, vec![create_peer(0, listener.get_address())]);
+        dialers.push(Node::start(Config { instance, ..config }).await);
+        assert_eq!(listener.receive_event().await, Event::Connected(id));
+    }
+    for (dialer, id) in dialers.iter_mut().zip([1, 2]) {
+        listener.endpoint.send(id, vec![id].into()).unwrap();
+        assert_eq!(dialer.receive_event().await, Event::Connected(0));
+        assert_eq!(dialer.receive_event().await, Event::Message(0, vec![id].into()));
+    }
+}

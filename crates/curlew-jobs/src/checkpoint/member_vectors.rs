@@ -54,20 +54,21 @@ fn collect_entries(totals: &Totals<'_>, fixed: &FixedTotals, member: MemberId) -
 /// Answers the gateways' requests for their members' vectors.
 #[derive(Default)]
 pub(crate) struct TotalsServer {
-    /// The time from which each member's next request is answered.
-    reply_due_ms: BTreeMap<MemberId, u64>,
+    /// The time from which each gateway process's next request is answered.
+    reply_due_ms: BTreeMap<NodeId, u64>,
 }
 
 impl TotalsServer {
-    /// Returns the replies to the gateway of `member`, which the transport has authenticated: one for each
+    /// Returns the replies to `gateway`, which the transport has authenticated: one for each
     /// date of which this auditor holds a share, or none if it has just answered.
     pub(crate) fn handle_request(
         &mut self,
         now_ms: u64,
         vault: &dyn Vault,
-        member: MemberId,
+        gateway: NodeId,
     ) -> io::Result<Vec<JobRunnerOutput>> {
-        let due_ms = self.reply_due_ms.entry(member).or_default();
+        let Some((member, _)) = gateway.as_replica() else { return Ok(Vec::new()) };
+        let due_ms = self.reply_due_ms.entry(gateway).or_default();
         if now_ms < *due_ms {
             return Ok(Vec::new());
         }
@@ -84,6 +85,6 @@ impl TotalsServer {
         })?;
         let frames =
             shares.into_iter().map(|(date, shares)| Message::Totals(date, shares).to_frame());
-        Ok(frames.map(|frame| JobRunnerOutput::Frame(NodeId::Gateway(member), frame)).collect())
+        Ok(frames.map(|frame| JobRunnerOutput::Frame(gateway, frame)).collect())
     }
 }

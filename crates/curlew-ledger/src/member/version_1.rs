@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use curlew_messages::shards::ShardSet;
 use serde::Deserialize;
+
+use super::Sequences;
 
 #[derive(Deserialize)]
 pub(crate) struct MemberState {
@@ -15,12 +18,12 @@ pub(crate) struct MemberState {
 
 impl From<MemberState> for super::MemberState {
     fn from(old: MemberState) -> Self {
-        Self {
-            session: old.session,
-            sequence_floor: old.sequence_floor,
-            ordered_sequences: old.ordered_sequences,
-            undecided_count: old.undecided_count,
-            window: old.window,
+        let (undecided_count, window) = (old.undecided_count, old.window);
+        let mut state = Self { undecided_count, window, ..Self::default() };
+        if old.session > 0 {
+            let sequences = Sequences { floor: old.sequence_floor, ordered: old.ordered_sequences };
+            state.sessions.open_session(old.session, ShardSet::ALL, sequences);
         }
+        state
     }
 }

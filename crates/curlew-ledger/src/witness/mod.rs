@@ -182,7 +182,7 @@ impl Witness {
         *has_late_seat |= is_late;
         if is_late && !waiting.is_empty() {
             let notice = Message::LateSeats(batch, verifications.list_unverified_seats(waiting));
-            self.outbox.send(NodeId::Gateway(undecided.member), &notice);
+            self.outbox.send(undecided.gateway, &notice);
         }
         let is_at_rest = incomplete.is_empty() || *has_late_seat && waiting.is_empty();
         if is_at_rest {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use curlew_crypto::Digest;
 use curlew_messages::block::Acceptance;
 use curlew_messages::genesis::FirmId;
-use curlew_messages::{IndexSet, Network};
-use curlew_rules::MemberId;
+use curlew_messages::shards::ReplicaId;
+use curlew_messages::{IndexSet, Network, NodeId};
 
 use crate::Ledger;
 use crate::assignment::IndexedAssignment;
@@ -20,7 +20,7 @@ pub struct LedgerView {
 }
 
 pub(super) struct UndecidedBatch {
-    pub(super) member: MemberId,
+    pub(super) gateway: NodeId,
     pub(super) assignment: Arc<IndexedAssignment>,
     pub(super) admitted: IndexSet,
     pub(super) accepted: IndexSet,
@@ -58,7 +58,7 @@ impl Ledger {
         let undecided = unclosed.filter(|(_, batch)| batch.has_undecided_transaction());
         let batches = undecided.map(|(first_position, batch)| {
             let undecided = UndecidedBatch {
-                member: batch.member,
+                gateway: NodeId::from_replica(batch.member, ReplicaId::from_session(batch.session)),
                 assignment: batch.verifications.assignment.clone(),
                 admitted: batch.verifications.admitted,
                 accepted: batch.verifications.get_accepted(),

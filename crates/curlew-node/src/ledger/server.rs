@@ -303,7 +303,7 @@ fn describe_source(peer: NodeId, is_broadcast: bool) -> EntrySource {
     let (role, index, extra_bytes) = match peer {
         NodeId::Ledger(firm) => (0, firm.0.into(), 0),
         NodeId::Auditor(auditor) => (1, auditor.0, 0),
-        NodeId::Gateway(member) => (2, member.0.into(), 0),
+        NodeId::Gateway(member) | NodeId::Replica(member, _) => (2, member.0.into(), 0),
         NodeId::Operator(firm) => (3, firm.0.into(), curlew_rules::MAX_POLICY_BYTES),
     };
     let client = role << u16::BITS | u32::from(index);

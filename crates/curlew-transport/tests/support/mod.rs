@@ -29,6 +29,7 @@ pub fn create_peer(id: u8, dial_address: Option<String>) -> Peer<u8> {
         id,
         name: format!("node-{id}"),
         public_key,
+        instance: 0,
         dial_address,
         max_frame_bytes: 16 << 20,
         added_delay: Duration::ZERO,
@@ -38,6 +39,7 @@ pub fn create_peer(id: u8, dial_address: Option<String>) -> Peer<u8> {
 pub fn create_config(id: u8, peers: Vec<Peer<u8>>) -> Config<u8> {
     Config {
         keystore: create_keystore(id),
+        instance: 0,
         network_id: Digest([7; 32]),
         listen_address: Some(([127, 0, 0, 1], 0).into()),
         peers,

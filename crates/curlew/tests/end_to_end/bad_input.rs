@@ -93,10 +93,12 @@ async fn gateway_rejects_oversized_requests_and_foreign_credentials() {
 async fn dial_ledger(genesis: &Genesis, keystore: SoftwareKeystore) -> (Endpoint<()>, Events<()>) {
     let firm = &genesis.firms[0];
     let config = Config {
+        instance: 0,
         keystore: Arc::new(keystore),
         network_id: genesis.compute_network_id(),
         listen_address: None,
         peers: vec![Peer {
+            instance: 0,
             id: (),
             name: firm.name.clone(),
             public_key: firm.ledger_key,
