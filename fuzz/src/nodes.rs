@@ -56,7 +56,7 @@ pub(crate) fn run_auditor(mut auditor: Auditor, frames: Option<Frames>) -> Vec<V
     for (now_ms, (sender, frame)) in (0..).step_by(FRAME_INTERVAL_MS).zip(frames) {
         auditor.handle_frame(now_ms, sender, &frame);
         auditor.handle_timeout(now_ms);
-        for (batch, command) in auditor.poll_store_commands() {
+        for (batch, command) in auditor.poll_store_request().unwrap_or_default().commands {
             if let StoreCommand::Put(record) = command {
                 auditor.handle_stored(batch);
                 records.push(record);

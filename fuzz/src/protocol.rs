@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use curlew_auditor::StoredShares;
 use curlew_crypto::Digest;
 use curlew_indexer::index::{BatchRecord, PaymentRow, Table};
 use curlew_indexer::memory_store::MemoryStore;
@@ -12,6 +11,7 @@ use curlew_messages::codec::Stored;
 use curlew_messages::entry::Entry;
 use curlew_messages::message::Message;
 use curlew_messages::{Draw, Network, NodeId, codec};
+use curlew_store::StoredShares;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

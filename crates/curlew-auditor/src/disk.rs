@@ -23,7 +23,8 @@ pub(crate) struct DiskReporter {
     nonce: u64,
     /// When to repeat the pending finding; `None` before it is first sent.
     retry_due_ms: Option<u64>,
-    recorded: Option<DiskFinding>,
+    /// The finding that the ledger has recorded, until the store writer is told.
+    pub(crate) recorded: Option<DiskFinding>,
 }
 
 impl DiskReporter {
@@ -45,8 +46,8 @@ impl DiskReporter {
 }
 
 impl Auditor {
-    /// Has the ledger check the `counter` that the store was opened with. The store must not advance
-    /// it until [`Self::poll_recorded_finding`] returns the start. `nonce` is random.
+    /// Has the ledger check the `counter` that the store was opened with. The store does not advance
+    /// it until then. `nonce` is random.
     pub fn start_disk_check(&mut self, counter: DiskCounter, nonce: u64) {
         let pending = Some(DiskFinding::Start(counter));
         self.disk = DiskReporter {
@@ -58,7 +59,7 @@ impl Auditor {
     }
 
     /// Handles a new durable value of the store's counter.
-    pub fn handle_disk_counter(&mut self, counter: DiskCounter) {
+    pub(crate) fn handle_disk_counter(&mut self, counter: DiskCounter) {
         if !self.disk.is_checked() {
             return;
         }
@@ -69,15 +70,10 @@ impl Auditor {
         self.disk.counter = counter;
     }
 
-    /// Reports corrupt rows at `positions`. The call has no effect until
-    /// [`Self::poll_recorded_finding`] has returned the previous finding.
-    pub fn handle_corruption(&mut self, positions: Range<u64>) {
+    /// Reports corrupt rows at `positions`. The call has no effect until the ledger has recorded the
+    /// previous finding.
+    pub(crate) fn handle_corruption(&mut self, positions: Range<u64>) {
         self.disk.pending.get_or_insert(DiskFinding::Corruption(positions));
-    }
-
-    /// Removes and returns the finding that the ledger has recorded.
-    pub fn poll_recorded_finding(&mut self) -> Option<DiskFinding> {
-        self.disk.recorded.take()
     }
 
     pub(crate) fn send_disk_report(&mut self, now_ms: u64) {

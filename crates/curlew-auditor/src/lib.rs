@@ -4,6 +4,15 @@
 //! It waits for no particular peer. Until the ledger records a verdict, it repeats its
 //! acknowledgement, its request for missing answers and its vote, so any 4 holders that can reach
 //! each other finish.
+//!
+//! A node has three state machines, and its driver only moves values between them:
+//!
+//! | from | value | to |
+//! | --- | --- | --- |
+//! | [`Auditor`] | [`StoreRequest`] | [`StoreWriter`] |
+//! | [`StoreWriter`] | [`StoreCompletion`] | [`Auditor`] |
+//! | both | [`MaintenanceInput`], through a [`JobQueue`] | the job runner of `curlew-jobs` |
+//! | the job runner | [`JobRunnerOutput`] | [`Auditor`] |
 
 mod answers;
 mod batch;
@@ -11,11 +20,13 @@ mod batch;
 pub mod byzantine;
 mod deals;
 mod disk;
+mod job_queue;
 mod ledger_events;
 mod maintenance;
 mod reports;
 mod schedule;
 mod shares;
+mod store_writer;
 mod substitute;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -33,26 +44,18 @@ use curlew_rules::MemberId;
 
 use self::batch::{TrackedBatch, list_block_batches};
 use self::disk::DiskReporter;
+pub use self::job_queue::JobQueue;
 use self::maintenance::MaintenanceLink;
-pub use self::maintenance::{MaintenanceBlock, MaintenanceInput};
+pub use self::maintenance::{JobRunnerOutput, MaintenanceBlock, MaintenanceInput};
 use self::schedule::Schedule;
+pub use self::shares::StoredSharesError;
 use self::shares::{HolderPolicyCache, ShareSet};
-pub use self::shares::{ShareSetHeader, StoredShares, StoredSharesError};
+pub use self::store_writer::{
+    StoreCommand, StoreCompletion, StoreRequest, StoreWriter, log_corruption,
+};
 
 /// How often retransmissions and the follower's timers are checked.
 const TICK_INTERVAL_MS: u64 = 100;
-
-/// An operation on the auditor's share store. Operations take effect in order.
-#[derive(Debug)]
-pub enum StoreCommand {
-    /// Stores or replaces the record of an open batch. [`Auditor::handle_stored`] follows once the
-    /// record is durable.
-    Put(Vec<u8>),
-    /// Replaces the open record with a permanent one.
-    Archive(Vec<u8>),
-    /// Erases the open record.
-    Remove,
-}
 
 /// Counts since the start of the process.
 #[derive(Clone, Debug, Default)]
@@ -287,10 +290,5 @@ impl Auditor {
     /// Removes and returns the frames to send.
     pub fn poll_frames(&mut self) -> Vec<(NodeId, Bytes)> {
         self.outbox.take()
-    }
-
-    /// Removes and returns the store operations, keyed by batch.
-    pub fn poll_store_commands(&mut self) -> Vec<(u64, StoreCommand)> {
-        std::mem::take(&mut self.store_commands)
     }
 }

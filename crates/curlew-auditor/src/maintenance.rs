@@ -32,7 +32,7 @@ pub struct MaintenanceBlock {
 
 /// An input of the job runner.
 pub enum MaintenanceInput {
-    /// It must be handled after the store commands that were polled with it or before it.
+    /// A block whose settled rows are in the vault.
     Block(MaintenanceBlock),
     /// Unverified blocks from a ledger node.
     FetchedBlocks(Vec<SignedResult>),
@@ -55,9 +55,24 @@ pub enum MaintenanceInput {
     DiskCounter(JobId, DiskCounter),
 }
 
+/// An output of the job runner.
+#[derive(Debug)]
+pub enum JobRunnerOutput {
+    /// An encoded message.
+    Frame(NodeId, Bytes),
+    /// An encoded entry.
+    Entry(Bytes),
+    /// The job has staged rows, and waits for [`MaintenanceInput::DiskCounter`].
+    CounterRequest(JobId),
+}
+
 #[derive(Default)]
 pub(crate) struct MaintenanceLink {
+    /// The inputs that do not wait for the store.
     pub(crate) inputs: Vec<MaintenanceInput>,
+    /// These two reach the job runner through the store writer.
+    pub(crate) blocks: Vec<MaintenanceBlock>,
+    pub(crate) staged_jobs: Vec<JobId>,
     disconnected: BTreeSet<AuditorId>,
 }
 
@@ -77,14 +92,23 @@ impl MaintenanceLink {
 }
 
 impl Auditor {
-    /// Removes and returns the inputs of the job runner.
-    pub fn poll_maintenance_inputs(&mut self) -> Vec<MaintenanceInput> {
+    /// Removes and returns the inputs of the [`JobQueue`](crate::JobQueue).
+    pub fn poll_job_inputs(&mut self) -> Vec<MaintenanceInput> {
         std::mem::take(&mut self.maintenance.inputs)
     }
 
-    /// Sends an entry of the job runner to so many ledger nodes that one is honest. A job does not wait
-    /// for a retry, and holds a late post against its author.
-    pub fn submit_entry(&mut self, now_ms: u64, entry: &[u8]) {
+    /// Handles an `output` of the job runner.
+    pub fn handle_job_output(&mut self, now_ms: u64, output: JobRunnerOutput) {
+        match output {
+            JobRunnerOutput::Frame(recipient, frame) => self.outbox.send_frame(recipient, frame),
+            JobRunnerOutput::Entry(entry) => self.submit_entry(now_ms, &entry),
+            JobRunnerOutput::CounterRequest(job) => self.maintenance.staged_jobs.push(job),
+        }
+    }
+
+    /// Sends `entry` to f + 1 ledger nodes. A job does not wait for a retry, and counts a late post
+    /// as a fault of its author.
+    pub(crate) fn submit_entry(&mut self, now_ms: u64, entry: &[u8]) {
         self.follower.resubmit_entry(now_ms, entry, &mut self.outbox);
     }
 
@@ -101,7 +125,7 @@ impl Auditor {
         self.schedule.is_progress_due |= has_event;
         if let Some((_, verifier)) = self.follower.beacon_key().filter(|_| has_event || follows_gap)
         {
-            self.maintenance.inputs.push(MaintenanceInput::Block(MaintenanceBlock {
+            self.maintenance.blocks.push(MaintenanceBlock {
                 block: block.clone(),
                 network: network.clone(),
                 policy: self
@@ -110,7 +134,7 @@ impl Auditor {
                     .map(|loaded| (loaded.id, loaded.compiled.policy().clone())),
                 verifier: Box::new(verifier.clone()),
                 may_start_jobs: self.follower.is_last_block_recent() && self.disk.is_checked(),
-            }));
+            });
         }
     }
 }

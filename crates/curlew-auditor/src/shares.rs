@@ -13,8 +13,8 @@ use curlew_proof::{
     AnswerError, Evaluation, HolderChallenge, HolderPolicy, Holding, ShareError, Statement,
     verify_share,
 };
-use curlew_rules::{MemberId, Outcome, PublicTerms};
-use serde::{Deserialize, Serialize};
+use curlew_rules::{Outcome, PublicTerms};
+use curlew_store::{ShareSetHeader, StoredShares};
 
 /// What the batches of one block are verified with.
 pub(crate) struct BlockContext {
@@ -76,46 +76,6 @@ pub enum StoredSharesError {
     /// The shares do not match the envelope.
     #[error("a stored share is malformed")]
     Share,
-}
-
-/// The public facts about an auditor's shares of one batch.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ShareSetHeader {
-    /// The height of the block that ordered the batch.
-    pub height: u64,
-    /// The submitting member.
-    pub member: MemberId,
-    /// The policy that the transactions are encoded for.
-    pub policy_version: u64,
-    /// The root of the proofs that the shares were verified with.
-    pub proof_root: Digest,
-    /// The transactions that the auditor holds.
-    pub indices: IndexSet,
-}
-
-/// The stored form of an auditor's shares of one batch.
-#[derive(Serialize, Deserialize)]
-pub struct StoredShares<'a> {
-    /// The batch.
-    pub header: ShareSetHeader,
-    /// For each of the header's indices, the transaction's terms and holders.
-    pub transactions: Vec<(PublicTerms, Committee)>,
-    /// Once archived, the transactions that have 6 holders, by the auditor that is missing.
-    pub missing: Vec<(AuditorId, IndexSet)>,
-    /// Once archived, the outcomes of the transactions that fail a rule.
-    pub failures: Outcomes,
-    /// For each of the header's indices, a `Holding` while the batch is open, and a
-    /// `RetainedShare` once it is archived.
-    #[serde(with = "serde_bytes")]
-    pub shares: &'a [u8],
-}
-
-impl<'a> Stored<'a> for StoredShares<'a> {
-    const FORMAT_VERSION: u8 = 1;
-
-    fn estimate_length(&self) -> usize {
-        self.shares.len() + 32 * self.transactions.len() + 384
-    }
 }
 
 pub(crate) struct HeldShare {

@@ -10,11 +10,11 @@ use std::ops::Range;
 use anyhow::{Context, ensure};
 use curlew::cluster::{LocalCluster, Node, Role};
 use curlew_crypto::{Digest, Element, Extension, Seat, THRESHOLD, sharing};
-use curlew_jobs::vault::RowInfo;
 use curlew_messages::codec;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::TOTALS_START;
 use curlew_rules::{Payment, ScreeningKey};
+use curlew_store::vault::RowInfo;
 use curlew_store::{RowStatus, inspect_vault, list_vault_ranges};
 
 use crate::stores::{get_store_path, list_open_positions, open_keystore, run_in_parallel};

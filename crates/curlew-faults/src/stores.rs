@@ -5,14 +5,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use curlew::cluster::{LocalCluster, Node, Role};
-use curlew_auditor::StoredShares;
 use curlew_crypto::{SoftwareKeystore, THRESHOLD};
 use curlew_history::{Event, Fault, Record};
 use curlew_messages::codec::Stored;
 use curlew_messages::maintenance::TOTALS_START;
 use curlew_messages::{ACCEPTANCE_QUORUM, NodeId};
 use curlew_rules::Payment;
-use curlew_store::{inspect_intake, inspect_vault};
+use curlew_store::{StoredShares, inspect_intake, inspect_vault};
 
 use crate::records::RecordReader;
 

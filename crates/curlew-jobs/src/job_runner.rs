@@ -8,8 +8,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Waker};
 
-use bytes::Bytes;
-use curlew_auditor::{MaintenanceBlock, MaintenanceInput};
+use curlew_auditor::{JobRunnerOutput, MaintenanceBlock, MaintenanceInput};
 use curlew_crypto::{Keystore, Secret};
 use curlew_follower::WaitTimer;
 use curlew_messages::block::CertifiedBlock;
@@ -35,17 +34,6 @@ const REQUEST_TIMEOUT_MS: u64 = 1000;
 type Task = Pin<Box<dyn Future<Output = io::Result<()>>>>;
 
 type OutputSink = Box<dyn FnMut(Vec<JobRunnerOutput>)>;
-
-/// Something for the process to send.
-#[derive(Debug)]
-pub enum JobRunnerOutput {
-    /// An encoded message.
-    Frame(NodeId, Bytes),
-    /// An encoded entry, for `Auditor::submit_entry`.
-    Entry(Bytes),
-    /// The job has staged rows, and waits for [`MaintenanceInput::DiskCounter`].
-    CounterRequest(JobId),
-}
 
 /// The state machine. Its methods block on the vault and compute for long, so it needs its own thread.
 pub struct JobRunner {

@@ -17,6 +17,7 @@ mod pacing;
 mod reaudit;
 mod reshare;
 mod totals_tags;
-pub mod vault;
 
-pub use job_runner::{JobRunner, JobRunnerOutput};
+use curlew_auditor::JobRunnerOutput;
+use curlew_store::vault;
+pub use job_runner::JobRunner;

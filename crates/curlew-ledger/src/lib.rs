@@ -3,18 +3,24 @@
 //!
 //! Consensus orders opaque entries. Invalid and repeated entries have no effect here, so authors
 //! retransmit freely and a Byzantine proposer gains nothing by including them.
+//!
+//! A ledger node has three parts: the [`Replica`] that consensus drives, the [`server`] for auditors,
+//! gateways and operators, and the [`witness`].
 
 mod assignment;
 mod batch;
 mod clock;
 mod deadline;
 mod governance;
+mod load;
 mod maintenance;
 mod member;
 mod membership;
 mod ordering;
 mod parallel;
+mod replica;
 mod reports;
+pub mod server;
 mod settlement;
 mod suspension;
 mod tally;
@@ -45,6 +51,7 @@ use self::governance::Governance;
 pub use self::governance::{MAX_DAILY_LIMIT_CHANGE_COUNT, create_policy_entries};
 use self::member::MemberState;
 use self::parallel::map_items;
+pub use self::replica::{Execution, Replica};
 use self::reports::ReportedBatches;
 use self::suspension::Suspensions;
 pub use self::upgrade::IdleError;

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use curlew_crypto::{Digest, Seat};
+use curlew_ledger::server::EntrySource;
 use curlew_messages::byzantine::{AuditorBehaviour, MemberBehaviour};
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::genesis::{AuditorId, FirmId};
@@ -92,13 +93,16 @@ impl Simulation {
     }
 
     /// Queues the encoded `entry` that a peer sent to the honest ledger node of `firm`.
-    pub(crate) fn submit_peer_entry(&mut self, firm: FirmId, entry: Bytes) {
-        let body = codec::decode::<Entry>(&entry).ok().map(|entry| entry.body);
-        let is_lost = body.as_ref().is_some_and(EntryBody::is_evidence)
-            && self.list_active_faults().any(|fault| matches!(fault, Fault::EvidenceLoss(_)));
-        let is_broadcast = body.as_ref().is_some_and(EntryBody::is_broadcast);
+    pub(crate) fn submit_peer_entry(&mut self, firm: FirmId, entry: Bytes, source: EntrySource) {
+        let is_lost =
+            self.list_active_faults().any(|fault| matches!(fault, Fault::EvidenceLoss(_)))
+                && codec::decode::<Entry>(&entry).is_ok_and(|entry| entry.body.is_evidence());
         if !is_lost {
-            self.submit_entry(firm, entry, if is_broadcast { BROADCAST_BLOCK_COUNT } else { 0 });
+            self.submit_entry(
+                firm,
+                entry,
+                if source.is_broadcast { BROADCAST_BLOCK_COUNT } else { 0 },
+            );
         }
     }
 

@@ -5,17 +5,15 @@ use curlew_messages::NodeId;
 use curlew_messages::announcement::{AnnouncementFrames, list_recipients};
 use curlew_messages::genesis::FirmId;
 
+use crate::scheduler::Input;
 use crate::{FeedBehaviour, Simulation};
 
 impl Simulation {
     /// Sends the announcements of the block that was just finalized.
     pub(crate) fn announce_latest_block(&mut self, firm: FirmId) {
-        let Some(frames) = self.encode_announcements(firm) else { return };
-        let subscriptions = &self.subscriptions[usize::from(firm.0)];
-        for (peer, frame) in frames.list_frames(|peer| subscriptions.contains_key(&peer)) {
-            self.send_frame(NodeId::Ledger(firm), peer, frame);
+        if let Some(frames) = self.encode_announcements(firm) {
+            self.deliver_input(NodeId::Ledger(firm), Input::BlockExecuted(Box::new(frames)));
         }
-        self.consensus.announcements.insert(firm, frames);
     }
 
     fn encode_announcements(&self, firm: FirmId) -> Option<AnnouncementFrames> {
@@ -26,21 +24,24 @@ impl Simulation {
         }
         let mut signer = self.network().find_share_signer(firm)?;
         let (mut height, mut signature) = (block.certified.result.header.height, block.signature);
-        let mut result = &block.stored_result;
-        match self.config.faulty_ledger_nodes.get(&firm) {
+        let behaviour = self.config.faulty_ledger_nodes.get(&firm);
+        match behaviour {
             None => {}
             Some(FeedBehaviour::Silent) => return None,
             // The shares of all such nodes lie on one wrong polynomial.
-            Some(FeedBehaviour::Forged) => signature = previous.signature,
-            Some(FeedBehaviour::Stale) => {
-                (signature, result) = (previous.signature, &previous.stored_result);
-            }
+            Some(FeedBehaviour::Forged | FeedBehaviour::Stale) => signature = previous.signature,
             Some(FeedBehaviour::Skipping) => {
                 (signature, signer.index) = (previous.signature, signer.index + 1);
             }
             Some(FeedBehaviour::InflatedHeight) => height += 1,
         }
         let point = SimulatedBeacon::derive_share(&signature, signer);
-        AnnouncementFrames::encode(recipients, BeaconShare { height, signer, point }, result)
+        let share = BeaconShare { height, signer, point };
+        match behaviour {
+            Some(FeedBehaviour::Stale) => {
+                AnnouncementFrames::encode(recipients, share, &previous.stored_result)
+            }
+            _ => self.consensus.replica.encode_announcements(share),
+        }
     }
 }

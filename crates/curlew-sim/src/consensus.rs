@@ -1,23 +1,22 @@
 //! Consensus, modelled as a correct ordering service whose proposers take turns.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_beacon::BeaconSignature;
 use curlew_ledger::witness::LedgerView;
-use curlew_ledger::{BlockInput, Ledger};
-use curlew_messages::announcement::AnnouncementFrames;
-use curlew_messages::block::CertifiedBlock;
-use curlew_messages::codec::Stored;
+use curlew_ledger::{BlockInput, Execution, Ledger, Replica};
+use curlew_messages::NodeId;
+use curlew_messages::block::{CertifiedBlock, SignedResult};
 use curlew_messages::genesis::FirmId;
-use curlew_messages::{Network, NodeId};
+use parking_lot::RwLock;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
+use crate::ledger_host::Chain;
 use crate::mempool::Mempool;
-use crate::scheduler::Event;
-use crate::{Invariant, Simulation};
+use crate::scheduler::{Event, Input};
+use crate::{Fixture, Invariant, Simulation};
 
 /// The longest time between blocks, and the most that one block can advance ledger time.
 const HEARTBEAT_INTERVAL_MS: u64 = 1000;
@@ -41,14 +40,12 @@ pub struct Block {
 }
 
 pub(crate) struct Consensus {
-    pub ledger: Ledger,
+    pub replica: Replica,
     /// A second instance, which is replaced by a snapshot of itself at random.
-    replica: Ledger,
+    restarting_replica: Replica,
     /// By height, from 1.
     pub blocks: Vec<Block>,
-    pub policies: BTreeMap<u64, Bytes>,
-    /// The latest announcements of each ledger node.
-    pub announcements: BTreeMap<FirmId, AnnouncementFrames>,
+    pub chain: Arc<RwLock<Chain>>,
     /// The number of stall faults in effect.
     pub stall_count: usize,
     pub mempool: Mempool,
@@ -61,13 +58,14 @@ pub(crate) struct Consensus {
 }
 
 impl Consensus {
-    pub fn new(network: &Arc<Network>) -> Self {
+    pub fn new(fixture: &Fixture) -> Self {
+        let network = &fixture.network;
+        let replica = Replica::new(network.clone(), 0);
         Self {
-            ledger: Ledger::new(network.clone()),
-            replica: Ledger::new(network.clone()),
+            chain: Arc::new(Chain::new(&replica.ledger, fixture.beacon.certificate()).into()),
+            replica,
+            restarting_replica: Replica::new(network.clone(), 0),
             blocks: Vec::new(),
-            policies: BTreeMap::new(),
-            announcements: BTreeMap::new(),
             stall_count: 0,
             mempool: Mempool::default(),
             ledger_views: vec![Arc::new(Ledger::new(network.clone()).create_view())],
@@ -107,7 +105,7 @@ impl Simulation {
         let (consensus, now_ms) = (&mut self.consensus, self.scheduler.now_ms);
         let elapsed_ms = now_ms - consensus.last_block_ms;
         let has_work = !consensus.mempool.is_empty()
-            || consensus.ledger.has_pending_deadline()
+            || consensus.replica.ledger.has_pending_deadline()
             || elapsed_ms >= HEARTBEAT_INTERVAL_MS;
         let mut delay_ms = self.config.block_interval_ms;
         if has_work && consensus.stall_count == 0 {
@@ -130,10 +128,10 @@ impl Simulation {
     fn finalize_block(&mut self, proposer: FirmId, elapsed_ms: u64, entries: Vec<Bytes>) {
         let previous_network = self.network().clone();
         let Consensus {
-            ledger,
             replica,
+            restarting_replica,
             blocks,
-            policies,
+            chain,
             last_block_ms,
             epoch_heights,
             ledger_views,
@@ -145,26 +143,24 @@ impl Simulation {
         let input =
             BlockInput { height, proposer: proposer.0.into(), elapsed_ms, entries: &entries };
         let epoch = epoch_heights.iter().filter(|&&first| first <= height).count() as u64;
-        ledger.enter_epoch(epoch);
-        replica.enter_epoch(epoch);
-        let (result, epoch_request) = (ledger.execute(input), ledger.take_epoch_request());
-        let mut is_equal = replica.execute(input) == result;
-        is_equal &= replica.take_epoch_request() == epoch_request;
-        epoch_heights.extend(epoch_request.map(|_| height + EPOCH_CHANGE_BLOCK_COUNT));
+        let execution = replica.execute_block(epoch, input);
+        let mut is_equal = restarting_replica.execute_block(epoch, input) == execution;
+        let Execution { result, stored_result, next_nodes } = execution;
+        epoch_heights.extend(next_nodes.map(|_| height + EPOCH_CHANGE_BLOCK_COUNT));
         let signature = self.fixture.beacon.sign_and_memoize(height, &result.compute_digest());
+        let (ledger, restarting_ledger) = (&mut replica.ledger, &mut restarting_replica.ledger);
         ledger.apply_beacon(signature.to_beacon());
-        replica.apply_beacon(signature.to_beacon());
+        restarting_ledger.apply_beacon(signature.to_beacon());
         ledger_views.push(Arc::new(ledger.create_view()));
         if self.scheduler.random.random_ratio(1, 8) {
-            let snapshot = replica.to_snapshot();
-            *replica = Ledger::new(self.fixture.network.clone());
-            is_equal &=
-                replica.restore_snapshot(&snapshot).is_ok() && snapshot == ledger.to_snapshot();
+            let snapshot = restarting_ledger.to_snapshot();
+            *restarting_ledger = Ledger::new(self.fixture.network.clone());
+            is_equal &= restarting_ledger.restore_snapshot(&snapshot).is_ok()
+                && snapshot == ledger.to_snapshot();
         }
-        if let Some((policy, content)) = ledger.policy() {
-            policies.entry(policy.version).or_insert_with(|| content.clone());
-        }
-        let stored_result = result.to_stored();
+        let signed = SignedResult { result: stored_result.clone(), signature };
+        chain.write().append_block(ledger, signed, entries.clone());
+        let stored_result = stored_result.to_vec();
         let certified = CertifiedBlock::new(result, signature);
         blocks.push(Block { certified, entries, stored_result, signature });
         if !is_equal {
@@ -179,7 +175,7 @@ impl Simulation {
         for firm in self.fixture.network.firms() {
             self.announce_latest_block(firm);
             let time_ms = self.scheduler.draw_time(self.config.max_link_delay_ms);
-            self.set_timer(NodeId::Ledger(firm), time_ms);
+            self.schedule_input(NodeId::Ledger(firm), time_ms, Input::BlockCertified(height));
         }
     }
 }

@@ -58,7 +58,7 @@ impl Simulation {
         let selection = self
             .prove_event(|event| event.get_checkpoint_selection().is_some_and(|it| it.0 == job))?;
         let (network, beacon_key) =
-            (self.consensus.ledger.network(), self.fixture.beacon.certificate());
+            (self.consensus.replica.ledger.network(), self.fixture.beacon.certificate());
         DailyCertificate::assemble(network, &beacon_key, selection, completion, group).ok()
     }
 

@@ -157,7 +157,7 @@ impl Simulation {
                 self.client.handle_gateway_crash(member, random);
             }
             NodeId::Ledger(firm) => {
-                self.subscriptions[usize::from(firm.0)].clear();
+                self.servers.remove(&firm);
                 self.consensus.mempool.handle_crash(firm);
                 let disk_state = self.bound_log_loss(firm, disk_state);
                 self.witnesses[usize::from(firm.0)].crash(disk_state, &mut self.scheduler.random);

@@ -10,13 +10,17 @@ use curlew_indexer::index::{Index, KeyValueStore, Row, Table};
 use curlew_indexer::listing::read_page;
 use curlew_indexer::memory_store::MemoryStore;
 use curlew_indexer::verdict_journal::CountedVerdicts;
+use curlew_ledger::server::collect_evidence;
 use curlew_messages::certificate::Certificate;
 use curlew_messages::entry::Tag;
 use curlew_messages::evidence::Evidence;
+use curlew_messages::message::EvidenceRequest;
 use curlew_messages::{NodeId, codec};
 use curlew_rules::{MemberId, Outcome};
+use futures::FutureExt;
 use rand::Rng;
 
+use crate::ledger_host::SimulatedHost;
 use crate::scheduler::Input;
 use crate::{DiskState, PlantedBug, Simulation};
 
@@ -115,7 +119,7 @@ impl Simulation {
                 }
             }
             Input::JobFinished(output) => machine.handle_job_output(now_ms, output),
-            Input::Timer | Input::DiskSynced => {}
+            _ => {}
         }
         machine.handle_timeout(now_ms).expect("the gateway stopped");
         // The write is not synced, so it takes no virtual time.
@@ -210,15 +214,12 @@ impl Simulation {
             let transaction_index = (position - batch.first_position) as usize;
             batch.verdicts.get(transaction_index)?;
             let mut evidence = Evidence::default();
-            for &height in &batch.heights {
-                let block = &self.consensus.blocks[height as usize - 1];
-                evidence.add_block(
-                    network,
-                    batch.first_position,
-                    transaction_index,
-                    &block.certified,
-                    &block.entries,
-                );
+            let archive =
+                SimulatedHost::new(self.consensus.chain.clone(), self.blocks().len() as u64);
+            for request in
+                EvidenceRequest::split(batch.first_position, transaction_index, &batch.heights)
+            {
+                evidence.merge(collect_evidence(&archive, &request).now_or_never()?);
             }
             evidence.merge(local);
             evidence.assemble(network, beacon_key, position)

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_crypto::{Extension, Seat};
 use curlew_history::{Event as HistoryEvent, PROMISED_HOLDER_COUNT, PROMISED_THRESHOLD};
-use curlew_jobs::vault::{Row, read_settled_rows};
 use curlew_messages::NodeId;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::checkpoint::Completion;
@@ -12,6 +11,7 @@ use curlew_messages::maintenance::day::DayEvent;
 use curlew_messages::maintenance::reshare::{Commit, Placement, ReshareEvent, Urgency};
 use curlew_messages::maintenance::{JobId, MaintenanceEvent, TOTALS_START};
 use curlew_rules::Outcome;
+use curlew_store::vault::{Row, read_settled_rows};
 
 use crate::{Invariant, Simulation, reconstruct};
 
@@ -140,7 +140,7 @@ impl Simulation {
     fn collect_shares(&self, generation: u64) -> BTreeMap<u64, BTreeMap<AuditorId, Row>> {
         let mut rows = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (id, node) in (0..).map(AuditorId).zip(&self.auditors) {
-            for row in node.vault.list_all_rows() {
+            for row in node.writer.store().vault.list_all_rows() {
                 if row.info.generation == generation && self.is_honest_in_jobs(id) {
                     rows.entry(row.info.position).or_default().insert(id, row);
                 }

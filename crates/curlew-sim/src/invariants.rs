@@ -88,7 +88,7 @@ impl Simulation {
     pub fn list_storing_auditors(&self, batch: u64, index: usize) -> Vec<AuditorId> {
         let accepted_root = self.truth.batches[&batch].acceptance.map(|it| it.proof_root);
         let holds_share = |id: &AuditorId| {
-            let stored = self.auditors[usize::from(id.0)].disk.get_shares(batch);
+            let stored = self.auditors[usize::from(id.0)].disk().get_shares(batch);
             stored.is_some_and(|stored| {
                 stored.header.indices.contains(index)
                     && accepted_root.is_none_or(|root| root == stored.header.proof_root)
@@ -107,8 +107,11 @@ impl Simulation {
             Vec::from_iter(block.certified.result.events.iter().filter_map(|event| {
                 if let Event::Closed { batch, .. } = *event { Some(batch) } else { None }
             }));
-        let accepted =
-            self.truth.apply_block(self.consensus.ledger.network(), block, self.scheduler.now_ms);
+        let accepted = self.truth.apply_block(
+            self.consensus.replica.ledger.network(),
+            block,
+            self.scheduler.now_ms,
+        );
         closed_batches.into_iter().for_each(|batch| self.check_voted_positions(batch));
         if let Some(auditor) = accused {
             let description = format!("the ledger accuses honest {auditor:?} of a false vote");
@@ -200,7 +203,7 @@ impl Simulation {
         for (batch, accepted) in batches {
             accepted.iter().for_each(|index| self.check_durability(batch, index));
             for auditor in self.network().auditors() {
-                let stored = self.auditors[usize::from(auditor.0)].disk.get_shares(batch);
+                let stored = self.auditors[usize::from(auditor.0)].disk().get_shares(batch);
                 let refused =
                     stored.map(|stored| stored.header.indices - accepted).unwrap_or_default();
                 if !refused.is_empty() && self.is_honest(auditor) {
@@ -222,9 +225,9 @@ impl Simulation {
         for auditor in self.network().auditors().filter(|&id| self.is_honest(id)) {
             let node = &self.auditors[usize::from(auditor.0)];
             let is_needed = |batch| self.truth.batches.get(batch).is_some_and(|it| !it.is_settled);
-            if node.machine.as_ref()?.open_batch_count() != node.disk.open.len()
-                || !node.disk.open.keys().all(is_needed)
-                || !node.unsynced_commands.is_empty()
+            if node.machine.as_ref()?.open_batch_count() != node.disk().open.len()
+                || !node.disk().open.keys().all(is_needed)
+                || node.has_unsynced_write()
             {
                 return Some(format!("{auditor:?} keeps a settled batch open"));
             }

@@ -88,7 +88,7 @@ impl Simulation {
         {
             return;
         }
-        let vault = self.auditors[usize::from(auditor.0)].vault.clone();
+        let vault = self.auditors[usize::from(auditor.0)].writer.store().vault.clone();
         for info in vault.list_all_rows().iter().map(|row| row.info) {
             let mut is_current = false;
             vault

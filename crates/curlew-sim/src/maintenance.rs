@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use curlew_auditor::JobRunnerOutput;
 use curlew_crypto::{Extension, Seat, THRESHOLD, sharing};
-use curlew_jobs::JobRunnerOutput;
-use curlew_jobs::vault::{Columns, MemoryVault, Row, Vault};
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::{Approval, MaintenanceEvent, Motion, Post, Status};
 use curlew_messages::message::{JobFragment, Message};
 use curlew_messages::{NodeId, codec};
+use curlew_store::vault::{Columns, MemoryVault, Row, Vault};
 
 use crate::Simulation;
 
@@ -19,7 +19,7 @@ pub(crate) type FragmentFilter = Box<dyn FnMut(AuditorId, AuditorId, &mut JobFra
 /// Sees a post, may change it, and returns whether to submit it.
 pub(crate) type PostFilter = Box<dyn FnMut(&mut Post) -> bool>;
 
-const MEMORY_CANNOT_FAIL: &str = "a vault in memory does not fail";
+pub(crate) const MEMORY_CANNOT_FAIL: &str = "a store in memory does not fail";
 
 /// Returns the elements that the first 4 of `shares` give.
 pub fn reconstruct(shares: &[(Seat, &[Extension])]) -> Vec<Extension> {
@@ -33,7 +33,7 @@ pub fn reconstruct(shares: &[(Seat, &[Extension])]) -> Vec<Extension> {
 impl Simulation {
     /// The ledger's status.
     pub fn get_status(&self) -> Status {
-        self.consensus.ledger.get_status()
+        self.consensus.replica.ledger.get_status()
     }
 
     /// The maintenance events of all blocks, in order.
@@ -46,7 +46,7 @@ impl Simulation {
     /// Has a quorum of firms approve `motion`.
     pub fn approve_motion(&mut self, motion: &Motion) {
         let (network, height) =
-            (self.consensus.ledger.network().clone(), self.blocks().len() as u64);
+            (self.consensus.replica.ledger.network().clone(), self.blocks().len() as u64);
         for firm in network.firms().take(network.firm_quorum()) {
             let approval = EntryBody::Approval(Approval { firm, height, motion: motion.clone() });
             self.add_entry(self.fixture.sign_entry(approval));
@@ -55,7 +55,7 @@ impl Simulation {
 
     /// Returns the vault of `auditor`.
     pub fn get_vault(&self, auditor: AuditorId) -> &MemoryVault {
-        &self.auditors[usize::from(auditor.0)].vault
+        &self.auditors[usize::from(auditor.0)].writer.store().vault
     }
 
     /// Returns the current rows of all auditors, by position.
@@ -64,7 +64,9 @@ impl Simulation {
         for (auditor, node) in (0..).map(AuditorId).zip(&self.auditors) {
             let mut visit =
                 |row: Row| rows.entry(row.info.position).or_default().push((auditor, row));
-            node.vault
+            node.writer
+                .store()
+                .vault
                 .scan(0..u64::MAX, Columns::All, &mut |_| true, &mut visit)
                 .expect(MEMORY_CANNOT_FAIL);
         }
@@ -92,30 +94,22 @@ impl Simulation {
         now_ms: u64,
     ) -> (Vec<(NodeId, Bytes)>, u64) {
         let node = &mut self.auditors[usize::from(id.0)];
-        let (machine, job_runner) =
-            node.machine.as_mut().zip(node.job_runner.as_mut()).expect("the process runs");
-        for input in machine.poll_maintenance_inputs() {
+        let job_runner = node.job_runner.as_mut().expect("the process runs");
+        while let Some(input) = node.job_queue.pop_input() {
             job_runner.handle_input(now_ms, input).expect(MEMORY_CANNOT_FAIL);
         }
         job_runner.handle_timeout(now_ms).expect(MEMORY_CANNOT_FAIL);
         let (outputs, timeout_ms) = (job_runner.poll_outputs(), job_runner.poll_timeout());
-        let (mut frames, mut entries) = (Vec::new(), Vec::new());
-        for output in outputs {
-            match output {
-                JobRunnerOutput::Frame(recipient, frame) => {
-                    frames
-                        .extend(self.filter_frame(id, recipient, frame).map(|it| (recipient, it)));
-                }
-                JobRunnerOutput::Entry(entry) => entries.extend(self.filter_entry(entry)),
-                JobRunnerOutput::CounterRequest(job) => self.request_disk_counter(id, job),
+        let outputs = Vec::from_iter(outputs.into_iter().filter_map(|output| match output {
+            JobRunnerOutput::Frame(recipient, frame) => {
+                Some(JobRunnerOutput::Frame(recipient, self.filter_frame(id, recipient, frame)?))
             }
-        }
+            JobRunnerOutput::Entry(entry) => self.filter_entry(entry).map(JobRunnerOutput::Entry),
+            JobRunnerOutput::CounterRequest(_) => Some(output),
+        }));
         let machine = self.auditors[usize::from(id.0)].machine.as_mut().expect("the process runs");
-        for entry in entries {
-            machine.submit_entry(now_ms, &entry);
-        }
-        frames.extend(machine.poll_frames());
-        (frames, timeout_ms)
+        outputs.into_iter().for_each(|output| machine.handle_job_output(now_ms, output));
+        (machine.poll_frames(), timeout_ms)
     }
 
     fn filter_frame(

@@ -16,7 +16,7 @@ use crate::{DiskState, Simulation};
 impl Simulation {
     /// The network at the roster of the latest block.
     pub fn network(&self) -> &Arc<Network> {
-        self.consensus.ledger.network()
+        self.consensus.replica.ledger.network()
     }
 
     /// Has a quorum of firms approve that the next `joiner_count` spare auditors join and that

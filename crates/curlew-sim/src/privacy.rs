@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use curlew_auditor::StoredShares;
 use curlew_crypto::{Element, Seat};
 use curlew_history::PROMISED_THRESHOLD;
 use curlew_messages::codec::Stored;
 use curlew_messages::{NodeId, codec};
 use curlew_proof::RetainedShare;
+use curlew_store::StoredShares;
 
 use crate::{Invariant, Simulation};
 
@@ -84,7 +84,7 @@ impl Simulation {
         let mut shares = self
             .auditors
             .iter()
-            .flat_map(|it| it.disk.open.values().chain(it.disk.archive.values()));
+            .flat_map(|it| it.disk().open.values().chain(it.disk().archive.values()));
         let is_in_index = self.gateways.iter().any(|gateway| {
             let writes = gateway.store.lock_writes();
             let mut rows = writes.iter().flatten();
@@ -103,7 +103,7 @@ impl Simulation {
     /// Checks that the archived shares of each honest member's amount have exactly degree 3.
     fn find_wrong_threshold(&self) -> Option<String> {
         let mut shares_by_position = BTreeMap::<u64, Vec<_>>::new();
-        for (batch, record) in self.auditors.iter().flat_map(|node| &node.disk.archive) {
+        for (batch, record) in self.auditors.iter().flat_map(|node| &node.disk().archive) {
             let StoredShares { header, mut shares, .. } =
                 StoredShares::from_stored(record).expect("the auditor encoded the record");
             for index in header.indices.iter() {

@@ -7,11 +7,11 @@ use curlew_history::{
     Event as HistoryEvent, PROMISED_COMMITTEE_SIZE, PROMISED_THRESHOLD, VERDICT_TIMEOUT_MS,
 };
 use curlew_indexer::holders::HolderReader;
-use curlew_jobs::vault::Row;
 use curlew_messages::NodeId;
 use curlew_messages::byzantine::AuditorBehaviour;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::roster::Status;
+use curlew_store::vault::Row;
 
 use crate::generations::Generation;
 use crate::{Invariant, Simulation};

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use curlew_gateway::JobOutput;
 use curlew_messages::NodeId;
+use curlew_messages::announcement::AnnouncementFrames;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -15,6 +16,10 @@ pub(crate) enum Input {
     Timer,
     DiskSynced,
     JobFinished(JobOutput),
+    /// A ledger node has executed a block that it announces to gateways.
+    BlockExecuted(Box<AnnouncementFrames>),
+    /// A ledger node has the signature of the block at this height.
+    BlockCertified(u64),
 }
 
 pub(crate) enum Event {

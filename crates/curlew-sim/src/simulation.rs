@@ -7,7 +7,7 @@ use curlew_auditor::Auditor;
 use curlew_crypto::Digest;
 use curlew_history::{Event as HistoryEvent, Fault as HistoryFault, Record, Report, check_history};
 use curlew_messages::NodeId;
-use curlew_messages::genesis::AuditorId;
+use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_rules::{MemberId, Policy};
 use rand::Rng;
 
@@ -18,7 +18,7 @@ use crate::faults::ActiveFault;
 use crate::gateway::GatewayNode;
 use crate::generations::Generations;
 use crate::invariants::Monitor;
-use crate::ledger_node::Subscriptions;
+use crate::ledger_node::ServerNode;
 use crate::links::Links;
 use crate::maintenance::{FragmentFilter, PostFilter};
 use crate::scheduler::{Event, Input, Process, Scheduler};
@@ -43,7 +43,8 @@ pub struct Simulation {
     pub(crate) links: Links,
     pub(crate) processes: BTreeMap<NodeId, Process>,
     pub(crate) consensus: Consensus,
-    pub(crate) subscriptions: Vec<Subscriptions>,
+    /// The servers of the ledger nodes that are not down.
+    pub(crate) servers: BTreeMap<FirmId, ServerNode>,
     pub(crate) witnesses: Vec<WitnessNode>,
     /// The batches and proof roots that the double signers have signed.
     pub(crate) double_signed_roots: BTreeSet<(u64, Digest)>,
@@ -93,8 +94,8 @@ impl Simulation {
             scheduler: Scheduler::new(config.seed),
             links: Links::new(extended, config.max_link_delay_ms),
             processes: nodes.map(|node| (node, Process::default())).collect(),
-            consensus: Consensus::new(&network),
-            subscriptions: network.firms().map(|_| Subscriptions::new()).collect(),
+            consensus: Consensus::new(&fixture),
+            servers: BTreeMap::new(),
             witnesses: network.firms().map(|_| WitnessNode::default()).collect(),
             double_signed_roots: BTreeSet::new(),
             auditors: extended.auditors().map(AuditorNode::new).collect(),
@@ -164,7 +165,7 @@ impl Simulation {
 
     /// Has a quorum of firms approve a new random policy, unless the last is not yet in force.
     pub fn change_policy(&mut self) {
-        let version = self.consensus.policies.len() as u64 + 1;
+        let version = self.consensus.chain.read().policies.len() as u64 + 1;
         if self.policies.len() as u64 == version {
             return;
         }
@@ -311,7 +312,7 @@ impl Simulation {
                 // Clients reconnect before the gateway has caught up.
                 self.request_states(member);
             }
-            NodeId::Ledger(firm) => self.start_witness(firm),
+            NodeId::Ledger(firm) => self.start_ledger_node(firm),
             NodeId::Operator(_) => {}
         }
         self.set_timer(node, self.scheduler.now_ms);
@@ -335,8 +336,13 @@ impl Simulation {
 
     /// Gives `input` to `node` after the duration of a disk sync or a job.
     pub(crate) fn schedule_work(&mut self, node: NodeId, input: Input) {
-        let event = Event::Local { node, incarnation: self.processes[&node].incarnation, input };
         let time_ms = self.scheduler.draw_time_with_outliers(self.config.max_work_delay_ms);
+        self.schedule_input(node, time_ms, input);
+    }
+
+    /// Gives `input` to `node` at `time_ms`, unless it crashes before that.
+    pub(crate) fn schedule_input(&mut self, node: NodeId, time_ms: u64, input: Input) {
+        let event = Event::Local { node, incarnation: self.processes[&node].incarnation, input };
         self.scheduler.schedule_event(time_ms, event);
     }
 

@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use curlew_crypto::Extension;
-use curlew_jobs::vault::{Change, Columns, MemoryVault, Row, RowInfo, Vault};
 use curlew_messages::maintenance::JobId;
+use curlew_store::vault::{Change, Columns, MemoryVault, Row, RowInfo, Vault};
 
 use crate::PlantedBug;
 

@@ -65,10 +65,17 @@ impl Simulation {
         }
     }
 
-    pub(crate) fn handle_witness_input(&mut self, firm: FirmId, input: &Input) {
+    /// Handles an `input` of the ledger node, and the `entries` that it made the server pass on.
+    pub(crate) fn handle_witness_input(
+        &mut self,
+        firm: FirmId,
+        input: &Input,
+        mut entries: Vec<(Entry, Bytes)>,
+    ) {
         let sender = NodeId::Ledger(firm);
+        let has_adversary = self.config.has_double_signers() || self.config.is_byzantine(sender);
         let entry = match input {
-            Input::Frame(_, frame) => decode_evidence(frame),
+            Input::Frame(_, frame) if has_adversary => decode_evidence(frame),
             _ => None,
         };
         if let Some((Entry { body: EntryBody::Report(report), .. }, _)) = &entry {
@@ -77,8 +84,9 @@ impl Simulation {
         if self.config.is_byzantine(sender) {
             return self.run_faulty_witness(firm, entry.map(|(entry, _)| entry));
         }
-        let entry = entry.filter(|_| !self.is_uninformed(firm));
-        let (now_ms, height) = (self.get_local_time(sender), self.blocks().len());
+        entries.retain(|_| !self.is_uninformed(firm));
+        let (now_ms, height) =
+            (self.get_local_time(sender), self.get_certified_height(firm) as usize);
         let node = &mut self.witnesses[usize::from(firm.0)];
         if matches!(input, Input::DiskSynced) {
             node.sync_log();
@@ -86,12 +94,12 @@ impl Simulation {
         let machine = node.machine.as_mut().expect("only a running process gets input");
         match input {
             Input::DiskSynced => machine.handle_synced(),
-            Input::Timer if node.height < height => {
+            Input::Timer | Input::BlockCertified(_) if node.height < height => {
                 node.height = if node.is_replaying { node.height + 1 } else { height };
                 node.is_replaying = node.height < height;
                 machine.handle_view(now_ms, self.consensus.ledger_views[node.height].clone());
             }
-            _ => entry
+            _ => entries
                 .into_iter()
                 .for_each(|(entry, bytes)| machine.handle_entry(now_ms, entry, bytes)),
         }

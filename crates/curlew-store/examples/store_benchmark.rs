@@ -9,9 +9,9 @@ use std::path::Path;
 use std::sync::Barrier;
 use std::time::{Duration, Instant};
 
-use curlew_jobs::vault::{Columns, Vault};
 use curlew_rules::SizeClass;
 use curlew_store::testing::{generate_archive_record, generate_open_record};
+use curlew_store::vault::{Columns, Vault};
 
 use self::common::{get_cpu_seconds, measure_directory, open_store, parse_arguments};
 

@@ -10,12 +10,12 @@ use std::ops::Range;
 use std::path::Path;
 use std::time::Instant;
 
-use curlew_jobs::vault::{Change, Columns, Row, RowInfo, Vault};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::{JobId, PositionSet};
 use curlew_rules::SizeClass;
 use curlew_store::ShareStore;
 use curlew_store::testing::generate_archive_record;
+use curlew_store::vault::{Change, Columns, Row, RowInfo, Vault};
 use parking_lot::Mutex;
 use rand::Rng;
 

@@ -19,19 +19,20 @@ impl Stored<'_> for CounterItem {
     const FORMAT_VERSION: u8 = 1;
 }
 
-pub(crate) struct Counter {
-    pub(crate) value: DiskCounter,
+/// The state machine of a store's [`DiskCounter`].
+pub struct Counter {
+    value: DiskCounter,
     /// Whether the ledger has checked the value that the store was opened with.
     is_confirmed: bool,
     /// Whether an item was put since the counter advanced.
-    pub(crate) has_uncounted_item: bool,
+    has_uncounted_item: bool,
     /// The vault's number of staged jobs when the counter advanced.
     counted_stage_count: u64,
 }
 
 impl Counter {
     /// Continues from `item`. Without it, or with an older vault, the store counts as empty.
-    pub(crate) fn recover(item: Option<&[u8]>, vault_height: u64) -> Self {
+    pub fn recover(item: Option<&[u8]>, vault_height: u64) -> Self {
         let item = item.and_then(|bytes| CounterItem::from_stored(bytes).ok());
         let value = item.filter(|item| item.vault_height <= vault_height).map(|item| item.value);
         let value = value.unwrap_or_default();
@@ -39,16 +40,28 @@ impl Counter {
         Self { value, is_confirmed: false, has_uncounted_item: true, counted_stage_count: 0 }
     }
 
-    pub(crate) fn confirm(&mut self, value: DiskCounter) {
+    /// The current value.
+    pub fn value(&self) -> DiskCounter {
+        self.value
+    }
+
+    /// Continues from the `value` that the ledger returned, and lets the counter advance.
+    pub fn confirm(&mut self, value: DiskCounter) {
         (self.value, self.is_confirmed) = (value, true);
     }
 
-    pub(crate) fn is_due(&self, stage_count: u64) -> bool {
+    /// Records that an item was put.
+    pub fn record_put(&mut self) {
+        self.has_uncounted_item = true;
+    }
+
+    /// Whether the counter must advance, given the vault's number of staged jobs.
+    pub fn is_due(&self, stage_count: u64) -> bool {
         self.is_confirmed && (self.has_uncounted_item || stage_count > self.counted_stage_count)
     }
 
-    /// Counts what was put and staged, and returns the item to put.
-    pub(crate) fn advance(&mut self, stage_count: u64, vault_height: u64) -> Vec<u8> {
+    /// Counts what was put and staged, and returns the item to commit with it.
+    pub fn advance(&mut self, stage_count: u64, vault_height: u64) -> Vec<u8> {
         self.value.count += 1;
         (self.has_uncounted_item, self.counted_stage_count) = (false, stage_count);
         CounterItem { value: self.value, vault_height }.to_stored()

@@ -12,19 +12,24 @@ mod disk;
 mod erased_files;
 mod error;
 mod intake;
+mod interface;
 mod maintenance;
 mod recovery;
 mod secret_bytes;
 mod segment;
+mod shares;
 mod store;
 #[cfg(any(test, feature = "testing"))]
 pub mod testing;
 #[cfg(test)]
 mod tests;
-mod vault;
+pub mod vault;
 
+pub use counter::Counter;
 pub use error::{Corruption, CorruptionKind, StoreError};
+pub use interface::Store;
 pub use recovery::{Recovery, inspect_intake};
+pub use shares::{ShareSetHeader, StoredShares};
 pub use store::ShareStore;
 pub use vault::{DiskVault, RowStatus, inspect_vault, list_vault_ranges};
 

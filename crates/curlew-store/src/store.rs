@@ -7,7 +7,6 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use curlew_crypto::Keystore;
-use curlew_jobs::vault::Vault;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::DiskCounter;
 use foldhash::HashMap;
@@ -20,7 +19,7 @@ use crate::error::{Corruption, IoContext, Result, StoreError};
 use crate::intake::Intake;
 use crate::maintenance::{Maintainer, Outcome, Plan};
 use crate::recovery::{Recovery, recover_store};
-use crate::vault::Layout;
+use crate::vault::{Layout, Vault};
 use crate::{DiskVault, MAX_ITEM_BYTES};
 
 /// A closed item is erased by the second round after it at the latest.
@@ -104,7 +103,7 @@ impl ShareStore {
     /// After a commit, the durable counter, which covers all committed items and staged rows. An
     /// old copy of the directory has a lower one, and an empty directory the default.
     pub fn counter(&self) -> DiskCounter {
-        self.counter.value
+        self.counter.value()
     }
 
     /// Continues from `counter`, which the ledger returned for the one that the store was opened
@@ -130,7 +129,7 @@ impl ShareStore {
     pub fn put(&mut self, key: u64, bytes: &[u8]) -> Result<()> {
         check_item_length(key, bytes)?;
         assert!(key != COUNTER_KEY, "key {key} is reserved");
-        self.counter.has_uncounted_item = true;
+        self.counter.record_put();
         self.vault.register_open_batch(key);
         let attachments = self.uses_attachments.then(|| Attachments::find(key, bytes));
         let attachments = attachments.flatten().unwrap_or_default();

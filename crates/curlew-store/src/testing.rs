@@ -2,9 +2,7 @@
 
 use std::ops::Range;
 
-use curlew_auditor::{ShareSetHeader, StoredShares};
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Element, Extension, Secret, expand_key, packing};
-use curlew_jobs::vault::{Columns, Row, RowInfo, Vault};
 use curlew_messages::codec::Stored;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::{Committee, IndexSet, Outcomes};
@@ -13,6 +11,9 @@ use curlew_rules::{
     Currency, MemberId, Outcome, PublicTerms, SettlementDate, SizeClass, TransactionKind,
 };
 use rand::Rng;
+
+use crate::vault::{Columns, Row, RowInfo, Vault};
+use crate::{ShareSetHeader, StoredShares};
 
 /// The auditor that holds the generated shares.
 pub const OWNER: AuditorId = AuditorId(0);

@@ -9,6 +9,7 @@ mod chunk;
 mod compaction;
 mod entries;
 mod inspection;
+mod interface;
 mod key_tree;
 mod layout;
 mod mirror;
@@ -23,9 +24,6 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use curlew_jobs::vault::{
-    Change, Columns, Row, RowInfo, Vault, get_covering_range, read_settled_rows,
-};
 use curlew_messages::MAX_BATCH_SIZE;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::{JobId, TOTALS_START};
@@ -35,6 +33,10 @@ use parking_lot::Mutex;
 #[cfg(test)]
 pub(crate) use self::inspection::inspect_rows;
 pub use self::inspection::{RowStatus, inspect_vault, list_vault_ranges};
+pub use self::interface::{
+    Change, Columns, MAX_RECORD_WORD_COUNT, MemoryVault, Row, RowInfo, Vault, get_covering_range,
+    read_settled_rows,
+};
 pub(crate) use self::layout::Layout;
 use self::root::Root;
 use self::row::StoredRow;

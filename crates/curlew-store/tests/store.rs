@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use curlew_crypto::SoftwareKeystore;
-use curlew_jobs::vault::{Change, Columns, MemoryVault, Vault};
 use curlew_messages::maintenance::{DiskCounter, JobId, PositionSet};
 use curlew_rules::SizeClass;
 use curlew_store::testing::{OWNER, generate_archive_record, scan_rows, to_plain_row};
+use curlew_store::vault::{Change, Columns, MemoryVault, Vault};
 use curlew_store::{MAX_ITEM_BYTES, Recovery, RowStatus, ShareStore, StoreError, inspect_vault};
 use rand::SeedableRng;
 use rand::rngs::StdRng;

@@ -5,9 +5,8 @@ mod scrub_thread;
 mod store_thread;
 
 use anyhow::Context;
-use curlew_auditor::Auditor;
+use curlew_auditor::{Auditor, log_corruption};
 use curlew_crypto::Secret;
-use curlew_jobs::JobRunnerOutput;
 use curlew_messages::NodeId;
 use curlew_store::ShareStore;
 use curlew_transport::Event;
@@ -15,7 +14,7 @@ use prometheus_client::registry::Registry;
 use tracing::info;
 
 use self::job_thread::JobThread;
-use self::store_thread::{Completion, Request, StoreThread, log_corruption};
+use self::store_thread::StoreThread;
 use crate::behaviour::Hooks;
 use crate::config::AuditorConfig;
 use crate::links::{send_frames, start_endpoint};
@@ -82,21 +81,11 @@ async fn drive_auditor(
                 }
             }
             completion = store.completions.recv() => {
-                match completion.context("the store thread stopped")?? {
-                    Completion::Committed(batches, counter) => {
-                        auditor.handle_disk_counter(counter);
-                        batches.into_iter().for_each(|batch| auditor.handle_stored(batch));
-                    }
-                    Completion::Corrupt(positions) => auditor.handle_corruption(positions),
-                }
+                auditor.handle_store_completion(completion.context("the store thread stopped")??);
             }
             outputs = maintenance.outputs.recv() => {
                 for output in outputs.context("the job thread stopped")?? {
-                    match output {
-                        JobRunnerOutput::Frame(peer, frame) => send_frames(&endpoint, hooks.filter_frames(vec![(peer, frame)])),
-                        JobRunnerOutput::Entry(entry) => auditor.submit_entry(clock.now_ms(), &entry),
-                        JobRunnerOutput::CounterRequest(job) => store.send_request(Request { staged_job: Some(job), ..Request::default() }),
-                    }
+                    auditor.handle_job_output(clock.now_ms(), output);
                 }
             }
             () = clock.sleep_until(auditor.poll_timeout()) => {}
@@ -104,10 +93,11 @@ async fn drive_auditor(
         let now_ms = clock.now_ms();
         auditor.handle_timeout(now_ms);
         roster.update_roster(auditor.network());
-        let blocks = maintenance.inputs.send_all_but_blocks(auditor.poll_maintenance_inputs());
-        let commands = hooks.filter_store_commands(auditor.poll_store_commands());
-        let recorded_finding = auditor.poll_recorded_finding();
-        store.send_request(Request { commands, blocks, recorded_finding, staged_job: None });
+        maintenance.inputs.send_inputs(auditor.poll_job_inputs());
+        if let Some(mut request) = auditor.poll_store_request() {
+            request.commands = hooks.filter_store_commands(request.commands);
+            store.send_request(request);
+        }
         if !auditor.network().is_current(identity.node) {
             info!("the auditor is retired; destroy its key_file and data_directory");
             return Ok(store_roster(auditor.network(), &config.node.data_directory)?);

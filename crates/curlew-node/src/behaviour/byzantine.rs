@@ -13,9 +13,9 @@ use curlew_auditor::byzantine::{FaultyAuditor, FaultyJobRunner, JobLie};
 use curlew_consensus::Misbehavior;
 use curlew_gateway::byzantine::FaultyMember;
 use curlew_gateway::{Job, JobOutput};
-use curlew_jobs::vault::Vault;
 use curlew_messages::NodeId;
 use curlew_messages::byzantine::Behaviour;
+use curlew_store::vault::Vault;
 use tokio::sync::watch;
 use tracing::warn;
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use curlew_auditor::StoreCommand;
 use curlew_gateway::{Job, JobOutput};
-use curlew_jobs::vault::Vault;
 use curlew_messages::NodeId;
+use curlew_store::vault::Vault;
 
 use crate::process::Identity;
 

@@ -1,16 +1,12 @@
 //! The ledger process.
 
-mod load;
-mod maintenance_blocks;
+mod host;
 mod peers;
 mod policies;
-mod policy_history;
-mod server;
 mod upgrade;
 mod wall_clock;
 mod witness;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,10 +14,10 @@ use bytes::Bytes;
 use curlew_beacon::BeaconShare;
 use curlew_consensus::{Execution, Handle, OrderedBlock, RestoreError, StateMachine};
 use curlew_crypto::Digest;
+use curlew_ledger::server::Server;
 use curlew_ledger::witness::LedgerView;
-use curlew_ledger::{BlockInput, Ledger};
-use curlew_messages::announcement::{AnnouncementFrames, list_recipients};
-use curlew_messages::codec::Stored;
+use curlew_ledger::{BlockInput, Replica};
+use curlew_messages::announcement::AnnouncementFrames;
 use curlew_messages::genesis::MAX_FIRM_COUNT;
 use curlew_messages::maintenance::Status;
 use curlew_messages::{Network, NodeId};
@@ -29,12 +25,9 @@ use prometheus_client::registry::Registry;
 use tokio::sync::{mpsc, watch};
 use tracing::info;
 
-use self::load::LoadEstimate;
-use self::maintenance_blocks::MaintenanceBlocks;
+use self::host::{ProcessHost, run_server};
 use self::peers::{configure_consensus, describe_peer};
 use self::policies::PolicyFiles;
-use self::policy_history::PolicyHistory;
-use self::server::Server;
 use self::wall_clock::attest_time;
 use self::witness::WitnessDriver;
 use crate::behaviour::Hooks;
@@ -65,22 +58,21 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
     let policies = PolicyFiles::new(directory.join("policies"));
     let derived_data = policies.clone();
     consensus_config.has_derived_data = Arc::new(move || derived_data.is_complete());
-    let ledger = Ledger::new(identity.network.clone());
+    let replica = Replica::new(identity.network.clone(), config.block_interval_growth_ms);
+    let ledger = &replica.ledger;
     let (network_sender, network) = watch::channel(ledger.network().clone());
     let (status_sender, status) = watch::channel(ledger.get_status());
     let (view_sender, views) = watch::channel(Arc::new(ledger.create_view()));
     let (announcement_sender, announcements) = watch::channel(AnnouncementFrames::default());
-    let replica = Replica {
+    let state_machine = ReplicaAdapter {
         announcements: announcement_sender,
-        unannounced: None,
         views: view_sender,
-        ledger,
+        replica,
         status: status_sender,
         network: network_sender,
         policies: policies.clone(),
-        load: LoadEstimate::new(config.block_interval_growth_ms),
     };
-    curlew_consensus::run(consensus_config, replica, |consensus| async move {
+    curlew_consensus::run(consensus_config, state_machine, |consensus| async move {
         let mut registry = Registry::default();
         let (endpoint, events) =
             start_endpoint(&identity, Some(config.listen_address), &mut registry).await?;
@@ -102,23 +94,17 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
             witness.run(identity.clone(), firm, config.node.data_directory.join("witness"));
         let Identity { network: genesis, keystore, .. } = identity;
         tokio::spawn(attest_time(firm, genesis, keystore, status.clone(), consensus.clone()));
-        let history = PolicyHistory { consensus: consensus.clone(), network: network.clone() };
-        tokio::spawn(policies.clone().run_repair(history));
-        let maintenance_blocks = MaintenanceBlocks::default();
-        tokio::spawn(
-            Server {
-                firm,
-                network,
-                consensus,
-                endpoint,
-                policies,
-                status,
-                maintenance_blocks,
-                witness_entries,
-                announcements,
-            }
-            .serve(events),
-        );
+        let host = ProcessHost {
+            consensus,
+            endpoint,
+            policies: policies.clone(),
+            network,
+            status,
+            witness_entries,
+        };
+        let host = Arc::new(host);
+        tokio::spawn(policies.run_repair(host.clone()));
+        tokio::spawn(run_server(Server::new(firm, host), events, announcements));
         tokio::select! {
             Err(error) = witness => Err(error),
             result = wait_for_shutdown() => result,
@@ -148,81 +134,74 @@ async fn report_status(consensus: Handle, mut monitor: Monitor) {
     }
 }
 
-/// The ledger's state machine as consensus replicates it.
-struct Replica {
-    ledger: Ledger,
+/// Connects the [`Replica`] to consensus, and publishes its state to the other threads.
+struct ReplicaAdapter {
+    replica: Replica,
     status: watch::Sender<Status>,
     views: watch::Sender<Arc<LedgerView>>,
     network: watch::Sender<Arc<Network>>,
     policies: PolicyFiles,
-    load: LoadEstimate,
     announcements: watch::Sender<AnnouncementFrames>,
-    /// The gateways that have a batch in the last executed block, and its stored result.
-    unannounced: Option<(BTreeSet<NodeId>, Bytes)>,
 }
 
-impl Replica {
+impl ReplicaAdapter {
     /// Makes the roster and the policy in force available to the server.
     fn publish_state(&self) {
         // The file precedes the block's certificate, so a follower that sees the block finds it.
-        if let Some((policy, content)) = self.ledger.policy() {
+        if let Some((policy, content)) = self.replica.ledger.policy() {
             self.policies.set_latest_policy(policy, content);
         }
-        if self.network.borrow().roster_id() != self.ledger.network().roster_id() {
-            self.network.send_replace(self.ledger.network().clone());
+        if self.network.borrow().roster_id() != self.replica.ledger.network().roster_id() {
+            self.network.send_replace(self.replica.ledger.network().clone());
         }
     }
 }
 
-impl StateMachine for Replica {
+impl StateMachine for ReplicaAdapter {
     fn prepare(&mut self, entries: &[Bytes]) {
-        self.ledger.prepare(entries);
+        self.replica.ledger.prepare(entries);
     }
 
     fn execute(&mut self, block: &OrderedBlock) -> Execution {
         let OrderedBlock { height, epoch, proposer, elapsed_ms, ref entries } = *block;
-        self.ledger.enter_epoch(epoch);
-        let result = self.ledger.execute(BlockInput { height, proposer, elapsed_ms, entries });
-        self.load.record_block(elapsed_ms, &result.events);
+        let execution =
+            self.replica.execute_block(epoch, BlockInput { height, proposer, elapsed_ms, entries });
         self.publish_state();
-        let stored_result = Bytes::from(result.to_stored());
-        self.unannounced = Some((list_recipients(&result), stored_result.clone()));
         Execution {
-            digest: result.compute_digest(),
-            result: stored_result,
-            next_peers: (self.ledger.take_epoch_request())
+            digest: execution.result.compute_digest(),
+            result: execution.stored_result,
+            next_peers: execution
+                .next_nodes
                 .map(|nodes| nodes.into_iter().map(describe_peer).collect()),
         }
     }
 
     fn publish_share(&mut self, share: BeaconShare) {
-        if let Some((recipients, result)) = self.unannounced.take()
-            && let Some(frames) = AnnouncementFrames::encode(recipients, share, &result)
-        {
+        if let Some(frames) = self.replica.encode_announcements(share) {
             self.announcements.send_replace(frames);
         }
     }
 
     fn apply_beacon(&mut self, beacon: Digest) {
-        self.ledger.apply_beacon(beacon);
-        self.views.send_replace(Arc::new(self.ledger.create_view()));
-        self.status.send_replace(self.ledger.get_status());
+        self.replica.ledger.apply_beacon(beacon);
+        self.views.send_replace(Arc::new(self.replica.ledger.create_view()));
+        self.status.send_replace(self.replica.ledger.get_status());
     }
 
     fn has_pending_deadline(&self) -> bool {
-        self.ledger.has_pending_deadline()
+        self.replica.ledger.has_pending_deadline()
     }
 
     fn get_min_block_interval(&self) -> Duration {
-        self.load.get_block_interval(self.ledger.network().auditors().count())
+        self.replica.get_block_interval()
     }
 
     fn snapshot(&self) -> Vec<u8> {
-        self.ledger.to_snapshot()
+        self.replica.ledger.to_snapshot()
     }
 
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), RestoreError> {
-        self.ledger.restore_snapshot(snapshot)?;
+        self.replica.ledger.restore_snapshot(snapshot)?;
         self.publish_state();
         Ok(())
     }

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_crypto::Digest;
+use curlew_ledger::server::{Archive, PolicyHistory, RecoveryError};
 use curlew_messages::block::PolicyId;
 use curlew_rules::Policy;
 use parking_lot::Mutex;
@@ -20,7 +21,6 @@ use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 use tracing::{error, info, warn};
 
-use super::policy_history::{PolicyHistory, RecoveryError};
 use crate::process::write_durably;
 
 const REPAIR_INTERVAL: Duration = Duration::from_millis(100);
@@ -74,19 +74,18 @@ impl PolicyFiles {
     }
 
     /// Keeps the files complete, without end.
-    pub(super) async fn run_repair(self, history: PolicyHistory) {
+    pub(super) async fn run_repair(self, archive: Arc<impl Archive>) {
         loop {
             let scrub_at = Instant::now() + SCRUB_INTERVAL;
             // Another attempt before the next scrub would fail in the same way.
             let mut failed_versions = BTreeSet::new();
             while Instant::now() < scrub_at {
                 for version in &self.list_missing_versions() - &failed_versions {
-                    match self.repair_policy(&history, version).await {
-                        Ok(()) | Err(RecoveryError::BlockUnavailable) => {}
-                        Err(error) => {
-                            error!(version, %error, "cannot restore the policy");
-                            failed_versions.insert(version);
-                        }
+                    if let Err(error) = self.repair_policy(&*archive, version).await
+                        && !matches!(error.downcast_ref(), Some(RecoveryError::BlockUnavailable))
+                    {
+                        error!(version, %error, "cannot restore the policy");
+                        failed_versions.insert(version);
                     }
                 }
                 tokio::time::sleep(REPAIR_INTERVAL).await;
@@ -104,11 +103,8 @@ impl PolicyFiles {
         (1..=state.latest_version).filter(|version| !state.digests.contains_key(version)).collect()
     }
 
-    async fn repair_policy(
-        &self,
-        history: &PolicyHistory,
-        version: u64,
-    ) -> Result<(), RecoveryError> {
+    async fn repair_policy(&self, archive: &impl Archive, version: u64) -> anyhow::Result<()> {
+        let history = PolicyHistory(archive);
         let Some((height, policy)) = history.find_activation(version).await? else {
             self.state.lock().digests.insert(version, None);
             return Ok(());
@@ -120,7 +116,7 @@ impl PolicyFiles {
                 spawn_blocking(move || files.write_policy(version, &content)).await,
                 Ok(true)
             ) {
-                return Err(RecoveryError::WriteFailed);
+                anyhow::bail!("the file cannot be written");
             }
             info!(version, "restored a policy from the archive");
         }

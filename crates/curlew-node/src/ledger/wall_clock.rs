@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use curlew_consensus::Handle;
 use curlew_crypto::Keystore;
+use curlew_ledger::server::is_attestation_due;
 use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::FirmId;
 use curlew_messages::maintenance::Status;
@@ -34,9 +35,4 @@ pub(super) async fn attest_time(
         }
         tokio::time::sleep(ATTESTATION_INTERVAL).await;
     }
-}
-
-fn is_attestation_due(status: &Status, time: WallTime) -> bool {
-    let get_dates = |time: WallTime| (time.to_date(), status.schedule.find_cut_off_date(time));
-    status.days.attested_time.map(get_dates) < Some(get_dates(time))
 }

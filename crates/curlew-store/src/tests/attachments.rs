@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 
-use curlew_jobs::vault::{Change, MemoryVault, Vault};
 use curlew_messages::MAX_BATCH_SIZE;
 use curlew_rules::SizeClass;
 use rand::rngs::StdRng;
@@ -13,6 +12,7 @@ use rand::{Rng, SeedableRng};
 use super::{SimulatedDisk, TEST_LAYOUT, create_directory, inspect_disk};
 use crate::error::Result;
 use crate::testing::{OWNER, generate_archive_record, generate_open_record, scan_rows};
+use crate::vault::{Change, MemoryVault, Vault};
 use crate::{CorruptionKind, Recovery, ShareStore};
 
 const BATCH_SIZE: u64 = 16;

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::PathBuf;
 
-use curlew_jobs::vault::{Change, Columns, Vault};
 use curlew_messages::maintenance::{JobId, PositionSet};
 use curlew_rules::SizeClass;
 use rand::rngs::StdRng;
@@ -13,7 +12,7 @@ use rand::{Rng, SeedableRng};
 use super::{SimulatedDisk, TEST_LAYOUT, create_directory, inspect_disk, open_vault};
 use crate::disk::Disk;
 use crate::testing::{OWNER, PlainRow, generate_archive_record, scan_rows};
-use crate::vault::Layout;
+use crate::vault::{Change, Columns, Layout, Vault};
 use crate::{CorruptionKind, DiskVault};
 
 const POSITION_COUNT: u64 = 384;
@@ -176,7 +175,7 @@ fn scan_holds_no_lock_and_reads_the_rows_of_its_start() {
     let (disk, expected) = create_populated_disk();
     let vault = open_vault(&disk, BTreeSet::new()).unwrap();
     let mut positions = Vec::new();
-    let mut visit = |row: curlew_jobs::vault::Row| {
+    let mut visit = |row: crate::vault::Row| {
         vault.apply(2, &[Change::Erase(0..128)]).unwrap();
         positions.push(row.info.position);
     };

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use curlew_jobs::vault::{Change, Columns, MemoryVault, Row, RowInfo, Vault};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::{JobId, PositionSet, TOTALS_START};
 use curlew_rules::SizeClass;
@@ -16,6 +15,7 @@ use crate::DiskVault;
 use crate::testing::{
     OWNER, PlainRow, generate_archive_record, generate_successor, scan_rows, to_plain_row,
 };
+use crate::vault::{Change, Columns, MemoryVault, Row, RowInfo, Vault};
 
 const BATCH_SIZE: u64 = 40;
 

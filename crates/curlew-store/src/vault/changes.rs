@@ -4,7 +4,6 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use curlew_jobs::vault::Change;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::JobId;
 
@@ -15,6 +14,7 @@ use super::row::{Entry, StoredRow};
 use super::scan::PositionCursor;
 use super::writer::Writer;
 use crate::error::Result;
+use crate::vault::Change;
 
 /// The rows of a job get files of their own from this many chunks on, because the rows that they
 /// replace are about to die.

@@ -6,7 +6,6 @@
 
 use std::ops::Range;
 
-use curlew_jobs::vault::{Columns, Row};
 use curlew_messages::maintenance::JobId;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +16,7 @@ use super::row::{Encoding, Entry, StoredRow, decode_attached_row, decode_row};
 use crate::attachment::AttachmentReader;
 use crate::error::{ReadError, Result};
 use crate::secret_bytes::SecretBytes;
+use crate::vault::{Columns, Row};
 
 /// The records or the flows of a chunk.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

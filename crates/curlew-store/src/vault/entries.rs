@@ -6,7 +6,6 @@
 mod version_1;
 
 use curlew_crypto::COMMITTEE_SIZE;
-use curlew_jobs::vault::RowInfo;
 use curlew_messages::codec;
 use curlew_messages::genesis::AuditorId;
 use curlew_rules::MemberId;
@@ -16,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::row::{Entry, Shape};
 use crate::error::ReadError;
 use crate::segment::get_field;
+use crate::vault::RowInfo;
 
 /// The class, the step from the previous position, the low half of the generation, the member, then
 /// the seats. A chunk lies within a partition, so a step fits.

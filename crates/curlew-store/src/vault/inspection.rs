@@ -5,7 +5,6 @@ use std::path::Path;
 use std::sync::Arc;
 
 use curlew_crypto::Keystore;
-use curlew_jobs::vault::{Columns, Row};
 use curlew_messages::maintenance::JobId;
 
 use super::Layout;
@@ -16,6 +15,7 @@ use super::root::Root;
 use crate::directory::Directory;
 use crate::disk::SystemDisk;
 use crate::error::{Corruption, CorruptionKind, ReadError, Result};
+use crate::vault::{Columns, Row};
 
 /// The role of a stored row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -5,13 +5,13 @@
 //! [`Reference`] to the whole share in the intake log's files.
 
 use curlew_crypto::{Element, Extension, Secret, packing};
-use curlew_jobs::vault::{Columns, Row, RowInfo};
 use curlew_proof::{RetainedShare, ShareContent, expand_seeded_share};
 use serde::{Deserialize, Serialize};
 
 use crate::attachment::Reference;
 use crate::error::ReadError;
 use crate::secret_bytes::SecretBytes;
+use crate::vault::{Columns, Row, RowInfo};
 
 /// In format version 1 a hash precedes each vector, and a repair key and tag end it. A reader skips
 /// them.

@@ -2,11 +2,10 @@
 
 use std::ops::Range;
 
-use curlew_jobs::vault::{Columns, Row, RowInfo};
-
 use super::blob::BlobReader;
 use super::chunk::{Chunk, ChunkReader};
 use crate::error::{ReadError, Result};
+use crate::vault::{Columns, Row, RowInfo};
 
 /// A partition at one moment.
 pub(super) struct Snapshot {

@@ -5,7 +5,6 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use curlew_crypto::Extension;
-use curlew_jobs::vault::{Change, Vault};
 use curlew_messages::NodeId;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::checkpoint::{CheckpointPost, Failure};
@@ -13,6 +12,7 @@ use curlew_messages::maintenance::day::Group;
 use curlew_messages::maintenance::{Motion, PositionSet, PostBody};
 use curlew_rules::MemberId;
 use curlew_sim::Config;
+use curlew_store::vault::{Change, Vault};
 
 use super::dealings::{RUN_ROUND, replace_claimed_flows, shift_dealing};
 use super::harness::*;

@@ -4,7 +4,6 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use curlew_gateway::TotalsError;
-use curlew_jobs::vault::{Change, Row, Vault};
 use curlew_messages::byzantine::MemberBehaviour;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::checkpoint::{MEMBER_VECTOR_CURRENCY, TotalsShare};
@@ -14,6 +13,7 @@ use curlew_messages::message::Message;
 use curlew_messages::{NodeId, codec};
 use curlew_rules::{BalanceStatement, Currency, MAX_AMOUNT, MemberId, SettlementDate};
 use curlew_sim::{Config, DiskState, Fault};
+use curlew_store::vault::{Change, Row, Vault};
 
 use super::harness::*;
 

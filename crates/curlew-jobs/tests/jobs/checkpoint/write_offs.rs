@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_api::{StatementCheck, Verdicts, Wait};
 use curlew_indexer::listing::read_page;
-use curlew_jobs::vault::{Change, Vault};
 use curlew_messages::NodeId;
 use curlew_messages::byzantine::{AuditorBehaviour, MemberBehaviour};
 use curlew_messages::genesis::AuditorId;
@@ -13,6 +12,7 @@ use curlew_messages::maintenance::day::Group;
 use curlew_messages::maintenance::{Departure, LostTransaction, Motion, PostBody};
 use curlew_rules::{Currency, MemberId};
 use curlew_sim::{DiskState, Fault};
+use curlew_store::vault::{Change, Vault};
 
 use super::harness::*;
 use super::totals::{RECEIVER, erase_latest_totals, wait_for_totals};

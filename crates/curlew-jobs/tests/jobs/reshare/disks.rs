@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use curlew_jobs::vault::{Change, Vault};
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::ReshareEvent;
@@ -14,6 +13,7 @@ use curlew_messages::report::Report;
 use curlew_messages::{NodeId, codec};
 use curlew_rules::MemberId;
 use curlew_sim::{DiskState, Fault, FaultId, Simulation};
+use curlew_store::vault::{Change, Vault};
 
 use super::holders::assert_index_matches_vaults;
 use super::support::*;

@@ -1,10 +1,10 @@
 //! What the check values of a resharing reveal, recomputed from the stored shares and the beacon.
 
 use curlew_crypto::{Digest, Extension, Seat};
-use curlew_jobs::vault::Row;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::MaintenanceEvent;
 use curlew_messages::maintenance::reshare::ReshareEvent;
+use curlew_store::vault::Row;
 
 use super::support::*;
 

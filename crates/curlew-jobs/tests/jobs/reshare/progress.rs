@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_crypto::{Element, Extension};
-use curlew_jobs::vault::{Change, Vault};
 use curlew_messages::NodeId;
 use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::AuditorId;
@@ -11,6 +10,7 @@ use curlew_messages::maintenance::reshare::{ReshareEvent, ResharePost};
 use curlew_messages::maintenance::{DiskFinding, DiskReport, MaintenanceEvent, PostBody};
 use curlew_rules::MemberId;
 use curlew_sim::{Config, DiskState, Fault};
+use curlew_store::vault::{Change, Vault};
 
 use super::support::*;
 use crate::support::{TIMEOUT_MS, crash_auditors};

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use curlew_crypto::{Extension, Seat};
-use curlew_jobs::vault::{Change, Row, Vault};
 use curlew_messages::byzantine::MemberBehaviour;
 use curlew_messages::codec;
 use curlew_messages::genesis::AuditorId;
@@ -19,6 +18,7 @@ use curlew_messages::message::JobFragment;
 use curlew_proof::authenticator::TaggedVector;
 use curlew_rules::MemberId;
 use curlew_sim::{Config, Simulation, reconstruct};
+use curlew_store::vault::{Change, Row, Vault};
 
 use crate::support::{TIMEOUT_MS, crash_auditors, run_until, start_with_payments};
 

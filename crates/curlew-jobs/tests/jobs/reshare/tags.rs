@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use curlew_crypto::{Element, Extension};
-use curlew_jobs::vault::{Change, Vault};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::{CampaignStatus, ReshareEvent, ResharePost};
 use curlew_messages::maintenance::{MaintenanceEvent, PostBody};
 use curlew_sim::Config;
+use curlew_store::vault::{Change, Vault};
 
 use super::support::*;
 use crate::support::{TIMEOUT_MS, crash_auditors};

@@ -1,13 +1,13 @@
 //! The header of a public column in format version 1. Its rows are read in place, and take the
 //! current format when they are reshared.
 
-use curlew_jobs::vault::RowInfo;
 use curlew_messages::Committee;
 use curlew_messages::report::SeatSet;
 use curlew_rules::{MemberId, Outcome, PublicTerms};
 use serde::Deserialize;
 
 use super::Header;
+use crate::vault::RowInfo;
 use crate::vault::row::{Encoding, Entry, Shape};
 
 #[derive(Deserialize)]

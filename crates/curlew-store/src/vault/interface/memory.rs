@@ -17,6 +17,7 @@ struct State {
     staged: BTreeMap<JobId, BTreeMap<u64, Row>>,
     /// The positions that [`Vault::insert_batch`] has been given.
     inserted_positions: BTreeSet<u64>,
+    stage_count: u64,
     flow_start: u64,
     height: u64,
 }
@@ -47,6 +48,11 @@ impl MemoryVault {
     /// Passes the current row at `position`, if there is one, to `edit`.
     pub fn edit_row(&self, position: u64, edit: impl FnOnce(&mut Row)) {
         self.state.lock().current.get_mut(&position).map(edit);
+    }
+
+    /// Returns the number of calls of [`Vault::stage`].
+    pub fn get_stage_count(&self) -> u64 {
+        self.state.lock().stage_count
     }
 
     /// Returns everything that is stored: current, superseded and staged rows.
@@ -151,7 +157,9 @@ impl Vault for MemoryVault {
 
     fn stage(&self, job: JobId, rows: Vec<Row>) -> io::Result<()> {
         let rows = rows.into_iter().map(|row| (row.info.position, row)).collect();
-        self.state.lock().staged.insert(job, rows);
+        let mut state = self.state.lock();
+        state.staged.insert(job, rows);
+        state.stage_count += 1;
         Ok(())
     }
 

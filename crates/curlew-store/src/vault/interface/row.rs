@@ -2,7 +2,6 @@
 
 use std::io;
 
-use curlew_auditor::StoredShares;
 use curlew_crypto::{Extension, Seat};
 use curlew_messages::Committee;
 use curlew_messages::codec::Stored;
@@ -15,7 +14,10 @@ use curlew_rules::{MAX_SCREENING_KEY_COUNT, MemberId, Outcome, PublicTerms};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
-pub(crate) const MAX_RECORD_WORD_COUNT: usize = 2 + 2 * MAX_SCREENING_KEY_COUNT;
+use crate::StoredShares;
+
+/// The most words of [`Row::record`], without the authenticator.
+pub const MAX_RECORD_WORD_COUNT: usize = 2 + 2 * MAX_SCREENING_KEY_COUNT;
 
 /// The public part of a row. It is equal for all honest holders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -44,10 +46,7 @@ pub struct RowInfo {
 
 impl RowInfo {
     /// Returns the acknowledged seats whose shares are not lost, with their holders.
-    pub(crate) fn get_live_seats(
-        &self,
-        losses: &Losses,
-    ) -> impl Iterator<Item = (Seat, AuditorId)> {
+    pub fn get_live_seats(&self, losses: &Losses) -> impl Iterator<Item = (Seat, AuditorId)> {
         self.committee.seats().filter(move |&(seat, auditor)| {
             self.holders.contains(seat) && !losses.contains(auditor, self.generation)
         })

@@ -1,38 +1,36 @@
 //! Reads past policies out of the archive's headers and entries.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
-use curlew_consensus::Handle;
-use curlew_follower::FIRST_HEIGHT;
 use curlew_messages::Network;
 use curlew_messages::block::{Header, PolicyId};
 use curlew_messages::policy_upload::{ChunkLocation, UploadSearch, decode_chunk};
 use curlew_rules::Policy;
-use tokio::sync::watch;
 
-use super::maintenance_blocks::read_result;
+use super::Archive;
 
+/// The reason that a policy cannot be read from the archive.
 #[derive(Debug, thiserror::Error)]
-pub(super) enum RecoveryError {
+pub enum RecoveryError {
+    /// The archive lacks a block. A later attempt may succeed.
     #[error("a block has yet to be backfilled")]
     BlockUnavailable,
+    /// The archived entries do not hold the policy.
     #[error("no upload at heights {lowest_height} to {height} has the policy's digest")]
-    UploadNotFound { lowest_height: u64, height: u64 },
-    #[error("the file cannot be written")]
-    WriteFailed,
+    UploadNotFound {
+        /// The first height searched.
+        lowest_height: u64,
+        /// The height at which the policy came into force.
+        height: u64,
+    },
 }
 
-pub(super) struct PolicyHistory {
-    pub(super) consensus: Handle,
-    /// The network at the roster of the last executed block.
-    pub(super) network: watch::Receiver<Arc<Network>>,
-}
+/// Reads past policies from an archive.
+pub struct PolicyHistory<'a, A>(pub &'a A);
 
-impl PolicyHistory {
+impl<A: Archive> PolicyHistory<'_, A> {
     /// Returns the first height whose header names `version`, and the policy's id. Returns `None`
     /// for a version that was replaced within its first block: nothing refers to it.
-    pub(super) async fn find_activation(
+    pub async fn find_activation(
         &self,
         version: u64,
     ) -> Result<Option<(u64, PolicyId)>, RecoveryError> {
@@ -42,7 +40,7 @@ impl PolicyHistory {
     }
 
     /// Returns the verified content of `policy`, which came into force at `height`.
-    pub(super) async fn recover_content(
+    pub async fn recover_content(
         &self,
         height: u64,
         policy: PolicyId,
@@ -68,7 +66,7 @@ impl PolicyHistory {
 
     /// Bisects the headers for the first that has at least `version`. Versions never decrease.
     async fn find_first_height(&self, version: u64) -> Result<u64, RecoveryError> {
-        let mut heights = FIRST_HEIGHT..*self.consensus.watch_height().borrow() + 1;
+        let mut heights = 1..self.0.get_height() + 1;
         while !heights.is_empty() {
             let middle = heights.start.midpoint(heights.end);
             match self.read_header(middle).await?.policy.map_or(0, |it| it.version) >= version {
@@ -98,19 +96,18 @@ impl PolicyHistory {
     /// Returns the network under which the ledger authenticated the entries at `height`.
     async fn read_network_before(&self, height: u64) -> Result<Network, RecoveryError> {
         let version = match height {
-            FIRST_HEIGHT => 0,
+            1 => 0,
             _ => self.read_header(height - 1).await?.roster.version,
         };
-        self.network.borrow().to_version(version).ok_or(RecoveryError::BlockUnavailable)
+        self.0.get_network().to_version(version).ok_or(RecoveryError::BlockUnavailable)
     }
 
     async fn read_header(&self, height: u64) -> Result<Header, RecoveryError> {
-        let result = read_result(&self.consensus, height).await;
+        let result = self.0.read_result(height).await;
         result.map(|result| result.header).ok_or(RecoveryError::BlockUnavailable)
     }
 
     async fn read_entries(&self, height: u64) -> Result<Vec<Bytes>, RecoveryError> {
-        let block = self.consensus.get_block(height).await;
-        block.map(|block| block.entries).ok_or(RecoveryError::BlockUnavailable)
+        self.0.read_entries(height).await.ok_or(RecoveryError::BlockUnavailable)
     }
 }

@@ -10,8 +10,7 @@ use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::{JobId, PositionSet};
 
 pub use self::memory::MemoryVault;
-pub(crate) use self::row::MAX_RECORD_WORD_COUNT;
-pub use self::row::{Row, RowInfo, read_settled_rows};
+pub use self::row::{MAX_RECORD_WORD_COUNT, Row, RowInfo, read_settled_rows};
 
 /// A durable change. Applying one again, even after later ones, has no further effect.
 #[derive(Clone, Debug)]

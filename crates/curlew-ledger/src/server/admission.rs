@@ -1,0 +1,67 @@
+//! Which entries a peer may submit, and how many.
+
+use curlew_messages::NodeId;
+use curlew_messages::entry::Entry;
+
+/// What one peer may submit in a second. An operator's quota covers the largest policy.
+const ENTRY_BYTES_PER_SECOND: usize = 8 << 20;
+const OPERATOR_ENTRY_BYTES_PER_SECOND: usize = 32 << 20;
+/// The least charge for an entry, which pays for its signature check.
+const MIN_ENTRY_COST: usize = 8 << 10;
+/// The most bytes of one peer's entries that wait for a block. An operator may add the largest policy.
+const MAX_WAITING_BYTES: usize = 4 << 20;
+
+/// How the mempool accounts for a peer's entry.
+#[derive(Clone, Copy, Debug)]
+pub struct EntrySource {
+    /// Distinct for each peer.
+    pub client: u32,
+    /// The most bytes of the peer's entries that may wait at this node.
+    pub max_waiting_bytes: usize,
+    /// Whether the peer sends the entry to every ledger node.
+    pub is_broadcast: bool,
+}
+
+impl EntrySource {
+    pub(super) fn new(peer: NodeId, entry: &Entry) -> Self {
+        let (role, index, extra_bytes) = match peer {
+            NodeId::Ledger(firm) => (0, firm.0.into(), 0),
+            NodeId::Auditor(auditor) => (1, auditor.0, 0),
+            NodeId::Gateway(member) | NodeId::Replica(member, _) => (2, member.0.into(), 0),
+            NodeId::Operator(firm) => (3, firm.0.into(), curlew_rules::MAX_POLICY_BYTES),
+        };
+        Self {
+            client: role << u16::BITS | u32::from(index),
+            max_waiting_bytes: MAX_WAITING_BYTES + extra_bytes,
+            is_broadcast: entry.body.is_broadcast(),
+        }
+    }
+}
+
+/// The cost of the entries that one peer has submitted in the current second.
+#[derive(Default)]
+pub(super) struct EntryQuota {
+    second: u64,
+    cost: usize,
+}
+
+impl EntryQuota {
+    /// Charges an entry of `entry_length` bytes, and returns whether it is within the quota of `peer`.
+    pub(super) fn charge_entry(&mut self, peer: NodeId, now_ms: u64, entry_length: usize) -> bool {
+        let second = now_ms / 1000;
+        let previous_cost = if self.second == second { self.cost } else { 0 };
+        *self = Self { second, cost: previous_cost + entry_length.max(MIN_ENTRY_COST) };
+        match peer {
+            NodeId::Operator(_) => self.cost <= OPERATOR_ENTRY_BYTES_PER_SECOND,
+            _ => self.cost <= ENTRY_BYTES_PER_SECOND,
+        }
+    }
+}
+
+/// Whether `peer` may submit `entry`. An operator may deliver the approvals of other firms.
+pub(super) fn is_author(peer: NodeId, entry: &Entry) -> bool {
+    match (entry.body.author(), peer) {
+        (NodeId::Operator(_), NodeId::Operator(_)) => true,
+        (author, peer) => author == peer,
+    }
+}

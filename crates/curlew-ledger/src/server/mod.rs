@@ -1,0 +1,201 @@
+//! What a ledger node does for auditors, gateways and operators: it takes their entries, streams
+//! certified blocks to them, and answers their requests.
+//!
+//! The server uses no runtime, socket, file or clock. Feeds and replies are futures that await only
+//! the methods of a [`Host`], so a process polls them on tokio and the simulator in virtual time.
+
+mod admission;
+mod feed;
+mod host;
+mod maintenance_blocks;
+mod policy_history;
+mod replies;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use curlew_messages::announcement::AnnouncementFrames;
+use curlew_messages::confirmation::{hash_block, is_confirmer};
+use curlew_messages::entry::Entry;
+use curlew_messages::genesis::FirmId;
+use curlew_messages::maintenance::Status;
+use curlew_messages::maintenance::day::WallTime;
+use curlew_messages::message::{Message, Subscription};
+use curlew_messages::{NodeId, codec};
+use futures::FutureExt;
+use futures::future::{AbortHandle, abortable};
+
+pub use self::admission::EntrySource;
+use self::admission::{EntryQuota, is_author};
+pub use self::host::{Archive, Host};
+use self::maintenance_blocks::MaintenanceBlocks;
+pub use self::policy_history::{PolicyHistory, RecoveryError};
+pub use self::replies::collect_evidence;
+
+/// The most requests of one peer in progress; further ones are dropped.
+const MAX_REQUEST_COUNT: usize = 32;
+
+#[derive(Default)]
+struct PeerState {
+    /// The task that streams blocks to the peer.
+    subscription: Option<AbortHandle>,
+    /// Each request in progress holds a clone.
+    request_guard: Arc<()>,
+    quota: EntryQuota,
+}
+
+/// The server of one ledger node.
+pub struct Server<H> {
+    firm: FirmId,
+    host: Arc<H>,
+    peers: BTreeMap<NodeId, PeerState>,
+    maintenance_blocks: MaintenanceBlocks,
+    /// The announcements of the latest block that had any.
+    announcements: AnnouncementFrames,
+}
+
+impl<H: Host> Server<H> {
+    /// Creates the server of `firm`.
+    pub fn new(firm: FirmId, host: Arc<H>) -> Self {
+        let (peers, maintenance_blocks, announcements) = Default::default();
+        Self { firm, host, peers, maintenance_blocks, announcements }
+    }
+
+    /// The host.
+    pub fn host(&self) -> &H {
+        &self.host
+    }
+
+    /// Handles the start or the end of a connection. Either ends the subscription of `peer`.
+    pub fn handle_connection(&mut self, peer: NodeId) {
+        self.replace_subscription(peer, None);
+    }
+
+    /// Handles a frame from an authenticated peer. An unexpected one is dropped.
+    pub fn handle_frame(&mut self, now_ms: u64, peer: NodeId, frame: &Bytes) {
+        let Ok(message) = codec::decode(frame) else { return };
+        match message {
+            Message::Entry(entry) => self.submit_entry(now_ms, peer, entry),
+            Message::Subscribe(subscription) => self.replace_subscription(peer, subscription),
+            request => self.handle_request(peer, request),
+        }
+    }
+
+    /// Sends the output of [`Replica::encode_announcements`](crate::Replica::encode_announcements).
+    pub fn announce_block(&mut self, announcements: AnnouncementFrames) {
+        let is_subscriber =
+            |peer| self.peers.get(&peer).is_some_and(|state| state.subscription.is_some());
+        for (peer, frame) in announcements.list_frames(is_subscriber) {
+            self.host.send_frame(peer, frame);
+        }
+        self.announcements = announcements;
+    }
+
+    /// Sends the digest of the block at `height` to this node's share of the followers that have no
+    /// subscription here. Call it whenever [`Archive::get_height`] rises.
+    pub async fn confirm_block(&self, height: u64) {
+        let Some(signed) = self.host.read_signed_result(height).await else { return };
+        let frame = Message::Confirmation(hash_block(&signed.result, &signed.signature)).to_frame();
+        for (&peer, state) in &self.peers {
+            if state.subscription.is_none()
+                && is_confirmer(self.firm, peer)
+                && !self.announcements.replaces_confirmation(height, peer)
+            {
+                self.host.send_frame(peer, frame.clone());
+            }
+        }
+    }
+
+    /// The author retransmits an entry that the quota or a full mempool drops.
+    fn submit_entry(&mut self, now_ms: u64, peer: NodeId, bytes: &[u8]) {
+        if !self.peers.entry(peer).or_default().quota.charge_entry(peer, now_ms, bytes.len()) {
+            return;
+        }
+        let entry = codec::decode::<Entry>(bytes).ok().filter(|entry| is_author(peer, entry));
+        let Some(entry) = entry else { return };
+        // A slice of the frame would keep the transport's whole read buffer in memory.
+        let bytes = Bytes::copy_from_slice(bytes);
+        let is_admitted = self.host.submit_entry(bytes.clone(), EntrySource::new(peer, &entry));
+        // A witness that counted a dropped entry would not report its seat as late.
+        if is_admitted && entry.body.is_evidence() {
+            self.host.send_to_witness(entry, bytes);
+        }
+    }
+
+    fn replace_subscription(&mut self, peer: NodeId, subscription: Option<Subscription>) {
+        let state = self.peers.entry(peer).or_default();
+        state.subscription.take().inspect(AbortHandle::abort);
+        if let Some(subscription) = subscription {
+            let (task, handle) =
+                abortable(feed::stream_blocks(self.host.clone(), peer, subscription));
+            self.host.spawn_task(task.map(drop));
+            state.subscription = Some(handle);
+        }
+    }
+
+    fn handle_request(&mut self, peer: NodeId, request: Message<'_>) {
+        let host = self.host.clone();
+        match request {
+            Message::GetStatus => {
+                host.send_frame(peer, Message::Status(Box::new(host.get_status())).to_frame());
+            }
+            Message::GetPolicy { version } => {
+                self.spawn_reply(peer, replies::read_policy(host, version));
+            }
+            Message::GetRoster { known_version, version } => self.spawn_reply(peer, async move {
+                let network = host.get_network();
+                Some(Message::create_roster_reply(&network, known_version, version)?.to_frame())
+            }),
+            Message::GetEvidence(request) => self.spawn_reply(peer, async move {
+                let evidence = Box::new(collect_evidence(&*host, &request).await);
+                Some(Message::Evidence { request_id: request.request_id, evidence }.to_frame())
+            }),
+            Message::GetMaintenanceBlocks { after_height } => {
+                let blocks = self.maintenance_blocks.clone();
+                self.spawn_reply(peer, async move {
+                    let heights = blocks.list_heights(&*host, after_height).await?;
+                    let results = replies::read_signed_results(&*host, heights).await;
+                    Some(Message::MaintenanceBlocks(results).to_frame())
+                });
+            }
+            Message::GetBlocks { first_height, count } => self.spawn_reply(peer, async move {
+                let heights = (first_height..u64::MAX).take(count);
+                let results = replies::read_signed_results(&*host, heights).await;
+                Some(Message::Blocks(results).to_frame())
+            }),
+            Message::GetReauditVotes(request) => {
+                self.spawn_reply(peer, replies::collect_reaudit_votes(host, request));
+            }
+            Message::GetLeaves { request_id, heights } => {
+                self.spawn_reply(peer, replies::collect_leaves(host, request_id, heights));
+            }
+            _ => {}
+        }
+    }
+
+    fn spawn_reply(
+        &mut self,
+        peer: NodeId,
+        reply: impl Future<Output = Option<Bytes>> + Send + 'static,
+    ) {
+        let guard = &self.peers.entry(peer).or_default().request_guard;
+        if Arc::strong_count(guard) > MAX_REQUEST_COUNT {
+            return;
+        }
+        let (host, guard) = (self.host.clone(), guard.clone());
+        self.host.spawn_task(async move {
+            if let Some(frame) = reply.await {
+                host.send_frame(peer, frame);
+            }
+            drop(guard);
+        });
+    }
+}
+
+/// Whether a node whose wall clock reads `time` must attest it: `time` is past a midnight or a
+/// scheduled cut-off that the attested time in `status` is not.
+pub fn is_attestation_due(status: &Status, time: WallTime) -> bool {
+    let get_dates = |time: WallTime| (time.to_date(), status.schedule.find_cut_off_date(time));
+    status.days.attested_time.map(get_dates) < Some(get_dates(time))
+}

@@ -1,0 +1,97 @@
+//! The replies that read the archive.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use curlew_messages::block::{BlockResult, CertifiedBlock, SignedResult};
+use curlew_messages::certificate::advice::BlockLeaves;
+use curlew_messages::codec::Stored;
+use curlew_messages::evidence::Evidence;
+use curlew_messages::maintenance::reaudit::VoteRequest;
+use curlew_messages::message::{EvidenceRequest, MAX_BLOCK_COUNT, Message};
+
+use super::{Archive, Host};
+
+/// A reply with this many bytes of results gets no further block.
+const MAX_RESULT_BYTES: usize = 4 << 20;
+/// A reply with this many bytes of blocks and leaves gets no further block.
+const MAX_LEAF_BYTES: usize = 1 << 20;
+
+pub(super) async fn read_policy<H: Host>(host: Arc<H>, version: u64) -> Option<Bytes> {
+    let read_reply = move || {
+        let content = host.read_policy(version).unwrap_or_default();
+        Message::Policy { version, content: &content }.to_frame()
+    };
+    H::run_blocking(read_reply).await
+}
+
+/// Returns the results at `heights`, up to the first that `archive` lacks or that exceeds a reply.
+pub(super) async fn read_signed_results(
+    archive: &impl Archive,
+    heights: impl IntoIterator<Item = u64>,
+) -> Vec<SignedResult> {
+    let (mut results, mut byte_count) = (Vec::new(), 0);
+    for height in heights.into_iter().take(MAX_BLOCK_COUNT) {
+        let Some(signed) = archive.read_signed_result(height).await else { break };
+        byte_count += signed.result.len();
+        results.push(signed);
+        if byte_count >= MAX_RESULT_BYTES {
+            break;
+        }
+    }
+    results
+}
+
+/// Returns what the blocks that `request` names hold about its transaction.
+pub async fn collect_evidence(archive: &impl Archive, request: &EvidenceRequest) -> Evidence {
+    let mut evidence = Evidence::default();
+    for &height in request.heights.iter().take(EvidenceRequest::MAX_HEIGHT_COUNT) {
+        if let Some((block, entries)) = load_block(archive, height).await {
+            let network = archive.get_network();
+            evidence.add_block(&network, request.batch, request.index, &block, &entries);
+        }
+    }
+    evidence
+}
+
+async fn load_block(archive: &impl Archive, height: u64) -> Option<(CertifiedBlock, Vec<Bytes>)> {
+    let signed = archive.read_signed_result(height).await?;
+    let result = BlockResult::from_stored(&signed.result).ok()?;
+    Some((CertifiedBlock::new(result, signed.signature), archive.read_entries(height).await?))
+}
+
+pub(super) async fn collect_reaudit_votes(
+    archive: Arc<impl Archive>,
+    request: VoteRequest,
+) -> Option<Bytes> {
+    let mut votes = Vec::new();
+    for &height in request.heights.iter().take(VoteRequest::MAX_VOTE_COUNT) {
+        votes.extend(request.extract_votes(&archive.read_entries(height).await?));
+        votes.truncate(VoteRequest::MAX_VOTE_COUNT);
+    }
+    Some(Message::ReauditVotes { request_id: request.request_id, votes }.to_frame())
+}
+
+/// Ends the reply at the first block that this node lacks, or after [`MAX_LEAF_BYTES`].
+pub(super) async fn collect_leaves(
+    host: Arc<impl Host>,
+    request_id: u64,
+    heights: Vec<u64>,
+) -> Option<Bytes> {
+    let (mut blocks, mut byte_count) = (Vec::new(), 0);
+    for height in heights {
+        let Some(block) = load_leaves(&*host, height).await else { break };
+        byte_count += block.block.result.len() + size_of_val(&block.leaves[..]);
+        blocks.push(block);
+        if byte_count >= MAX_LEAF_BYTES {
+            break;
+        }
+    }
+    Some(Message::Leaves { request_id, blocks }.to_frame())
+}
+
+async fn load_leaves<H: Host>(host: &H, height: u64) -> Option<BlockLeaves> {
+    let block = host.read_signed_result(height).await?;
+    let entries = host.read_entries(height).await?;
+    H::run_blocking(move || BlockLeaves::extract(block, &entries)).await?
+}

@@ -1,0 +1,117 @@
+//! Runs the [`Server`] on tokio, over consensus and the transport.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use curlew_beacon::BeaconKeyCertificate;
+use curlew_consensus::Handle;
+use curlew_ledger::server::{Archive, EntrySource, Host, Server};
+use curlew_messages::announcement::AnnouncementFrames;
+use curlew_messages::block::SignedResult;
+use curlew_messages::entry::Entry;
+use curlew_messages::maintenance::Status;
+use curlew_messages::{Network, NodeId};
+use curlew_transport::{Endpoint, Event, Events};
+use tokio::sync::{mpsc, watch};
+
+use super::policies::PolicyFiles;
+use crate::process::Clock;
+
+pub(super) struct ProcessHost {
+    pub(super) consensus: Handle,
+    pub(super) endpoint: Endpoint<NodeId>,
+    pub(super) policies: PolicyFiles,
+    pub(super) network: watch::Receiver<Arc<Network>>,
+    pub(super) status: watch::Receiver<Status>,
+    pub(super) witness_entries: mpsc::Sender<(Entry, Bytes)>,
+}
+
+pub(super) async fn run_server(
+    mut server: Server<ProcessHost>,
+    mut events: Events<NodeId>,
+    mut announcements: watch::Receiver<AnnouncementFrames>,
+) {
+    let (clock, mut heights) = (Clock::start(), server.host().consensus.watch_height());
+    loop {
+        tokio::select! {
+            Some(event) = events.recv() => match event {
+                Event::Connected(peer) | Event::Disconnected(peer) => server.handle_connection(peer),
+                Event::Message(peer, frame) => server.handle_frame(clock.now_ms(), peer, &frame),
+            },
+            Ok(()) = announcements.changed() => {
+                let frames = announcements.borrow_and_update().clone();
+                server.announce_block(frames);
+            }
+            Ok(()) = heights.changed() => {
+                let height = *heights.borrow_and_update();
+                server.confirm_block(height).await;
+            }
+            else => return,
+        }
+    }
+}
+
+impl Archive for ProcessHost {
+    fn get_height(&self) -> u64 {
+        *self.consensus.watch_height().borrow()
+    }
+
+    async fn wait_for_height(&self, height: u64) -> Option<u64> {
+        Some(*self.consensus.watch_height().wait_for(|&latest| latest >= height).await.ok()?)
+    }
+
+    fn get_network(&self) -> Arc<Network> {
+        self.network.borrow().clone()
+    }
+
+    fn get_status(&self) -> Status {
+        self.status.borrow().clone()
+    }
+
+    fn get_beacon_key(&self) -> Option<BeaconKeyCertificate> {
+        self.consensus.get_beacon_key()
+    }
+
+    async fn read_signed_result(&self, height: u64) -> Option<SignedResult> {
+        let certified = self.consensus.get_result(height).await?;
+        Some(SignedResult { result: certified.result, signature: certified.signature })
+    }
+
+    async fn read_entries(&self, height: u64) -> Option<Vec<Bytes>> {
+        Some(self.consensus.get_block(height).await?.entries)
+    }
+
+    fn read_policy(&self, version: u64) -> Option<Bytes> {
+        self.policies.read_policy(version).map(Bytes::from)
+    }
+}
+
+impl Host for ProcessHost {
+    fn send_frame(&self, peer: NodeId, frame: Bytes) {
+        let _ = self.endpoint.send(peer, frame);
+    }
+
+    async fn send_with_backpressure(&self, peer: NodeId, frame: Bytes) -> Option<()> {
+        self.endpoint.send_with_backpressure(peer, frame).await.ok()
+    }
+
+    fn submit_entry(&self, entry: Bytes, source: EntrySource) -> bool {
+        let EntrySource { client, max_waiting_bytes, is_broadcast } = source;
+        let source = curlew_consensus::EntrySource { client, max_waiting_bytes, is_broadcast };
+        self.consensus.submit_from(entry, source).is_ok()
+    }
+
+    fn send_to_witness(&self, entry: Entry, bytes: Bytes) {
+        let _ = self.witness_entries.try_send((entry, bytes));
+    }
+
+    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(task);
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        function: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        tokio::task::spawn_blocking(function).await.ok()
+    }
+}

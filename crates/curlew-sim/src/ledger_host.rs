@@ -1,0 +1,163 @@
+//! The environment of a ledger node's server: an archive in memory, and an executor without threads.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Context, Poll, Waker};
+
+use bytes::Bytes;
+use curlew_beacon::BeaconKeyCertificate;
+use curlew_ledger::Ledger;
+use curlew_ledger::server::{Archive, EntrySource, Host};
+use curlew_messages::block::SignedResult;
+use curlew_messages::entry::Entry;
+use curlew_messages::maintenance::Status;
+use curlew_messages::{Network, NodeId};
+use futures::future::BoxFuture;
+use parking_lot::{Mutex, RwLock};
+
+/// What the ledger nodes have stored. They share one copy, and each sees a prefix of the blocks.
+pub(crate) struct Chain {
+    /// The result and the entries, by height from 1.
+    blocks: Vec<(SignedResult, Vec<Bytes>)>,
+    pub policies: BTreeMap<u64, Bytes>,
+    network: Arc<Network>,
+    status: Status,
+    beacon_key: BeaconKeyCertificate,
+}
+
+impl Chain {
+    pub fn new(ledger: &Ledger, beacon_key: BeaconKeyCertificate) -> Self {
+        let (network, status) = (ledger.network().clone(), ledger.get_status());
+        Self { blocks: Vec::new(), policies: BTreeMap::new(), network, status, beacon_key }
+    }
+
+    /// Appends the block that `ledger` has just executed.
+    pub fn append_block(&mut self, ledger: &Ledger, result: SignedResult, entries: Vec<Bytes>) {
+        self.blocks.push((result, entries));
+        (self.network, self.status) = (ledger.network().clone(), ledger.get_status());
+        if let Some((policy, content)) = ledger.policy() {
+            self.policies.entry(policy.version).or_insert_with(|| content.clone());
+        }
+    }
+}
+
+/// What a server has asked of its host.
+#[derive(Default)]
+pub(crate) struct HostOutput {
+    pub frames: Vec<(NodeId, Bytes)>,
+    pub entries: Vec<(Bytes, EntrySource)>,
+    pub witness_entries: Vec<(Entry, Bytes)>,
+    tasks: Vec<BoxFuture<'static, ()>>,
+}
+
+pub(crate) struct SimulatedHost {
+    chain: Arc<RwLock<Chain>>,
+    height: AtomicU64,
+    output: Mutex<HostOutput>,
+}
+
+/// The tasks that wait for a block. Each holds its host, so the host cannot own them.
+#[derive(Default)]
+pub(crate) struct Executor {
+    waiting_tasks: Vec<BoxFuture<'static, ()>>,
+    polled_height: u64,
+}
+
+impl Executor {
+    /// Polls each task of `host` that can make progress, and returns the output since the last call.
+    pub fn run_tasks(&mut self, host: &SimulatedHost) -> HostOutput {
+        let mut context = Context::from_waker(Waker::noop());
+        let mut is_pending =
+            |task: &mut BoxFuture<'static, ()>| task.as_mut().poll(&mut context).is_pending();
+        if std::mem::replace(&mut self.polled_height, host.get_height()) != host.get_height() {
+            self.waiting_tasks.retain_mut(&mut is_pending);
+        }
+        let mut new_tasks = std::mem::take(&mut host.output.lock().tasks);
+        new_tasks.retain_mut(is_pending);
+        self.waiting_tasks.extend(new_tasks);
+        std::mem::take(&mut host.output.lock())
+    }
+}
+
+impl SimulatedHost {
+    pub fn new(chain: Arc<RwLock<Chain>>, height: u64) -> Self {
+        Self { chain, height: height.into(), output: Mutex::default() }
+    }
+
+    /// Raises the certified height to `height`, and returns whether it was lower.
+    pub fn raise_height(&self, height: u64) -> bool {
+        self.height.fetch_max(height, Ordering::Relaxed) < height
+    }
+
+    fn find_index(&self, height: u64) -> Option<usize> {
+        (1..=self.get_height()).contains(&height).then(|| height as usize - 1)
+    }
+}
+
+impl Archive for SimulatedHost {
+    fn get_height(&self) -> u64 {
+        self.height.load(Ordering::Relaxed)
+    }
+
+    fn wait_for_height(&self, height: u64) -> impl Future<Output = Option<u64>> {
+        std::future::poll_fn(move |_| match self.get_height() {
+            latest if latest >= height => Poll::Ready(Some(latest)),
+            _ => Poll::Pending,
+        })
+    }
+
+    fn get_network(&self) -> Arc<Network> {
+        self.chain.read().network.clone()
+    }
+
+    fn get_status(&self) -> Status {
+        self.chain.read().status.clone()
+    }
+
+    fn get_beacon_key(&self) -> Option<BeaconKeyCertificate> {
+        Some(self.chain.read().beacon_key.clone())
+    }
+
+    async fn read_signed_result(&self, height: u64) -> Option<SignedResult> {
+        Some(self.chain.read().blocks[self.find_index(height)?].0.clone())
+    }
+
+    async fn read_entries(&self, height: u64) -> Option<Vec<Bytes>> {
+        Some(self.chain.read().blocks[self.find_index(height)?].1.clone())
+    }
+
+    fn read_policy(&self, version: u64) -> Option<Bytes> {
+        self.chain.read().policies.get(&version).cloned()
+    }
+}
+
+impl Host for SimulatedHost {
+    fn send_frame(&self, peer: NodeId, frame: Bytes) {
+        self.output.lock().frames.push((peer, frame));
+    }
+
+    async fn send_with_backpressure(&self, peer: NodeId, frame: Bytes) -> Option<()> {
+        self.send_frame(peer, frame);
+        Some(())
+    }
+
+    fn submit_entry(&self, entry: Bytes, source: EntrySource) -> bool {
+        self.output.lock().entries.push((entry, source));
+        true
+    }
+
+    fn send_to_witness(&self, entry: Entry, bytes: Bytes) {
+        self.output.lock().witness_entries.push((entry, bytes));
+    }
+
+    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.output.lock().tasks.push(Box::pin(task));
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        function: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        Some(function())
+    }
+}

@@ -1,0 +1,48 @@
+//! The record of one batch in the intake log.
+
+use curlew_crypto::Digest;
+use curlew_messages::codec::Stored;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::{Committee, IndexSet, Outcomes};
+use curlew_rules::{MemberId, PublicTerms};
+use serde::{Deserialize, Serialize};
+
+/// The public facts about an auditor's shares of one batch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ShareSetHeader {
+    /// The height of the block that ordered the batch.
+    pub height: u64,
+    /// The submitting member.
+    pub member: MemberId,
+    /// The policy that the transactions are encoded for.
+    pub policy_version: u64,
+    /// The root of the proofs that the shares were verified with.
+    pub proof_root: Digest,
+    /// The transactions that the auditor holds.
+    pub indices: IndexSet,
+}
+
+/// The stored form of an auditor's shares of one batch.
+#[derive(Serialize, Deserialize)]
+pub struct StoredShares<'a> {
+    /// The batch.
+    pub header: ShareSetHeader,
+    /// For each of the header's indices, the transaction's terms and holders.
+    pub transactions: Vec<(PublicTerms, Committee)>,
+    /// Once archived, the transactions that have 6 holders, by the auditor that is missing.
+    pub missing: Vec<(AuditorId, IndexSet)>,
+    /// Once archived, the outcomes of the transactions that fail a rule.
+    pub failures: Outcomes,
+    /// For each of the header's indices, a `Holding` while the batch is open, and a
+    /// `RetainedShare` once it is archived.
+    #[serde(with = "serde_bytes")]
+    pub shares: &'a [u8],
+}
+
+impl<'a> Stored<'a> for StoredShares<'a> {
+    const FORMAT_VERSION: u8 = 1;
+
+    fn estimate_length(&self) -> usize {
+        self.shares.len() + 32 * self.transactions.len() + 384
+    }
+}
