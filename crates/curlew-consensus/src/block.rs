@@ -9,8 +9,10 @@ use crate::codec::{self, deserialize_bounded};
 
 /// The largest entry.
 pub const MAX_ENTRY_BYTES: usize = 1 << 20;
-/// The most bytes in the entries of one block.
-pub const MAX_BLOCK_BYTES: usize = 4 << 20;
+/// The most bytes in the entries of one block, which is about 150,000 payments.
+pub const MAX_BLOCK_BYTES: usize = 12 << 20;
+/// The most bytes of entries and of references to entries in one proposal or forward.
+pub const MAX_SENT_BYTES: usize = 4 << 20;
 /// The most entries in one block.
 pub const MAX_BLOCK_ENTRIES: usize = 8192;
 /// The most time that one block accounts for, and the time between the blocks of an idle ledger.
@@ -117,8 +119,8 @@ mod tests {
 
     #[test]
     fn oversized_entries_and_blocks_exceed_the_limits() {
-        assert!(create_block(vec![vec![0; MAX_ENTRY_BYTES]; 4]).is_within_limits());
-        assert!(!create_block(vec![vec![0; MAX_ENTRY_BYTES]; 5]).is_within_limits());
+        assert!(create_block(vec![vec![0; MAX_ENTRY_BYTES]; 12]).is_within_limits());
+        assert!(!create_block(vec![vec![0; MAX_ENTRY_BYTES]; 13]).is_within_limits());
         assert!(!create_block(vec![vec![0; MAX_ENTRY_BYTES + 1]]).is_within_limits());
     }
 

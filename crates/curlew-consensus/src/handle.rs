@@ -142,6 +142,8 @@ impl Handle {
         metrics.is_archive_complete.set(status.is_archive_complete.into());
         metrics.epoch.set(status.epoch as i64);
         metrics.mempool_entries.set(status.mempool_entry_count as i64);
+        let client_count = self.node.scheduler.lock().references.count_unreferenced_clients();
+        metrics.unreferenced_clients.set(client_count as i64);
         self.node.context.encode()
     }
 

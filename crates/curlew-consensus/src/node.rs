@@ -31,6 +31,8 @@ pub struct Metrics {
     pub is_behind: Gauge,
     pub is_archive_complete: Gauge,
     pub mempool_entries: Gauge,
+    pub unreferenced_clients: Gauge,
+    pub delayed_proposals: Counter,
     pub nullified_views: Counter,
     pub equivocations: Counter,
     pub invalid_shares: Counter,
@@ -46,6 +48,10 @@ impl Metrics {
             is_behind: context.gauge("behind", "1 unless peers confirm that this node is current"),
             is_archive_complete: context.gauge("archive_complete", "1 if no history is missing"),
             mempool_entries: context.gauge("mempool_entries", "Submitted entries not yet executed"),
+            unreferenced_clients: context
+                .gauge("unreferenced_clients", "Clients whose entries are proposed whole"),
+            delayed_proposals: context
+                .counter("delayed_proposals", "Proposals whose entries had to be fetched"),
             nullified_views: context.counter("nullified_views", "Views that a quorum skipped"),
             equivocations: context.counter("equivocations", "Conflicting votes received"),
             invalid_shares: context.counter("invalid_shares", "Invalid signature shares received"),

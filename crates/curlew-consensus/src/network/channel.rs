@@ -2,13 +2,14 @@
 
 use std::num::NonZeroU32;
 
+use crate::block::MAX_SENT_BYTES;
 use crate::sync::FULL_RESPONSE_BYTES;
 use crate::{MAX_BLOCK_BYTES, MAX_RESULT_BYTES};
 
 /// Holds any message without entries or results; the largest is a certificate of 32 signatures.
 pub const MAX_CONTROL_MESSAGE_BYTES: usize = 4 << 10;
-/// Holds the largest block with its header, its key message and the lengths of its entries.
-const MAX_BLOCK_MESSAGE_BYTES: usize = MAX_BLOCK_BYTES + (64 << 10);
+/// Holds the largest proposal with its header, its key message and the lengths of its entries.
+const MAX_BLOCK_MESSAGE_BYTES: usize = MAX_SENT_BYTES + (64 << 10);
 /// Holds a response that is almost full, followed by the largest block and result.
 pub const MAX_MESSAGE_BYTES: usize =
     MAX_BLOCK_BYTES + MAX_RESULT_BYTES + FULL_RESPONSE_BYTES + (1 << 20);

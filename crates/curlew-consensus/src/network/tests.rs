@@ -1,6 +1,7 @@
 //! Networks on loopback, in which one node sends more than another reads.
 
-use commonware_consensus::simplex::{max_payload_size, scheme::ed25519::Scheme};
+use commonware_consensus::simplex::max_payload_size;
+use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_cryptography::sha256;
 use commonware_p2p::authenticated::MAX_PAYLOAD_OVERHEAD;
 use commonware_p2p::utils::mux::prefixed;
@@ -10,10 +11,10 @@ use futures::FutureExt;
 use tokio::task::unconstrained;
 
 use super::*;
-use crate::block::Block;
+use crate::block::{Block, MAX_SENT_BYTES};
 use crate::committee::list_peer_keys;
 use crate::config::create_test_configs;
-use crate::{MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_NODE_COUNT};
+use crate::{MAX_BLOCK_ENTRIES, MAX_NODE_COUNT};
 
 /// Keeps a sender within the rate limit.
 const SEND_INTERVAL: Duration = Duration::from_millis(2);
@@ -90,7 +91,7 @@ async fn send_votes(sender: &mut TestNode, receiver: &mut TestNode, count: usize
 }
 
 fn create_largest_block() -> Proposal {
-    let entries = vec![vec![7; MAX_BLOCK_BYTES / MAX_BLOCK_ENTRIES].into(); MAX_BLOCK_ENTRIES];
+    let entries = vec![vec![7; MAX_SENT_BYTES / MAX_BLOCK_ENTRIES].into(); MAX_BLOCK_ENTRIES];
     Block { entries, key_message: vec![7; 8192].into(), ..Block::create_genesis(Digest([0; 32])) }
         .into()
 }

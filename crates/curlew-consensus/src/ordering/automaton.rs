@@ -95,20 +95,24 @@ async fn propose_block(adapter: Adapter, context: Context) -> Option<sha256::Dig
     let (proposal, block) = node.scheduler.update_in_epoch(epoch, |state| {
         let own_entries = state.mempool.poll_forward(view);
         state.mempool.handle_forward(own_index, view, own_entries);
-        let mut entries = state.mempool.take_entries(view, Instant::now());
+        let may_reference = |client| state.references.may_reference(client);
+        let mut entries = state.mempool.take_entries(view, Instant::now(), may_reference);
         entries.retain(|_| accepts_entries);
-        let (digests, entries) = entries.into_iter().map(|e| (e.digest, e.bytes)).unzip();
+        let clients = Vec::from_iter(entries.iter().map(|it| it.referenced_client));
+        let (digests, entries) =
+            entries.into_iter().map(|it| (it.entry.digest, it.entry.bytes)).unzip();
         let block =
             HashedBlock::with_entry_digests(Block { header, key_message, entries }, digests);
         state.handle_proposal(&block);
-        let broadcast = state.mempool.list_broadcast_digests();
-        (Proposal::new(&block, |digest| broadcast.contains(digest)), block)
+        let proposal = Proposal::new(&block, |index| clients[index].is_some());
+        state.references.record_proposal(block.digest, clients);
+        (proposal, block)
     })?;
     #[cfg(feature = "byzantine")]
     crate::byzantine::equivocate(&node, &committee, &context, &block.block);
+    let candidate = node.chain.insert(Candidate::new(block));
     // Sending before Simplex journals its vote overlaps the transfer with that sync.
     node.senders.blocks.send_to_each(&node.connections.list_keys(), &proposal);
-    let candidate = node.chain.insert(Candidate::new(block));
     node.proposal.send_replace(candidate.get_cached_body());
     tokio::spawn(persist_block(node, candidate.clone()));
     Some(sha256::Digest(candidate.digest.0))

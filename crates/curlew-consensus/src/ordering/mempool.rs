@@ -5,15 +5,19 @@
 //! one view only, and takes entries from each origin in turn. An entry that its author has sent to
 //! every node is not forwarded at first: the next leader should have it already.
 
-use std::collections::{BTreeMap, VecDeque};
+mod selection;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use curlew_crypto::Digest;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 
-use crate::block::hash_entry;
-use crate::{EntrySource, MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, SubmitError};
+use crate::block::{MAX_SENT_BYTES, hash_entry};
+use crate::{EntrySource, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, SubmitError};
 
 const LOCAL_LIMIT: Size = Size { byte_count: 64 << 20, entry_count: 16_384 };
 /// The most waiting entries of one client.
@@ -21,7 +25,8 @@ const MAX_CLIENT_ENTRY_COUNT: usize = 1024;
 /// A broadcast entry that this many blocks have left out is forwarded. Its author may have sent it only
 /// to nodes that never lead.
 const BROADCAST_BLOCK_COUNT: u8 = 8;
-const BLOCK_LIMIT: Size = Size { byte_count: MAX_BLOCK_BYTES, entry_count: MAX_BLOCK_ENTRIES };
+/// What one origin forwards for one view.
+const FORWARD_LIMIT: Size = Size { byte_count: MAX_SENT_BYTES, entry_count: MAX_BLOCK_ENTRIES };
 /// Long enough for a copy sent to a second node, and shorter than a sender's retransmission timeout.
 const DEDUPLICATION_WINDOW: Duration = Duration::from_millis(200);
 /// Bounds the record of proposed entries while execution lags.
@@ -151,11 +156,6 @@ impl Mempool {
         self.local_by_digest.get(digest).cloned()
     }
 
-    pub fn list_broadcast_digests(&self) -> HashSet<Digest> {
-        let broadcast = self.local.iter().filter(|local| !local.is_forwarded());
-        broadcast.map(|local| local.entry.digest).collect()
-    }
-
     /// Returns whether a submitted entry is in no block yet.
     pub fn has_waiting_entries(&self) -> bool {
         self.local.iter().rev().any(|local| !self.proposed.contains_key(&local.entry.digest))
@@ -167,8 +167,8 @@ impl Mempool {
             self.forwarded = (view, Size::default());
         }
         // Under a backlog, a leader would otherwise receive a full block from every origin.
-        let byte_count = (2 * self.last_proposed_bytes).clamp(MAX_ENTRY_BYTES, MAX_BLOCK_BYTES);
-        let limit = Size { byte_count, ..BLOCK_LIMIT };
+        let byte_count = (2 * self.last_proposed_bytes).clamp(MAX_ENTRY_BYTES, MAX_SENT_BYTES);
+        let limit = Size { byte_count, ..FORWARD_LIMIT };
         let mut entries = Vec::new();
         for local in &mut self.local {
             if local.is_forwarded()
@@ -192,47 +192,10 @@ impl Mempool {
             *inbox = Inbox { view, ..Inbox::default() };
         }
         for entry in entries {
-            if entry.bytes.len() <= MAX_ENTRY_BYTES && inbox.size.try_add(&entry, BLOCK_LIMIT) {
+            if entry.bytes.len() <= MAX_ENTRY_BYTES && inbox.size.try_add(&entry, FORWARD_LIMIT) {
                 inbox.entries.push_back(entry);
             }
         }
-    }
-
-    /// Selects the entries of this node's proposal in `view`. The origin, or author of broadcast
-    /// entries, that has contributed the smallest fraction of a block goes next. The selected broadcast
-    /// entries keep their order of arrival, because one may rest on those of other authors.
-    pub fn take_entries(&mut self, view: u64, now: Instant) -> Vec<Entry> {
-        let mut inboxes: Vec<_> = self.inboxes.drain().filter(|(_, i)| i.view == view).collect();
-        inboxes.sort_by_key(|(origin, _)| *origin);
-        let forwarded = (inboxes.into_iter())
-            .map(|(_, inbox)| inbox.entries.into_iter().map(|entry| (0, entry)).collect());
-        let mut broadcast = BTreeMap::<_, VecDeque<_>>::new();
-        for (rank, local) in (1..).zip(&self.local).filter(|(_, local)| !local.is_forwarded()) {
-            broadcast.entry(local.client).or_default().push_back((rank, local.entry.clone()));
-        }
-        let mut queues: Vec<_> =
-            forwarded.chain(broadcast.into_values()).map(|queue| (0, queue)).collect();
-        let (mut entries, mut digests, mut size) =
-            (Vec::new(), HashSet::default(), Size::default());
-        while let Some((cost, queue)) =
-            queues.iter_mut().filter(|(_, queue)| !queue.is_empty()).min_by_key(|(cost, _)| *cost)
-        {
-            let (rank, entry) = queue.pop_front().expect("the queue is not empty");
-            if self.proposed.contains_key(&entry.digest)
-                || self.is_recently_executed(&entry, now)
-                || !digests.insert(entry.digest)
-            {
-                continue;
-            }
-            if size.try_add(&entry, BLOCK_LIMIT) {
-                *cost += entry.bytes.len().max(MAX_BLOCK_BYTES / MAX_BLOCK_ENTRIES);
-                entries.push((rank, entry));
-            } else {
-                queue.clear();
-            }
-        }
-        entries.sort_by_key(|&(rank, _)| rank);
-        entries.into_iter().map(|(_, entry)| entry).collect()
     }
 
     /// Holds back the entries of the block of `view`, in place of any other block of that view.
@@ -274,146 +237,5 @@ impl Mempool {
 
     fn is_recently_executed(&self, entry: &Entry, now: Instant) -> bool {
         self.executed.get(&entry.digest).is_some_and(|&time| now < time + DEDUPLICATION_WINDOW)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn create_entry(id: u32, byte_count: usize) -> Entry {
-        let mut bytes = id.to_le_bytes().to_vec();
-        bytes.resize(byte_count, 0);
-        Entry::new(bytes.into())
-    }
-
-    #[test]
-    fn entry_is_forwarded_to_each_leader_until_a_block_holds_it() {
-        let (mut mempool, entry, now) = (Mempool::default(), create_entry(1, 10), Instant::now());
-        mempool.submit(entry.clone(), None, now).unwrap();
-        assert_eq!(mempool.poll_forward(1).len(), 1);
-        assert!(mempool.poll_forward(1).is_empty());
-        mempool.handle_proposal(1, &[]);
-        assert_eq!(mempool.poll_forward(2).len(), 1, "the first leader censored it");
-        mempool.handle_proposal(2, &[entry.digest]);
-        assert!(mempool.poll_forward(3).is_empty());
-        mempool.handle_nullification(2);
-        assert_eq!(mempool.poll_forward(3).len(), 1, "its block was abandoned");
-        mempool.handle_proposal(3, &[entry.digest]);
-        mempool.handle_execution(3, &[], now);
-        assert_eq!(mempool.poll_forward(4).len(), 1, "another block of that view was finalized");
-        mempool.handle_execution(4, &[entry.digest], now);
-        assert_eq!(mempool.count_local_entries(), 0);
-    }
-
-    #[test]
-    fn backlog_is_forwarded_at_twice_the_rate_that_blocks_take_it() {
-        let mut mempool = Mempool::default();
-        for id in 0..200 {
-            mempool.submit(create_entry(id, MAX_BLOCK_BYTES / 16), None, Instant::now()).unwrap();
-        }
-        for (view, (expected_count, included_count)) in
-            (1..).zip([(4, 4), (8, 8), (16, 16), (16, 3), (6, 0), (4, 0)])
-        {
-            let digests: Vec<_> =
-                mempool.poll_forward(view).iter().map(|entry| entry.digest).collect();
-            assert_eq!(digests.len(), expected_count, "view {view}");
-            mempool.handle_proposal(view, &digests[..included_count]);
-        }
-    }
-
-    #[test]
-    fn duplicate_is_dropped_only_within_the_window() {
-        let (mut mempool, entry, now) = (Mempool::default(), create_entry(1, 10), Instant::now());
-        mempool.handle_execution(1, &[entry.digest], now);
-        mempool.submit(entry.clone(), None, now).unwrap();
-        assert!(!mempool.has_waiting_entries());
-        mempool.submit(entry, None, now + DEDUPLICATION_WINDOW).unwrap();
-        assert!(mempool.has_waiting_entries());
-    }
-
-    #[test]
-    fn flooding_origins_do_not_displace_another_origin() {
-        for flood_entry_bytes in [4, MAX_ENTRY_BYTES] {
-            let mut mempool = Mempool::default();
-            for origin in 0..3 {
-                let count = (MAX_BLOCK_BYTES / flood_entry_bytes).min(MAX_BLOCK_ENTRIES) as u32;
-                let flood = (0..count).map(|id| create_entry(origin << 16 | id, flood_entry_bytes));
-                mempool.handle_forward(origin as usize, 5, flood.collect());
-            }
-            let expected: Vec<_> = (0..100).map(|id| create_entry(9 << 16 | id, 1000)).collect();
-            mempool.handle_forward(9, 5, expected.clone());
-            mempool.handle_forward(10, 5, expected.clone());
-            let entries = mempool.take_entries(5, Instant::now());
-            for entry in &expected {
-                assert_eq!(entries.iter().filter(|other| other.digest == entry.digest).count(), 1);
-            }
-            assert!(entries.len() <= MAX_BLOCK_ENTRIES);
-            assert!(
-                entries.iter().map(|entry| entry.bytes.len()).sum::<usize>() <= MAX_BLOCK_BYTES
-            );
-        }
-    }
-
-    fn create_source(client: u32) -> Option<EntrySource> {
-        Some(EntrySource { client, max_waiting_bytes: 2 * MAX_BLOCK_BYTES, is_broadcast: true })
-    }
-
-    #[test]
-    fn broadcast_entry_is_forwarded_once_several_blocks_have_left_it_out() {
-        let (mut mempool, now) = (Mempool::default(), Instant::now());
-        mempool.submit(create_entry(1, 10), create_source(0), now).unwrap();
-        for view in 1..=BROADCAST_BLOCK_COUNT.into() {
-            assert!(mempool.poll_forward(view).is_empty());
-            mempool.handle_execution(view, &[], now);
-        }
-        assert_eq!(mempool.poll_forward(100).len(), 1);
-    }
-
-    #[test]
-    fn broadcast_entry_is_forwarded_at_once_if_this_node_submits_it_too() {
-        let (mut mempool, now) = (Mempool::default(), Instant::now());
-        for source in [create_source(0), None] {
-            mempool.submit(create_entry(1, 10), source, now).unwrap();
-        }
-        assert_eq!(mempool.poll_forward(1).len(), 1);
-    }
-
-    #[test]
-    fn flooding_client_neither_fills_the_mempool_nor_delays_or_reorders_the_others() {
-        for flood_entry_bytes in [4, MAX_ENTRY_BYTES] {
-            let (mut mempool, now) = (Mempool::default(), Instant::now());
-            let flood = (100..).map(|id| create_entry(id, flood_entry_bytes));
-            let is_queued =
-                |entry: &Entry| mempool.submit(entry.clone(), create_source(0), now).is_ok();
-            let flood: Vec<_> = flood.take_while(is_queued).collect();
-            let expected = [3, 2, 1].map(|client| {
-                let entry = create_entry(client, 1000);
-                mempool.submit(entry.clone(), create_source(client), now).unwrap();
-                entry.digest
-            });
-            let proposed = mempool.take_entries(1, now).into_iter().map(|entry| entry.digest);
-            assert!(proposed.filter(|digest| expected.contains(digest)).eq(expected));
-
-            mempool.handle_execution(1, &[flood[0].digest], now);
-            for (id, expected) in [(10, Ok(())), (11, Err(SubmitError::MempoolFull))] {
-                let entry = create_entry(id, flood_entry_bytes);
-                assert_eq!(mempool.submit(entry, create_source(0), now), expected);
-            }
-        }
-    }
-
-    #[test]
-    fn full_mempool_refuses_entries_until_some_are_executed() {
-        let (mut mempool, now) = (Mempool::default(), Instant::now());
-        let create = |id| create_entry(id, MAX_ENTRY_BYTES);
-        (0..64).for_each(|id| mempool.submit(create(id), None, now).unwrap());
-        assert_eq!(mempool.submit(create(64), None, now), Err(SubmitError::MempoolFull));
-        mempool.handle_execution(1, &[create(0).digest], now);
-        assert_eq!(mempool.submit(create(64), None, now), Ok(()));
-        assert_eq!(
-            mempool.submit(create_entry(65, MAX_ENTRY_BYTES + 1), None, now),
-            Err(SubmitError::EntryTooLarge { byte_count: MAX_ENTRY_BYTES + 1 })
-        );
     }
 }

@@ -9,6 +9,7 @@ mod mempool;
 mod pacer;
 mod progress;
 mod proposal;
+mod references;
 mod scheduler;
 
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
@@ -17,7 +18,7 @@ use commonware_cryptography::sha256;
 pub use engine::{VoteJournal, run_engine};
 pub use journal::JournalStorage;
 pub use progress::{PeerStatus, Progress, save_peer_votes};
-pub use proposal::{Proposal, receive_proposals};
+pub use proposal::{EntrySelection, Proposal, receive_proposals};
 pub use scheduler::{Forward, Scheduler, receive_forwards, run_scheduler};
 
 type Activity = types::Activity<Scheme, sha256::Digest>;

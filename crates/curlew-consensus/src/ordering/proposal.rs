@@ -3,10 +3,11 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use curlew_crypto::Digest;
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::task::AbortHandle;
 
@@ -15,11 +16,55 @@ use crate::chain::Candidate;
 use crate::codec::deserialize_bounded;
 use crate::network::{PeerKey, Receiver};
 use crate::node::Node;
-use crate::sync::request_block;
+use crate::sync::{Request, Response};
 use crate::{ConsensusError, MAX_BLOCK_ENTRIES};
 
 /// How often the mempool is searched for an entry that is still on its way.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(2);
+/// A block that is still incomplete after this long is fetched once it is notarized.
+const COMPLETION_TIMEOUT: Duration = Duration::from_secs(3);
+/// A fetch that delays a vote by less is not reported.
+const MIN_REPORTED_DELAY: Duration = Duration::from_millis(10);
+
+/// Some entries of a proposed block.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EntrySelection {
+    digest: Digest,
+    /// One bit for each entry.
+    bitmap: Vec<u8>,
+}
+
+impl EntrySelection {
+    fn new(digest: Digest, indices: impl IntoIterator<Item = usize>) -> Self {
+        let mut bitmap = Vec::new();
+        for index in indices {
+            bitmap.resize(bitmap.len().max(index / 8 + 1), 0);
+            bitmap[index / 8] |= 1 << (index % 8);
+        }
+        Self { digest, bitmap }
+    }
+
+    fn list_indices(&self) -> impl Iterator<Item = usize> {
+        (0..8 * self.bitmap.len()).filter(|index| self.bitmap[index / 8] >> (index % 8) & 1 == 1)
+    }
+
+    /// Returns the entries, or none if their block is no longer in memory.
+    pub fn find_entries(&self, node: &Node) -> Vec<Bytes> {
+        let body = node.chain.get(&self.digest).and_then(|candidate| candidate.get_cached_body());
+        let find_entry = |index| body.as_ref()?.block.entries.get(index).cloned();
+        self.list_indices().map_while(find_entry).collect()
+    }
+
+    /// Records that `voter` had to fetch the entries from this node.
+    pub fn record_delay(&self, node: &Node, voter: &PeerKey) {
+        let (committee, absent_count) = (node.get_committee(), node.count_absent_peers());
+        let spare_count = committee.fault_tolerance().saturating_sub(absent_count);
+        if let Some(voter) = committee.find_index(voter) {
+            let references = &mut node.scheduler.lock().references;
+            references.record_delay(voter, self.digest, self.list_indices(), spare_count);
+        }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
@@ -37,38 +82,50 @@ impl From<Block> for Proposal {
 }
 
 impl Proposal {
-    /// Replaces the entries of `hashed` whose digests satisfy `is_broadcast` with references.
-    pub fn new(hashed: &HashedBlock, is_broadcast: impl Fn(&Digest) -> bool) -> Self {
+    /// Replaces the entries of `hashed` whose indices satisfy `is_referenced` with references.
+    pub fn new(hashed: &HashedBlock, is_referenced: impl Fn(usize) -> bool) -> Self {
         let digests = hashed.entry_digests.iter().copied().enumerate();
-        let references: Vec<_> = digests.filter(|(_, digest)| is_broadcast(digest)).collect();
+        let references: Vec<_> = digests.filter(|&(index, _)| is_referenced(index)).collect();
         let mut block = hashed.block.clone();
         references.iter().for_each(|&(index, _)| block.entries[index] = Bytes::new());
         Self { block, references }
     }
 
-    /// Returns the block with its true digests and empty referenced entries, unless an index is invalid.
-    fn hash_block(&self) -> Option<HashedBlock> {
-        let mut digests: Vec<_> =
-            self.block.entries.iter().map(|entry| hash_entry(entry)).collect();
-        for &(index, digest) in &self.references {
+    /// Returns the block with its true digests, unless the references are out of range or of order.
+    fn into_partial_block(self) -> Option<PartialBlock> {
+        let Self { block, references: missing } = self;
+        let is_ascending = missing.is_sorted_by(|left, right| left.0 < right.0);
+        let mut digests: Vec<_> = block.entries.iter().map(|entry| hash_entry(entry)).collect();
+        for &(index, digest) in &missing {
             *digests.get_mut(index)? = digest;
         }
-        Some(HashedBlock::with_entry_digests(self.block.clone(), digests))
+        let hashed = HashedBlock::with_entry_digests(block, digests);
+        is_ascending.then_some(PartialBlock { hashed, missing })
+    }
+}
+
+struct PartialBlock {
+    hashed: HashedBlock,
+    /// The index and the digest of each entry that `hashed` lacks, in ascending order.
+    missing: Vec<(usize, Digest)>,
+}
+
+impl PartialBlock {
+    /// Adds the missing entries that `find_entry` has, and returns whether the block is whole.
+    fn add_entries(&mut self, find_entry: impl Fn(&Digest) -> Option<Bytes>) -> bool {
+        let entries = &mut self.hashed.block.entries;
+        (self.missing)
+            .retain(|(index, digest)| find_entry(digest).map(|it| entries[*index] = it).is_none());
+        self.missing.is_empty()
     }
 
-    /// Returns the whole block if `find_entry` has every referenced entry.
-    fn resolve_block(&self, find_entry: impl Fn(&Digest) -> Option<Bytes>) -> Option<HashedBlock> {
-        let entries: Option<Vec<_>> =
-            self.references.iter().map(|(_, it)| find_entry(it)).collect();
-        let (entries, mut hashed) = (entries?, self.hash_block()?);
-        for (&(index, _), entry) in self.references.iter().zip(entries) {
-            hashed.block.entries[index] = entry;
-        }
-        Some(hashed)
+    fn search_mempool(&mut self, node: &Node) -> bool {
+        let state = node.scheduler.lock();
+        self.add_entries(|digest| state.mempool.find_local_entry(digest))
     }
 
-    fn resolve_from_mempool(&self, node: &Node) -> Option<HashedBlock> {
-        self.resolve_block(|digest| node.scheduler.lock().mempool.find_local_entry(digest))
+    fn select_missing(&self) -> EntrySelection {
+        EntrySelection::new(self.hashed.digest, self.missing.iter().map(|&(index, _)| index))
     }
 }
 
@@ -79,38 +136,41 @@ pub async fn receive_proposals(
     let mut completions = HashMap::<PeerKey, AbortHandle>::new();
     loop {
         let (peer, proposal) = receiver.receive().await?;
-        match proposal.resolve_from_mempool(&node) {
-            Some(block) => insert_block(&node, peer, block),
-            None => {
-                let task = tokio::spawn(complete_proposal(node.clone(), peer.clone(), proposal));
-                completions.insert(peer, task.abort_handle()).inspect(AbortHandle::abort);
-            }
+        let Some(mut partial) = proposal.into_partial_block() else { continue };
+        if partial.search_mempool(&node) {
+            insert_block(&node, peer, partial.hashed);
+        } else {
+            let task = tokio::spawn(complete_block(node.clone(), peer.clone(), partial));
+            completions.insert(peer, task.abort_handle()).inspect(AbortHandle::abort);
         }
     }
 }
 
-/// Waits for the missing entries of `proposal`, and meanwhile asks its `leader` for the whole block.
-async fn complete_proposal(node: Arc<Node>, leader: PeerKey, proposal: Proposal) -> Option<()> {
-    let digest = proposal.hash_block()?.digest;
-    let search = async {
-        loop {
-            tokio::time::sleep(SEARCH_INTERVAL).await;
-            if let Some(block) = proposal.resolve_from_mempool(&node) {
-                return block;
-            }
+/// Waits for the missing entries of `partial`, and meanwhile asks its `leader` for them.
+async fn complete_block(node: Arc<Node>, leader: PeerKey, mut partial: PartialBlock) {
+    let started_at = Instant::now();
+    // It is sent when it is first polled, which follows the first search.
+    let fetch = node.send_request(leader.clone(), Request::Entries(partial.select_missing()));
+    let mut fetch = std::pin::pin!(fetch.fuse());
+    tokio::time::sleep(SEARCH_INTERVAL).await;
+    while !partial.search_mempool(&node) {
+        if started_at.elapsed() >= COMPLETION_TIMEOUT {
+            return;
         }
-    };
-    let fetch = async {
-        tokio::time::sleep(SEARCH_INTERVAL).await;
-        request_block(&node, leader.clone(), digest).await
-    };
-    let block = tokio::select! {
-        biased;
-        block = search => block,
-        block = fetch => block?,
-    };
-    insert_block(&node, leader, block);
-    Some(())
+        let response = tokio::time::timeout(SEARCH_INTERVAL, &mut fetch).await;
+        if let Ok(Some(Response::Entries(entries))) = response
+            && !partial.search_mempool(&node)
+        {
+            if started_at.elapsed() >= MIN_REPORTED_DELAY {
+                node.metrics.delayed_proposals.inc();
+                node.send_notice(&leader, Request::RecordDelay(partial.select_missing()));
+            }
+            let fetched: HashMap<_, _> =
+                entries.into_iter().map(|it| (hash_entry(&it), it)).collect();
+            partial.add_entries(|digest| fetched.get(digest).cloned());
+        }
+    }
+    insert_block(&node, leader, partial.hashed);
 }
 
 fn insert_block(node: &Node, peer: PeerKey, hashed: HashedBlock) {
@@ -129,16 +189,19 @@ mod tests {
         let entries: Vec<Bytes> = (0..3).map(|byte| vec![byte; 10_000].into()).collect();
         let block = Block { entries: entries.clone(), ..Block::create_genesis(Digest([7; 32])) };
         let hashed = HashedBlock::new(block);
-        let mut proposal = Proposal::new(&hashed, |digest| *digest != hashed.entry_digests[1]);
+        let mut proposal = Proposal::new(&hashed, |index| index != 1);
         assert!(codec::encode(&proposal).len() < 10_200);
-        assert_eq!(proposal.hash_block().unwrap().digest, hashed.digest);
-        let resolve = |proposal: &Proposal, known: &[Bytes]| {
+        let mut partial = proposal.clone().into_partial_block().unwrap();
+        assert_eq!(partial.hashed.digest, hashed.digest);
+        for (known, expected_missing) in [(&entries[1..], &[0][..]), (&entries[..1], &[])] {
             let find = |digest: &Digest| known.iter().find(|it| hash_entry(it) == *digest).cloned();
-            proposal.resolve_block(find).map(|resolved| resolved.block)
-        };
-        assert_eq!(resolve(&proposal, &entries), Some(hashed.block));
-        assert_eq!(resolve(&proposal, &entries[1..]), None);
-        proposal.references[0].0 = 3;
-        assert_eq!(resolve(&proposal, &entries), None);
+            assert_eq!(partial.add_entries(find), expected_missing.is_empty());
+            assert_eq!(Vec::from_iter(partial.select_missing().list_indices()), expected_missing);
+        }
+        assert_eq!(partial.hashed.block, hashed.block);
+        for index in [0, 3] {
+            proposal.references[1].0 = index;
+            assert!(proposal.clone().into_partial_block().is_none());
+        }
     }
 }

@@ -12,6 +12,7 @@ use super::distances::Distances;
 use super::engine::LEADER_TIMEOUT;
 use super::mempool::{Entry, Mempool};
 use super::pacer::Pacer;
+use super::references::References;
 use crate::block::HashedBlock;
 use crate::codec::deserialize_bounded;
 use crate::committee::ValidatorSet;
@@ -41,6 +42,7 @@ pub struct State {
     pub committee: Arc<ValidatorSet>,
     pub is_voting: bool,
     pub mempool: Mempool,
+    pub references: References,
     pub pacer: Pacer,
     pub distances: Distances,
     /// A timer or this node's own proposal will take new entries, so they need not wake a task.
@@ -112,6 +114,7 @@ impl Scheduler {
                 committee,
                 is_voting: false,
                 mempool: Mempool::default(),
+                references: References::default(),
                 pacer,
                 distances: Distances::default(),
                 is_forward_scheduled: false,

@@ -8,7 +8,6 @@ use curlew_crypto::Digest;
 use super::{Request, Response};
 use crate::block::HashedBlock;
 use crate::chain::Candidate;
-use crate::network::PeerKey;
 use crate::node::Node;
 use crate::storage::run_blocking;
 
@@ -39,13 +38,6 @@ pub async fn obtain_block(node: &Arc<Node>, digest: Digest, height: Option<u64>)
     });
     node.check_storage(outcome.await);
     first
-}
-
-/// Asks `peer` once for the block `digest`.
-pub async fn request_block(node: &Node, peer: PeerKey, digest: Digest) -> Option<HashedBlock> {
-    let request = Request::Ancestors { digest, height: None, lowest_height: u64::MAX };
-    let Response::Records(records) = node.send_request(peer, request).await? else { return None };
-    Some(HashedBlock::new(records.into_iter().next()?.block)).filter(|it| it.digest == digest)
 }
 
 /// Returns the blocks of `response` if they are a hash chain that starts at `digest`.

@@ -55,6 +55,12 @@ impl Node {
         tokio::time::timeout(REQUEST_TIMEOUT, receiver).await.ok()?.ok()
     }
 
+    /// Sends a request whose response is not needed.
+    pub fn send_notice(&self, peer: &PeerKey, body: Request) {
+        let id = self.client.next_id.fetch_add(1, Ordering::Relaxed);
+        self.senders.requests.send(peer, &Envelope { id, body });
+    }
+
     /// Asks every other node of `committee` until it answers, and yields the answers.
     pub fn poll_peers(
         &self,

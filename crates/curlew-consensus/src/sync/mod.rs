@@ -10,7 +10,7 @@ mod server;
 mod snapshot;
 
 pub use backfill::run_backfill;
-pub use blocks::{obtain_block, request_block};
+pub use blocks::obtain_block;
 use bytes::Bytes;
 pub use client::{Client, receive_responses};
 pub use completeness::Completeness;
@@ -22,9 +22,10 @@ use serde::{Deserialize, Serialize};
 pub use server::serve_requests;
 pub use snapshot::download_snapshot;
 
+use crate::MAX_BLOCK_ENTRIES;
 use crate::codec::deserialize_bounded;
 use crate::handover::Handover;
-use crate::ordering::PeerStatus;
+use crate::ordering::{EntrySelection, PeerStatus};
 use crate::storage::{Record, SnapshotInfo};
 
 /// The most requests that backfill has in flight.
@@ -45,6 +46,10 @@ pub struct Envelope<T> {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     Status,
+    /// The entries of a proposal that the sender lacks.
+    Entries(EntrySelection),
+    /// Reports that the sender's vote had to wait for those entries.
+    RecordDelay(EntrySelection),
     /// A block and its ancestors down to `lowest_height`. Without `height`, only a recent block is
     /// found.
     Ancestors {
@@ -76,6 +81,10 @@ pub enum Request {
 #[derive(Serialize, Deserialize)]
 pub enum Response {
     Status(PeerStatus),
+    Entries(
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_BLOCK_ENTRIES, _, _>")] Vec<Bytes>,
+    ),
+    Recorded,
     Records(
         #[serde(deserialize_with = "deserialize_bounded::<MAX_RESPONSE_ITEMS, _, _>")] Vec<Record>,
     ),

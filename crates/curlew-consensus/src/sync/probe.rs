@@ -40,6 +40,12 @@ impl Reports {
 }
 
 impl Node {
+    /// Returns the number of other nodes of the committee that have not answered a recent probe.
+    pub fn count_absent_peers(&self) -> usize {
+        let (committee, reports) = (self.get_committee(), self.reports.lock());
+        committee.iter_other_keys().filter(|peer| !reports.0.contains_key(peer)).count()
+    }
+
     /// Returns true unless f + 1 nodes of the committee confirm that this node is current.
     pub fn is_behind(&self) -> bool {
         let (committee, height) = (self.get_committee(), self.chain.get_executed_height());

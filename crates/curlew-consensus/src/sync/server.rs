@@ -53,6 +53,11 @@ pub async fn serve_requests(
 fn create_response(node: &Node, peer: &PeerKey, request: Request) -> io::Result<Response> {
     Ok(match request {
         Request::Status => Response::Status(node.progress.get_status(&node.scheduler, peer)),
+        Request::Entries(selection) => Response::Entries(selection.find_entries(node)),
+        Request::RecordDelay(selection) => {
+            selection.record_delay(node, peer);
+            Response::Recorded
+        }
         Request::Progress { epoch } => {
             let committee = node.get_committee();
             let handover = committee.handover.as_ref().filter(|_| committee.epoch > epoch);

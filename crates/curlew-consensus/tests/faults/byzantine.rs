@@ -1,11 +1,13 @@
 //! Nodes that deviate from the protocol.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use curlew_consensus::{MAX_ELAPSED_MS, Misbehavior};
 use libtest_mimic::Trial;
 
 use crate::support::cluster::Cluster;
+use crate::support::node::Command;
 use crate::{list_trials, start_all};
 
 pub fn list_trials() -> Vec<Trial> {
@@ -14,6 +16,7 @@ pub fn list_trials() -> Vec<Trial> {
         entry_submitted_once_passes_censoring_leaders,
         wrong_and_withheld_shares_do_not_stop_the_beacon,
         proposer_cannot_advance_ledger_time,
+        client_that_sends_each_node_other_entries_stops_delaying_blocks,
     ]
 }
 
@@ -66,4 +69,29 @@ fn proposer_cannot_advance_ledger_time() {
     // On a slow machine such a block can be accepted, but only after 750 ms have really passed.
     let limit_ms = started_at.elapsed().as_millis() as u32 * 4 / 3 + MAX_ELAPSED_MS;
     assert!(ledger_ms <= limit_ms, "ledger time is {ledger_ms} ms, expected at most {limit_ms}");
+}
+
+fn client_that_sends_each_node_other_entries_stops_delaying_blocks() {
+    let mut cluster = Cluster::new(4);
+    cluster.specifications.iter_mut().for_each(|it| it.added_delay = Duration::from_millis(6));
+    let mut cluster = start_all(cluster);
+    let commit_unshared_entries = |cluster: &mut Cluster| {
+        let ids = [0, 1, 2, 3].map(|index| {
+            let id = cluster.allocate_entry_id();
+            assert!(cluster.call::<bool>(index, Command::SubmitAsBroadcast { id }));
+            id
+        });
+        ids.into_iter().for_each(|id| (0..4).for_each(|index| cluster.wait_for_entry(index, id)));
+    };
+    let sum_metric = |cluster: &mut Cluster, name| -> u64 {
+        (0..4).map(|index| cluster.get_metric(index, name)).sum()
+    };
+    cluster.wait_until("every leader has identified the client", |cluster| {
+        commit_unshared_entries(cluster);
+        sum_metric(cluster, "curlew_consensus_unreferenced_clients") == 4
+    });
+    let expected = sum_metric(&mut cluster, "curlew_consensus_delayed_proposals_total");
+    (0..5).for_each(|_| commit_unshared_entries(&mut cluster));
+    assert!(expected >= 8);
+    assert_eq!(sum_metric(&mut cluster, "curlew_consensus_delayed_proposals_total"), expected);
 }

@@ -68,6 +68,7 @@ impl Cluster {
             peer_addresses: addresses.clone(),
             listen_address: addresses[index],
             data_directory: directory.path().join(format!("node-{index}")),
+            added_delay: Duration::ZERO,
             min_block_interval_ms: 20,
             snapshot_interval_blocks: 1024,
             has_pending_deadline: false,
@@ -230,7 +231,7 @@ impl Cluster {
         id
     }
 
-    fn allocate_entry_id(&mut self) -> u64 {
+    pub fn allocate_entry_id(&mut self) -> u64 {
         self.last_entry_id += 1;
         self.last_entry_id
     }

@@ -10,8 +10,8 @@ use std::time::{Duration, Instant, SystemTime};
 use bytes::Bytes;
 use curlew_beacon::{BeaconKeyCertificate, BeaconSignature};
 use curlew_consensus::{
-    Config, Execution, Handle, Misbehavior, OrderedBlock, Peer, RestoreError, StateMachine,
-    derive_consensus_key,
+    Config, EntrySource, Execution, Handle, Misbehavior, OrderedBlock, Peer, RestoreError,
+    StateMachine, derive_consensus_key,
 };
 use curlew_crypto::{Digest, Hasher, Keystore, SoftwareKeystore};
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,7 @@ pub struct Specification {
     pub peer_addresses: Vec<SocketAddr>,
     pub listen_address: SocketAddr,
     pub data_directory: PathBuf,
+    pub added_delay: Duration,
     pub min_block_interval_ms: u64,
     pub snapshot_interval_blocks: u64,
     pub has_pending_deadline: bool,
@@ -66,6 +67,10 @@ pub enum Command {
     Submit {
         id: u64,
         byte_count: usize,
+    },
+    /// Submits an entry of client 0, which claims to send it to every node.
+    SubmitAsBroadcast {
+        id: u64,
     },
     /// Submits an entry that makes the state machine request `peers`.
     RequestPeers {
@@ -197,6 +202,7 @@ pub fn run_if_node_process() {
     config
         .previous_identities
         .extend(specification.previous_index.map(|index| create_keystore(index).public_key()));
+    config.added_delay = specification.added_delay;
     config.misbehavior = specification.misbehavior;
     let machine = HashMachine {
         state: NETWORK_ID,
@@ -232,6 +238,11 @@ async fn serve_commands(handle: Handle) {
             Command::GetMetrics => serde_json::to_string(&handle.encode_metrics()),
             Command::Submit { id, byte_count } => {
                 serde_json::to_string(&handle.submit(create_entry(id, byte_count)).is_ok())
+            }
+            Command::SubmitAsBroadcast { id } => {
+                let source =
+                    EntrySource { client: 0, max_waiting_bytes: 1 << 20, is_broadcast: true };
+                serde_json::to_string(&handle.submit_from(create_entry(id, 8), source).is_ok())
             }
             Command::RequestPeers { id, peers } => {
                 let entry = [&id.to_le_bytes(), PEERS_TAG, &serde_json::to_vec(&peers).unwrap()];
