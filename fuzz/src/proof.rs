@@ -4,9 +4,11 @@ use std::sync::{Arc, LazyLock};
 
 use curlew_crypto::{Digest, Seat, Secret};
 use curlew_proof::{
-    ANSWER_LENGTH, BlockChallenge, CompiledPolicy, Dealing, Evaluation, HolderChallenge,
-    HolderPolicy, Holding, RetainedShare, Statement, VerifiedShare, commit, verify_share,
+    ANSWER_LENGTH, BlockChallenge, CompiledPolicy, Dealing, Evaluation, HeldSeat, HolderChallenge,
+    HolderPolicy, Holding, RetainedShare, Statement, VerifiedShare, commit, prove_bundle,
+    verify_bundle,
 };
+use curlew_rules::PublicTerms;
 
 use crate::check_round_trip;
 use crate::recording::{MEMBER, RECORDING};
@@ -17,9 +19,9 @@ static DEAL: LazyLock<Deal> = LazyLock::new(|| {
     let committed =
         commit(&policy, &RECORDING.payments[0].payment, &[2; 32].into(), &[4; 32].into()).unwrap();
     Deal {
-        statement: Statement { position: 1, member: MEMBER, terms: committed.terms() },
+        terms: committed.terms(),
         commitment: committed.commitment(),
-        dealing: committed.prove(&block, 1),
+        dealing: prove_bundle(vec![committed], &block, 1),
         challenge: HolderChallenge::new(
             &HolderPolicy::new(policy, &Secret::from([3; 32])),
             &Digest([1; 32]),
@@ -32,7 +34,7 @@ static HOLDINGS: LazyLock<[Holding; 7]> = LazyLock::new(|| {
 });
 
 struct Deal {
-    statement: Statement,
+    terms: PublicTerms,
     commitment: Digest,
     dealing: Dealing,
     challenge: HolderChallenge,
@@ -40,11 +42,13 @@ struct Deal {
 
 impl Deal {
     fn encode_share(&self, seat: Seat) -> Vec<u8> {
-        collect_bytes(|output| self.dealing.write_share(seat, output))
+        collect_bytes(|output| self.dealing.write_shares([(0, seat)], output))
     }
 
     fn verify_share(&self, seat: Seat, bytes: &[u8]) -> Option<VerifiedShare> {
-        verify_share(&self.challenge, &self.statement, seat, bytes).ok()
+        let seats = vec![HeldSeat { position: 1, terms: self.terms, seat }];
+        let statement = Statement { positions: 1..2, member: MEMBER, seats };
+        verify_bundle(&self.challenge, &statement, bytes).ok()?.pop()
     }
 }
 
@@ -59,8 +63,8 @@ pub fn check_share(input: &[u8]) -> Option<()> {
     let (&seat_index, bytes) = input.split_first()?;
     let seat = *Seat::ALL.get(usize::from(seat_index))?;
     let share = DEAL.verify_share(seat, bytes)?;
-    let has_dealt_hashes =
-        (share.commitment, share.proof_leaf) == (DEAL.commitment, DEAL.dealing.proof_leaf());
+    let has_dealt_hashes = share.commitment == DEAL.commitment
+        && DEAL.dealing.list_proof_leaves().eq([share.proof_leaf]);
     assert_eq!(has_dealt_hashes, bytes == DEAL.encode_share(seat));
     Some(())
 }

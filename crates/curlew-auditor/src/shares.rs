@@ -7,11 +7,11 @@ use curlew_follower::LoadedPolicy;
 use curlew_messages::block::Batch;
 use curlew_messages::codec::{DecodeError, Stored};
 use curlew_messages::genesis::{AuditorId, FirmId};
-use curlew_messages::message::{Answer, Deal};
+use curlew_messages::message::{Answer, Deal, DealtBundle};
 use curlew_messages::{Assignment, Committee, IndexSet, Outcomes, entry};
 use curlew_proof::{
-    AnswerError, Evaluation, HolderChallenge, HolderPolicy, Holding, ShareError, Statement,
-    verify_share,
+    AnswerError, BUNDLE_SIZE, Evaluation, HeldSeat, HolderChallenge, HolderPolicy, Holding,
+    ShareError, Statement, verify_bundle,
 };
 use curlew_rules::{Outcome, PublicTerms};
 use curlew_store::{ShareSetHeader, StoredShares};
@@ -59,8 +59,10 @@ impl HolderPolicyCache {
 pub(crate) enum DealError {
     #[error("this auditor has no seat at position {0}")]
     NoSeat(u64),
-    #[error("the share at position {0} is invalid: {1}")]
+    #[error("the bundle at position {0} is invalid: {1}")]
     Share(u64, ShareError),
+    #[error("the bundles are empty or do not ascend")]
+    BundleOrder,
     #[error("the shares are not under the ordered commitment root")]
     CommitmentRoot,
     #[error("the proof of the proof root has the wrong length")]
@@ -114,21 +116,46 @@ impl ShareSet {
     ) -> Result<Self, DealError> {
         let challenge = (context.challenge)
             .get_or_init(|| HolderChallenge::new(&context.holder_policy, &context.beacon));
-        let share_count = deal.shares.len().min(batch.size());
+        let share_count = deal.bundles.iter().map(|bundle| bundle.transactions.len()).sum();
+        let share_count = batch.size().min(share_count);
         let mut shares = Vec::with_capacity(share_count);
         let mut commitment_leaves = Vec::with_capacity(share_count);
         let mut proof_leaves = Vec::with_capacity(share_count);
-        for dealt in &deal.shares[..share_count] {
-            let (index, terms) = (usize::from(dealt.index), dealt.terms);
-            let position = batch.first_position + index as u64;
-            let drawn = assignment.committees.get(index).zip(find_seat(index));
-            let (&committee, seat) = drawn.ok_or(DealError::NoSeat(position))?;
-            let statement = Statement { position, member: batch.member, terms };
-            let verified = verify_share(challenge, &statement, seat, dealt.bytes)
-                .map_err(|error| DealError::Share(position, error))?;
-            commitment_leaves.push((index, entry::hash_leaf(terms, verified.commitment)));
-            proof_leaves.push((index, verified.proof_leaf));
-            shares.push(HeldShare::new(index, committee, terms, verified.holding));
+        let get_position = |index: usize| batch.first_position + index as u64;
+        let mut previous_end = 0;
+        for DealtBundle { transactions, bytes } in &deal.bundles {
+            let mut seats = Vec::with_capacity(transactions.len().min(BUNDLE_SIZE));
+            for &(index, terms) in transactions {
+                let (index, position) = (usize::from(index), get_position(index.into()));
+                let seat = assignment.committees.get(index).and(find_seat(index));
+                seats.push(HeldSeat {
+                    position,
+                    terms,
+                    seat: seat.ok_or(DealError::NoSeat(position))?,
+                });
+            }
+            // The ledger's batch size also determines the bundles.
+            let start = transactions
+                .first()
+                .map(|&(index, _)| usize::from(index) / BUNDLE_SIZE * BUNDLE_SIZE);
+            let start =
+                start.filter(|&start| start >= previous_end).ok_or(DealError::BundleOrder)?;
+            previous_end = batch.size().min(start + BUNDLE_SIZE);
+            let positions = get_position(start)..get_position(previous_end);
+            let statement = Statement { positions, member: batch.member, seats };
+            let verified = verify_bundle(challenge, &statement, bytes)
+                .map_err(|error| DealError::Share(get_position(start), error))?;
+            for (&(index, terms), verified) in transactions.iter().zip(verified) {
+                let index = usize::from(index);
+                commitment_leaves.push((index, entry::hash_leaf(terms, verified.commitment)));
+                proof_leaves.push((index, verified.proof_leaf));
+                shares.push(HeldShare::new(
+                    index,
+                    assignment.committees[index],
+                    terms,
+                    verified.holding,
+                ));
+            }
         }
         // Both trees take their shape from the ledger's batch size, never from the gateway.
         merkle::compute_root(batch.size(), commitment_leaves, &deal.commitment_siblings)

@@ -1,5 +1,7 @@
 //! Shamir sharing of degree 3. Point 0 is the secret and point n is seat n's share.
 
+use std::sync::LazyLock;
+
 use crate::vector::{dot_short, vectorize};
 use crate::{COMMITTEE_SIZE, Element, Extension, MODULUS, Seat, THRESHOLD};
 
@@ -66,6 +68,27 @@ pub fn get_secret_weight(seat: Seat) -> Element {
 /// If `seats` are not distinct.
 pub fn compute_lagrange_weights(seats: [Seat; THRESHOLD]) -> [Element; THRESHOLD] {
     compute_lagrange_weights_at(seats, Element::ZERO)
+}
+
+/// Returns, by seat index, the Lagrange weights of the first 4 seats of a set, and zero for other seats
+/// or if it has fewer. Bit k of `seat_mask` stands for the seat with index k.
+#[inline]
+pub fn get_quorum_weights(seat_mask: usize) -> &'static [Element; COMMITTEE_SIZE] {
+    static WEIGHTS: LazyLock<[[Element; COMMITTEE_SIZE]; 1 << COMMITTEE_SIZE]> =
+        LazyLock::new(|| std::array::from_fn(compute_quorum_weights));
+    &WEIGHTS[seat_mask]
+}
+
+fn compute_quorum_weights(seat_mask: usize) -> [Element; COMMITTEE_SIZE] {
+    let mut weights = [Element::ZERO; COMMITTEE_SIZE];
+    let seats: Vec<_> =
+        Seat::ALL.into_iter().filter(|seat| seat_mask >> seat.index() & 1 == 1).collect();
+    if let Some(&quorum) = seats.first_chunk::<THRESHOLD>() {
+        for (seat, weight) in quorum.into_iter().zip(compute_lagrange_weights(quorum)) {
+            weights[seat.index()] = weight;
+        }
+    }
+    weights
 }
 
 /// Returns the Lagrange weights with which the shares of `seats` sum to the value at `point`.

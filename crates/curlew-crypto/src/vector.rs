@@ -3,10 +3,12 @@
 
 #[cfg(target_arch = "x86_64")]
 mod avx2;
+mod combination;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
 mod portable;
 
+pub use self::combination::combine_rows;
 use crate::field::MODULUS_BITS;
 use crate::{Element, Extension};
 

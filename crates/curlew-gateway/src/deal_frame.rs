@@ -7,22 +7,22 @@ use curlew_messages::message::{Deal, Message};
 use curlew_messages::substitution::SeatMap;
 use curlew_rules::PublicTerms;
 
-/// A [`DealtShare`](curlew_messages::message::DealtShare) with the length of its bytes instead of them.
-pub(crate) type ShareHeader = (u16, PublicTerms, usize);
+/// A [`DealtBundle`](curlew_messages::message::DealtBundle) with the length of its bytes instead of them.
+pub(crate) type BundleHeader = (Vec<(u16, PublicTerms)>, usize);
 
-/// Returns the frame of the deal for `batch` at `height`. `write_share` appends the bytes of the
-/// share with a given index in `headers`. `siblings` are those of the commitments and of the proofs.
+/// Returns the frame of the deal for `batch` at `height`. `write_bundle` appends the bytes of the
+/// bundle with a given index in `headers`. `siblings` are those of the commitments and of the proofs.
 /// With `substituted`, the deal is for a substitute of those seats.
 pub(crate) fn encode_deal(
     height: u64,
     batch: u64,
     substituted: Option<SeatMap>,
-    headers: &[ShareHeader],
-    write_share: impl Fn(usize, &mut Vec<u8>),
+    headers: &[BundleHeader],
+    write_bundle: impl Fn(usize, &mut Vec<u8>),
     siblings: &[Vec<Digest>; 2],
 ) -> Bytes {
-    let (shares, commitment_siblings, proof_siblings) = Default::default();
-    let deal = Deal { height, batch, shares, commitment_siblings, proof_siblings };
+    let (bundles, commitment_siblings, proof_siblings) = Default::default();
+    let deal = Deal { height, batch, bundles, commitment_siblings, proof_siblings };
     let empty = match substituted {
         Some(seats) => Message::SubstituteDeal(seats, deal),
         None => Message::Deal(deal),
@@ -36,14 +36,14 @@ pub(crate) fn encode_deal(
     frame = codec::append(&headers.len(), frame);
     for (index, header) in headers.iter().enumerate() {
         frame = codec::append(header, frame);
-        write_share(index, &mut frame);
+        write_bundle(index, &mut frame);
     }
     codec::append(siblings, frame).into()
 }
 
 #[cfg(test)]
 mod tests {
-    use curlew_messages::message::DealtShare;
+    use curlew_messages::message::DealtBundle;
     use curlew_rules::{Currency, SettlementDate, SizeClass, TransactionKind};
 
     use super::*;
@@ -56,20 +56,21 @@ mod tests {
             settlement_date: SettlementDate(20_000),
             size_class: SizeClass::Six,
         };
-        for share_count in [0, 1, 200] {
+        for bundle_count in [0, 1, 200] {
             let contents: Vec<_> =
-                (0..share_count).map(|index| vec![index as u8; 3 * index]).collect();
-            let shares = contents.iter().zip(0..);
-            let shares: Vec<_> =
-                shares.map(|(bytes, index)| DealtShare { index, terms, bytes }).collect();
+                (0..bundle_count).map(|index| vec![index as u8; 3 * index]).collect();
+            let create_bundle =
+                |(bytes, index)| DealtBundle { transactions: vec![(index, terms)], bytes };
+            let bundles: Vec<_> =
+                contents.iter().map(Vec::as_slice).zip(0..).map(create_bundle).collect();
             let headers: Vec<_> =
-                shares.iter().map(|share| (share.index, terms, share.bytes.len())).collect();
-            let siblings = [vec![Digest([1; 32]); share_count], vec![Digest([2; 32]); 3]];
-            let write_share = |index: usize, frame: &mut Vec<u8>| frame.extend(&contents[index]);
-            let actual = encode_deal(1 << 40, 7, None, &headers, write_share, &siblings);
+                bundles.iter().map(|it| (it.transactions.clone(), it.bytes.len())).collect();
+            let siblings = [vec![Digest([1; 32]); bundle_count], vec![Digest([2; 32]); 3]];
+            let write_bundle = |index: usize, frame: &mut Vec<u8>| frame.extend(&contents[index]);
+            let actual = encode_deal(1 << 40, 7, None, &headers, write_bundle, &siblings);
             let [commitment_siblings, proof_siblings] = siblings;
             let deal =
-                Deal { height: 1 << 40, batch: 7, shares, commitment_siblings, proof_siblings };
+                Deal { height: 1 << 40, batch: 7, bundles, commitment_siblings, proof_siblings };
             assert_eq!(actual, Message::Deal(deal).to_frame());
         }
     }

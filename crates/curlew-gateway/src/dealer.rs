@@ -1,7 +1,6 @@
 //! The proved transactions of one batch, from which each auditor's deal is encoded.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_crypto::merkle::MerkleTree;
@@ -9,7 +8,7 @@ use curlew_crypto::{Digest, Seat};
 use curlew_messages::Committee;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::substitution::SeatMap;
-use curlew_proof::{CompiledPolicy, Dealing, share_length};
+use curlew_proof::{BUNDLE_SIZE, Dealing};
 use curlew_rules::PublicTerms;
 
 use crate::DealJob;
@@ -19,8 +18,8 @@ use crate::deal_frame::encode_deal;
 pub(crate) struct Dealer {
     height: u64,
     batch: u64,
-    policy: Arc<CompiledPolicy>,
     terms: Vec<PublicTerms>,
+    /// One for each bundle.
     dealings: Vec<Dealing>,
     commitment_tree: MerkleTree,
     proof_tree: MerkleTree,
@@ -31,10 +30,11 @@ impl Dealer {
         Self {
             height: job.height,
             batch: job.batch,
-            policy: job.policy.clone(),
             terms: job.records.iter().map(|record| record.terms).collect(),
             commitment_tree: job.commitment_tree.clone(),
-            proof_tree: MerkleTree::new(dealings.iter().map(Dealing::proof_leaf).collect()),
+            proof_tree: MerkleTree::new(
+                dealings.iter().flat_map(Dealing::list_proof_leaves).collect(),
+            ),
             dealings,
         }
     }
@@ -54,18 +54,21 @@ impl Dealer {
     }
 
     fn encode_frame(&self, seats: &[(usize, Seat)], substituted: Option<SeatMap>) -> Bytes {
-        let headers = seats.iter().map(|&(index, seat)| {
-            let terms = self.terms[index];
-            (index as u16, terms, share_length(&self.policy, terms.size_class, seat))
-        });
-        let headers: Vec<_> = headers.collect();
-        let write_share = |share_index: usize, frame: &mut Vec<u8>| {
-            let (index, seat) = seats[share_index];
-            self.dealings[index].write_share(seat, frame);
+        let bundles = seats.chunk_by(|left, right| left.0 / BUNDLE_SIZE == right.0 / BUNDLE_SIZE);
+        let bundles: Vec<_> =
+            bundles.map(|seats| (&self.dealings[seats[0].0 / BUNDLE_SIZE], seats)).collect();
+        let index_in_bundle = |&(index, seat): &(usize, Seat)| (index % BUNDLE_SIZE, seat);
+        let headers = Vec::from_iter(bundles.iter().map(|(dealing, seats)| {
+            let transactions = seats.iter().map(|&(index, _)| (index as u16, self.terms[index]));
+            (transactions.collect(), dealing.get_message_length(seats.iter().map(index_in_bundle)))
+        }));
+        let write_bundle = |header_index: usize, frame: &mut Vec<u8>| {
+            let (dealing, seats) = bundles[header_index];
+            dealing.write_shares(seats.iter().map(index_in_bundle), frame);
         };
         let siblings = [&self.commitment_tree, &self.proof_tree]
             .map(|tree| tree.prove(seats.iter().map(|&(index, _)| index)));
-        encode_deal(self.height, self.batch, substituted, &headers, write_share, &siblings)
+        encode_deal(self.height, self.batch, substituted, &headers, write_bundle, &siblings)
     }
 }
 

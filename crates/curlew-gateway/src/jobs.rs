@@ -11,7 +11,10 @@ use curlew_indexer::SessionId;
 use curlew_messages::entry::{EntryBody, Submission, Tag, TransactionRecord};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::{Assignment, Draw, Network, codec};
-use curlew_proof::{BlockChallenge, CommitError, CommittedPayment, CompiledPolicy, Dealing};
+use curlew_proof::{
+    BUNDLE_SIZE, BlockChallenge, CommitError, CommittedPayment, CompiledPolicy, Dealing,
+    prove_bundle,
+};
 use curlew_rules::Payment;
 
 use crate::dealer::{Dealer, group_seats_by_holder};
@@ -152,15 +155,23 @@ pub(crate) struct Dealt {
 impl DealJob {
     pub(crate) fn run(mut self) -> Dealt {
         let challenge = BlockChallenge::new(self.policy.clone(), &self.beacon);
-        let payments = std::mem::take(&mut self.payments).into_iter().zip(self.batch..).collect();
-        let prove =
-            |(payment, position): (CommittedPayment, _)| payment.prove(&challenge, position);
-        self.encode_deals(map_in_parallel(payments, MIN_PAYMENTS_PER_THREAD, prove))
+        let prove = |(position, payments)| prove_bundle(payments, &challenge, position);
+        let dealings = map_in_parallel(self.take_bundles(), 1, prove);
+        self.encode_deals(dealings)
     }
 
-    /// Encodes each holder's deal from the `dealings` of the batch's transactions.
+    /// Removes the payments, and returns each bundle of them with its first position.
+    pub(crate) fn take_bundles(&mut self) -> Vec<(u64, Vec<CommittedPayment>)> {
+        let mut payments = std::mem::take(&mut self.payments).into_iter();
+        let positions = (self.batch..).take(payments.len()).step_by(BUNDLE_SIZE);
+        positions
+            .map(|position| (position, payments.by_ref().take(BUNDLE_SIZE).collect()))
+            .collect()
+    }
+
+    /// Encodes each holder's deal from the `dealings` of the batch's bundles.
     pub(crate) fn encode_deals(&self, dealings: Vec<Dealing>) -> Dealt {
-        let assignment = self.draw.assign_batch(self.batch, dealings.len());
+        let assignment = self.draw.assign_batch(self.batch, self.records.len());
         let dealer = Box::new(Dealer::new(self, dealings));
         let holders = group_seats_by_holder(&assignment.committees).into_iter().collect();
         let encode_frame =

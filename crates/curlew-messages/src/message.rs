@@ -282,23 +282,21 @@ pub struct Deal<'a> {
     pub height: u64,
     /// The first position of the batch.
     pub batch: u64,
-    /// The shares, by ascending index.
+    /// The bundles in which the auditor has a share, in ascending order.
     #[serde(borrow)]
-    pub shares: Vec<DealtShare<'a>>,
+    pub bundles: Vec<DealtBundle<'a>>,
     /// The Merkle proof of the shares' commitments under the ordered commitment root.
     pub commitment_siblings: Vec<Digest>,
     /// The Merkle proof from which the holder computes the proof root.
     pub proof_siblings: Vec<Digest>,
 }
 
-/// The share of one transaction for one seat.
+/// One auditor's shares of consecutive transactions that were proved together.
 #[derive(Serialize, Deserialize)]
-pub struct DealtShare<'a> {
-    /// The transaction's index in the batch.
-    pub index: u16,
-    /// The public part of the payment.
-    pub terms: PublicTerms,
-    /// The share and the public part of the proof.
+pub struct DealtBundle<'a> {
+    /// Each share's index in the batch and the public part of its payment, by ascending index.
+    pub transactions: Vec<(u16, PublicTerms)>,
+    /// The shares and the public part of the proofs.
     #[serde(with = "serde_bytes")]
     pub bytes: &'a [u8],
 }

@@ -1,7 +1,7 @@
 //! Times each step of the main path on one thread, and Prio3 beside it.
 //!
 //! `cargo bench -p curlew-proof` runs every case. Numbers after `--` select one:
-//! `MEMBER_COUNT LISTED_KEY_COUNT KEY_COUNT`.
+//! `MEMBER_COUNT LISTED_KEY_COUNT KEY_COUNT [BUNDLE_SIZE]`.
 
 #[path = "../tests/common/mod.rs"]
 mod common;
@@ -9,18 +9,18 @@ mod common;
 use std::hint::black_box;
 use std::time::Instant;
 
-use common::{Network, create_group_key};
-use curlew_crypto::{COMMITTEE_SIZE, Digest, Seat, THRESHOLD};
+use common::{Network, POSITION, create_group_key, write_message};
+use curlew_crypto::{COMMITTEE_SIZE, Digest, THRESHOLD};
 use curlew_proof::{
-    ANSWER_LENGTH, BlockChallenge, CompiledPolicy, Evaluation, HolderChallenge, commit,
-    verify_share,
+    ANSWER_LENGTH, BUNDLE_SIZE, BlockChallenge, CompiledPolicy, Evaluation, HolderChallenge,
+    commit, prove_bundle, verify_bundle,
 };
+use curlew_rules::{MemberId, Payment};
 use prio::codec::Encode;
 use prio::vdaf::prio3::Prio3;
 use prio::vdaf::{Aggregator, Client, VerifyTransition};
 use rand::{Rng, SeedableRng};
 
-const BATCH_SIZE: usize = 128;
 const BATCH_COUNT: usize = 41;
 /// Each holder sends its answer to every other holder.
 const ANSWER_MESSAGE_COUNT: usize = COMMITTEE_SIZE * (COMMITTEE_SIZE - 1);
@@ -45,78 +45,78 @@ fn summarize<const N: usize>(mut take_sample: impl FnMut() -> [f64; N]) -> ([f64
 /// Output buffers that are reused between batches, as a server reuses them.
 #[derive(Default)]
 struct Buffers {
-    messages: [Vec<u8>; COMMITTEE_SIZE],
+    messages: [Vec<u8>; 12],
     log: Vec<u8>,
 }
 
-/// Takes a batch of new payments through every step and checks each outcome. Returns, per payment
-/// and over all seats, the bytes sent, stored and retained, then each step's time and their sum.
-fn run_batch(network: &mut Network, key_count: usize, buffers: &mut Buffers) -> [f64; 8] {
+/// Takes a bundle of `size` new payments through every step and checks each outcome. Returns, per
+/// payment and over 12 holders, the bytes sent, stored and retained, then each step's time and their sum.
+fn run_batch(
+    network: &mut Network,
+    key_count: usize,
+    size: usize,
+    buffers: &mut Buffers,
+) -> [f64; 8] {
     let Buffers { messages, log } = buffers;
     messages.iter_mut().chain([&mut *log]).for_each(Vec::clear);
-    let inputs: Vec<_> = (0..BATCH_SIZE)
+    let (payments, seeds): (Vec<_>, Vec<_>) = (0..size)
         .map(|index| {
-            let mut payment = network.draw_payment(key_count);
+            let mut payment = Payment { member: MemberId(0), ..network.draw_payment(key_count) };
             if index % 16 == 0 && !network.policy.policy().sanctions_keys().is_empty() {
                 payment.screening_keys[1] = network.draw_listed_key();
             }
-            (network.get_statement(&payment), payment, network.draw_seed())
+            (payment, network.draw_seed())
         })
-        .collect();
+        .unzip();
+    let mut statements = network.draw_statements(&payments);
+    statements.retain(|statement| !statement.seats.is_empty());
     let (committed, commit_us) = measure(|| {
-        let commit = |(_, payment, seed): &(_, _, _)| {
-            commit(&network.policy, payment, seed, &create_group_key())
-        };
-        inputs.iter().map(commit).collect::<Result<Vec<_>, _>>().unwrap()
+        let commit = |(payment, seed)| commit(&network.policy, payment, seed, &create_group_key());
+        payments.iter().zip(&seeds).map(|input| commit(input).unwrap()).collect()
     });
     let ((), prove_us) = measure(|| {
-        for (committed, (statement, ..)) in committed.into_iter().zip(&inputs) {
-            let dealing = committed.prove(&network.block, statement.position);
-            for (seat, message) in Seat::ALL.into_iter().zip(&mut *messages) {
-                dealing.write_share(seat, message);
-            }
+        let dealing = prove_bundle(committed, &network.block, POSITION);
+        for (statement, message) in statements.iter().zip(&mut *messages) {
+            write_message(&dealing, statement, message);
         }
     });
-    let (holdings, verify_us) = measure(|| {
-        Seat::ALL.map(|seat| {
-            let message = &messages[seat.index()];
-            let shares = message.chunks(message.len() / BATCH_SIZE).zip(&inputs);
-            let holdings = shares.map(|(bytes, (statement, ..))| {
-                let holding =
-                    verify_share(&network.holder, statement, seat, bytes).unwrap().holding;
-                holding.write(log);
-                holding
-            });
-            holdings.collect::<Vec<_>>()
-        })
+    let (shares, verify_us) = measure(|| {
+        let verify = |(statement, message): (_, &Vec<u8>)| {
+            let shares = verify_bundle(&network.holder, statement, message).unwrap();
+            shares.iter().for_each(|share| share.holding.write(log));
+            shares
+        };
+        statements.iter().zip(&*messages).map(verify).collect::<Vec<_>>()
     });
-    let expected: Vec<_> = inputs
-        .iter()
-        .map(|(_, payment, _)| network.policy.policy().evaluate(payment).ok())
-        .collect();
+    let mut holdings = vec![Vec::new(); size];
+    for (held, share) in statements.iter().flat_map(|it| &it.seats).zip(shares.iter().flatten()) {
+        holdings[(held.position - POSITION) as usize].push(&share.holding);
+    }
+    let expected: Vec<_> =
+        payments.iter().map(|payment| network.policy.policy().evaluate(payment).ok()).collect();
     let ((), decide_us) = measure(|| {
-        for (seat_index, own_holdings) in holdings.iter().enumerate() {
-            for (index, holding) in own_holdings.iter().enumerate() {
+        for (holdings, &expected) in holdings.iter().zip(&expected) {
+            for (index, holding) in holdings.iter().enumerate() {
                 let mut evaluation = Evaluation::new(holding);
                 for offset in 1..THRESHOLD {
-                    let other = &holdings[(seat_index + offset) % COMMITTEE_SIZE][index];
+                    let other = holdings[(index + offset) % COMMITTEE_SIZE];
                     evaluation.add_answer(other.seat(), &other.answer()).unwrap();
                 }
-                assert_eq!(evaluation.outcome(), expected[index]);
+                assert_eq!(evaluation.outcome(), expected);
             }
         }
     });
     let mut retained = Vec::new();
     holdings.iter().flatten().for_each(|holding| holding.write_retained(&mut retained));
-    let sent_length = messages.iter().map(Vec::len).sum::<usize>()
-        + BATCH_SIZE * ANSWER_MESSAGE_COUNT * ANSWER_LENGTH;
+    let sent_length =
+        messages.iter().map(Vec::len).sum::<usize>() + size * ANSWER_MESSAGE_COUNT * ANSWER_LENGTH;
     let [sent, stored, retained] = [sent_length, log.len(), retained.len()].map(|n| n as f64);
     let total_us = commit_us + prove_us + verify_us + decide_us;
     [sent, stored, retained, commit_us, prove_us, verify_us, decide_us, total_us]
-        .map(|value| value / BATCH_SIZE as f64)
+        .map(|value| value / size as f64)
 }
 
-fn run_case(member_count: usize, listed_key_count: usize, key_counts: &[usize]) {
+fn run_case(member_count: usize, listed_key_count: usize, key_counts: &[usize], size: usize) {
     let mut network = Network::new(member_count, listed_key_count);
     let (_, compile_us) = measure(|| CompiledPolicy::new(network.policy.policy().clone()));
     let ([block_us, holder_us], _) = summarize(|| {
@@ -133,11 +133,11 @@ fn run_case(member_count: usize, listed_key_count: usize, key_counts: &[usize]) 
     let mut buffers = Buffers::default();
     for &key_count in key_counts {
         let ([sent, stored, retained, commit, prove, verify, decide, total], range) =
-            summarize(|| run_batch(&mut network, key_count, &mut buffers));
+            summarize(|| run_batch(&mut network, key_count, size, &mut buffers));
         println!(
             "  {key_count:2} keys: commit {commit:5.1}  prove {prove:5.1}  7 holders {verify:5.1}  \
              7 verdicts {decide:3.1}  total {total:5.1} us ({range})  \
-             sent {sent:6} B  stored {stored:5} B  retained {retained:5} B"
+             sent {sent:6.0} B  stored {stored:5} B  retained {retained:5} B"
         );
     }
 }
@@ -184,13 +184,14 @@ fn run_prio() {
 
 fn main() {
     let numbers: Vec<usize> = std::env::args().filter_map(|text| text.parse().ok()).collect();
-    if let [member_count, listed_key_count, key_count] = numbers[..] {
-        return run_case(member_count, listed_key_count, &[key_count]);
+    if let [member_count, listed_key_count, key_count, ..] = numbers[..] {
+        let size = numbers.get(3).copied().unwrap_or(BUNDLE_SIZE);
+        return run_case(member_count, listed_key_count, &[key_count], size);
     }
     for (member_count, listed_key_count) in
         [(40, 0), (40, 20_000), (40, 100_000), (40, 1_000_000), (256, 100_000)]
     {
-        run_case(member_count, listed_key_count, &[2, 6, 12]);
+        run_case(member_count, listed_key_count, &[2, 6, 12], BUNDLE_SIZE);
     }
     run_prio();
 }

@@ -1,12 +1,17 @@
 //! A seat's answer, and the public values that identify a wrong one.
 
 use curlew_crypto::sharing::evaluate_at_seat;
-use curlew_crypto::{COMMITTEE_SIZE, Extension, HashDomain, Seat, THRESHOLD};
+use curlew_crypto::{COMMITTEE_SIZE, Digest, Extension, HashDomain, Seat, THRESHOLD};
 
 use crate::codec::{DecodeError, read_array, read_extensions, write_extensions};
 
-/// A truncated hash. It resists second preimages, which is all that its use requires.
+/// A truncated hash. It resists second preimages, which is all that its uses require.
 pub(crate) type ShortHash = [u8; 16];
+
+#[inline]
+pub(crate) fn truncate_digest(digest: Digest) -> ShortHash {
+    *digest.0.first_chunk().expect("a digest is longer than a short hash")
+}
 
 /// The number of bytes in an encoded answer.
 pub const ANSWER_LENGTH: usize = 32;
@@ -24,8 +29,7 @@ impl Answer {
     pub fn hash(&self, consistency_value: Extension) -> ShortHash {
         static DOMAIN: HashDomain = HashDomain::new("proof/answer");
         let parts = [&self.to_bytes()[..], &consistency_value.to_bytes()];
-        let digest = DOMAIN.create_hasher().absorb_parts(parts).digest();
-        *digest.0.first_chunk().expect("a digest is longer than a short hash")
+        truncate_digest(DOMAIN.create_hasher().absorb_parts(parts).digest())
     }
 
     pub fn to_bytes(self) -> [u8; ANSWER_LENGTH] {

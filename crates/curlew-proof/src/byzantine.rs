@@ -5,13 +5,13 @@ mod forged_pass;
 use curlew_crypto::{COMMITTEE_SIZE, Element, Extension, Seat, Secret};
 use curlew_rules::Payment;
 
-pub use self::forged_pass::prove_forged_pass;
+pub use self::forged_pass::{ForgedAnswers, prove_forged_passes};
 use crate::authenticator::TaggedVector;
 use crate::commitment::{SeatShare, commit_altered};
-use crate::dealing::Alterations;
+use crate::dealing::{Alterations, prove_altered};
 use crate::layout::Layout;
 use crate::witness::write_derived_words;
-use crate::{BlockChallenge, CommitError, CommittedPayment, CompiledPolicy, Dealing};
+use crate::{BlockChallenge, CommitError, CommittedPayment, CompiledPolicy, Dealing, prove_bundle};
 
 /// A deviation from [`commit`](crate::commit). With the first 5, every share verifies and the
 /// outcome is `IllFormed`.
@@ -54,23 +54,24 @@ pub fn commit_with_fault(
     )
 }
 
-/// Returns two dealings for one commitment, with different proof leaves. Every share of both
-/// verifies; the first has the payment's outcome and the second is `IllFormed`.
+/// Returns two dealings for one bundle, with different proof leaves. Every share of both verifies;
+/// the first has the payments' outcomes and those of the second are `IllFormed`.
 pub fn prove_twice(
-    payment: CommittedPayment,
+    payments: Vec<CommittedPayment>,
     challenge: &BlockChallenge,
-    position: u64,
+    first_position: u64,
 ) -> [Dealing; 2] {
     struct WrongClaim;
 
     impl Alterations for WrongClaim {
-        fn alter_claims(&self, claims: &mut [Extension]) {
+        fn alter_claims(&self, _: usize, claims: &mut [Extension]) {
             claims[0] += Extension::ONE;
         }
     }
 
-    let second = duplicate_payment(&payment).prove_altered(challenge, position, &WrongClaim);
-    [payment.prove(challenge, position), second]
+    let copies = payments.iter().map(duplicate_payment).collect();
+    let second = prove_altered(copies, challenge, first_position, &WrongClaim);
+    [prove_bundle(payments, challenge, first_position), second]
 }
 
 /// A [`CommittedPayment`] is not `Clone`, because a second proof reveals the payment.

@@ -6,15 +6,18 @@ use curlew_crypto::vector::{add_scaled, dot};
 use curlew_crypto::{BlockHasher, Digest, Element, Extension, Hasher, Secret, expand_key};
 use curlew_rules::{BUCKET_COUNT, SizeClass};
 
-use crate::CompiledPolicy;
 use crate::authenticator::rows::MAX_COEFFICIENT_COUNT;
 use crate::circuit::MAX_ROW_COUNT;
 use crate::layout::{RADIX, ROUND_COUNT};
 use crate::point::{Basis, fold_runs};
 use crate::transcript::Transcript;
+use crate::{BUNDLE_SIZE, CompiledPolicy};
 
 /// The number of buckets that have the same last digit.
 const TABLE_ROW_LENGTH: usize = 1 << ROUND_COUNT;
+
+/// The weights of two private combinations of a holder's shares of a bundle.
+type ShareWeights = [[Element; BUNDLE_SIZE]; 2];
 
 /// What follows from a block's beacon, apart from the bucket table.
 pub(crate) struct RowChallenges {
@@ -104,6 +107,7 @@ pub struct HolderPolicy {
     policy: Arc<CompiledPolicy>,
     /// z: one private weight per value of a bucket's last digit.
     hint_weights: [Extension; RADIX],
+    share_weights: ShareWeights,
     /// For each value of the other digits, its buckets' polynomials combined with `hint_weights`.
     polynomials: Vec<Vec<Extension>>,
 }
@@ -113,8 +117,10 @@ impl HolderPolicy {
     pub fn new(policy: Arc<CompiledPolicy>, private_seed: &Secret) -> Self {
         let key = Hasher::new("proof/holder").chain(private_seed.expose());
         let key = Secret::from(key.chain(policy.policy().digest()).finish().0);
-        let mut hint_weights = [Extension::ZERO; RADIX];
-        expand_key(&key, Extension::as_words_mut(&mut hint_weights));
+        let mut words = [[Element::ZERO; BUNDLE_SIZE]; 3];
+        expand_key(&key, words.as_flattened_mut());
+        let [hint_words, share_weights @ ..] = words;
+        let hint_weights = *Extension::from_words(&hint_words).first_chunk().expect("8 of 32");
         let project = |first_bucket: usize| {
             let buckets = (first_bucket..BUCKET_COUNT).step_by(TABLE_ROW_LENGTH);
             let polynomials = buckets.map(|bucket| policy.get_polynomial(bucket));
@@ -127,7 +133,12 @@ impl HolderPolicy {
             }
             sums
         };
-        Self { polynomials: (0..TABLE_ROW_LENGTH).map(project).collect(), hint_weights, policy }
+        Self {
+            polynomials: (0..TABLE_ROW_LENGTH).map(project).collect(),
+            hint_weights,
+            share_weights,
+            policy,
+        }
     }
 }
 
@@ -135,6 +146,7 @@ impl HolderPolicy {
 pub struct HolderChallenge {
     pub(crate) rows: RowChallenges,
     pub(crate) hint_weights: [Extension; RADIX],
+    pub(crate) share_weights: ShareWeights,
     /// The rows of the bucket table, combined with `hint_weights`.
     projected_values: Vec<Extension>,
 }
@@ -148,7 +160,8 @@ impl HolderChallenge {
             .iter()
             .map(|polynomial| dot(polynomial, &rows.point_powers))
             .collect();
-        Self { rows, hint_weights: policy.hint_weights, projected_values }
+        let HolderPolicy { hint_weights, share_weights, .. } = *policy;
+        Self { rows, hint_weights, share_weights, projected_values }
     }
 
     /// Whether `hint` holds each row of the bucket table at the point of `basis`. This costs one

@@ -23,9 +23,6 @@ pub(crate) const MAX_ROW_COUNT: usize =
     get_rule_row_count(MAX_SCREENING_KEY_COUNT) + MAX_TAG_ROW_COUNT;
 const _: () = assert!(MAX_ROW_COUNT <= 1 << ROUND_COUNT);
 
-/// The weights of a plain sum.
-pub(crate) static ONES: [Element; MAX_MEMBER_COUNT] = [Element::ONE; MAX_MEMBER_COUNT];
-
 /// The first rows are `bit * (bit - 1) = 0`, one for each word of [`Layout::bits`]. Each key has a
 /// lookup, its digits, its bucket, a product and a part of the pair equation. The tags' rows follow.
 pub(crate) const fn get_rule_row_count(key_count: usize) -> usize {

@@ -1,6 +1,5 @@
 //! Readers for the fixed-width fields of shares and holdings.
 
-use arrayvec::ArrayVec;
 use curlew_crypto::packing::{self, PackingError};
 use curlew_crypto::{Element, Extension};
 
@@ -49,14 +48,12 @@ pub(crate) fn read_extensions(
     read_words(input, Extension::as_words_mut(elements)).map(drop)
 }
 
-/// Reads `count` elements, which is at most `N`.
-#[inline]
-pub(crate) fn read_extension_list<const N: usize>(
+/// Reads `count` elements.
+pub(crate) fn read_extension_list(
     input: &mut &[u8],
     count: usize,
-) -> Result<ArrayVec<Extension, N>, DecodeError> {
-    let mut elements = ArrayVec::from([Extension::ZERO; N]);
-    elements.truncate(count);
+) -> Result<Vec<Extension>, DecodeError> {
+    let mut elements = vec![Extension::ZERO; count];
     read_extensions(input, &mut elements)?;
     Ok(elements)
 }

@@ -1,132 +1,188 @@
-//! A proved payment and the message that each seat receives.
+//! A proved bundle of payments and the message that each holder receives.
 
-use curlew_crypto::packing::get_packed_length;
+use std::sync::Arc;
+
 use curlew_crypto::sharing::evaluate_at_seat;
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Extension, Seat, THRESHOLD};
 use curlew_rules::SizeClass;
 
-use crate::answer::{Answer, AnswerCheck, ShortHash};
-use crate::circuit::Circuit;
+use crate::answer::{Answer, AnswerCheck};
+use crate::bundle::{CircuitSet, get_message_length};
 use crate::codec::write_extensions;
 use crate::commitment::SeatShare;
 use crate::hidden::SeatRandomness;
-use crate::layout::{RADIX, get_message_count, is_seeded};
-use crate::prover::{MessageWriter, compute_quotient_values, send_messages};
-use crate::query::{AnswerWeights, Messages, Query, compute_consistency_value};
-use crate::share_tree::{ShareTree, get_path_length};
-use crate::transcript::{LeafHasher, Transcript};
-use crate::{BlockChallenge, CommittedPayment, CompiledPolicy};
+use crate::layout::{Layout, RADIX, get_message_count, is_seeded};
+use crate::prover::{MessageWriter, send_messages};
+use crate::query::{AnswerWeights, ProofSummary, Query, ShareValues};
+use crate::share_tree::ShareTree;
+use crate::transcript::{BundleTranscript, LeafHasher, LeafPrefix, StepHashes, Transcript};
+use crate::{BUNDLE_SIZE, BlockChallenge, CommittedPayment, CompiledPolicy};
 
-/// The shares of a payment and its proof.
+/// The shares and the proofs of the payments of one bundle.
 pub struct Dealing {
+    policy: Arc<CompiledPolicy>,
+    hint: [Extension; RADIX],
+    payments: Vec<ProvedPayment>,
+}
+
+struct ProvedPayment {
+    size_class: SizeClass,
     shares: [SeatShare; COMMITTEE_SIZE],
     share_tree: ShareTree,
-    /// The query for the seats 1 to 3, then the messages, the claims and the hint for the others.
+    step_hashes: StepHashes,
+    /// The summary for the seats 1 to 3, then the messages and the claims for the others.
     proof_bytes: Vec<u8>,
-    query_length: usize,
+    summary_length: usize,
+    /// Each of the [`ShareValues`] at the points 0 to 3.
+    value_cubics: [[Extension; THRESHOLD]; 3],
     answer_check: AnswerCheck,
     leaf: Digest,
 }
 
-/// The number of bytes that [`Dealing::write_share`] appends for `seat`.
-pub fn share_length(policy: &CompiledPolicy, size_class: SizeClass, seat: Seat) -> usize {
-    let layout = policy.get_layout(size_class);
-    let proof_length = if is_seeded(seat) {
-        size_of::<Digest>() + get_packed_length(2 * Query::get_element_count(layout.key_count))
-    } else {
-        get_packed_length(layout.masks.len()) + get_packed_length(2 * RADIX)
-    };
-    size_of::<Digest>() * (1 + get_path_length(seat))
-        + layout.get_byte_count(seat)
-        + proof_length
-        + get_packed_length(2 * THRESHOLD)
-        + size_of::<ShortHash>() * (COMMITTEE_SIZE - 1)
-}
-
-/// Hooks with which a cheating dealer changes its proof. An honest one changes nothing.
+/// Hooks with which a cheating dealer changes its proofs. An honest one changes nothing.
 pub(crate) trait Alterations {
     fn alter_quotient_values(&self, _values: &mut [Extension]) {}
 
-    fn alter_claims(&self, _claims: &mut [Extension]) {}
+    /// `_index` is that of the payment in its bundle, here and below.
+    fn alter_claims(&self, _index: usize, _claims: &mut [Extension]) {}
 
     fn alter_query(&self, _query: &mut Query) {}
 
-    fn alter_answers(&self, _answers: &mut [Extension; THRESHOLD]) {}
+    fn alter_summary(&self, _summary: &mut ProofSummary) {}
+
+    /// `_values` and `_answers` are those at the points 0 to 3.
+    fn alter_answers(
+        &self,
+        _index: usize,
+        _values: &mut [ShareValues; THRESHOLD],
+        _answers: &mut [Extension; THRESHOLD],
+    ) {
+    }
 }
 
 impl Alterations for () {}
 
-impl CommittedPayment {
-    /// Proves the payment at the ledger `position`, with the challenges of the block that ordered
-    /// its commitment. It consumes the payment because a second proof would reveal it.
-    ///
-    /// # Panics
-    /// If `challenge` belongs to another policy than the commitment.
-    pub fn prove(self, challenge: &BlockChallenge, position: u64) -> Dealing {
-        self.prove_altered(challenge, position, &())
+/// Proves the `payments` of the bundle at the ledger position `first_position`, with the challenges
+/// of the block that ordered their commitments. It consumes them because a second proof would reveal
+/// them.
+///
+/// # Panics
+/// If there are more than [`BUNDLE_SIZE`], or `challenge` belongs to another policy than a commitment.
+pub fn prove_bundle(
+    payments: Vec<CommittedPayment>,
+    challenge: &BlockChallenge,
+    first_position: u64,
+) -> Dealing {
+    prove_altered(payments, challenge, first_position, &())
+}
+
+pub(crate) fn prove_altered(
+    mut payments: Vec<CommittedPayment>,
+    challenge: &BlockChallenge,
+    first_position: u64,
+    alterations: &impl Alterations,
+) -> Dealing {
+    assert!(payments.len() <= BUNDLE_SIZE, "bundle has {} payments", payments.len());
+    let (rows, table) = (&challenge.rows, &challenge.bucket_values);
+    let positions = first_position..first_position + payments.len() as u64;
+    let mut set = CircuitSet::new(rows);
+    let circuit_indices = Vec::from_iter(payments.iter().map(|payment| {
+        let policy_digest = rows.policy.policy().digest();
+        assert_eq!(policy_digest, payment.policy_digest, "challenge belongs to another policy");
+        set.find_or_insert(payment.member, payment.terms).expect("commit found limits")
+    }));
+
+    let mut writers = Vec::with_capacity(payments.len());
+    for ((payment, &index), position) in
+        payments.iter_mut().zip(&circuit_indices).zip(first_position..)
+    {
+        let transcript = Transcript::new(rows, &payment.commitment, position);
+        let mut writer =
+            MessageWriter::new(&set.circuits[index], table, transcript, &mut payment.words);
+        alterations.alter_quotient_values(&mut writer.quotient_values);
+        writers.push(writer);
     }
+    let mut transcript = BundleTranscript::new(rows, &positions);
+    let mut query = send_messages(table, &mut transcript, &mut writers, |index, claims| {
+        alterations.alter_claims(index, claims);
+    });
+    alterations.alter_query(&mut query);
+    let proofs = Vec::from_iter(writers.into_iter().map(|it| (it.transcript, it.messages)));
 
-    pub(crate) fn prove_altered(
-        mut self,
-        challenge: &BlockChallenge,
-        position: u64,
+    let mut weights = Vec::from_iter(set.circuits.iter().map(|it| AnswerWeights::new(it, &query)));
+    let leaf_prefix = transcript.finish();
+    let mut proved = Vec::with_capacity(payments.len());
+    for (index, (payment, (transcript, messages))) in payments.into_iter().zip(proofs).enumerate() {
+        let circuit_index = circuit_indices[index];
+        let (layout, position) =
+            (set.circuits[circuit_index].layout, first_position + index as u64);
+        let proof = SentProof { layout, index, position, leaf_prefix, transcript, messages };
+        proved.push(proof.publish_answers(payment, &mut weights[circuit_index], alterations));
+    }
+    Dealing { policy: rows.policy.clone(), hint: query.hint, payments: proved }
+}
+
+/// A proof after its last step.
+struct SentProof<'a> {
+    layout: &'a Layout,
+    /// The payment's index in its bundle.
+    index: usize,
+    position: u64,
+    leaf_prefix: LeafPrefix,
+    transcript: Transcript,
+    messages: Vec<Extension>,
+}
+
+impl SentProof<'_> {
+    /// Computes each seat's answer, and the public values that bind them.
+    fn publish_answers(
+        self,
+        mut payment: CommittedPayment,
+        weights: &mut AnswerWeights,
         alterations: &impl Alterations,
-    ) -> Dealing {
-        let policy = challenge.policy().policy();
-        assert_eq!(policy.digest(), self.policy_digest, "challenge belongs to another policy");
-        let circuit =
-            &Circuit::new(&challenge.rows, self.member, &self.terms).expect("commit found limits");
-        let (layout, table) = (circuit.layout, &challenge.bucket_values);
-        let words = &mut self.words[..];
-        let mut consistency_values = [compute_consistency_value(circuit, words); THRESHOLD];
+    ) -> ProvedPayment {
+        let Self { layout, index, position, leaf_prefix, transcript, messages } = self;
+        let claims = &messages[get_message_count(layout.key_count)..];
+        let mut summary = ProofSummary::new(transcript.digest(), claims);
+        alterations.alter_summary(&mut summary);
 
-        let mut quotient_values = compute_quotient_values(circuit, table, words);
-        alterations.alter_quotient_values(&mut quotient_values);
-        let mut writer = MessageWriter {
-            transcript: Transcript::new(&challenge.rows, &self.commitment, position),
-            words,
-            mask_start: layout.masks.start,
-            messages: Messages::new(),
-        };
-        let (challenges, basis, hint) =
-            send_messages(circuit, table, &quotient_values, &mut writer);
-        let MessageWriter { transcript, messages, words, .. } = &mut writer;
-        let claims = &mut messages[get_message_count(layout.key_count)..];
-        alterations.alter_claims(claims);
-        let mut query = Query::new(transcript.append(claims), challenges, hint, claims);
-        alterations.alter_query(&mut query);
-
-        let mut weights = AnswerWeights::new(circuit, &query, &basis);
-        let mut answers = [weights.evaluate(words) - weights.combine_claims(claims); THRESHOLD];
-        for (key, point) in self.generator_keys.iter().zip(1..) {
+        let words = &mut payment.words[..];
+        let mut values = [weights.compute_values(words); THRESHOLD];
+        let plaintext_sum = weights.combine_values(words, &values[0], &summary);
+        let mut answers = [plaintext_sum - weights.combine_claims(claims); THRESHOLD];
+        for (key, point) in payment.generator_keys.iter().zip(1..) {
             SeatRandomness::new(key).expand_share(layout, words);
-            answers[point] = weights.evaluate(words);
-            consistency_values[point] = compute_consistency_value(circuit, words);
+            values[point] = weights.compute_values(words);
+            answers[point] = weights.combine_values(words, &values[point], &summary);
         }
-        alterations.alter_answers(&mut answers);
+        alterations.alter_answers(index, &mut values, &mut answers);
+        let value_cubics @ [consistency_values, ..]: [_; 3] =
+            std::array::from_fn(|index| std::array::from_fn(|point| values[point][index]));
         let hashes = Seat::ALL.map(|seat| {
-            let (value, salt) = (evaluate_at_seat(&answers, seat), self.answer_salts[seat.index()]);
+            let (value, salt) =
+                (evaluate_at_seat(&answers, seat), payment.answer_salts[seat.index()]);
             Answer { value, salt }.hash(evaluate_at_seat(&consistency_values, seat))
         });
-        let leaf_hasher = LeafHasher::new(&self.commitment, position, &query, &hashes);
+        let leaf_hasher =
+            LeafHasher::new(leaf_prefix, &payment.commitment, position, &summary, &hashes);
         let answer_weight = leaf_hasher.get_answer_weight();
         let cubic =
             std::array::from_fn(|point| consistency_values[point] + answer_weight * answers[point]);
 
-        let elements = query.to_elements();
-        let mut proof_bytes = Vec::with_capacity(
-            size_of::<Extension>() * (2 + elements.len() + messages.len() + RADIX),
-        );
-        proof_bytes.extend_from_slice(&query.digest.0);
-        write_extensions(&elements, &mut proof_bytes);
-        let query_length = proof_bytes.len();
-        write_extensions(messages, &mut proof_bytes);
-        write_extensions(&query.hint, &mut proof_bytes);
-        Dealing {
-            shares: self.shares,
-            share_tree: self.share_tree,
+        let element_count = 2 + summary.multipliers.len() + messages.len();
+        let mut proof_bytes = Vec::with_capacity(size_of::<Extension>() * element_count);
+        proof_bytes.extend_from_slice(&summary.digest.0);
+        write_extensions(&summary.multipliers, &mut proof_bytes);
+        let summary_length = proof_bytes.len();
+        write_extensions(&messages, &mut proof_bytes);
+        ProvedPayment {
+            size_class: payment.terms.size_class,
+            shares: payment.shares,
+            share_tree: payment.share_tree,
+            step_hashes: transcript.get_step_hashes(),
             proof_bytes,
-            query_length,
+            summary_length,
+            value_cubics,
             answer_check: AnswerCheck { hashes, answer_weight, cubic },
             leaf: leaf_hasher.finish(&cubic),
         }
@@ -134,21 +190,50 @@ impl CommittedPayment {
 }
 
 impl Dealing {
-    /// The hash of everything public in the proof: this transaction's leaf under the proof root.
-    pub fn proof_leaf(&self) -> Digest {
-        self.leaf
+    /// The hash of everything public in each proof: the transactions' leaves under the proof root.
+    pub fn list_proof_leaves(&self) -> impl Iterator<Item = Digest> {
+        self.payments.iter().map(|payment| payment.leaf)
     }
 
-    /// Appends the message for `seat`, which no other seat may see.
-    pub fn write_share(&self, seat: Seat, output: &mut Vec<u8>) {
+    /// The number of bytes that [`Self::write_shares`] appends for `seats`.
+    pub fn get_message_length(&self, seats: impl IntoIterator<Item = (usize, Seat)>) -> usize {
+        let get_layout = |index: usize| self.policy.get_layout(self.payments[index].size_class);
+        let shares = seats.into_iter().map(|(index, seat)| (get_layout(index), seat));
+        get_message_length(self.payments.len(), shares)
+    }
+
+    /// Appends the message for the holder of `seats`, which no other holder may see. They strictly
+    /// ascend by the payment's index in the bundle.
+    pub fn write_shares(
+        &self,
+        seats: impl IntoIterator<Item = (usize, Seat)>,
+        output: &mut Vec<u8>,
+    ) {
+        write_extensions(&self.hint, output);
+        let mut seats = seats.into_iter().peekable();
+        for (index, payment) in self.payments.iter().enumerate() {
+            let seat = seats.next_if(|&(next_index, _)| next_index == index).map(|(_, seat)| seat);
+            if seat.is_none_or(is_seeded) {
+                output.extend_from_slice(payment.step_hashes.as_flattened());
+            }
+            seat.into_iter().for_each(|seat| payment.write_share(seat, output));
+        }
+    }
+}
+
+impl ProvedPayment {
+    fn write_share(&self, seat: Seat, output: &mut Vec<u8>) {
         let share = &self.shares[seat.index()];
         output.extend_from_slice(share.key.expose());
         output.extend_from_slice(&share.bytes);
         for sibling in self.share_tree.get_path(seat) {
             output.extend_from_slice(&sibling.0);
         }
-        let (query, messages) = self.proof_bytes.split_at(self.query_length);
-        output.extend_from_slice(if is_seeded(seat) { query } else { messages });
+        let (summary, messages) = self.proof_bytes.split_at(self.summary_length);
+        output.extend_from_slice(if is_seeded(seat) { summary } else { messages });
+        let values: ShareValues =
+            std::array::from_fn(|index| evaluate_at_seat(&self.value_cubics[index], seat));
+        write_extensions(&values, output);
         self.answer_check.write_for_seat(seat, output);
     }
 }

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use arrayvec::ArrayVec;
-use curlew_crypto::sharing::compute_lagrange_weights;
+use curlew_crypto::sharing::get_quorum_weights;
 use curlew_crypto::{Extension, Seat, THRESHOLD};
 use curlew_rules::Outcome;
 
@@ -61,8 +61,8 @@ impl Evaluation {
 
 /// Any error in the proof makes the interpolated value uniform, and so not a pair of bits.
 fn decide_outcome(answers: &[(Seat, Extension); THRESHOLD]) -> Outcome {
-    let weights = compute_lagrange_weights(answers.map(|(seat, _)| seat));
-    let value: Extension = answers.iter().zip(weights).map(|(&(_, share), w)| share * w).sum();
+    let weights = get_quorum_weights(answers.iter().map(|(seat, _)| 1 << seat.index()).sum());
+    let value: Extension = answers.iter().map(|&(seat, share)| share * weights[seat.index()]).sum();
     match [value.real.value(), value.imaginary.value()] {
         [limit @ 0..=1, sanctions @ 0..=1] => {
             Outcome::WellFormed { counterparty_limit: limit == 1, sanctions: sanctions == 1 }

@@ -7,8 +7,8 @@
 //! | step | role | call |
 //! | --- | --- | --- |
 //! | commit | dealer | [`commit`] |
-//! | prove, once a block has ordered the commitment | dealer | [`CommittedPayment::prove`] |
-//! | verify | each holder | [`verify_share`] |
+//! | prove, once a block has ordered the commitments | dealer | [`prove_bundle`] |
+//! | verify | each holder | [`verify_bundle`] |
 //! | decide | any 4 holders | [`Evaluation`] |
 //! | check a payment | receiving member | [`Opening::compute_commitment`] |
 
@@ -17,6 +17,7 @@ extern crate self as curlew_proof;
 
 mod answer;
 pub mod authenticator;
+mod bundle;
 #[cfg(feature = "byzantine")]
 pub mod byzantine;
 mod challenge;
@@ -42,13 +43,14 @@ mod verifier;
 mod witness;
 
 pub use answer::ANSWER_LENGTH;
+pub use bundle::BUNDLE_SIZE;
 pub use challenge::{BlockChallenge, HolderChallenge, HolderPolicy};
 pub use codec::DecodeError;
 pub use commitment::{CommitError, CommittedPayment, commit};
-pub use dealing::{Dealing, share_length};
+pub use dealing::{Dealing, prove_bundle};
 pub use evaluation::{AnswerError, Evaluation};
 pub use holding::Holding;
 pub use opening::{OPENING_LENGTH, Opening, find_opening};
 pub use policy::CompiledPolicy;
 pub use retained::{RetainedShare, ShareContent, ShareWords, expand_seeded_share};
-pub use verifier::{ShareError, Statement, VerifiedShare, verify_share};
+pub use verifier::{HeldSeat, ShareError, Statement, VerifiedShare, verify_bundle};

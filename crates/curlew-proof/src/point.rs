@@ -1,10 +1,9 @@
 //! The multilinear Lagrange basis at the sumcheck's final point.
 
-use curlew_crypto::vector::{add_scaled, dot, dot_words, multiply};
-use curlew_crypto::{Element, Extension};
+use curlew_crypto::Extension;
+use curlew_crypto::vector::{add_scaled, dot};
 
-use crate::circuit::MAX_ROW_COUNT;
-use crate::layout::{BIT_COUNT, CLAIMED_DIGIT_COUNT, DIGIT_BITS, RADIX, ROUND_COUNT};
+use crate::layout::{CLAIMED_DIGIT_COUNT, DIGIT_BITS, RADIX, ROUND_COUNT};
 
 /// The number of buckets that differ only in their first two digits.
 pub(crate) const RUN_LENGTH: usize = RADIX * RADIX;
@@ -22,44 +21,14 @@ impl Basis {
         let digits = std::array::from_fn(|index| expand_digit(&point.as_chunks().0[index]));
         Self { run: expand_run(&digits[0], &digits[1]), digits }
     }
-}
 
-/// A weight for each row, as the product of one within its run and one for the run. The products
-/// are never computed, because that costs more than using them.
-pub(crate) struct FactorWeights {
-    within_run: [Extension; RUN_LENGTH],
-    by_run: [Extension; MAX_ROW_COUNT.div_ceil(RUN_LENGTH)],
-}
-
-impl FactorWeights {
-    /// The weights that evaluate a table at the point of `basis`.
-    #[inline]
-    pub fn new(basis: &Basis) -> Self {
-        let by_run = *basis.digits[2].first_chunk().expect("the rows fit in the hypercube");
-        Self { within_run: basis.run, by_run }
-    }
-
-    /// Multiplies the weight of row j by `powers[j]`, which is the j-th power of one element.
-    pub fn scale(&mut self, powers: &[Extension]) {
-        multiply(&mut self.within_run, powers);
-        for (weight, &power) in
-            self.by_run.iter_mut().zip(powers.iter().step_by(RUN_LENGTH)).skip(1)
-        {
-            *weight *= power;
+    /// Returns the weights that evaluate a table of `length` entries at the point.
+    pub fn list_weights(&self, length: usize) -> Vec<Extension> {
+        let mut weights = vec![Extension::ZERO; length];
+        for (run, &scalar) in weights.chunks_mut(RUN_LENGTH).zip(&self.digits[2]) {
+            add_scaled(run, &self.run, scalar);
         }
-    }
-
-    /// Returns the weighted sum of the factors of the bit rows and of the `others` after them.
-    pub fn evaluate(&self, bits: &[Element], others: &[Extension]) -> Extension {
-        const { assert!(BIT_COUNT / RUN_LENGTH == 1) };
-        let weights = &self.within_run;
-        let (first_bits, second_bits) = bits.split_at(RUN_LENGTH);
-        let (second, later) = others.split_at(others.len().min(2 * RUN_LENGTH - BIT_COUNT));
-        let second_sum =
-            dot_words(second_bits, weights) + dot(second, &weights[second_bits.len()..]);
-        let later_sums = later.chunks(RUN_LENGTH).map(|run| dot(run, weights));
-        let sums = [dot_words(first_bits, weights), second_sum].into_iter().chain(later_sums);
-        sums.zip(self.by_run).map(|(sum, weight)| sum * weight).sum()
+        weights
     }
 }
 

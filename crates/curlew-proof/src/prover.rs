@@ -1,65 +1,98 @@
 //! The dealer's messages: the quotients' values, a sumcheck over the rows and the bucket lookups,
-//! then masked claims.
+//! then masked claims. The proofs of a bundle take each step together.
 
 use arrayvec::ArrayVec;
 use curlew_crypto::vector::{add_scaled, dot, multiply};
 use curlew_crypto::{Element, Extension};
 use curlew_rules::{BUCKET_COUNT, MAX_SCREENING_KEY_COUNT};
 
-use crate::circuit::{Circuit, KeyValues};
+use crate::answer::ShortHash;
+use crate::circuit::Circuit;
 use crate::layout::{BIT_COUNT, CLAIMED_DIGIT_COUNT, DIGIT_BITS, RADIX, ROUND_COUNT, get_digit};
 use crate::point::{Basis, RUN_LENGTH, expand_digit, expand_run, fold_runs};
-use crate::query::{Messages, ProofChallenges};
-use crate::transcript::Transcript;
+use crate::query::{ProofChallenges, Query};
+use crate::transcript::{BundleTranscript, Transcript};
 
-/// Masks messages, records them and draws the challenges that follow.
+/// The proof of one transaction so far.
 pub(crate) struct MessageWriter<'a> {
+    pub circuit: &'a Circuit<'a>,
     pub transcript: Transcript,
     /// The plaintext vector. Each message replaces its mask.
     pub words: &'a mut [Element],
-    pub mask_start: usize,
+    /// The values of the first step.
+    pub quotient_values: Vec<Extension>,
     /// Each message less its mask, and at the end the claims.
-    pub messages: Messages,
+    pub messages: Vec<Extension>,
 }
 
-impl MessageWriter<'_> {
-    /// The masks of the values that have not been sent.
-    fn get_masks(&mut self) -> &mut [Extension] {
-        &mut Extension::from_words_mut(&mut self.words[self.mask_start..])[self.messages.len()..]
+impl<'a> MessageWriter<'a> {
+    /// `table` has the value of each bucket.
+    pub fn new(
+        circuit: &'a Circuit<'a>,
+        table: &[Extension],
+        transcript: Transcript,
+        words: &'a mut [Element],
+    ) -> Self {
+        let quotient_values = compute_quotient_values(circuit, table, words);
+        let messages = Vec::with_capacity(circuit.layout.masks.len() / 2);
+        Self { circuit, transcript, words, quotient_values, messages }
     }
 
-    fn send(&mut self, values: &[Extension]) -> Extension {
+    /// The masks of the values that have not been sent.
+    fn get_masks(&mut self) -> &mut [Extension] {
+        let masks = Extension::from_words_mut(&mut self.words[self.circuit.layout.masks.clone()]);
+        &mut masks[self.messages.len()..]
+    }
+
+    #[inline]
+    fn send_values(&mut self, values: &[Extension]) -> ShortHash {
         let start = self.messages.len();
         for &value in values {
             let mask = std::mem::replace(&mut self.get_masks()[0], value);
             self.messages.push(value - mask);
         }
-        self.transcript.send(&self.messages[start..])
+        self.transcript.append_step(&self.messages[start..])
     }
 }
 
-/// Sends every message, with `quotient_values` first, and appends the claims without sending them.
-/// Returns the challenges, the basis at their point and the hint.
+/// Sends every message and claim of the `writers` of a bundle, and returns its query. `alter_claims`
+/// receives each writer's index and claims before they are sent.
 pub(crate) fn send_messages(
-    circuit: &Circuit,
     table: &[Extension],
-    quotient_values: &[Extension],
-    writer: &mut MessageWriter,
-) -> (ProofChallenges, Basis, [Extension; RADIX]) {
-    let lookup_scale = writer.send(quotient_values);
-    let mut sumcheck = Sumcheck::new(circuit, writer.words, lookup_scale);
-    let first =
-        sumcheck.run_digit(0, writer, |start| *table[start..].first_chunk().expect("a run"));
-    let second = sumcheck.run_digit(1, writer, |start| fold_runs(&table[start..], &first));
+    transcript: &mut BundleTranscript,
+    writers: &mut [MessageWriter],
+    alter_claims: impl Fn(usize, &mut [Extension]),
+) -> Query {
+    let lookup_scale = transcript.draw_challenge(writers.iter_mut().map(|writer| {
+        let values = std::mem::take(&mut writer.quotient_values);
+        writer.send_values(&values)
+    }));
+    let sumchecks = writers.iter_mut().map(|writer| Sumcheck::new(writer, lookup_scale));
+    let mut bundle = BundleSumcheck {
+        transcript,
+        sumchecks: sumchecks.collect(),
+        point: [Extension::ZERO; ROUND_COUNT],
+    };
+    let first = bundle.run_digit(0, |start| *table[start..].first_chunk().expect("a run"));
+    let second = bundle.run_digit(1, |start| fold_runs(&table[start..], &first));
     let run = expand_run(&first, &second);
-    // The hint needs the whole table, so all keys share this pass over it.
+    // The hint needs the whole table, so all keys of the bundle share this pass over it.
     let folded_rows: [_; RADIX] =
         std::array::from_fn(|row| fold_runs(&table[row * RADIX * RUN_LENGTH..], &run));
-    let third = sumcheck.run_digit(2, writer, |start| folded_rows[start >> ROUND_COUNT]);
+    let third = bundle.run_digit(2, |start| folded_rows[start >> ROUND_COUNT]);
     let hint = fold_runs(folded_rows.as_flattened(), &third);
     let basis = Basis { digits: [first, second, third], run };
-    let mask_weight = sumcheck.send_line(&basis, writer);
-    (ProofChallenges { lookup_scale, point: sumcheck.point, mask_weight }, basis, hint)
+
+    let BundleSumcheck { transcript, mut sumchecks, point } = bundle;
+    let mask_weight =
+        transcript.draw_challenge(sumchecks.iter_mut().map(|sumcheck| sumcheck.send_line(&basis)));
+    let send_claims = |(index, sumcheck): (usize, Sumcheck)| {
+        sumcheck.send_claims(&basis, mask_weight, |claims| alter_claims(index, claims))
+    };
+    let check_weight =
+        transcript.draw_challenge(sumchecks.into_iter().enumerate().map(send_claims));
+    let challenges = ProofChallenges { lookup_scale, point, mask_weight, check_weight };
+    Query { challenges, basis, hint }
 }
 
 /// Returns the value at rho of each key's quotient but the last, from the bucket `table`.
@@ -67,7 +100,7 @@ pub(crate) fn compute_quotient_values(
     circuit: &Circuit,
     table: &[Extension],
     words: &[Element],
-) -> KeyValues {
+) -> Vec<Extension> {
     let Circuit { challenges, layout, .. } = circuit;
     let keys = &layout.get_keys(words)[..layout.key_count - 1];
     let divisors = keys.iter().map(|&[_, fingerprint]| challenges.point - fingerprint.into());
@@ -116,18 +149,55 @@ struct Lookup {
     values: [Extension; RADIX],
 }
 
-/// The tables of the sum, folded at the challenges so far.
-struct Sumcheck {
-    left: Vec<Extension>,
-    right: Vec<Extension>,
-    /// Scratch space for the slopes of `left` and `right` in the current round.
-    slopes: [Vec<Extension>; 2],
-    lookups: Vec<Lookup>,
+impl Lookup {
+    /// Returns the values of the tables of the claimed digits at the point of `basis`.
+    fn get_digit_values(&self, basis: &Basis) -> [Extension; CLAIMED_DIGIT_COUNT] {
+        std::array::from_fn(|index| basis.digits[index][get_digit(self.bucket, index)])
+    }
+}
+
+/// The sumchecks of a bundle, and their challenges so far.
+struct BundleSumcheck<'a, 'b> {
+    transcript: &'a mut BundleTranscript,
+    sumchecks: Vec<Sumcheck<'a, 'b>>,
     point: [Extension; ROUND_COUNT],
 }
 
-impl Sumcheck {
-    fn new(circuit: &Circuit, words: &[Element], lookup_scale: Extension) -> Self {
+impl BundleSumcheck<'_, '_> {
+    /// Runs the rounds of one digit and returns its Lagrange basis. `get_values` maps the first bucket
+    /// that shares a key's later digits to that key's [`Lookup::values`].
+    fn run_digit(
+        &mut self,
+        digit_index: usize,
+        get_values: impl Fn(usize) -> [Extension; RADIX],
+    ) -> [Extension; RADIX] {
+        let Self { transcript, sumchecks, point } = self;
+        let rounds = digit_index * DIGIT_BITS..(digit_index + 1) * DIGIT_BITS;
+        for lookup in sumchecks.iter_mut().flat_map(|sumcheck| &mut sumcheck.lookups) {
+            lookup.values = get_values(lookup.bucket >> rounds.end << rounds.end);
+        }
+        for round in rounds {
+            let hashes = sumchecks.iter_mut().map(|sumcheck| sumcheck.send_round(round));
+            point[round] = transcript.draw_challenge(hashes);
+            sumchecks.iter_mut().for_each(|sumcheck| sumcheck.fold_tables(round, point[round]));
+        }
+        expand_digit(&point.as_chunks().0[digit_index])
+    }
+}
+
+/// The tables of one transaction's sum, folded at the challenges so far.
+struct Sumcheck<'a, 'b> {
+    writer: &'a mut MessageWriter<'b>,
+    left: Vec<Extension>,
+    right: Vec<Extension>,
+    /// The slopes of `left` and `right` in the current round.
+    slopes: [Vec<Extension>; 2],
+    lookups: Vec<Lookup>,
+}
+
+impl<'a, 'b> Sumcheck<'a, 'b> {
+    fn new(writer: &'a mut MessageWriter<'b>, lookup_scale: Extension) -> Self {
+        let (circuit, words) = (writer.circuit, &*writer.words);
         let layout = circuit.layout;
         let row_count = layout.row_count;
         let [mut left, mut right] = [Element::ZERO, Element::ONE].map(|offset| {
@@ -143,66 +213,50 @@ impl Sumcheck {
             let (bucket, values) = (get_bucket_index(bucket), [Extension::ZERO; RADIX]);
             Lookup { bucket, row_weight: weight, weight, values }
         });
-        let mut slopes = [(); 2].map(|()| vec![Extension::ZERO; row_count]);
+        let lookups = lookups.collect();
+        let mut slopes = [(); 2].map(|()| Vec::with_capacity(row_count.div_ceil(2)));
         // The outputs are not needed.
+        slopes[0].resize(row_count - BIT_COUNT, Extension::ZERO);
         let columns = [&mut left[BIT_COUNT..], &mut right[BIT_COUNT..], &mut slopes[0]];
         circuit.write_rows(words, &scales, columns);
         multiply(&mut left, &circuit.challenges.row_weights);
-        Self {
-            left,
-            right,
-            slopes,
-            lookups: lookups.collect(),
-            point: [Extension::ZERO; ROUND_COUNT],
-        }
+        Self { writer, left, right, slopes, lookups }
     }
 
     /// After the last round, sends the coefficients of the final product on the line from the
-    /// claimed tables' values along their masks, and appends the claims without sending them.
-    /// Returns the challenge that selects the claims.
+    /// claimed tables' values along their masks.
     ///
     /// The last factor of each term stays shared, because the answer is linear in it.
-    fn send_line(&self, basis: &Basis, writer: &mut MessageWriter) -> Extension {
-        let mut values = Messages::from_iter([self.left[0]]);
-        for lookup in &self.lookups {
-            let digits = basis.digits.iter().enumerate();
-            values.extend(digits.map(|(index, weights)| weights[get_digit(lookup.bucket, index)]));
-        }
-        let masks: Messages =
-            writer.get_masks()[CLAIMED_DIGIT_COUNT..][..values.len()].iter().copied().collect();
-        let mut line = multiply_lines(self.right[0], &values[..1], &masks);
-        let [offsets, slopes] =
-            [&values, &masks].map(|values| values[1..].chunks_exact(CLAIMED_DIGIT_COUNT));
-        for ((offsets, slopes), lookup) in offsets.zip(slopes).zip(&self.lookups) {
-            let terms = multiply_lines(lookup.row_weight * lookup.values[0], offsets, slopes);
+    fn send_line(&mut self, basis: &Basis) -> ShortHash {
+        let masks = &self.writer.get_masks()[CLAIMED_DIGIT_COUNT..];
+        let mut line = multiply_lines(self.right[0], &self.left[..1], masks);
+        for (slopes, lookup) in masks[1..].chunks_exact(CLAIMED_DIGIT_COUNT).zip(&self.lookups) {
+            let scale = lookup.row_weight * lookup.values[0];
+            let terms = multiply_lines(scale, &lookup.get_digit_values(basis), slopes);
             line.iter_mut().zip(terms).for_each(|(sum, term)| *sum += term);
         }
-        let mask_weight = writer.send(&line[1..]);
-        let claims = values.iter().zip(&masks).map(|(&value, &mask)| value + mask_weight * mask);
-        writer.messages.extend(claims);
-        mask_weight
+        self.writer.send_values(&line[1..])
     }
 
-    /// Runs the rounds of one digit and returns its Lagrange basis. `get_values` maps the first bucket
-    /// that shares a key's later digits to that key's [`Lookup::values`].
-    fn run_digit(
-        &mut self,
-        digit_index: usize,
-        writer: &mut MessageWriter,
-        get_values: impl Fn(usize) -> [Extension; RADIX],
-    ) -> [Extension; RADIX] {
-        let rounds = digit_index * DIGIT_BITS..(digit_index + 1) * DIGIT_BITS;
-        for lookup in &mut self.lookups {
-            lookup.values = get_values(lookup.bucket >> rounds.end << rounds.end);
+    /// Sends the point of that line at `mask_weight`, after `alter_claims` has received it.
+    fn send_claims(
+        self,
+        basis: &Basis,
+        mask_weight: Extension,
+        alter_claims: impl FnOnce(&mut [Extension]),
+    ) -> ShortHash {
+        let (start, writer) = (self.writer.messages.len(), self.writer);
+        let digit_values = self.lookups.iter().flat_map(|lookup| lookup.get_digit_values(basis));
+        for value in [self.left[0]].into_iter().chain(digit_values) {
+            let claim = value + mask_weight * writer.get_masks()[0];
+            writer.messages.push(claim);
         }
-        for round in rounds.clone() {
-            self.point[round] = self.run_round(round, writer);
-        }
-        expand_digit(&self.point.as_chunks().0[digit_index])
+        alter_claims(&mut writer.messages[start..]);
+        writer.transcript.append_step(&writer.messages[start..])
     }
 
-    /// Sends the constant and quadratic coefficients of one round, then folds the tables.
-    fn run_round(&mut self, round: usize, writer: &mut MessageWriter) -> Extension {
+    /// Sends the constant and quadratic coefficients of one round.
+    fn send_round(&mut self, round: usize) -> ShortHash {
         let Self { left, right, slopes: [left_slopes, right_slopes], lookups, .. } = self;
         split_into_lines(left, left_slopes);
         split_into_lines(right, right_slopes);
@@ -220,8 +274,13 @@ impl Sumcheck {
                 quadratic += -lookup.weight * slope;
             }
         }
-        let coordinate = writer.send(&[constant, quadratic]);
+        self.writer.send_values(&[constant, quadratic])
+    }
 
+    /// Folds the tables at the challenge `coordinate` that followed [`Self::send_round`].
+    fn fold_tables(&mut self, round: usize, coordinate: Extension) {
+        let Self { left, right, slopes: [left_slopes, right_slopes], lookups, .. } = self;
+        let remaining_length = RADIX >> (round % DIGIT_BITS);
         add_scaled(left, left_slopes, coordinate);
         add_scaled(right, right_slopes, coordinate);
         for lookup in lookups {
@@ -232,7 +291,6 @@ impl Sumcheck {
                 lookup.values[index] = offset + slope * coordinate;
             }
         }
-        coordinate
     }
 }
 

@@ -1,31 +1,28 @@
-//! The Fiat-Shamir transcript of one proof, and its leaf. The policy and the size class fix the
-//! length of each input.
+//! The Fiat-Shamir transcripts of a bundle and of each of its proofs, and a proof's leaf. The policy
+//! and the size class fix the length of each input.
+
+use std::ops::Range;
 
 use arrayvec::ArrayVec;
 use curlew_crypto::{BlockHasher, COMMITTEE_SIZE, Digest, Extension, HashDomain, THRESHOLD};
 use curlew_rules::MAX_SCREENING_KEY_COUNT;
 
-use crate::answer::ShortHash;
+use crate::answer::{ShortHash, truncate_digest};
 use crate::challenge::RowChallenges;
-use crate::layout::{CLAIMED_DIGIT_COUNT, ROUND_COUNT};
-use crate::query::{ProofChallenges, Query};
+use crate::layout::{CLAIMED_DIGIT_COUNT, ROUND_COUNT, get_claim_count};
+use crate::query::{ProofChallenges, ProofSummary};
 
-const MAX_QUERY_BYTES: usize =
-    Query::get_element_count(MAX_SCREENING_KEY_COUNT) * size_of::<Extension>();
+/// A challenge follows the quotients' values, each round, the final product and the claims.
+pub(crate) const STEP_COUNT: usize = ROUND_COUNT + 3;
 
-/// Holds the largest query with two digests, the answer hashes and the position.
-type Input = ArrayVec<u8, { MAX_QUERY_BYTES + 256 }>;
-
-fn append(input: &mut Input, bytes: &[u8]) {
-    input.try_extend_from_slice(bytes).expect("the capacity is that of the largest class");
-}
-
-fn append_elements(input: &mut Input, elements: &[Extension]) {
-    elements.iter().for_each(|element| append(input, &element.to_bytes()));
-}
+/// The hash of one proof after each step.
+pub(crate) type StepHashes = [ShortHash; STEP_COUNT];
 
 /// A hash of the block, the commitment, the position and the messages so far.
-pub(crate) struct Transcript(BlockHasher);
+pub(crate) struct Transcript {
+    hasher: BlockHasher,
+    step_hashes: ArrayVec<ShortHash, STEP_COUNT>,
+}
 
 impl Transcript {
     /// Returns the state that all transcripts of the block with `seed` start from.
@@ -35,57 +32,104 @@ impl Transcript {
     }
 
     pub fn new(challenges: &RowChallenges, commitment: &Digest, position: u64) -> Self {
-        Self(challenges.hasher.absorb_parts([&commitment.0, &position.to_le_bytes()]))
+        let hasher = challenges.hasher.absorb_parts([&commitment.0, &position.to_le_bytes()]);
+        Self { hasher, step_hashes: ArrayVec::new() }
     }
 
-    /// Appends `messages` and returns the challenge that follows them.
+    /// Appends the `elements` of one step and returns its hash.
     #[inline]
-    pub fn send(&mut self, messages: &[Extension]) -> Extension {
-        Extension::from_digest(&self.append(messages))
-    }
-
-    /// Appends all masked `messages` and returns their challenges.
-    pub fn replay(&mut self, messages: &[Extension]) -> ProofChallenges {
-        let (messages, line) = messages.split_at(messages.len() - CLAIMED_DIGIT_COUNT);
-        let (quotient_values, rounds) = messages.split_at(messages.len() - 2 * ROUND_COUNT);
-        ProofChallenges {
-            lookup_scale: self.send(quotient_values),
-            point: std::array::from_fn(|round| self.send(&rounds[2 * round..][..2])),
-            mask_weight: self.send(line),
-        }
-    }
-
-    /// Appends `elements` and returns the digest of the transcript.
-    #[inline]
-    pub fn append(&mut self, elements: &[Extension]) -> Digest {
+    pub fn append_step(&mut self, elements: &[Extension]) -> ShortHash {
         for elements in elements.chunks(4) {
             let mut block = [[0; size_of::<Extension>()]; 4];
             block.iter_mut().zip(elements).for_each(|(bytes, element)| *bytes = element.to_bytes());
-            self.0 = self.0.absorb(block.as_flattened());
+            self.hasher = self.hasher.absorb(block.as_flattened());
         }
-        self.0.digest()
+        let hash = truncate_digest(self.digest());
+        self.step_hashes.push(hash);
+        hash
+    }
+
+    /// Appends all masked `messages` of a proof with `key_count` keys, which end with the claims.
+    pub fn append_steps(&mut self, key_count: usize, mut messages: &[Extension]) {
+        let mut lengths = [2; STEP_COUNT];
+        let [first, .., product, claims] = &mut lengths;
+        (*first, *product, *claims) =
+            (key_count - 1, CLAIMED_DIGIT_COUNT, get_claim_count(key_count));
+        for length in lengths {
+            self.append_step(messages.split_off(..length).expect("a whole proof"));
+        }
+    }
+
+    pub fn get_step_hashes(&self) -> StepHashes {
+        *self.step_hashes.as_array().expect("the proof is complete")
+    }
+
+    #[inline]
+    pub fn digest(&self) -> Digest {
+        self.hasher.digest()
     }
 }
 
-/// A hash of everything that all 7 seats must agree on. Seats 1 to 3 do not check the query, so
-/// this is what makes them use the one that the other seats have checked.
+/// A hash of the block, the bundle's positions and the step hashes of all its proofs so far.
+pub(crate) struct BundleTranscript(BlockHasher);
+
+impl BundleTranscript {
+    pub fn new(challenges: &RowChallenges, positions: &Range<u64>) -> Self {
+        static DOMAIN: HashDomain = HashDomain::new("proof/bundle");
+        Self(DOMAIN.create_hasher().absorb_parts([
+            &challenges.hasher.digest().0,
+            &positions.start.to_le_bytes(),
+            &positions.end.to_le_bytes(),
+        ]))
+    }
+
+    /// Appends each proof's hash of one step, and returns the challenge that follows that step.
+    pub fn draw_challenge(&mut self, hashes: impl Iterator<Item = ShortHash>) -> Extension {
+        self.0 = self.0.absorb(Vec::from_iter(hashes).as_flattened());
+        Extension::from_digest(&self.0.digest())
+    }
+
+    /// Appends all steps of the `proofs`, and returns their challenges.
+    pub fn draw_challenges(&mut self, proofs: &[StepHashes]) -> ProofChallenges {
+        let [lookup_scale, point @ .., mask_weight, check_weight]: [_; STEP_COUNT] =
+            std::array::from_fn(|step| self.draw_challenge(proofs.iter().map(|it| it[step])));
+        ProofChallenges { lookup_scale, point, mask_weight, check_weight }
+    }
+
+    /// Returns the start of the leaves of the bundle's proofs.
+    pub fn finish(self) -> LeafPrefix {
+        static DOMAIN: HashDomain = HashDomain::new("proof/bundle-leaf");
+        LeafPrefix(DOMAIN.create_hasher().absorb(&self.0.digest().0))
+    }
+}
+
+/// A hash of a whole [`BundleTranscript`].
+#[derive(Clone, Copy)]
+pub(crate) struct LeafPrefix(BlockHasher);
+
+/// A hash of everything that all 7 seats must agree on. Seats 1 to 3 do not check the summary, so
+/// this is what makes them use the one that the other seats have derived.
 pub(crate) struct LeafHasher(BlockHasher);
 
 impl LeafHasher {
     pub fn new(
+        prefix: LeafPrefix,
         commitment: &Digest,
         position: u64,
-        query: &Query,
+        summary: &ProofSummary,
         answer_hashes: &[ShortHash; COMMITTEE_SIZE],
     ) -> Self {
-        static DOMAIN: HashDomain = HashDomain::new("proof/leaf");
-        let mut input = Input::new();
-        append(&mut input, &commitment.0);
-        append(&mut input, &query.digest.0);
-        append_elements(&mut input, &query.to_elements());
-        append(&mut input, answer_hashes.as_flattened());
-        append(&mut input, &position.to_le_bytes());
-        Self(DOMAIN.create_hasher().absorb(&input))
+        let mut input =
+            ArrayVec::<u8, { MAX_SCREENING_KEY_COUNT * size_of::<Extension>() + 256 }>::new();
+        let mut append = |bytes: &[u8]| {
+            input.try_extend_from_slice(bytes).expect("the capacity is that of the largest class");
+        };
+        append(&commitment.0);
+        append(&summary.digest.0);
+        summary.multipliers.iter().for_each(|element| append(&element.to_bytes()));
+        append(answer_hashes.as_flattened());
+        append(&position.to_le_bytes());
+        Self(prefix.0.absorb(&input))
     }
 
     /// Returns mu, the weight of an answer in the check cubic.

@@ -1,31 +1,47 @@
-//! A holder's verification of its share.
+//! A holder's verification of its shares of one bundle.
+
+use std::ops::Range;
 
 use curlew_crypto::sharing::get_secret_weight;
+use curlew_crypto::vector::{add_scaled, combine_rows};
 use curlew_crypto::{Digest, Element, Extension, Seat, Secret};
 use curlew_rules::{Currency, MemberId, PublicTerms, SizeClass};
 
 use crate::answer::{Answer, AnswerCheck, ShortHash};
+use crate::bundle::{CircuitSet, VALUE_WORD_COUNT, get_message_length};
 use crate::challenge::RowChallenges;
-use crate::circuit::Circuit;
-use crate::codec::{DecodeError, read_array, read_extension_list, read_extensions, read_words};
+use crate::codec::{
+    DecodeError, read_array, read_extension_list, read_extensions, read_slice, read_words,
+};
 use crate::hidden::{SeatRandomness, hash_hidden_share};
 use crate::layout::{Layout, RADIX, get_message_count, is_seeded};
 use crate::opening::SeatOpening;
 use crate::point::Basis;
-use crate::query::{AnswerWeights, Messages, Query, QueryElements, compute_consistency_value};
+use crate::query::{AnswerWeights, ProofSummary, Query, ShareValues};
 use crate::share_tree::{compute_commitment, hash_share, read_root};
-use crate::transcript::{LeafHasher, Transcript};
-use crate::{HolderChallenge, Holding, RetainedShare, share_length};
+use crate::transcript::{BundleTranscript, LeafHasher, LeafPrefix, StepHashes, Transcript};
+use crate::{BUNDLE_SIZE, HolderChallenge, Holding, RetainedShare};
 
-/// What the ledger says about a transaction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What the ledger says about a bundle, and the holder's seats in it.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Statement {
-    /// The transaction's position in the ledger.
-    pub position: u64,
+    /// The positions of all the bundle's transactions.
+    pub positions: Range<u64>,
     /// The sending member.
     pub member: MemberId,
+    /// The seats, by ascending position.
+    pub seats: Vec<HeldSeat>,
+}
+
+/// A holder's seat for one transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HeldSeat {
+    /// The transaction's position in the ledger.
+    pub position: u64,
     /// The public terms.
     pub terms: PublicTerms,
+    /// The seat.
+    pub seat: Seat,
 }
 
 /// A share that is valid if `commitment` and `proof_leaf` are those that the ledger has for the
@@ -40,9 +56,12 @@ pub struct VerifiedShare {
     pub holding: Holding,
 }
 
-/// The reason that a holder rejects a share.
+/// The reason that a holder rejects its shares of a bundle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ShareError {
+    /// The seats are not those of distinct transactions of one bundle.
+    #[error("positions do not strictly ascend within a bundle of at most {BUNDLE_SIZE}")]
+    InvalidPositions,
     /// The transaction has fewer screening keys than the policy requires.
     #[error("size class is {actual:?}, expected at least {minimum:?}")]
     SizeClassTooSmall {
@@ -59,10 +78,10 @@ pub enum ShareError {
         /// The transaction's currency.
         currency: Currency,
     },
-    /// The share does not have [`share_length`] bytes.
-    #[error("share has {actual} bytes, expected {expected}")]
+    /// The message does not have the length of its shares.
+    #[error("message has {actual} bytes, expected {expected}")]
     WrongLength {
-        /// The length for this policy, size class and seat.
+        /// The length for this policy and statement.
         expected: usize,
         /// The length received.
         actual: usize,
@@ -70,121 +89,234 @@ pub enum ShareError {
     /// A field of the share is invalid.
     #[error(transparent)]
     Decode(#[from] DecodeError),
-    /// The hint does not follow from the block's bucket table and the proof's challenges.
-    #[error("lookup hint does not match the bucket table at the proof's final point")]
+    /// The hint does not follow from the block's bucket table and the bundle's challenges.
+    #[error("lookup hint does not match the bucket table at the bundle's final point")]
     WrongHint,
-    /// The share does not have the value that the dealer published for its seat.
-    #[error("share is not on the proof's check cubic")]
+    /// A share does not have the values that the dealer sent or published for its seat.
+    #[error("a share does not match the values of its proof")]
     Inconsistent,
 }
 
-/// Verifies the output of [`Dealing::write_share`](crate::Dealing::write_share) for `seat` and
-/// computes the seat's answer.
-pub fn verify_share(
+/// Verifies the output of [`Dealing::write_shares`](crate::Dealing::write_shares) and computes the
+/// answer of each seat of `statement`.
+pub fn verify_bundle(
     challenge: &HolderChallenge,
     statement: &Statement,
-    seat: Seat,
     mut bytes: &[u8],
-) -> Result<VerifiedShare, ShareError> {
-    let Statement { position, member, terms } = *statement;
-    let circuit = &get_circuit(&challenge.rows, statement)?;
-    let (policy, layout) = (&challenge.rows.policy, circuit.layout);
-    let expected = share_length(policy, terms.size_class, seat);
+) -> Result<Vec<VerifiedShare>, ShareError> {
+    let Statement { positions, member, seats } = statement;
+    let (set, circuit_indices) = find_circuits(&challenge.rows, statement)?;
+    let layouts = circuit_indices.iter().map(|&index| set.circuits[index].layout);
+    let size = positions.clone().count();
+    let expected = get_message_length(size, layouts.zip(seats.iter().map(|held| held.seat)));
     if bytes.len() != expected {
         return Err(ShareError::WrongLength { expected, actual: bytes.len() });
     }
     let input = &mut bytes;
 
-    let key = Secret::from(read_array(input)?);
-    let mut words = vec![Element::ZERO; layout.word_count()];
-    let (share_hash, salt) = read_share(input, layout, seat, &key, &mut words)?;
-    let share_root = read_root(input, seat, share_hash)?;
-    let commitment = compute_commitment(&policy.policy().digest(), member, &terms, &share_root);
-    let consistency_value = compute_consistency_value(circuit, &words);
-
-    let (query, value) = if is_seeded(seat) {
-        answer_query(input, circuit, &words)?
-    } else {
-        let transcript = Transcript::new(&challenge.rows, &commitment, position);
-        answer_messages(input, challenge, circuit, transcript, seat, &mut words)?
-    };
-    let answer = Answer { value, salt };
-    let mut answer_check = AnswerCheck::read_for_seat(seat, input)?;
-    answer_check.hashes[seat.index()] = answer.hash(consistency_value);
-    let leaf_hasher = LeafHasher::new(&commitment, position, &query, &answer_check.hashes);
-    answer_check.answer_weight = leaf_hasher.get_answer_weight();
-    if answer_check.get_consistency_value(seat, &answer) != consistency_value {
-        return Err(ShareError::Inconsistent);
-    }
-
-    let proof_leaf = leaf_hasher.finish(&answer_check.cubic);
-    let retained = RetainedShare::new(seat, terms.size_class, layout, &key, &words);
-    Ok(VerifiedShare {
-        commitment,
-        proof_leaf,
-        holding: Holding { retained, answer, answer_check },
-    })
-}
-
-/// Reads the query of one of the seats 1 to 3, and returns it with the answer of `words`.
-///
-/// Any 4 seats include another one, which derives the query and has the same proof leaf.
-fn answer_query(
-    input: &mut &[u8],
-    circuit: &Circuit,
-    words: &[Element],
-) -> Result<(Query, Extension), ShareError> {
-    let digest = Digest(read_array(input)?);
-    let elements: QueryElements =
-        read_extension_list(input, Query::get_element_count(circuit.layout.key_count))?;
-    let query = Query::from_elements(digest, &elements).expect("the length is that of a query");
-    let basis = Basis::new(&query.challenges.point);
-    let answer = AnswerWeights::new(circuit, &query, &basis).evaluate(words);
-    Ok((query, answer))
-}
-
-/// Reads the messages, the claims and the hint of one of the seats 4 to 7. Returns the query that
-/// follows from them, and the answer of `words`.
-fn answer_messages(
-    input: &mut &[u8],
-    challenge: &HolderChallenge,
-    circuit: &Circuit,
-    mut transcript: Transcript,
-    seat: Seat,
-    words: &mut [Element],
-) -> Result<(Query, Extension), ShareError> {
-    let layout = circuit.layout;
-    let messages: Messages = read_extension_list(input, layout.masks.len() / 2)?;
-    let (messages, claims) = messages.split_at(get_message_count(layout.key_count));
     let mut hint = [Extension::ZERO; RADIX];
     read_extensions(input, &mut hint)?;
-    let challenges = transcript.replay(messages);
-    let query = Query::new(transcript.append(claims), challenges, hint, claims);
-    let basis = Basis::new(&challenges.point);
-    if !challenge.is_hint_valid(&hint, &basis) {
+    let mut matrices = Vec::from_iter(set.circuits.iter().enumerate().map(|(index, circuit)| {
+        ShareMatrix::new(circuit.layout, circuit_indices.iter().filter(|&&it| it == index).count())
+    }));
+    let mut step_hashes = vec![StepHashes::default(); size];
+    let mut shares = Vec::with_capacity(seats.len());
+    let mut unread = seats.iter().zip(&circuit_indices).peekable();
+    for (position, step_hashes) in positions.clone().zip(&mut step_hashes) {
+        let next = unread.next_if(|(held, _)| held.position == position);
+        if next.is_none_or(|(held, _)| is_seeded(held.seat)) {
+            step_hashes
+                .as_flattened_mut()
+                .copy_from_slice(read_slice(input, size_of::<StepHashes>())?);
+        }
+        if let Some((held, &index)) = next {
+            let matrix = &mut matrices[index];
+            shares.push(ReadShare::read(
+                input,
+                &challenge.rows,
+                *member,
+                held,
+                matrix,
+                step_hashes,
+            )?);
+        }
+    }
+
+    let mut transcript = BundleTranscript::new(&challenge.rows, positions);
+    let challenges = transcript.draw_challenges(&step_hashes);
+    let query = Query { challenges, basis: Basis::new(&challenges.point), hint };
+    if !challenge.is_hint_valid(&hint, &query.basis) {
         return Err(ShareError::WrongHint);
     }
-
-    let secret_weight = get_secret_weight(seat);
-    for (mask, &word) in words[layout.masks.clone()].iter_mut().zip(Extension::as_words(messages)) {
-        *mask += secret_weight * word;
+    let mut weights = Vec::from_iter(set.circuits.iter().map(|it| AnswerWeights::new(it, &query)));
+    if !matrices
+        .iter()
+        .zip(&mut weights)
+        .all(|(it, weights)| it.has_true_values(challenge, weights))
+    {
+        return Err(ShareError::Inconsistent);
     }
-    let mut weights = AnswerWeights::new(circuit, &query, &basis);
-    let answer = weights.evaluate(words) - weights.combine_claims(claims) * secret_weight;
-    Ok((query, answer))
+    let leaf_prefix = transcript.finish();
+    let mut verified = Vec::with_capacity(seats.len());
+    for (share, index) in shares.into_iter().zip(circuit_indices) {
+        verified.push(share.check_answer(&matrices[index], &weights[index], leaf_prefix)?);
+    }
+    Ok(verified)
 }
 
-fn get_circuit<'a>(
-    challenge: &'a RowChallenges,
-    statement: &Statement,
-) -> Result<Circuit<'a>, ShareError> {
-    let Statement { member, terms, .. } = *statement;
-    let minimum = challenge.policy.policy().minimum_size_class();
-    if terms.size_class < minimum {
-        return Err(ShareError::SizeClassTooSmall { minimum, actual: terms.size_class });
+/// Checks `statement`, and returns its circuits with the index of each seat's.
+fn find_circuits<'a>(
+    challenges: &'a RowChallenges,
+    &Statement { ref positions, member, ref seats }: &Statement,
+) -> Result<(CircuitSet<'a>, Vec<usize>), ShareError> {
+    if positions.end.saturating_sub(positions.start) > BUNDLE_SIZE as u64
+        || !seats.is_sorted_by(|left, right| left.position < right.position)
+        || !seats.iter().all(|held| positions.contains(&held.position))
+    {
+        return Err(ShareError::InvalidPositions);
     }
-    Circuit::new(challenge, member, &terms)
-        .ok_or(ShareError::MissingLimits { member, currency: terms.currency })
+    let minimum = challenges.policy.policy().minimum_size_class();
+    let mut set = CircuitSet::new(challenges);
+    let find_circuit = |&HeldSeat { terms, .. }| {
+        if terms.size_class < minimum {
+            return Err(ShareError::SizeClassTooSmall { minimum, actual: terms.size_class });
+        }
+        let error = ShareError::MissingLimits { member, currency: terms.currency };
+        set.find_or_insert(member, terms).ok_or(error)
+    };
+    let indices = seats.iter().map(find_circuit).collect::<Result<_, _>>()?;
+    Ok((set, indices))
+}
+
+/// The shares that have one circuit. A row has a share's words, in which the messages have replaced
+/// their masks, and then the values that the dealer claims for them.
+struct ShareMatrix<'a> {
+    layout: &'a Layout,
+    row_length: usize,
+    rows: Vec<Element>,
+}
+
+impl<'a> ShareMatrix<'a> {
+    fn new(layout: &'a Layout, row_count: usize) -> Self {
+        let row_length = layout.word_count() + VALUE_WORD_COUNT;
+        Self { layout, row_length, rows: Vec::with_capacity(row_count * row_length) }
+    }
+
+    /// Appends a row of zeros. Returns its start, its words and its values.
+    fn push_row(&mut self) -> (usize, &mut [Element], &mut [Element]) {
+        let start = self.rows.len();
+        self.rows.resize(start + self.row_length, Element::ZERO);
+        let (words, values) = self.rows[start..].split_at_mut(self.layout.word_count());
+        (start, words, values)
+    }
+
+    fn split_row<'b>(&self, row: &'b [Element]) -> (&'b [Element], &'b ShareValues) {
+        let (words, others) = row.split_at(self.layout.word_count());
+        (words, Extension::from_words(others).first_chunk().expect("a row has the values"))
+    }
+
+    /// Whether each row has the values of its words.
+    ///
+    /// The values are affine in the words, so a combination of true rows whose weights sum to 1 is true.
+    /// The dealer does not know the weights, and a false row passes each combination with a
+    /// probability of at most 2^-61.
+    fn has_true_values(&self, challenge: &HolderChallenge, weights: &mut AnswerWeights) -> bool {
+        let mut is_true = |row: &[Element]| {
+            let (words, values) = self.split_row(row);
+            weights.compute_values(words) == *values
+        };
+        let mut rows = self.rows.chunks_exact(self.row_length);
+        if rows.len() <= challenge.share_weights.len() {
+            return rows.all(is_true);
+        }
+        let mut combination = vec![Element::ZERO; self.row_length];
+        challenge.share_weights.into_iter().all(|mut share_weights| {
+            share_weights[0] = Element::ONE - share_weights[1..rows.len()].iter().copied().sum();
+            combine_rows(&self.rows, &share_weights[..rows.len()], &mut combination);
+            is_true(&combination)
+        })
+    }
+}
+
+/// A share before the bundle's challenges are known.
+struct ReadShare {
+    position: u64,
+    /// The start of its row in the [`ShareMatrix`].
+    row_start: usize,
+    commitment: Digest,
+    summary: ProofSummary,
+    /// Empty for the seats 1 to 3.
+    claims: Vec<Extension>,
+    salt: ShortHash,
+    answer_check: AnswerCheck,
+    retained: RetainedShare,
+}
+
+impl ReadShare {
+    /// Reads a share into a new row of `matrix`. One of the seats 4 to 7 also derives `step_hashes`.
+    fn read(
+        input: &mut &[u8],
+        challenges: &RowChallenges,
+        member: MemberId,
+        &HeldSeat { position, terms, seat }: &HeldSeat,
+        matrix: &mut ShareMatrix,
+        step_hashes: &mut StepHashes,
+    ) -> Result<Self, DecodeError> {
+        let layout = matrix.layout;
+        let (row_start, words, values) = matrix.push_row();
+        let key = Secret::from(read_array(input)?);
+        let (share_hash, salt) = read_share(input, layout, seat, &key, words)?;
+        let share_root = read_root(input, seat, share_hash)?;
+        let policy_digest = challenges.policy.policy().digest();
+        let commitment = compute_commitment(&policy_digest, member, &terms, &share_root);
+
+        // Any 4 seats include one that derives the summary, and they have the same proof leaf.
+        let (summary, claims) = if is_seeded(seat) {
+            let digest = Digest(read_array(input)?);
+            let multipliers = read_extension_list(input, 1 + layout.key_count)?;
+            (ProofSummary { digest, multipliers }, Vec::new())
+        } else {
+            let mut messages = read_extension_list(input, layout.masks.len() / 2)?;
+            let mut transcript = Transcript::new(challenges, &commitment, position);
+            transcript.append_steps(layout.key_count, &messages);
+            *step_hashes = transcript.get_step_hashes();
+            let message_count = get_message_count(layout.key_count);
+            let masks = Extension::from_words_mut(&mut words[layout.masks.clone()]);
+            add_scaled(&mut masks[..message_count], &messages, get_secret_weight(seat).into());
+            messages.drain(..message_count);
+            (ProofSummary::new(transcript.digest(), &messages), messages)
+        };
+        read_words(input, values)?;
+        let answer_check = AnswerCheck::read_for_seat(seat, input)?;
+        let retained = RetainedShare::new(seat, terms.size_class, layout, &key, words);
+        Ok(Self { position, row_start, commitment, summary, claims, salt, answer_check, retained })
+    }
+
+    /// Computes the answer from the share's true values in `matrix`, and checks it against the cubic.
+    fn check_answer(
+        self,
+        matrix: &ShareMatrix,
+        weights: &AnswerWeights,
+        leaf_prefix: LeafPrefix,
+    ) -> Result<VerifiedShare, ShareError> {
+        let Self { position, commitment, summary, salt, mut answer_check, retained, .. } = self;
+        let seat = retained.seat();
+        let (words, values @ &[consistency_value, ..]) =
+            matrix.split_row(&matrix.rows[self.row_start..]);
+        let value = weights.combine_values(words, values, &summary)
+            - weights.combine_claims(&self.claims) * get_secret_weight(seat);
+        let answer = Answer { value, salt };
+        answer_check.hashes[seat.index()] = answer.hash(consistency_value);
+        let leaf_hasher =
+            LeafHasher::new(leaf_prefix, &commitment, position, &summary, &answer_check.hashes);
+        answer_check.answer_weight = leaf_hasher.get_answer_weight();
+        if answer_check.get_consistency_value(seat, &answer) != consistency_value {
+            return Err(ShareError::Inconsistent);
+        }
+        let proof_leaf = leaf_hasher.finish(&answer_check.cubic);
+        let holding = Holding { retained, answer, answer_check };
+        Ok(VerifiedShare { commitment, proof_leaf, holding })
+    }
 }
 
 /// Reads the explicit `words` of `seat`, expands the others from `key`, and returns the share's

@@ -1,12 +1,13 @@
-//! A regression vector. Members keep openings, so a change to any of these values breaks them.
+//! A regression vector. Members keep openings, so a change to a commitment breaks them. A change to
+//! the leaf or the shares needs a stop of all nodes.
 
 mod common;
 
 use std::sync::Arc;
 
-use common::{CURRENCY, create_group_key, encode_share};
+use common::{CURRENCY, create_group_key, encode_share, get_proof_leaf};
 use curlew_crypto::{Digest, Seat, Secret};
-use curlew_proof::{BlockChallenge, CompiledPolicy, Opening, commit, find_opening};
+use curlew_proof::{BlockChallenge, CompiledPolicy, Opening, commit, find_opening, prove_bundle};
 use curlew_rules::{
     LimitRow, MemberDirectory, MemberId, Payment, PaymentRecord, Policy, ScreeningKey,
     SettlementDate, SizeClass, TransactionKind,
@@ -80,15 +81,15 @@ fn commitment_leaf_and_shares_are_stable() {
         let opened = Opening::from_bytes(&bytes).unwrap().compute_commitment(&policy, &payment);
         assert_eq!((bytes.len(), opened), (length, Ok((committed.terms(), expected))));
     }
-    let dealing = committed.prove(&BlockChallenge::new(policy, &Digest([2; 32])), 3);
+    let dealing = prove_bundle(vec![committed], &BlockChallenge::new(policy, &Digest([2; 32])), 3);
     let shares =
         Digest::compute("test/shares", Seat::ALL.map(|seat| encode_share(&dealing, seat)).concat());
     assert_eq!(
-        [commitment, dealing.proof_leaf(), shares].map(|digest| digest.to_string()),
+        [commitment, get_proof_leaf(&dealing), shares].map(|digest| digest.to_string()),
         [
             "c55aa0209a928a47e3498869c5e917e3df621eaa1fcd61fa668c44adc7811b3f",
-            "0c9540e74a2b36255270087f416f9d0d5e2a579e6269748db18371921b1d52e1",
-            "8cc001173a702625073d6773fe1ac409c74b160c1e9f9ddef45784353a7c154a"
+            "362cdef94d4c8ff9c6593fe5e4b7feb99caca385f96578d3b06ee079871a268a",
+            "6ddd23c12980ae67d67a941b9aaa894efb0b9ade4236045e3365eb40c3b065cd"
         ]
     );
 }

@@ -4,12 +4,15 @@ mod common;
 
 use std::collections::HashSet;
 
-use common::{CURRENCY, Network, POSITION, create_group_key, decide_in_every_quorum, encode_share};
+use common::{
+    CURRENCY, Network, POSITION, create_group_key, decide_in_every_quorum, encode_share,
+    get_proof_leaf,
+};
 use curlew_crypto::{Digest, MODULUS, Seat};
 use curlew_proof::byzantine::{Fault, commit_with_fault, prove_twice};
 use curlew_proof::{
     ANSWER_LENGTH, AnswerError, BlockChallenge, CommitError, Evaluation, HolderChallenge,
-    ShareError, Statement, commit, verify_share,
+    ShareError, Statement, commit, prove_bundle,
 };
 use curlew_rules::{
     Currency, MemberId, Outcome, Payment, PaymentError, PaymentFault, Policy, ScreeningKey,
@@ -55,7 +58,7 @@ fn exactly_the_seats_with_inconsistent_shares_reject() {
         let committed =
             commit_with_fault(&network.policy, &payment, &seed, &create_group_key(), &fault)
                 .unwrap();
-        let dealing = committed.prove(&network.block, POSITION);
+        let dealing = network.prove(committed);
         for seat in Seat::ALL {
             let expected = seats.contains(&seat).then_some(ShareError::Inconsistent);
             assert_eq!(network.verify(&payment, &dealing, seat).err(), expected);
@@ -69,12 +72,15 @@ fn second_proof_has_another_leaf_and_its_answers_do_not_mix() {
     let payment = network.draw_payment(2);
     let committed = network.commit(&payment);
     let commitment = committed.commitment();
-    let dealings = prove_twice(committed, &network.block, POSITION);
-    assert_ne!(dealings[0].proof_leaf(), dealings[1].proof_leaf());
+    let dealings = prove_twice(vec![committed], &network.block, POSITION);
+    assert_ne!(get_proof_leaf(&dealings[0]), get_proof_leaf(&dealings[1]));
     let [first, second] = dealings.map(|dealing| {
         Seat::ALL.map(|seat| {
             let share = network.verify(&payment, &dealing, seat).unwrap();
-            assert_eq!((share.commitment, share.proof_leaf), (commitment, dealing.proof_leaf()));
+            assert_eq!(
+                (share.commitment, share.proof_leaf),
+                (commitment, get_proof_leaf(&dealing))
+            );
             share.holding
         })
     });
@@ -112,17 +118,18 @@ fn wrong_and_repeated_answers_leave_the_evaluation_unchanged() {
 fn any_flipped_byte_of_a_share_is_rejected_or_changes_the_leaf() {
     let mut network = Network::new(5, 1_000);
     let payment = network.draw_payment(2);
-    let statement = network.get_statement(&payment);
-    let dealing = network.commit(&payment).prove(&network.block, POSITION);
+    let committed = network.commit(&payment);
+    let dealing = network.prove(committed);
     for seat in Seat::ALL {
         let mut bytes = encode_share(&dealing, seat);
-        // Only the leaf binds the repair key hashes and the cubic's values at other seats.
+        let statement = network.get_statement(&payment, seat);
+        // Only the leaf binds the cubic's values at other seats.
         let answer_hashes_start = bytes.len() - 6 * 16;
-        let bound_by_leaf = answer_hashes_start - (2 * 16 + 61)..answer_hashes_start;
+        let bound_by_leaf = answer_hashes_start - 61..answer_hashes_start;
         for index in 0..bytes.len() {
             bytes[index] ^= 1 << (index % 8);
-            if let Ok(share) = verify_share(&network.holder, &statement, seat, &bytes) {
-                assert_ne!(share.proof_leaf, dealing.proof_leaf(), "{seat:?}, byte {index}");
+            if let Ok(share) = network.verify_bytes(&statement, &bytes) {
+                assert_ne!(share.proof_leaf, get_proof_leaf(&dealing), "{seat:?}, byte {index}");
                 assert!(bound_by_leaf.contains(&index), "{seat:?}, byte {index}");
             }
             bytes[index] ^= 1 << (index % 8);
@@ -134,34 +141,41 @@ fn any_flipped_byte_of_a_share_is_rejected_or_changes_the_leaf() {
 fn share_is_rejected_under_another_statement_or_seat() {
     let mut network = Network::new(40, 1_000);
     let payment = Payment { member: MemberId(3), ..network.draw_payment(2) };
-    let statement = network.get_statement(&payment);
-    let dealing = network.commit(&payment).prove(&network.block, POSITION);
+    let statement = network.get_statement(&payment, Seat::ALL[4]);
+    let committed = network.commit(&payment);
+    let dealing = network.prove(committed);
     let bytes = encode_share(&dealing, Seat::ALL[4]);
     let verify = |alter: fn(&mut Statement)| {
-        let mut statement = statement;
+        let mut statement = statement.clone();
         alter(&mut statement);
-        verify_share(&network.holder, &statement, Seat::ALL[4], &bytes).err()
+        network.verify_bytes(&statement, &bytes).err()
     };
     assert_eq!(verify(|_| ()), None);
-    assert_eq!(verify(|s| s.position += 1), Some(ShareError::WrongHint));
+    assert_eq!(
+        verify(|s| (s.positions, s.seats[0].position) = (1..2, 1)),
+        Some(ShareError::WrongHint)
+    );
     assert_eq!(verify(|s| s.member = MemberId(4)), Some(ShareError::WrongHint));
     assert_eq!(
-        verify(|s| s.terms.settlement_date = SettlementDate(1)),
+        verify(|s| s.seats[0].terms.settlement_date = SettlementDate(1)),
         Some(ShareError::WrongHint)
     );
     assert!(matches!(
-        verify(|s| s.terms.size_class = SizeClass::Six),
+        verify(|s| s.seats[0].terms.size_class = SizeClass::Six),
         Some(ShareError::WrongLength { .. })
     ));
     assert_eq!(
-        verify(|s| s.terms.currency = Currency(*b"USD")),
+        verify(|s| s.seats[0].terms.currency = Currency(*b"USD")),
         Some(ShareError::MissingLimits { member: MemberId(3), currency: Currency(*b"USD") })
     );
     assert_eq!(
         verify(|s| s.member = MemberId(40)),
         Some(ShareError::MissingLimits { member: MemberId(40), currency: CURRENCY })
     );
-    assert!(verify_share(&network.holder, &statement, Seat::ALL[5], &bytes).is_err());
+    assert!(verify(|s| s.seats[0].seat = Seat::ALL[5]).is_some());
+    assert_eq!(verify(|s| s.seats[0].position += 1), Some(ShareError::InvalidPositions));
+    assert_eq!(verify(|s| s.seats.push(s.seats[0])), Some(ShareError::InvalidPositions));
+    assert_eq!(verify(|s| s.positions.end = u64::MAX), Some(ShareError::InvalidPositions));
 }
 
 #[test]
@@ -170,10 +184,10 @@ fn size_class_below_the_minimum_is_rejected() {
     let mut network = Network::from_policy(Policy::new(40, rows, [], SizeClass::Six).unwrap());
     let payment = network.draw_payment(2);
     assert_eq!(network.commit(&payment).terms().size_class, SizeClass::Six);
-    let mut statement = network.get_statement(&payment);
-    statement.terms.size_class = SizeClass::Two;
+    let mut statement = network.get_statement(&payment, Seat::ALL[0]);
+    statement.seats[0].terms.size_class = SizeClass::Two;
     assert_eq!(
-        verify_share(&network.holder, &statement, Seat::ALL[0], &[]).err(),
+        network.verify_bytes(&statement, &[]).err(),
         Some(ShareError::SizeClassTooSmall { minimum: SizeClass::Six, actual: SizeClass::Two })
     );
 }
@@ -185,11 +199,10 @@ fn proof_is_valid_only_with_the_beacon_of_its_block() {
         let (payment, seed) = (network.draw_payment(2), network.draw_seed());
         let other_block = BlockChallenge::new(network.policy.clone(), &Digest([1; 32]));
         let [dealing, other_dealing] = [&network.block, &other_block].map(|block| {
-            commit(&network.policy, &payment, &seed, &create_group_key())
-                .unwrap()
-                .prove(block, POSITION)
+            let committed = commit(&network.policy, &payment, &seed, &create_group_key());
+            prove_bundle(vec![committed.unwrap()], block, POSITION)
         });
-        assert_ne!(dealing.proof_leaf(), other_dealing.proof_leaf());
+        assert_ne!(get_proof_leaf(&dealing), get_proof_leaf(&other_dealing));
         network.holder = HolderChallenge::new(&network.holder_policy, &Digest([1; 32]));
         for seat in Seat::ALL {
             assert!(network.verify(&payment, &dealing, seat).is_err());

@@ -4,15 +4,12 @@ mod common;
 
 use std::sync::LazyLock;
 
-use common::{Network, POSITION, decide_in_every_quorum, encode_share, list_subsets};
+use common::{Network, decide_in_every_quorum, encode_share, list_subsets};
 use curlew_crypto::sharing::compute_lagrange_weights;
 use curlew_crypto::{Element, Extension, Seat, packing};
 use curlew_proof::authenticator::{TaggedVector, create_authenticator};
-use curlew_proof::{
-    DecodeError, Evaluation, Holding, RetainedShare, ShareContent, ShareWords, Statement,
-    share_length, verify_share,
-};
-use curlew_rules::SizeClass;
+use curlew_proof::{DecodeError, Evaluation, Holding, RetainedShare, ShareContent, ShareWords};
+use curlew_rules::{Payment, SizeClass};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
@@ -103,29 +100,29 @@ fn share_of_version_1_is_read_without_its_repair_keys_and_tags() {
     }
 }
 
-/// A network, a statement, and per seat a valid share and a valid holding.
-type Fixture = (Network, Statement, [(Vec<u8>, Vec<u8>); 7]);
+/// A network, a payment, and per seat a valid share and a valid holding.
+type Fixture = (Network, Payment, [(Vec<u8>, Vec<u8>); 7]);
 
 static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
     let mut network = Network::new(3, 100);
     let payment = network.draw_payment(2);
-    let dealing = network.commit(&payment).prove(&network.block, POSITION);
+    let committed = network.commit(&payment);
+    let dealing = network.prove(committed);
     let encodings = Seat::ALL.map(|seat| {
         let mut holding = Vec::new();
         network.verify(&payment, &dealing, seat).unwrap().holding.write(&mut holding);
         (encode_share(&dealing, seat), holding)
     });
-    let statement = network.get_statement(&payment);
-    (network, statement, encodings)
+    (network, payment, encodings)
 });
 
 #[test]
 fn every_truncation_is_an_error() {
-    let (network, statement, encodings) = &*FIXTURE;
+    let (network, payment, encodings) = &*FIXTURE;
     for (seat, (share, holding)) in Seat::ALL.into_iter().zip(encodings) {
-        assert_eq!(share.len(), share_length(&network.policy, SizeClass::Two, seat));
+        let statement = &network.get_statement(payment, seat);
         for length in 0..share.len() {
-            assert!(verify_share(&network.holder, statement, seat, &share[..length]).is_err());
+            assert!(network.verify_bytes(statement, &share[..length]).is_err());
         }
         for length in 0..holding.len() {
             let result = Holding::read(&mut &holding[..length]);
@@ -159,8 +156,8 @@ proptest! {
 
     #[test]
     fn arbitrary_share_of_the_right_length_is_rejected(seat_index in 0..7usize, pattern in any::<[u8; 13]>()) {
-        let (network, statement, encodings) = &*FIXTURE;
+        let (network, payment, encodings) = &*FIXTURE;
         let bytes: Vec<_> = pattern.into_iter().cycle().take(encodings[seat_index].0.len()).collect();
-        prop_assert!(verify_share(&network.holder, statement, Seat::ALL[seat_index], &bytes).is_err());
+        prop_assert!(network.verify_bytes(&network.get_statement(payment, Seat::ALL[seat_index]), &bytes).is_err());
     }
 }

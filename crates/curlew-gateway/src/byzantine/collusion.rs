@@ -6,7 +6,7 @@ use curlew_messages::byzantine::{ACCOMPLICE_FIRMS, FORGERY_TAG, Forgery};
 use curlew_messages::message::Answer;
 use curlew_messages::{Network, codec};
 use curlew_proof::BlockChallenge;
-use curlew_proof::byzantine::prove_forged_pass;
+use curlew_proof::byzantine::prove_forged_passes;
 
 use crate::DealJob;
 use crate::dealer::group_seats_by_holder;
@@ -17,18 +17,23 @@ pub(super) fn deal_forgeries(mut job: DealJob, network: &Network) -> Dealt {
     let is_accomplice = |id| network.get_firm(id).is_some_and(|it| ACCOMPLICE_FIRMS.contains(&it));
     let challenge = BlockChallenge::new(job.policy.clone(), &job.beacon);
     let (mut dealings, mut forged) = (Vec::new(), BTreeMap::new());
-    for (index, payment) in std::mem::take(&mut job.payments).into_iter().enumerate() {
-        let position = job.batch + index as u64;
-        let seats = job.draw.get_committee(position).seats();
-        let honest: Vec<_> = seats.filter(|it| !is_accomplice(it.1)).map(|it| it.0).collect();
-        dealings.push(if let [first, second, third, skipped] = honest[..] {
-            let (dealing, answers) =
-                prove_forged_pass(payment, &challenge, position, [first, second, third]);
-            forged.insert(index, (skipped, answers));
-            dealing
-        } else {
-            payment.prove(&challenge, position)
-        });
+    for (first_position, payments) in job.take_bundles() {
+        let split_honest_seats = |position| {
+            let seats = job.draw.get_committee(position).seats();
+            let honest: Vec<_> = seats.filter(|it| !is_accomplice(it.1)).map(|it| it.0).collect();
+            let &[verifiers @ .., skipped] = honest.as_array::<4>()?;
+            Some((verifiers, skipped))
+        };
+        let positions = (first_position..).take(payments.len());
+        let (verifiers, skipped_seats): (Vec<_>, Vec<_>) =
+            positions.map(|position| split_honest_seats(position).unzip()).unzip();
+        let (dealing, answers) =
+            prove_forged_passes(payments, &challenge, first_position, &verifiers);
+        let indices = (first_position - job.batch) as usize..;
+        for (index, (skipped, answers)) in indices.zip(skipped_seats.into_iter().zip(answers)) {
+            forged.extend(skipped.map(|skipped| (index, (skipped, answers))));
+        }
+        dealings.push(dealing);
     }
     let mut dealt = Dealt { frames: Vec::new(), ..job.encode_deals(dealings) };
     for (holder, mut seats) in group_seats_by_holder(&dealt.assignment.committees) {

@@ -105,9 +105,8 @@ impl FaultyMember {
 
 fn deal_twice(mut job: DealJob) -> Dealt {
     let challenge = BlockChallenge::new(job.policy.clone(), &job.beacon);
-    let payments = std::mem::take(&mut job.payments).into_iter().zip(job.batch..);
-    let (true_dealings, false_dealings): (Vec<_>, Vec<_>) = payments
-        .map(|(payment, position)| prove_twice(payment, &challenge, position).into())
+    let (true_dealings, false_dealings): (Vec<_>, Vec<_>) = (job.take_bundles().into_iter())
+        .map(|(position, payments)| prove_twice(payments, &challenge, position).into())
         .unzip();
     let (mut first, mut second) =
         (job.encode_deals(true_dealings), job.encode_deals(false_dealings));

@@ -2,8 +2,8 @@
 //! in it each row is reconstructed by its first 4 participating holders outside that pair. Whichever
 //! two firms lie, one run is therefore right.
 
-use curlew_crypto::sharing::compute_lagrange_weights;
-use curlew_crypto::{COMMITTEE_SIZE, Element, Extension, Seat, THRESHOLD};
+use curlew_crypto::sharing::get_quorum_weights;
+use curlew_crypto::{COMMITTEE_SIZE, Element, Extension};
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::Losses;
 use curlew_messages::{ACCEPTANCE_QUORUM, Network};
@@ -63,8 +63,6 @@ pub(super) struct Quorums {
     pub(super) runs: Vec<[usize; 2]>,
     /// By auditor.
     participants: Vec<Participant>,
-    /// For each set of seats, the Lagrange weights of its first 4, and zero for other seats.
-    weights: Vec<[Element; COMMITTEE_SIZE]>,
 }
 
 /// What avoiding the holders at two seat indices, or at one that is given twice, adds to a weight.
@@ -95,13 +93,7 @@ impl Quorums {
         }));
         let runs =
             (0..firms.len()).flat_map(|second| (0..second).map(move |first| [first, second]));
-        Self {
-            auditor,
-            runs: runs.collect(),
-            participants,
-            weights: (0..1 << COMMITTEE_SIZE).map(compute_quorum_weights).collect(),
-            firms,
-        }
+        Self { auditor, runs: runs.collect(), participants, firms }
     }
 
     /// Whether `dealer` is outside the two firms that `run` avoids.
@@ -130,13 +122,14 @@ impl Quorums {
         let [first, second] = self.runs[run];
         let avoided = (holders.firm_indices.iter().enumerate())
             .map(|(index, &firm)| usize::from((firm == first) | (firm == second)) << index);
-        let weights = &self.weights[holders.seats & !avoided.sum::<usize>()];
+        let weights = get_quorum_weights(holders.seats & !avoided.sum::<usize>());
         holders.own_index.map_or(Element::ZERO, |index| weights[index])
     }
 
     /// Returns the corrections that are not zero for the seat `own_index` among the holders `seats`.
-    fn list_corrections(&self, seats: usize, own_index: usize) -> Vec<Correction> {
-        let get_weight = |avoided_seats: usize| self.weights[seats & !avoided_seats][own_index];
+    fn list_corrections(seats: usize, own_index: usize) -> Vec<Correction> {
+        let get_weight =
+            |avoided_seats: usize| get_quorum_weights(seats & !avoided_seats)[own_index];
         let others =
             || (0..COMMITTEE_SIZE).filter(|&index| index != own_index && seats >> index & 1 == 1);
         let mut corrections = Vec::new();
@@ -157,18 +150,6 @@ impl Quorums {
     }
 }
 
-fn compute_quorum_weights(seats: usize) -> [Element; COMMITTEE_SIZE] {
-    let mut weights = [Element::ZERO; COMMITTEE_SIZE];
-    let seats: Vec<_> =
-        Seat::ALL.into_iter().filter(|seat| seats >> seat.index() & 1 == 1).collect();
-    if let Some(&quorum) = seats.first_chunk::<THRESHOLD>() {
-        for (seat, weight) in quorum.into_iter().zip(compute_lagrange_weights(quorum)) {
-            weights[seat.index()] = weight;
-        }
-    }
-    weights
-}
-
 /// One auditor's terms of all runs. A row's weight depends only on which of its holders a run
 /// avoids, so it is the weight without avoidance, plus a correction for each avoided holder, plus one
 /// for the two together. A row thus costs at most 16 products, whatever the number of firms.
@@ -185,7 +166,7 @@ impl<'a> RunSums<'a> {
     pub(super) fn new(quorums: &'a Quorums) -> Self {
         let word_count = 2 * (quorums.firms.len().pow(2) + 1);
         let corrections = (0..=ALL_SEATS)
-            .map(|seats| std::array::from_fn(|index| quorums.list_corrections(seats, index)));
+            .map(|seats| std::array::from_fn(|index| Quorums::list_corrections(seats, index)));
         Self {
             quorums,
             corrections: corrections.collect(),
@@ -198,7 +179,7 @@ impl<'a> RunSums<'a> {
         let Some(own_index) = holders.own_index else { return };
         let firm_count = self.quorums.firms.len();
         let sums = Extension::from_words_mut(&mut self.words);
-        sums[firm_count * firm_count] += share * self.quorums.weights[holders.seats][own_index];
+        sums[firm_count * firm_count] += share * get_quorum_weights(holders.seats)[own_index];
         for correction in &self.corrections[holders.seats][own_index] {
             let [row, column] = correction.seat_indices.map(|index| holders.firm_indices[index]);
             sums[row * firm_count + column] += share * correction.weight;

@@ -3,34 +3,40 @@
 use curlew_crypto::{Digest, Element, Extension, Seat};
 use curlew_rules::Outcome;
 
-use super::common::{Network, POSITION, decide_in_every_quorum};
+use super::common::{Network, POSITION, decide_in_every_quorum, get_proof_leaf};
 use crate::byzantine::duplicate_payment;
-use crate::dealing::Alterations;
+use crate::dealing::{Alterations, prove_altered};
 use crate::layout::{RADIX, get_claim_count, get_message_count, is_seeded};
 use crate::point::Basis;
-use crate::query::Query;
-use crate::transcript::{LeafHasher, Transcript};
+use crate::query::{ProofSummary, Query};
+use crate::transcript::{BundleTranscript, LeafHasher, Transcript};
 use crate::{HolderChallenge, HolderPolicy, ShareError};
 
 struct WrongClaim(usize);
 
 impl Alterations for WrongClaim {
-    fn alter_claims(&self, claims: &mut [Extension]) {
+    fn alter_claims(&self, _: usize, claims: &mut [Extension]) {
         claims[self.0] += Extension::ONE;
     }
 }
 
-/// Changes one element of the query, or its digest at the index after them.
-struct WrongQuery(usize);
+/// Changes one multiplier of the summary, or its digest at the index after them.
+struct WrongSummary(usize);
 
-impl Alterations for WrongQuery {
-    fn alter_query(&self, query: &mut Query) {
-        let (mut digest, mut elements) = (query.digest, query.to_elements());
-        match elements.get_mut(self.0) {
+impl Alterations for WrongSummary {
+    fn alter_summary(&self, summary: &mut ProofSummary) {
+        match summary.multipliers.get_mut(self.0) {
             Some(element) => *element += Extension::ONE,
-            None => digest.0[0] ^= 1,
+            None => summary.digest.0[31] ^= 1,
         }
-        *query = Query::from_elements(digest, &elements).unwrap();
+    }
+}
+
+struct WrongHint(usize);
+
+impl Alterations for WrongHint {
+    fn alter_query(&self, query: &mut Query) {
+        query.hint[self.0] += Extension::ONE;
     }
 }
 
@@ -40,51 +46,60 @@ fn change_to_any_claim_is_ill_formed() {
     let payment = network.draw_payment(6);
     for index in 0..get_claim_count(6) {
         let committed = network.commit(&payment);
-        let dealing = committed.prove_altered(&network.block, POSITION, &WrongClaim(index));
+        let dealing = prove_altered(vec![committed], &network.block, POSITION, &WrongClaim(index));
         let outcome = decide_in_every_quorum(&network.verify_all(&payment, &dealing));
         assert_eq!(outcome, Outcome::IllFormed, "claim {index}");
     }
 }
 
-/// The seats 1 to 3 take any query, so the leaf must bind all of it, and the others must derive it.
+/// The seats 1 to 3 take any summary, so the leaf must bind all of it, and the others must derive it.
 #[test]
-fn query_that_does_not_follow_from_the_messages_is_rejected_by_the_seats_4_to_7() {
+fn summary_that_does_not_follow_from_the_messages_is_rejected_by_the_seats_4_to_7() {
     let mut network = Network::new(4, 5_000);
     let payment = network.draw_payment(2);
     let committed = network.commit(&payment);
-    let true_leaf = duplicate_payment(&committed).prove(&network.block, POSITION).proof_leaf();
-    let mut wrong_hint_count = 0;
-    for index in 0..=Query::get_element_count(2) {
-        let dealing = duplicate_payment(&committed).prove_altered(
-            &network.block,
-            POSITION,
-            &WrongQuery(index),
-        );
+    let true_leaf = get_proof_leaf(&network.prove(duplicate_payment(&committed)));
+    for index in 0..=3 {
+        let payments = vec![duplicate_payment(&committed)];
+        let dealing = prove_altered(payments, &network.block, POSITION, &WrongSummary(index));
         for seat in Seat::ALL {
-            match network.verify(&payment, &dealing, seat) {
-                Ok(share) => {
-                    assert!(is_seeded(seat), "element {index}, {seat:?}");
-                    assert_ne!(share.proof_leaf, true_leaf, "element {index}, {seat:?}");
-                }
-                Err(error) => wrong_hint_count += usize::from(error == ShareError::WrongHint),
-            }
+            let leaf = network.verify(&payment, &dealing, seat).map(|share| share.proof_leaf);
+            assert_eq!(leaf.is_ok(), is_seeded(seat), "element {index}, {seat:?}");
+            assert_ne!(leaf, Ok(true_leaf), "element {index}, {seat:?}");
         }
     }
-    assert_eq!(wrong_hint_count, 8 * 4, "each of 4 seats checks each element of the hint");
 }
 
 #[test]
-fn leaf_binds_each_element_of_the_query_apart_from_the_answers() {
-    let elements = vec![Extension::ZERO; Query::get_element_count(12)];
-    let compute_leaf = |index: Option<usize>| {
-        let mut query = Query::from_elements(Digest([0; 32]), &elements).unwrap();
-        index.into_iter().for_each(|index| WrongQuery(index).alter_query(&mut query));
-        let hasher = LeafHasher::new(&Digest([0; 32]), POSITION, &query, &Default::default());
+fn every_seat_checks_each_element_of_the_hint() {
+    let mut network = Network::new(4, 5_000);
+    let payment = network.draw_payment(2);
+    for index in 0..RADIX {
+        let payments = vec![network.commit(&payment)];
+        let dealing = prove_altered(payments, &network.block, POSITION, &WrongHint(index));
+        for seat in Seat::ALL {
+            assert_eq!(network.verify(&payment, &dealing, seat).err(), Some(ShareError::WrongHint));
+        }
+    }
+}
+
+#[test]
+fn leaf_binds_the_bundle_and_each_element_of_the_summary_apart_from_the_answers() {
+    let network = Network::new(4, 0);
+    let compute_leaf = |step_byte: u8, index: Option<usize>| {
+        let digest = Digest([0; 32]);
+        let mut summary = ProofSummary { digest, multipliers: vec![Extension::ZERO; 13] };
+        index.into_iter().for_each(|index| WrongSummary(index).alter_summary(&mut summary));
+        let mut transcript = BundleTranscript::new(&network.block.rows, &(0..1));
+        transcript.draw_challenges(&[[[step_byte; _]; _]]);
+        let hasher =
+            LeafHasher::new(transcript.finish(), &digest, 0, &summary, &Default::default());
         (hasher.get_answer_weight(), hasher.finish(&Default::default()))
     };
-    for index in 0..=elements.len() {
-        let [changed, original] = [Some(index), None].map(compute_leaf);
-        assert!(changed.0 != original.0 && changed.1 != original.1, "element {index}");
+    let original = compute_leaf(0, None);
+    for (step_byte, index) in (0..=13).map(|index| (0, Some(index))).chain([(1, None)]) {
+        let changed = compute_leaf(step_byte, index);
+        assert!(changed.0 != original.0 && changed.1 != original.1, "element {index:?}");
     }
 }
 
@@ -97,8 +112,8 @@ fn digest_depends_on_each_message_and_claim() {
         let elements =
             Vec::from_iter(indices.map(|index| Element::from(Some(index) == changed_index).into()));
         let mut transcript = Transcript::new(&network.block.rows, &Digest([0; 32]), POSITION);
-        transcript.replay(&elements[..message_count]);
-        transcript.append(&elements[message_count..])
+        transcript.append_steps(12, &elements);
+        transcript.digest()
     };
     for index in 0..message_count + get_claim_count(12) {
         assert_ne!(compute_digest(Some(index)), compute_digest(None), "element {index}");

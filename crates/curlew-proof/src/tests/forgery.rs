@@ -6,7 +6,7 @@ use curlew_rules::{MAX_AMOUNT, MemberId, Outcome, Payment, ScreeningKey, Transac
 use super::common::{CURRENCY, Network, POSITION, create_group_key, decide_in_every_quorum};
 use crate::circuit::{Circuit, MAX_ROW_COUNT};
 use crate::commitment::commit_altered;
-use crate::dealing::Alterations;
+use crate::dealing::{Alterations, prove_altered};
 use crate::hidden::write_authenticators;
 use crate::layout::{LIMB_BITS, Layout, RADIX};
 use crate::prover::compute_quotient_values;
@@ -112,7 +112,7 @@ fn change_to_any_word_of_the_witness_is_ill_formed() {
     let mut network = Network::new(4, 50_000);
     for key_count in [2, 6] {
         let payment = network.draw_payment(key_count);
-        let size_class = network.get_statement(&payment).terms.size_class;
+        let size_class = network.policy.policy().get_public_terms(&payment).unwrap().size_class;
         for index in 0..network.policy.get_layout(size_class).hidden.start {
             let forge = |_: &Layout, words: &mut [Element]| words[index] += Element::ONE;
             assert_ne!(count_violated_rows(&mut network, &payment, forge), 0, "word {index}");
@@ -271,6 +271,6 @@ fn quotient_value_that_cancels_under_the_row_weights_is_ill_formed() {
         weights[index] * (Extension::from(fingerprint) - circuit.challenges.point)
     });
     let shift = ShiftedValue(weights[1] * (first - second).invert());
-    let dealing = committed.prove_altered(&network.block, POSITION, &shift);
+    let dealing = prove_altered(vec![committed], &network.block, POSITION, &shift);
     assert_eq!(decide_in_every_quorum(&network.verify_all(&payment, &dealing)), Outcome::IllFormed);
 }

@@ -1,5 +1,6 @@
 //! Tests that need the layout of the vector. Those of the public interface are in `tests/`.
 
+mod bundle;
 #[path = "../../tests/common/mod.rs"]
 mod common;
 mod eligibility;

@@ -14,10 +14,10 @@ use crate::commitment::{encode_payment, share_witness};
 use crate::hidden::SeatRandomness;
 use crate::layout::{Layout, get_digit, get_message_count};
 use crate::opening::SeatOpening;
-use crate::prover::{MessageWriter, compute_quotient_values, send_messages};
-use crate::query::compute_consistency_value;
+use crate::prover::{MessageWriter, send_messages};
+use crate::query::{Query, compute_consistency_value};
 use crate::share_tree::hash_share;
-use crate::transcript::Transcript;
+use crate::transcript::{BundleTranscript, Transcript};
 use crate::verifier::read_share;
 use crate::witness::write_witness;
 
@@ -190,14 +190,15 @@ fn each_message_and_claim_has_its_own_mask() {
         let circuit = Circuit::new(rows, payment.member, &committed.terms).unwrap();
         let mask_range = circuit.layout.masks.clone();
         let masks = Extension::from_words(&committed.words[mask_range.clone()]).to_vec();
-        let quotient_values = compute_quotient_values(&circuit, table, &committed.words);
-        let mut writer = MessageWriter {
-            transcript: Transcript::new(rows, &committed.commitment, 0),
-            words: &mut committed.words,
-            mask_start: mask_range.start,
-            messages: Default::default(),
-        };
-        let (challenges, basis, _) = send_messages(&circuit, table, &quotient_values, &mut writer);
+        let transcript = Transcript::new(rows, &committed.commitment, 0);
+        let mut writers = [MessageWriter::new(&circuit, table, transcript, &mut committed.words)];
+        let Query { challenges, basis, .. } = send_messages(
+            table,
+            &mut BundleTranscript::new(rows, &(0..1)),
+            &mut writers,
+            |_, _| (),
+        );
+        let [writer] = writers;
         assert_eq!(writer.messages.len(), masks.len());
         let plaintexts = Extension::from_words(&writer.words[mask_range]);
         let message_count = get_message_count(key_count);

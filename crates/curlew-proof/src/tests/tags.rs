@@ -68,8 +68,10 @@ fn rows_hold_exactly_for_the_true_tags_at_every_flow_length_and_entry() {
 fn change_to_an_authenticator_or_an_intermediate_word_is_ill_formed() {
     let mut network = Network::new(40, 100);
     let payment = network.draw_payment(2);
-    let layout =
-        network.policy.get_layout(network.get_statement(&payment).terms.size_class).clone();
+    let layout = network
+        .policy
+        .get_layout(network.policy.policy().get_public_terms(&payment).unwrap().size_class)
+        .clone();
     for index in layout.authenticators.start..layout.tag_intermediates.end {
         let outcome =
             decide_altered(&mut network, &payment, |_, words| words[index] += Element::ONE);

@@ -6,13 +6,15 @@ use std::sync::Arc;
 
 use curlew_crypto::{Digest, MODULUS, Seat, Secret};
 use curlew_proof::{
-    BlockChallenge, CommittedPayment, CompiledPolicy, Dealing, Evaluation, HolderChallenge,
-    HolderPolicy, Holding, ShareError, Statement, VerifiedShare, commit, verify_share,
+    BlockChallenge, CommittedPayment, CompiledPolicy, Dealing, Evaluation, HeldSeat,
+    HolderChallenge, HolderPolicy, Holding, ShareError, Statement, VerifiedShare, commit,
+    prove_bundle, verify_bundle,
 };
 use curlew_rules::{
     BUCKET_COUNT, Currency, LimitRow, MAX_AMOUNT, MemberId, Outcome, Payment, Policy, ScreeningKey,
     SettlementDate, SizeClass, TransactionKind,
 };
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -88,9 +90,31 @@ impl Network {
         keys[self.random.random_range(0..keys.len())]
     }
 
-    pub fn get_statement(&self, payment: &Payment) -> Statement {
+    /// Returns the statement of a bundle that has only `payment`.
+    pub fn get_statement(&self, payment: &Payment, seat: Seat) -> Statement {
         let terms = self.policy.policy().get_public_terms(payment).unwrap();
-        Statement { position: POSITION, member: payment.member, terms }
+        let seats = vec![HeldSeat { position: POSITION, terms, seat }];
+        Statement { positions: POSITION..POSITION + 1, member: payment.member, seats }
+    }
+
+    /// Draws the committees of a bundle of one member's `payments`. Returns each of 12 holders' statement.
+    pub fn draw_statements(&mut self, payments: &[Payment]) -> Vec<Statement> {
+        let positions = POSITION..POSITION + payments.len() as u64;
+        let statement = Statement { positions, member: payments[0].member, seats: Vec::new() };
+        let mut statements = vec![statement; 12];
+        for (payment, position) in payments.iter().zip(POSITION..) {
+            let terms = self.policy.policy().get_public_terms(payment).unwrap();
+            statements.shuffle(&mut self.random);
+            for (statement, seat) in statements.iter_mut().zip(Seat::ALL) {
+                statement.seats.push(HeldSeat { position, terms, seat });
+            }
+        }
+        statements
+    }
+
+    /// Proves a bundle that has only `committed`.
+    pub fn prove(&self, committed: CommittedPayment) -> Dealing {
+        prove_bundle(vec![committed], &self.block, POSITION)
     }
 
     pub fn commit(&mut self, payment: &Payment) -> CommittedPayment {
@@ -104,13 +128,22 @@ impl Network {
         dealing: &Dealing,
         seat: Seat,
     ) -> Result<VerifiedShare, ShareError> {
-        verify_share(&self.holder, &self.get_statement(payment), seat, &encode_share(dealing, seat))
+        self.verify_bytes(&self.get_statement(payment, seat), &encode_share(dealing, seat))
+    }
+
+    /// Verifies the message for a `statement` with one seat.
+    pub fn verify_bytes(
+        &self,
+        statement: &Statement,
+        bytes: &[u8],
+    ) -> Result<VerifiedShare, ShareError> {
+        Ok(verify_bundle(&self.holder, statement, bytes)?.remove(0))
     }
 
     /// Proves `committed` and checks that every seat verifies its share.
     pub fn deal(&self, payment: &Payment, committed: CommittedPayment) -> [Holding; 7] {
         let commitment = committed.commitment();
-        let dealing = committed.prove(&self.block, POSITION);
+        let dealing = self.prove(committed);
         for seat in Seat::ALL {
             assert_eq!(self.verify(payment, &dealing, seat).unwrap().commitment, commitment);
         }
@@ -121,7 +154,7 @@ impl Network {
     pub fn verify_all(&self, payment: &Payment, dealing: &Dealing) -> [Holding; 7] {
         Seat::ALL.map(|seat| {
             let share = self.verify(payment, dealing, seat).unwrap();
-            assert_eq!(share.proof_leaf, dealing.proof_leaf());
+            assert_eq!(share.proof_leaf, get_proof_leaf(dealing));
             share.holding
         })
     }
@@ -138,8 +171,20 @@ pub fn create_group_key() -> Secret {
 
 pub fn encode_share(dealing: &Dealing, seat: Seat) -> Vec<u8> {
     let mut bytes = Vec::new();
-    dealing.write_share(seat, &mut bytes);
+    dealing.write_shares([(0, seat)], &mut bytes);
+    assert_eq!(bytes.len(), dealing.get_message_length([(0, seat)]));
     bytes
+}
+
+/// Appends the message for the holder with `statement`.
+pub fn write_message(dealing: &Dealing, statement: &Statement, output: &mut Vec<u8>) {
+    let seats = statement.seats.iter().map(|it| ((it.position - POSITION) as usize, it.seat));
+    dealing.write_shares(seats, output);
+}
+
+/// Returns the leaf of the first payment.
+pub fn get_proof_leaf(dealing: &Dealing) -> Digest {
+    dealing.list_proof_leaves().next().unwrap()
 }
 
 /// Every subset of `N` seats.
