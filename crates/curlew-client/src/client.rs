@@ -14,28 +14,27 @@ use curlew_api::{
 use curlew_rules::Policy;
 use serde::de::DeserializeOwned;
 
+use crate::failover::Routing;
 use crate::transport::{Transport, encode_json, format_target, parse_integer_header, read_body};
 use crate::{ClientConfig, ClientError};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// A client of one member's gateway. Clones share one connection.
+/// A client of one member's gateway processes. Clones share the connections.
 ///
-/// Submissions and the verdict stream retry by themselves. Every other call makes one attempt of
-/// at most 60 s.
+/// Submissions go to each process in turn, and other calls to one until it fails. Submissions and the
+/// verdict stream retry by themselves. Every other call tries each process once, within 60 s.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) transport: Arc<Transport>,
     member: Arc<str>,
-    url: Arc<str>,
 }
 
 impl Client {
     /// Reads the files that `config` names. The first call opens the connection, which goes
     /// straight to the gateway: proxy variables of the environment have no effect.
     pub fn new(config: &ClientConfig) -> Result<Self, ClientError> {
-        let (member, url) = ((*config.member).into(), config.url.trim_end_matches('/').into());
-        Ok(Self { transport: Arc::new(Transport::new(config)?), member, url })
+        Ok(Self { transport: Arc::new(Transport::new(config)?), member: (*config.member).into() })
     }
 
     /// Returns the member name of the configuration.
@@ -43,9 +42,14 @@ impl Client {
         &self.member
     }
 
-    /// Returns the gateway's URL without a trailing slash.
+    /// Returns the URL of the gateway that gets the reads, without a trailing slash.
     pub fn get_url(&self) -> &str {
-        &self.url
+        self.transport.endpoints.get_sticky_url()
+    }
+
+    /// Returns the number of gateway processes in the configuration.
+    pub fn count_gateways(&self) -> usize {
+        self.transport.endpoints.len()
     }
 
     /// Returns how many requests of this client and its clones the gateway has answered with 429.
@@ -96,7 +100,8 @@ impl Client {
     /// Checks an `advice` that this member received. It succeeds once for each position, and
     /// then fails with [`ProblemKind::AdviceReplayed`].
     pub async fn verify_advice(&self, advice: &Advice) -> Result<AdviceReceipt, ClientError> {
-        self.fetch_json("/v1/advice/verify", Some(encode_json(advice))).await
+        let body = Some(encode_json(advice));
+        decode_json(&self.fetch_bytes(Routing::AtMostOnce, "/v1/advice/verify", body).await?)
     }
 
     /// Returns a summary of the policy in force.
@@ -107,7 +112,10 @@ impl Client {
     /// Downloads the policy in force, and returns it with its version.
     pub async fn get_policy(&self) -> Result<(u64, Policy), ClientError> {
         let (version, encoding) = apply_timeout(async {
-            let response = self.transport.send_request("/v1/policy/encoded", "*/*", None).await?;
+            let response = self
+                .transport
+                .send_request(Routing::Sticky, "/v1/policy/encoded", "*/*", None)
+                .await?;
             Ok((parse_integer_header(&response, POLICY_VERSION_HEADER), read_body(response).await?))
         })
         .await?;
@@ -162,17 +170,17 @@ impl Client {
 
     /// Succeeds if the gateway process responds.
     pub async fn check_health(&self) -> Result<(), ClientError> {
-        self.fetch_bytes("/health", None).await.map(drop)
+        self.fetch_bytes(Routing::Sticky, "/health", None).await.map(drop)
     }
 
     /// Succeeds if the gateway takes submissions; the error gives the reason if it does not.
     pub async fn check_readiness(&self) -> Result<(), ClientError> {
-        self.fetch_bytes("/ready", None).await.map(drop)
+        self.fetch_bytes(Routing::Sticky, "/ready", None).await.map(drop)
     }
 
     /// Returns the gateway's metrics in the OpenMetrics text format.
     pub async fn get_metrics(&self) -> Result<String, ClientError> {
-        let body = self.fetch_bytes("/metrics", None).await?;
+        let body = self.fetch_bytes(Routing::Sticky, "/metrics", None).await?;
         String::from_utf8(body.into()).map_err(ClientError::from_response)
     }
 
@@ -181,16 +189,24 @@ impl Client {
         target: &str,
         body: Option<Bytes>,
     ) -> Result<T, ClientError> {
-        let response = self.fetch_bytes(target, body).await?;
-        serde_json::from_slice(&response).map_err(ClientError::from_response)
+        decode_json(&self.fetch_bytes(Routing::Sticky, target, body).await?)
     }
 
-    async fn fetch_bytes(&self, target: &str, body: Option<Bytes>) -> Result<Bytes, ClientError> {
+    async fn fetch_bytes(
+        &self,
+        routing: Routing,
+        target: &str,
+        body: Option<Bytes>,
+    ) -> Result<Bytes, ClientError> {
         apply_timeout(async {
-            read_body(self.transport.send_request(target, "*/*", body).await?).await
+            read_body(self.transport.send_request(routing, target, "*/*", body).await?).await
         })
         .await
     }
+}
+
+fn decode_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, ClientError> {
+    serde_json::from_slice(body).map_err(ClientError::from_response)
 }
 
 async fn apply_timeout<T>(

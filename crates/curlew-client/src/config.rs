@@ -12,6 +12,9 @@ use crate::ClientError;
 pub struct ClientConfig {
     /// The gateway's URL, such as `https://gateway.example:8443`.
     pub url: String,
+    /// The URLs of the member's further gateway processes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replica_urls: Vec<String>,
     /// A PEM file with the only certificates that the client trusts.
     pub ca_certificate_file: PathBuf,
     /// A file with the bearer token.

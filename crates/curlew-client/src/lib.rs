@@ -1,5 +1,5 @@
 //! An asynchronous client for the Curlew gateway API. It runs on Tokio and multiplexes its
-//! requests over one HTTP/2 connection.
+//! requests over one HTTP/2 connection to each of the member's gateway processes.
 //!
 //! ```no_run
 //! use std::time::Duration;
@@ -20,6 +20,7 @@ mod client;
 mod config;
 mod days;
 mod error;
+mod failover;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod lines;

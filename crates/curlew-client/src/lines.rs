@@ -1,28 +1,37 @@
 //! The decoding of newline-delimited JSON responses.
 
+use std::sync::Arc;
+
+use http::Response;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use serde::de::DeserializeOwned;
 
 use crate::ClientError;
+use crate::failover::Endpoint;
 
 const MAX_LINE_BYTES: usize = 64 << 10;
 
 /// Reads the documents of a streamed response.
 pub(crate) struct LineReader {
     body: Incoming,
+    endpoint: Option<Arc<Endpoint>>,
     decoder: LineDecoder,
 }
 
 impl LineReader {
-    pub fn new(body: Incoming) -> Self {
-        Self { body, decoder: LineDecoder::default() }
+    pub fn new(response: Response<Incoming>) -> Self {
+        let endpoint = response.extensions().get().cloned();
+        Self { body: response.into_body(), endpoint, decoder: LineDecoder::default() }
     }
 
     /// Returns the documents that the next chunk completes, or `None` at the end of the response.
     pub async fn read_batch<T: DeserializeOwned>(&mut self) -> Result<Option<Vec<T>>, ClientError> {
         let Some(frame) = self.body.frame().await else { return Ok(None) };
-        let frame = frame.map_err(|error| ClientError::from_transport(&error))?;
+        let frame = frame.map_err(|error| {
+            self.endpoint.as_deref().inspect(|endpoint| endpoint.mark_failed());
+            ClientError::from_transport(&error)
+        })?;
         self.decoder.decode_chunk(&frame.into_data().unwrap_or_default()).map(Some)
     }
 }

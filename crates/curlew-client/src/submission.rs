@@ -8,6 +8,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::{sleep, timeout as run_with_timeout};
 
+use crate::failover::Routing;
 use crate::lines::LineReader;
 use crate::retry::Backoff;
 use crate::transport::{Transport, encode_json, format_target};
@@ -141,8 +142,12 @@ impl Submission {
         let payments: Vec<_> = indices.iter().map(|&index| &self.payments[index]).collect();
         let query = SubmitQuery { wait: self.wait, timeout_ms: Some(MAX_WAIT.as_millis() as u64) };
         let target = format_target("/v1/payments", &query);
-        match self.transport.send_request(&target, NDJSON, Some(encode_json(&payments))).await {
-            Ok(response) => Ok(Attempt { indices, reader: LineReader::new(response.into_body()) }),
+        match self
+            .transport
+            .send_request(Routing::RoundRobin, &target, NDJSON, Some(encode_json(&payments)))
+            .await
+        {
+            Ok(response) => Ok(Attempt { indices, reader: LineReader::new(response) }),
             Err(mut error) => {
                 if let ClientError::Rejected { problem, .. } = &mut error {
                     problem.index = problem.index.and_then(|index| indices.get(index).copied());

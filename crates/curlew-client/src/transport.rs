@@ -11,37 +11,67 @@ use http::uri::Scheme;
 use http::{HeaderValue, Method, Request, Response, StatusCode, Uri};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
-use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::{self, connect::HttpConnector};
-use hyper_util::rt::{TokioExecutor, TokioTimer};
-use rustls::pki_types::{CertificateDer, pem::PemObject};
+use hyper_rustls::{HttpsConnectorBuilder, MaybeHttpsStream};
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::{self};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use serde::Serialize;
+use tokio::net::TcpStream;
+use tower::BoxError;
+use tower::timeout::Timeout;
+use tower::util::BoxCloneSyncService;
 
 use crate::config::read_text;
+use crate::failover::{Endpoint, Endpoints};
 use crate::{ClientConfig, ClientError};
 
 /// The limit for a response that is not a stream; the largest policy is several times smaller.
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const PING_TIMEOUT: Duration = Duration::from_secs(10);
+/// With several gateways, a paused one is given up within 2 s, so that a payment has time for a
+/// second attempt within 3 s.
+const FAILOVER_PING_INTERVAL: Duration = Duration::from_millis(300);
+const FAILOVER_TIMEOUT: Duration = Duration::from_millis(1300);
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
 
+type Connector = BoxCloneSyncService<Uri, MaybeHttpsStream<TokioIo<TcpStream>>, BoxError>;
+
 pub(crate) struct Transport {
-    pool: legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
-    base_url: String,
+    pool: legacy::Client<Connector, Full<Bytes>>,
+    pub endpoints: Endpoints,
     authorization: HeaderValue,
     /// The responses with status 429 so far.
     pub overload_count: AtomicU64,
 }
 
+/// The failure of a request to one gateway.
+pub(crate) struct Failure {
+    pub error: ClientError,
+    /// Whether the gateway may have executed the request.
+    pub is_outcome_unknown: bool,
+}
+
+impl From<ClientError> for Failure {
+    fn from(error: ClientError) -> Self {
+        Self { error, is_outcome_unknown: false }
+    }
+}
+
 impl Transport {
     pub fn new(config: &ClientConfig) -> Result<Self, ClientError> {
         let is_https = |url: Uri| url.scheme() == Some(&Scheme::HTTPS) && url.query().is_none();
-        if !config.url.parse().is_ok_and(is_https) {
-            let message = format!("url is {:?}, expected https://HOST:PORT", config.url);
-            return Err(ClientError::Config(message));
+        let urls = [&config.url].into_iter().chain(&config.replica_urls);
+        if let Some(url) = urls.clone().find(|url| !url.parse().is_ok_and(is_https)) {
+            return Err(ClientError::Config(format!("url is {url:?}, expected https://HOST:PORT")));
         }
+        let (connect_timeout, ping_interval, ping_timeout) = match config.replica_urls.is_empty() {
+            true => (CONNECT_TIMEOUT, KEEP_ALIVE_INTERVAL, PING_TIMEOUT),
+            false => (FAILOVER_TIMEOUT, FAILOVER_PING_INTERVAL, FAILOVER_TIMEOUT),
+        };
         let token = read_text(&config.token_file)?;
         let mut authorization = HeaderValue::try_from(format!("Bearer {}", token.trim()))
             .map_err(|error| ClientError::from_file(&config.token_file, error))?;
@@ -50,7 +80,7 @@ impl Transport {
         let mut tcp_connector = HttpConnector::new();
         tcp_connector.enforce_http(false);
         tcp_connector.set_nodelay(true);
-        tcp_connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        tcp_connector.set_connect_timeout(Some(connect_timeout));
         let connector = HttpsConnectorBuilder::new()
             .with_tls_config(build_tls_config(config)?)
             .https_only()
@@ -62,23 +92,29 @@ impl Transport {
             .http2_initial_stream_window_size(STREAM_WINDOW_BYTES)
             .http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             // Pings detect a gateway that lost power, which closes no connection.
-            .http2_keep_alive_interval(KEEP_ALIVE_INTERVAL)
-            .http2_keep_alive_timeout(PING_TIMEOUT)
-            .build(connector);
-        let base_url = config.url.trim_end_matches('/').into();
-        Ok(Self { pool, base_url, authorization, overload_count: AtomicU64::new(0) })
+            .http2_keep_alive_interval(ping_interval)
+            .http2_keep_alive_timeout(ping_timeout)
+            // The kernel accepts the connections of a paused process, whose handshake then hangs.
+            .build(Connector::new(Timeout::new(connector, connect_timeout)));
+        Ok(Self {
+            pool,
+            endpoints: Endpoints::new(urls),
+            authorization,
+            overload_count: AtomicU64::new(0),
+        })
     }
 
     /// Sends a POST request with the JSON `body`, or a GET request if there is none, and converts
     /// an error status to [`ClientError::Rejected`].
-    pub async fn send_request(
+    pub async fn send_to(
         &self,
+        endpoint: &Endpoint,
         target: &str,
         accept: &'static str,
         body: Option<Bytes>,
-    ) -> Result<Response<Incoming>, ClientError> {
+    ) -> Result<Response<Incoming>, Failure> {
         let mut builder = Request::builder()
-            .uri([&self.base_url, target].concat())
+            .uri([&endpoint.base_url, target].concat())
             .header(AUTHORIZATION, self.authorization.clone())
             .header(ACCEPT, HeaderValue::from_static(accept));
         if body.is_some() {
@@ -93,9 +129,12 @@ impl Transport {
             Ok(response) => {
                 let is_overloaded = response.status() == StatusCode::TOO_MANY_REQUESTS;
                 self.overload_count.fetch_add(is_overloaded.into(), Ordering::Relaxed);
-                Err(read_rejection(response).await)
+                Err(read_rejection(response).await.into())
             }
-            Err(error) => Err(ClientError::from_transport(&error)),
+            Err(error) => Err(Failure {
+                is_outcome_unknown: !error.is_connect(),
+                error: ClientError::from_transport(&error),
+            }),
         }
     }
 }

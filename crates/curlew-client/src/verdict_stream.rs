@@ -9,6 +9,7 @@ use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use tokio::time::{sleep, timeout};
 
+use crate::failover::Routing;
 use crate::lines::LineReader;
 use crate::retry::Backoff;
 use crate::transport::{Transport, format_target};
@@ -77,8 +78,9 @@ impl Follower {
             Some(reader) => reader,
             None => {
                 let target = format_target("/v1/verdicts/stream", &self.query);
-                let response = self.transport.send_request(&target, NDJSON, None).await?;
-                LineReader::new(response.into_body())
+                let response =
+                    self.transport.send_request(Routing::Sticky, &target, NDJSON, None).await?;
+                LineReader::new(response)
             }
         };
         let ended = || ClientError::Connection("the verdict stream ended".into());

@@ -131,6 +131,12 @@ pub trait GatewayBackend: Send + Sync + 'static {
     /// Returns a channel that changes when [`Self::list_transactions`] may have changed.
     fn watch_changes(&self) -> watch::Receiver<u64>;
 
+    /// Makes the first states of later submissions at least those that any of the member's gateway
+    /// processes has reported. It precedes a submission whose response shows pending payments.
+    fn synchronize_states(&self) -> impl Future<Output = Result<(), BackendError>> + Send {
+        async { Ok(()) }
+    }
+
     /// Queues all of `payments` (1 to 4,096) or none. A payment whose identifier and content are
     /// known, from this call or an earlier one, is the same payment.
     ///

@@ -16,11 +16,13 @@ use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::SetOnce;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::query::reject_unexpected_query;
+use crate::quota::Quota;
 use crate::wire::MeteredSocket;
 use crate::{HttpMetrics, Limits, ServerError};
 
@@ -31,11 +33,16 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const PING_INTERVAL: Duration = Duration::from_secs(30);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+/// While the server drains, the time for a request that is on its way, and for a response to leave.
+const DRAIN_DELAY: Duration = Duration::from_millis(100);
 const MAX_HEAD_BYTES: u32 = 64 << 10;
 /// A submission occupies a stream until its verdicts arrive, so thousands are open at once.
 const MAX_STREAMS_PER_CONNECTION: u32 = 32_768;
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+
+/// Set when a server begins to drain.
+pub(crate) type DrainSignal = Arc<SetOnce<()>>;
 
 /// A running server. Dropping it closes the listener and every connection.
 #[must_use = "the server stops when it is dropped"]
@@ -45,6 +52,9 @@ pub struct Server {
     task: JoinHandle<()>,
     /// Another listener with the same lifetime.
     pub(crate) companion: Option<Box<Self>>,
+    /// The requests that [`Self::drain`] waits for.
+    pub(crate) requests: Option<Quota>,
+    drain_signal: DrainSignal,
 }
 
 impl Server {
@@ -53,10 +63,25 @@ impl Server {
         self.local_address
     }
 
+    /// Closes the listener, ends the verdict streams, asks clients to send no further request, and
+    /// waits until those in progress have their responses.
+    pub async fn drain(mut self) {
+        let _ = self.drain_signal.set(());
+        // A client need not confirm the end of an idle connection.
+        let wait_for_requests = async {
+            if let Some(requests) = &self.requests {
+                requests.wait_until_unused(2 * DRAIN_DELAY).await;
+            }
+        };
+        tokio::select! {
+            _ = &mut self.task => {}
+            () = wait_for_requests => {}
+        }
+    }
+
     /// Stops the server and waits until its port is free.
     pub async fn stop(mut self) {
         self.task.abort();
-        // The task never returns, so the result is its cancellation.
         let _ = (&mut self.task).await;
         if let Some(companion) = self.companion.take() {
             Box::pin(companion.stop()).await;
@@ -87,6 +112,7 @@ pub(crate) struct Endpoint {
     pub tls: Option<TlsAcceptor>,
     pub limits: Limits,
     pub metrics: HttpMetrics,
+    pub drain_signal: DrainSignal,
 }
 
 impl Endpoint {
@@ -97,6 +123,8 @@ impl Endpoint {
             bind_listener(address).map_err(|error| ServerError::Listen { address, error })?;
         Ok(Server {
             local_address,
+            requests: None,
+            drain_signal: self.drain_signal.clone(),
             task: tokio::spawn(Arc::new(self).accept_connections(listener)),
             companion: None,
         })
@@ -107,6 +135,7 @@ impl Endpoint {
         loop {
             let has_capacity = connections.len() < self.limits.connection_count.max(1);
             tokio::select! {
+                biased;
                 Some(_) = connections.join_next() => {}
                 result = listener.accept(), if has_capacity => match result {
                     Ok((socket, _)) => {
@@ -118,8 +147,11 @@ impl Endpoint {
                         sleep(ACCEPT_RETRY_DELAY).await;
                     }
                 },
+                _ = self.drain_signal.wait() => break,
             }
         }
+        drop(listener);
+        while connections.join_next().await.is_some() {}
     }
 
     async fn serve_socket(self: Arc<Self>, socket: TcpStream) {
@@ -146,13 +178,24 @@ impl Endpoint {
         });
         let builder = configure_protocols();
         let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
-        let result = match timeout(self.limits.authentication_timeout, connection.as_mut()).await {
-            Ok(result) => result,
-            Err(_) if trust.0.load(Ordering::Relaxed) => connection.await,
+        let wait_for_drain = async {
+            self.drain_signal.wait().await;
+            sleep(DRAIN_DELAY).await;
+        };
+        let wait_for_distrust = async {
+            sleep(self.limits.authentication_timeout).await;
+            !trust.0.load(Ordering::Relaxed)
+        };
+        let result = tokio::select! {
+            result = connection.as_mut() => result,
             // Peers without a token must not occupy the connection limit.
-            Err(_) => {
+            true = wait_for_distrust => {
                 connection.as_mut().graceful_shutdown();
                 timeout(SHUTDOWN_TIMEOUT, connection).await.unwrap_or(Ok(()))
+            }
+            () = wait_for_drain => {
+                connection.as_mut().graceful_shutdown();
+                connection.await
             }
         };
         if let Err(error) = result {

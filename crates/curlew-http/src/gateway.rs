@@ -10,7 +10,7 @@ use axum::routing::get;
 use curlew_api::ProblemKind;
 
 use crate::body::BodyReader;
-use crate::connection::{ConnectionTrust, Endpoint};
+use crate::connection::{ConnectionTrust, DrainSignal, Endpoint};
 use crate::credentials::{get_bearer_token, is_known_token};
 use crate::error::ApiError;
 use crate::quota::{Quota, attach_permit};
@@ -39,6 +39,7 @@ pub async fn serve<B: GatewayBackend>(
     let gateway = Arc::new(Gateway {
         viewer_key: ViewerKey::new(&config.viewer_secret),
         web_address: OnceLock::new(),
+        drain_signal: DrainSignal::default(),
         config,
         backend: backend.clone(),
         body_reader: BodyReader::new(&limits),
@@ -60,7 +61,13 @@ pub async fn serve<B: GatewayBackend>(
         }
         let router = web_page::add_fallbacks(build_page_router(TokenKind::Viewer));
         let limits = Limits { connection_count: WEB_CONNECTION_COUNT, ..limits };
-        let endpoint = Endpoint { router, tls: None, limits, metrics: HttpMetrics::default() };
+        let endpoint = Endpoint {
+            router,
+            tls: None,
+            limits,
+            metrics: HttpMetrics::default(),
+            drain_signal: Arc::default(),
+        };
         let server = endpoint.start_server(address)?;
         gateway.web_address.get_or_init(|| server.get_local_address());
         companion = Some(Box::new(server));
@@ -71,9 +78,10 @@ pub async fn serve<B: GatewayBackend>(
         .merge(build_page_router(TokenKind::Any))
         .route("/openapi.json", get(openapi::get_description))
         .merge(monitoring::build_router(check_readiness, encode_metrics));
-    let endpoint = Endpoint { router: web_page::add_fallbacks(router), tls, limits, metrics };
+    let (router, drain_signal) = (web_page::add_fallbacks(router), gateway.drain_signal.clone());
+    let endpoint = Endpoint { router, tls, limits, metrics, drain_signal };
     let mut server = endpoint.start_server(listen_address)?;
-    server.companion = companion;
+    (server.companion, server.requests) = (companion, Some(gateway.requests.clone()));
     Ok(server)
 }
 
@@ -94,6 +102,7 @@ pub(crate) struct Gateway<B> {
     pub viewer_key: ViewerKey,
     /// The bound address of [`ApiConfig::web_listen_address`].
     pub web_address: OnceLock<SocketAddr>,
+    pub drain_signal: DrainSignal,
     requests: Quota,
 }
 

@@ -31,8 +31,14 @@ pub async fn serve_monitoring(
 ) -> Result<Server, ServerError> {
     let router = add_fallbacks(build_router(check_readiness, encode_metrics));
     let limits = Limits { connection_count: CONNECTION_COUNT, ..Limits::default() };
-    Endpoint { router, tls: None, limits, metrics: HttpMetrics::default() }
-        .start_server(listen_address)
+    Endpoint {
+        router,
+        tls: None,
+        limits,
+        metrics: HttpMetrics::default(),
+        drain_signal: Arc::default(),
+    }
+    .start_server(listen_address)
 }
 
 struct Probes {

@@ -1,6 +1,7 @@
 //! Bounds on concurrent work.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::response::Response;
@@ -11,6 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::error::ApiError;
 
 /// A bound on concurrent uses of a resource, beyond which requests get 429.
+#[derive(Clone, Debug)]
 pub(crate) struct Quota {
     unit: &'static str,
     limit: usize,
@@ -28,6 +30,18 @@ impl Quota {
             let detail = format!("the limit of {} concurrent {} is reached", self.limit, self.unit);
             ApiError::new(ProblemKind::Overloaded, detail)
         })
+    }
+
+    /// Returns once no unit is reserved at both ends of an `interval`.
+    pub async fn wait_until_unused(&self, interval: Duration) {
+        let is_unused = || self.semaphore.available_permits() == self.limit;
+        loop {
+            let was_unused = is_unused();
+            tokio::time::sleep(interval).await;
+            if was_unused && is_unused() {
+                return;
+            }
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use curlew_api::{
     LatestReaudits, MAX_WAIT, NDJSON, PaymentLookup, PaymentQuery, PaymentRecord, PaymentResult,
-    PaymentUpdate, Problem, ProblemKind, RefusalReason, SubmitQuery,
+    PaymentUpdate, Problem, ProblemKind, RefusalReason, SubmitQuery, Wait,
 };
 use curlew_rules::{MemberId, Policy};
 use tokio::sync::mpsc;
@@ -56,6 +56,9 @@ pub(crate) async fn submit_payments<B: GatewayBackend>(
     let Query(query) = query?;
     let timeout = parse_wait_timeout(query.timeout_ms)?;
     let (payments, is_array) = prepare_payments(&gateway, body).await?;
+    if query.wait == Wait::None {
+        gateway.await_backend(gateway.backend.synchronize_states()).await?;
+    }
     if is_streamed {
         let progress =
             Progress::new(queue_payments(&gateway, payments).await?, query.wait, timeout);

@@ -11,7 +11,7 @@ use curlew_api::{
     VerdictQuery, VerdictStreamQuery,
 };
 use curlew_rules::{MemberDirectory, MemberId};
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 
 use super::verdict_stream::Follower;
 use super::{GatewayState, QueryResult, encode_lines};
@@ -84,7 +84,9 @@ pub(crate) async fn stream_verdicts<B: GatewayBackend>(
     let permit = gateway.verdict_streams.reserve_units(1)?;
     // A backend that cannot list fails here, while the status code can still report it.
     gateway.await_backend(gateway.backend.list_transactions(query.from, 1)).await?;
-    let batches = Follower::new(gateway, query.from, filter).into_stream();
+    let drain_signal = gateway.drain_signal.clone();
+    let batches = (Follower::new(gateway, query.from, filter).into_stream())
+        .take_until(async move { *drain_signal.wait().await });
     let chunks = batches.map_ok(|events| encode_lines(events.into_iter()));
     let response = ([(CONTENT_TYPE, NDJSON)], Body::from_stream(chunks)).into_response();
     Ok(attach_permit(response, permit))

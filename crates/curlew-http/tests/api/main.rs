@@ -2,6 +2,7 @@
 
 mod connections;
 mod errors;
+mod failover;
 mod openapi;
 mod resources;
 mod statements;

@@ -72,6 +72,16 @@ impl Fixture {
         Self { backend, config, client_config, client, token, server: Some(server), directory }
     }
 
+    /// Starts another server with the same credentials, and returns it with its backend and its URL.
+    pub async fn start_replica(&self) -> (Server, Arc<TestBackend>, String) {
+        let config =
+            ApiConfig { listen_address: "127.0.0.1:0".parse().unwrap(), ..self.config.clone() };
+        let backend = Arc::new(TestBackend::new(build_policy()));
+        let server = start_server(&config, &backend).await;
+        let url = format!("https://{}", server.get_local_address());
+        (server, backend, url)
+    }
+
     pub async fn stop_server(&mut self) {
         self.server.take().unwrap().stop().await;
         self.backend.simulate_crash();

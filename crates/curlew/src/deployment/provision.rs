@@ -123,6 +123,7 @@ pub fn provision_member(layout: &Layout, plan: &MemberPlan) -> anyhow::Result<Pu
     let client_file = layout.client_config_file(name);
     let client_config = ClientConfig {
         url: format!("https://{}", api.public_address),
+        replica_urls: Vec::new(),
         ca_certificate_file: format!("{name}.crt").into(),
         token_file: format!("{name}.token").into(),
         member: name.clone(),

@@ -1,0 +1,82 @@
+//! A client of several gateway processes, and a server that drains.
+
+use curlew_api::{PaymentState, VerdictStreamQuery, Wait};
+use curlew_client::{Client, ClientConfig};
+use futures::TryStreamExt;
+use tokio::net::TcpListener;
+
+use crate::support::*;
+
+/// Returns a client whose first gateway has `first_url`, and whose second is that of `fixture`.
+fn create_client(fixture: &Fixture, first_url: &str) -> Client {
+    let (url, config) = (first_url.to_owned(), fixture.client_config.clone());
+    Client::new(&ClientConfig { replica_urls: vec![config.url.clone()], url, ..config }).unwrap()
+}
+
+async fn submit_separately(client: &Client, payment_count: usize) {
+    for payment in build_payments(payment_count) {
+        client.submit_payments([payment], Wait::None, TIMEOUT).await.unwrap();
+    }
+}
+
+fn count_requests(backend: &TestBackend) -> usize {
+    backend.lock_state().request_lengths.len()
+}
+
+#[tokio::test]
+async fn submissions_alternate_between_the_gateways_that_are_ready() {
+    let fixture = Fixture::start().await;
+    let (_server, backend, url) = fixture.start_replica().await;
+    let client = create_client(&fixture, &url);
+    submit_separately(&client, 4).await;
+    assert_eq!([count_requests(&backend), count_requests(&fixture.backend)], [2, 2]);
+
+    backend.lock_state().outage = Some("starting");
+    submit_separately(&client, 4).await;
+    assert_eq!([count_requests(&backend), count_requests(&fixture.backend)], [2, 6]);
+
+    backend.lock_state().outage = None;
+    wait_until(async || {
+        submit_separately(&client, 1).await;
+        count_requests(&backend) > 2
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn read_fails_over_from_a_paused_or_stopped_gateway() {
+    let fixture = Fixture::start().await;
+    // The kernel accepts its connections, and nothing answers them.
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let paused_url = format!("https://{}", listener.local_addr().unwrap());
+    create_client(&fixture, &paused_url).list_members().await.unwrap();
+
+    let (server, _, url) = fixture.start_replica().await;
+    let client = create_client(&fixture, &url);
+    client.list_members().await.unwrap();
+    assert_eq!(client.get_url(), url);
+    server.stop().await;
+    client.list_members().await.unwrap();
+    assert_eq!(client.get_url(), fixture.client_config.url);
+}
+
+#[tokio::test]
+async fn draining_server_finishes_submissions_and_ends_verdict_streams() {
+    let fixture = Fixture::start().await;
+    let (server, backend, url) = fixture.start_replica().await;
+    let client = Client::new(&ClientConfig { url, ..fixture.client_config.clone() }).unwrap();
+    let mut verdicts = client.stream_verdicts(VerdictStreamQuery { from: 1, member: None });
+    let follower = tokio::spawn(async move { while verdicts.try_next().await.is_ok() {} });
+    let drain = async {
+        wait_until(async || count_requests(&backend) == 1).await;
+        let accept = async {
+            wait_until(async || client.check_health().await.is_err()).await;
+            backend.accept_payments(1);
+        };
+        tokio::join!(server.drain(), accept);
+    };
+    let submit = client.submit_payments(build_payments(1), Wait::Accepted, TIMEOUT);
+    let states = tokio::join!(submit, drain).0.unwrap();
+    assert!(matches!(states[..], [PaymentState::Accepted { .. }]));
+    follower.abort();
+}
