@@ -1,27 +1,34 @@
 //! The verdicts of the daily rules.
 
-use curlew_rules::{Currency, SettlementDate};
+use curlew_rules::{BarReason, Currency, DayStatus, SettlementDate};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::Verdict;
+use crate::{PaymentState, RefusalReason, Verdict};
 
-/// The progress of a settlement date, in order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum DayStatus {
-    /// The date is too far from today to take payments, and is not cut off.
-    OutsideWindow,
-    /// It takes payments.
-    Open,
-    /// It takes no more payments, and its totals are being computed.
-    CutOff,
-    /// Its totals are fixed, and it takes statements.
-    TotalsFixed,
-    /// It takes no more statements, and its final verdicts are being computed.
-    Closing,
-    /// Its verdicts are final.
-    Closed,
+impl From<BarReason> for RefusalReason {
+    fn from(reason: BarReason) -> Self {
+        match reason {
+            BarReason::DayCutOff => Self::DayCutOff,
+            BarReason::DayClosed => Self::DayClosed,
+            BarReason::DateOutsideWindow => Self::DateOutsideWindow,
+            BarReason::TotalsNotFixed => Self::TotalsNotFixed,
+            BarReason::GroupLimit => Self::GroupLimit,
+            BarReason::PaymentLimit => Self::PaymentLimit,
+            BarReason::UnknownCurrency => Self::UnknownCurrency,
+            BarReason::MemberNotEligible => Self::MemberNotEligible,
+        }
+    }
+}
+
+impl PaymentState {
+    /// Replaces a transient refusal with the reason why `check_admission` rejects a new attempt, if it does.
+    pub fn explain_refusal(self, check_admission: impl FnOnce() -> Result<(), BarReason>) -> Self {
+        match self.is_transient_refusal().then(check_admission) {
+            Some(Err(reason)) => Self::Refused(reason.into()),
+            _ => self,
+        }
+    }
 }
 
 /// A remark on how a daily verdict came about. It never replaces the verdict.

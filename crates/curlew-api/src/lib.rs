@@ -17,10 +17,10 @@ mod verdict;
 use std::time::Duration;
 
 pub use advice::{ADVICE_VERSION, Advice, AdviceReceipt};
-pub use curlew_rules::{PaymentRecord, StatementRecord};
+pub use curlew_rules::{DayStatus, PaymentRecord, ReauditRule, StatementRecord};
 pub use custody::{CampaignSummary, CheckpointSummary, CustodySnapshot};
 pub use day::{
-    DailyCertificateQuery, DailyMark, DailyVerdicts, DayQuery, DayReport, DayStatus, ExposurePage,
+    DailyCertificateQuery, DailyMark, DailyVerdicts, DayQuery, DayReport, ExposurePage,
     ExposureQuery,
 };
 pub use listing::{ListedTransaction, Page};
@@ -38,7 +38,7 @@ pub use payment::{
 };
 pub use problem::{Problem, ProblemKind};
 pub use reaudit::{
-    LatestReaudit, LatestReaudits, ReauditCertificateQuery, ReauditPage, ReauditQuery, ReauditRule,
+    LatestReaudit, LatestReaudits, ReauditCertificateQuery, ReauditPage, ReauditQuery,
     ReauditSummary, ReauditVerdict,
 };
 pub use statement::{StatementQuery, StatementResult};

@@ -1,32 +1,10 @@
 //! The verdicts of re-audits.
 
+use curlew_rules::ReauditRule;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::Verdict;
-
-/// A rule that depends on the policy and can be evaluated on a stored record.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum ReauditRule {
-    /// The amount is at most the transaction limit.
-    CounterpartyLimit,
-    /// No party that the payment names is listed.
-    Sanctions,
-}
-
-impl ReauditRule {
-    /// Every rule.
-    pub const ALL: [Self; 2] = [Self::CounterpartyLimit, Self::Sanctions];
-
-    /// The name in commands and results.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::CounterpartyLimit => "counterparty_limit",
-            Self::Sanctions => "sanctions",
-        }
-    }
-}
 
 /// The progress of the re-audit of one rule under one policy version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

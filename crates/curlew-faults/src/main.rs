@@ -8,16 +8,16 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use clap::builder::RangedU64ValueParser;
-use clap::{Args, Parser, Subcommand};
-use curlew::cluster::{LocalCluster, Topology};
-use curlew::wait_for_signal;
+use clap::{Args, Parser};
 use curlew_client::{Client, ClientConfig};
+use curlew_devnet::cluster::{LocalCluster, Role, Topology};
 use curlew_faults::phases::{Phase, PhaseFigures};
 use curlew_faults::readings::take_reading;
 use curlew_faults::recorder::Recording;
 use curlew_faults::records::RecordReader;
 use curlew_faults::run::{RunOptions, run_scenarios};
 use curlew_faults::scenarios::Scenario;
+use curlew_operator::process::{raise_open_file_limit, run_node, wait_for_signal};
 
 /// Checks Curlew's promises on a real cluster
 #[derive(Parser)]
@@ -73,7 +73,8 @@ struct RunArguments {
     /// The members, each with one gateway
     #[arg(long, default_value_t = Topology::default().member_count, value_parser = RangedU64ValueParser::<usize>::new().range(3..))]
     members: usize,
-    /// The `curlew` executable that the nodes run [default: the nodes built into this tool]
+    /// The `curlew` executable for nodes and commands [default: the nodes built into this tool, and
+    /// the `curlew` beside it or on the PATH]
     #[arg(long, value_name = "FILE")]
     executable: Option<PathBuf>,
     /// Where to create the clusters
@@ -104,11 +105,26 @@ struct RecordArguments {
     load: LoadArguments,
 }
 
+/// Parses the arguments `ROLE run --config FILE`.
+fn parse_node_command() -> Option<(Role, PathBuf)> {
+    let [_, name, command, option, file] = Vec::from_iter(std::env::args_os()).try_into().ok()?;
+    let role = [Role::Ledger, Role::Auditor, Role::Gateway]
+        .into_iter()
+        .find(|role| name == role.as_str())?;
+    (command == "run" && option == "--config").then(|| (role, file.into()))
+}
+
+/// Returns the `curlew` in the directory of this executable, or else the one on the `PATH`.
+fn find_command_executable() -> std::io::Result<PathBuf> {
+    let sibling = std::env::current_exe()?.with_file_name("curlew");
+    Ok(if sibling.exists() { sibling } else { "curlew".into() })
+}
+
 fn main() -> anyhow::Result<ExitCode> {
-    // A cluster starts its nodes from this executable, and a scenario its operator's commands.
-    let is_foreign = |name: String| !name.starts_with('-') && !Command::has_subcommand(&name);
-    if std::env::args().nth(1).is_some_and(|name| name != "help" && is_foreign(name)) {
-        return Ok(curlew::run_command_line());
+    // A cluster starts its nodes from this executable, which can have the feature `byzantine`.
+    if let Some((role, config_file)) = parse_node_command() {
+        raise_open_file_limit();
+        return run_node(role, &config_file).map(|()| ExitCode::SUCCESS);
     }
     let has_passed = match Command::parse() {
         Command::Run(arguments) => run_selections(arguments)?,
@@ -145,6 +161,10 @@ async fn run_selections(arguments: RunArguments) -> anyhow::Result<bool> {
         },
         rate: arguments.load.rate.into(),
         seed: arguments.load.seed,
+        command_executable: arguments
+            .executable
+            .clone()
+            .map_or_else(find_command_executable, Ok)?,
         executable: arguments.executable.map_or_else(std::env::current_exe, Ok)?,
         parent_directory: arguments.directory,
         keeps_failures: arguments.keep_failures,

@@ -4,12 +4,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use curlew::operators::Operators;
-use curlew::policy::PolicyUpdate;
-use curlew::workload::policy::generate_limit_rows;
+use curlew_devnet::Operators;
 use curlew_history::Event;
 use curlew_messages::NodeId;
 use curlew_messages::maintenance::Status;
+use curlew_operator::policy::PolicyUpdate;
+use curlew_operator::policy::synthetic::generate_limit_rows;
 use serde::de::DeserializeOwned;
 use tokio::process::Command;
 
@@ -33,7 +33,13 @@ impl CommandLine {
         command.args(arguments.split(' ')).args(["--output", "json", "--cluster"]);
         let output = command.arg(&self.cluster_directory).kill_on_drop(true).output();
         let output = (tokio::time::timeout(COMMAND_TIMEOUT, output).await)
-            .with_context(|| format!("`curlew {arguments}` runs after {COMMAND_TIMEOUT:?}"))??;
+            .with_context(|| format!("`curlew {arguments}` runs after {COMMAND_TIMEOUT:?}"))?
+            .with_context(|| {
+                format!(
+                    "cannot run {}; build it with `cargo build --release`",
+                    self.executable.display()
+                )
+            })?;
         let message = String::from_utf8_lossy(&output.stderr);
         ensure!(output.status.success(), "`curlew {arguments}` failed: {}", message.trim());
         serde_json::from_slice(&output.stdout).context(format!("output of `curlew {arguments}`"))
@@ -59,7 +65,7 @@ impl Testbed {
             self.recorder.add_record(self.recorder.now_ms(), event);
         }
         for node in self.cluster.nodes().to_vec() {
-            self.cluster.set_executable(&node.name, &self.command_line.executable);
+            self.cluster.set_executable(&node.name, &self.node_executable);
         }
         Ok(())
     }

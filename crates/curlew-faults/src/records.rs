@@ -8,8 +8,8 @@ use std::fmt;
 use std::ops::Range;
 
 use anyhow::{Context, ensure};
-use curlew::cluster::{LocalCluster, Node, Role};
 use curlew_crypto::{Digest, Element, Extension, Seat, THRESHOLD, sharing};
+use curlew_devnet::cluster::{LocalCluster, Node, Role};
 use curlew_messages::codec;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::TOTALS_START;

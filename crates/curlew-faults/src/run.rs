@@ -7,11 +7,11 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use curlew::cluster::monitoring::fetch_metrics;
-use curlew::cluster::{LocalCluster, Role, Topology};
-use curlew::gateways::Gateways;
-use curlew::policy::PolicyUpdate;
+use curlew_devnet::Gateways;
+use curlew_devnet::cluster::monitoring::fetch_metrics;
+use curlew_devnet::cluster::{LocalCluster, Role, Topology};
 use curlew_history::{check_history, write_records};
+use curlew_operator::policy::PolicyUpdate;
 
 use crate::phases::{Phase, PhaseFigures};
 use crate::recorder::{History, Progress, Recording};
@@ -34,6 +34,8 @@ pub struct RunOptions {
     pub seed: u64,
     /// What the nodes run, with the arguments `ROLE run --config FILE`.
     pub executable: PathBuf,
+    /// The `curlew` executable that runs the operators' commands.
+    pub command_executable: PathBuf,
     /// Where the cluster's directory is created.
     pub parent_directory: PathBuf,
     /// Whether the directory of a failed run stays, with its history.
@@ -100,7 +102,7 @@ pub async fn run_scenarios(
     let cheaters =
         Vec::from_iter(has_cheater.then(|| cluster.members().names()[CHEATER_INDEX].clone()));
     let recording = Recording::start(clients, cheaters, options.rate, options.seed).await?;
-    testbed = Testbed::new(cluster, recording.recorder().clone(), &options.executable)?;
+    testbed = Testbed::new(cluster, recording.recorder().clone(), options)?;
     let result = inject_faults(&mut testbed, scenarios).await;
     if result.is_err() {
         let status = testbed.get_maintenance_status().await;

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use curlew::cluster::{LocalCluster, Node, Role};
 use curlew_crypto::{SoftwareKeystore, THRESHOLD};
+use curlew_devnet::cluster::{LocalCluster, Node, Role};
 use curlew_history::{Event, Fault, Record};
 use curlew_messages::codec::Stored;
 use curlew_messages::maintenance::TOTALS_START;

@@ -1,14 +1,14 @@
 //! A running cluster under load, and the faults that a scenario can inject into it.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use curlew::cluster::monitoring::{Probe, check_probe, fetch_metrics, sum_metric};
-use curlew::cluster::{LocalCluster, Node, Role};
 use curlew_client::Client;
+use curlew_devnet::cluster::monitoring::{Probe, check_probe, fetch_metrics, sum_metric};
+use curlew_devnet::cluster::{LocalCluster, Node, Role};
 use curlew_history::{Event, Fault};
 use curlew_messages::Network;
 use rustix::process::Signal;
@@ -18,6 +18,7 @@ use crate::disk::{SmallVolume, clear_directory};
 use crate::operator::CommandLine;
 use crate::phases::Phase;
 use crate::recorder::{Progress, Recorder, VERDICT_TIMEOUT, is_finished};
+use crate::run::RunOptions;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -34,6 +35,7 @@ pub const CHEATER_INDEX: usize = 1;
 pub struct Testbed {
     pub cluster: LocalCluster,
     pub command_line: CommandLine,
+    pub node_executable: PathBuf,
     pub recorder: Arc<Recorder>,
     /// The last one has not ended.
     pub phases: Vec<Phase>,
@@ -53,11 +55,15 @@ impl Testbed {
     pub fn new(
         cluster: LocalCluster,
         recorder: Arc<Recorder>,
-        executable: &Path,
+        options: &RunOptions,
     ) -> anyhow::Result<Self> {
         let cluster_directory = cluster.layout().0.clone();
         Ok(Self {
-            command_line: CommandLine { executable: executable.into(), cluster_directory },
+            command_line: CommandLine {
+                executable: options.command_executable.clone(),
+                cluster_directory,
+            },
+            node_executable: options.executable.clone(),
             fault_tolerance: Network::new(cluster.genesis().clone())?.max_faulty_firm_count(),
             cluster,
             recorder,

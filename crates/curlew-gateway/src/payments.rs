@@ -52,7 +52,9 @@ impl Payments {
             };
             let TransactionRecord { id_tag, terms, .. } = own_batch.records[index];
             let state = record.get_state(position);
-            let state = self.calendar.explain_refusal(state, terms.kind, terms.settlement_date);
+            let state = state.explain_refusal(|| {
+                self.calendar.check_admission(terms.kind, terms.settlement_date)
+            });
             match state {
                 PaymentState::Accepted { outcome: None, .. } => {
                     self.statistics.accepted_count += 1;
@@ -161,11 +163,11 @@ impl Gateway {
         let state = self.index_writer.get_state(row.position)?;
         Ok(Some((
             row.content_tag,
-            self.payments.calendar.explain_refusal(
-                state,
-                TransactionKind::Payment,
-                row.settlement_date,
-            ),
+            state.explain_refusal(|| {
+                self.payments
+                    .calendar
+                    .check_admission(TransactionKind::Payment, row.settlement_date)
+            }),
         )))
     }
 }

@@ -26,7 +26,7 @@ pub const TRANSACTION_CERTIFICATE_VERSION: u32 = 2;
 /// The format version of daily and re-audit certificates.
 pub const CERTIFICATE_VERSION: u32 = 1;
 
-/// The result of one rule. Unlike [`curlew_api::Verdict`] it has no pending value, so a certificate
+/// The result of one rule. Unlike the API's `Verdict` it has no pending value, so a certificate
 /// that claims one does not decode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

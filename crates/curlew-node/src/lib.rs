@@ -1,4 +1,4 @@
-//! The ledger, auditor and gateway processes: they connect the state machines of `curlew-protocol`
+//! The ledger, auditor and gateway processes: they connect the sans-IO node of each role
 //! to consensus, sockets, disks and clocks. Each `run_*` function blocks until SIGTERM or SIGINT.
 
 mod auditor;
@@ -7,14 +7,11 @@ pub mod config;
 pub mod distance;
 mod gateway;
 mod ledger;
-pub mod ledger_reader;
 mod links;
 pub mod membership;
 mod monitoring;
-pub mod operator;
 mod poll_interval;
 mod process;
-pub mod session;
 mod upgrade;
 
 pub use auditor::run_auditor;

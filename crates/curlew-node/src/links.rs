@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
+use curlew_ledger_client::describe_ledger_peer;
 use curlew_messages::entry::MAX_ENTRY_BYTES;
-use curlew_messages::genesis::FirmId;
 use curlew_messages::shards::{MAX_REPLICA_COUNT, ReplicaId};
 use curlew_messages::{Network, NodeId};
 use curlew_transport::{Config, Endpoint, Events, MAX_FRAME_BYTES, Peer};
@@ -62,11 +62,6 @@ pub(crate) fn get_instance(node: NodeId) -> u8 {
     node.as_replica().map_or(0, |(_, replica)| replica.0)
 }
 
-/// Returns the ledger nodes as the peers of any other node.
-pub(crate) fn list_ledger_peers(network: &Network) -> Vec<Peer<NodeId>> {
-    list_peers(network, NodeId::Operator(FirmId(0)))
-}
-
 /// Queues `frames`. One that cannot be queued is dropped; the protocol retransmits.
 pub(crate) fn send_frames(endpoint: &Endpoint<NodeId>, frames: Vec<(NodeId, Bytes)>) {
     for (recipient, frame) in frames {
@@ -84,9 +79,7 @@ fn describe_link(network: &Network, own: NodeId, peer: NodeId) -> Option<Peer<No
         // A new ledger node connects to the others until it has read its admission.
         (Ledger(own), Ledger(other)) if own == other => return None,
         (Ledger(_), _) => (None, MAX_ENTRY_BYTES + 16),
-        (_, Ledger(firm)) => {
-            (Some(network.get_firm_record(firm)?.ledger_address.clone()), MAX_FRAME_BYTES)
-        }
+        (_, Ledger(firm)) => return describe_ledger_peer(network, firm),
         (Auditor(own), Auditor(other)) if own != other => {
             (get_auditor_address(other).filter(|_| other < own), MAX_CONTROL_FRAME_BYTES)
         }

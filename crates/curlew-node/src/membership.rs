@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_crypto::Keystore;
+use curlew_ledger_client::LedgerSession;
 use curlew_messages::codec::Stored;
 use curlew_messages::roster::{RosterChanges, RosterId};
 use curlew_messages::{Network, NodeId};
@@ -20,10 +21,9 @@ use tracing::{info, warn};
 use crate::config::load_genesis;
 use crate::links::list_peers;
 use crate::process::{Identity, write_durably};
-use crate::session::LedgerSession;
 
 const ROSTER_FILE_NAME: &str = "roster";
-const NOTICE_PERIOD: Duration = Duration::from_secs(3);
+const GRACE_PERIOD: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
 struct RosterFile {
@@ -46,13 +46,13 @@ pub fn load_roster(network: &Network, directory: &Path) -> Network {
 
 /// Returns the network of `genesis_file`, at the roster that is stored beside that file. A process
 /// needs one when no ledger node has the key that the genesis lists.
-pub(crate) fn load_network(genesis_file: &Path) -> anyhow::Result<Network> {
+pub fn load_network(genesis_file: &Path) -> anyhow::Result<Network> {
     let network = Network::new(load_genesis(genesis_file)?)?;
     Ok(load_roster(&network, get_directory(genesis_file)))
 }
 
 /// Stores the roster for [`load_network`] if its ledger nodes differ from those in `stored`.
-pub(crate) fn store_ledger_nodes(network: &Network, stored: &Network, genesis_file: &Path) {
+pub fn store_ledger_nodes(network: &Network, stored: &Network, genesis_file: &Path) {
     if network.roster_id().version > stored.roster_id().version
         && network.list_ledger_nodes() != stored.list_ledger_nodes()
         && let Err(error) = store_roster(network, get_directory(genesis_file))
@@ -108,7 +108,7 @@ impl RosterUpdater {
     }
 
     /// Applies the versions that a ledger node executes. A retired node and an operator's replaced
-    /// key stay peers for [`NOTICE_PERIOD`], so that they receive the block with the change. Their
+    /// key stay peers for [`GRACE_PERIOD`], so that they receive the block with the change. Their
     /// entries have no effect.
     pub(crate) async fn follow_ledger(self, mut executed: watch::Receiver<Arc<Network>>) {
         let mut former_peers = Vec::new();
@@ -122,7 +122,7 @@ impl RosterUpdater {
                         self.publish_network(network);
                     }
                 }
-                () = tokio::time::sleep(NOTICE_PERIOD), if !former_peers.is_empty() => {
+                () = tokio::time::sleep(GRACE_PERIOD), if !former_peers.is_empty() => {
                     former_peers.clear();
                     self.set_peers(&self.network.borrow(), &[]);
                 }

@@ -13,12 +13,13 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use anyhow::bail;
+use curlew_ledger_client::list_ledger_peers;
 use curlew_messages::NodeId;
 use curlew_transport::{Event, Peer};
 use prometheus_client::registry::Registry;
 use tracing::info;
 
-use crate::links::{list_ledger_peers, start_endpoint_with_peers};
+use crate::links::start_endpoint_with_peers;
 use crate::process::{Identity, wait_for_shutdown};
 
 /// The version in a data directory's `owner` file. It rises in each release that changes a format.

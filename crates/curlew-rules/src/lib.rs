@@ -9,6 +9,7 @@ mod amount;
 mod currency;
 mod daily;
 mod date;
+mod day_status;
 mod member;
 mod member_totals;
 mod normalization;
@@ -16,6 +17,7 @@ mod outcome;
 mod parties;
 mod payment;
 mod policy;
+mod reaudit;
 mod record;
 mod screening;
 mod statement;
@@ -27,6 +29,7 @@ pub use amount::{AmountError, MAX_AMOUNT, format_amount, parse_amount, parse_bal
 pub use currency::{Currency, CurrencyError};
 pub use daily::{Account, DailyEvaluator, DailyOutcome};
 pub use date::{DateError, SettlementDate};
+pub use day_status::{BarReason, DayStatus};
 pub use member::{DirectoryError, MAX_MEMBER_COUNT, MemberDirectory, MemberId};
 pub use member_totals::{CounterpartyTotal, MemberTotals};
 pub use normalization::is_bic;
@@ -38,6 +41,7 @@ pub use policy::{
     MAX_POLICY_BYTES, MAX_SANCTIONS_KEY_COUNT, PartDifference, Policy, PolicyDifference,
     PolicyError, PolicyPart,
 };
+pub use reaudit::ReauditRule;
 pub use record::{
     MAX_PARTY_LENGTH, MAX_PAYMENT_ID_LENGTH, PaymentError, PaymentFault, PaymentRecord,
     ValidatedFields,

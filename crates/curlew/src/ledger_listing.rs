@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use curlew_client::api::{ListedTransaction, MAX_PAGE_LENGTH, Transaction, VerdictPage};
 use curlew_messages::NodeId;
-use curlew_node::ledger_reader::LedgerReader;
+use curlew_operator::ledger_reader::LedgerReader;
 use curlew_rules::MemberId;
 
 /// How long new blocks are awaited before pending verdicts are read again.

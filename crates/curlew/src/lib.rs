@@ -2,35 +2,30 @@
 
 #![warn(clippy::print_stderr, clippy::print_stdout)]
 
-/// Like `eprintln!`, but does not panic if stderr is closed: the abort would leave nodes running.
-macro_rules! print_notice {
-    ($($argument:tt)*) => {{
-        use std::io::Write as _;
-        let _ = writeln!(std::io::stderr(), $($argument)*);
-    }};
-}
+#[macro_use]
+extern crate curlew_operator;
 
-mod bench;
-mod campaigns;
-pub mod cluster;
 mod commands;
-mod day_phases;
 mod day_report;
-mod deployment;
 mod firms;
-pub mod gateways;
 mod ledger_listing;
 mod membership;
-pub mod operators;
-pub mod output;
 mod payment_file;
-pub mod policy;
-mod progress;
 mod reaudit;
 mod refusals;
-pub mod schedule;
 mod submit;
-pub mod workload;
 
-pub use bench::find_listing_end;
-pub use commands::{run_command_line, wait_for_signal};
+pub use commands::run_command_line;
+use curlew_devnet::{bench, schedule};
+pub use curlew_devnet::{cluster, workload};
+pub use curlew_operator::policy;
+use curlew_operator::{campaigns, day_phases, deployment, output, progress};
+
+mod gateways {
+    pub use curlew_devnet::Gateways;
+}
+
+mod operators {
+    pub use curlew_devnet::Operators;
+    pub use curlew_operator::operators::Refusal;
+}

@@ -7,9 +7,9 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use curlew::schedule::Schedule;
 use curlew_client::ClientError;
 use curlew_client::api::{PaymentRecord, PaymentState, PaymentStatus, PaymentUpdate, Wait};
+use curlew_devnet::schedule::Schedule;
 use curlew_history::Event;
 use curlew_rules::StatementRecord;
 use futures::TryStreamExt;

@@ -9,9 +9,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
-use curlew::workload::{Workload, WorkloadOptions, get_current_date};
 use curlew_client::Client;
 use curlew_client::api::{PaymentRecord, PaymentState};
+use curlew_devnet::workload::{Workload, WorkloadOptions, get_current_date};
 use curlew_history::{Event, Record, VERDICT_TIMEOUT_MS};
 use curlew_messages::genesis::Genesis;
 use curlew_rules::SizeClass;
@@ -158,7 +158,7 @@ impl Recorder {
             start: (Instant::now(), start_ms),
             sender_workload: create_workload(None)?,
             workloads: workloads.collect::<anyhow::Result<_>>()?,
-            first_position: curlew::find_listing_end(reader).await?,
+            first_position: curlew_devnet::bench::find_listing_end(reader).await?,
             is_paused: AtomicBool::new(false),
             clients,
             cheaters,

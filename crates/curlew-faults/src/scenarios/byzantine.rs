@@ -1,8 +1,8 @@
 //! Scenarios in which nodes deviate from the protocol.
 
 use anyhow::ensure;
-use curlew::cluster::{Node, Role};
-use curlew::policy::PolicyUpdate;
+use curlew_devnet::cluster::{Node, Role};
+use curlew_operator::policy::PolicyUpdate;
 
 use super::FAULT_DURATION;
 use crate::testbed::{CHEATER_INDEX, Testbed, read_counter, wait_for_increase, wait_until};

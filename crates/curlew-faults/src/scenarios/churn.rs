@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use curlew::cluster::{Node, Role};
 use curlew_client::api::HolderCounts;
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
+use curlew_devnet::cluster::{Node, Role};
 use curlew_history::Event;
 use curlew_messages::maintenance::{AuditorChange, Departure, Motion};
 use rand::SeedableRng;

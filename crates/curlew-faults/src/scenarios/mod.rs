@@ -11,7 +11,7 @@ mod verifiers;
 use std::time::Duration;
 
 use anyhow::ensure;
-use curlew::cluster::Role;
+use curlew_devnet::cluster::Role;
 
 use self::recovery::NodeFault;
 use crate::testbed::Testbed;

@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use curlew::cluster::{Node, Role};
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
+use curlew_devnet::cluster::{Node, Role};
 use curlew_messages::ACCEPTANCE_QUORUM;
 use tokio::time::sleep;
 

@@ -3,12 +3,12 @@
 use std::time::Instant;
 
 use anyhow::{Context, ensure};
-use curlew::cluster::Role;
-use curlew::policy::PolicyUpdate;
-use curlew::workload::policy::generate_sanctions_keys;
 use curlew_client::api::Verdict;
+use curlew_devnet::cluster::Role;
 use curlew_history::{Event, ReauditResult};
 use curlew_messages::maintenance::reaudit::Rule;
+use curlew_operator::policy::PolicyUpdate;
+use curlew_operator::policy::synthetic::generate_sanctions_keys;
 use curlew_rules::{Outcome, ScreeningKey};
 use serde::Deserialize;
 

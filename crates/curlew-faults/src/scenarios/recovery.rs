@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use curlew::cluster::{Node, Role};
 use curlew_crypto::COMMITTEE_SIZE;
+use curlew_devnet::cluster::{Node, Role};
 use curlew_history::Fault;
 use tokio::time::sleep;
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use curlew::cluster::Role;
+use curlew_devnet::cluster::Role;
 use curlew_messages::substitution::MIN_SUBSTITUTION_FIRM_COUNT;
 use tokio::time::sleep;
 

@@ -16,8 +16,10 @@ use curlew_http::{
     VerifiedAdvice,
 };
 use curlew_indexer::day_reports;
+use curlew_indexer::holder_reports::{count_holders, get_holders};
 use curlew_indexer::index::{BatchRecord, Index};
 use curlew_indexer::listing::read_page;
+use curlew_ledger_client::LedgerClient;
 use curlew_messages::certificate::CertificateError;
 use curlew_messages::evidence::Evidence;
 use curlew_messages::maintenance::checkpoint::DailyCertificate;
@@ -31,8 +33,7 @@ use tokio::sync::watch;
 use super::advice_log::AdviceLog;
 use super::commitment_copy::CommitmentCopy;
 use super::driver::{Driver, DriverHandle};
-use super::holders::{count_holders, get_holders, wait_until_closed};
-use super::ledger_queries::LedgerQueries;
+use super::holders::wait_until_closed;
 use super::overview::OverviewCaches;
 use super::policy_archive::PolicyArchive;
 use super::{advices, certificates, reaudits};
@@ -46,7 +47,7 @@ pub(super) struct Backend {
     pub(super) keys: MemberKeys,
     pub(super) driver: DriverHandle,
     pub(super) index: Index,
-    pub(super) ledger: Arc<LedgerQueries>,
+    pub(super) ledger: Arc<LedgerClient>,
     pub(super) overview_caches: OverviewCaches,
     pub(super) advices: Arc<AdviceLog>,
     pub(super) policies: Arc<PolicyArchive>,

@@ -1,14 +1,12 @@
 //! The task that owns the gateway's state machine. Other tasks reach it through [`DriverHandle`].
 
-use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use curlew_gateway::recovery::Recovery;
 use curlew_gateway::{Gateway, GatewayError, Job, JobOutput};
-use curlew_messages::message::Message;
+use curlew_ledger_client::{LedgerClient, NodeSelection};
 use curlew_messages::{Network, NodeId, codec};
 use curlew_rules::Policy;
 use curlew_transport::{Endpoint, Event, Events};
@@ -43,20 +41,11 @@ type Call = Box<dyn FnOnce(&mut Driver) -> Result<(), GatewayError> + Send>;
 /// The version and content of the policy in force, or why the gateway admits no payment.
 pub(super) type Readiness = Result<(u64, Arc<Policy>), &'static str>;
 
-/// Identifies the reply of a ledger node.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) enum ReplyKey {
-    Evidence { request_id: u64 },
-    Policy { version: u64 },
-    Status,
-}
-
 pub(super) struct Driver {
     pub(super) gateway: Gateway,
     pub(super) clock: Clock,
     pub(super) waiters: Waiters,
-    /// The tasks that wait for a frame from a ledger node.
-    pub(super) reply_waiters: HashMap<(NodeId, ReplyKey), Vec<oneshot::Sender<Bytes>>>,
+    pub(super) ledger: Arc<LedgerClient>,
     hooks: Hooks,
     pub(super) endpoint: Endpoint<NodeId>,
     roster: RosterUpdater,
@@ -115,12 +104,14 @@ impl Driver {
         roster: RosterUpdater,
     ) -> (Self, DriverHandle) {
         let (call_sender, calls) = mpsc::channel(CALL_QUEUE_CAPACITY);
+        let ledger =
+            LedgerClient::new(endpoint.clone(), roster.subscribe(), NodeSelection::RoundRobin);
         let driver = Self {
             roster,
             gateway,
             clock: Clock::start(),
             waiters: Waiters::default(),
-            reply_waiters: HashMap::new(),
+            ledger: Arc::new(ledger),
             hooks,
             endpoint,
             calls,
@@ -192,10 +183,6 @@ impl Driver {
             if now_ms >= cleanup_due_ms {
                 cleanup_due_ms = now_ms + CLEANUP_INTERVAL_MS;
                 self.waiters.remove_abandoned();
-                self.reply_waiters.retain(|_, senders| {
-                    senders.retain(|sender| !sender.is_closed());
-                    !senders.is_empty()
-                });
             }
         }
     }
@@ -206,18 +193,7 @@ impl Driver {
             Event::Disconnected(peer) => self.gateway.handle_connection(peer, false),
             Event::Message(peer, frame) => {
                 let Ok(message) = codec::decode(&frame) else { return Ok(()) };
-                let reply_key = match message {
-                    Message::Evidence { request_id, .. }
-                    | Message::Leaves { request_id, .. }
-                    | Message::ReauditVotes { request_id, .. } => {
-                        Some(ReplyKey::Evidence { request_id })
-                    }
-                    Message::Policy { version, .. } => Some(ReplyKey::Policy { version }),
-                    Message::Status(_) => Some(ReplyKey::Status),
-                    _ => None,
-                };
-                let senders = reply_key.and_then(|key| self.reply_waiters.remove(&(peer, key)));
-                senders.into_iter().flatten().for_each(|sender| drop(sender.send(frame.clone())));
+                self.ledger.handle_message(peer, &message, &frame);
                 self.gateway.handle_message(self.clock.now_ms(), peer, message)?;
             }
         }

@@ -12,7 +12,6 @@ mod index_store;
 mod index_wait;
 mod journal_writer;
 mod keys;
-mod ledger_queries;
 mod overview;
 mod policy_archive;
 mod reaudits;
@@ -36,7 +35,6 @@ use self::backend::Backend;
 use self::driver::Driver;
 use self::journal_writer::JournalWriter;
 use self::keys::open_member_keys;
-use self::ledger_queries::LedgerQueries;
 use self::policy_archive::PolicyArchive;
 pub use self::storage::restore_advices;
 use self::storage::{Storage, run_with_storage};
@@ -113,13 +111,13 @@ async fn serve_gateway(
     let hooks = Hooks::start(&identity, &config.node.data_directory)?;
     let roster = RosterUpdater::start(&identity, endpoint.clone(), &config.node.data_directory);
     let directory = roster.subscribe_members();
-    let (driver, handle) = Driver::new(hooks, gateway, endpoint.clone(), roster);
+    let (driver, handle) = Driver::new(hooks, gateway, endpoint, roster);
     // Rotating an API token revokes the viewer tokens that it may have created.
     let token_digests: Vec<_> = config.token_digests.iter().flat_map(|digest| digest.0).collect();
     let viewer_secret = identity.keystore.derive_secret("gateway/viewer-token", &token_digests);
     let has_complete_index = handle.has_complete_index.clone();
     let backend = Backend {
-        ledger: Arc::new(LedgerQueries::new(handle.clone(), endpoint)),
+        ledger: driver.ledger.clone(),
         overview_caches: Default::default(),
         advices,
         policies: Arc::new(PolicyArchive::new(config.node.data_directory.join("policies"))),

@@ -9,9 +9,9 @@ use curlew_api::{
 use curlew_gateway::Gateway;
 use curlew_http::{BackendError, GatewayBackend};
 use curlew_indexer::index::Index;
+use curlew_indexer::job_summaries::{summarize_campaign, summarize_reaudit};
 use curlew_indexer::listing::{add_reaudits, read_transactions};
 use curlew_indexer::summary::Summary;
-use curlew_messages::maintenance::reaudit::ReauditStatus;
 use curlew_messages::roster::Status;
 use curlew_messages::{Network, NodeId, maintenance};
 use curlew_rules::SettlementDate;
@@ -109,8 +109,11 @@ fn summarize_maintenance(
     CustodySnapshot {
         source: network.get_name(source),
         age_ms: 0,
-        campaigns: campaigns.iter().map(|campaign| campaign.summarize(network, *time_ms)).collect(),
-        reaudits: reaudits.iter().map(ReauditStatus::summarize).collect(),
+        campaigns: campaigns
+            .iter()
+            .map(|campaign| summarize_campaign(campaign, network, *time_ms))
+            .collect(),
+        reaudits: reaudits.iter().map(summarize_reaudit).collect(),
         checkpoints: CheckpointSummary {
             checkpoint_count: checkpoints.checkpoint_count,
             end_position: checkpoints.end_position,

@@ -157,7 +157,11 @@ async fn archive_policy(
         let Some(batch) = batch else { return Ok(()) };
         fetch_policy_id(backend, &batch).await?
     };
-    let archived = (backend.ledger.fetch_policy(id).await)
+    let verify = move |content: &[u8]| {
+        let archived = ArchivedPolicy { id, content: Bytes::copy_from_slice(content) };
+        archived.decode_policy().map(|_| archived)
+    };
+    let archived = (backend.ledger.fetch_policy(id.version, verify).await)
         .ok_or_else(|| create_unavailable_error("no ledger node supplied the policy"))?;
     let path = backend.policies.get_path(version);
     run_blocking(move || write_durably(&path, &archived.to_stored())).await?;

@@ -8,8 +8,9 @@ use curlew_api::{
 };
 use curlew_http::BackendError;
 use curlew_indexer::index::Index;
+use curlew_indexer::job_summaries::summarize_reaudit;
 use curlew_messages::NodeId;
-use curlew_messages::maintenance::reaudit::{ReauditCertificate, ReauditStatus, Verdict};
+use curlew_messages::maintenance::reaudit::{ReauditCertificate, Verdict};
 use curlew_rules::MemberId;
 
 use super::backend::{Backend, INCOMPLETE_INDEX_REASON, create_unavailable_error};
@@ -27,7 +28,7 @@ async fn read_complete_index<T: Send + 'static>(
 
 pub(super) async fn list_reaudits(backend: &Backend) -> Result<Vec<ReauditSummary>, BackendError> {
     let statuses = read_complete_index(backend, Index::list_reaudits).await?;
-    Ok(statuses.iter().map(ReauditStatus::summarize).collect())
+    Ok(statuses.iter().map(summarize_reaudit).collect())
 }
 
 pub(super) async fn list_verdicts(

@@ -12,7 +12,7 @@ use curlew_formats::{
 };
 use curlew_messages::genesis::{MAX_AUDITOR_COUNT, MAX_FIRM_COUNT};
 use curlew_node::config::{ConfigFile, OperatorConfig, load_genesis};
-use curlew_node::ledger_reader::LedgerReader;
+use curlew_operator::ledger_reader::LedgerReader;
 use curlew_rules::{MAX_MEMBER_COUNT, MemberDirectory, SizeClass};
 
 use crate::cluster::{LocalCluster, Topology};

@@ -10,7 +10,7 @@ use curlew_messages::certificate::{Certificate, CertificateError, Claims};
 use curlew_messages::maintenance::checkpoint::DailyCertificate;
 use curlew_messages::maintenance::reaudit::ReauditCertificate;
 use curlew_node::config::load_genesis;
-use curlew_node::ledger_reader::LedgerReader;
+use curlew_operator::ledger_reader::LedgerReader;
 use futures::future::select_ok;
 use serde::Serialize;
 

@@ -14,8 +14,8 @@ use super::schedule::ScheduleOptions;
 use crate::cluster::{ClusterStatus, LocalCluster, Topology, stop_nodes};
 use crate::operators::Operators;
 use crate::output::{Format, RowWriter, print_if_requested, print_json};
+use crate::policy::synthetic::generate_member_names;
 use crate::progress;
-use crate::workload::policy::generate_member_names;
 
 /// The longest wait for a schedule to come into force.
 const SCHEDULE_TIMEOUT: Duration = Duration::from_secs(120);

@@ -16,7 +16,7 @@ use serde_json::json;
 use super::read_document;
 use super::schedule::ScheduleOptions;
 use crate::cluster::Layout;
-use crate::cluster::files::write_json;
+use crate::deployment::files::write_json;
 use crate::deployment::{
     FirmPlan, Interfaces, MemberPlan, PublicAddress, PublicPart, assemble_genesis,
     ensure_disjoint_ports, provision_auditor, provision_firm, provision_member,

@@ -18,9 +18,9 @@ use super::payments::write_payment_row;
 use super::statement::write_balances;
 use crate::cluster::Topology;
 use crate::output::{Format, RowWriter};
+use crate::policy::synthetic::{LISTED_PARTY_COUNT, format_listed_party, generate_member_names};
 use crate::policy::{PolicyUpdate, write_limit_rows};
 use crate::progress;
-use crate::workload::policy::{LISTED_PARTY_COUNT, format_listed_party, generate_member_names};
 use crate::workload::{Workload, WorkloadOptions, get_current_date};
 
 #[derive(Args)]

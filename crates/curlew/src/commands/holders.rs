@@ -3,7 +3,7 @@
 use anyhow::Context;
 use clap::Args;
 use curlew_client::api::{HolderCounts, TransactionHolders};
-use curlew_node::ledger_reader::LedgerReader;
+use curlew_operator::ledger_reader::LedgerReader;
 
 use super::arguments::{Source, TargetArguments};
 use crate::cluster::Role;

@@ -1,12 +1,12 @@
 //! `curlew status` and `curlew refresh`.
 
+use curlew_indexer::job_summaries::{summarize_campaign, summarize_reaudit};
+use curlew_ledger_client::wait_for_response;
 use curlew_messages::NodeId;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::Motion;
-use curlew_messages::maintenance::reaudit::ReauditStatus;
 use curlew_messages::maintenance::reshare::{CampaignStatus, Purpose};
 use curlew_messages::roster::Status;
-use curlew_node::session::wait_for_response;
 use curlew_rules::SettlementDate;
 use serde_json::json;
 
@@ -47,7 +47,8 @@ pub async fn run_status(arguments: OperatorArguments, format: Format) -> anyhow:
         let suspects = status.suspects.iter().filter(|it| it.1 == expects_evicted);
         suspects.map(|(auditor, _)| get_name(auditor)).collect()
     };
-    let campaigns = status.campaigns.iter().map(|it| it.summarize(network, status.time_ms));
+    let campaigns =
+        status.campaigns.iter().map(|it| summarize_campaign(it, network, status.time_ms));
     let list_firms = |firms: &[FirmId]| Vec::from_iter(firms.iter().map(get_firm_name));
     let describe_motion = |motion| {
         status
@@ -74,7 +75,7 @@ pub async fn run_status(arguments: OperatorArguments, format: Format) -> anyhow:
             "refusal": refusal,
         })
     });
-    let reaudits = status.reaudits.iter().map(ReauditStatus::summarize);
+    let reaudits = status.reaudits.iter().map(summarize_reaudit);
     let checkpoints = &status.checkpoints;
     let format_dates =
         |dates: &[SettlementDate]| Vec::from_iter(dates.iter().map(ToString::to_string));

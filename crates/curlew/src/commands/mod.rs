@@ -27,16 +27,14 @@ mod verdicts;
 mod web;
 mod write_off;
 
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, Write};
 use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::{Context, bail};
 use clap::{CommandFactory, Parser, Subcommand};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use curlew_operator::process::{initialize_logging, raise_open_file_limit, wait_for_signal};
 use serde::de::DeserializeOwned;
-use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::EnvFilter;
 
 use self::auditor::AuditorCommand;
 use self::node::NodeCommand;
@@ -177,13 +175,6 @@ pub fn run_command_line() -> ExitCode {
     }
 }
 
-/// A node has a socket for each peer, and a large cluster exceeds the usual soft limit of 1,024.
-fn raise_open_file_limit() {
-    let hard_limit = getrlimit(Resource::Nofile).maximum;
-    // A system that refuses keeps the soft limit, which suffices for the default cluster.
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: hard_limit, maximum: hard_limit });
-}
-
 fn is_broken_pipe(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::BrokenPipe
 }
@@ -241,22 +232,6 @@ async fn run_client_command(command: Command, output: Option<Format>) -> anyhow:
             unreachable!("nodes create their own runtime")
         }
     }
-}
-
-/// Logs to stderr what `CURLEW_LOG`, or else `default_filter`, selects.
-fn initialize_logging(default_filter: &str) {
-    let filter = EnvFilter::try_from_env("CURLEW_LOG").unwrap_or_else(|_| default_filter.into());
-    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
-    // The subscriber would report a failed write with `eprintln!`.
-    builder.with_ansi(io::stderr().is_terminal()).log_internal_errors(false).init();
-}
-
-/// Completes at SIGINT, SIGTERM or SIGHUP. From its first poll, they no longer end the process.
-pub async fn wait_for_signal() -> io::Result<()> {
-    let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
-    let mut streams = kinds.into_iter().map(signal).collect::<io::Result<Vec<_>>>()?;
-    futures::future::select_all(streams.iter_mut().map(|stream| Box::pin(stream.recv()))).await;
-    Ok(())
 }
 
 /// Runs `command`, and cancels it at a signal so that its destructors stop what it started.

@@ -7,12 +7,13 @@ use anyhow::{Context, bail, ensure};
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use curlew_client::api;
+use curlew_indexer::job_summaries::summarize_reaudit;
+use curlew_ledger_client::wait_for_response;
 use curlew_messages::maintenance::reaudit::{
     ReauditCertificate, ReauditStatus, Recorded, Request, Rule, RuleVersion, list_gaps,
 };
 use curlew_messages::maintenance::{Motion, Status};
 use curlew_messages::{Network, NodeId};
-use curlew_node::session::wait_for_response;
 
 use super::arguments::OperatorArguments;
 use crate::operators::Operators;
@@ -119,7 +120,7 @@ async fn cancel_reaudit(
     })?;
     operators.approve_motion(Motion::CancelReaudit(pending.rule_version)).await?;
     let status = operators.get_status().await?;
-    Ok(print_object(format, &find_status(&status, rule, version).map(ReauditStatus::summarize))?)
+    Ok(print_object(format, &find_status(&status, rule, version).map(summarize_reaudit))?)
 }
 
 /// Returns why the re-audit with `status` gets no verdict, and what the operators can do.

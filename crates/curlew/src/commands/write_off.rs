@@ -6,7 +6,7 @@ use anyhow::{bail, ensure};
 use clap::Args;
 use curlew_messages::maintenance::{Blockage, LostTransaction, MAX_WRITE_OFF_COUNT, Motion};
 use curlew_messages::{Network, NodeId};
-use curlew_node::ledger_reader::LedgerReader;
+use curlew_operator::ledger_reader::LedgerReader;
 use curlew_rules::TransactionKind;
 use serde_json::{Value, json};
 

@@ -1,5 +1,6 @@
 //! Re-audits that cannot progress, beside others and until they are cancelled.
 
+use curlew_indexer::job_summaries::summarize_reaudit;
 use curlew_messages::codec;
 use curlew_messages::message::Message;
 use curlew_rules::MemberId;
@@ -61,7 +62,7 @@ fn cancelled_reaudit_keeps_its_verdicts_and_resumes_without_repeating_one() {
     );
     simulation.set_frame_filter(|_, _, _| true);
     simulation.run_for(40_000);
-    let summary = simulation.get_status().reaudits[0].summarize();
+    let summary = summarize_reaudit(&simulation.get_status().reaudits[0]);
     assert_eq!((summary.verdict_count, summary.pending_count, summary.cancelled_count), (3, 0, 3));
 
     request_reaudit(&mut simulation, rule_version, ALL_POSITIONS).unwrap();

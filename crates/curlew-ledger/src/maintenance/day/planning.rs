@@ -3,11 +3,10 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use curlew_api::DayStatus;
 use curlew_messages::block::PolicyId;
 use curlew_messages::maintenance::checkpoint::{FinalCheck, FlowCount, Plan, StatementId};
 use curlew_messages::maintenance::day::{Group, Phase};
-use curlew_rules::SettlementDate;
+use curlew_rules::{DayStatus, SettlementDate};
 
 use super::Days;
 use crate::maintenance::Context;

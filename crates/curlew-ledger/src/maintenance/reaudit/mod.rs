@@ -8,11 +8,11 @@ pub(super) mod version_1;
 
 use std::collections::BTreeMap;
 
-use curlew_api::ReauditRule as Rule;
 use curlew_messages::block::PolicyId;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::JobId;
 use curlew_messages::maintenance::reaudit::{ReauditPost, ReauditStatus, Request, RuleVersion};
+use curlew_rules::ReauditRule as Rule;
 use serde::{Deserialize, Serialize};
 
 use self::task::Task;

@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use curlew_api::{DayStatus, PaymentState, RefusalReason};
-use curlew_rules::{Currency, SettlementDate, TransactionKind};
+pub use curlew_rules::BarReason;
+use curlew_rules::{Currency, DayStatus, SettlementDate, TransactionKind};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::Stored;
@@ -51,43 +51,6 @@ pub enum Phase {
     Closed,
 }
 
-/// Why the ledger never accepts a transaction that it has ordered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum BarReason {
-    /// The payment's date is cut off.
-    DayCutOff,
-    /// The date is closing or closed.
-    DayClosed,
-    /// The date is outside the window of settlement dates.
-    DateOutsideWindow,
-    /// The totals of the statement's date are not fixed yet.
-    TotalsNotFixed,
-    /// The member has too many groups on dates that are not closed.
-    GroupLimit,
-    /// The group has too many payments.
-    PaymentLimit,
-    /// ISO 4217 gives the currency no minor units.
-    UnknownCurrency,
-    /// The sender has been removed, or the date precedes its first one.
-    MemberNotEligible,
-}
-
-impl From<BarReason> for RefusalReason {
-    fn from(reason: BarReason) -> Self {
-        match reason {
-            BarReason::DayCutOff => Self::DayCutOff,
-            BarReason::DayClosed => Self::DayClosed,
-            BarReason::DateOutsideWindow => Self::DateOutsideWindow,
-            BarReason::TotalsNotFixed => Self::TotalsNotFixed,
-            BarReason::GroupLimit => Self::GroupLimit,
-            BarReason::PaymentLimit => Self::PaymentLimit,
-            BarReason::UnknownCurrency => Self::UnknownCurrency,
-            BarReason::MemberNotEligible => Self::MemberNotEligible,
-        }
-    }
-}
-
 /// The result of all [`DayEvent`]s and final verdicts so far.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Calendar {
@@ -100,19 +63,6 @@ pub struct Calendar {
 }
 
 impl Calendar {
-    /// Returns `state`, with the reason that bars a new attempt if it is a transient refusal.
-    pub fn explain_refusal(
-        &self,
-        state: PaymentState,
-        kind: TransactionKind,
-        date: SettlementDate,
-    ) -> PaymentState {
-        match state.is_transient_refusal().then(|| self.check_admission(kind, date)) {
-            Some(Err(reason)) => PaymentState::Refused(reason.into()),
-            _ => state,
-        }
-    }
-
     /// Applies the next `event` of the ledger.
     pub fn apply_event(&mut self, event: &DayEvent) {
         let (date, phase) = match *event {

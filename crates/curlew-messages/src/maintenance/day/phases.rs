@@ -2,8 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use curlew_api::DayStatus;
-use curlew_rules::SettlementDate;
+use curlew_rules::{DayStatus, SettlementDate};
 use serde::{Deserialize, Serialize};
 
 use super::WallTime;

@@ -3,7 +3,6 @@
 use std::fmt;
 use std::ops::Range;
 
-use curlew_api::ReauditSummary;
 use serde::{Deserialize, Serialize};
 
 use super::{Rule, Verdicts, Vote};
@@ -135,34 +134,5 @@ impl ReauditStatus {
     /// Returns the number of positions that a cancellation has left without an evaluation.
     pub fn count_cancelled(&self) -> u64 {
         if self.pending.is_empty() { self.retry_count } else { 0 }
-    }
-
-    /// Returns the form that the API and the command line show.
-    pub fn summarize(&self) -> ReauditSummary {
-        let &Self {
-            rule_version, verdict_count, failure_count, retry_count, stranded_count, ..
-        } = self;
-        let to_pairs = |ranges: &[Range<u64>]| {
-            ranges.iter().map(|range| [range.start, range.end.saturating_sub(1)]).collect()
-        };
-        let count_positions = |ranges: &[Range<u64>]| {
-            ranges
-                .iter()
-                .map(|range| range.end.saturating_sub(range.start))
-                .fold(0, u64::saturating_add)
-        };
-        ReauditSummary {
-            rule: rule_version.rule,
-            policy_version: rule_version.policy.version,
-            requested: to_pairs(&self.requested),
-            pending: to_pairs(&self.pending),
-            position_count: count_positions(&self.requested),
-            pending_count: count_positions(&self.pending),
-            verdict_count,
-            failure_count,
-            retry_count: retry_count - self.count_cancelled(),
-            cancelled_count: self.count_cancelled(),
-            stranded_count,
-        }
     }
 }

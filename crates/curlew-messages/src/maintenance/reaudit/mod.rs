@@ -5,7 +5,7 @@ mod message;
 mod ranges;
 mod vote;
 
-pub use curlew_api::ReauditRule as Rule;
+pub use curlew_rules::ReauditRule as Rule;
 
 pub use self::certificate::{
     ReauditCertificate, ReauditClaims, ReauditProof, ReauditScope, VoteRequest,

@@ -3,7 +3,6 @@
 mod campaign;
 mod message;
 mod placement;
-mod summary;
 
 pub use self::campaign::{CampaignId, CampaignStatus, Purpose};
 pub use self::message::{

@@ -1,0 +1,242 @@
+//! Starts nodes and waits for them. A start that fails or is cancelled stops what it started.
+
+use std::io::{Read, Seek, SeekFrom};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, anyhow, bail};
+use curlew_node::distance::ROUND_TRIP_VARIABLE;
+use curlew_operator::policy::{PolicyUpdate, change_policy};
+use curlew_operator::progress;
+use futures::future::join_all;
+
+use super::addresses::reserve_addresses;
+use super::affinity::spawn_pinned;
+use super::files::write_file;
+use super::monitoring::{self, Probe};
+use super::{
+    LocalCluster, Node, POLL_INTERVAL, PidFile, Role, filter_stopped_nodes, lock_cluster,
+    stop_nodes,
+};
+use crate::Operators;
+
+/// The longest wait for each stage of starting a cluster.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(180);
+/// Sets the number of threads on which a node commits and proves.
+const THREAD_COUNT_VARIABLE: &str = "RAYON_NUM_THREADS";
+
+/// The longest wait for a restarted node to catch up. It continues afterwards.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
+
+const LOG_EXCERPT_BYTES: u64 = 2000;
+
+/// Nodes that are stopped when this value is dropped, unless it is emptied first.
+#[derive(Debug)]
+pub struct NodeGuard(pub Vec<Node>);
+
+impl Drop for NodeGuard {
+    fn drop(&mut self) {
+        if let Err(error) = stop_nodes(&self.0) {
+            print_notice!("warning: {error:#}");
+        }
+    }
+}
+
+impl LocalCluster {
+    /// Starts every stopped node, applies `update` to the policy in force or, in a new network, to
+    /// the synthetic policy, and returns when every node is ready.
+    pub async fn start_all_nodes(&self, update: PolicyUpdate) -> anyhow::Result<()> {
+        let ledgers = || self.nodes.iter().filter(|node| node.role == Role::Ledger);
+        let marker_file = self.layout.policy_marker_file();
+        let is_new = !marker_file.exists() || !ledgers().any(|node| node.data_directory().exists());
+        let become_ready = async {
+            require_probe(ledgers(), Probe::Readiness, "starting the ledger").await?;
+            self.publish_addresses().await?;
+            let connect = async || {
+                Operators::from_cluster(Self::open(&self.layout.0)?, STARTUP_TIMEOUT).await
+            };
+            if is_new {
+                let policy = update.apply_to_synthetic_policy(self.members.member_count())?;
+                connect().await?.approve_policy(&policy).await?;
+                write_file(&marker_file, "")?;
+            }
+            require_probe(&self.nodes, Probe::Readiness, "starting nodes").await?;
+            if !is_new && !update.is_empty() {
+                change_policy(&mut connect().await?, &update).await?;
+            }
+            Ok(())
+        };
+        self.supervise_start(&self.nodes, become_ready).await
+    }
+
+    /// Starts those of `nodes` that are stopped, and returns the ones that run but are not ready:
+    /// they are still catching up, or the ledger has no quorum.
+    pub async fn start_nodes(&self, nodes: &[Node]) -> anyhow::Result<Vec<Node>> {
+        let become_ready = async {
+            require_probe(nodes, Probe::Health, "starting nodes").await?;
+            let mut timeout = Duration::ZERO;
+            if self.has_ledger_quorum()? {
+                self.publish_addresses().await?;
+                timeout = CATCH_UP_TIMEOUT;
+            }
+            wait_for_probe(nodes, Probe::Readiness, timeout, "catching up").await
+        };
+        self.supervise_start(nodes, become_ready).await
+    }
+
+    /// Has the ledger record the addresses that [`reserve_addresses`] changed outside the genesis.
+    async fn publish_addresses(&self) -> anyhow::Result<()> {
+        let cluster = Self::open(&self.layout.0)?;
+        let changes = cluster.list_address_changes()?;
+        if changes.is_empty() {
+            return Ok(());
+        }
+        Operators::from_cluster(cluster, STARTUP_TIMEOUT).await?.change_roster(changes).await
+    }
+
+    /// Spawns the stopped ones of `nodes`, and runs `become_ready` unless one of them exits first.
+    async fn supervise_start<T>(
+        &self,
+        nodes: &[Node],
+        become_ready: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        let lock = lock_cluster(&self.layout).await?;
+        nodes.iter().try_for_each(|node| self.install_node_key(node))?;
+        let _reservation = match filter_stopped_nodes(&self.nodes)?.len() == self.nodes.len() {
+            true => Some(reserve_addresses(&self.layout, &self.network)?),
+            false => None,
+        };
+        let mut started = NodeGuard(Vec::new());
+        let mut skipped = self.spawn_stopped_nodes(nodes, &mut started)?;
+        drop(lock);
+        let mut become_ready = std::pin::pin!(become_ready);
+        let output = loop {
+            tokio::select! {
+                result = &mut become_ready => break result?,
+                error = wait_for_exit(&started.0) => return Err(error),
+                // A process that was just killed holds its pid file until the kernel has ended it.
+                _ = wait_for_exit(&skipped) => {}
+            }
+            let _lock = lock_cluster(&self.layout).await?;
+            skipped = self.spawn_stopped_nodes(&skipped, &mut started)?;
+        };
+        started.0.clear();
+        Ok(output)
+    }
+
+    /// Spawns the stopped ones of `nodes`, adds them to `started`, and returns the others.
+    fn spawn_stopped_nodes(
+        &self,
+        nodes: &[Node],
+        started: &mut NodeGuard,
+    ) -> anyhow::Result<Vec<Node>> {
+        let mut skipped = nodes.to_vec();
+        for node in filter_stopped_nodes(nodes)? {
+            self.spawn_node(&node).with_context(|| format!("cannot start {}", node.name))?;
+            skipped.retain(|other| other.name != node.name);
+            started.0.push(node);
+        }
+        Ok(skipped)
+    }
+
+    fn spawn_node(&self, node: &Node) -> anyhow::Result<()> {
+        let mut command = PidFile::create_command(&match self.executables.get(&node.name) {
+            Some(executable) => executable.canonicalize()?,
+            None => std::env::current_exe()?,
+        });
+        command.args([node.role.as_str(), "run", "--config"]).arg(node.config_file());
+        command.current_dir(&node.directory);
+        // Memory that the allocator returns to the kernel between bursts is soon faulted in again.
+        command.env("MIMALLOC_PURGE_DELAY", "10000");
+        if std::env::var_os(THREAD_COUNT_VARIABLE).is_none() {
+            // The busiest gateway needs at most an eighth of a machine that all nodes share.
+            let processor_count = std::thread::available_parallelism()?.get();
+            command.env(THREAD_COUNT_VARIABLE, processor_count.div_ceil(8).to_string());
+        }
+        command.env(ROUND_TRIP_VARIABLE, self.read_round_trip_ms()?.to_string());
+        let spawn = || node.pid_file().spawn_process(command, &node.log_file());
+        let auditors = || self.nodes.iter().filter(|node| node.role == Role::Auditor);
+        match auditors().position(|auditor| auditor.name == node.name) {
+            Some(index) => spawn_pinned(index, auditors().count(), spawn)?,
+            None => spawn()?,
+        }
+        Ok(())
+    }
+}
+
+/// Waits until all of `nodes` pass `probe`, and fails after [`STARTUP_TIMEOUT`].
+async fn require_probe<'a>(
+    nodes: impl IntoIterator<Item = &'a Node>,
+    probe: Probe,
+    message: &'static str,
+) -> anyhow::Result<()> {
+    let remaining = wait_for_probe(nodes, probe, STARTUP_TIMEOUT, message).await?;
+    let Some(first) = remaining.first() else { return Ok(()) };
+    let reason = monitoring::check_probe(first.read_monitoring_address()?, probe).await.err();
+    bail!(
+        "{} nodes are not ready after {STARTUP_TIMEOUT:?}; {}: {:#}\n{}",
+        remaining.len(),
+        first.name,
+        reason.unwrap_or(anyhow!("it became ready after the timeout")),
+        format_log_excerpt(first)
+    )
+}
+
+/// Waits until all of `nodes` pass `probe`, and returns those that have not after `timeout`.
+async fn wait_for_probe<'a>(
+    nodes: impl IntoIterator<Item = &'a Node>,
+    probe: Probe,
+    timeout: Duration,
+    message: &'static str,
+) -> anyhow::Result<Vec<Node>> {
+    let nodes: Vec<&Node> = nodes.into_iter().collect();
+    let bar = progress::create_bar(message, nodes.len() as u64);
+    let deadline = Instant::now() + timeout;
+    // Spreads the probes of a large cluster, which compete with the nodes for CPU.
+    let interval = POLL_INTERVAL * (1 + nodes.len() as u32 / 50);
+    let results = join_all(nodes.into_iter().map(async |node| {
+        let address = node.read_monitoring_address()?;
+        while monitoring::check_probe(address, probe).await.is_err() {
+            if Instant::now() >= deadline {
+                return Ok(Some(node.clone()));
+            }
+            tokio::time::sleep(interval).await;
+        }
+        bar.inc(1);
+        Ok(None)
+    }));
+    results.await.into_iter().filter_map(Result::transpose).collect()
+}
+
+/// Returns an error with the end of its log when one of `nodes` exits.
+async fn wait_for_exit(nodes: &[Node]) -> anyhow::Error {
+    loop {
+        tokio::time::sleep(2 * POLL_INTERVAL).await;
+        match filter_stopped_nodes(nodes).map(|stopped| stopped.into_iter().next()) {
+            Ok(None) => {}
+            Ok(Some(node)) => {
+                return anyhow!(
+                    "{} exited during start-up\n{}",
+                    node.name,
+                    format_log_excerpt(&node)
+                );
+            }
+            Err(error) => return error,
+        }
+    }
+}
+
+fn format_log_excerpt(node: &Node) -> String {
+    let path = node.log_file();
+    let read_tail = || {
+        let mut file = std::fs::File::open(&path)?;
+        let offset = file.metadata()?.len().saturating_sub(LOG_EXCERPT_BYTES);
+        file.seek(SeekFrom::Start(offset))?;
+        let mut bytes = Vec::new();
+        file.take(LOG_EXCERPT_BYTES).read_to_end(&mut bytes)?;
+        let text = String::from_utf8_lossy(&bytes);
+        let whole_lines: Vec<_> = text.lines().skip(usize::from(offset > 0)).collect();
+        std::io::Result::Ok(whole_lines.join("\n"))
+    };
+    let excerpt = read_tail().unwrap_or_else(|error| error.to_string());
+    format!("end of {}:\n{excerpt}", path.display())
+}

@@ -1,0 +1,208 @@
+//! Sends a request to one ledger node after another, and routes their replies.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use curlew_messages::maintenance::reaudit::VoteRequest;
+use curlew_messages::message::{EvidenceRequest, Message};
+use curlew_messages::{Network, NodeId, codec};
+use curlew_transport::Endpoint;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+
+/// Equal for a request and its reply.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum ReplyKey {
+    RequestId(u64),
+    Policy { version: u64 },
+    Status,
+    Blocks,
+    MaintenanceBlocks,
+}
+
+impl ReplyKey {
+    fn from_message(message: &Message<'_>) -> Option<Self> {
+        Some(match *message {
+            Message::GetEvidence(EvidenceRequest { request_id, .. })
+            | Message::Evidence { request_id, .. }
+            | Message::GetLeaves { request_id, .. }
+            | Message::Leaves { request_id, .. }
+            | Message::GetReauditVotes(VoteRequest { request_id, .. })
+            | Message::ReauditVotes { request_id, .. } => Self::RequestId(request_id),
+            Message::GetPolicy { version } | Message::Policy { version, .. } => {
+                Self::Policy { version }
+            }
+            Message::GetStatus | Message::Status(_) => Self::Status,
+            Message::GetBlocks { .. } | Message::Blocks(_) => Self::Blocks,
+            Message::GetMaintenanceBlocks { .. } | Message::MaintenanceBlocks(_) => {
+                Self::MaintenanceBlocks
+            }
+            _ => return None,
+        })
+    }
+}
+
+/// Which ledger node a query asks first.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum NodeSelection {
+    /// The next one for each query, so that no node serves all replies of a long-lived process.
+    RoundRobin,
+    /// The one that replied last, so that an unresponsive node delays a series of queries only once.
+    Sticky,
+}
+
+/// Bounded by one reply for each request sent.
+type ReplySender = mpsc::UnboundedSender<(NodeId, Bytes)>;
+
+/// Queries the ledger nodes, and trusts none of them.
+pub struct LedgerClient {
+    endpoint: Endpoint<NodeId>,
+    network: watch::Receiver<Arc<Network>>,
+    selection: NodeSelection,
+    /// The index, among the roster's ledger nodes, of the one to ask first.
+    first_node_index: AtomicUsize,
+    next_request_id: AtomicU64,
+    waiters: Mutex<HashMap<(NodeId, ReplyKey), Vec<ReplySender>>>,
+}
+
+impl LedgerClient {
+    /// Creates a client of the ledger nodes in the latest `network`. The owner of `endpoint` must
+    /// pass the messages that it receives to [`Self::handle_message`].
+    pub fn new(
+        endpoint: Endpoint<NodeId>,
+        network: watch::Receiver<Arc<Network>>,
+        selection: NodeSelection,
+    ) -> Self {
+        let (first_node_index, next_request_id, waiters) = Default::default();
+        Self { endpoint, network, selection, first_node_index, next_request_id, waiters }
+    }
+
+    /// Passes `frame`, which decodes to `message`, to the queries that await it from `sender`.
+    pub fn handle_message(&self, sender: NodeId, message: &Message<'_>, frame: &Bytes) {
+        let Some(key) = ReplyKey::from_message(message) else { return };
+        for waiter in self.waiters.lock().remove(&(sender, key)).unwrap_or_default() {
+            let _ = waiter.send((sender, frame.clone()));
+        }
+    }
+
+    /// Returns a `request_id` that no other request of this client has.
+    pub fn allocate_request_id(&self) -> u64 {
+        self.next_request_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// Prepares to send all `requests` to each node in turn. The next node is asked when no reply has
+    /// arrived for `timeout`.
+    pub fn start_query(&self, requests: &[Message<'_>], timeout: Duration) -> Query<'_> {
+        let mut nodes: VecDeque<_> =
+            self.network.borrow().firms().map(NodeId::Ledger).enumerate().collect();
+        let step = usize::from(self.selection == NodeSelection::RoundRobin);
+        nodes.rotate_left(self.first_node_index.fetch_add(step, Ordering::Relaxed) % nodes.len());
+        let encode = |request: &Message<'_>| {
+            (ReplyKey::from_message(request).expect("the message is a request"), request.to_frame())
+        };
+        let (sender, receiver) = mpsc::unbounded_channel();
+        Query {
+            client: self,
+            requests: requests.iter().map(encode).collect(),
+            timeout,
+            unasked_nodes: nodes,
+            replies: HashMap::new(),
+            sender,
+            receiver,
+        }
+    }
+
+    /// Sends `request` to one node after another, until `verify` accepts a reply. Returns `None`
+    /// after the last node.
+    pub async fn fetch_reply<T>(
+        &self,
+        request: Message<'_>,
+        timeout: Duration,
+        verify: impl Fn(NodeId, Message<'_>) -> Option<T>,
+    ) -> Option<T> {
+        let mut query = self.start_query(&[request], timeout);
+        loop {
+            let (node, frames) = query.receive_replies().await?;
+            if let Some(verified) = codec::decode(&frames[0]).ok().and_then(|it| verify(node, it)) {
+                return Some(verified);
+            }
+        }
+    }
+}
+
+/// One pass over the ledger nodes. A reply that arrives after its timeout still counts.
+pub struct Query<'a> {
+    client: &'a LedgerClient,
+    requests: Vec<(ReplyKey, Bytes)>,
+    timeout: Duration,
+    /// With their indices among the ledger nodes.
+    unasked_nodes: VecDeque<(usize, NodeId)>,
+    /// The index and the replies so far of each node that has a request outstanding.
+    replies: HashMap<NodeId, (usize, Vec<Bytes>)>,
+    sender: ReplySender,
+    receiver: mpsc::UnboundedReceiver<(NodeId, Bytes)>,
+}
+
+impl Query<'_> {
+    /// Returns a further node with its unverified reply to each request, or `None` if no node is left.
+    pub async fn receive_replies(&mut self) -> Option<(NodeId, Vec<Bytes>)> {
+        loop {
+            let has_asked = self.ask_next_node();
+            while !self.replies.is_empty()
+                && let Ok(Some((node, frame))) =
+                    tokio::time::timeout(self.timeout, self.receiver.recv()).await
+            {
+                let Some((index, mut frames)) = self.replies.remove(&node) else { continue };
+                frames.push(frame);
+                if frames.len() == self.requests.len() {
+                    if self.client.selection == NodeSelection::Sticky {
+                        self.client.first_node_index.store(index, Ordering::Relaxed);
+                    }
+                    return Some((node, frames));
+                }
+                self.send_next_request(node, index, frames);
+            }
+            if !has_asked || self.unasked_nodes.is_empty() {
+                return None;
+            }
+        }
+    }
+
+    /// Sends the first request to the next connected node, and returns whether there is one.
+    fn ask_next_node(&mut self) -> bool {
+        while let Some((index, node)) = self.unasked_nodes.pop_front() {
+            if self.send_next_request(node, index, Vec::new()) {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Sends `node` the request that follows its `replies`, and returns whether it was queued.
+    fn send_next_request(&mut self, node: NodeId, index: usize, replies: Vec<Bytes>) -> bool {
+        let Some((key, frame)) = self.requests.get(replies.len()).cloned() else { return false };
+        // The lock keeps the reply from being routed before the waiter is registered.
+        let mut waiters = self.client.waiters.lock();
+        let is_sent = self.client.endpoint.send(node, frame).is_ok();
+        if is_sent {
+            waiters.entry((node, key)).or_default().push(self.sender.clone());
+            self.replies.insert(node, (index, replies));
+        }
+        is_sent
+    }
+}
+
+impl Drop for Query<'_> {
+    fn drop(&mut self) {
+        let mut waiters = self.client.waiters.lock();
+        for (&node, (_, replies)) in &self.replies {
+            let key = (node, self.requests[replies.len()].0);
+            let mut senders = waiters.remove(&key).unwrap_or_default();
+            senders.retain(|sender| !sender.same_channel(&self.sender));
+            waiters.extend((!senders.is_empty()).then_some((key, senders)));
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! The client of the ledger nodes' server, for gateways, operators and nodes
+//! that wait for their admission.
+//!
+//! A [`LedgerClient`] sends requests over an endpoint whose events its owner reads. A
+//! [`LedgerSession`] is such an owner for a process that has no other links.
+
+mod client;
+mod queries;
+mod session;
+
+use curlew_messages::genesis::FirmId;
+use curlew_messages::{Network, NodeId};
+use curlew_transport::{MAX_FRAME_BYTES, Peer};
+
+pub use self::client::{LedgerClient, NodeSelection, Query};
+pub use self::session::{LedgerSession, QueryContext, wait_for_response};
+
+/// Returns the ledger node of `firm` as the peer of a process that dials it.
+pub fn describe_ledger_peer(network: &Network, firm: FirmId) -> Option<Peer<NodeId>> {
+    let id = NodeId::Ledger(firm);
+    Some(Peer {
+        id,
+        instance: 0,
+        name: network.get_name(id),
+        public_key: network.get_public_key(id)?,
+        dial_address: Some(network.get_firm_record(firm)?.ledger_address.clone()),
+        max_frame_bytes: MAX_FRAME_BYTES,
+        added_delay: std::time::Duration::ZERO,
+    })
+}
+
+/// Returns [`describe_ledger_peer`] of each ledger node.
+pub fn list_ledger_peers(network: &Network) -> Vec<Peer<NodeId>> {
+    network.firms().filter_map(|firm| describe_ledger_peer(network, firm)).collect()
+}

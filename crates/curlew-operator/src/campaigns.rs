@@ -1,0 +1,92 @@
+//! The progress of the ledger's resharing campaigns, as commands show it.
+
+use std::time::Duration;
+
+use anyhow::bail;
+use curlew_client::api::CampaignSummary;
+use curlew_indexer::job_summaries::summarize_campaign;
+use curlew_messages::Network;
+use curlew_messages::maintenance::reshare::{CampaignStatus, Purpose};
+
+use crate::operators::Operators;
+use crate::{Cluster, progress};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Warns about the transactions that `campaign` could not move safely.
+fn print_warnings(campaign: &CampaignSummary) {
+    for (count, problem) in [
+        (campaign.stranded_transactions, "have fewer than 4 holders and cannot move"),
+        (campaign.unverified_transactions, "moved from 4 holders without a check"),
+        (
+            campaign.failed_repair_tags,
+            "do not match their authenticators, so one of their holders lies",
+        ),
+    ] {
+        if count > 0 {
+            print_notice!("warning: campaign {}: {count} transactions {problem}", campaign.id);
+        }
+    }
+}
+
+/// Returns the campaigns that `is_selected` matches. With `wait`, it first shows their progress
+/// until none of them runs and the roster satisfies `is_final`.
+pub async fn follow_campaigns(
+    operators: &mut Operators<impl Cluster>,
+    wait: bool,
+    is_selected: impl Fn(&CampaignStatus) -> bool,
+    is_final: impl Fn(&Network) -> bool,
+) -> anyhow::Result<Vec<CampaignSummary>> {
+    let bar = progress::create_message_bar("resharing");
+    let mut notice_timer = progress::NoticeTimer::start();
+    loop {
+        let was_final = is_final(operators.network());
+        let status = operators.get_status().await?;
+        let selected = || status.campaigns.iter().filter(|campaign| is_selected(campaign));
+        let running: Vec<_> = selected().filter(|it| it.end_time_ms.is_none()).collect();
+        let is_stranded_drain = |it: &&CampaignStatus| {
+            matches!(it.purpose, Purpose::Drain(_))
+                && it.end_time_ms.is_some()
+                && it.stranded_count > 0
+        };
+        if let Some(drain) = selected().find(is_stranded_drain).filter(|_| !was_final) {
+            bail!(
+                "{} transactions have fewer than 4 holders and cannot move, so the auditor is not \
+                 retired; --lost retires it regardless",
+                drain.stranded_count
+            );
+        }
+        if !wait || was_final && running.is_empty() {
+            let summarize =
+                |it: &CampaignStatus| summarize_campaign(it, operators.network(), status.time_ms);
+            let summaries: Vec<_> = selected().map(summarize).collect();
+            summaries.iter().for_each(print_warnings);
+            return Ok(summaries);
+        }
+        let sum =
+            |get: fn(&CampaignStatus) -> u64| selected().map(get).fold(0, u64::saturating_add);
+        bar.set_length(sum(|campaign| campaign.position_count));
+        bar.set_position(sum(|campaign| campaign.finished_position_count));
+        let message = match running.first() {
+            Some(campaign) => {
+                format_progress(&summarize_campaign(campaign, operators.network(), status.time_ms))
+            }
+            None => "waiting for the ledger to retire the auditor".to_owned(),
+        };
+        if notice_timer.poll_notice(&bar) {
+            print_notice!("{message}");
+        }
+        bar.set_message(message);
+        operators.session.ledger.follow_ledger(POLL_INTERVAL).await;
+    }
+}
+
+fn format_progress(summary: &CampaignSummary) -> String {
+    let CampaignSummary { purpose, percent, moved_transactions, awaiting_retry, .. } = summary;
+    let estimate =
+        summary.estimated_seconds_left.map(|seconds| format!(", about {seconds} s left"));
+    format!(
+        "{purpose}: {percent}%{}; {moved_transactions} moved, {awaiting_retry} await a retry",
+        estimate.unwrap_or_default()
+    )
+}

@@ -1,0 +1,116 @@
+//! The gateways that a command has credentials for.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use curlew_client::{Client, ClientConfig};
+use curlew_rules::{MemberDirectory, MemberId};
+use futures::future::join_all;
+
+use crate::Cluster;
+
+/// The time after which a gateway is passed over as a reader.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Every gateway of a local cluster, or those that client configurations name.
+pub struct Gateways<C> {
+    members: MemberDirectory,
+    /// Indexed by member.
+    clients: Vec<Option<Client>>,
+    cluster: Option<C>,
+}
+
+impl<C: Cluster> Gateways<C> {
+    /// Loads the credentials of every member of `cluster`.
+    pub fn from_cluster(cluster: C) -> anyhow::Result<Self> {
+        cluster.open_gateways()
+    }
+
+    /// Loads the credentials of all `members` of `cluster`. `get_config_file` maps a member's name to its
+    /// client configuration.
+    pub fn from_members(
+        cluster: C,
+        members: MemberDirectory,
+        get_config_file: impl Fn(&str) -> PathBuf,
+    ) -> anyhow::Result<Self> {
+        let load = |name: &String| load_client(&get_config_file(name)).map(Some);
+        let clients = members.names().iter().map(load).collect::<anyhow::Result<_>>()?;
+        Ok(Self { members, clients, cluster: Some(cluster) })
+    }
+
+    /// Loads the credentials in `config_files`, and asks the first gateway for the membership.
+    pub async fn from_configs(config_files: &[PathBuf]) -> anyhow::Result<Self> {
+        let clients: Vec<_> =
+            config_files.iter().map(|file| load_client(file)).collect::<Result<_, _>>()?;
+        let first_client = clients.first().context("no client configuration")?;
+        let members = MemberDirectory::new(first_client.list_members().await?)?;
+        let mut gateways =
+            Self { clients: vec![None; members.member_count()], members, cluster: None };
+        for client in clients {
+            let member = gateways.find_member(client.get_member())?;
+            gateways.clients[usize::from(member.0)] = Some(client);
+        }
+        Ok(gateways)
+    }
+
+    /// The members of the network.
+    pub fn members(&self) -> &MemberDirectory {
+        &self.members
+    }
+
+    /// The local cluster, if the gateways are in one.
+    pub fn cluster(&self) -> Option<&C> {
+        self.cluster.as_ref()
+    }
+
+    /// Returns the id of the member called `name`.
+    pub fn find_member(&self, name: &str) -> anyhow::Result<MemberId> {
+        self.members
+            .get_id(name)
+            .with_context(|| format!("{name:?} is not a member of the network"))
+    }
+
+    /// Returns the member of the only client configuration, or `None` on a local cluster.
+    pub fn get_only_member(&self) -> Option<MemberId> {
+        let index = self.clients.iter().position(Option::is_some)?;
+        (self.cluster.is_none() && self.iter_clients().count() == 1)
+            .then_some(MemberId(index as u8))
+    }
+
+    /// Returns the client of `member`'s gateway.
+    pub fn get_client(&self, member: MemberId) -> anyhow::Result<&Client> {
+        let index = usize::from(member.0);
+        self.clients[index].as_ref().with_context(|| {
+            format!("the configuration has no credentials for {}", self.members.names()[index])
+        })
+    }
+
+    /// Returns the clients of all gateways.
+    pub fn iter_clients(&self) -> impl Iterator<Item = &Client> {
+        self.clients.iter().flatten()
+    }
+
+    /// Returns the gateway that has applied the most blocks, so that a read reflects what any
+    /// gateway has reported before. A tie goes to the last member, the least busy one in a bench.
+    pub async fn select_reader(&self) -> anyhow::Result<Client> {
+        let results = join_all(self.iter_clients().map(async |client| {
+            let status = tokio::time::timeout(STATUS_TIMEOUT, client.get_status()).await??;
+            anyhow::Ok((status.ledger_height, client))
+        }))
+        .await;
+        let reader = results.iter().flatten().max_by_key(|(height, _)| height);
+        if let Some(&(_, client)) = reader {
+            return Ok(client.clone());
+        }
+        let error = results.into_iter().find_map(Result::err).unwrap_or(anyhow!("no members"));
+        Err(error.context(match self.cluster {
+            Some(_) => "no gateway responds; `curlew cluster up` starts the cluster",
+            None => "the gateway does not respond",
+        }))
+    }
+}
+
+fn load_client(config_file: &Path) -> anyhow::Result<Client> {
+    Ok(Client::new(&ClientConfig::load(config_file)?)?)
+}

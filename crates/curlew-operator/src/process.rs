@@ -1,0 +1,47 @@
+//! The setup of the current process, as a node or as a command.
+
+use std::io::{self, IsTerminal};
+use std::path::Path;
+
+use curlew_node::config::ConfigFile;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+use crate::deployment::Role;
+
+/// Libraries log routine events at the `info` level.
+const DEFAULT_LOG_FILTER: &str = "warn,curlew=info";
+
+/// Runs the node of `config_file` until SIGTERM or SIGINT.
+pub fn run_node(role: Role, config_file: &Path) -> anyhow::Result<()> {
+    initialize_logging(DEFAULT_LOG_FILTER);
+    match role {
+        Role::Ledger => curlew_node::run_ledger(ConfigFile::load(config_file)?),
+        Role::Auditor => curlew_node::run_auditor(ConfigFile::load(config_file)?),
+        Role::Gateway => curlew_node::run_gateway(ConfigFile::load(config_file)?),
+    }
+}
+
+/// A node has a socket for each peer, and a large cluster exceeds the usual soft limit of 1,024.
+pub fn raise_open_file_limit() {
+    let hard_limit = getrlimit(Resource::Nofile).maximum;
+    // A system that refuses keeps the soft limit, which suffices for the default cluster.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: hard_limit, maximum: hard_limit });
+}
+
+/// Logs to stderr what `CURLEW_LOG`, or else `default_filter`, selects.
+pub fn initialize_logging(default_filter: &str) {
+    let filter = EnvFilter::try_from_env("CURLEW_LOG").unwrap_or_else(|_| default_filter.into());
+    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    // The subscriber would report a failed write with `eprintln!`.
+    builder.with_ansi(io::stderr().is_terminal()).log_internal_errors(false).init();
+}
+
+/// Completes at SIGINT, SIGTERM or SIGHUP. From its first poll, they no longer end the process.
+pub async fn wait_for_signal() -> io::Result<()> {
+    let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
+    let mut streams = kinds.into_iter().map(signal).collect::<io::Result<Vec<_>>>()?;
+    futures::future::select_all(streams.iter_mut().map(|stream| Box::pin(stream.recv()))).await;
+    Ok(())
+}

@@ -1,0 +1,27 @@
+//! The rules that can be evaluated again under a later policy.
+
+use serde::{Deserialize, Serialize};
+
+/// A rule that depends on the policy and can be evaluated on a stored record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[cfg_attr(feature = "utoipa", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum ReauditRule {
+    /// The amount is at most the transaction limit.
+    CounterpartyLimit,
+    /// No party that the payment names is listed.
+    Sanctions,
+}
+
+impl ReauditRule {
+    /// Every rule.
+    pub const ALL: [Self; 2] = [Self::CounterpartyLimit, Self::Sanctions];
+
+    /// The name in commands and results.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::CounterpartyLimit => "counterparty_limit",
+            Self::Sanctions => "sanctions",
+        }
+    }
+}
