@@ -17,6 +17,8 @@ pub struct ListedTransaction {
     pub outcome: Option<Outcome>,
     /// Whether the transaction was written off before it had verdicts.
     pub is_written_off: bool,
+    /// Whether the pending verdicts are shown as [`Verdicts::UNKNOWN`].
+    pub is_verdict_unknown: bool,
     /// The latest re-audit verdicts.
     pub reaudits: LatestReaudits,
 }
@@ -30,7 +32,11 @@ impl ListedTransaction {
     /// Returns the transaction as the API shows it, with the name of its `member`.
     pub fn to_transaction(self, member: String) -> Transaction {
         let Self { position, policy_version, outcome, reaudits, .. } = self;
-        let verdicts = if self.is_written_off { Verdicts::WRITTEN_OFF } else { outcome.into() };
+        let verdicts = match (self.is_written_off, self.is_verdict_unknown) {
+            (true, _) => Verdicts::WRITTEN_OFF,
+            (false, true) => Verdicts::UNKNOWN,
+            (false, false) => outcome.into(),
+        };
         Transaction { position, member, policy_version, verdicts, reaudits }
     }
 }

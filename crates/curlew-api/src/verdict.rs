@@ -19,6 +19,9 @@ pub enum Verdict {
     /// The rule was not evaluated, because the firms wrote off the payment after it lost its holders.
     /// This is final, and no pass.
     WrittenOff,
+    /// The ledger has no verdict so far, and the gateway has restarted since the payment. A verdict
+    /// that it served before remains valid. This is not final.
+    Unknown,
 }
 
 impl From<bool> for Verdict {
@@ -27,7 +30,7 @@ impl From<bool> for Verdict {
     }
 }
 
-/// The results of the per-transaction rules. Either all are pending or written off, or none is.
+/// The results of the per-transaction rules. Either all are pending, unknown or written off, or none is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Verdicts {
     /// Whether the shares encode one amount in range and one counterparty.
@@ -46,7 +49,14 @@ impl Verdicts {
         sanctions: Verdict::WrittenOff,
     };
 
-    /// Returns the outcome, or `None` if a verdict is pending or written off.
+    /// Those of a payment of an earlier session of the gateway, until the ledger has verdicts.
+    pub const UNKNOWN: Self = Self {
+        well_formed: Verdict::Unknown,
+        counterparty_limit: Verdict::Unknown,
+        sanctions: Verdict::Unknown,
+    };
+
+    /// Returns the outcome, or `None` unless every verdict is a pass or a failure.
     pub fn to_outcome(self) -> Option<Outcome> {
         let verdicts = [self.well_formed, self.counterparty_limit, self.sanctions];
         if !verdicts.iter().all(|verdict| matches!(verdict, Verdict::Pass | Verdict::Fail)) {

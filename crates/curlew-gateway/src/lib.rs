@@ -20,7 +20,6 @@ mod statements;
 mod substitutes;
 mod tags;
 mod totals;
-mod verdict_journal;
 mod votes;
 mod window;
 

@@ -61,7 +61,7 @@ impl Payments {
                     self.pipeline.remove_payment(id_tag);
                 }
                 PaymentState::Accepted { .. } => self.statistics.verdict_count += 1,
-                PaymentState::WrittenOff { .. } => {}
+                PaymentState::WrittenOff { .. } | PaymentState::VerdictUnknown { .. } => {}
                 PaymentState::Refused(reason) if !reason.is_transient() => {
                     self.statistics.refused_count += 1;
                     self.pipeline.remove_payment(id_tag);
@@ -119,7 +119,7 @@ impl Gateway {
                 return Ok(Err(Rejection::Conflict(index)));
             }
             if payment.payment.kind == TransactionKind::Payment
-                && let Err(reason) = recovery.check_own_state(Some(state))
+                && let Err(reason) = recovery.filter_state(state)
             {
                 return Ok(Err(Rejection::NotReady(reason)));
             }
@@ -137,7 +137,8 @@ impl Gateway {
                 self.payments.watched.insert(position, payment.id_tag);
             }
         }
-        Ok(Ok(states))
+        let filter_state = |state| recovery.filter_state(state).unwrap_or(state);
+        Ok(Ok(states.into_iter().map(filter_state).collect()))
     }
 
     /// Like [`Self::find_payment`], but an attempt with the content of `payment` has the content tag

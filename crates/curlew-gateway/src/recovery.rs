@@ -1,8 +1,9 @@
 //! What a gateway may answer after a start.
 //!
-//! An earlier process may have served more than the disk holds: the ledger's results since the last
-//! flush and, if the verdict journal is old or corrupt, verdicts that the ledger lacks so far. An old
-//! journal looks like a current one, so every start waits for the ledger to record those.
+//! An earlier process may have served more than this disk holds: the ledger's results since the last
+//! flush, and verdicts that it counted from votes that the ledger lacks. No disk shows whether it did,
+//! so only the session that ordered a payment calls its verdict pending. A later one gives no answer
+//! while the ledger is likely to record the verdict, and then calls it unknown.
 
 use curlew_api::{Page, PaymentState};
 use curlew_messages::block::CertifiedBlock;
@@ -16,7 +17,7 @@ pub const INCOMPLETE_INDEX_REASON: &str = "the gateway is rebuilding its index";
 pub const UNRECORDED_VERDICT_REASON: &str = "the gateway has restarted, and waits for the ledger to record the verdict of an earlier payment";
 /// Holders resend their votes until the ledger has them, so a verdict that it lacks after this long
 /// has fewer than 4 reachable holders. It must not hide later verdicts for the 60 s within which
-/// those are promised.
+/// those are promised. The timeout only decides between an error and an unknown verdict.
 const RECORDING_TIMEOUT_MS: u64 = 30_000;
 /// Ledger nodes finalize a block at slightly different times, so a backlog this short is no lag.
 const MAX_CURRENT_BACKLOG_COUNT: u64 = 4;
@@ -41,9 +42,9 @@ pub enum Recovery {
         member: MemberId,
         /// The first position that was ordered after this process's session opened.
         first_position: u64,
+        /// Whether those verdicts are reported as unknown, instead of failing the request.
+        has_timed_out: bool,
     },
-    /// No answer is withheld.
-    Finished,
 }
 
 impl Recovery {
@@ -60,7 +61,7 @@ impl Recovery {
         position: u64,
     ) -> Result<(), &'static str> {
         match self {
-            Self::CompleteIndex { member, first_position }
+            Self::CompleteIndex { member, first_position, .. }
                 if sender == member && position < first_position =>
             {
                 Err(UNRECORDED_VERDICT_REASON)
@@ -69,40 +70,64 @@ impl Recovery {
         }
     }
 
-    /// Fails with the reason unless the gateway may serve `state` for one of its member's payments.
-    pub fn check_own_state(self, state: Option<PaymentState>) -> Result<(), &'static str> {
+    /// Returns the answer to a lookup that found `state`, or the reason why there is none.
+    pub fn filter_lookup(
+        self,
+        state: Option<PaymentState>,
+    ) -> Result<Option<PaymentState>, &'static str> {
+        match state {
+            Some(state) => self.filter_state(state).map(Some),
+            None => self.check_absence().map(|()| None),
+        }
+    }
+
+    /// Returns what to serve for an own payment in `state`, or the reason why nothing is served.
+    pub fn filter_state(self, state: PaymentState) -> Result<PaymentState, &'static str> {
         match (state, self) {
             (
-                Some(
-                    PaymentState::Accepted { outcome: Some(_), .. }
-                    | PaymentState::WrittenOff { .. },
-                ),
+                PaymentState::Accepted { outcome: Some(_), .. } | PaymentState::WrittenOff { .. },
                 _,
-            ) => Ok(()),
-            (Some(PaymentState::Accepted { position, .. }), Self::CompleteIndex { member, .. }) => {
-                self.check_pending_verdict(member, position)
+            ) => Ok(state),
+            (
+                PaymentState::Accepted { position, policy_version, .. },
+                Self::CompleteIndex { member, .. },
+            ) if self.is_verdict_unknown(member, position)? => {
+                Ok(PaymentState::VerdictUnknown { position, policy_version })
             }
-            _ => self.check_absence(),
+            _ => self.check_absence().map(|()| state),
         }
     }
 
     /// Cuts `page`, which starts at position `from` and was read after `self`, before the first entry
-    /// that the gateway may not serve. Fails with the reason if it then covers no position. An
-    /// incomplete index marks the re-audit verdicts of the other entries as incomplete.
+    /// that the gateway may not serve. Fails with the reason if it then covers no position. It marks
+    /// unknown verdicts and, with an incomplete index, incomplete re-audit verdicts.
     pub fn truncate_page(self, mut page: Page, from: u64) -> Result<Page, &'static str> {
-        let mut reason = self.check_absence().err();
-        if self == Self::IncompleteIndex {
-            page.transactions.iter_mut().for_each(|listed| listed.reaudits.incomplete = true);
+        let mut result = self.check_absence();
+        for listed in &mut page.transactions {
+            listed.reaudits.incomplete |= self == Self::IncompleteIndex;
+            if !listed.is_pending() {
+                continue;
+            }
+            match self.is_verdict_unknown(listed.member, listed.position) {
+                Ok(is_unknown) => listed.is_verdict_unknown = is_unknown,
+                Err(reason) => {
+                    (page.next, result) = (listed.position, Err(reason));
+                    break;
+                }
+            }
         }
-        let withheld = page.transactions.iter().enumerate().find_map(|(index, listed)| {
-            let result = self.check_pending_verdict(listed.member, listed.position);
-            Some((index, result.err().filter(|_| listed.is_pending())?))
-        });
-        if let Some((index, withheld_reason)) = withheld {
-            (page.next, reason) = (page.transactions[index].position, Some(withheld_reason));
-            page.transactions.truncate(index);
+        let served_count = page.transactions.partition_point(|it| it.position < page.next);
+        page.transactions.truncate(served_count);
+        if page.next <= from { result.map(|()| page) } else { Ok(page) }
+    }
+
+    /// Returns whether a verdict that the index lacks is unknown rather than pending, or the reason
+    /// why the gateway states neither.
+    fn is_verdict_unknown(self, sender: MemberId, position: u64) -> Result<bool, &'static str> {
+        match (self.check_pending_verdict(sender, position), self) {
+            (Err(_), Self::CompleteIndex { has_timed_out: true, .. }) => Ok(true),
+            (result, _) => result.map(|()| false),
         }
-        reason.filter(|_| page.next <= from).map_or(Ok(page), Err)
     }
 }
 
@@ -110,10 +135,11 @@ impl Gateway {
     /// Returns the limits on the answers from the index. They only ever loosen.
     pub fn get_recovery(&self) -> Recovery {
         match self.recording_wait.filter(|_| self.has_complete_index()) {
-            Some(RecordingWait { elapsed_ms: RECORDING_TIMEOUT_MS.., .. }) => Recovery::Finished,
-            Some(RecordingWait { first_position, .. }) => {
-                Recovery::CompleteIndex { member: self.member, first_position }
-            }
+            Some(RecordingWait { first_position, elapsed_ms }) => Recovery::CompleteIndex {
+                member: self.member,
+                first_position,
+                has_timed_out: elapsed_ms >= RECORDING_TIMEOUT_MS,
+            },
             None => Recovery::IncompleteIndex,
         }
     }
@@ -151,9 +177,6 @@ impl Gateway {
                 let first_position = block.result.header.next_position;
                 self.recording_wait.get_or_insert(RecordingWait { first_position, elapsed_ms: 0 });
             }
-            if self.has_complete_index() {
-                self.apply_restored_verdicts()?;
-            }
         }
         Ok(())
     }
@@ -184,6 +207,7 @@ mod tests {
                 policy_version: 1,
                 outcome,
                 is_written_off: false,
+                is_verdict_unknown: false,
                 reaudits: Default::default(),
             }
         });
@@ -195,6 +219,7 @@ mod tests {
         let complete = |member, first_position| Recovery::CompleteIndex {
             member: MemberId(member),
             first_position,
+            has_timed_out: false,
         };
         let page = create_page(&transactions, 5);
         for recovery in [Recovery::IncompleteIndex, complete(0, 4)] {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use curlew_api::{PaymentState, PaymentStatus, Transaction, VerdictPage};
+use curlew_api::{PaymentState, PaymentStatus, Transaction, VerdictPage, Verdicts};
 use curlew_messages::certificate::{Certificate, Claims, FinalVerdict};
 use curlew_messages::genesis::{Auditor, Genesis};
 use curlew_rules::{
@@ -65,6 +65,8 @@ pub(crate) struct Observation<'a> {
     pub member: &'a str,
     pub policy_version: u64,
     pub outcome: Option<Outcome>,
+    /// Whether the gateway states that it cannot tell whether it has served a verdict.
+    pub is_unknown: bool,
 }
 
 pub(crate) struct Listing<'a> {
@@ -182,10 +184,15 @@ impl<'a> Facts<'a> {
             }
             Event::State { member, payment_id, state } => {
                 self.payments.entry((member, payment_id)).or_default().states.push((time, *state));
-                if let Some(PaymentState::Accepted { position, policy_version, outcome }) = *state {
-                    let gateway = member;
+                if let Some(
+                    state @ (PaymentState::Accepted { position, policy_version, .. }
+                    | PaymentState::VerdictUnknown { position, policy_version }),
+                ) = *state
+                {
+                    let (gateway, outcome) = (member, state.get_outcome());
+                    let is_unknown = state.get_verdicts() == Verdicts::UNKNOWN;
                     let observation =
-                        Observation { time, gateway, member, policy_version, outcome };
+                        Observation { time, gateway, member, policy_version, outcome, is_unknown };
                     self.add_observation(position, observation);
                 }
             }
@@ -218,8 +225,14 @@ impl<'a> Facts<'a> {
                     &certificate.claims;
                 let outcome = Some(get_claimed_outcome(claims));
                 // A certificate counts whoever serves it, and says nothing about a listing.
-                let observation =
-                    Observation { time, gateway: "", member, policy_version, outcome };
+                let observation = Observation {
+                    time,
+                    gateway: "",
+                    member,
+                    policy_version,
+                    outcome,
+                    is_unknown: false,
+                };
                 self.add_observation(position, observation);
             }
         }
@@ -229,10 +242,10 @@ impl<'a> Facts<'a> {
 
     fn add_transaction(&mut self, time: Interval, gateway: &'a str, transaction: &'a Transaction) {
         let &Transaction { position, ref member, policy_version, verdicts, .. } = transaction;
-        let outcome = verdicts.to_outcome();
+        let (outcome, is_unknown) = (verdicts.to_outcome(), verdicts == Verdicts::UNKNOWN);
         self.add_observation(
             position,
-            Observation { time, gateway, member, policy_version, outcome },
+            Observation { time, gateway, member, policy_version, outcome, is_unknown },
         );
     }
 

@@ -2,7 +2,7 @@
 
 use curlew_rules::Outcome;
 
-use crate::facts::{Facts, Observation};
+use crate::facts::{Facts, Interval, Observation};
 use crate::{PROMISED_THRESHOLD, Promise, Report};
 
 pub(crate) fn check_agreement(facts: &Facts<'_>, report: &mut Report) {
@@ -21,7 +21,14 @@ pub(crate) fn check_agreement(facts: &Facts<'_>, report: &mut Report) {
         let is_regression = |earlier: &Observation<'_>, later: &Observation<'_>| {
             earlier.gateway == later.gateway && earlier.time.precedes(later.time)
         };
-        let mut pending = observations.iter().filter(|seen| seen.outcome.is_none());
+        // Like an error, an unknown verdict denies nothing. Only a restarted sender may answer that.
+        let is_excused = |seen: &Observation<'_>| {
+            seen.is_unknown
+                && seen.gateway == seen.member
+                && facts.has_restarted(seen.gateway, Interval { start_ms: 0, ..seen.time })
+        };
+        let mut pending =
+            observations.iter().filter(|seen| seen.outcome.is_none() && !is_excused(seen));
         if let Some(later) = pending.find(|later| decided().any(|seen| is_regression(seen, later)))
         {
             let description = format!("position {position} has a verdict, and later is {later:?}");

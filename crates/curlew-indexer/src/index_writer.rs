@@ -17,7 +17,6 @@ use crate::groups::GroupRow;
 use crate::index::{
     BatchRecord, Cursor, Index, PaymentRow, RevisionRow, Row, SessionRow, UnindexedBatch,
 };
-use crate::verdict_journal::VerdictJournal;
 use crate::{SessionId, days, holders, reaudits};
 
 /// The transactions of one batch whose state an event or a vote changed.
@@ -33,8 +32,6 @@ pub struct IndexWriter {
     index: Index,
     /// The position in the ledger up to which events are applied.
     pub cursor: Cursor,
-    /// The verdicts that the ledger has not recorded.
-    pub journal: VerdictJournal,
     cache: BTreeMap<u64, BatchRecord>,
     changed_batches: BTreeSet<u64>,
     unwritten_rows: Vec<Row>,
@@ -44,14 +41,7 @@ impl IndexWriter {
     /// Resumes at the stored position of `index`.
     pub fn open(index: Index) -> io::Result<Self> {
         let (cache, changed_batches, unwritten_rows) = Default::default();
-        Ok(Self {
-            cursor: index.get_cursor()?,
-            journal: VerdictJournal::default(),
-            index,
-            cache,
-            changed_batches,
-            unwritten_rows,
-        })
+        Ok(Self { cursor: index.get_cursor()?, index, cache, changed_batches, unwritten_rows })
     }
 
     /// The index, without the changes that are not written.
@@ -153,7 +143,6 @@ impl IndexWriter {
             | Event::WrittenOff { batch, .. }
             | Event::Barred { batch, .. } => batch,
             Event::Settled { batch } => {
-                self.journal.remove_batch(batch);
                 let record =
                     self.cache.remove(&batch).filter(|_| self.changed_batches.remove(&batch));
                 self.unwritten_rows.extend(record.as_ref().map(BatchRecord::to_row));
@@ -201,19 +190,14 @@ impl IndexWriter {
     /// on a transaction that the ledger has accepted or is certain to accept.
     pub fn add_acceptances(&mut self, batch: u64, verdicts: &Outcomes) -> Option<Change<'_>> {
         let record = self.cache.get_mut(&batch).filter(|record| !record.is_closed)?;
-        // An acceptance that is published alone would delay the publication of its verdict.
-        let indices =
-            self.journal.add_verdicts(batch, record.beacon, verdicts).indices() - record.accepted;
+        let indices = verdicts.indices() - record.accepted;
         record.accepted |= indices;
         self.record_counted_change(batch, indices)
     }
 
     /// Adds the verdicts of accepted transactions that the gateway counted from the holders' votes.
-    /// Those that the journal has not written yet need another call afterwards.
     pub fn add_verdicts(&mut self, batch: u64, verdicts: &Outcomes) -> Option<Change<'_>> {
         let record = self.cache.get_mut(&batch)?;
-        let missing = verdicts.select(verdicts.indices() - record.verdicts.indices());
-        let verdicts = self.journal.add_verdicts(batch, record.beacon, &missing);
         let indices = record.verdicts.merge(&verdicts.select(record.accepted - record.written_off));
         self.record_counted_change(batch, indices)
     }
@@ -294,7 +278,7 @@ impl IndexWriter {
     }
 
     /// Returns the record of `batch`, and marks it as changed.
-    pub fn modify_batch(&mut self, batch: u64) -> io::Result<&mut BatchRecord> {
+    fn modify_batch(&mut self, batch: u64) -> io::Result<&mut BatchRecord> {
         let record = match self.cache.entry(batch) {
             Entry::Occupied(cached) => cached.into_mut(),
             Entry::Vacant(vacant) => vacant.insert(load_batch(&self.index, batch)?),

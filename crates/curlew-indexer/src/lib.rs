@@ -18,7 +18,6 @@ pub mod replay;
 mod session;
 pub mod summary;
 mod totals;
-pub mod verdict_journal;
 
 pub use self::days::IndexedVerdict;
 pub use self::groups::GroupRow;

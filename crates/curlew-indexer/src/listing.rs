@@ -56,6 +56,7 @@ fn read_first_audits(index: &Index, from: u64, limit: usize) -> io::Result<Page>
                         policy_version: batch.policy_version,
                         outcome: state.get_outcome(),
                         is_written_off: matches!(state, PaymentState::WrittenOff { .. }),
+                        is_verdict_unknown: false,
                         reaudits: LatestReaudits::default(),
                     });
                 }

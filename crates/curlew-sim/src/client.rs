@@ -90,6 +90,12 @@ impl Simulation {
         self.client.payments.len() - 1
     }
 
+    /// Submits the payment at `index` again, once its gateway admits it.
+    pub fn resubmit_payment(&mut self, index: usize) {
+        self.client.payments[index].is_due = true;
+        self.submit_due_payments(self.get_payment(index).payment.member);
+    }
+
     /// Returns the sender.
     fn add_payment(&mut self, record: PaymentRecord, resubmission_count: usize) -> MemberId {
         let payment = record.to_payment(&self.fixture.members).expect("the payment is valid");

@@ -9,7 +9,6 @@ use curlew_gateway::byzantine::FaultyMember;
 use curlew_indexer::index::{Index, KeyValueStore, Row, Table};
 use curlew_indexer::listing::read_page;
 use curlew_indexer::memory_store::MemoryStore;
-use curlew_indexer::verdict_journal::CountedVerdicts;
 use curlew_ledger::server::collect_evidence;
 use curlew_messages::certificate::Certificate;
 use curlew_messages::entry::Tag;
@@ -65,7 +64,6 @@ pub(crate) struct GatewayNode {
     /// `None` while the process is down.
     pub machine: Option<Gateway>,
     pub store: Arc<RecordingStore>,
-    journal: CountedVerdicts,
     /// It outlives the process, so that a member keeps its old policy across restarts.
     cheater: Option<FaultyMember>,
 }
@@ -74,9 +72,6 @@ impl GatewayNode {
     /// Ends the process and loses a suffix of the index's writes.
     pub fn crash(&mut self, disk_state: DiskState, random: &mut impl Rng) {
         self.machine = None;
-        if !matches!(disk_state, DiskState::Current) {
-            self.journal = CountedVerdicts::default();
-        }
         let mut writes = std::mem::take(&mut *self.store.lock_writes());
         self.store.rows.lock_rows().clear();
         let lost_count = match disk_state {
@@ -102,8 +97,7 @@ impl Simulation {
         let keys = self.fixture.get_member_keys(member);
         let (network, nonce) = (self.fixture.network.clone(), Tag(self.scheduler.random.random()));
         let machine = Gateway::new(network, member, keys, node.get_index(), nonce);
-        let machine = machine.expect("a prefix of the writes is a valid index");
-        node.machine.insert(machine).restore_journal(node.journal.clone());
+        node.machine = Some(machine.expect("a prefix of the writes is a valid index"));
     }
 
     pub(crate) fn handle_gateway_input(&mut self, member: MemberId, input: Input) {
@@ -122,12 +116,6 @@ impl Simulation {
             _ => {}
         }
         machine.handle_timeout(now_ms).expect("the gateway stopped");
-        // The write is not synced, so it takes no virtual time.
-        while let Some(verdicts) = machine.poll_journal_write() {
-            node.journal = verdicts.clone();
-            machine.handle_journal_write(now_ms, verdicts);
-            machine.handle_timeout(now_ms).expect("the gateway stopped");
-        }
         let (network, keystore) = (&self.fixture.network, self.fixture.get_keystore(sender));
         let outputs = machine.poll_jobs().into_iter().map(|job| match &node.cheater {
             Some(cheater) => cheater.run_job(job, network, &*keystore),
@@ -163,11 +151,7 @@ impl Simulation {
     }
 
     /// Answers a lookup. The outer `None` means that the gateway cannot answer.
-    pub(crate) fn look_up_payment(
-        &self,
-        member: MemberId,
-        id_tag: Tag,
-    ) -> Option<Option<PaymentState>> {
+    pub fn look_up_payment(&self, member: MemberId, id_tag: Tag) -> Option<Option<PaymentState>> {
         let gateway = self.get_gateway(member)?;
         let state =
             gateway.find_payment(id_tag).expect("the index is valid").map(|(_, state)| state);
@@ -175,9 +159,8 @@ impl Simulation {
             Some(PaymentState::Pending) if self.config.has_bug(PlantedBug::EarlyRefusal) => {
                 Some(Some(PaymentState::Refused(RefusalReason::TooFewAuditors)))
             }
-            _ => (gateway.get_recovery().check_own_state(state).is_ok()
-                || self.config.has_bug(PlantedBug::EarlyLookup))
-            .then_some(state),
+            _ if self.config.has_bug(PlantedBug::EarlyLookup) => Some(state),
+            _ => gateway.get_recovery().filter_lookup(state).ok(),
         }
     }
 

@@ -144,7 +144,7 @@ impl Backend {
         match located.filter(|(index, batch)| (batch.accepted - batch.statements).contains(*index))
         {
             Some((index, batch)) => {
-                if batch.verdicts.get(index).is_none() {
+                if !(batch.verdicts.indices() | batch.written_off).contains(index) {
                     recovery
                         .check_pending_verdict(batch.member, position)
                         .map_err(create_unavailable_error)?;
@@ -213,7 +213,7 @@ impl GatewayBackend for Backend {
         self.read_index(move |index| index.prefetch_payments(&[id_tag])).await?;
         let lookup = self.call_driver(move |Driver { gateway, .. }| {
             let state = gateway.find_payment(id_tag)?.map(|(_, state)| state);
-            Ok(gateway.get_recovery().check_own_state(state).map(|()| state))
+            Ok(gateway.get_recovery().filter_lookup(state))
         });
         lookup.await?.map_err(create_unavailable_error)
     }

@@ -14,7 +14,6 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::journal_writer::JournalWriter;
 use super::waiters::Waiters;
 use crate::behaviour::Hooks;
 use crate::links::send_frames;
@@ -137,7 +136,6 @@ impl Driver {
     pub(super) async fn run(
         mut self,
         mut events: Events<NodeId>,
-        mut journal: JournalWriter,
         mut monitor: Monitor,
         poll_interval: Option<PollInterval>,
     ) -> Result<(), GatewayError> {
@@ -162,14 +160,10 @@ impl Driver {
                     let output = output.expect("a job neither panics nor is cancelled");
                     self.gateway.handle_job_output(self.clock.now_ms(), output);
                 }
-                Some(result) = journal.results.recv() => self.gateway.handle_journal_write(self.clock.now_ms(), result?),
                 () = &mut timer => timer_due_ms = u64::MAX,
             }
             let now_ms = self.clock.now_ms();
             self.gateway.handle_timeout(now_ms)?;
-            if let Some(verdicts) = self.gateway.poll_journal_write() {
-                journal.request_write(verdicts);
-            }
             self.publish_output(now_ms, previous_height);
             if let Some(poll_interval) = &poll_interval {
                 let is_busy = self.gateway.pending_count() >= MIN_BUSY_PAYMENT_COUNT;

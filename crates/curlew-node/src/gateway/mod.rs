@@ -10,7 +10,6 @@ mod driver;
 pub(crate) mod holders;
 mod index_store;
 mod index_wait;
-mod journal_writer;
 mod keys;
 mod overview;
 mod policy_archive;
@@ -33,7 +32,6 @@ use tracing::info;
 
 use self::backend::Backend;
 use self::driver::Driver;
-use self::journal_writer::JournalWriter;
 use self::keys::open_member_keys;
 use self::policy_archive::PolicyArchive;
 pub use self::storage::restore_advices;
@@ -99,9 +97,7 @@ async fn serve_gateway(
 ) -> anyhow::Result<()> {
     let Storage { index, advices, nonce, .. } = storage.clone();
     let network = identity.network.clone();
-    let mut gateway = Gateway::new(network.clone(), member, keys.clone(), index.clone(), nonce)?;
-    let (journal, verdicts) = JournalWriter::start(&config.node.data_directory)?;
-    gateway.restore_journal(verdicts);
+    let gateway = Gateway::new(network.clone(), member, keys.clone(), index.clone(), nonce)?;
     info!(name = identity.get_name(), height = gateway.height(), "starting");
 
     let mut registry = Registry::default();
@@ -145,7 +141,7 @@ async fn serve_gateway(
         curlew_http::serve(api_config, Arc::new(backend), http_metrics, monitor.get_encoder())
             .await?;
     tokio::select! {
-        result = tokio::spawn(driver.run(events, journal, monitor, poll_interval)) => Ok(result??),
+        result = tokio::spawn(driver.run(events, monitor, poll_interval)) => Ok(result??),
         result = storage.supervise_stores(has_complete_index) => result,
     }
 }

@@ -144,6 +144,7 @@ fn read_violations(
         policy_version: violation.policy_version,
         outcome: Some(violation.outcome),
         is_written_off: false,
+        is_verdict_unknown: false,
         reaudits: LatestReaudits::default(),
     });
     let mut reaudit_failures = Vec::new();

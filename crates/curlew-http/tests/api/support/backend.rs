@@ -59,6 +59,7 @@ impl State {
             policy_version,
             outcome,
             is_written_off: false,
+            is_verdict_unknown: false,
             reaudits: Default::default(),
         });
         position
