@@ -1,6 +1,6 @@
 //! The seventh verifier: no forged pass with 3 accomplices, and no refusal for one late holder.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_api::Wait;
 use curlew_auditor::AuditorStatistics;
@@ -126,21 +126,32 @@ fn third_outside_firm_attests_after_a_slow_holder_and_two_silent_substitutes() {
 
 #[test]
 fn only_the_late_seat_is_dealt_and_once_to_each_outside_firm() {
+    let config = Config { max_link_delay_ms: 1, max_work_delay_ms: 0, ..Config::new(0, 12) };
+    assert_eq!(count_substituted_honest_seats(config), 0);
+}
+
+#[test]
+fn delay_outliers_give_substitutes_one_seat_of_a_transaction_and_each_firm_one_deal() {
+    let count_seats = |seed| count_substituted_honest_seats(Config::new(seed, 12));
+    assert!((0..30).map(count_seats).sum::<usize>() > 0, "no outlier made an honest holder late");
+}
+
+/// Checks the deals to substitutes while one firm withholds its acknowledgements. Returns the number of
+/// transactions without that firm that had a late seat too.
+fn count_substituted_honest_seats(config: Config) -> usize {
     let mut simulation = start_simulation(Config {
         auditor_counts: vec![2; 12],
         faulty_auditors: [0, 1]
             .map(|id| (AuditorId(id), AuditorBehaviour::WithheldAcknowledgements))
             .into(),
-        // With longer delays, an outlier makes the seat of an honest holder late as well.
-        max_link_delay_ms: 1,
-        max_work_delay_ms: 0,
-        ..Config::new(0, 12)
+        ..config
     });
     let deals =
         capture_frames(&mut simulation, false, |it| matches!(it, Message::SubstituteDeal(..)));
     simulation.submit_payments(MEMBER, 20, 0);
     simulation.run_for(2500);
     let (network, mut dealt) = (simulation.fixture().network.clone(), BTreeSet::new());
+    let mut late_holders = BTreeMap::new();
     for (_, recipient, frame) in deals.take() {
         let (Ok(Message::SubstituteDeal(seats, deal)), NodeId::Auditor(substitute)) =
             (codec::decode(&frame), recipient)
@@ -150,7 +161,12 @@ fn only_the_late_seat_is_dealt_and_once_to_each_outside_firm() {
         for (index, seat) in seats.iter() {
             let holders = simulation.batches()[&deal.batch].list_holders(index);
             let firm = network.get_firm(substitute);
-            assert!(holders[seat.index()].0 < 2);
+            let late_holder = holders[seat.index()];
+            assert!(late_holder.0 < 2 || holders.iter().all(|holder| holder.0 >= 2));
+            assert_eq!(
+                *late_holders.entry((deal.batch, index)).or_insert(late_holder),
+                late_holder
+            );
             assert!(holders.iter().all(|&holder| network.get_firm(holder) != firm));
             assert!(dealt.insert((deal.batch, index, firm)));
         }
@@ -158,7 +174,9 @@ fn only_the_late_seat_is_dealt_and_once_to_each_outside_firm() {
     assert!(!dealt.is_empty());
     let committees = simulation.batches().values().flat_map(|truth| &truth.committees);
     let late_count = committees.filter(|it| it.auditors().iter().any(|id| id.0 < 2)).count();
+    dealt.retain(|&(batch, index, _)| late_holders[&(batch, index)].0 < 2);
     assert_eq!(dealt.len(), 5 * late_count);
+    late_holders.values().filter(|holder| holder.0 >= 2).count()
 }
 
 /// A transaction that is alone in its batch, has 6 acknowledgements and reaches no substitute.
