@@ -22,6 +22,7 @@ use curlew_rules::{Policy, SettlementDate};
 use crate::JobRunnerOutput;
 use crate::mailbox::Mailbox;
 use crate::reaudit::Evaluator;
+use crate::send_window::SendWindows;
 use crate::vault::{Row, Vault};
 
 /// A fragment delays the answers behind it on the same connection by at most its own length.
@@ -56,6 +57,7 @@ pub(crate) struct Shared {
     /// The dates that began to wait for their totals or final verdicts since the start of the process.
     pub(crate) closing_dates: BTreeSet<SettlementDate>,
     pub(crate) mailbox: Mailbox,
+    pub(crate) send_windows: SendWindows,
     pub(crate) events: BTreeMap<JobId, VecDeque<JobEvent>>,
     pub(crate) disk_counters: BTreeMap<JobId, DiskCounter>,
     pub(crate) posts: BTreeMap<JobId, PendingPost>,
@@ -100,6 +102,7 @@ impl Job {
             return;
         }
         self.split_message(round, message)
+            .filter_map(|it| self.shared.borrow_mut().send_windows.admit_fragment(recipient, it))
             .for_each(|fragment| self.send_fragment(recipient, fragment));
     }
 

@@ -18,12 +18,13 @@ use curlew_messages::maintenance::day::DayEvent;
 use curlew_messages::maintenance::reaudit::ReauditEvent;
 use curlew_messages::maintenance::reshare::ReshareEvent;
 use curlew_messages::maintenance::{JobId, MaintenanceEvent};
-use curlew_messages::message::Message;
+use curlew_messages::message::{JobFragment, Message};
 use curlew_messages::{Network, NodeId};
 use curlew_rules::Policy;
 
 use crate::chain::Chain;
 use crate::job::{Job, JobEvent, Shared};
+use crate::send_window::{SendWindows, create_acknowledgement};
 use crate::vault::{Change, Vault};
 use crate::{census, checkpoint, reaudit, reshare};
 
@@ -101,6 +102,7 @@ impl JobRunner {
             interrupted: BTreeMap::new(),
             closing_dates: BTreeSet::new(),
             mailbox,
+            send_windows: SendWindows::default(),
             events,
             disk_counters: BTreeMap::new(),
             posts,
@@ -162,12 +164,7 @@ impl JobRunner {
                 return Ok(());
             }
             MaintenanceInput::Fragment(sender, fragment) => {
-                let is_awaited =
-                    fragment.job > self.last_job || self.tasks.contains_key(&fragment.job);
-                let (auditor_count, mailbox) =
-                    (self.network.auditors().count(), &mut self.shared.borrow_mut().mailbox);
-                self.has_new_input |=
-                    is_awaited && mailbox.add_fragment(auditor_count, sender, fragment);
+                self.handle_fragment(sender, fragment);
                 return Ok(());
             }
         }
@@ -209,6 +206,22 @@ impl JobRunner {
         std::mem::take(&mut self.shared.borrow_mut().outputs)
     }
 
+    fn handle_fragment(&mut self, sender: AuditorId, fragment: JobFragment) {
+        let Shared { mailbox, send_windows, outputs, .. } = &mut *self.shared.borrow_mut();
+        let replies = send_windows.handle_acknowledgement(sender, &fragment).unwrap_or_else(|| {
+            if fragment.job <= self.last_job && !self.tasks.contains_key(&fragment.job) {
+                return Vec::new();
+            }
+            let acknowledgement = create_acknowledgement(&fragment);
+            self.has_new_input |=
+                mailbox.add_fragment(self.network.auditors().count(), sender, fragment);
+            Vec::from_iter(acknowledgement)
+        });
+        outputs.extend(replies.into_iter().map(|reply| {
+            JobRunnerOutput::Frame(NodeId::Auditor(sender), Message::JobFragment(reply).to_frame())
+        }));
+    }
+
     fn apply_block(
         &mut self,
         block: &CertifiedBlock,
@@ -245,6 +258,7 @@ impl JobRunner {
                 let shared = &mut *self.shared.borrow_mut();
                 shared.posts.remove(job);
                 shared.events.remove(job);
+                shared.send_windows.remove_job(*job);
             } else if let MaintenanceEvent::Day(
                 DayEvent::PaymentsBarred(date) | DayEvent::Closing(date),
             ) = event

@@ -16,6 +16,7 @@ mod mailbox;
 mod pacing;
 mod reaudit;
 mod reshare;
+mod send_window;
 mod totals_tags;
 
 use curlew_auditor::JobRunnerOutput;

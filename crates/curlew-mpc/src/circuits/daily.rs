@@ -12,6 +12,9 @@ pub const LIMB_BIT_COUNT: usize = 24;
 /// The number of limbs of an integer in [`evaluate_integer_equalities`].
 pub const INTEGER_LIMB_COUNT: usize = 4;
 
+/// The most checks of integers that share their rounds, which bounds the length of a message.
+const MAX_PASS_CHECK_COUNT: usize = 1024;
+
 /// Every limb is below this bound, and so is the sum of a group's high limbs.
 const LIMB_BOUND: u64 = 1 << (MAX_MAGNITUDE_BIT_COUNT - 1);
 
@@ -86,10 +89,22 @@ impl Margins {
     }
 }
 
-/// Opens for each of `checks` whether all of its integers are zero, in 50 rounds. An integer is
+/// Opens for each of `checks` whether all of its integers are zero, in 50 rounds for each 1,024
+/// checks. An integer is
 /// the sum of `limbs[k] * 2^(24 k)`. Each limb is in (-2^58, 2^58), with a negative limb -x given
 /// as p - x; unused limbs are [`Element::ZERO`].
 pub async fn evaluate_integer_equalities<E: Exchange>(
+    session: &mut Session<E>,
+    checks: &[Vec<[Element; INTEGER_LIMB_COUNT]>],
+) -> Result<Vec<bool>, Abort> {
+    let mut results = Vec::with_capacity(checks.len());
+    for checks in checks.chunks(MAX_PASS_CHECK_COUNT) {
+        results.extend(evaluate_equality_pass(session, checks).await?);
+    }
+    Ok(results)
+}
+
+async fn evaluate_equality_pass<E: Exchange>(
     session: &mut Session<E>,
     checks: &[Vec<[Element; INTEGER_LIMB_COUNT]>],
 ) -> Result<Vec<bool>, Abort> {

@@ -178,3 +178,20 @@ fn equality_has_no_threshold_on_a_carry_at_the_edge_of_its_range() {
         assert_eq!(get_common_result(run_equalities(&checks, deliver_all)), Ok(vec![true; 5]));
     }
 }
+
+#[test]
+fn message_length_does_not_grow_with_the_number_of_equalities() {
+    let [shorter, longer] = [1024, 1100].map(|check_count| {
+        let checks = Vec::from_iter((0..check_count).map(|index| vec![[index % 3, 0, 0, 0]]));
+        let mut max_length = 0;
+        let results = run_equalities(&checks, |_, messages: &mut Messages| {
+            max_length = messages.values().map(Vec::len).fold(max_length, usize::max);
+        });
+        let expected = (0..check_count).map(|index| index % 3 == 0).collect();
+        assert_eq!(get_common_result(results), Ok(expected));
+        max_length
+    });
+    assert_eq!(shorter, longer);
+    // A check of `daily_conservation` has two integers, and a sender's least budget is 8 MiB.
+    assert!(longer < 4 << 20, "a message has {longer} bytes");
+}

@@ -1,6 +1,8 @@
 //! Each member gets its own totals of a fixed date, and keeps getting them.
 
+use std::cell::Cell;
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use curlew_gateway::TotalsError;
@@ -234,11 +236,11 @@ fn vectors_that_are_longer_than_any_transaction_survive_a_refresh() {
 
 #[test]
 fn dealing_beyond_the_usual_mailbox_budget_costs_no_attempt() {
-    // Each of 128 auditors has a budget of 8 MiB, and these 750 groups with their vectors take 8.8 MB.
+    // Each of 128 auditors has a budget of 8 MiB, and these 800 groups with their vectors take 9.4 MB.
     let mut config =
         Config { member_count: 255, auditor_counts: vec![16; 8], ..create_config(0, 8) };
     // Unauthenticated totals are not compared with limits, which would take most of the test's time.
-    let senders = Vec::from_iter((0..150).map(MemberId));
+    let senders = Vec::from_iter((0..160).map(MemberId));
     config.faulty_members.extend(senders.iter().map(|&it| (it, MemberBehaviour::MixedGroupKeys)));
     let mut harness = Harness::start(config);
     harness.set_policy(create_policy(255, &CURRENCIES, DAILY_LIMIT));
@@ -247,7 +249,21 @@ fn dealing_beyond_the_usual_mailbox_budget_costs_no_attempt() {
         .flat_map(|&member| CURRENCIES.map(|currency| Group { member, currency, ..GROUP }));
     harness.pay(groups.flat_map(|group| [(group, 200, 1); 2]));
     harness.unauthenticated_members = senders;
+    // A connection's queue is bounded, so at most 8 MiB of a dealing may await an acknowledgement.
+    let (mut acknowledged_offsets, max_offset) = (BTreeMap::new(), Rc::new(Cell::new(0)));
+    let sent_offset = max_offset.clone();
+    harness.simulation.set_fragment_filter(move |sender, recipient, fragment| {
+        if fragment.bytes.is_empty() && fragment.offset > 0 {
+            acknowledged_offsets.insert((fragment.job, recipient, sender), fragment.offset);
+        } else {
+            let acknowledged = acknowledged_offsets.get(&(fragment.job, sender, recipient));
+            assert!(fragment.offset < acknowledged.unwrap_or(&0) + (8 << 20));
+            sent_offset.set(sent_offset.get().max(fragment.offset));
+        }
+        true
+    });
     harness.simulation.approve_motion(&Motion::CutOffDay(DATE));
     harness.wait_until(|it| it.simulation.has_fixed_totals(DATE) || it.list_attempts().len() > 2);
     assert!(harness.list_failed_attempts().is_empty());
+    assert!(max_offset.get() >= 8 << 20);
 }
