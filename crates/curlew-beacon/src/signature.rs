@@ -1,7 +1,7 @@
 //! Keys, signatures and their verification.
 
 use blst::min_sig::{PublicKey, SecretKey, Signature};
-use blst::{BLST_ERROR, Pairing, blst_p1_affine, blst_p2_affine};
+use blst::{BLST_ERROR, MultiPoint, Pairing, blst_p1_affine, blst_p2_affine};
 use curlew_crypto::{Digest, Hasher};
 
 use crate::BeaconError;
@@ -11,6 +11,8 @@ pub const CIPHERSUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 
 /// The bit of a compressed point's first byte that selects the sign of its y coordinate.
 const SIGN_FLAG: u8 = 0x20;
+/// The length of a coefficient of a batch verification.
+const COEFFICIENT_BYTES: usize = 16;
 
 curlew_crypto::byte_array!(
     /// The ledger's group public key: a compressed G2 point.
@@ -83,6 +85,38 @@ impl BeaconVerifier {
             Err(BeaconError::InvalidSignature { height })
         }
     }
+
+    /// Whether [`Self::verify`] succeeds for each height, result digest and signature of `claims`.
+    /// It checks a random linear combination, which takes one pairing.
+    pub fn verify_all(&self, claims: &[(u64, Digest, BeaconSignature)]) -> bool {
+        // The coefficients depend on every claim, so no two errors can be made to cancel.
+        let seed = claims.iter().fold(Hasher::new("beacon/batch"), |hasher, claim| {
+            hasher.chain(claim.0.to_be_bytes()).chain(claim.1).chain(claim.2)
+        });
+        let (mut hashes, mut signatures, mut coefficients) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, (height, result_digest, signature)) in (0u64..).zip(claims) {
+            let mut scalar = seed.clone().chain(index.to_be_bytes()).finish().0;
+            scalar[..size_of::<Digest>() - COEFFICIENT_BYTES].fill(0);
+            let (Ok(coefficient), Ok(signature)) =
+                (SecretKey::from_bytes(&scalar), Signature::sig_validate(&signature.0, true))
+            else {
+                return false;
+            };
+            // A signature under the coefficient is that multiple of the message's hash.
+            let message = compute_signed_message(&self.network_id, *height, result_digest);
+            hashes.push(coefficient.sign(&message.0, CIPHERSUITE, &[]));
+            signatures.push(signature);
+            coefficients.extend(scalar.iter().rev().take(COEFFICIENT_BYTES));
+        }
+        claims.is_empty() || {
+            let signature = signatures.mult(&coefficients, 8 * COEFFICIENT_BYTES).to_signature();
+            let mut pairing = Pairing::new(true, CIPHERSUITE);
+            pairing.raw_aggregate(&self.key, &hashes.add().to_signature().into());
+            pairing.raw_aggregate(&self.negated_generator, &signature.into());
+            pairing.commit();
+            pairing.finalverify(None)
+        }
+    }
 }
 
 fn compute_negated_generator() -> blst_p2_affine {
@@ -117,6 +151,20 @@ mod tests {
         assert!(other_network.verify(5, &RESULT, &signature).is_err());
         let other_signature = SimulatedBeacon::new(8, NETWORK_ID, &[]).sign(5, &RESULT);
         assert!(verifier.verify(5, &RESULT, &other_signature).is_err());
+    }
+
+    #[test]
+    fn batch_is_valid_only_if_every_claim_is() {
+        let (_, verifier, _) = create_fixture();
+        let beacon = SimulatedBeacon::new(7, NETWORK_ID, &[]);
+        for count in [2, 3, 40] {
+            let mut claims =
+                Vec::from_iter((0..count).map(|at| (at, RESULT, beacon.sign(at, &RESULT))));
+            assert!(verifier.verify_all(&claims) && verifier.verify_all(&claims[..1]));
+            // The sum of the signatures stays the same.
+            (claims[0].2, claims[1].2) = (claims[1].2, claims[0].2);
+            assert!(!verifier.verify_all(&claims) && !verifier.verify_all(&claims[..1]));
+        }
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The configuration of one ledger node.
 
+use bytes::Bytes;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -57,6 +58,9 @@ pub struct Config {
     /// Returns whether the application holds all that it keeps beside the archive. Until it does,
     /// the node reports incomplete history and approves no epoch. It must not block.
     pub has_derived_data: Arc<dyn Fn() -> bool + Send + Sync>,
+    /// Answers a peer's [`Handle::request_peer`](crate::Handle::request_peer) with a few megabytes at
+    /// most. It may block.
+    pub serve_peer: Arc<dyn Fn(Bytes) -> Bytes + Send + Sync>,
     /// How this node deviates from the protocol.
     #[cfg(feature = "byzantine")]
     pub misbehavior: Option<crate::Misbehavior>,
@@ -83,6 +87,7 @@ impl Config {
             min_block_interval: Duration::from_millis(50),
             snapshot_interval_blocks: 256,
             has_derived_data: Arc::new(|| true),
+            serve_peer: Arc::new(|_| Bytes::new()),
             #[cfg(feature = "byzantine")]
             misbehavior: None,
         }

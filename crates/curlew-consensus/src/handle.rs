@@ -9,6 +9,7 @@ use tokio::sync::watch;
 
 use crate::node::Node;
 use crate::storage::run_blocking;
+use crate::sync::{Request, Response};
 use crate::{OrderedBlock, SubmitError};
 
 /// A block's result with the ledger's signature over its digest.
@@ -38,7 +39,7 @@ pub struct Status {
     pub height: u64,
     /// The consensus view.
     pub view: u64,
-    /// Whether every height up to `height` is in this node's archive, and
+    /// Whether every height from the floor to `height` is in this node's archive, and
     /// [`Config::has_derived_data`](crate::Config::has_derived_data) holds.
     pub is_archive_complete: bool,
     /// Entries submitted to this node that have not been executed.
@@ -109,6 +110,25 @@ impl Handle {
             .node
             .check_storage(run_blocking(move || node.read_block(chain_height)).await)??;
         Some(block.to_ordered(height))
+    }
+
+    /// Deletes blocks below `height`, and below [the floor](crate::StateMachine::get_floor_height). It
+    /// frees whole files, and each call starts a new one, so space is freed by the following calls.
+    pub async fn prune(&self, height: u64) {
+        if let (Some(chain_height), node) = (self.to_chain_height(height), self.node.clone()) {
+            self.node.check_storage(run_blocking(move || node.prune_archive(chain_height)).await);
+        }
+    }
+
+    /// Returns the unverified answer of [`Config::serve_peer`](crate::Config::serve_peer) on the peer
+    /// with `peer_index`, modulo the number of peers, or `None` after a timeout.
+    pub async fn request_peer(&self, peer_index: usize, request: Bytes) -> Option<Bytes> {
+        let peers = self.node.connections.list_keys();
+        let peer = peers[peer_index.checked_rem(peers.len())?].clone();
+        match self.node.send_request(peer, Request::Application(request)).await? {
+            Response::Application(response) => Some(response),
+            _ => None,
+        }
     }
 
     /// Returns `None` until key generation has finished, which precedes height 1.

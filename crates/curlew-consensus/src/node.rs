@@ -2,6 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -86,6 +87,8 @@ pub struct Node {
     /// The latest proposal that this node voted for.
     pub proposal: watch::Sender<Option<Arc<HashedBlock>>>,
     pub completeness: sync::Completeness,
+    /// [`StateMachine::get_floor_height`](crate::StateMachine::get_floor_height).
+    floor_height: AtomicU64,
     recent_commits: Mutex<VecDeque<Commit>>,
     failures: mpsc::Sender<ConsensusError>,
     #[cfg(feature = "byzantine")]
@@ -136,6 +139,7 @@ impl Node {
             height: watch::Sender::new(0),
             completeness: sync::Completeness::new(),
             proposal: watch::Sender::new(None),
+            floor_height: AtomicU64::default(),
             recent_commits: Mutex::default(),
             failures,
             #[cfg(feature = "byzantine")]
@@ -179,6 +183,28 @@ impl Node {
         if let Some(setup) = self.beacon.get() {
             self.height.send_replace(chain_height - setup.height_offset);
         }
+    }
+
+    pub fn set_floor_height(&self, height: u64) {
+        self.floor_height.store(height, Ordering::Relaxed);
+    }
+
+    /// Returns the first height of the chain that the archive must hold.
+    pub fn get_first_height(&self) -> u64 {
+        match (self.floor_height.load(Ordering::Relaxed), self.beacon.get()) {
+            (height @ 1.., Some(setup)) => setup.height_offset + height,
+            _ => 1,
+        }
+    }
+
+    /// Deletes blocks below `chain_height`. It keeps what a start from any snapshot replays, and what a
+    /// peer fetches that is too close to a snapshot to install it. Blocking.
+    pub fn prune_archive(&self, chain_height: u64) -> io::Result<()> {
+        let snapshot_height = self.snapshots.list().first().map_or(0, |oldest| oldest.height);
+        let margin = self.config.snapshot_interval_blocks.div_ceil(4);
+        let first_height =
+            chain_height.min(self.get_first_height()).min(snapshot_height.saturating_sub(margin));
+        self.archive.prune(first_height, self.chain.get_scan_start(&self.archive))
     }
 
     pub fn cache_commit(&self, commit: Commit) {
@@ -226,7 +252,7 @@ impl Node {
             return Ok(None);
         }
         let record = read(&self.archive, chain_height)?;
-        if record.is_none() {
+        if record.is_none() && chain_height >= self.get_first_height() {
             tracing::warn!(chain_height, "an archived record is corrupt; fetching it from a peer");
             self.archive.remove(chain_height)?;
             self.completeness.request_repair();

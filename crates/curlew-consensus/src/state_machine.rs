@@ -71,6 +71,12 @@ pub trait StateMachine: Send + 'static {
         Duration::ZERO
     }
 
+    /// Returns the first height that every node must hold. No node repairs or backfills an earlier
+    /// block, and [`Handle::prune`](crate::Handle::prune) may delete it.
+    fn get_floor_height(&self) -> u64 {
+        0
+    }
+
     /// Serializes the state. Equal states must give equal bytes, because a node installs only a
     /// snapshot whose hash several peers report.
     fn snapshot(&self) -> Vec<u8>;

@@ -61,12 +61,34 @@ pub fn compute_root(
     siblings.next().is_none().then(|| hash_root(leaf_count, Some(&top)))
 }
 
+/// Returns the proof of the one leaf at `index` among `leaves`, given their common proof `siblings`.
+pub fn extract_proof(
+    leaf_count: usize,
+    leaves: Vec<(usize, Digest)>,
+    siblings: &[Digest],
+    index: usize,
+) -> Option<Vec<Digest>> {
+    // Each node is paired with whether it is on the path of that leaf.
+    let leaves = leaves.into_iter().map(|(at, leaf)| (at, (leaf, at == index))).collect();
+    let (mut siblings, mut proof) = (siblings.iter().map(|&it| (it, false)), Vec::new());
+    fold_paths(
+        leaf_count,
+        leaves,
+        |_, _| siblings.next(),
+        |left, right| {
+            proof.extend(left.1.then_some(right.0).or(right.1.then_some(left.0)));
+            (hash_children(&left.0, &right.0), left.1 || right.1)
+        },
+    )?;
+    Some(proof)
+}
+
 /// Combines `nodes` level by level, asking `get_sibling(depth, index)` for each missing sibling.
 fn fold_paths<T: Copy>(
     leaf_count: usize,
     mut nodes: Vec<(usize, T)>,
     mut get_sibling: impl FnMut(usize, usize) -> Option<T>,
-    combine: impl Fn(&T, &T) -> T,
+    mut combine: impl FnMut(&T, &T) -> T,
 ) -> Option<T> {
     if nodes.last()?.0 >= leaf_count || !nodes.is_sorted_by(|left, right| left.0 < right.0) {
         return None;
@@ -134,6 +156,10 @@ mod tests {
             let root = Some(tree.root());
             prop_assert_eq!(compute_root(leaf_count, leaves.clone(), &siblings), root);
             prop_assert_ne!(compute_root(leaf_count + 1, leaves.clone(), &siblings), root);
+            for &index in &indices {
+                let single = extract_proof(leaf_count, leaves.clone(), &siblings, index);
+                prop_assert_eq!(single, Some(tree.prove([index])));
+            }
             siblings.push(create_leaf(0));
             prop_assert_eq!(compute_root(leaf_count, leaves, &siblings), None);
         }

@@ -158,7 +158,7 @@ impl IndexWriter {
                 self.unwritten_rows.extend(event.get_claim().map(build_row));
                 return Ok(None);
             }
-            Event::Maintenance(_) => {
+            Event::Maintenance(_) | Event::Segment(_) => {
                 return Ok(None);
             }
         };

@@ -20,6 +20,7 @@ mod ordering;
 mod parallel;
 mod replica;
 mod reports;
+mod segments;
 pub mod server;
 mod settlement;
 mod suspension;
@@ -53,6 +54,7 @@ use self::member::MemberState;
 use self::parallel::map_items;
 pub use self::replica::{Execution, Replica};
 use self::reports::ReportedBatches;
+use self::segments::Segments;
 use self::suspension::Suspensions;
 pub use self::upgrade::IdleError;
 use crate::maintenance::{Maintenance, MaintenanceEntries};
@@ -93,6 +95,7 @@ struct State {
     /// The latest epoch that ran while that request was due, and so lacks the roster's nodes.
     outdated_epoch: u64,
     maintenance: Maintenance,
+    segments: Segments,
 }
 
 impl Stored<'_> for State {
@@ -132,6 +135,7 @@ impl Ledger {
             roster_changes: RosterChanges::default(),
             is_epoch_request_due: false,
             outdated_epoch: 0,
+            segments: Segments::default(),
         };
         Self { network, state, prepared: Vec::new() }
     }
@@ -190,6 +194,7 @@ impl Ledger {
                 Some(EntryBody::Post(post)) => maintenance_entries.posts.push(post),
                 Some(EntryBody::Approval(approval)) => maintenance_entries.approvals.push(approval),
                 Some(EntryBody::Time(attestation)) => maintenance_entries.times.push(attestation),
+                Some(EntryBody::SegmentReport(report)) => self.state.segments.apply_report(*report),
                 Some(EntryBody::CutOffV1(..)) | None => {}
             }
         }
@@ -209,6 +214,8 @@ impl Ledger {
             maintenance_events.into_iter().map(|event| Event::Maintenance(Box::new(event))),
         );
         events.extend(settlements);
+        let State { segments, maintenance, now, .. } = &mut self.state;
+        events.extend(segments.advance(&self.network, *now, maintenance.block_retention()));
         self.state.suspensions.advance(&self.network, self.state.now, is_report_due);
         let header = Header {
             height: block.height,

@@ -50,6 +50,7 @@ impl From<State> for super::State {
             roster_changes: old.roster_changes,
             is_epoch_request_due: false,
             outdated_epoch: 0,
+            segments: Default::default(),
             maintenance: old.maintenance.into(),
         }
     }

@@ -18,6 +18,7 @@ use crate::genesis::MAX_AUDITOR_COUNT;
 use crate::maintenance::MaintenanceEvent;
 use crate::maintenance::day::BarReason;
 use crate::roster::RosterId;
+use crate::segment::SegmentEvent;
 use crate::shards::ShardClaim;
 use crate::{AuditorId, IndexSet, Outcomes, codec};
 
@@ -92,6 +93,11 @@ impl Batch {
     /// The number of transactions.
     pub fn size(&self) -> usize {
         self.parts.iter().map(|part| usize::from(part.size)).sum()
+    }
+
+    /// Returns the sequence number of each transaction's submission.
+    pub fn list_sequences(&self) -> impl Iterator<Item = u64> {
+        self.parts.iter().flat_map(|part| std::iter::repeat_n(part.sequence, part.size.into()))
     }
 
     /// Returns the index of `position` in the batch.
@@ -189,6 +195,8 @@ pub enum Event {
     },
     /// The session of one of a member's gateway processes began.
     ShardsClaimed(Box<ShardClaim>),
+    /// A segment has ended, or is certified.
+    Segment(SegmentEvent),
 }
 
 impl Event {

@@ -7,19 +7,24 @@
 pub mod advice;
 mod checks;
 mod error;
+mod segment;
 
 use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Seat, THRESHOLD, merkle};
-use curlew_rules::{Outcome, PublicTerms, TransactionKind};
+use curlew_rules::{MemberId, Outcome, PublicTerms, TransactionKind};
 use serde::{Deserialize, Serialize};
 
 use self::checks::{check_claims, check_version};
 pub(crate) use self::checks::{verify_claims, verify_roster};
 pub use self::error::CertificateError;
+pub use self::segment::{
+    HolderSignature, SEGMENT_CERTIFICATE_VERSION, SegmentProof, TransactionCertificate,
+};
 use crate::block::{Batch, CertifiedEvent, Event, PolicyId};
 use crate::report::{SeatSet, SignedVote};
 use crate::roster::RosterChanges;
-use crate::{ACCEPTANCE_QUORUM, Committee, Genesis, LaneDraws, Network, NodeId, entry};
+use crate::segment::RowVerdict;
+use crate::{ACCEPTANCE_QUORUM, AuditorId, Committee, Genesis, LaneDraws, Network, NodeId, entry};
 
 /// The format version of a transaction's certificate. Version 1 has no [`Proof::recording`].
 pub const TRANSACTION_CERTIFICATE_VERSION: u32 = 2;
@@ -75,6 +80,54 @@ pub struct Claims {
 
 fn is_provisional_by_default() -> bool {
     true
+}
+
+impl Claims {
+    /// Returns the verdicts as an outcome.
+    pub fn get_outcome(&self) -> Outcome {
+        match self.well_formed {
+            FinalVerdict::Fail => Outcome::IllFormed,
+            FinalVerdict::Pass => Outcome::WellFormed {
+                counterparty_limit: self.counterparty_limit == FinalVerdict::Pass,
+                sanctions: self.sanctions == FinalVerdict::Pass,
+            },
+        }
+    }
+}
+
+/// What a verified proof of either format shows.
+struct ProvenFacts {
+    verdict: RowVerdict,
+    member: MemberId,
+    committee: Committee,
+    signers: Vec<AuditorId>,
+    has_every_holder: bool,
+    is_recorded: bool,
+}
+
+impl ProvenFacts {
+    fn into_claims(self, network: &Network) -> Claims {
+        let RowVerdict { position, policy_version, outcome } = self.verdict;
+        let [well_formed, counterparty_limit, sanctions] =
+            outcome.to_bits().map(FinalVerdict::from);
+        let get_name = |auditor| network.get_name(NodeId::Auditor(auditor));
+        Claims {
+            network_id: network.id(),
+            position,
+            member: network.get_name(NodeId::Gateway(self.member)),
+            policy_version,
+            well_formed,
+            counterparty_limit,
+            sanctions,
+            committee: self.committee.auditors().map(get_name).into(),
+            signers: self.signers.into_iter().map(get_name).collect(),
+            acknowledgement_count: match self.has_every_holder {
+                true => COMMITTEE_SIZE,
+                false => ACCEPTANCE_QUORUM,
+            },
+            provisional: !self.is_recorded,
+        }
+    }
 }
 
 impl Event {
@@ -186,13 +239,13 @@ pub struct Proof {
 /// The verdicts of one transaction with their proof.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Certificate {
-    /// [`TRANSACTION_CERTIFICATE_VERSION`].
+pub struct Certificate<P = Proof> {
+    /// [`TRANSACTION_CERTIFICATE_VERSION`] or [`SEGMENT_CERTIFICATE_VERSION`].
     pub version: u32,
     /// What the certificate states.
     pub claims: Claims,
     /// Why that is true.
-    pub proof: Proof,
+    pub proof: P,
 }
 
 impl Certificate {
@@ -246,28 +299,17 @@ impl Proof {
                 return Err(CertificateError::NotRecorded(position));
             }
         }
-        let [well_formed, counterparty_limit, sanctions] =
-            outcome.to_bits().map(FinalVerdict::from);
         let has_every_holder = matches!(self.acceptance.as_ref().map(|it| &it.event), Some(Event::Closed { missing, .. })
             if missing.iter().all(|(_, indices)| !indices.contains(index)));
-        let get_name = |auditor| network.get_name(NodeId::Auditor(auditor));
-        Ok(Claims {
-            network_id: network.id(),
-            position,
-            member: network.get_name(NodeId::Gateway(batch.member)),
-            policy_version: policy.version,
-            well_formed,
-            counterparty_limit,
-            sanctions,
-            committee: committee.seats().map(|(_, auditor)| get_name(auditor)).collect(),
-            signers: self.votes.iter().map(|signed| get_name(signed.auditor)).collect(),
-            acknowledgement_count: if has_every_holder {
-                COMMITTEE_SIZE
-            } else {
-                ACCEPTANCE_QUORUM
-            },
-            provisional: self.recording.is_none(),
-        })
+        let facts = ProvenFacts {
+            verdict: RowVerdict { position, policy_version: policy.version, outcome },
+            member: batch.member,
+            committee,
+            signers: self.votes.iter().map(|signed| signed.auditor).collect(),
+            has_every_holder,
+            is_recorded: self.recording.is_some(),
+        };
+        Ok(facts.into_claims(network))
     }
 
     fn verify_votes(

@@ -10,6 +10,7 @@ use crate::block::PolicyId;
 use crate::maintenance::day::TimeAttestation;
 use crate::maintenance::{Approval, DiskReport, Post};
 use crate::report::Report;
+use crate::segment::SegmentReport;
 use crate::shards::ShardClaim;
 use crate::substitution::SubstituteReport;
 use crate::witness::Seal;
@@ -165,6 +166,8 @@ pub enum EntryBody {
     Seal(Seal),
     /// From a gateway.
     ShardClaim(ShardClaim),
+    /// From a ledger node.
+    SegmentReport(Box<SegmentReport>),
 }
 
 impl EntryBody {
@@ -179,6 +182,7 @@ impl EntryBody {
             Self::DiskReport(report) => NodeId::Auditor(report.auditor),
             Self::SubstituteReport(report) => NodeId::Auditor(report.auditor),
             Self::Seal(seal) => NodeId::Ledger(seal.firm),
+            Self::SegmentReport(report) => NodeId::Ledger(report.firm),
             Self::Post(post) => NodeId::Auditor(post.auditor),
             Self::Approval(approval) => NodeId::Operator(approval.firm),
             &Self::CutOffV1(firm, _) | &Self::Time(TimeAttestation { firm, .. }) => {
@@ -256,7 +260,8 @@ impl Entry {
         decoded.into_iter().map(|entry| entry.and_then(&mut keep_valid)).collect()
     }
 
-    fn to_claim(&self, network: &Network) -> Option<SignedDigest> {
+    /// Returns what the signature must cover, or `None` if the author is unknown.
+    pub fn to_claim(&self, network: &Network) -> Option<SignedDigest> {
         let public_key = match &self.body {
             // A node keeps its previous key until the next epoch, and that epoch waits for seals.
             EntryBody::Seal(seal) => network.get_running_ledger_key(seal.firm),

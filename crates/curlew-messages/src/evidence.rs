@@ -49,7 +49,7 @@ pub fn extract_member_records(
 }
 
 /// Returns the records of `batch` from the `entries` of the block that ordered it.
-pub(crate) fn extract_records(batch: &Batch, entries: &[Bytes]) -> Option<Vec<TransactionRecord>> {
+pub fn extract_records(batch: &Batch, entries: &[Bytes]) -> Option<Vec<TransactionRecord>> {
     let mut records = Vec::with_capacity(batch.size());
     for part in &batch.parts {
         let entry: Entry = codec::decode(entries.get(part.entry_index as usize)?).ok()?;

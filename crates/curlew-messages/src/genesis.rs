@@ -7,7 +7,7 @@ use curlew_rules::{DirectoryError, MAX_MEMBER_COUNT, MemberDirectory};
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
-use crate::maintenance::{DayWindows, Schedule};
+use crate::maintenance::{BlockRetention, DayWindows, Schedule, Setting};
 
 /// The format version of a new genesis file. Version 1 lacks [`Parameters::day_windows`].
 pub const GENESIS_VERSION: u32 = 2;
@@ -105,6 +105,9 @@ pub struct Parameters {
     /// of the encoding, so a version 1 genesis keeps its network id.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub day_windows: Option<DayWindows>,
+    /// The block retention until a motion changes it. The default is left out of the encoding too.
+    #[serde(default, skip_serializing_if = "BlockRetention::is_default")]
+    pub block_retention_ms: BlockRetention,
 }
 
 impl Default for Parameters {
@@ -114,6 +117,7 @@ impl Default for Parameters {
             silence_timeout_ms: 1000,
             schedule: Schedule::default(),
             day_windows: Some(DayWindows::default()),
+            block_retention_ms: BlockRetention::default(),
         }
     }
 }
@@ -164,9 +168,9 @@ impl Genesis {
         if !(1..=GENESIS_VERSION).contains(&self.version) {
             return Err(GenesisError::Version(self.version));
         }
-        self.parameters.schedule.validate().map_err(GenesisError::Schedule)?;
-        let day_windows = self.parameters.day_windows.unwrap_or_default();
-        day_windows.validate().map_err(GenesisError::Schedule)?;
+        let Parameters { schedule, day_windows, block_retention_ms, .. } = self.parameters;
+        Setting::apply_all(&[], (schedule, day_windows, block_retention_ms))
+            .map_err(GenesisError::Schedule)?;
         for (list, actual, minimum, maximum) in [
             ("firms", self.firms.len(), COMMITTEE_SIZE, MAX_FIRM_COUNT),
             ("auditors", self.auditors.len(), COMMITTEE_SIZE, MAX_AUDITOR_COUNT),

@@ -51,6 +51,12 @@ impl IndexSet {
         self.0.iter().map(|word| word.count_ones() as usize).sum()
     }
 
+    /// The index after the highest one, or 0.
+    pub fn end(&self) -> usize {
+        let last_word = self.0.iter().rposition(|&word| word != 0);
+        last_word.map_or(0, |last| 64 * last + self.0[last].ilog2() as usize + 1)
+    }
+
     /// Whether the set has no index.
     #[inline]
     pub fn is_empty(&self) -> bool {
@@ -143,8 +149,7 @@ impl Serialize for IndexSet {
         if serializer.is_human_readable() {
             return serializer.collect_seq(self.iter());
         }
-        let last_word = self.0.iter().rposition(|&word| word != 0);
-        let length = last_word.map_or(0, |last| 8 * last + self.0[last].ilog2() as usize / 8 + 1);
+        let length = self.end().div_ceil(8);
         serializer.serialize_bytes(&self.0.map(u64::to_le_bytes).as_flattened()[..length])
     }
 }

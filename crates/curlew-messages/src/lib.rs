@@ -22,6 +22,7 @@ mod network;
 pub mod policy_upload;
 pub mod report;
 pub mod roster;
+pub mod segment;
 pub mod shards;
 pub mod substitution;
 pub mod witness;

@@ -18,6 +18,7 @@ use crate::maintenance::reaudit::{SignedVerdicts, VoteRequest};
 use crate::maintenance::{JobId, Status};
 use crate::report::SignedVote;
 use crate::roster::RosterChanges;
+use crate::segment::{Endorsement, EndorsementRequest, SegmentReply, SegmentRequest};
 use crate::substitution::SeatMap;
 use crate::{IndexSet, Network, NodeId, codec};
 
@@ -186,6 +187,27 @@ pub enum Message<'a> {
     },
     /// From a ledger node to a gateway: its signature share for a block that orders that member's batch.
     Announcement(#[serde(borrow)] Announcement<'a>),
+    /// To a ledger node: a request about segments.
+    SegmentRequest {
+        /// Repeated in the reply.
+        request_id: u64,
+        /// The request.
+        request: SegmentRequest,
+    },
+    /// From a ledger node: the reply to [`Self::SegmentRequest`].
+    SegmentReply {
+        /// The request.
+        request_id: u64,
+        /// The reply.
+        reply: SegmentReply,
+    },
+    /// From a ledger node: the next block of the subscription is below the floor of this unverified
+    /// event, which certified the latest segment.
+    Pruned(Box<CertifiedEvent>),
+    /// From a ledger node to an auditor: asks it to endorse its votes in the segment with this index.
+    GetEndorsement(u64, EndorsementRequest),
+    /// From an auditor: the reply to [`Self::GetEndorsement`].
+    Endorsement(u64, Endorsement),
 }
 
 /// The most entries in one message, which covers the submissions of any batch.

@@ -3,12 +3,14 @@
 //! An auditor signs once for everything that it has to report. The votes sit under a Merkle root,
 //! so that one batch's vote can be shown with the signature and without the others.
 
+use curlew_crypto::bounded::{deserialize_bounded, deserialize_nested};
 use curlew_crypto::merkle::MerkleTree;
 use curlew_crypto::{Digest, InvalidSignature, Seat, Signature, SignedDigest, THRESHOLD, merkle};
 use curlew_rules::Outcome;
 use serde::{Deserialize, Serialize};
 
 use crate::maintenance::DiskCounter;
+use crate::segment::RowVerdict;
 use crate::{AuditorId, IndexSet, Network, NodeId, Outcomes, codec};
 
 /// States that the auditor verified its shares of some transactions and stored them durably.
@@ -37,6 +39,13 @@ pub struct Vote {
 }
 
 impl Vote {
+    /// Whether the vote states `verdict`.
+    pub fn contains(&self, verdict: RowVerdict) -> bool {
+        let index = verdict.position.checked_sub(self.batch).and_then(|it| it.try_into().ok());
+        self.policy_version == verdict.policy_version
+            && index.and_then(|index| self.outcomes.get(index)) == Some(verdict.outcome)
+    }
+
     fn compute_leaf(&self) -> Digest {
         codec::hash("report/vote", self)
     }
@@ -70,6 +79,18 @@ impl Report {
             remainder_digest,
             signature,
         })
+    }
+
+    /// Returns the votes at the ascending `indices`, which are not empty, given the report's `signature`.
+    pub fn select_votes(&self, indices: &[usize], signature: Signature) -> SignedVotes {
+        SignedVotes {
+            auditor: self.auditor,
+            votes: indices.iter().map(|&index| (index, self.votes[index])).collect(),
+            vote_count: self.votes.len(),
+            siblings: self.build_vote_tree().prove(indices.iter().copied()),
+            remainder_digest: self.hash_remainder(),
+            signature,
+        }
     }
 
     pub(crate) fn compute_digest(&self, network: &Network) -> Digest {
@@ -119,9 +140,76 @@ impl SignedVote {
     pub fn to_claim(&self, network: &Network) -> Option<SignedDigest> {
         let leaves = vec![(self.vote_index, self.vote.compute_leaf())];
         let root = merkle::compute_root(self.vote_count, leaves, &self.siblings)?;
-        let public_key = network.get_public_key(NodeId::Auditor(self.auditor))?;
-        let digest = hash_report(network, self.auditor, root, self.remainder_digest);
-        Some(SignedDigest { public_key, digest, signature: self.signature })
+        create_claim(network, self.auditor, [root, self.remainder_digest], self.signature)
+    }
+}
+
+fn create_claim(
+    network: &Network,
+    auditor: AuditorId,
+    [vote_root, remainder_digest]: [Digest; 2],
+    signature: Signature,
+) -> Option<SignedDigest> {
+    let public_key = network.get_public_key(NodeId::Auditor(auditor))?;
+    let digest = hash_report(network, auditor, vote_root, remainder_digest);
+    Some(SignedDigest { public_key, digest, signature })
+}
+
+/// More votes than fit into an entry of consensus, where each has a proof root.
+const MAX_VOTE_COUNT: usize = 1 << 15;
+
+/// Some votes of a signed report.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedVotes {
+    /// The signer.
+    pub auditor: AuditorId,
+    /// The votes, with their indices in the report.
+    #[serde(deserialize_with = "deserialize_bounded::<MAX_VOTE_COUNT, _, _>")]
+    votes: Vec<(usize, Vote)>,
+    vote_count: usize,
+    siblings: Vec<Digest>,
+    remainder_digest: Digest,
+    signature: Signature,
+}
+
+impl SignedVotes {
+    /// Deserializes at most `MAX_COUNT` reports and votes together.
+    pub fn deserialize_list<'de, const MAX_COUNT: usize, D: serde::Deserializer<'de>>(
+        source: D,
+    ) -> Result<Vec<Self>, D::Error> {
+        deserialize_nested(source, MAX_COUNT, |signed: &Self| signed.votes.len())
+    }
+
+    /// The votes.
+    pub fn votes(&self) -> impl Iterator<Item = &Vote> {
+        self.votes.iter().map(|(_, vote)| vote)
+    }
+
+    /// Returns what the signature must cover, or `None` if the signer or the proof is invalid.
+    pub fn to_claim(&self, network: &Network) -> Option<SignedDigest> {
+        let root = merkle::compute_root(self.vote_count, self.list_leaves(), &self.siblings)?;
+        create_claim(network, self.auditor, [root, self.remainder_digest], self.signature)
+    }
+
+    /// Returns the vote that states `verdict`, with what it needs to be verified alone.
+    pub fn detach_vote(&self, verdict: RowVerdict) -> Option<SignedVote> {
+        let &(vote_index, vote) = self.votes.iter().find(|(_, vote)| vote.contains(verdict))?;
+        let Self { auditor, vote_count, remainder_digest, signature, .. } = *self;
+        let siblings =
+            merkle::extract_proof(vote_count, self.list_leaves(), &self.siblings, vote_index)?;
+        Some(SignedVote {
+            auditor,
+            vote,
+            vote_index,
+            vote_count,
+            siblings,
+            remainder_digest,
+            signature,
+        })
+    }
+
+    fn list_leaves(&self) -> Vec<(usize, Digest)> {
+        self.votes.iter().map(|(index, vote)| (*index, vote.compute_leaf())).collect()
     }
 }
 

@@ -295,6 +295,7 @@ impl<M: StateMachine> Executor<M> {
             certifier.membership.publish(&self.node);
         }
         update_pacer(&self.node, &self.machine, &certifier.membership);
+        self.node.set_floor_height(self.machine.get_floor_height());
         if self.writer.is_snapshot_due(&self.node) {
             let payload = codec::encode(&Snapshot {
                 position: self.position,
@@ -312,6 +313,7 @@ impl<M: StateMachine> Executor<M> {
         membership.publish(&self.node);
         update_pacer(&self.node, &self.machine, &membership);
         self.node.beacon.get_or_init(|| setup.clone());
+        self.node.set_floor_height(self.machine.get_floor_height());
         self.node.update_startup_demand();
         self.phase =
             Phase::Application(Box::new(Certifier::new(self.node.clone(), setup, membership)));

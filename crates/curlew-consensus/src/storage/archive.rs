@@ -3,14 +3,17 @@
 //! A block is written to the log once, before this node votes to finalize it. Its commit follows
 //! after execution, and an index file holds both locations at a fixed offset for each height.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Cursor, Read};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytes::Bytes;
 use curlew_beacon::BeaconSignature;
 use curlew_crypto::{Digest, Hasher};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use zstd::bulk::Compressor;
@@ -75,6 +78,8 @@ pub struct Archive {
     index: File,
     /// The compressor's tables, its input and its output, which every block reuses.
     compression: Mutex<(Compressor<'static>, Vec<u8>, Vec<u8>)>,
+    /// Keeps pruning from deleting records that are appended and not yet indexed.
+    insertion: Mutex<()>,
 }
 
 impl Archive {
@@ -92,7 +97,7 @@ impl Archive {
         let index = open_or_create(&directory.join("index"))?;
         sync_parent(&directory.join("index"))?;
         let compression = Mutex::new((Compressor::new(COMPRESSION_LEVEL)?, Vec::new(), Vec::new()));
-        Ok(Self { log, index, compression })
+        Ok(Self { log, index, compression, insertion: Mutex::default() })
     }
 
     /// Passes each record from `start` on, a block or a commit, to `visit` without a write.
@@ -132,7 +137,7 @@ impl Archive {
 
     /// Adds older history. Nothing recomputes it, so it is durable before it is indexed.
     pub fn insert_history(&self, history: &[(Block, Commit)]) -> io::Result<()> {
-        let mut index_entries = Vec::new();
+        let (_guard, mut index_entries) = (self.insertion.lock(), Vec::new());
         for (block, commit) in history {
             let block_location = self.append_block(block)?;
             let commit_location = self.log.append(&codec::encode(&(COMMIT_TAG, commit)))?;
@@ -142,6 +147,27 @@ impl Archive {
         index_entries
             .into_iter()
             .try_for_each(|(height, entry)| self.write_index_entry(height, entry))
+    }
+
+    /// Deletes the segment files that have no record from `first_height` on, and none from
+    /// `scan_start` on, where the blocks that are not executed are.
+    pub fn prune(&self, first_height: u64, scan_start: Location) -> io::Result<()> {
+        let (_guard, mut retained) = (self.insertion.lock(), BTreeSet::new());
+        let end_height = self.index.metadata()?.len() / INDEX_ENTRY_BYTES;
+        for start in (first_height..end_height).step_by(SCAN_ENTRY_COUNT as usize) {
+            let entries =
+                self.read_index_entries(start..end_height.min(start + SCAN_ENTRY_COUNT))?;
+            retained.extend(entries.as_flattened().iter().map(|location| location.segment).dedup());
+        }
+        self.log.remove_segments(scan_start, &retained)?;
+        // A file system without holes keeps the entries, which then name absent files.
+        #[cfg(target_os = "linux")]
+        {
+            use rustix::fs::{FallocateFlags, fallocate};
+            let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            let _ = fallocate(&self.index, mode, 0, first_height * INDEX_ENTRY_BYTES);
+        }
+        Ok(())
     }
 
     pub fn sync_through(&self, location: Location) -> io::Result<()> {
@@ -189,29 +215,28 @@ impl Archive {
         Ok(self.read_index_entry(height)? != [Location::default(); 2])
     }
 
-    /// Returns the highest height in `1..end_height` that is not indexed, or whose segment is
-    /// absent or truncated.
-    pub fn find_missing_height(&self, mut end_height: u64) -> io::Result<Option<u64>> {
+    /// Returns the highest of `heights` that is not indexed, or whose segment is absent or truncated.
+    pub fn find_missing_height(&self, mut heights: Range<u64>) -> io::Result<Option<u64>> {
         let extent = self.log.read_extent()?;
-        let is_missing = |entry: &[u8; INDEX_ENTRY_BYTES as usize]| {
-            !entry.as_chunks().0.iter().all(|&bytes| extent.contains(Location::from_bytes(bytes)))
-        };
-        while end_height > 1 {
-            let start_height = end_height.saturating_sub(SCAN_ENTRY_COUNT).max(1);
-            let mut entries =
-                vec![[0; INDEX_ENTRY_BYTES as usize]; (end_height - start_height) as usize];
-            let offset = start_height * INDEX_ENTRY_BYTES;
-            if ignore_missing(self.index.read_exact_at(entries.as_flattened_mut(), offset))?
-                .is_none()
-            {
-                return Ok(Some(end_height - 1));
-            }
+        let is_missing = |entry: &[Location; 2]| !entry.iter().all(|&it| extent.contains(it));
+        while !heights.is_empty() {
+            let start = heights.end.saturating_sub(SCAN_ENTRY_COUNT).max(heights.start);
+            let Some(entries) = ignore_missing(self.read_index_entries(start..heights.end))? else {
+                return Ok(Some(heights.end - 1));
+            };
             if let Some(index) = entries.iter().rposition(is_missing) {
-                return Ok(Some(start_height + index as u64));
+                return Ok(Some(start + index as u64));
             }
-            end_height = start_height;
+            heights.end = start;
         }
         Ok(None)
+    }
+
+    fn read_index_entries(&self, heights: Range<u64>) -> io::Result<Vec<[Location; 2]>> {
+        let mut entries = vec![[[0; 8]; 2]; (heights.end - heights.start) as usize];
+        let bytes = entries.as_flattened_mut().as_flattened_mut();
+        self.index.read_exact_at(bytes, heights.start * INDEX_ENTRY_BYTES)?;
+        Ok(entries.into_iter().map(|entry| entry.map(Location::from_bytes)).collect())
     }
 
     fn write_index_entry(&self, height: u64, entry: [Location; 2]) -> io::Result<()> {
@@ -245,6 +270,13 @@ fn decode_commit(payload: &[u8]) -> Option<Commit> {
 mod tests {
     use super::*;
 
+    fn create_history(height: u64) -> (Block, Commit) {
+        let mut block = Block::create_genesis(Digest([0; 32]));
+        block.header.height = height;
+        let digest = Digest([1; 32]);
+        (block, Commit { height, block_digest: digest, previous: digest, certification: None })
+    }
+
     #[test]
     fn digest_that_entries_repeat_is_stored_once() {
         let directory = tempfile::tempdir().unwrap();
@@ -262,23 +294,37 @@ mod tests {
     fn gaps_are_found_from_the_top_and_hold_no_records() {
         let directory = tempfile::tempdir().unwrap();
         let archive = Archive::open(directory.path(), Location::default(), |_, _| ()).unwrap();
-        let create_history = |height| {
-            let mut block = Block::create_genesis(Digest([0; 32]));
-            block.header.height = height;
-            let digest = Digest([1; 32]);
-            (block, Commit { height, block_digest: digest, previous: digest, certification: None })
-        };
         let history: Vec<_> = (1..10).chain(20..5000).map(create_history).collect();
         archive.insert_history(&history).unwrap();
 
-        assert_eq!(archive.find_missing_height(5001).unwrap(), Some(5000));
-        assert_eq!(archive.find_missing_height(5000).unwrap(), Some(19));
-        assert_eq!(archive.find_missing_height(10).unwrap(), None);
+        assert_eq!(archive.find_missing_height(1..5001).unwrap(), Some(5000));
+        assert_eq!(archive.find_missing_height(1..5000).unwrap(), Some(19));
+        assert_eq!(archive.find_missing_height(1..10).unwrap(), None);
+        assert_eq!(archive.find_missing_height(20..5000).unwrap(), None);
         assert_eq!(archive.read_commit(20).unwrap(), Some(create_history(20).1));
         assert_eq!(archive.read_block(19).unwrap(), None);
         assert_eq!(archive.read_block(u64::MAX).unwrap(), None);
         assert_eq!(archive.read_record(20).unwrap(), None, "the commit names another block");
         std::fs::remove_file(directory.path().join("000000000001")).unwrap();
-        assert_eq!(archive.find_missing_height(10).unwrap(), Some(9));
+        assert_eq!(archive.find_missing_height(1..10).unwrap(), Some(9));
+    }
+
+    #[test]
+    fn pruning_deletes_only_files_without_a_kept_or_unexecuted_block() {
+        let directory = tempfile::tempdir().unwrap();
+        let archive = Archive::open(directory.path(), Location::default(), |_, _| ()).unwrap();
+        let mut unexecuted = Vec::new();
+        // Backfill writes old blocks after new ones. Each call of `prune` starts a file.
+        for heights in [30..40, 10..20, 20..30, 1..10] {
+            archive.insert_history(&Vec::from_iter(heights.map(create_history))).unwrap();
+            unexecuted.push(archive.append_block(&create_history(40).0).unwrap());
+            archive.prune(1, Location::default()).unwrap();
+        }
+        archive.prune(25, unexecuted[3]).unwrap();
+        let files = super::super::list_numbered_files(directory.path()).unwrap();
+        assert_eq!(files, [1, 3, 4, 5, 6]);
+        assert_eq!(archive.find_missing_height(25..40).unwrap(), None);
+        assert!((25..40).all(|height| archive.read_commit(height).unwrap().is_some()));
+        assert_eq!(archive.read_commit(15).unwrap(), None);
     }
 }

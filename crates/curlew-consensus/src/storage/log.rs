@@ -3,7 +3,7 @@
 //! Each process start opens a new segment, so a torn tail is never appended to or truncated, and a
 //! location never refers to two different records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -22,7 +22,7 @@ const SEGMENT_BYTES: u32 = 1 << 30;
 /// Where a record starts. The default value precedes every record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Location {
-    segment: u32,
+    pub segment: u32,
     offset: u32,
 }
 
@@ -50,6 +50,14 @@ impl Extent {
 struct Writer {
     file: Arc<File>,
     end: Location,
+}
+
+impl Writer {
+    fn start_next_segment(&mut self, directory: &std::path::Path) -> io::Result<()> {
+        self.file.sync_data()?;
+        *self = create_segment(directory, self.end.segment + 1)?;
+        Ok(())
+    }
 }
 
 pub struct Log {
@@ -104,8 +112,11 @@ impl Log {
     }
 
     pub fn read_extent(&self) -> io::Result<Extent> {
-        let read_length =
-            |number| Ok((number, get_numbered_path(&self.directory, number).metadata()?.len()));
+        // Pruning may remove a file after it was listed.
+        let read_length = |number| {
+            let metadata = ignore_missing(get_numbered_path(&self.directory, number).metadata())?;
+            Ok((number, metadata.map_or(0, |metadata| metadata.len())))
+        };
         let lengths = list_numbered_files(&self.directory)?.into_iter().map(read_length);
         lengths.collect::<io::Result<_>>().map(Extent)
     }
@@ -114,8 +125,7 @@ impl Log {
         let frame = encode_frame(payload)?;
         let mut writer = self.writer.lock();
         if writer.end.offset >= SEGMENT_BYTES {
-            writer.file.sync_data()?;
-            *writer = create_segment(&self.directory, writer.end.segment + 1)?;
+            writer.start_next_segment(&self.directory)?;
         }
         let location = writer.end;
         writer.file.write_all_at(&frame, location.offset.into())?;
@@ -132,6 +142,17 @@ impl Log {
         let mut earlier = numbers.filter(|&number| number < u64::from(segment));
         earlier
             .try_for_each(|number| std::fs::remove_file(get_numbered_path(&self.directory, number)))
+    }
+
+    /// Deletes the segments before that of `start` that are not `retained`, and starts a new segment
+    /// so that a later call can delete the current one.
+    pub fn remove_segments(&self, start: Location, retained: &BTreeSet<u32>) -> io::Result<()> {
+        for number in list_numbered_files(&self.directory)? {
+            if u32::try_from(number).is_ok_and(|it| it < start.segment && !retained.contains(&it)) {
+                std::fs::remove_file(get_numbered_path(&self.directory, number))?;
+            }
+        }
+        self.writer.lock().start_next_segment(&self.directory)
     }
 
     /// Makes the record at `location` and every earlier one durable.

@@ -86,7 +86,10 @@ pub async fn run_backfill(node: Arc<Node>) -> Result<(), ConsensusError> {
 /// Returns the gap around the highest missing height below `end_height`. Corruption seldom ends at
 /// the one record that was read, so the gap extends to the next intact record on either side.
 fn find_gap(node: &Node, end_height: u64) -> io::Result<Option<Gap>> {
-    let Some(height) = node.archive.find_missing_height(end_height)? else { return Ok(None) };
+    let first_height = node.get_first_height();
+    let Some(height) = node.archive.find_missing_height(first_height..end_height)? else {
+        return Ok(None);
+    };
     let read_or_remove = |height| match node.archive.read_record(height)? {
         Some((_, commit)) => Ok(Some(commit)),
         None => node.archive.remove(height).map(|()| None),
@@ -97,7 +100,7 @@ fn find_gap(node: &Node, end_height: u64) -> io::Result<Option<Gap>> {
         heights.end += u64::from(commit_digest.is_none());
     }
     // At the limit, the removed height below the gap starts the next one.
-    while heights.start > 1
+    while heights.start > first_height
         && read_or_remove(heights.start - 1)?.is_none()
         && height - heights.start < MAX_GAP_LENGTH
     {

@@ -75,6 +75,8 @@ pub enum Request {
     Progress {
         epoch: u64,
     },
+    /// For [`Config::serve_peer`](crate::Config::serve_peer).
+    Application(Bytes),
 }
 
 /// A list can be shorter than requested, or empty.
@@ -101,4 +103,5 @@ pub enum Response {
         height: u64,
         handover: Option<Box<Handover>>,
     },
+    Application(Bytes),
 }

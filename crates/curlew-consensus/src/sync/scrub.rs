@@ -20,8 +20,9 @@ pub async fn run_scrub(node: Arc<Node>) -> Result<(), ConsensusError> {
         node.completeness.wait_until_resumed().await;
         let end_height = node.chain.get_executed_height() + 1;
         // With a random start, a node that restarts before a pass ends still covers every height.
-        let start_height = 1 + sys_rng().next_u64() % end_height;
-        for mut heights in [start_height..end_height, 1..start_height] {
+        let first_height = node.get_first_height().min(end_height);
+        let start_height = first_height + sys_rng().next_u64() % (end_height - first_height + 1);
+        for mut heights in [start_height..end_height, first_height..start_height] {
             while !heights.is_empty() {
                 let (node, started_at) = (node.clone(), Instant::now());
                 let step = run_blocking(move || {

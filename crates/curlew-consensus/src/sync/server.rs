@@ -91,6 +91,7 @@ fn create_response(node: &Node, peer: &PeerKey, request: Request) -> io::Result<
             }
             Response::Signatures(signatures)
         }
+        Request::Application(request) => Response::Application((node.config.serve_peer)(request)),
         Request::Snapshots => Response::Snapshots(node.snapshots.list()),
         Request::SnapshotChunk { height, offset } => {
             let chunk = node.snapshots.read_chunk(height, offset, TARGET_RESPONSE_BYTES as u64)?;

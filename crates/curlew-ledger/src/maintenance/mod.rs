@@ -26,7 +26,7 @@ use curlew_crypto::Digest;
 use curlew_messages::genesis::{AuditorId, FirmId, Parameters};
 use curlew_messages::maintenance::day::{BarReason, TimeAttestation};
 use curlew_messages::maintenance::{
-    Approval, DiskCounter, DiskReport, MaintenanceEvent, Post, Schedule, Status,
+    Approval, BlockRetention, DiskCounter, DiskReport, MaintenanceEvent, Post, Schedule, Status,
 };
 use curlew_messages::roster::RosterChange;
 use curlew_messages::{IndexSet, Outcomes};
@@ -66,6 +66,7 @@ struct Services {
     checkpoints: Checkpoints,
     reaudits: Reaudits,
     write_offs: WriteOffs,
+    block_retention: BlockRetention,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -78,9 +79,16 @@ pub(crate) struct Maintenance {
 }
 
 impl Maintenance {
-    pub(crate) fn new(Parameters { schedule, day_windows, .. }: Parameters) -> Self {
-        let services = Services { days: Days::new(day_windows), ..Services::default() };
+    pub(crate) fn new(parameters: Parameters) -> Self {
+        let Parameters { schedule, day_windows, block_retention_ms: block_retention, .. } =
+            parameters;
+        let services =
+            Services { days: Days::new(day_windows), block_retention, ..Services::default() };
         Self { schedule, jobs: Jobs::default(), services, event_height: 0 }
+    }
+
+    pub(crate) fn block_retention(&self) -> BlockRetention {
+        self.services.block_retention
     }
 
     pub(crate) fn has_pending_deadline(&self) -> bool {
@@ -184,6 +192,7 @@ impl Maintenance {
             time_ms: main_path.now.time_ms,
             positions: resharing.retained_start..main_path.next_position,
             schedule: self.schedule,
+            block_retention: self.block_retention(),
             campaigns: resharing.list_campaigns(),
             suspects: resharing.list_suspects(main_path.network),
             pending_motions: motions.list_pending(),

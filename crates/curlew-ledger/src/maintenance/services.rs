@@ -50,8 +50,9 @@ impl Services {
             Motion::CutOffDay(date) => self.days.cut_off_date(context, date).map(|()| None),
             Motion::CloseDay(date) => self.days.request_close(context, date).map(|()| None),
             Motion::ChangeSchedule(settings) => {
-                (context.schedule, self.days.windows) =
-                    Setting::apply_all(&settings, (context.schedule, self.days.windows))?;
+                let current = (context.schedule, self.days.windows, self.block_retention);
+                (context.schedule, self.days.windows, self.block_retention) =
+                    Setting::apply_all(&settings, current)?;
                 Ok(None)
             }
             Motion::ChangeRoster(changes) => {

@@ -56,6 +56,7 @@ impl From<Services> for super::Services {
             checkpoints: old.checkpoints.into(),
             reaudits: old.reaudits.into(),
             write_offs: Default::default(),
+            block_retention: Default::default(),
         }
     }
 }

@@ -76,12 +76,28 @@ pub struct SignedResult {
     pub signature: BeaconSignature,
 }
 
+impl Stored<'_> for SignedResult {
+    const FORMAT_VERSION: u8 = 1;
+}
+
 impl SignedResult {
+    /// Returns the blocks if all decode and are certified. It takes one pairing for all.
+    pub fn verify_all(results: &[Self], verifier: &BeaconVerifier) -> Option<Vec<CertifiedBlock>> {
+        let blocks: Vec<_> = results.iter().map(Self::decode).collect::<Option<_>>()?;
+        let claims = blocks.iter().map(|block| {
+            let header = &block.result.header;
+            (header.height, hash_result(header, block.get_event_tree().root()), block.signature)
+        });
+        verifier.verify_all(&Vec::from_iter(claims)).then_some(blocks)
+    }
+
+    fn decode(&self) -> Option<CertifiedBlock> {
+        Some(CertifiedBlock::new(BlockResult::from_stored(&self.result).ok()?, self.signature))
+    }
+
     /// Returns the block if it decodes and is certified.
     pub fn verify(&self, verifier: &BeaconVerifier) -> Option<CertifiedBlock> {
-        let result = BlockResult::from_stored(&self.result).ok()?;
-        let block = CertifiedBlock::new(result, self.signature);
-        block.verify(verifier).is_ok().then_some(block)
+        self.decode().filter(|block| block.verify(verifier).is_ok())
     }
 
     /// Returns the longest prefix of `results` that is certified and leaves out no block with a

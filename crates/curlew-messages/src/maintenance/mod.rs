@@ -38,7 +38,7 @@ pub use self::position_set::PositionSet;
 use self::reaudit::{ReauditEvent, ReauditPost, ReauditStatus, Recorded};
 use self::reshare::{CampaignStatus, ReshareEvent, ResharePost};
 pub use self::round::count_firms_by_position;
-pub use self::schedule::{DayWindows, Schedule, Setting};
+pub use self::schedule::{BlockRetention, DayWindows, Schedule, Setting};
 pub use self::write_off::{Blockage, CensusStart, LostTransaction, MAX_WRITE_OFF_COUNT};
 use crate::{AuditorId, FirmId};
 
@@ -140,6 +140,8 @@ pub struct Status {
     pub positions: Range<u64>,
     /// The schedule in force.
     pub schedule: Schedule,
+    /// The block retention in force.
+    pub block_retention: BlockRetention,
     /// The running campaigns, then the latest finished ones.
     pub campaigns: Vec<CampaignStatus>,
     /// The auditors that resharing avoids, each with whether it is evicted.

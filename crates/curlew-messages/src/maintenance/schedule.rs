@@ -102,7 +102,27 @@ impl DayWindows {
     }
 }
 
-/// A new value for one field of the [`Schedule`] or the [`DayWindows`].
+/// How long ledger nodes keep blocks after their segment is certified, in milliseconds; `None` keeps
+/// them forever.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockRetention(pub Option<u64>);
+
+impl Default for BlockRetention {
+    fn default() -> Self {
+        Self(Some(7 * DAY_MS))
+    }
+}
+
+impl BlockRetention {
+    pub(crate) fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+/// All that [`Setting`]s change.
+pub type Settings = (Schedule, Option<DayWindows>, BlockRetention);
+
+/// A new value for one field of the [`Settings`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Setting {
     /// [`Schedule::checkpoint_interval_ms`].
@@ -119,17 +139,19 @@ pub enum Setting {
     PastDays(Option<u16>),
     /// [`DayWindows::future_day_count`].
     FutureDays(Option<u16>),
+    /// The [`BlockRetention`].
+    BlockRetention(Option<u64>),
 }
 
 impl Setting {
     /// The most settings in one motion.
     pub const MAX_COUNT: usize = 32;
 
-    /// Returns `schedule` and `windows` with `settings` applied, if the result is valid.
+    /// Returns the current values with `settings` applied, if the result is valid.
     pub fn apply_all(
         settings: &[Self],
-        (mut schedule, mut windows): (Schedule, Option<DayWindows>),
-    ) -> Result<(Schedule, Option<DayWindows>), String> {
+        (mut schedule, mut windows, mut block_retention): Settings,
+    ) -> Result<Settings, String> {
         for &setting in settings {
             match setting {
                 Self::CheckpointInterval(value) => schedule.checkpoint_interval_ms = value,
@@ -141,12 +163,14 @@ impl Setting {
                 }
                 Self::PastDays(value) => windows.get_or_insert_default().past_day_count = value,
                 Self::FutureDays(value) => windows.get_or_insert_default().future_day_count = value,
+                Self::BlockRetention(value) => block_retention.0 = value,
             }
         }
         schedule
             .validate()
             .and(windows.unwrap_or_default().validate())
-            .map(|()| (schedule, windows))
+            .and(check_duration("block_retention_ms", block_retention.0))
+            .map(|()| (schedule, windows, block_retention))
     }
 }
 

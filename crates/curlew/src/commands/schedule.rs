@@ -116,7 +116,7 @@ async fn change_schedule(
     settings: Vec<Setting>,
 ) -> anyhow::Result<Status> {
     let status = operators.get_status().await?;
-    let current = (status.schedule, status.days.windows);
+    let current = (status.schedule, status.days.windows, status.block_retention);
     if Setting::apply_all(&settings, current).map_err(anyhow::Error::msg)? == current {
         return Ok(status);
     }
@@ -127,10 +127,10 @@ async fn change_schedule(
 impl ScheduleOptions {
     /// Returns `parameters` with the values that were given.
     pub fn override_parameters(&self, parameters: Parameters) -> anyhow::Result<Parameters> {
-        let current = (parameters.schedule, parameters.day_windows);
-        let (schedule, day_windows) =
+        let current = (parameters.schedule, parameters.day_windows, parameters.block_retention_ms);
+        let (schedule, day_windows, block_retention_ms) =
             Setting::apply_all(&self.list_settings(), current).map_err(anyhow::Error::msg)?;
-        Ok(Parameters { schedule, day_windows, ..parameters })
+        Ok(Parameters { schedule, day_windows, block_retention_ms, ..parameters })
     }
 
     /// Whether no value was given.

@@ -1,0 +1,201 @@
+//! The certificate of a transaction whose blocks may be pruned. It proves the same claims as a final
+//! certificate from blocks.
+
+use curlew_beacon::BeaconKeyCertificate;
+use curlew_crypto::bounded::deserialize_bounded;
+use curlew_crypto::{COMMITTEE_SIZE, Digest, THRESHOLD, merkle};
+use curlew_rules::{MemberId, PublicTerms, TransactionKind};
+use serde::{Deserialize, Serialize};
+
+use super::checks::{check_claims, check_version, verify_roster};
+use super::{Certificate, CertificateError, Claims, ProvenFacts};
+use crate::block::Event;
+use crate::report::{SeatSet, SignedVote};
+use crate::roster::RosterChanges;
+use crate::segment::{BatchProof, EndorsedVerdict, RowVerdict};
+use crate::{AuditorId, Genesis, Network, NodeId, entry};
+
+/// The format version of a certificate with a [`SegmentProof`].
+pub const SEGMENT_CERTIFICATE_VERSION: u32 = 3;
+
+/// A holder's signature on a verdict.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "snake_case")]
+pub enum HolderSignature {
+    /// The original vote.
+    Vote(Box<SignedVote>),
+    /// The holder's later endorsement of that vote.
+    Endorsement(EndorsedVerdict),
+}
+
+impl HolderSignature {
+    /// The signer.
+    pub fn auditor(&self) -> AuditorId {
+        match self {
+            Self::Vote(signed) => signed.auditor,
+            Self::Endorsement(endorsed) => endorsed.endorsement.auditor,
+        }
+    }
+
+    fn verify(&self, network: &Network, verdict: RowVerdict) -> Result<(), CertificateError> {
+        let get_name = || network.get_name(NodeId::Auditor(self.auditor()));
+        match self {
+            Self::Vote(signed) if !signed.vote.contains(verdict) => {
+                return Err(CertificateError::MismatchedVote(get_name()));
+            }
+            Self::Vote(signed) => signed.verify(network),
+            Self::Endorsement(endorsed) => endorsed.verify(network, verdict),
+        }
+        .map_err(|_| CertificateError::InvalidVote(get_name()))
+    }
+}
+
+/// The signed material from a segment from which a certificate's claims follow.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SegmentProof {
+    /// The beacon key, attested by the ledger nodes of the genesis.
+    pub beacon_key: BeaconKeyCertificate,
+    /// The changes that lead from the genesis to the roster of the block that certified the segment.
+    pub roster_changes: RosterChanges,
+    /// The transaction's batch with its draw, its acceptance and its recorded verdicts.
+    pub settlement: BatchProof,
+    /// The public part of the payment.
+    pub terms: PublicTerms,
+    /// The transaction's commitment.
+    pub commitment: Digest,
+    /// The Merkle proof under the batch's commitment root.
+    pub siblings: Vec<Digest>,
+    /// The signatures of at least 4 holders.
+    #[serde(deserialize_with = "deserialize_bounded::<COMMITTEE_SIZE, _, _>")]
+    pub signatures: Vec<HolderSignature>,
+}
+
+impl SegmentProof {
+    /// Verifies every part, and returns the certificate of `position`.
+    pub fn into_certificate(
+        self,
+        network: &Network,
+        position: u64,
+    ) -> Result<TransactionCertificate, CertificateError> {
+        let claims = self.derive_claims(network, position)?;
+        let certificate = Certificate { version: SEGMENT_CERTIFICATE_VERSION, claims, proof: self };
+        Ok(TransactionCertificate::FromSegment(Box::new(certificate)))
+    }
+
+    fn derive_claims(&self, network: &Network, position: u64) -> Result<Claims, CertificateError> {
+        let BatchProof { batch, commitment_root, certification, .. } = &self.settlement;
+        self.settlement.verify(&network.verify_beacon_key(&self.beacon_key)?)?;
+        let network = verify_roster(network, &self.roster_changes, certification.header.roster)?;
+        let network = &(network.to_version(batch.block.roster_version))
+            .ok_or(CertificateError::Roster(batch.block.roster_version))?;
+        let verdict = batch.get_verdict(position).ok_or(CertificateError::NotRecorded(position))?;
+        let index = (position - batch.first_position) as usize;
+        let leaves = vec![(index, entry::hash_leaf(self.terms, self.commitment))];
+        if merkle::compute_root(batch.size.into(), leaves, &self.siblings) != Some(*commitment_root)
+        {
+            return Err(CertificateError::NotOrdered(position));
+        }
+        if self.terms.kind != TransactionKind::Payment {
+            return Err(CertificateError::NotPayment(position));
+        }
+        let committee = batch.create_draw(network).get_committee(position);
+        let mut seats = SeatSet::default();
+        for signature in &self.signatures {
+            let auditor = signature.auditor();
+            let seat = committee.find_seat(auditor);
+            if !seats.insert(seat.ok_or(CertificateError::SignerOutsideCommittee(auditor))?) {
+                let name = network.get_name(NodeId::Auditor(auditor));
+                return Err(CertificateError::DuplicateSigner(name));
+            }
+            signature.verify(network, verdict)?;
+        }
+        if seats.len() < THRESHOLD {
+            return Err(CertificateError::TooFewSignatures(seats.len()));
+        }
+        let facts = ProvenFacts {
+            verdict,
+            member: batch.member,
+            committee,
+            signers: self.signatures.iter().map(HolderSignature::auditor).collect(),
+            has_every_holder: batch.result.has_every_holder(index),
+            is_recorded: true,
+        };
+        Ok(facts.into_claims(network))
+    }
+}
+
+/// The certificate of a transaction in either format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(untagged)]
+pub enum TransactionCertificate {
+    /// Format version 1 or 2.
+    FromBlocks(Box<Certificate>),
+    /// [`SEGMENT_CERTIFICATE_VERSION`].
+    FromSegment(Box<Certificate<SegmentProof>>),
+}
+
+impl From<Certificate> for TransactionCertificate {
+    fn from(certificate: Certificate) -> Self {
+        Self::FromBlocks(Box::new(certificate))
+    }
+}
+
+impl TransactionCertificate {
+    /// Decodes `document` in the format that its version names. It reads the document twice.
+    pub fn decode<'de, D: serde::Deserializer<'de> + Copy>(document: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        struct Format {
+            version: u32,
+        }
+        match Format::deserialize(document)?.version {
+            SEGMENT_CERTIFICATE_VERSION => Box::deserialize(document).map(Self::FromSegment),
+            _ => Box::deserialize(document).map(Self::FromBlocks),
+        }
+    }
+
+    /// Checks that the proof shows exactly the claims, as [`Certificate::verify`] does.
+    pub fn verify(&self, genesis: &Genesis) -> Result<&Claims, CertificateError> {
+        match self {
+            Self::FromBlocks(certificate) => certificate.verify(genesis),
+            Self::FromSegment(certificate) => {
+                let Certificate { version, claims, proof } = &**certificate;
+                check_version(*version, SEGMENT_CERTIFICATE_VERSION)?;
+                check_claims(claims, genesis, |it| proof.derive_claims(it, claims.position))
+            }
+        }
+    }
+
+    /// What the certificate states.
+    pub fn claims(&self) -> &Claims {
+        match self {
+            Self::FromBlocks(certificate) => &certificate.claims,
+            Self::FromSegment(certificate) => &certificate.claims,
+        }
+    }
+
+    /// The key under which the certificate shows the ledger's signatures.
+    pub fn beacon_key(&self) -> &BeaconKeyCertificate {
+        match self {
+            Self::FromBlocks(certificate) => &certificate.proof.beacon_key,
+            Self::FromSegment(certificate) => &certificate.proof.beacon_key,
+        }
+    }
+
+    /// Returns the sender, the terms and the commitment of a verified certificate.
+    pub fn get_commitment(&self) -> (MemberId, PublicTerms, Digest) {
+        match self {
+            Self::FromBlocks(certificate) => {
+                let inclusion = &certificate.proof.inclusion;
+                let Event::Ordered(batch) = &inclusion.ordering.event else {
+                    unreachable!("a verified certificate has an `Ordered` event");
+                };
+                (batch.member, inclusion.terms, inclusion.commitment)
+            }
+            Self::FromSegment(certificate) => {
+                let proof = &certificate.proof;
+                (proof.settlement.batch.member, proof.terms, proof.commitment)
+            }
+        }
+    }
+}

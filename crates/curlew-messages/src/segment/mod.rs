@@ -1,0 +1,155 @@
+//! Segments: what the ledger keeps of its blocks once they are pruned.
+//!
+//! A segment is a deterministic function of the previous segment and of consecutive blocks. Each
+//! ledger node builds it apart from execution, stores it and reports its header. The ledger certifies
+//! the header that a quorum has reported, and the latest certified header authenticates all history.
+
+mod batch;
+mod endorsement;
+
+use bytes::Bytes;
+use curlew_beacon::BeaconVerifier;
+use curlew_crypto::Digest;
+use curlew_crypto::bounded::deserialize_bounded;
+use serde::{Deserialize, Serialize};
+
+pub use self::batch::{
+    BatchProof, BatchResult, OrderingBlock, SettledBatch, hash_accumulator_leaf,
+};
+pub use self::endorsement::{EndorsedVerdict, Endorsement, EndorsementRequest, RowVerdict};
+use crate::block::{CertifiedEvent, Event};
+use crate::certificate::SegmentProof;
+use crate::{FirmId, codec};
+
+/// How many segments a ledger node builds and reports ahead of the certified ones.
+pub const MAX_UNCERTIFIED_COUNT: u64 = 16;
+/// The most blocks that one segment covers. A reader applies about so many after the latest segment.
+pub const MAX_SEGMENT_BLOCK_COUNT: u64 = 1024;
+/// The most blobs in one request or reply.
+pub const MAX_BLOB_COUNT: usize = 256;
+/// The most batch proofs in one request or reply.
+pub const MAX_BATCH_PROOF_COUNT: usize = 64;
+
+/// The location and the digest of an immutable byte string in a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BlobId {
+    /// The index of the segment.
+    pub segment: u64,
+    /// The index of the blob in the segment.
+    pub index: u32,
+    /// The digest of the uncompressed content.
+    pub digest: Digest,
+}
+
+/// The start of the history that still needs blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Floor {
+    /// The first block that is kept.
+    pub height: u64,
+    /// Every batch below this position is settled, and is in a segment.
+    pub position: u64,
+}
+
+/// The digests of one segment, and of all history up to its last block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SegmentHeader {
+    /// Counts from 0.
+    pub index: u64,
+    /// The digest of the previous segment's header.
+    pub previous: Option<Digest>,
+    /// The last block that the segment covers.
+    pub last_height: u64,
+    /// The first position after that block.
+    pub next_position: u64,
+    /// The highest floor that this segment permits. It is at the oldest unsettled batch, if any.
+    pub max_floor: Floor,
+    /// The digest of the digests of the segment's blobs.
+    pub content_digest: Digest,
+    /// The root of the search tree over the blobs of this segment and of all earlier ones.
+    pub tree_root: BlobId,
+    /// The Merkle root over [`hash_accumulator_leaf`] of this segment and of all earlier ones.
+    pub accumulator_root: Digest,
+}
+
+impl SegmentHeader {
+    /// Returns the digest that the next header names.
+    pub fn compute_digest(&self) -> Digest {
+        codec::hash("segment/header", self)
+    }
+}
+
+/// States that a ledger node has built a segment and stored it durably.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentReport {
+    /// The firm of the ledger node.
+    pub firm: FirmId,
+    /// The segment.
+    pub header: SegmentHeader,
+}
+
+/// A segment that a quorum of ledger nodes has stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CertifiedSegment {
+    /// The segment.
+    pub header: SegmentHeader,
+    /// The floor in force. Ledger nodes serve no block below it.
+    pub floor: Floor,
+}
+
+impl CertifiedSegment {
+    /// Returns the segment that `event` certifies, if it certifies one.
+    pub fn from_event(event: &Event) -> Option<&Self> {
+        let Event::Segment(SegmentEvent::Certified(segment)) = event else { return None };
+        Some(segment)
+    }
+
+    /// Like [`Self::from_event`], if the ledger has signed the event.
+    pub fn verify(certified: &CertifiedEvent, verifier: &BeaconVerifier) -> Option<Self> {
+        Self::from_event(&certified.event).filter(|_| certified.verify(verifier).is_ok()).copied()
+    }
+}
+
+/// A change of the ledger's segments.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "snake_case")]
+pub enum SegmentEvent {
+    /// This block is the last of its segment, because the block retention is shorter than a segment.
+    Ended,
+    /// The next segment is certified.
+    Certified(Box<CertifiedSegment>),
+}
+
+/// A request to a ledger node about segments.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SegmentRequest {
+    /// Asks for the event that certified the latest segment.
+    Latest,
+    /// Asks for blobs.
+    Blobs(#[serde(deserialize_with = "deserialize_bounded::<MAX_BLOB_COUNT, _, _>")] Vec<BlobId>),
+    /// Asks for the batches that start at these positions.
+    Batches(
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_BATCH_PROOF_COUNT, _, _>")] Vec<u64>,
+    ),
+    /// Asks for the proof of the verdicts of a position.
+    Proof(u64),
+}
+
+/// The unverified reply to the [`SegmentRequest`] of the same name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SegmentReply {
+    /// `None` if the node knows no certified segment.
+    Latest(Option<Box<CertifiedEvent>>),
+    /// A prefix of the requested blobs, compressed.
+    Blobs(#[serde(deserialize_with = "deserialize_bounded::<MAX_BLOB_COUNT, _, _>")] Vec<Bytes>),
+    /// Those of the requested batches that the node's segments have.
+    Batches(
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_BATCH_PROOF_COUNT, _, _>")]
+        Vec<BatchProof>,
+    ),
+    /// `None` if the node's segments have no verdict for the position.
+    Proof(Option<Box<SegmentProof>>),
+}

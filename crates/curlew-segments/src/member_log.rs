@@ -1,0 +1,154 @@
+//! One member's tags and results in ledger order, from which its gateway rebuilds its index.
+//!
+//! In the main tree, each member's appends would rewrite a path in every segment. A log is instead a
+//! list of perfect binary trees, one for each set bit of its length, so an append writes two small
+//! nodes on average. Its nodes have the format of the main tree, and the same cursor reads them.
+
+use std::io;
+
+use curlew_messages::codec::Stored;
+use curlew_messages::entry::Tag;
+use curlew_messages::segment::{BatchResult, BlobId};
+use curlew_rules::PublicTerms;
+use itertools::izip;
+use serde::{Deserialize, Serialize};
+
+use crate::chunk::CompactResult;
+use crate::tree::{Child, Entry};
+use crate::{TreeCursor, TreeWriter, create_data_error};
+
+/// What a gateway needs of one of its transactions to detect a duplicate and to derive its opening.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TaggedTransaction {
+    /// The tag of the payment id.
+    pub id_tag: Tag,
+    /// The tag of the payment id and content.
+    pub content_tag: Tag,
+    /// The public part of the payment.
+    pub terms: PublicTerms,
+    /// The session of the submission.
+    pub session: u64,
+    /// The sequence number of the submission.
+    pub sequence: u64,
+}
+
+/// A batch of the member that the blocks of one segment ordered, settled, or both.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MemberBatch {
+    /// The position of the first transaction.
+    pub first_position: u64,
+    /// The number of transactions.
+    pub size: u16,
+    /// The policy that they are audited under.
+    pub policy_version: u64,
+    /// The transactions, or none if an earlier segment has them.
+    pub transactions: Vec<TaggedTransaction>,
+    /// `None` if the batch is not settled.
+    pub result: Option<BatchResult>,
+}
+
+/// The batches of one member in one segment, in columns. Positions and sequence numbers are
+/// differences from the previous one.
+#[derive(Default, Serialize, Deserialize)]
+pub struct MemberChunk {
+    position_deltas: Vec<u64>,
+    sizes: Vec<u16>,
+    /// The policy version, whether the transactions follow, and the result.
+    states: Vec<(u64, bool, Option<CompactResult>)>,
+    /// The session, and the difference of the sequence number.
+    submissions: Vec<(u64, i64)>,
+    terms: Vec<PublicTerms>,
+    tags: Vec<[Tag; 2]>,
+}
+
+impl Stored<'_> for MemberChunk {
+    const FORMAT_VERSION: u8 = 1;
+}
+
+impl MemberChunk {
+    /// Encodes `batches`, whose positions ascend.
+    pub fn new(batches: &[MemberBatch]) -> Self {
+        let (mut chunk, mut position, mut sequence) = (Self::default(), 0, 0);
+        for batch in batches {
+            chunk.position_deltas.push(batch.first_position - position);
+            position = batch.first_position;
+            chunk.sizes.push(batch.size);
+            let result = batch.result.as_ref().map(|it| CompactResult::new(it, batch.size));
+            chunk.states.push((batch.policy_version, !batch.transactions.is_empty(), result));
+            for transaction in &batch.transactions {
+                let delta = transaction.sequence.wrapping_sub(sequence).cast_signed();
+                sequence = transaction.sequence;
+                chunk.submissions.push((transaction.session, delta));
+                chunk.terms.push(transaction.terms);
+                chunk.tags.push([transaction.id_tag, transaction.content_tag]);
+            }
+        }
+        chunk
+    }
+
+    /// Decodes the batches.
+    pub fn into_batches(self) -> impl Iterator<Item = MemberBatch> {
+        let (mut first_position, mut sequence) = (0, 0u64);
+        let mut transactions = izip!(self.submissions, self.terms, self.tags).map(
+            move |((session, delta), terms, [id_tag, content_tag])| {
+                sequence = sequence.wrapping_add_signed(delta);
+                TaggedTransaction { id_tag, content_tag, terms, session, sequence }
+            },
+        );
+        izip!(self.position_deltas, self.sizes, self.states).map(
+            move |(delta, size, (policy_version, has_transactions, result))| {
+                first_position += delta;
+                let count = if has_transactions { size.into() } else { 0 };
+                let transactions = transactions.by_ref().take(count).collect();
+                let result = result.map(|result| result.into_result(size));
+                MemberBatch { first_position, size, policy_version, transactions, result }
+            },
+        )
+    }
+}
+
+/// The head of one member's list of [`MemberChunk`]s.
+#[derive(Default, Serialize, Deserialize)]
+pub struct MemberLog {
+    length: u64,
+    /// A node with the root of the list without its last perfect tree, if any, and with that tree.
+    root: Option<Entry>,
+}
+
+impl Stored<'_> for MemberLog {
+    const FORMAT_VERSION: u8 = 1;
+}
+
+impl MemberLog {
+    /// Appends the `chunk` of the segment that ends at `last_height`, once for each `writer`.
+    pub fn append(
+        &mut self,
+        writer: &mut TreeWriter,
+        last_height: u64,
+        chunk: &MemberChunk,
+    ) -> io::Result<()> {
+        let child = writer.add_value(chunk.to_stored().into());
+        let mut tree = Entry { key: last_height.to_be_bytes().into(), child };
+        for _ in 0..self.length.trailing_ones() {
+            let root = self.get_root().ok_or_else(|| create_data_error("a log lacks a node"))?;
+            let mut entries = writer.read_node(&root)?;
+            tree = writer.add_node(entries.pop().into_iter().chain([tree]).collect());
+            self.root = entries.pop();
+        }
+        self.root = Some(writer.add_node(self.root.take().into_iter().chain([tree]).collect()));
+        self.length += 1;
+        Ok(())
+    }
+
+    /// Returns a cursor over the chunks of the segments that end after `height`, if the log has any
+    /// chunk.
+    pub fn create_cursor(&self, height: u64) -> Option<TreeCursor> {
+        let [start, end] = [height + 1, u64::MAX].map(|bound| bound.to_be_bytes().to_vec());
+        Some(TreeCursor::new(self.get_root()?, start..end))
+    }
+
+    fn get_root(&self) -> Option<BlobId> {
+        let Child::Node(root) = self.root.as_ref()?.child else { return None };
+        Some(root)
+    }
+}
