@@ -2,11 +2,10 @@
 
 use std::ops::Range;
 
-use curlew_api::RefusalReason;
 use curlew_beacon::BeaconVerifier;
 use curlew_crypto::bounded::deserialize_bounded;
 use curlew_crypto::{Digest, merkle};
-use curlew_rules::{MemberId, Outcome};
+use curlew_rules::{BarReason, MemberId, Outcome};
 use serde::{Deserialize, Serialize};
 
 use super::{CertifiedSegment, RowVerdict};
@@ -40,7 +39,7 @@ pub struct BatchResult {
     pub statements: IndexSet,
     /// The transactions that were barred. The last reason that has one applies to it.
     #[serde(deserialize_with = "deserialize_bounded::<MAX_BATCH_SIZE, _, _>")]
-    pub barred: Vec<(RefusalReason, IndexSet)>,
+    pub barred: Vec<(BarReason, IndexSet)>,
     /// The accepted transactions. The others are refused.
     pub accepted: IndexSet,
     /// The seats that were never acknowledged.
