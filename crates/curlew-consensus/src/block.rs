@@ -2,21 +2,13 @@
 
 use bytes::Bytes;
 use curlew_crypto::{Digest, Hasher};
+pub use curlew_ordering::{
+    MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ELAPSED_MS, MAX_ENTRY_BYTES, MAX_SENT_BYTES, hash_entry,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::OrderedBlock;
 use crate::codec::{self, deserialize_bounded};
-
-/// The largest entry.
-pub const MAX_ENTRY_BYTES: usize = 1 << 20;
-/// The most bytes in the entries of one block, which is about 150,000 payments.
-pub const MAX_BLOCK_BYTES: usize = 12 << 20;
-/// The most bytes of entries and of references to entries in one proposal or forward.
-pub const MAX_SENT_BYTES: usize = 4 << 20;
-/// The most entries in one block.
-pub const MAX_BLOCK_ENTRIES: usize = 8192;
-/// The most time that one block accounts for, and the time between the blocks of an idle ledger.
-pub const MAX_ELAPSED_MS: u32 = 1000;
 
 /// Holds a dealing and an approval from every node.
 const MAX_KEY_MESSAGE_BYTES: usize = 8192;
@@ -69,10 +61,6 @@ impl Block {
             entries: self.entries.clone(),
         }
     }
-}
-
-pub fn hash_entry(entry: &[u8]) -> Digest {
-    Digest::compute("consensus/entry", entry)
 }
 
 /// A block with its hashes. The mempool deduplicates by the entry digests that the block digest

@@ -3,14 +3,12 @@
 use std::collections::HashSet;
 
 use commonware_codec::DecodeExt;
-use commonware_consensus::simplex::elector::{
-    Config as _, Elector as _, RoundRobin, RoundRobinElector,
-};
+use commonware_consensus::simplex::elector::RoundRobin;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
-use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::{Signer as _, ed25519};
 use commonware_utils::ordered::Set;
 use curlew_crypto::{Digest, Keystore, PublicKey, Secret};
+use curlew_ordering::LeaderSchedule;
 
 use crate::handover::Handover;
 use crate::network::PeerKey;
@@ -88,9 +86,13 @@ pub struct ValidatorSet {
     /// `None` if this node only follows the epoch.
     pub own_index: Option<usize>,
     pub scheme: Scheme,
-    /// Simplex numbers the nodes in the order of their keys.
-    sorted_keys: Set<PeerKey>,
-    elector: RoundRobinElector<Scheme>,
+    leaders: LeaderSchedule,
+}
+
+impl AsRef<LeaderSchedule> for ValidatorSet {
+    fn as_ref(&self) -> &LeaderSchedule {
+        &self.leaders
+    }
 }
 
 impl ValidatorSet {
@@ -106,12 +108,15 @@ impl ValidatorSet {
         let private_key = derive_private_key(&*config.keystore);
         let scheme = Scheme::signer(&namespace.0, sorted_keys.clone(), private_key)
             .unwrap_or_else(|| Scheme::verifier(&namespace.0, sorted_keys.clone()));
-        let elector = Self::get_elector_config().build(&sorted_keys);
         let own_index = find_own_index(&peers, &*config.keystore);
-        Self { epoch, handover, peers, keys, own_index, scheme, sorted_keys, elector }
+        // Simplex numbers the nodes in the order of their keys.
+        let mut node_indices = Vec::from_iter(0..keys.len());
+        node_indices.sort_by_key(|&index| &keys[index]);
+        let leaders = LeaderSchedule { epoch, node_indices, own_index };
+        Self { epoch, handover, peers, keys, own_index, scheme, leaders }
     }
 
-    /// Leaders rotate every view, so a censor delays an entry by one view.
+    /// Returns Simplex's equivalent of [`LeaderSchedule`].
     pub fn get_elector_config() -> RoundRobin {
         RoundRobin::default()
     }
@@ -125,7 +130,7 @@ impl ValidatorSet {
     }
 
     pub fn quorum(&self) -> usize {
-        self.node_count() - self.fault_tolerance()
+        self.leaders.quorum()
     }
 
     pub fn iter_other_keys(&self) -> impl Iterator<Item = &PeerKey> {
@@ -139,11 +144,37 @@ impl ValidatorSet {
 
     /// Returns the index of the node that Simplex calls `participant`.
     pub fn find_participant_index(&self, participant: usize) -> Option<usize> {
-        self.find_index(self.sorted_keys.get(participant)?)
+        self.leaders.node_indices.get(participant).copied()
     }
 
     pub fn get_leader_index(&self, view: u64) -> usize {
-        let leader = self.elector.elect(Round::new(Epoch::new(self.epoch), View::new(view)), ());
-        self.find_participant_index(leader.into()).expect("the leader is a participant")
+        self.leaders.get_leader_index(view)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_consensus::simplex::elector::{Config as _, Elector as _, RoundRobinElector};
+    use commonware_consensus::types::{Epoch, Round, View};
+
+    use super::*;
+    use crate::config::create_test_configs;
+
+    #[test]
+    fn leader_schedule_agrees_with_the_elector_of_simplex() {
+        let mut committee = ValidatorSet::new(&create_test_configs(0..7)[0], None);
+        let participants = Set::from_iter_dedup(committee.keys.iter().cloned());
+        let elector: RoundRobinElector<Scheme> =
+            ValidatorSet::get_elector_config().build(&participants);
+        for (epoch, view) in (0..9).flat_map(|epoch| (1..30).map(move |view| (epoch, view))) {
+            committee.leaders.epoch = epoch;
+            let expected = elector.elect(Round::new(Epoch::new(epoch), View::new(view)), ());
+            let actual = &committee.keys[committee.get_leader_index(view)];
+            assert_eq!(
+                Some(actual),
+                participants.get(expected.into()),
+                "epoch {epoch}, view {view}"
+            );
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use crate::{MAX_ENTRY_BYTES, MAX_RESULT_BYTES, RestoreError};
+use crate::{MAX_RESULT_BYTES, RestoreError};
 
 /// A failure that stops a ledger node.
 #[derive(Debug, thiserror::Error)]
@@ -67,18 +67,4 @@ pub enum ConsensusError {
     /// A task that must run for the node's lifetime has ended.
     #[error("the ledger's {0} task stopped")]
     TaskStopped(&'static str),
-}
-
-/// The reason why an entry was not admitted to the mempool.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum SubmitError {
-    /// The mempool is at its limit of bytes or entries; the entry can be submitted again later.
-    #[error("the mempool is full")]
-    MempoolFull,
-    /// The entry fits in no block.
-    #[error("entry has {byte_count} bytes, expected at most {MAX_ENTRY_BYTES}")]
-    EntryTooLarge {
-        /// The entry's length.
-        byte_count: usize,
-    },
 }

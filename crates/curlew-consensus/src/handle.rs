@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use crate::node::Node;
 use crate::storage::run_blocking;
 use crate::sync::{Request, Response};
-use crate::{OrderedBlock, SubmitError};
+use crate::{EntrySource, OrderedBlock, SubmitError};
 
 /// A block's result with the ledger's signature over its digest.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,18 +50,6 @@ pub struct Status {
 #[derive(Clone)]
 pub struct Handle {
     node: Arc<Node>,
-}
-
-/// The client that sent an entry, and how it did.
-#[derive(Clone, Copy, Debug)]
-pub struct EntrySource {
-    /// Distinct for each client.
-    pub client: u32,
-    /// The most bytes of the client's entries that may wait at this node.
-    pub max_waiting_bytes: usize,
-    /// Whether the client sends the entry to every node. This node then forwards it only if several
-    /// blocks have left it out.
-    pub is_broadcast: bool,
 }
 
 impl Handle {

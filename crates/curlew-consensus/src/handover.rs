@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
 use curlew_beacon::{BeaconKeyCertificate, BeaconSignature};
 use curlew_crypto::Digest;
@@ -86,7 +87,7 @@ impl Node {
             is_member = committee.own_index.is_some(),
             "entering an epoch"
         );
-        self.scheduler.update(|state| state.enter_epoch(committee.clone()));
+        self.scheduler.update(|state| state.enter_epoch(committee.clone(), Instant::now()));
         self.chain.enter_epoch(&committee);
         self.connections.update(|sets| sets.ordering = committee.peers.clone());
         self.committee.send_replace(committee);

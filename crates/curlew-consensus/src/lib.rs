@@ -3,7 +3,7 @@
 //!
 //! | module | job |
 //! | --- | --- |
-//! | `ordering` | the mempool, pacing, and the adapter to commonware's Simplex |
+//! | `ordering` | drives `curlew-ordering` and commonware's Simplex |
 //! | `execution` | key generation and resharing, the state machine's thread and the beacon |
 //! | `sync` | requests between nodes for blocks, signatures and snapshots |
 //! | `storage` | the archive and the snapshots on disk |
@@ -39,8 +39,9 @@ pub use block::{MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_ELAPSED_MS, MAX_ENTRY_BY
 pub use byzantine::Misbehavior;
 pub use committee::{MAX_NODE_COUNT, derive_consensus_key, validate_peers};
 pub use config::{Config, Peer};
-pub use error::{ConsensusError, SubmitError};
-pub use handle::{CertifiedResult, EntrySource, Handle, Status};
+pub use curlew_ordering::{EntrySource, SubmitError};
+pub use error::ConsensusError;
+pub use handle::{CertifiedResult, Handle, Status};
 pub use inspection::{StoredBlock, StoredOutcome, StoredState};
 pub use startup::run;
 pub use state_machine::{Execution, MAX_RESULT_BYTES, OrderedBlock, RestoreError, StateMachine};

@@ -200,7 +200,9 @@ impl<M: StateMachine> Executor<M> {
         source: Source,
     ) -> Result<Commit, ConsensusError> {
         let (block, header) = (&hashed.block, hashed.block.header);
-        self.node.scheduler.update(|state| state.handle_execution(hashed));
+        self.node.scheduler.update(|state| {
+            state.handle_execution(header.epoch, header.view, &hashed.entry_digests, Instant::now())
+        });
         let certification = match &mut self.phase {
             Phase::KeyGeneration(key_generation) => {
                 match key_generation.handle_message(

@@ -9,10 +9,11 @@ use commonware_consensus::types::Round;
 use commonware_consensus::{Automaton, CertifiableAutomaton, Relay, Reporter};
 use commonware_cryptography::{ed25519, sha256};
 use curlew_crypto::Digest;
+use curlew_ordering::ELAPSED_TOLERANCE;
 use tokio::sync::oneshot;
 
+use super::scheduler::State;
 use super::{Activity, Proposal, progress};
-use crate::MAX_ELAPSED_MS;
 use crate::block::{Block, HashedBlock, Header};
 use crate::chain::Candidate;
 use crate::committee::ValidatorSet;
@@ -23,8 +24,6 @@ use crate::sync::obtain_block;
 /// A proposer whose execution lags by more blocks proposes no entries, which makes a slow state
 /// machine fill the mempool and not the chain.
 const MAX_EXECUTION_LAG: u64 = 8;
-/// How much more time a proposer may claim than a voter has seen pass.
-const ELAPSED_TOLERANCE: Duration = Duration::from_millis(250);
 
 type Context = types::Context<sha256::Digest, ed25519::PublicKey>;
 
@@ -76,15 +75,13 @@ fn create_header(
 
 async fn propose_block(adapter: Adapter, context: Context) -> Option<sha256::Digest> {
     let Adapter { node, committee } = adapter;
-    let (epoch, view, own_index) =
-        (committee.epoch, context.round.view().get(), committee.own_index?);
+    let (epoch, view) = (committee.epoch, context.round.view().get());
     node.scheduler.update_in_epoch(epoch, |state| state.pacer.enter_view(view, Instant::now()))?;
     let parent = obtain_block(&node, Digest(context.parent.1.0), None).await;
     node.scheduler.wait_until_due().await;
 
-    let elapsed =
-        parent.received_at.elapsed() + node.scheduler.lock().get_proposal_delay(parent.header.view);
-    let elapsed_ms = elapsed.as_millis().min(MAX_ELAPSED_MS.into()) as u32;
+    let elapsed_ms =
+        node.scheduler.lock().compute_elapsed_ms(parent.header.view, parent.received_at.elapsed());
     let header = create_header(&committee, &context, &parent, elapsed_ms);
     let key_message = node.key_message.lock().clone();
     let accepts_entries = node.beacon.get().is_some()
@@ -93,17 +90,14 @@ async fn propose_block(adapter: Adapter, context: Context) -> Option<sha256::Dig
     let (header, accepts_entries) =
         crate::byzantine::alter_proposal(&node, header, accepts_entries);
     let (proposal, block) = node.scheduler.update_in_epoch(epoch, |state| {
-        let own_entries = state.mempool.poll_forward(view);
-        state.mempool.handle_forward(own_index, view, own_entries);
-        let may_reference = |client| state.references.may_reference(client);
-        let mut entries = state.mempool.take_entries(view, Instant::now(), may_reference);
+        let mut entries = state.select_entries(view, Instant::now());
         entries.retain(|_| accepts_entries);
         let clients = Vec::from_iter(entries.iter().map(|it| it.referenced_client));
         let (digests, entries) =
             entries.into_iter().map(|it| (it.entry.digest, it.entry.bytes)).unzip();
         let block =
             HashedBlock::with_entry_digests(Block { header, key_message, entries }, digests);
-        state.handle_proposal(&block);
+        record_proposal(state, &block);
         let proposal = Proposal::new(&block, |index| clients[index].is_some());
         state.references.record_proposal(block.digest, clients);
         (proposal, block)
@@ -136,11 +130,21 @@ async fn verify_block(adapter: Adapter, context: Context, digest: Digest) -> Opt
     Some(true)
 }
 
+fn record_proposal(state: &mut State, hashed: &HashedBlock) {
+    let HashedBlock { block, entry_digests, .. } = hashed;
+    state.handle_proposal(
+        block.header.view,
+        entry_digests,
+        block.count_entry_bytes(),
+        Instant::now(),
+    );
+}
+
 /// Retains a valid or notarized block, and holds its entries back from later blocks.
 fn accept_proposal(node: &Node, candidate: Arc<Candidate>) -> Arc<Candidate> {
     if let Some(body) = candidate.get_cached_body() {
         node.scheduler
-            .update_in_epoch(candidate.header.epoch, |state| state.handle_proposal(&body));
+            .update_in_epoch(candidate.header.epoch, |state| record_proposal(state, &body));
         node.proposal.send_replace(Some(body));
     }
     node.chain.insert(candidate)

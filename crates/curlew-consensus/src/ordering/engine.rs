@@ -14,6 +14,7 @@ use commonware_parallel::Sequential;
 use commonware_runtime::tokio::Context;
 use commonware_runtime::{Spawner as _, Supervisor as _};
 use commonware_utils::{NZDuration, NZUsize};
+use curlew_ordering::ViewTimeouts;
 
 use super::automaton::Adapter;
 use super::journal::{Artifact, JOURNAL_BUFFER_BYTES, JournalStorage, create_page_cache};
@@ -23,9 +24,6 @@ use crate::committee::ValidatorSet;
 use crate::context::SimplexContext;
 use crate::network::{EpochChannels, SimplexChannels};
 use crate::node::Node;
-
-/// How long a proposal may be overdue before the next leader takes over. The pacer lengthens it.
-pub(super) const LEADER_TIMEOUT: Duration = Duration::from_millis(150);
 
 /// The names sort in the order of their epochs.
 fn get_partition(epoch: u64) -> String {
@@ -125,8 +123,8 @@ async fn run_epoch(
     node.scheduler.update_in_epoch(epoch, |state| state.is_voting = true);
     node.update_startup_demand();
 
-    let leader_timeout = node.config.min_block_interval + LEADER_TIMEOUT;
-    let certification_timeout = leader_timeout + LEADER_TIMEOUT;
+    let timeouts = ViewTimeouts::new(node.config.min_block_interval);
+    let certification_timeout = timeouts.certification;
     let adapter = Adapter { node: node.clone(), committee: committee.clone() };
     let config = simplex::Config {
         scheme: committee.scheme.clone(),
@@ -144,13 +142,12 @@ async fn run_epoch(
         replay_buffer: JOURNAL_BUFFER_BYTES,
         write_buffer: JOURNAL_BUFFER_BYTES,
         page_cache: create_page_cache(),
-        leader_timeout,
+        leader_timeout: timeouts.leader,
         certification_timeout,
         timeout_retry: certification_timeout,
         view_retention: ViewDelta::new(2),
-        // A leader that has been silent for this long is skipped without a wait.
         skip: SkipPolicy::Enabled {
-            timeout: certification_timeout + Duration::from_millis(10),
+            timeout: timeouts.inactivity,
             budget: SkipBudget::Participants,
         },
         fetch_timeout: NZDuration!(certification_timeout),

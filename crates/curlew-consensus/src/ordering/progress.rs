@@ -97,10 +97,7 @@ pub(super) fn handle_activity(node: &Node, committee: &ValidatorSet, activity: A
         }
         Activity::Nullification(_) => {
             node.metrics.nullified_views.inc();
-            update(&|state| {
-                state.mempool.handle_nullification(view);
-                state.pacer.enter_view(view + 1, now);
-            });
+            update(&|state| state.handle_nullification(view, now));
         }
         Activity::Finalization(finalization) => {
             let mut latest = node.progress.finalization.lock();
@@ -108,10 +105,7 @@ pub(super) fn handle_activity(node: &Node, committee: &ValidatorSet, activity: A
                 let digest = Digest(finalization.proposal.payload.0);
                 node.chain.advance_tip(Tip { epoch, view, digest, height: None });
                 *latest = Some(finalization);
-                update(&|state| {
-                    state.pacer.handle_proposal(view, now);
-                    state.pacer.handle_finalization(view, now);
-                });
+                update(&|state| state.handle_finalization(view, now));
             }
         }
         Activity::ConflictingNotarize(evidence) => report_equivocation(evidence.signer().into()),

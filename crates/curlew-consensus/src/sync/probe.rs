@@ -93,7 +93,7 @@ async fn handle_response(
     response: Option<Response>,
 ) -> std::io::Result<()> {
     let Some(Response::Progress { height, handover }) = response else { return Ok(()) };
-    node.scheduler.lock().record_round_trip(peer.clone(), requested_at.elapsed());
+    node.scheduler.record_round_trip(&peer, requested_at.elapsed());
     node.reports.lock().insert(peer, requested_at, height);
     let Some(handover) = handover.filter(|h| h.start.epoch > node.get_committee().epoch) else {
         return Ok(());

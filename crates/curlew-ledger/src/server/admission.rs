@@ -2,6 +2,7 @@
 
 use curlew_messages::NodeId;
 use curlew_messages::entry::Entry;
+use curlew_ordering::EntrySource;
 
 /// What one peer may submit in a second. An operator's quota covers the largest policy.
 const ENTRY_BYTES_PER_SECOND: usize = 8 << 20;
@@ -11,30 +12,18 @@ const MIN_ENTRY_COST: usize = 8 << 10;
 /// The most bytes of one peer's entries that wait for a block. An operator may add the largest policy.
 const MAX_WAITING_BYTES: usize = 4 << 20;
 
-/// How the mempool accounts for a peer's entry.
-#[derive(Clone, Copy, Debug)]
-pub struct EntrySource {
-    /// Distinct for each peer.
-    pub client: u32,
-    /// The most bytes of the peer's entries that may wait at this node.
-    pub max_waiting_bytes: usize,
-    /// Whether the peer sends the entry to every ledger node.
-    pub is_broadcast: bool,
-}
-
-impl EntrySource {
-    pub(super) fn new(peer: NodeId, entry: &Entry) -> Self {
-        let (role, index, extra_bytes) = match peer {
-            NodeId::Ledger(firm) => (0, firm.0.into(), 0),
-            NodeId::Auditor(auditor) => (1, auditor.0, 0),
-            NodeId::Gateway(member) | NodeId::Replica(member, _) => (2, member.0.into(), 0),
-            NodeId::Operator(firm) => (3, firm.0.into(), curlew_rules::MAX_POLICY_BYTES),
-        };
-        Self {
-            client: role << u16::BITS | u32::from(index),
-            max_waiting_bytes: MAX_WAITING_BYTES + extra_bytes,
-            is_broadcast: entry.body.is_broadcast(),
-        }
+/// Returns how the mempool accounts for an `entry` of `peer`.
+pub(super) fn describe_source(peer: NodeId, entry: &Entry) -> EntrySource {
+    let (role, index, extra_bytes) = match peer {
+        NodeId::Ledger(firm) => (0, firm.0.into(), 0),
+        NodeId::Auditor(auditor) => (1, auditor.0, 0),
+        NodeId::Gateway(member) | NodeId::Replica(member, _) => (2, member.0.into(), 0),
+        NodeId::Operator(firm) => (3, firm.0.into(), curlew_rules::MAX_POLICY_BYTES),
+    };
+    EntrySource {
+        client: role << u16::BITS | u32::from(index),
+        max_waiting_bytes: MAX_WAITING_BYTES + extra_bytes,
+        is_broadcast: entry.body.is_broadcast(),
     }
 }
 

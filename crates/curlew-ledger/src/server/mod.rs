@@ -23,11 +23,11 @@ use curlew_messages::maintenance::Status;
 use curlew_messages::maintenance::day::WallTime;
 use curlew_messages::message::{Message, Subscription};
 use curlew_messages::{NodeId, codec};
+pub use curlew_ordering::EntrySource;
 use futures::FutureExt;
 use futures::future::{AbortHandle, abortable};
 
-pub use self::admission::EntrySource;
-use self::admission::{EntryQuota, is_author};
+use self::admission::{EntryQuota, describe_source, is_author};
 pub use self::host::{Archive, Host};
 use self::maintenance_blocks::MaintenanceBlocks;
 pub use self::policy_history::{PolicyHistory, RecoveryError};
@@ -116,7 +116,7 @@ impl<H: Host> Server<H> {
         let Some(entry) = entry else { return };
         // A slice of the frame would keep the transport's whole read buffer in memory.
         let bytes = Bytes::copy_from_slice(bytes);
-        let is_admitted = self.host.submit_entry(bytes.clone(), EntrySource::new(peer, &entry));
+        let is_admitted = self.host.submit_entry(bytes.clone(), describe_source(peer, &entry));
         // A witness that counted a dropped entry would not report its seat as late.
         if is_admitted && entry.body.is_evidence() {
             self.host.send_to_witness(entry, bytes);

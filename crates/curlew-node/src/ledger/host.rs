@@ -96,8 +96,6 @@ impl Host for ProcessHost {
     }
 
     fn submit_entry(&self, entry: Bytes, source: EntrySource) -> bool {
-        let EntrySource { client, max_waiting_bytes, is_broadcast } = source;
-        let source = curlew_consensus::EntrySource { client, max_waiting_bytes, is_broadcast };
         self.consensus.submit_from(entry, source).is_ok()
     }
 

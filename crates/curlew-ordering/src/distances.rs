@@ -1,18 +1,18 @@
 //! The one-way delay to each peer, as half the shortest recent round trip of a probe.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::committee::ValidatorSet;
-use crate::network::PeerKey;
+use crate::LeaderSchedule;
 
 /// The shortest of this many round trips is that of the path, without queueing.
 const SAMPLE_COUNT: usize = 4;
 
 #[derive(Default)]
 pub struct Distances {
-    round_trips: HashMap<PeerKey, VecDeque<Duration>>,
-    /// By index in the committee. It is zero for this node and for one that has never answered.
+    /// By node index.
+    round_trips: Vec<VecDeque<Duration>>,
+    /// By node index. It is zero for this node and for one that has never answered.
     delays: Vec<Duration>,
     quorum_delay: Duration,
 }
@@ -20,19 +20,18 @@ pub struct Distances {
 impl Distances {
     pub fn record_round_trip(
         &mut self,
-        committee: &ValidatorSet,
-        peer: PeerKey,
+        leaders: &LeaderSchedule,
+        index: usize,
         duration: Duration,
     ) {
-        let samples = self.round_trips.entry(peer).or_default();
-        samples.truncate(SAMPLE_COUNT - 1);
-        samples.push_front(duration);
-        self.round_trips.retain(|key, _| committee.keys.contains(key));
-        let get_delay = |key| Some(*self.round_trips.get(key)?.iter().min()? / 2);
-        self.delays = committee.keys.iter().map(|key| get_delay(key).unwrap_or_default()).collect();
+        self.round_trips.resize(leaders.node_count(), VecDeque::new());
+        self.round_trips[index].truncate(SAMPLE_COUNT - 1);
+        self.round_trips[index].push_front(duration);
+        let shortest = self.round_trips.iter().map(|samples| samples.iter().min().copied());
+        self.delays = shortest.map(|round_trip| round_trip.unwrap_or_default() / 2).collect();
         let mut sorted = self.delays.clone();
         sorted.sort_unstable();
-        self.quorum_delay = sorted[committee.node_count() - committee.fault_tolerance() - 1];
+        self.quorum_delay = sorted[leaders.quorum() - 1];
     }
 
     /// The delay to the most distant node of the nearest quorum. Faulty nodes cannot raise it beyond

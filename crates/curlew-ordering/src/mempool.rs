@@ -1,4 +1,4 @@
-//! Entries that wait for a block. No I/O.
+//! Entries that wait for a block.
 //!
 //! The node to which an entry is submitted, its origin, keeps it until a block with the entry has
 //! been executed, and forwards it to one leader after another. A leader keeps what it receives for
@@ -16,8 +16,10 @@ use bytes::Bytes;
 use curlew_crypto::Digest;
 use foldhash::HashMap;
 
-use crate::block::{MAX_SENT_BYTES, hash_entry};
-use crate::{EntrySource, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, SubmitError};
+pub use self::selection::SelectedEntry;
+use crate::{
+    EntrySource, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, MAX_SENT_BYTES, SubmitError, hash_entry,
+};
 
 const LOCAL_LIMIT: Size = Size { byte_count: 64 << 20, entry_count: 16_384 };
 /// The most waiting entries of one client.
@@ -32,13 +34,17 @@ const DEDUPLICATION_WINDOW: Duration = Duration::from_millis(200);
 /// Bounds the record of proposed entries while execution lags.
 const MAX_PROPOSED_VIEWS: u64 = 128;
 
+/// An encoded entry with its digest.
 #[derive(Clone, Debug)]
 pub struct Entry {
+    /// The result of [`hash_entry`].
     pub digest: Digest,
+    /// The entry.
     pub bytes: Bytes,
 }
 
 impl Entry {
+    /// Hashes `bytes`.
     pub fn new(bytes: Bytes) -> Self {
         Self { digest: hash_entry(&bytes), bytes }
     }
@@ -84,6 +90,7 @@ struct Inbox {
     size: Size,
 }
 
+/// The entries that were submitted or forwarded to one node.
 #[derive(Default)]
 pub struct Mempool {
     local: VecDeque<LocalEntry>,
@@ -102,7 +109,7 @@ pub struct Mempool {
 
 impl Mempool {
     /// Queues `entry`, which is this node's own unless it has a `source`.
-    pub fn submit(
+    pub(crate) fn submit(
         &mut self,
         entry: Entry,
         source: Option<EntrySource>,
@@ -141,28 +148,36 @@ impl Mempool {
     }
 
     /// Forgets every view. The entries of blocks that the previous epoch left unexecuted wait again.
-    pub fn enter_epoch(&mut self) {
+    pub(crate) fn enter_epoch(&mut self) {
         self.local.iter_mut().for_each(|local| local.forwarded_view = 0);
         self.forwarded = Default::default();
         self.inboxes.clear();
         self.proposed.clear();
     }
 
+    /// Returns the number of submitted entries that are not executed.
     pub fn count_local_entries(&self) -> usize {
         self.local.len()
     }
 
+    /// Returns the submitted entry with `digest`.
     pub fn find_local_entry(&self, digest: &Digest) -> Option<Bytes> {
         self.local_by_digest.get(digest).cloned()
     }
 
+    /// Returns the submitted entries that are in no block yet, newest first.
+    pub fn list_waiting_entries(&self) -> impl Iterator<Item = &Entry> {
+        let entries = self.local.iter().rev().map(|local| &local.entry);
+        entries.filter(|entry| !self.proposed.contains_key(&entry.digest))
+    }
+
     /// Returns whether a submitted entry is in no block yet.
-    pub fn has_waiting_entries(&self) -> bool {
-        self.local.iter().rev().any(|local| !self.proposed.contains_key(&local.entry.digest))
+    pub(crate) fn has_waiting_entries(&self) -> bool {
+        self.list_waiting_entries().next().is_some()
     }
 
     /// Returns the oldest waiting entries that the leader of `view` has not been sent.
-    pub fn poll_forward(&mut self, view: u64) -> Vec<Entry> {
+    pub(crate) fn poll_forward(&mut self, view: u64) -> Vec<Entry> {
         if self.forwarded.0 != view {
             self.forwarded = (view, Size::default());
         }
@@ -186,7 +201,7 @@ impl Mempool {
     }
 
     /// Buffers entries from `origin` for this node's proposal in `view`.
-    pub fn handle_forward(&mut self, origin: usize, view: u64, entries: Vec<Entry>) {
+    pub(crate) fn handle_forward(&mut self, origin: usize, view: u64, entries: Vec<Entry>) {
         let inbox = self.inboxes.entry(origin).or_default();
         if inbox.view != view {
             *inbox = Inbox { view, ..Inbox::default() };
@@ -199,7 +214,7 @@ impl Mempool {
     }
 
     /// Holds back the entries of the block of `view`, in place of any other block of that view.
-    pub fn handle_proposal(&mut self, view: u64, entry_digests: &[Digest]) {
+    pub(crate) fn handle_proposal(&mut self, view: u64, entry_digests: &[Digest]) {
         self.proposed.retain(|_, other| *other != view && *other + MAX_PROPOSED_VIEWS > view);
         for digest in entry_digests {
             self.proposed.entry(*digest).or_insert(view);
@@ -211,12 +226,12 @@ impl Mempool {
     }
 
     /// Releases the entries of a block that will probably not be finalized.
-    pub fn handle_nullification(&mut self, view: u64) {
+    pub(crate) fn handle_nullification(&mut self, view: u64) {
         self.proposed.retain(|_, other| *other != view);
     }
 
     /// Removes the entries of the finalized block of `view`, and releases those of earlier views.
-    pub fn handle_execution(&mut self, view: u64, entry_digests: &[Digest], now: Instant) {
+    pub(crate) fn handle_execution(&mut self, view: u64, entry_digests: &[Digest], now: Instant) {
         self.proposed.retain(|_, other| *other > view);
         self.executed.retain(|_, executed_at| now < *executed_at + DEDUPLICATION_WINDOW);
         for digest in entry_digests {

@@ -1,4 +1,4 @@
-//! Decides when the next block is due, and how fast Simplex's timeouts run. No I/O.
+//! Decides when the next block is due, and how fast Simplex's timeouts run.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -24,6 +24,7 @@ const ROUND_TRIP_PER_SLOWDOWN: Duration = Duration::from_millis(75);
 /// The slowdown halves after this long without a need for it.
 const SLOWDOWN_HALF_LIFE: Duration = Duration::from_secs(3);
 
+/// The current view, and the inputs of the block interval.
 pub struct Pacer {
     min_interval: Duration,
     node_count: u64,
@@ -43,16 +44,17 @@ pub struct Pacer {
     /// The smoothed time that this node takes to execute and certify a block.
     execution_time: Duration,
     /// The round trip to the nearest quorum.
-    pub round_trip: Duration,
+    pub(crate) round_trip: Duration,
     /// What the state machine asks for.
     pub requested_interval: Duration,
+    /// Whether the state machine needs blocks even without entries.
     pub has_pending_deadline: bool,
     /// Key generation is in progress, or this node needs new views in order to vote.
     pub is_starting: bool,
 }
 
 impl Pacer {
-    pub fn new(min_interval: Duration, node_count: usize, now: Instant) -> Self {
+    pub(crate) fn new(min_interval: Duration, node_count: usize, now: Instant) -> Self {
         Self {
             min_interval,
             node_count: node_count as u64,
@@ -74,7 +76,7 @@ impl Pacer {
     }
 
     /// Restarts the views for a committee of `node_count` nodes.
-    pub fn enter_epoch(&mut self, node_count: usize, now: Instant) {
+    pub(crate) fn enter_epoch(&mut self, node_count: usize, now: Instant) {
         *self = Self {
             execution_time: self.execution_time,
             requested_interval: self.requested_interval,
@@ -83,6 +85,7 @@ impl Pacer {
         };
     }
 
+    /// Returns the current view.
     pub fn get_view(&self) -> u64 {
         self.view
     }
@@ -92,6 +95,7 @@ impl Pacer {
         self.view.max(self.proposal.0 + 1)
     }
 
+    /// Advances to `view`, unless that is past.
     pub fn enter_view(&mut self, view: u64, now: Instant) {
         if view <= self.view {
             return;
@@ -113,28 +117,29 @@ impl Pacer {
         }
     }
 
+    /// Records that the leader of `view` sent its proposal at `now`.
     pub fn handle_proposal(&mut self, view: u64, now: Instant) {
         if view > self.proposal.0 {
             self.proposal = (view, now);
         }
     }
 
-    pub fn record_block_size(&mut self, byte_count: usize) {
+    pub(crate) fn record_block_size(&mut self, byte_count: usize) {
         self.recent_block_bytes = byte_count.max(self.recent_block_bytes / 4 * 3);
     }
 
-    pub fn handle_finalization(&mut self, view: u64, now: Instant) {
+    pub(crate) fn handle_finalization(&mut self, view: u64, now: Instant) {
         self.finalized_view = self.finalized_view.max(view);
         self.enter_view(view + 1, now);
     }
 
     /// Records the time from the start of a block's execution to its certificate.
-    pub fn handle_execution(&mut self, duration: Duration) {
+    pub(crate) fn handle_execution(&mut self, duration: Duration) {
         self.execution_time = (self.execution_time * 7 + duration.min(MAX_EXECUTION_TIME)) / 8;
     }
 
     /// Records that a node wants a block in `view`. Returns false if the view is past or too distant.
-    pub fn handle_demand(&mut self, view: u64) -> bool {
+    pub(crate) fn handle_demand(&mut self, view: u64) -> bool {
         let next_view = self.get_next_view();
         let is_upcoming = (next_view..next_view + self.node_count).contains(&view);
         if is_upcoming {
@@ -144,7 +149,7 @@ impl Pacer {
     }
 
     /// Returns when the proposal of the next view is due.
-    pub fn get_due_time(&self, has_waiting_entries: bool) -> Instant {
+    pub(crate) fn get_due_time(&self, has_waiting_entries: bool) -> Instant {
         let is_demanded = self.demanded_views.contains(&self.get_next_view());
         let busy_interval = self
             .min_interval
@@ -163,14 +168,14 @@ impl Pacer {
     }
 
     /// The factor by which failed views have lengthened the timeouts.
-    pub fn slowdown(&self) -> u32 {
+    pub(crate) fn slowdown(&self) -> u32 {
         self.slowdown
     }
 
     /// Returns how many times slower than real time Simplex's clock runs at `now`, or `None` while it
     /// is paused, and when that changes. It pauses while the leader rightly waits for `due_time`
     /// beyond the minimum interval, which the leader timeout includes.
-    pub fn get_clock_slowdown(
+    pub(crate) fn get_clock_slowdown(
         &self,
         due_time: Instant,
         now: Instant,

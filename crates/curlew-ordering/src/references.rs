@@ -1,4 +1,4 @@
-//! Decides whose broadcast entries a leader replaces with their digests. No I/O.
+//! Decides whose broadcast entries a leader replaces with their digests.
 //!
 //! A client that sends an entry only to the leader makes the voters fetch it, which adds a round trip to
 //! the block. Voters report that, and the leader then sends that client's entries whole. That costs an
@@ -12,6 +12,7 @@ use foldhash::HashMap;
 /// A client that delays a proposal cannot delay this many further ones of the same leader.
 const UNREFERENCED_PROPOSAL_COUNT: u32 = 255;
 
+/// One leader's record of the clients that have delayed its proposals.
 #[derive(Default)]
 pub struct References {
     /// This node's latest proposal, and the client of each of its entries that is referenced.
@@ -23,14 +24,16 @@ pub struct References {
 }
 
 impl References {
-    pub fn may_reference(&self, client: u32) -> bool {
+    pub(crate) fn may_reference(&self, client: u32) -> bool {
         !self.unreferenced_counts.contains_key(&client)
     }
 
+    /// Returns the number of clients whose entries are sent whole.
     pub fn count_unreferenced_clients(&self) -> usize {
         self.unreferenced_counts.len()
     }
 
+    /// Records this node's proposal `digest`, with the client of each entry that it references.
     pub fn record_proposal(&mut self, digest: Digest, referenced_clients: Vec<Option<u32>>) {
         self.proposal = Some((digest, referenced_clients));
         self.delayed_voters.clear();

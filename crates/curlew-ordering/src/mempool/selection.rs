@@ -7,14 +7,15 @@ use std::time::Instant;
 use foldhash::HashSet;
 
 use super::{Entry, Mempool, Size};
-use crate::block::MAX_SENT_BYTES;
-use crate::{MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES};
+use crate::{MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_SENT_BYTES};
 
 const BLOCK_LIMIT: Size = Size { byte_count: MAX_BLOCK_BYTES, entry_count: MAX_BLOCK_ENTRIES };
 /// The most that an entry's index and digest add to a proposal.
 const REFERENCE_BYTES: usize = 36;
 
+/// An entry of a proposal.
 pub struct SelectedEntry {
+    /// The entry.
     pub entry: Entry,
     /// The client that broadcast the entry, if the proposal holds only its digest.
     pub referenced_client: Option<u32>,
@@ -23,7 +24,8 @@ pub struct SelectedEntry {
 }
 
 impl SelectedEntry {
-    fn count_sent_bytes(&self) -> usize {
+    /// Returns the bytes that the entry adds to the proposal as it is sent.
+    pub fn count_sent_bytes(&self) -> usize {
         self.referenced_client.map_or(self.entry.bytes.len(), |_| REFERENCE_BYTES)
     }
 }
@@ -32,7 +34,7 @@ impl Mempool {
     /// Selects the entries of this node's proposal in `view`. The origin, or author of broadcast
     /// entries, that has contributed the smallest fraction of a block goes next. The selected broadcast
     /// entries keep their order of arrival, because one may rest on those of other authors.
-    pub fn take_entries(
+    pub(crate) fn take_entries(
         &mut self,
         view: u64,
         now: Instant,
