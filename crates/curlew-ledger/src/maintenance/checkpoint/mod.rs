@@ -12,7 +12,7 @@ mod windows;
 
 use std::ops::Range;
 
-use curlew_crypto::Digest;
+use curlew_crypto::{COMMITTEE_SIZE, Digest};
 use curlew_messages::block::PolicyId;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::checkpoint::{
@@ -42,6 +42,8 @@ const RETRY_DELAY_MS: u64 = 10_000;
 const MIN_RECEIVE_TIMEOUT_MS: u64 = 5000;
 const CONGESTED_RECEIVE_TIMEOUT_MS: u64 = 15_000;
 const MAX_RECEIVE_TIMEOUT_MS: u64 = 60_000;
+/// The rows that the slowest auditor is assumed to scan in 1 ms, about a third of the measured rate.
+const MIN_SCANNED_ROW_COUNT_PER_MS: u64 = 200;
 /// One liar has lost its seat after this many attempts with a late member. Each further one points
 /// to slow links, and quadruples the delay budget.
 const MAX_LIAR_ATTEMPT_COUNT: u32 = 2;
@@ -148,7 +150,7 @@ impl Checkpoints {
         resharing: &mut Resharing,
     ) {
         self.advance_attempt(context, days, resharing);
-        self.windows.seal_if_full(context.next_position);
+        self.seal_window(context, days);
         if self.task.is_none() {
             self.plan_checkpoint(context, days);
         }
@@ -167,22 +169,26 @@ impl Checkpoints {
         }
     }
 
-    fn plan_checkpoint(&mut self, context: &Context<'_>, days: &Days) {
-        let Some(policy) = context.policy else { return };
-        let is_policy_new = policy.version != self.policy_version;
+    fn seal_window(&mut self, context: &Context<'_>, days: &Days) {
         // One more checkpoint follows the last transaction, so that its flow can be erased.
-        let has_work = || {
+        let has_work = |policy: PolicyId| {
             context.next_position > self.fallback.end.position
-                || is_policy_new && days.has_payments()
+                || policy.version != self.policy_version && days.has_payments()
         };
-        let is_due =
-            context.now.time_ms - self.sealed_ms >= context.schedule.checkpoint_interval_ms;
-        if !self.windows.has_sealed_window()
-            && (days.is_awaiting_checkpoint() || is_due && has_work())
-        {
+        let age_ms = context.now.time_ms - self.sealed_ms;
+        let is_due = self.task.is_none()
+            && context.policy.is_some_and(|policy| {
+                days.is_awaiting_checkpoint()
+                    || age_ms >= context.schedule.checkpoint_interval_ms && has_work(policy)
+            });
+        if self.windows.needs_seal(context.next_position, age_ms, is_due) {
             self.windows.seal(context.next_position);
             self.sealed_ms = context.now.time_ms;
         }
+    }
+
+    fn plan_checkpoint(&mut self, context: &Context<'_>, days: &Days) {
+        let Some(policy) = context.policy else { return };
         let Some(start) = self.windows.take_settled(context.get_settled_end()) else { return };
         self.task =
             Some(self.create_task(context, days, start..self.windows.start.position, policy));
@@ -234,15 +240,11 @@ impl Checkpoints {
             && now_ms >= task.due_ms
             && let Some(job) = context.start_job(Access::Read, locked)
         {
-            let first_timeout_ms = match context.is_congested() {
-                true => CONGESTED_RECEIVE_TIMEOUT_MS,
-                false => MIN_RECEIVE_TIMEOUT_MS,
-            };
+            let inputs = self.get_inputs(task.uses_fallback);
             let receive_timeout_ms =
-                MAX_RECEIVE_TIMEOUT_MS.min(first_timeout_ms + 1000 * u64::from(task.attempt_count));
+                compute_receive_timeout_ms(context, inputs.row_count, task.attempt_count);
             let budget_factor =
                 4u64.saturating_pow(task.late_attempt_count.saturating_sub(MAX_LIAR_ATTEMPT_COUNT));
-            let inputs = self.get_inputs(task.uses_fallback);
             let scan_duration_ms = match days.is_awaiting_checkpoint() {
                 true => 0,
                 false => compute_scan_duration_ms(inputs.row_count, task.attempt_count),
@@ -346,6 +348,18 @@ impl Checkpoints {
         }
         totals
     }
+}
+
+/// Returns the timeout for one message after `attempt_count` failed attempts. It covers the sender's
+/// scan of its part of `row_count` rows.
+fn compute_receive_timeout_ms(context: &Context<'_>, row_count: u64, attempt_count: u32) -> u64 {
+    let held_count = row_count * COMMITTEE_SIZE as u64 / context.network.auditors().count() as u64;
+    let min_timeout_ms = match context.is_congested() {
+        true => CONGESTED_RECEIVE_TIMEOUT_MS,
+        false => MIN_RECEIVE_TIMEOUT_MS,
+    };
+    let first_timeout_ms = min_timeout_ms.max(held_count / MIN_SCANNED_ROW_COUNT_PER_MS);
+    MAX_RECEIVE_TIMEOUT_MS.min(first_timeout_ms + 1000 * u64::from(attempt_count))
 }
 
 /// Returns how long each scan of `row_count` rows takes after `attempt_count` failed attempts.

@@ -4,8 +4,16 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-/// A window is sealed at this length, so a backlog becomes many checkpoints of bounded work.
-const MAX_WINDOW_LENGTH: u64 = 1 << 21;
+/// Only a due checkpoint seals a shorter window.
+const MIN_FULL_LENGTH: u64 = 1 << 21;
+/// A backlog is divided by time, so the work of one checkpoint scales with the network's throughput.
+/// A checkpoint takes a fraction of this duration, so the backlog shrinks at any payment rate.
+const MAX_DURATION_MS: u64 = 60_000;
+/// It bounds a participant's claim to 5 MB, which is within the least budget of a mailbox.
+const MAX_LENGTH: u64 = 1 << 25;
+/// The most positions of a window that are unsettled, refused or ill-formed. It bounds the set of
+/// skipped positions in a block result to 1.5 MB for each window.
+const MAX_UNCOUNTED_LENGTH: u64 = 1 << 21;
 
 /// A point between two batches.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -33,21 +41,20 @@ impl Default for Windows {
 }
 
 impl Windows {
-    pub(super) fn has_sealed_window(&self) -> bool {
-        !self.sealed.is_empty()
-    }
-
     /// Ends the open window, which may be empty, at `next_position`.
     pub(super) fn seal(&mut self, next_position: u64) {
         self.sealed.push_back((next_position, std::mem::take(&mut self.open_count)));
     }
 
-    /// Ends the open window at `next_position` if it is long enough.
-    pub(super) fn seal_if_full(&mut self, next_position: u64) {
-        let start = self.sealed.back().map_or(self.start.position, |&(end, _)| end);
-        if next_position - start >= MAX_WINDOW_LENGTH {
-            self.seal(next_position);
-        }
+    /// Whether the window that has been open for `age_ms` ends at `next_position`, because it is
+    /// full, or because a checkpoint `is_due` and has no sealed window.
+    pub(super) fn needs_seal(&self, next_position: u64, age_ms: u64, is_due: bool) -> bool {
+        let length =
+            next_position - self.sealed.back().map_or(self.start.position, |&(end, _)| end);
+        is_due && self.sealed.is_empty()
+            || length >= MIN_FULL_LENGTH && age_ms >= MAX_DURATION_MS
+            || length >= MAX_LENGTH
+            || length - self.open_count >= MAX_UNCOUNTED_LENGTH
     }
 
     /// Returns the start of the window of the unsettled batch at `first_position`.
@@ -78,17 +85,63 @@ mod tests {
     #[test]
     fn backlog_becomes_bounded_windows_with_their_own_counts() {
         let mut windows = Windows::default();
-        let batches = (1..3 * MAX_WINDOW_LENGTH).step_by(512);
-        batches.clone().for_each(|first_position| windows.seal_if_full(first_position + 512));
+        let batches = (1..3 * MAX_UNCOUNTED_LENGTH).step_by(512);
+        for first_position in batches.clone() {
+            if windows.needs_seal(first_position + 512, 0, false) {
+                windows.seal(first_position + 512);
+            }
+        }
         // Batches settle in any order.
         (0..batches.count() as u64)
             .rev()
             .for_each(|index| windows.record_settlement(1 + 512 * index, 3));
-        assert_eq!(windows.take_settled(MAX_WINDOW_LENGTH), None);
+        assert_eq!(windows.take_settled(MAX_UNCOUNTED_LENGTH), None);
         for index in 0..3 {
-            assert_eq!(windows.take_settled(u64::MAX), Some(1 + index * MAX_WINDOW_LENGTH));
-            assert_eq!(windows.start.well_formed_count, 3 * (index + 1) * MAX_WINDOW_LENGTH / 512);
+            assert_eq!(windows.take_settled(u64::MAX), Some(1 + index * MAX_UNCOUNTED_LENGTH));
+            assert_eq!(
+                windows.start.well_formed_count,
+                3 * (index + 1) * MAX_UNCOUNTED_LENGTH / 512
+            );
         }
-        assert!(!windows.has_sealed_window());
+        assert!(windows.sealed.is_empty());
+    }
+
+    /// Orders `rate` payments a second for 10 minutes, with a checkpoint of 13 s every 15 s after an
+    /// outage of `outage_s`. Returns each checkpoint's length and its oldest payment's age in seconds.
+    fn simulate_checkpoints(rate: u64, outage_s: u64) -> Vec<(u64, u64)> {
+        let (mut windows, mut checkpoints) = (Windows::default(), Vec::new());
+        let (mut sealed_s, mut idle_s) = (0, outage_s);
+        for now_s in 2..600 {
+            let (next_position, settled_end) = (1 + rate * now_s, 1 + rate * (now_s - 1));
+            windows.record_settlement(settled_end - rate, rate);
+            let (age_s, is_idle) = (now_s - sealed_s, now_s >= idle_s);
+            if windows.needs_seal(next_position, 1000 * age_s, is_idle && age_s >= 15) {
+                windows.seal(next_position);
+                sealed_s = now_s;
+            }
+            if is_idle && let Some(start) = windows.take_settled(settled_end) {
+                idle_s = now_s + 13;
+                checkpoints.push((windows.start.position - start, idle_s - start / rate));
+            }
+        }
+        checkpoints
+    }
+
+    #[test]
+    fn checkpoints_cover_each_payment_within_30_seconds_at_any_rate() {
+        for rate in [20_000, 160_000, 400_000, 1_000_000] {
+            let max_age_s = simulate_checkpoints(rate, 0).into_iter().map(|it| it.1).max();
+            assert_eq!(max_age_s, Some(29), "rate {rate}");
+        }
+    }
+
+    #[test]
+    fn backlog_shrinks_through_checkpoints_of_bounded_length() {
+        for rate in [20_000, 400_000, 1_000_000] {
+            let checkpoints = simulate_checkpoints(rate, 240);
+            let max_length = (60 * rate).clamp(MIN_FULL_LENGTH, MAX_LENGTH) + rate;
+            assert!(checkpoints.iter().all(|&(length, _)| length <= max_length), "rate {rate}");
+            assert_eq!(checkpoints.last(), Some(&(15 * rate, 29)), "rate {rate}");
+        }
     }
 }
