@@ -91,6 +91,8 @@ pub(crate) struct Mesh<E: Exchange> {
     peers: Vec<E::Peer>,
     /// The other peers whose messages have all been timely and well-formed.
     responsive_peers: BTreeSet<E::Peer>,
+    /// The peers that failed in the first round in which any did.
+    pub first_unresponsive_peers: Vec<E::Peer>,
     pub lanes: Vec<Lane>,
 }
 
@@ -114,7 +116,14 @@ impl<E: Exchange> Mesh<E> {
         let lanes = (committees.iter().enumerate())
             .map(|(lane, committee)| create_lane(committee).ok_or(CommitteeError { lane }))
             .collect::<Result<_, _>>()?;
-        Ok(Self { exchange, own_peer, peers, responsive_peers, lanes })
+        Ok(Self {
+            exchange,
+            own_peer,
+            peers,
+            responsive_peers,
+            first_unresponsive_peers: Vec::new(),
+            lanes,
+        })
     }
 
     pub fn peer_count(&self) -> usize {
@@ -165,6 +174,9 @@ impl<E: Exchange> Mesh<E> {
                     .for_each(|lane| lane.record_abort(Abort::SilentPeer));
             }
             incoming.push(words);
+        }
+        if self.first_unresponsive_peers.is_empty() {
+            self.first_unresponsive_peers = self.get_silent_peers();
         }
         incoming
     }

@@ -53,6 +53,12 @@ impl<E: Exchange> Session<E> {
         self.mesh.get_silent_peers()
     }
 
+    /// Returns the peers whose message was missing or malformed in the first round with such a failure.
+    /// A peer that fails in a later round can be honest, and late because it waited for one of these.
+    pub fn get_first_unresponsive_peers(&self) -> Vec<E::Peer> {
+        self.mesh.first_unresponsive_peers.clone()
+    }
+
     /// Returns the reason for which `lane` has aborted at this party, if it has.
     pub fn get_abort(&self, lane: usize) -> Option<Abort> {
         self.mesh.lanes[lane].abort

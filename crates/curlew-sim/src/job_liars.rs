@@ -127,7 +127,7 @@ impl Simulation {
         match body {
             PostBody::Census(held) => *held = Default::default(),
             PostBody::Reshare(ResharePost::Claim(claim)) => *claim = positions,
-            PostBody::Reshare(ResharePost::Frozen) => {}
+            PostBody::Reshare(ResharePost::Frozen | ResharePost::TagsCheckedV1(..)) => {}
             PostBody::Reshare(ResharePost::Stored(stored)) => {
                 let (accused, suspected) = (vec![first], vec![second]);
                 stored.blame = Blame {
@@ -143,7 +143,11 @@ impl Simulation {
                 }
             }
             PostBody::Reshare(ResharePost::TagsChecked(results)) => {
-                *results = TagResults { passed: positions, failed: other_positions };
+                *results = TagResults {
+                    passed: positions,
+                    failed: other_positions,
+                    unresponsive: vec![first, second],
+                };
             }
             PostBody::Checkpoint(CheckpointPost::Ready) => {}
             PostBody::Checkpoint(CheckpointPost::Dealt(shortfall)) => {
@@ -161,7 +165,9 @@ impl Simulation {
                 true => claim.positions = positions,
                 false => claim.budget_end = random.random_range(0..end),
             },
-            PostBody::Reaudit(ReauditPost::Vote { silent, .. }) => *silent = vec![first, second],
+            PostBody::Reaudit(ReauditPost::Vote { unresponsive, .. }) => {
+                *unresponsive = vec![first, second]
+            }
         }
     }
 }

@@ -17,7 +17,11 @@ static HISTORY: LazyLock<Vec<Record>> = LazyLock::new(|| {
 /// Asserts that `edit`, applied to every record, breaks `expected`.
 #[track_caller]
 fn assert_detected(expected: Promise, edit: impl Fn(&mut Record)) {
-    let mut records = HISTORY.clone();
+    assert_detected_in(HISTORY.clone(), expected, edit);
+}
+
+#[track_caller]
+fn assert_detected_in(mut records: Vec<Record>, expected: Promise, edit: impl Fn(&mut Record)) {
     records.iter_mut().for_each(edit);
     let violations = check_history(&records).unwrap().violations;
     assert!(violations.iter().any(|found| found.promise == expected), "{violations:?}");
@@ -64,7 +68,15 @@ fn day_report_that_contradicts_a_certificate_is_detected() {
 
 #[test]
 fn incomplete_final_report_is_detected() {
-    assert_detected(CorrectDailyVerdicts, |record| match &mut record.event {
+    // A run can end before any client has read the report of a closed date.
+    let is_final_report = |record: &Record| {
+        matches!(&record.event, Event::DayReport { report, .. }
+            if report.status == DayStatus::Closed && report.verdicts.len() > 1)
+    };
+    let mut results = (0..20).map(|seed| run_seed(seed, None));
+    let result = results.find(|result| result.history.iter().any(is_final_report)).unwrap();
+    assert_eq!(result.violations, []);
+    assert_detected_in(result.history, CorrectDailyVerdicts, |record| match &mut record.event {
         Event::DayReport { report, .. } if report.status == DayStatus::Closed => {
             report.verdicts.truncate(1);
         }

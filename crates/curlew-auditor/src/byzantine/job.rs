@@ -96,7 +96,7 @@ impl FaultyJobRunner {
             PostBody::Checkpoint(body @ CheckpointPost::Frozen) => {
                 *body = CheckpointPost::Abort(Failure::Suspects(others));
             }
-            PostBody::Reaudit(ReauditPost::Vote { silent, .. }) => *silent = others,
+            PostBody::Reaudit(ReauditPost::Vote { unresponsive, .. }) => *unresponsive = others,
             _ => {}
         }
         Some(post)

@@ -17,8 +17,8 @@ use crate::vault::{MAX_RECORD_WORD_COUNT, Row};
 /// What the check costs, in multiplications of the sanctions circuit.
 pub(super) const AUTHENTICATION_COST: usize = 12;
 
-/// Returns by position whether each reshared one of `rows` matches its authenticator, and the silent
-/// peers. An auditor without such a row takes the same rounds, which keeps its deadlines in step.
+/// Returns by position whether each reshared one of `rows` matches its authenticator, and the first
+/// unresponsive peers. An auditor without such a row takes the same rounds, which aligns its deadlines.
 pub(super) async fn authenticate_records<'a>(
     job: &Job,
     exchange: &mut JobExchange<'_>,
@@ -40,5 +40,5 @@ pub(super) async fn authenticate_records<'a>(
     let sums: Lanes<_> = rows.iter().map(create_sum).collect();
     let results = verify_authenticators(&mut session, &sums, MAX_RECORD_WORD_COUNT).await;
     let results = results.iter().map(|result| Ok(result?[0]));
-    (positions.zip(results).collect(), session.get_silent_peers())
+    (positions.zip(results).collect(), session.get_first_unresponsive_peers())
 }

@@ -66,13 +66,13 @@ pub(crate) async fn run_job(job: Job, start: Start) -> io::Result<()> {
                 .count()
                 == COMMITTEE_SIZE
     });
-    let (verdicts, silent) = evaluate_rows(&job, &evaluator, &rows).await;
+    let (verdicts, unresponsive) = evaluate_rows(&job, &evaluator, &rows).await;
     if verdicts.len() < rows.len() {
-        let (aborted_count, silent_count) = (rows.len() - verdicts.len(), silent.len());
-        warn!(job = %job.id, aborted_count, silent_count, "evaluations of a re-audit aborted");
+        let (aborted_count, unresponsive_count) = (rows.len() - verdicts.len(), unresponsive.len());
+        warn!(job = %job.id, aborted_count, unresponsive_count, "evaluations of a re-audit aborted");
     }
     let vote = Vote::sign(&job.network, &*job.keystore, start.rule_version, &verdicts);
-    job.post(PostBody::Reaudit(ReauditPost::Vote { vote, silent }));
+    job.post(PostBody::Reaudit(ReauditPost::Vote { vote, unresponsive }));
     Ok(())
 }
 
@@ -104,7 +104,7 @@ async fn load_evaluator(job: &Job, start: &Start) -> Rc<Evaluator> {
     evaluator
 }
 
-/// Returns the verdicts of the rows whose lanes did not abort, and the silent peers.
+/// Returns the verdicts of the rows whose lanes did not abort, and the first unresponsive peers.
 async fn evaluate_rows(
     job: &Job,
     evaluator: &Evaluator,
@@ -125,7 +125,7 @@ async fn evaluate_rows(
     let mut exchange =
         JobExchange::with_total_timeout(job, EVALUATION_TIMEOUT_MS, ROUND_ALLOWANCE_MS);
     // Any two auditors list their common rows in the same order: by circuit, then by position.
-    let (authentications, mut silent) =
+    let (authentications, mut unresponsive) =
         authenticate_records(job, &mut exchange, circuit_rows.iter().flatten().copied()).await;
     for (circuit, rows) in
         Circuit::ALL.into_iter().zip(circuit_rows).filter(|(_, rows)| !rows.is_empty())
@@ -152,10 +152,10 @@ async fn evaluate_rows(
         {
             result.into_iter().for_each(|passes| add_verdict(&row.info, passes, false));
         }
-        silent.extend(session.get_silent_peers());
+        if unresponsive.is_empty() {
+            unresponsive = session.get_first_unresponsive_peers();
+        }
     }
     verdicts.sort();
-    silent.sort_unstable();
-    silent.dedup();
-    (verdicts, silent)
+    (verdicts, unresponsive)
 }

@@ -62,5 +62,9 @@ pub(super) async fn check_tags(job: &Job, rows: &[Row], timeout_ms: u64) -> TagR
         });
         rows.map(|(row, _)| row.info.position).collect()
     };
-    TagResults { passed: list_positions(true), failed: list_positions(false) }
+    TagResults {
+        passed: list_positions(true),
+        failed: list_positions(false),
+        unresponsive: session.get_first_unresponsive_peers(),
+    }
 }

@@ -2,6 +2,7 @@
 
 mod checkpoint;
 mod churn;
+mod declared_losses;
 mod reaudit;
 mod reshare;
 mod support;

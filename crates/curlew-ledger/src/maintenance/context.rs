@@ -8,6 +8,7 @@ use curlew_messages::block::PolicyId;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::{JobId, MaintenanceEvent, Schedule};
 
+use super::faults::{FailureDetector, FaultTable};
 use super::jobs::{Access, Jobs};
 use super::round::count_firms;
 use crate::Instant;
@@ -59,6 +60,8 @@ pub(crate) struct Context<'a> {
     pub(super) main_path: &'a MainPath<'a>,
     pub(crate) schedule: Schedule,
     pub(super) jobs: &'a mut Jobs,
+    pub(super) fault_table: &'a mut FaultTable,
+    pub(super) failure_detector: &'a mut FailureDetector,
     pub(super) events: Vec<MaintenanceEvent>,
 }
 
@@ -71,7 +74,7 @@ impl<'a> std::ops::Deref for Context<'a> {
 }
 
 impl MainPath<'_> {
-    pub(crate) fn is_silent(&self, auditor: AuditorId) -> bool {
+    pub(crate) fn is_unresponsive(&self, auditor: AuditorId) -> bool {
         self.silent.binary_search(&auditor).is_ok()
     }
 
@@ -91,8 +94,8 @@ impl Context<'_> {
         self.events.push(event);
     }
 
-    /// Locks `ranges` for a new job, unless a running or waiting job conflicts. The caller emits the
-    /// event that starts the job, and later calls [`Self::end_job`].
+    /// Locks `ranges` for a new job, unless a running or waiting job conflicts. The caller passes
+    /// the job to a `JobDriver`, which ends it.
     pub(crate) fn start_job(&mut self, access: Access, ranges: Vec<Range<u64>>) -> Option<JobId> {
         self.jobs.start(access, ranges)
     }

@@ -8,6 +8,8 @@ pub mod checkpoint;
 mod context;
 pub mod day;
 mod disk;
+mod driver;
+mod faults;
 mod jobs;
 mod membership;
 mod motion;
@@ -37,6 +39,7 @@ use self::checkpoint::Checkpoints;
 pub(crate) use self::context::{Context, MainPath, UndecidedTransaction, UnsettledBatch};
 use self::day::Days;
 use self::disk::Disks;
+use self::faults::{FailureDetector, FaultTable};
 use self::jobs::Jobs;
 use self::membership::Membership;
 use self::motion::Motions;
@@ -73,6 +76,8 @@ struct Services {
 pub(crate) struct Maintenance {
     schedule: Schedule,
     jobs: Jobs,
+    fault_table: FaultTable,
+    failure_detector: FailureDetector,
     services: Services,
     /// The latest block with a maintenance event.
     pub(crate) event_height: u64,
@@ -84,7 +89,8 @@ impl Maintenance {
             parameters;
         let services =
             Services { days: Days::new(day_windows), block_retention, ..Services::default() };
-        Self { schedule, jobs: Jobs::default(), services, event_height: 0 }
+        let (jobs, fault_table, failure_detector) = Default::default();
+        Self { schedule, jobs, fault_table, failure_detector, services, event_height: 0 }
     }
 
     pub(crate) fn block_retention(&self) -> BlockRetention {
@@ -164,8 +170,15 @@ impl Maintenance {
         main_path: &MainPath<'_>,
         step: impl FnOnce(&mut Services, &mut Context<'_>),
     ) -> Vec<MaintenanceEvent> {
-        let Self { schedule, jobs, services, event_height } = self;
-        let mut context = Context { main_path, schedule: *schedule, jobs, events: Vec::new() };
+        let Self { schedule, jobs, fault_table, failure_detector, services, event_height } = self;
+        let mut context = Context {
+            main_path,
+            schedule: *schedule,
+            jobs,
+            fault_table,
+            failure_detector,
+            events: Vec::new(),
+        };
         step(services, &mut context);
         *schedule = context.schedule;
         if !context.events.is_empty() {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::maintenance::JobId;
+use curlew_messages::maintenance::{JobId, Losses};
 use curlew_messages::{ACCEPTANCE_QUORUM, Network};
 use serde::{Deserialize, Serialize};
 
@@ -18,8 +18,6 @@ const MIN_STRAGGLER_TIMEOUT_MS: u64 = 3000;
 const ROUND_TIMEOUT_MS: u64 = 30_000;
 /// A timeout spans this many blocks, so that it includes honest proposers.
 const MIN_TIMEOUT_BLOCK_COUNT: u64 = 8;
-const MIN_RETRY_DELAY_MS: u64 = 250;
-const MAX_RETRY_DELAY_MS: u64 = 60_000;
 
 /// The posts of one step. The beacon of the block that closes a round is unpredictable to them.
 #[derive(Serialize, Deserialize)]
@@ -27,7 +25,7 @@ pub(crate) struct Round<T> {
     job: JobId,
     expected: BTreeSet<AuditorId>,
     pub(crate) posts: BTreeMap<AuditorId, T>,
-    opened_at: Instant,
+    pub(crate) opened_at: Instant,
     timeout_ms: u64,
     min_straggler_timeout_ms: u64,
     /// When more than two thirds of the expected auditors had posted.
@@ -50,6 +48,15 @@ impl<T> Round<T> {
             min_straggler_timeout_ms: MIN_STRAGGLER_TIMEOUT_MS,
             majority_at: None,
         }
+    }
+
+    /// Opens a round of all auditors that have no permanent loss in `losses`.
+    pub(crate) fn open_for_all(context: &Context<'_>, job: JobId, losses: &Losses) -> Self {
+        Self::open(
+            context.now,
+            job,
+            context.network.auditors().filter(|&id| !losses.is_permanent(id)),
+        )
     }
 
     /// Waits `timeout_ms` in all.
@@ -82,19 +89,24 @@ impl<T> Round<T> {
         self.majority_at.unwrap_or(now).confirmed_ms - self.opened_at.confirmed_ms
     }
 
+    /// The time since two thirds of the expected auditors had posted, or 0.
+    pub(crate) fn get_straggler_delay_ms(&self, now: Instant) -> u64 {
+        now.confirmed_ms - self.majority_at.unwrap_or(now).confirmed_ms
+    }
+
     /// The expected auditors without a post.
     pub(crate) fn list_absent(&self) -> impl Iterator<Item = AuditorId> {
         self.expected.iter().copied().filter(|auditor| !self.posts.contains_key(auditor))
     }
 
-    /// Those among them that can still post, because they have not restarted during the job.
+    /// The absent auditors that can still post, because they have not restarted during the job.
     pub(crate) fn list_stragglers(&self, context: &Context<'_>) -> impl Iterator<Item = AuditorId> {
         self.list_absent().filter(|&auditor| !context.jobs.has_left(self.job, auditor))
     }
 
-    /// Whether every straggler is silent or has timed out.
+    /// Whether every straggler is unresponsive or has timed out.
     pub(crate) fn is_closed(&self, context: &Context<'_>) -> bool {
-        self.list_stragglers(context).all(|auditor| context.is_silent(auditor))
+        self.list_stragglers(context).all(|auditor| context.is_unresponsive(auditor))
             || self.is_exhausted(context)
     }
 
@@ -115,14 +127,9 @@ impl<T> Round<T> {
     }
 }
 
-/// Returns the delay before the next job, which has doubled `doubling_count` times.
-pub(crate) fn compute_retry_delay_ms(doubling_count: u32) -> u64 {
-    (MIN_RETRY_DELAY_MS << doubling_count.min(16)).min(MAX_RETRY_DELAY_MS)
-}
-
 /// Whether the claims of `claim_count` firms, too few to use a row, can be true. Its other holders
 /// must be among the firms that are absent or have losses or corruption, or be liars that deny it.
-pub(crate) fn is_credible_remnant(claim_count: usize, missing_firm_count: usize) -> bool {
+pub(crate) fn is_credible_partial_claim(claim_count: usize, missing_firm_count: usize) -> bool {
     claim_count > MAX_LYING_FIRM_COUNT
         || claim_count > 0
             && claim_count + missing_firm_count + MAX_LYING_FIRM_COUNT >= ACCEPTANCE_QUORUM

@@ -92,6 +92,9 @@ impl Services {
     }
 
     pub(super) fn advance(&mut self, context: &mut Context<'_>) {
+        let now_ms = context.now.time_ms;
+        context.fault_table.remove_expired(now_ms);
+        context.failure_detector.remove_expired(now_ms);
         self.resharing.advance_jobs(context);
         self.days.advance(context);
         self.checkpoints.advance(context, &mut self.days, &mut self.resharing);

@@ -26,6 +26,8 @@ impl From<Maintenance> for super::Maintenance {
         Self {
             schedule: old.schedule.into(),
             jobs: old.jobs,
+            fault_table: Default::default(),
+            failure_detector: Default::default(),
             services: old.services.into(),
             event_height: old.event_height,
         }

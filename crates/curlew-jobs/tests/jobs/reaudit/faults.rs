@@ -118,9 +118,9 @@ fn assert_reaudit_is_exact_despite_false_votes(seed: u64) {
     lies.iter_mut().for_each(|verdict| verdict.passes ^= true);
     simulation.set_post_filter(move |post| {
         match (keystores.get(usize::from(post.auditor.0)), &mut post.body) {
-            (Some(keystore), PostBody::Reaudit(ReauditPost::Vote { vote, silent })) => {
+            (Some(keystore), PostBody::Reaudit(ReauditPost::Vote { vote, unresponsive })) => {
                 *vote = Vote::sign(&network, &**keystore, rule_version, &lies);
-                *silent = Vec::from_iter((7..20).map(AuditorId));
+                *unresponsive = Vec::from_iter((7..20).map(AuditorId));
             }
             (Some(_), PostBody::Reaudit(ReauditPost::Claim(Claim { budget_end, .. }))) => {
                 *budget_end = 0

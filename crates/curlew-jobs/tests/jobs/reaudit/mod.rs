@@ -2,6 +2,7 @@
 
 mod authenticators;
 mod certificates;
+mod exclusions;
 mod faults;
 mod requests;
 mod scheduling;

@@ -10,5 +10,6 @@ mod lifecycle;
 mod masks;
 mod placement;
 mod progress;
+mod retries;
 mod support;
 mod tags;

@@ -70,11 +70,10 @@ impl Checkpoints {
     }
 
     /// Whether the running checkpoint has lacked rows again after its first recovery, or keeps failing.
-    /// Holders that have discarded their shares cause no shortfall, but runs that disagree.
+    /// Holders that have discarded their shares are not reported as missing, but make the runs disagree.
     pub(in crate::maintenance) fn is_stalled(&self) -> bool {
-        self.task.as_ref().is_some_and(|task| {
-            task.shortfall_count > 1 || task.attempt_count > EXCLUSIVE_ATTEMPT_COUNT
-        })
+        self.task.as_ref().is_some_and(|task| task.recovery_count > 1)
+            || self.count_attempts() > EXCLUSIVE_ATTEMPT_COUNT
     }
 
     /// Plans the running checkpoint again without the settled `positions`. No rule that would read
@@ -88,9 +87,9 @@ impl Checkpoints {
         uses_fallback: bool,
     ) {
         self.skipped.written_off.extend(positions);
-        let Some(Task { plan, attempt, repair, .. }) = self.task.take() else { return };
-        attempt.into_iter().for_each(|attempt| context.end_job(attempt.job));
-        repair.into_iter().for_each(|(campaign, _)| resharing.cancel(campaign));
+        let Some(Task { plan, mut retry, .. }) = self.task.take() else { return };
+        self.attempts.cancel_all_jobs(context);
+        retry.cancel_repair(resharing);
         self.held_totals.discard_tagged();
         let task = self.create_task(context, days, plan.positions, plan.policy);
         self.task = Some(Task { uses_fallback, ..task });

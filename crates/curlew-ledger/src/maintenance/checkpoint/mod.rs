@@ -3,7 +3,7 @@
 //! `docs/daily-rules.md` specifies the protocol.
 
 mod attempt;
-mod blame;
+mod exclusion;
 mod fixed_totals;
 mod inputs;
 mod recovery;
@@ -18,27 +18,31 @@ use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::checkpoint::{
     CheckpointPost, CheckpointStatus, Completion, Plan, Selection, Shortfall, Start,
 };
-use curlew_messages::maintenance::reshare::CampaignId;
 use curlew_messages::maintenance::{JobId, MaintenanceEvent, TOTALS_START};
 use serde::{Deserialize, Serialize};
 
-use self::attempt::{Attempt, Ending, ROW_COUNT_PER_MS};
-use self::blame::Blame;
+use self::attempt::{Attempt, Outcome, ROW_COUNT_PER_MS};
+use self::exclusion::record_faulty_auditors;
 use self::fixed_totals::HeldTotals;
 use self::inputs::SkippedPositions;
 use self::windows::{Boundary, Windows};
 use super::Context;
 use super::day::Days;
+use super::driver::{Backoff, JobDriver, RetryState};
+use super::faults::Role;
 use super::jobs::Access;
 use super::reshare::Resharing;
 
 /// The attempts that keep their rows locked. After each later one, a waiting repair gets its turn.
 const EXCLUSIVE_ATTEMPT_COUNT: u32 = 4;
-/// The attempts that follow each other at once. They suffice to leave out each of 12 firms in turn.
+/// The attempts that follow each other at once. They suffice to exclude each of 12 firms in turn.
 const IMMEDIATE_ATTEMPT_COUNT: u32 = 16;
-/// The delay before each later attempt.
-const RETRY_DELAY_MS: u64 = 10_000;
-/// A silent committee member delays the first attempt by this much, and each later one by 1 s more.
+const BACKOFF: Backoff = Backoff {
+    min_failure_count: IMMEDIATE_ATTEMPT_COUNT,
+    doubling_period: 1,
+    delay_ms: 10_000..=10_000,
+};
+/// An unresponsive committee member delays the first attempt by this much, and each later one by 1 s more.
 const MIN_RECEIVE_TIMEOUT_MS: u64 = 5000;
 const CONGESTED_RECEIVE_TIMEOUT_MS: u64 = 15_000;
 const MAX_RECEIVE_TIMEOUT_MS: u64 = 60_000;
@@ -63,17 +67,12 @@ struct Base {
 #[derive(Serialize, Deserialize)]
 struct Task {
     plan: Plan,
-    attempt: Option<Attempt>,
-    attempt_count: u32,
+    retry: RetryState,
     /// The attempts that lacked the holders of some row.
-    shortfall_count: u32,
-    expired_repair_count: u32,
-    /// The attempts that failed with a silent or late committee member.
+    recovery_count: u32,
+    /// The attempts that failed with an unresponsive or late committee member.
     late_attempt_count: u32,
     uses_fallback: bool,
-    /// A repair, and the ledger time until which to wait for it.
-    repair: Option<(CampaignId, u64)>,
-    due_ms: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,7 +88,10 @@ pub(crate) struct Checkpoints {
     sealed_ms: u64,
     stored_ms: Option<u64>,
     task: Option<Task>,
-    blame: Blame,
+    /// At most one attempt at `task`.
+    attempts: JobDriver<Attempt>,
+    /// The first failure in the fault table that excludes a dealer.
+    first_failure_index: u64,
     held_totals: HeldTotals,
     /// From the end of `fallback` on.
     skipped: SkippedPositions,
@@ -108,7 +110,8 @@ impl Default for Checkpoints {
             sealed_ms: 0,
             stored_ms: None,
             task: None,
-            blame: Blame::default(),
+            attempts: JobDriver::default(),
+            first_failure_index: 0,
             held_totals: HeldTotals::default(),
             skipped: SkippedPositions::default(),
         }
@@ -129,17 +132,11 @@ impl Checkpoints {
         auditor: AuditorId,
         post: CheckpointPost,
     ) {
-        if let Some(Task { plan, attempt: Some(attempt), .. }) = &mut self.task
-            && attempt.job == job
-        {
-            attempt.apply_post(context, plan, auditor, post);
-        }
+        self.attempts.apply_post(context, job, auditor, post);
     }
 
     pub(super) fn apply_beacon(&mut self, beacon: Digest) {
-        if let Some(Task { attempt: Some(attempt), .. }) = &mut self.task {
-            attempt.apply_beacon(beacon);
-        }
+        self.attempts.apply_beacon(beacon);
     }
 
     /// Advances the running checkpoint, and plans and starts the next one when it is due.
@@ -149,7 +146,13 @@ impl Checkpoints {
         days: &mut Days,
         resharing: &mut Resharing,
     ) {
-        self.advance_attempt(context, days, resharing);
+        self.attempts = std::mem::take(&mut self.attempts).advance_jobs(
+            context,
+            &mut (),
+            |context, job, attempt, outcome| {
+                self.record_outcome(context, days, resharing, job.id, attempt, outcome);
+            },
+        );
         self.seal_window(context, days);
         if self.task.is_none() {
             self.plan_checkpoint(context, days);
@@ -162,8 +165,8 @@ impl Checkpoints {
             checkpoint_count: self.checkpoint_count,
             end_position: self.latest.end.position,
             stored_time_ms: self.stored_ms,
-            attempt_count: self.task.as_ref().map_or(0, |task| task.attempt_count),
-            repair: self.task.as_ref().and_then(|task| Some(task.repair?.0)),
+            attempt_count: self.count_attempts(),
+            repair: self.task.as_ref().and_then(|task| Some(task.retry.repair?.0)),
             open_dates: days.list_dates().into_iter().collect(),
             closing_dates: days.list_closing_dates().collect(),
         }
@@ -210,44 +213,39 @@ impl Checkpoints {
         );
         Task {
             plan,
-            attempt: None,
-            attempt_count: 0,
-            shortfall_count: 0,
-            expired_repair_count: 0,
+            retry: RetryState::default(),
+            recovery_count: 0,
             late_attempt_count: 0,
             uses_fallback: false,
-            repair: None,
-            due_ms: 0,
         }
+    }
+
+    /// The attempts at the running checkpoint, including the current one.
+    fn count_attempts(&self) -> u32 {
+        self.task.as_ref().map_or(0, |task| task.retry.attempt_count)
+            + self.attempts.job_count() as u32
     }
 
     fn start_attempt(&mut self, context: &mut Context<'_>, days: &Days, resharing: &mut Resharing) {
         let now_ms = context.now.time_ms;
-        let Some(mut task) = self.task.take_if(|task| task.attempt.is_none()) else { return };
-        // The next attempt counts the rows, so it notices one that nobody has claimed.
-        if let Some((campaign, end_ms)) = task.repair.take_if(|&mut (campaign, end_ms)| {
-            resharing.has_moved_claimed_rows(campaign) || now_ms >= end_ms
-        }) {
-            resharing.cancel(campaign);
-            task.expired_repair_count += u32::from(now_ms >= end_ms);
-        }
+        let Some(mut task) = self.task.take_if(|_| self.attempts.job_count() == 0) else { return };
+        task.retry.poll_repair(now_ms, resharing);
         // The lock also covers the rows that the checkpoint erases.
         let locked = vec![
             self.fallback.totals.start..self.latest.totals.end,
             self.fallback.end.position..task.plan.positions.end,
         ];
-        if task.repair.is_none()
-            && now_ms >= task.due_ms
+        if task.retry.is_due(now_ms)
             && let Some(job) = context.start_job(Access::Read, locked)
         {
             let inputs = self.get_inputs(task.uses_fallback);
             let receive_timeout_ms =
-                compute_receive_timeout_ms(context, inputs.row_count, task.attempt_count);
+                compute_receive_timeout_ms(context, inputs.row_count, task.retry.attempt_count);
             let budget_factor =
                 4u64.saturating_pow(task.late_attempt_count.saturating_sub(MAX_LIAR_ATTEMPT_COUNT));
             let scan_duration_ms = match days.is_awaiting_checkpoint() {
                 true => 0,
-                false => compute_scan_duration_ms(inputs.row_count, task.attempt_count),
+                false => compute_scan_duration_ms(inputs.row_count, task.retry.attempt_count),
             };
             let (member_count, first_total) =
                 (context.network.member_count(), self.latest.totals.end);
@@ -266,27 +264,33 @@ impl Checkpoints {
                 delay_budget_ms: receive_timeout_ms.saturating_mul(budget_factor),
                 scan_duration_ms,
             };
-            task.attempt = Some(Attempt::start(context, job, task.attempt_count, start));
-            task.attempt_count += 1;
+            let attempt = Attempt::start(
+                context,
+                job,
+                task.retry.attempt_count,
+                self.first_failure_index,
+                start,
+            );
+            self.attempts.add_job(context, job, attempt);
         }
         self.task = Some(task);
     }
 
-    fn advance_attempt(
+    fn record_outcome(
         &mut self,
         context: &mut Context<'_>,
         days: &mut Days,
         resharing: &mut Resharing,
+        job: JobId,
+        attempt: Attempt,
+        outcome: Outcome,
     ) {
-        let Some(Task { plan, attempt: Some(attempt), .. }) = &mut self.task else { return };
-        let Some(ending) = attempt.advance(context, plan, &mut self.blame) else { return };
-        let has_late_member = attempt.has_late_member();
-        let mut task = self.task.take().expect("an attempt has ended");
-        task.late_attempt_count += u32::from(has_late_member);
-        let Attempt { job, draw_height, selection, .. } = task.attempt.take().expect("see above");
-        let shortfall = match ending {
-            Ending::Stored { report, votes, missing } => {
-                let totals = self.store(context, &task, resharing);
+        let mut task = self.task.take().expect("a running attempt has a task");
+        task.late_attempt_count += u32::from(attempt.has_late_member());
+        let Attempt { draw_height, selection, excluded_dealers, .. } = attempt;
+        let shortfall = match outcome {
+            Outcome::Stored { report, votes, missing } => {
+                let totals = self.store_totals(context, &task, resharing);
                 let has_other_dates = self.held_totals.finish_plan(&mut task.plan, &report);
                 if missing.is_some() && !totals.is_empty() {
                     resharing.record_missing_seats(totals.clone());
@@ -305,28 +309,29 @@ impl Checkpoints {
                     context.emit(MaintenanceEvent::TotalsHeld(self.held_totals.list_fixed()));
                 }
                 days.finish_plan(context, &task.plan);
-                return context.end_job(job);
+                // The three checkpoints of a day close exclude the same dealers.
+                if task.plan.tagged_totals.is_none() && task.plan.fixed_date.is_none() {
+                    // Their exclusion has helped, so they are tried first after the next failure.
+                    record_faulty_auditors(context, Role::Dealer, &excluded_dealers);
+                    self.first_failure_index = context.fault_table.failure_count();
+                }
+                return;
             }
-            Ending::Shortfall(shortfall) => Some(shortfall),
-            Ending::MissingRows => Some(Shortfall { in_totals: true, in_flows: true }),
-            Ending::Failed => None,
+            Outcome::Shortfall(shortfall) => Some(shortfall),
+            Outcome::MissingRows => Some(Shortfall { in_totals: true, in_flows: true }),
+            Outcome::Failed => None,
         };
-        context.end_job(job);
-        self.blame.evicted = resharing.list_evicted(context.network);
         if let Some((shortfall, Selection { participants, .. })) = shortfall.zip(selection) {
             self.recover_rows(context, &mut task, shortfall, &participants, resharing);
         }
-        task.due_ms = context.now.time_ms
-            + match task.attempt_count {
-                ..EXCLUSIVE_ATTEMPT_COUNT => 0,
-                EXCLUSIVE_ATTEMPT_COUNT..IMMEDIATE_ATTEMPT_COUNT => 1,
-                _ => RETRY_DELAY_MS,
-            };
+        task.retry.record_attempt(context.now.time_ms, false, &BACKOFF);
+        // The delay of 1 ms releases the lock for one block.
+        task.retry.due_ms += u64::from(task.retry.attempt_count >= EXCLUSIVE_ATTEMPT_COUNT);
         self.task = Some(task);
     }
 
     /// Makes the totals of `task` the latest ones, and returns their rows.
-    fn store(
+    fn store_totals(
         &mut self,
         context: &Context<'_>,
         task: &Task,
@@ -342,10 +347,6 @@ impl Checkpoints {
         self.checkpoint_count = task.plan.checkpoint;
         self.policy_version = task.plan.policy.version;
         self.stored_ms = Some(context.now.time_ms);
-        // The checkpoint that copies new member vectors follows at once, and avoids the same suspects.
-        if task.plan.tagged_totals.is_none() {
-            self.blame.record_success(context.network, context.now.time_ms);
-        }
         totals
     }
 }

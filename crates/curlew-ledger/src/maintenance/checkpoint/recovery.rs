@@ -24,18 +24,18 @@ impl Checkpoints {
         participants: &[AuditorId],
         resharing: &mut Resharing,
     ) {
-        task.shortfall_count += 1;
+        task.recovery_count += 1;
         // Computing totals again is faster than waiting for their repair. Later attempts alternate,
         // since either base can be beyond repair.
         let switches_base =
-            (shortfall.in_totals || task.uses_fallback) && task.shortfall_count % 2 == 1;
+            (shortfall.in_totals || task.uses_fallback) && task.recovery_count % 2 == 1;
         task.uses_fallback ^= switches_base;
         let Inputs { totals, flows, .. } = self.get_inputs(task.uses_fallback);
         let ranges = [(shortfall.in_totals && !switches_base, totals), (shortfall.in_flows, flows)];
         let ranges: Vec<_> = ranges.into_iter().filter(|pair| pair.0).map(|pair| pair.1).collect();
         if !ranges.is_empty() {
             let is_absent = |auditor: &AuditorId| participants.binary_search(auditor).is_err();
-            let urgency = match task.expired_repair_count {
+            let urgency = match task.retry.repair_timeout_count {
                 ..MAX_EXPIRED_REPAIR_COUNT => Urgency::CheckTags,
                 _ => Urgency::AssumeLoss,
             };
@@ -46,12 +46,11 @@ impl Checkpoints {
                 positions: None,
                 deadline: Some((context.now.time_ms + REPAIR_TIMEOUT_MS / 2, urgency)),
             };
-            let end_ms = context.now.time_ms + REPAIR_TIMEOUT_MS;
-            task.repair = Some((resharing.request_repair(context, scope), end_ms));
+            task.retry.request_repair(context, resharing, scope, REPAIR_TIMEOUT_MS);
         }
-        // A row that cannot be repaired without the suspects must not block the checkpoint forever.
-        if task.shortfall_count.is_multiple_of(IMMEDIATE_ATTEMPT_COUNT / 2) {
-            self.blame.clear();
+        // A row that cannot be repaired without the excluded dealers must not block the checkpoint.
+        if task.recovery_count.is_multiple_of(IMMEDIATE_ATTEMPT_COUNT / 2) {
+            self.first_failure_index = context.fault_table.failure_count();
         }
     }
 }

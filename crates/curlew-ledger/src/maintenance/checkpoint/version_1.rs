@@ -1,10 +1,12 @@
 //! The checkpoints in a version 1 snapshot.
 
+use std::collections::BTreeMap;
+
 use curlew_messages::codec::Unfinished;
+use curlew_messages::genesis::{AuditorId, FirmId};
 use serde::Deserialize;
 
 use super::Base;
-use super::blame::Blame;
 use super::fixed_totals::HeldTotals;
 use super::windows::Windows;
 
@@ -18,7 +20,17 @@ pub(crate) struct Checkpoints {
     sealed_ms: u64,
     stored_ms: Option<u64>,
     _task: Option<Unfinished>,
-    blame: Blame,
+    _fault_scores: FaultScores,
+}
+
+#[derive(Deserialize)]
+struct FaultScores {
+    _scores: [BTreeMap<AuditorId, u32>; 3],
+    _report_count: u64,
+    _exclusion_candidate: Option<FirmId>,
+    _rejected_candidates: Vec<FirmId>,
+    _avoided_firms: BTreeMap<FirmId, u64>,
+    _evicted: Vec<AuditorId>,
 }
 
 impl From<Checkpoints> for super::Checkpoints {
@@ -32,7 +44,8 @@ impl From<Checkpoints> for super::Checkpoints {
             sealed_ms: old.sealed_ms,
             stored_ms: old.stored_ms,
             task: None,
-            blame: old.blame,
+            attempts: Default::default(),
+            first_failure_index: 0,
             held_totals: HeldTotals::default(),
             // The refused positions are unknown, so the unfolded range is checked by its row count.
             skipped: Default::default(),

@@ -1,48 +1,64 @@
 //! One re-audit job on the ledger, from the claims to the verdicts.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
 use curlew_messages::Network;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reaudit::{
-    Claim, Plan, ReauditEvent, ReauditPost, Recorded, RuleVersion, Start, Tally, Verdict, Verdicts,
-    Vote, tally_votes,
+    Claim, Plan, ReauditEvent, ReauditPost, Recorded, RuleVersion, Tally, Verdict, Verdicts, Vote,
+    tally_votes,
 };
 use curlew_messages::maintenance::{JobId, MaintenanceEvent, PositionSet, count_firms_by_position};
 use serde::{Deserialize, Serialize};
 
-use super::blame::{Blame, select_dispensable};
+use super::conflicts::{Claims, list_committees, list_denials};
 use crate::maintenance::Context;
-use crate::maintenance::round::{Round, collect_confirmed, count_firms, is_credible_remnant};
+use crate::maintenance::driver::{JobHeader, JobProtocol, RangeTask, TaskDetails, Transition};
+use crate::maintenance::faults::{
+    Conflict, Selection, count_disjoint_conflicts, list_timeout_conflicts,
+};
+use crate::maintenance::round::{Round, count_firms, is_credible_partial_claim};
 
 /// It exceeds the deadlines of all rounds of the authentication and of one circuit.
 const VOTE_TIMEOUT_MS: u64 = 45_000;
 
-/// The part of the claims that a job goes on with.
+/// Positions without a verdict. No two tasks overlap, so a position is never evaluated twice. The
+/// details of a retry are the positions that remain in its range.
+pub(super) type ReauditTask = RangeTask<Option<PositionSet>>;
+
+impl TaskDetails for Option<PositionSet> {
+    fn split_off(&mut self, position: u64) -> Self {
+        let positions = self.take()?;
+        *self = Some(positions.iter_range(0..position).collect());
+        Some(positions.iter_range(position..u64::MAX).collect())
+    }
+}
+
+/// The claims within the job's budget, and the plan that follows from them.
 #[derive(Serialize, Deserialize)]
 struct Assignment {
-    claims: BTreeMap<AuditorId, PositionSet>,
+    claims: Claims,
     /// The positions that have, or with the absent auditors could have, 4 holders.
     held: PositionSet,
-    /// Those among them that have 7 participating holders.
+    /// The `held` positions that have 7 participating holders.
     planned: PositionSet,
+    /// The conflicts of missing claims that no known absence, loss or missing seat explains.
+    denials: Vec<Conflict>,
     stranded_count: u64,
-    planned_at_ms: u64,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Ballot {
+struct PostedVote {
     vote: Vote,
-    silent: Vec<AuditorId>,
+    unresponsive: Vec<AuditorId>,
     height: u64,
 }
 
 #[derive(Serialize, Deserialize)]
 enum Step {
     Claiming(Round<Claim>),
-    Voting(Round<Ballot>, Assignment),
+    Voting(Round<PostedVote>, Assignment),
 }
 
 /// What a job achieved. The default is a job that failed as a whole and is repeated as it was.
@@ -53,66 +69,37 @@ pub(super) struct Progress {
     pub(super) stranded_count: u64,
     /// The positions without a verdict; `None` if the claims did not show which exist.
     pub(super) undecided: Option<PositionSet>,
-    /// The auditors that should get no seat when those are reshared, in ascending order.
-    pub(super) avoided: Vec<AuditorId>,
-    /// The auditors that 4 firms found silent.
-    pub(super) silent: Vec<AuditorId>,
-    pub(super) pace: Pace,
-}
-
-/// What a job shows about the size of jobs.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum Pace {
-    #[default]
-    Unknown,
-    /// The evaluation took this many milliseconds, and waited for nobody.
-    Measured(u64),
-    /// So many auditors missed their deadlines that the job was probably too large.
-    Overloaded,
+    /// The committees of some rows whose evaluations aborted.
+    pub(super) aborted_committees: Vec<Conflict>,
+    /// The conflicts that follow from timeouts, false votes and missing claims.
+    pub(super) conflicts: Vec<Conflict>,
+    /// The duration of the evaluation, unless it waited for an unresponsive auditor.
+    pub(super) duration_ms: Option<u64>,
+    /// Whether more firms timed out than can be Byzantine.
+    pub(super) is_overloaded: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Attempt {
-    job: JobId,
     rule_version: RuleVersion,
-    /// The end moves down when the claims exhaust the budget.
-    pub(super) range: Range<u64>,
-    /// [`Start::positions`]. The other positions in the range may be decided.
-    positions: Option<PositionSet>,
-    /// Auditors that are left out if the others span 7 firms.
-    suspects: Vec<AuditorId>,
+    pub(super) task: ReauditTask,
     /// The auditors with unrepaired losses or corruption.
     lost: Vec<AuditorId>,
+    /// The auditors that the latest resharing did not seat, unless a row is known to lack a holder.
+    non_receivers: Option<Vec<AuditorId>>,
     step: Step,
 }
 
-impl Attempt {
-    pub(super) fn start(
-        context: &mut Context<'_>,
-        job: JobId,
-        start: Start,
-        suspects: Vec<AuditorId>,
-        corrupt: Vec<AuditorId>,
-    ) -> Self {
-        let expected =
-            context.network.auditors().filter(|&auditor| !start.losses.is_permanent(auditor));
-        let step = Step::Claiming(Round::open(context.now, job, expected));
-        let attempt = Self {
-            job,
-            rule_version: start.rule_version,
-            range: start.range.clone(),
-            positions: start.positions.clone(),
-            suspects,
-            lost: start.losses.iter().map(|(auditor, _)| auditor).chain(corrupt).collect(),
-            step,
-        };
-        context.emit(MaintenanceEvent::Reaudit(job, ReauditEvent::Started(Box::new(start))));
-        attempt
-    }
+impl JobProtocol for Attempt {
+    type Post = ReauditPost;
+    type Outcome = Progress;
+    /// It receives the part of the task that exceeds the budget.
+    type Environment<'a> = Vec<ReauditTask>;
 
-    pub(super) fn apply_post(
+    fn apply_post(
         &mut self,
         context: &Context<'_>,
+        _: JobId,
         auditor: AuditorId,
         post: ReauditPost,
     ) {
@@ -121,111 +108,130 @@ impl Attempt {
             (Step::Claiming(round), ReauditPost::Claim(claim)) => {
                 round.add_post(now, auditor, claim)
             }
-            (Step::Voting(round, _), ReauditPost::Vote { vote, silent })
+            (Step::Voting(round, _), ReauditPost::Vote { vote, unresponsive })
                 if round.is_awaited(auditor)
                     && vote.verify(context.network, auditor, self.rule_version).is_ok() =>
             {
-                round.add_post(now, auditor, Ballot { vote, silent, height: now.height });
+                round.add_post(now, auditor, PostedVote { vote, unresponsive, height: now.height });
             }
             _ => {}
         }
     }
 
-    /// Takes the next step if the current round is closed, and returns the result once there is one.
-    pub(super) fn advance(
+    fn advance_step(
         &mut self,
         context: &mut Context<'_>,
-        blame: &mut Blame,
-    ) -> Option<Progress> {
+        job: &JobHeader,
+        remainders: &mut Vec<ReauditTask>,
+    ) -> Option<Transition<Progress>> {
         match &mut self.step {
             Step::Claiming(round) if round.is_closed(context) => {
                 let absent_firm_count = count_firms(context.network, round.list_absent());
                 // A row could then have no claim at all, and would be missed.
                 if absent_firm_count >= THRESHOLD {
-                    return Some(Progress::default());
+                    return Some(Transition::End(Progress::default()));
                 }
                 let claims = std::mem::take(&mut round.posts);
-                self.plan_evaluation(context, blame, claims, absent_firm_count)
+                if let Some(end) = find_budget_end(context.network, &claims) {
+                    remainders.extend(self.task.split_off(end.max(self.task.range.start + 1)));
+                }
+                Some(self.plan_evaluation(context, job.id, claims, absent_firm_count))
             }
-            Step::Voting(round, _) if !round.is_closed(context) => None,
-            Step::Voting(round, assignment) => Some(record_verdicts(
-                context,
-                blame,
-                self.job,
-                self.rule_version,
-                round,
-                assignment,
+            Step::Voting(round, assignment) if round.is_closed(context) => Some(Transition::End(
+                record_verdicts(context, job, self.rule_version, round, assignment),
             )),
-            Step::Claiming(_) => None,
+            _ => None,
         }
+    }
+}
+
+impl Attempt {
+    pub(super) fn new(
+        rule_version: RuleVersion,
+        task: ReauditTask,
+        lost: Vec<AuditorId>,
+        non_receivers: Option<Vec<AuditorId>>,
+        round: Round<Claim>,
+    ) -> Self {
+        Self { rule_version, task, lost, non_receivers, step: Step::Claiming(round) }
     }
 
     fn plan_evaluation(
         &mut self,
-        context: &mut Context<'_>,
-        blame: &mut Blame,
+        context: &Context<'_>,
+        job: JobId,
         claims: BTreeMap<AuditorId, Claim>,
         absent_firm_count: usize,
-    ) -> Option<Progress> {
-        let network = context.network;
-        if let Some(end) = find_budget_end(network, &claims) {
-            self.range.end = end.clamp(self.range.start + 1, self.range.end);
-        }
+    ) -> Transition<Progress> {
+        let (network, ReauditTask { range, details: remaining, .. }) =
+            (context.network, &self.task);
         let restrict_claim = |claim: Claim| -> PositionSet {
-            let mut is_open = self.positions.as_ref().map(PositionSet::to_cursor);
-            let claimed = claim.positions.iter_range(self.range.clone());
+            let mut is_open = remaining.as_ref().map(PositionSet::to_cursor);
+            let claimed = claim.positions.iter_range(range.clone());
             claimed
                 .filter(|&position| is_open.as_mut().is_none_or(|is_open| is_open(position)))
                 .collect()
         };
-        let claims: BTreeMap<_, _> =
+        let claims: Claims =
             claims.into_iter().map(|(id, claim)| (id, restrict_claim(claim))).collect();
-        let excluded =
-            select_dispensable(network, claims.keys().copied(), &[], self.suspects.iter().copied());
+        let excluded = list_excluded_holders(context, &claims, remaining.is_some());
         let count_claims = |excluded: &[AuditorId]| {
             let sets =
                 claims.iter().filter(|(id, _)| !excluded.contains(id)).map(|(&id, set)| (id, set));
-            count_firms_by_position(network, self.range.clone(), sets)
+            count_firms_by_position(network, range.clone(), sets)
         };
-        let select = |counts: &[u8], min_count: usize| -> PositionSet {
-            let counts = self.range.clone().zip(counts);
+        let select_positions = |counts: &[u8], min_count: usize| -> PositionSet {
+            let counts = range.clone().zip(counts);
             counts
                 .filter(|&(_, &count)| usize::from(count) >= min_count)
                 .map(|(position, _)| position)
                 .collect()
         };
         let counts = count_claims(&[]);
-        let held = select(&counts, THRESHOLD - absent_firm_count);
+        let held = select_positions(&counts, THRESHOLD - absent_firm_count);
         let missing_firm_count =
             absent_firm_count + count_firms(network, self.lost.iter().copied());
         let is_stranded = |&count: &usize| {
-            count + absent_firm_count < THRESHOLD && is_credible_remnant(count, missing_firm_count)
+            count + absent_firm_count < THRESHOLD
+                && is_credible_partial_claim(count, missing_firm_count)
         };
         let stranded_count =
             counts.iter().copied().map(usize::from).filter(is_stranded).count() as u64;
-        let planned = select(
+        let planned = select_positions(
             &if excluded.is_empty() { counts } else { count_claims(&excluded) },
             COMMITTEE_SIZE,
         );
         let participants: Vec<_> =
             claims.keys().copied().filter(|id| !excluded.contains(id)).collect();
-        let assignment = Assignment {
-            claims,
-            held,
-            planned,
-            stranded_count,
-            planned_at_ms: context.now.time_ms,
+        let denials = match &self.non_receivers {
+            Some(non_receivers) if remaining.is_some() && missing_firm_count == 0 => {
+                list_denials(network, &claims, non_receivers, &held.subtract(&planned))
+            }
+            _ => Vec::new(),
         };
+        let assignment = Assignment { claims, held, planned, denials, stranded_count };
         if assignment.planned.is_empty() {
-            return Some(assignment.summarize(context, blame, self.job, &[], Vec::new()));
+            return Transition::End(assignment.summarize_job(network, &[]));
         }
-        let round = Round::open(context.now, self.job, participants.iter().copied())
+        let round = Round::open(context.now, job, participants.iter().copied())
             .with_timeout(VOTE_TIMEOUT_MS);
         let plan = Plan { positions: assignment.planned.clone(), participants };
-        context.emit(MaintenanceEvent::Reaudit(self.job, ReauditEvent::Planned(Box::new(plan))));
         self.step = Step::Voting(round, assignment);
-        None
+        Transition::Step(MaintenanceEvent::Reaudit(job, ReauditEvent::Planned(Box::new(plan))))
     }
+}
+
+/// Returns the auditors in `claims` that have recently timed out and can be spared. Their rows are
+/// reshared without an evaluation, unless the job `is_retry` and a resharing has just seated them.
+fn list_excluded_holders(context: &Context<'_>, claims: &Claims, is_retry: bool) -> Vec<AuditorId> {
+    let mut selection = Selection::new(context.network, claims.keys().copied(), 0);
+    for (&auditor, claim) in claims {
+        if context.failure_detector.is_suspected(auditor) && (!is_retry || claim.is_empty()) {
+            selection.exclude_group(|other| other == auditor);
+        }
+    }
+    let participants = selection.list_auditors();
+    claims.keys().copied().filter(|auditor| !participants.contains(auditor)).collect()
 }
 
 /// Returns the fourth firm's [`Claim::budget_end`], which is at least that of an honest auditor.
@@ -239,18 +245,16 @@ fn find_budget_end(network: &Network, claims: &BTreeMap<AuditorId, Claim>) -> Op
 
 fn record_verdicts(
     context: &mut Context<'_>,
-    blame: &mut Blame,
-    job: JobId,
+    job: &JobHeader,
     rule_version: RuleVersion,
-    round: &Round<Ballot>,
+    round: &Round<PostedVote>,
     assignment: &Assignment,
 ) -> Progress {
-    let network = context.network;
+    let (network, now_ms) = (context.network, context.now.time_ms);
     let votes =
-        round.posts.iter().filter_map(|(&id, ballot)| Some((network.get_firm(id)?, &ballot.vote)));
+        round.posts.iter().filter_map(|(&id, post)| Some((network.get_firm(id)?, &post.vote)));
     let Tally { verdicts, false_voters } = tally_votes(votes, &assignment.planned);
-    blame.false_voters.extend(false_voters);
-    let vote_heights: BTreeSet<_> = round.posts.values().map(|ballot| ballot.height).collect();
+    let vote_heights: BTreeSet<_> = round.posts.values().map(|post| post.height).collect();
     for verdicts in Verdicts::from_ascending(&verdicts) {
         let vote_heights = vote_heights.iter().copied().collect();
         context.emit(MaintenanceEvent::Reaudited(Box::new(Recorded {
@@ -259,45 +263,38 @@ fn record_verdicts(
             vote_heights,
         })));
     }
-    let reports = round.posts.iter().map(|(&id, ballot)| (id, ballot.silent.as_slice()));
-    let mut silent = collect_confirmed(network, THRESHOLD, reports.clone());
-    silent.extend(round.list_absent());
-    let pace = match count_firms(network, silent.iter().copied()) {
-        0 => Pace::Measured(context.now.time_ms - assignment.planned_at_ms),
-        count if count >= THRESHOLD || context.is_congested() => Pace::Overloaded,
-        _ => Pace::Unknown,
-    };
-    let disputes = reports.filter_map(|(reporter, peers)| Some((reporter, *peers.first()?)));
-    blame.record_disputes(disputes.filter(|_| pace != Pace::Overloaded), !verdicts.is_empty());
-    let silent = if pace == Pace::Overloaded { Vec::new() } else { silent.into_iter().collect() };
-    Progress { pace, ..assignment.summarize(context, blame, job, &verdicts, silent) }
+    let reports = round.posts.iter().map(|(&id, post)| (id, post.unresponsive.as_slice()));
+    let timeouts = list_timeout_conflicts(network, reports, round.list_absent());
+    let unresponsive = Vec::from_iter(timeouts.iter().filter_map(Conflict::get_sole_member));
+    let mut progress = assignment.summarize_job(network, &verdicts);
+    progress.duration_ms = unresponsive.is_empty().then(|| now_ms - job.step_start_ms);
+    progress.is_overloaded = count_disjoint_conflicts(&timeouts) >= THRESHOLD
+        || !unresponsive.is_empty() && context.is_congested();
+    for auditor in unresponsive.into_iter().filter(|_| !progress.is_overloaded) {
+        context.failure_detector.record_timeout(now_ms, auditor);
+    }
+    progress.conflicts.extend(timeouts);
+    progress.conflicts.extend(false_voters.into_iter().map(|firm| {
+        let auditors = network.auditors().filter(|&id| network.get_firm(id) == Some(firm));
+        Conflict::from_members(network, auditors)
+    }));
+    progress
 }
 
 impl Assignment {
-    fn summarize(
-        &self,
-        context: &Context<'_>,
-        blame: &mut Blame,
-        job: JobId,
-        verdicts: &[Verdict],
-        silent: Vec<AuditorId>,
-    ) -> Progress {
-        let mut decided = verdicts.iter().map(|verdict| verdict.position).peekable();
-        let undecided: PositionSet =
-            self.held.iter().filter(|position| decided.next_if_eq(position).is_none()).collect();
-        blame.rates.record_job(&self.claims, &undecided, !verdicts.is_empty());
+    fn summarize_job(&self, network: &Network, verdicts: &[Verdict]) -> Progress {
+        let decided = verdicts.iter().map(|verdict| verdict.position).collect();
         Progress {
             verdict_count: verdicts.len() as u64,
             failure_count: verdicts.iter().filter(|verdict| !verdict.passes).count() as u64,
             stranded_count: self.stranded_count,
-            avoided: blame.select_avoided(
-                context.network,
-                job,
-                self.claims.keys().copied(),
-                &silent,
+            undecided: Some(self.held.subtract(&decided)),
+            aborted_committees: list_committees(
+                network,
+                &self.claims,
+                &self.planned.subtract(&decided),
             ),
-            silent,
-            undecided: Some(undecided),
+            conflicts: self.denials.clone(),
             ..Progress::default()
         }
     }

@@ -2,8 +2,8 @@
 //! that 7 firms sign, and has the other transactions reshared and evaluated again.
 
 mod attempt;
-mod blame;
-mod task;
+mod conflicts;
+mod request;
 pub(super) mod version_1;
 
 use std::collections::BTreeMap;
@@ -15,7 +15,7 @@ use curlew_messages::maintenance::reaudit::{ReauditPost, ReauditStatus, Request,
 use curlew_rules::ReauditRule as Rule;
 use serde::{Deserialize, Serialize};
 
-use self::task::Task;
+use self::request::Reaudit;
 use super::Context;
 use super::reshare::Resharing;
 
@@ -24,7 +24,7 @@ const MAX_RUNNING_JOB_COUNT: usize = 2;
 /// The most rule versions with pending positions.
 const MAX_UNFINISHED_COUNT: usize = 16;
 /// The most rule versions that the ledger remembers, unless the rate limits need more.
-const MAX_TASK_COUNT: usize = 64;
+const MAX_REAUDIT_COUNT: usize = 64;
 const DAY_MS: u64 = 24 * 3_600_000;
 
 /// Each policy version reveals one more bit about a record, so a rule is re-audited under at
@@ -69,7 +69,7 @@ impl PolicyHistory {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Reaudits {
     /// Oldest first.
-    tasks: Vec<Task>,
+    reaudits: Vec<Reaudit>,
     policies: PolicyHistory,
 }
 
@@ -90,27 +90,29 @@ impl Reaudits {
         if range.is_empty() {
             return Err("no stored transaction is in the range".into());
         }
-        let others = self.tasks.iter().filter(|task| task.rule_version() != rule_version);
-        if others.filter(|task| !task.is_finished()).count() >= MAX_UNFINISHED_COUNT {
+        let others = self.reaudits.iter().filter(|reaudit| reaudit.rule_version() != rule_version);
+        if others.filter(|reaudit| !reaudit.is_finished()).count() >= MAX_UNFINISHED_COUNT {
             return Err(format!(
                 "{MAX_UNFINISHED_COUNT} re-audits are unfinished, which is the limit; cancel one first"
             ));
         }
-        if let Some(task) = self.tasks.iter_mut().find(|task| task.rule_version() == rule_version) {
-            return task.add_range(context, range);
+        if let Some(reaudit) =
+            self.reaudits.iter_mut().find(|reaudit| reaudit.rule_version() == rule_version)
+        {
+            return reaudit.add_range(context, range);
         }
         self.check_rate_limit(context, rule_version.rule)?;
-        let mut task = Task::new(context, rule_version);
-        task.add_range(context, range)?;
-        self.tasks.push(task);
-        if self.tasks.len() > MAX_TASK_COUNT {
-            let is_obsolete = |task: &Task| {
-                task.is_finished()
-                    && !is_rate_limited(context, task)
-                    && Some(task.rule_version().policy) != context.policy
+        let mut reaudit = Reaudit::new(context, rule_version);
+        reaudit.add_range(context, range)?;
+        self.reaudits.push(reaudit);
+        if self.reaudits.len() > MAX_REAUDIT_COUNT {
+            let is_obsolete = |reaudit: &Reaudit| {
+                reaudit.is_finished()
+                    && !is_rate_limited(context, reaudit)
+                    && Some(reaudit.rule_version().policy) != context.policy
             };
-            if let Some(index) = self.tasks.iter().position(is_obsolete) {
-                self.tasks.remove(index);
+            if let Some(index) = self.reaudits.iter().position(is_obsolete) {
+                self.reaudits.remove(index);
             }
         }
         Ok(())
@@ -123,18 +125,22 @@ impl Reaudits {
         resharing: &mut Resharing,
         rule_version: RuleVersion,
     ) -> Result<(), String> {
-        let task =
-            self.tasks.iter_mut().find(|it| it.rule_version() == rule_version && !it.is_finished());
-        task.ok_or_else(|| format!("no position is pending for {rule_version}"))?
+        let reaudit = self
+            .reaudits
+            .iter_mut()
+            .find(|it| it.rule_version() == rule_version && !it.is_finished());
+        reaudit
+            .ok_or_else(|| format!("no position is pending for {rule_version}"))?
             .cancel(context, resharing);
         Ok(())
     }
 
     fn check_rate_limit(&self, context: &Context<'_>, rule: Rule) -> Result<(), String> {
         let (max_count, day_count) = get_rate_limit(rule);
-        let is_counted =
-            |task: &&Task| task.rule_version().rule == rule && is_rate_limited(context, task);
-        if self.tasks.iter().filter(is_counted).count() >= max_count {
+        let is_counted = |reaudit: &&Reaudit| {
+            reaudit.rule_version().rule == rule && is_rate_limited(context, reaudit)
+        };
+        if self.reaudits.iter().filter(is_counted).count() >= max_count {
             let name = rule.name();
             return Err(format!(
                 "{name} was re-audited under {max_count} policy versions within {} hours, which is the limit",
@@ -151,30 +157,32 @@ impl Reaudits {
         auditor: AuditorId,
         post: ReauditPost,
     ) {
-        if let Some(task) = self.tasks.iter_mut().find(|task| task.has_job(job)) {
-            task.apply_post(context, job, auditor, post);
+        if let Some(reaudit) = self.reaudits.iter_mut().find(|reaudit| reaudit.has_job(job)) {
+            reaudit.apply_post(context, job, auditor, post);
         }
     }
 
     /// Advances the running jobs, and starts at most one, so that the jobs' steps interleave.
     pub(super) fn advance(&mut self, context: &mut Context<'_>, resharing: &mut Resharing) {
         self.policies.record_block(context);
-        self.tasks.iter_mut().for_each(|task| task.advance_jobs(context, resharing));
+        self.reaudits.iter_mut().for_each(|reaudit| reaudit.advance_jobs(context, resharing));
         let max_job_count = if context.is_congested() { 1 } else { MAX_RUNNING_JOB_COUNT };
-        if self.tasks.iter().map(Task::running_job_count).sum::<usize>() < max_job_count {
-            let unfinished = Task::rank_unfinished(&mut self.tasks);
-            unfinished.into_iter().any(|task| task.start_job(context, resharing, &self.policies));
+        if self.reaudits.iter().map(Reaudit::running_job_count).sum::<usize>() < max_job_count {
+            let unfinished = Reaudit::rank_unfinished(&mut self.reaudits);
+            unfinished
+                .into_iter()
+                .any(|reaudit| reaudit.start_job(context, resharing, &self.policies));
         }
     }
 
     /// Oldest first.
     pub(super) fn list_statuses(&self) -> Vec<ReauditStatus> {
-        self.tasks.iter().map(Task::get_status).collect()
+        self.reaudits.iter().map(Reaudit::get_status).collect()
     }
 }
 
-/// Whether `task` still counts toward its rule's rate limit.
-fn is_rate_limited(context: &Context<'_>, task: &Task) -> bool {
-    let (_, day_count) = get_rate_limit(task.rule_version().rule);
-    context.now.time_ms - task.start_time_ms < day_count * DAY_MS
+/// Whether `reaudit` still counts toward its rule's rate limit.
+fn is_rate_limited(context: &Context<'_>, reaudit: &Reaudit) -> bool {
+    let (_, day_count) = get_rate_limit(reaudit.rule_version().rule);
+    context.now.time_ms - reaudit.start_time_ms < day_count * DAY_MS
 }

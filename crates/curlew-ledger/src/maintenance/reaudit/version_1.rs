@@ -3,17 +3,17 @@
 use serde::Deserialize;
 
 use super::PolicyHistory;
-use super::task::version_1::Task;
+use super::request::version_1::Reaudit;
 
 #[derive(Deserialize)]
 pub(crate) struct Reaudits {
-    tasks: Vec<Task>,
+    reaudits: Vec<Reaudit>,
     policies: PolicyHistory,
 }
 
 impl From<Reaudits> for super::Reaudits {
     fn from(old: Reaudits) -> Self {
-        let tasks = (0..).zip(old.tasks).map(super::Task::from_version_1).collect();
-        Self { tasks, policies: old.policies }
+        let reaudits = (0..).zip(old.reaudits).map(super::Reaudit::from_version_1).collect();
+        Self { reaudits, policies: old.policies }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use curlew_crypto::{Digest, THRESHOLD};
+use curlew_crypto::{COMMITTEE_SIZE, Digest, THRESHOLD};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::{
     CampaignId, Commit, Purpose, ReshareEvent, ResharePost, Start, Stored, TagResults,
@@ -10,13 +10,15 @@ use curlew_messages::maintenance::reshare::{
 use curlew_messages::maintenance::{JobId, MaintenanceEvent, PositionSet, count_firms_by_position};
 use serde::{Deserialize, Serialize};
 
-use super::campaign::{Campaign, Piece, Progress};
+use super::campaign::{Campaign, Progress};
 use super::evidence::Evidence;
 use super::planning::{Assignment, PLAN_HAS_SEED, Planner};
 use super::seats::NewSeats;
 use super::suspects::Suspects;
-use crate::Instant;
+use super::task::ReshareTask;
 use crate::maintenance::Context;
+use crate::maintenance::driver::{JobHeader, JobProtocol, Transition};
+use crate::maintenance::faults::{CommitteeKind, Conflict, list_timeout_conflicts};
 use crate::maintenance::round::Round;
 
 #[derive(Serialize, Deserialize)]
@@ -33,51 +35,33 @@ enum Step {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Attempt {
-    job: JobId,
     pub(super) campaign: CampaignId,
-    pub(super) piece: Piece,
+    pub(super) task: ReshareTask,
     planner: Planner,
     pub(super) repairs_missing_seats: bool,
-    roster_version: u32,
-    started_at: Instant,
     /// The time that two thirds of the auditors took for the rounds so far.
     majority_ms: u64,
-    /// What the steps so far hold against whom.
+    /// The absences and failure reports of the steps so far.
     evidence: Evidence,
     step: Step,
-    assignment: Assignment,
+    pub(super) assignment: Assignment,
 }
 
-impl Attempt {
-    pub(super) fn start(
-        context: &mut Context<'_>,
-        job: JobId,
-        campaign: &Campaign,
-        piece: Piece,
-        start: Start,
-        suspects: &Suspects,
-    ) -> Self {
-        let planner = Planner::new(context, campaign, &start, piece.retries.strategy, suspects);
-        let step = Step::Claiming(Round::open(context.now, job, planner.expected.iter().copied()));
-        context.emit(MaintenanceEvent::Reshare(job, ReshareEvent::Started(Box::new(start))));
-        Self {
-            job,
-            campaign: campaign.status.id,
-            piece,
-            planner,
-            repairs_missing_seats: campaign.status.purpose == Purpose::MissingSeats,
-            roster_version: context.network.roster_id().version,
-            started_at: context.now,
-            majority_ms: 0,
-            evidence: Evidence::default(),
-            step,
-            assignment: Assignment::default(),
-        }
-    }
+pub(super) struct Environment<'a> {
+    pub(super) suspects: &'a mut Suspects,
+    /// The auditors that have reported corrupt rows that are not repaired yet.
+    pub(super) corrupt: Vec<AuditorId>,
+}
 
-    pub(super) fn apply_post(
+impl JobProtocol for Attempt {
+    type Post = ResharePost;
+    type Outcome = Progress;
+    type Environment<'a> = Environment<'a>;
+
+    fn apply_post(
         &mut self,
         context: &Context<'_>,
+        _: JobId,
         auditor: AuditorId,
         post: ResharePost,
     ) {
@@ -97,51 +81,24 @@ impl Attempt {
         }
     }
 
-    pub(super) fn apply_beacon(&mut self, beacon: Digest) {
+    fn apply_beacon(&mut self, beacon: Digest) {
         if matches!(self.step, Step::Freezing(_)) {
             self.assignment.seed.get_or_insert(beacon);
         }
     }
 
-    /// Takes the next step if the current round is closed, and returns the result once there is one.
-    /// The `corrupt` auditors have reported corrupt rows that are not repaired yet.
-    pub(super) fn advance(
-        &mut self,
-        context: &mut Context<'_>,
-        suspects: &mut Suspects,
-        corrupt: &[AuditorId],
-    ) -> Option<Progress> {
-        let mut progress = self.advance_step(context, suspects, corrupt)?;
-        progress.duration_ms = context.now.time_ms - self.started_at.time_ms;
-        progress.majority_ms = self.majority_ms;
-        if progress.moved_count < progress.planned_count {
-            progress.named_firms = self.evidence.count_reporters(context.network);
-        }
-        // The next job would give these rows the same committees.
-        if progress.moved_count < progress.planned_count || self.repairs_missing_seats {
-            suspects.obstructors.add_auditors(context, &self.evidence.obstructors);
-        }
-        // Scattered delays must not add up to an eviction, so only a failed retry counts.
-        if self.piece.retries.attempt_count > 0 && 2 * progress.moved_count < progress.planned_count
-        {
-            suspects.record_complaints(context, self.started_at.height, &self.evidence);
-        }
-        Some(progress)
-    }
-
     fn advance_step(
         &mut self,
         context: &mut Context<'_>,
-        suspects: &mut Suspects,
-        corrupt: &[AuditorId],
-    ) -> Option<Progress> {
-        // The commit repeats the draw, so the roster must be that of the plan.
-        if context.network.roster_id().version != self.roster_version {
-            return Some(Progress::default());
+        job: &JobHeader,
+        Environment { suspects, corrupt }: &mut Environment<'_>,
+    ) -> Option<Transition<Progress>> {
+        if job.has_stale_roster(context) {
+            return Some(Transition::End(Progress::default()));
         }
         // An auditor from which a liar withholds a message must still be in time.
-        let (now, timeout_ms) = (context.now, self.piece.retries.get_receive_timeout());
-        let start_height = self.started_at.height;
+        let (now, timeout_ms) = (context.now, self.task.get_receive_timeout());
+        let start_height = job.started_at.height;
         let (event, step) = match &mut self.step {
             Step::Claiming(round) if round.is_closed(context) => {
                 self.majority_ms += round.get_majority_ms(now);
@@ -149,10 +106,10 @@ impl Attempt {
                 suspects.record_absences(context, start_height, stragglers);
                 let claims = std::mem::take(&mut round.posts);
                 let (assignment, plan) =
-                    self.planner.create_plan(context, &mut self.piece, claims, suspects, corrupt);
+                    self.planner.create_plan(context, &mut self.task, claims, suspects, corrupt);
                 self.assignment = assignment;
-                let Some(plan) = plan else { return Some(self.summarize(0)) };
-                let round = Round::open(now, self.job, self.assignment.participants.clone())
+                let Some(plan) = plan else { return Some(Transition::End(self.summarize_job(0))) };
+                let round = Round::open(now, job.id, self.assignment.participants.clone())
                     .extend_straggler_timeout(timeout_ms);
                 (ReshareEvent::Planned(Box::new(plan)), Step::Freezing(round))
             }
@@ -161,7 +118,7 @@ impl Attempt {
                 let absent = suspects.record_absences(context, start_height, round.list_absent());
                 self.evidence.absent.extend(absent);
                 let participants: Vec<_> = round.posts.keys().copied().collect();
-                let round = Round::open(now, self.job, participants.iter().copied())
+                let round = Round::open(now, job.id, participants.iter().copied())
                     .extend_straggler_timeout(timeout_ms);
                 (ReshareEvent::Challenged { participants }, Step::Storing(round))
             }
@@ -176,10 +133,18 @@ impl Attempt {
                 let seats = NewSeats::new(context.network, &self.assignment, &stored);
                 let positions = seats.select_complete(&tagged);
                 if positions.is_empty() {
-                    return Some(self.commit(context, &seats, &stored, &tagged, &BTreeMap::new()));
+                    let progress = self.commit_rows(
+                        context,
+                        job.id,
+                        &seats,
+                        &stored,
+                        &tagged,
+                        &BTreeMap::new(),
+                    );
+                    return Some(Transition::End(progress));
                 }
                 let participants: Vec<_> = stored.keys().copied().collect();
-                let round = Round::open(now, self.job, participants.iter().copied())
+                let round = Round::open(now, job.id, participants.iter().copied())
                     .extend_straggler_timeout(2 * timeout_ms);
                 let event = ReshareEvent::TagCheckStarted { positions, participants };
                 (event, Step::CheckingTags { stored, tagged, round })
@@ -188,13 +153,81 @@ impl Attempt {
                 let (stored, tagged) = (std::mem::take(stored), std::mem::take(tagged));
                 let results = std::mem::take(&mut round.posts);
                 let seats = NewSeats::new(context.network, &self.assignment, &stored);
-                return Some(self.commit(context, &seats, &stored, &tagged, &results));
+                let progress =
+                    self.commit_rows(context, job.id, &seats, &stored, &tagged, &results);
+                return Some(Transition::End(progress));
             }
             _ => return None,
         };
         self.step = step;
-        context.emit(MaintenanceEvent::Reshare(self.job, event));
-        None
+        Some(Transition::Step(MaintenanceEvent::Reshare(job.id, event)))
+    }
+}
+
+impl Attempt {
+    /// Returns the attempt at `task` as `job`, with the event that starts it.
+    pub(super) fn start(
+        context: &Context<'_>,
+        job: JobId,
+        campaign: &Campaign,
+        task: ReshareTask,
+        start: Start,
+        suspects: &Suspects,
+    ) -> (Self, MaintenanceEvent) {
+        let planner = Planner::new(context, campaign, &start, task.details.strategy, suspects);
+        let attempt = Self {
+            step: Step::Claiming(Round::open(context.now, job, planner.expected.iter().copied())),
+            campaign: campaign.status.id,
+            task,
+            planner,
+            repairs_missing_seats: campaign.status.purpose == Purpose::MissingSeats,
+            majority_ms: 0,
+            evidence: Evidence::default(),
+            assignment: Assignment::default(),
+        };
+        (attempt, MaintenanceEvent::Reshare(job, ReshareEvent::Started(Box::new(start))))
+    }
+
+    /// Adds the durations and the failure reports of the ended `job` to `progress` and `suspects`.
+    pub(super) fn record_evidence(
+        &self,
+        context: &Context<'_>,
+        job: &JobHeader,
+        progress: &mut Progress,
+        suspects: &mut Suspects,
+    ) {
+        progress.duration_ms = context.now.time_ms - job.started_at.time_ms;
+        progress.majority_ms = self.majority_ms;
+        if progress.moved_count < progress.planned_count {
+            progress.named_firms = self.evidence.count_reporters(context.network);
+        }
+        // Scattered delays must not add up to an eviction, so only a failed retry counts.
+        if self.task.retry.attempt_count > 0 && 2 * progress.moved_count < progress.planned_count {
+            suspects.record_complaints(context, job.started_at.height, &self.evidence);
+        }
+    }
+
+    /// Records the new holders that failed, since the next job would give the rows the same committees.
+    fn record_conflicts(
+        &self,
+        context: &mut Context<'_>,
+        aborted_committees: &[[AuditorId; COMMITTEE_SIZE]],
+        tag_results: &BTreeMap<AuditorId, TagResults>,
+    ) {
+        let (network, now_ms) = (context.network, context.now.time_ms);
+        // A Byzantine dealer can make an honest holder lack a row, so only a job without aborts counts it.
+        if aborted_committees.is_empty() {
+            let holders = self.evidence.incomplete_holders.iter();
+            let conflicts = holders.map(|&holder| Conflict::from_members(network, [holder]));
+            return context.fault_table.record_weak_evidence(now_ms, CommitteeKind::Row, conflicts);
+        }
+        let reports = tag_results.iter().map(|(&id, post)| (id, post.unresponsive.as_slice()));
+        let absent =
+            aborted_committees.iter().flatten().copied().filter(|id| !tag_results.contains_key(id));
+        let timeouts = list_timeout_conflicts(network, reports, absent);
+        let committees =
+            aborted_committees.iter().map(|&members| Conflict::from_members(network, members));
+        context.fault_table.record_aborts(now_ms, committees, timeouts);
     }
 
     /// Returns the positions of the plan that the auditors of at least 4 firms list. The 6 holders
@@ -211,16 +244,17 @@ impl Attempt {
         if sets.is_empty() {
             return PositionSet::default();
         }
-        let range = &self.piece.range;
+        let range = &self.task.range;
         let counts = count_firms_by_position(context.network, range.clone(), sets);
         let is_reported =
             |position: &u64| usize::from(counts[(position - range.start) as usize]) >= THRESHOLD;
         self.assignment.positions.iter().filter(is_reported).collect()
     }
 
-    fn commit(
+    fn commit_rows(
         &mut self,
         context: &mut Context<'_>,
+        job: JobId,
         seats: &NewSeats,
         stored: &BTreeMap<AuditorId, Stored>,
         tagged: &PositionSet,
@@ -234,24 +268,28 @@ impl Attempt {
         let unverified = forced.subtract(&forced.subtract(&positions));
         let failed_tags = self.list_reported(context, tag_results, |post| &post.failed);
         let aborted = seats.select_complete(tagged).subtract(&passed).subtract(&failed_tags);
-        self.evidence.obstructors = seats.list_obstructors(&aborted);
-        self.evidence.obstructors.retain(|&id| !context.is_silent(id) && !context.is_congested());
+        let has_failed =
+            positions.len() < self.assignment.positions.len() || self.repairs_missing_seats;
+        if has_failed && !context.is_congested() {
+            self.evidence.incomplete_holders = seats.list_most_absent();
+            self.evidence.incomplete_holders.retain(|&id| !context.is_unresponsive(id));
+            self.record_conflicts(context, &seats.list_committees(&aborted), tag_results);
+        }
         let progress = Progress {
             unverified_count: unverified.len() as u64,
             failed_tag_count: failed_tags.len() as u64,
             has_missing_seats: !missing.is_empty(),
-            ..self.summarize(positions.len())
+            ..self.summarize_job(positions.len())
         };
         let (generation, seed, excluded) =
             (*generation, seed.expect(PLAN_HAS_SEED), excluded.clone());
         let commit =
             Commit { generation, seed, excluded, positions, missing, unverified, failed_tags };
-        context
-            .emit(MaintenanceEvent::Reshare(self.job, ReshareEvent::Committed(Box::new(commit))));
+        context.emit(MaintenanceEvent::Reshare(job, ReshareEvent::Committed(Box::new(commit))));
         progress
     }
 
-    fn summarize(&self, moved_count: usize) -> Progress {
+    fn summarize_job(&self, moved_count: usize) -> Progress {
         let Assignment { positions, uncertain_count, stranded_count, may_miss_rows, .. } =
             &self.assignment;
         let exception_count = (positions.len() - moved_count) as u64 + uncertain_count;

@@ -17,7 +17,7 @@ pub(super) struct Evidence {
     /// The auditors that reported to the ledger and yet let a step time out.
     pub(super) absent: BTreeSet<AuditorId>,
     /// The new holders that left the most rows incomplete.
-    pub(super) obstructors: Vec<AuditorId>,
+    pub(super) incomplete_holders: Vec<AuditorId>,
     /// The new holders' reports, unless the network was the likelier cause of the failures.
     pub(super) reports: Vec<(AuditorId, Blame)>,
 }
@@ -33,11 +33,11 @@ impl Evidence {
                 reporters.entry(firm).or_default().extend(network.get_firm(*reporter));
             }
         }
-        // Every firm sees an absence or an obstruction.
+        // Every firm sees a missing post or acknowledgement.
         for firm in self
             .absent
             .iter()
-            .chain(&self.obstructors)
+            .chain(&self.incomplete_holders)
             .filter_map(|&auditor| network.get_firm(auditor))
         {
             reporters.insert(firm, network.firms().collect());

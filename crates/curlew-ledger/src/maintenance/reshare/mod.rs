@@ -8,11 +8,10 @@
 mod attempt;
 mod campaign;
 mod evidence;
-mod obstructors;
 mod planning;
-mod retry;
 mod seats;
 mod suspects;
+mod task;
 pub(super) mod version_1;
 mod window;
 
@@ -26,11 +25,12 @@ use curlew_messages::maintenance::reshare::{CampaignId, CampaignStatus, Purpose,
 use curlew_messages::maintenance::{JobId, Losses, MaintenanceEvent, TOTALS_START};
 use serde::{Deserialize, Serialize};
 
-use self::attempt::Attempt;
+use self::attempt::{Attempt, Environment};
 use self::campaign::Campaign;
 pub(crate) use self::campaign::Scope;
 use self::suspects::Suspects;
 use super::Context;
+use super::driver::JobDriver;
 use super::jobs::Access;
 use super::round::count_firms;
 
@@ -38,8 +38,8 @@ use super::round::count_firms;
 const MAX_RUNNING_JOB_COUNT: usize = 4;
 /// Missing seats are collected for this long, so that an outage starts few campaigns.
 const MISSING_SEAT_DELAY_MS: u64 = 5000;
-/// A campaign that has had no job for this many blocks goes first, whatever its priority, and
-/// among several the one that has waited longest.
+/// A campaign that has had no job for this many blocks is starved, and goes first whatever its
+/// priority.
 const MAX_STARVED_BLOCK_COUNT: u64 = 600;
 /// The number of finished campaigns that the status shows.
 const MAX_FINISHED_COUNT: usize = 32;
@@ -56,10 +56,12 @@ pub(crate) struct Resharing {
     pub(super) totals: Range<u64>,
     /// The losses that are not yet repaired.
     pub(super) losses: Losses,
+    /// The auditors that got no seat in the latest job that moved rows, in ascending order.
+    pub(super) latest_non_receivers: Vec<AuditorId>,
     last_campaign_id: u64,
     campaigns: BTreeMap<CampaignId, Campaign>,
     finished: VecDeque<CampaignStatus>,
-    attempts: BTreeMap<JobId, Attempt>,
+    attempts: JobDriver<Attempt>,
     suspects: Suspects,
     /// Ranges of transactions and of totals that cover the rows with only 6 acknowledged holders.
     missing_seats: [Option<Range<u64>>; 2],
@@ -74,10 +76,11 @@ impl Default for Resharing {
             flow_start: 1,
             totals: TOTALS_START..TOTALS_START,
             losses: Losses::default(),
+            latest_non_receivers: Vec::new(),
             last_campaign_id: 0,
             campaigns: BTreeMap::new(),
             finished: VecDeque::new(),
-            attempts: BTreeMap::new(),
+            attempts: JobDriver::default(),
             suspects: Suspects::default(),
             missing_seats: [None, None],
             missing_seats_due_ms: None,
@@ -95,12 +98,12 @@ impl Resharing {
     pub(crate) fn request_repair(&mut self, context: &Context<'_>, scope: Scope) -> CampaignId {
         // A running suspect that a checkpoint lacks could also stretch the repair to its timeouts.
         let is_lacking = |id: &AuditorId| {
-            scope.deadline.is_some() && scope.avoided.contains(id) && !context.is_silent(*id)
+            scope.deadline.is_some() && scope.avoided.contains(id) && !context.is_unresponsive(*id)
         };
         let suspect = self.suspects.list().into_iter().find(is_lacking);
         let id = self.start_campaign(context, Purpose::Request, scope, Losses::default());
         if let Some(firm) = suspect.and_then(|suspect| context.network.get_firm(suspect)) {
-            self.campaigns.entry(id).and_modify(|campaign| campaign.omit_firm_first(firm));
+            self.campaigns.entry(id).and_modify(|campaign| campaign.exclude_firm_first(firm));
         }
         id
     }
@@ -116,7 +119,7 @@ impl Resharing {
     }
 
     /// Starts no further job of `campaign`.
-    pub(crate) fn cancel(&mut self, campaign: CampaignId) {
+    pub(crate) fn cancel_campaign(&mut self, campaign: CampaignId) {
         self.campaigns.remove(&campaign);
     }
 
@@ -203,32 +206,36 @@ impl Resharing {
         auditor: AuditorId,
         post: ResharePost,
     ) {
-        if let Some(attempt) = self.attempts.get_mut(&job) {
-            attempt.apply_post(context, auditor, post);
-        }
+        self.attempts.apply_post(context, job, auditor, post);
     }
 
     pub(super) fn apply_beacon(&mut self, beacon: Digest) {
-        self.attempts.values_mut().for_each(|attempt| attempt.apply_beacon(beacon));
+        self.attempts.apply_beacon(beacon);
     }
 
     /// Advances the running jobs, and finishes the campaigns that are done.
     pub(super) fn advance_jobs(&mut self, context: &mut Context<'_>) {
         let now_ms = context.now.time_ms;
-        self.suspects.expire(now_ms);
-        let corrupt = self.list_corrupt();
-        for (job, mut attempt) in std::mem::take(&mut self.attempts) {
-            let Some(progress) = attempt.advance(context, &mut self.suspects, &corrupt) else {
-                self.attempts.insert(job, attempt);
-                continue;
-            };
-            if progress.has_missing_seats {
-                self.record_missing_seats(attempt.piece.range.clone());
+        self.suspects.remove_expired(now_ms);
+        let mut environment =
+            Environment { corrupt: self.list_corrupt(), suspects: &mut self.suspects };
+        let mut ended = Vec::new();
+        self.attempts = std::mem::take(&mut self.attempts).advance_jobs(
+            context,
+            &mut environment,
+            |_, job, attempt, progress| ended.push((job, attempt, progress)),
+        );
+        for (job, attempt, mut progress) in ended {
+            attempt.record_evidence(context, &job, &mut progress, &mut self.suspects);
+            if progress.moved_count > 0 {
+                self.latest_non_receivers = attempt.assignment.excluded;
             }
-            context.end_job(job);
+            if progress.has_missing_seats {
+                self.record_missing_seats(attempt.task.range.clone());
+            }
             if let Some(campaign) = self.campaigns.get_mut(&attempt.campaign) {
                 campaign.running_job_count -= 1;
-                campaign.record_progress(context, attempt.piece, &progress);
+                campaign.record_progress(context, attempt.task, &progress);
             }
         }
         for (_, campaign) in self.campaigns.extract_if(.., |_, campaign| campaign.is_finished()) {
@@ -249,15 +256,14 @@ impl Resharing {
     pub(super) fn start_priority_jobs(&mut self, context: &mut Context<'_>) {
         // Only a checkpoint has asked for a lock so far. A liar can stretch a retry to several
         // timeouts, and the checkpoint requests those of its rows that it needs.
-        let is_preempted = |&job: &JobId, attempt: &mut Attempt| {
+        let is_preempted = |context: &Context<'_>, job, attempt: &Attempt| {
             attempt.repairs_missing_seats
-                && attempt.piece.retries.attempt_count > 0
+                && attempt.task.retry.attempt_count > 0
                 && context.jobs.is_blocking(job)
         };
-        for (job, attempt) in Vec::from_iter(self.attempts.extract_if(.., is_preempted)) {
-            context.end_job(job);
+        for attempt in self.attempts.cancel_jobs(context, is_preempted) {
             if let Some(campaign) = self.campaigns.get_mut(&attempt.campaign) {
-                campaign.return_piece(attempt.piece);
+                campaign.return_task(attempt.task);
             }
         }
         self.start_campaign_jobs(context, true);
@@ -273,7 +279,9 @@ impl Resharing {
         let height = context.now.height;
         let get_rank = |campaign: &Campaign| match campaign.last_start_height {
             _ if campaign.has_deadline() => 0,
-            last_height if height - last_height > MAX_STARVED_BLOCK_COUNT => last_height,
+            last_height if height - last_height > MAX_STARVED_BLOCK_COUNT => {
+                campaign.get_queue_height()
+            }
             _ => u64::MAX,
         };
         let mut campaigns: Vec<_> = self.campaigns.values_mut().collect();
@@ -282,19 +290,19 @@ impl Resharing {
         for campaign in campaigns {
             // Jobs start a block apart, so that their steps interleave. Congestion causes missing
             // seats, so repairing them at once would make it worse.
-            if self.attempts.len() < MAX_RUNNING_JOB_COUNT
+            if self.attempts.job_count() < MAX_RUNNING_JOB_COUNT
                 && campaign.has_room_for_job()
                 && (campaign.is_urgent() || !context.is_congested())
-                && let Some((piece, job)) =
-                    campaign.take_piece(context, self.flow_start, |context, piece| {
-                        context.start_job(Access::Write, vec![piece.range.clone()])
+                && let Some((task, job)) =
+                    campaign.take_task(context, self.flow_start, |context, task| {
+                        context.start_job(Access::Write, vec![task.range.clone()])
                     })
             {
                 (campaign.running_job_count, campaign.last_start_height) =
                     (campaign.running_job_count + 1, height);
-                let start = campaign.create_start(&piece, &self.losses, self.flow_start);
-                let attempt = Attempt::start(context, job, campaign, piece, start, &self.suspects);
-                self.attempts.insert(job, attempt);
+                let start = campaign.create_start(&task, &self.losses, self.flow_start);
+                let attempt = Attempt::start(context, job, campaign, task, start, &self.suspects);
+                self.attempts.add_job(context, job, attempt);
             }
         }
     }
@@ -319,11 +327,6 @@ impl Resharing {
     pub(super) fn list_campaigns(&self) -> Vec<CampaignStatus> {
         let running = self.campaigns.values().map(|campaign| &campaign.status);
         running.chain(&self.finished).cloned().collect()
-    }
-
-    /// The auditors that resharing has found to lie, in ascending order.
-    pub(super) fn list_evicted(&self, network: &Network) -> Vec<AuditorId> {
-        self.suspects.list_evicted(network)
     }
 
     pub(super) fn list_suspects(&self, network: &Network) -> Vec<(AuditorId, bool)> {

@@ -1,7 +1,6 @@
 //! Turns the claims of a job into its plan: which rows move, who holds them and who gets seats.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use curlew_crypto::{COMMITTEE_SIZE, Digest, THRESHOLD};
 use curlew_messages::NodeId;
@@ -11,12 +10,16 @@ use curlew_messages::maintenance::{PositionSet, count_firms_by_position};
 use curlew_messages::roster::Status;
 use serde::{Deserialize, Serialize};
 
-use super::campaign::{Campaign, Piece};
-use super::retry::Strategy;
+use super::campaign::Campaign;
 use super::suspects::Suspects;
+use super::task::{ReshareTask, Strategy};
 use crate::maintenance::Context;
-use crate::maintenance::round::{count_firms, is_credible_remnant};
+use crate::maintenance::faults::{CommitteeKind, Query, Selection};
+use crate::maintenance::round::{count_firms, is_credible_partial_claim};
 
+/// The most firms that the fault table excludes from the fixed placement. Each exclusion exposes rows
+/// to a further committee.
+const MAX_EXCLUDED_FIRM_COUNT: usize = 3;
 pub(super) const PLAN_HAS_SEED: &str = "the beacon of the plan precedes the next block";
 
 pub(super) type Claims = BTreeMap<AuditorId, PositionSet>;
@@ -29,15 +32,15 @@ pub(super) struct Assignment {
     /// The holders and the receivers.
     pub(super) participants: Vec<AuditorId>,
     pub(super) generation: u64,
-    /// That of the placement, or `None` until the plan's beacon gives it.
+    /// The seed of the placement, or `None` until the plan's beacon gives it.
     pub(super) seed: Option<Digest>,
     /// Positions with too few claims that absent auditors could complete.
     pub(super) uncertain_count: u64,
     pub(super) stranded_count: u64,
     /// Whether so many firms are absent that a row could have no claim at all.
     pub(super) may_miss_rows: bool,
-    /// The end of the range, if the job leaves that to another.
-    pub(super) remainder: Option<Range<u64>>,
+    /// The part of the task that exceeds the job's size limit.
+    pub(super) remainder: Option<ReshareTask>,
 }
 
 /// What is fixed at the start of a job.
@@ -72,9 +75,9 @@ impl Planner {
     ) -> Self {
         let (network, selector) = (context.network, &start.selector);
         let mut evicted = suspects.list_evicted(network);
-        evicted.retain(|_| strategy != Strategy::Lenient);
+        evicted.retain(|_| strategy != Strategy::IncludeAll);
         let is_available = |&id: &AuditorId| {
-            is_active(context, id) && !context.is_silent(id) && !evicted.contains(&id)
+            is_active(context, id) && !context.is_unresponsive(id) && !evicted.contains(&id)
         };
         let needs_evicted_receivers =
             !can_form_committee(context, &network.auditors().filter(is_available).collect());
@@ -93,26 +96,27 @@ impl Planner {
         }
     }
 
-    /// Returns no plan if nothing can move. It cuts `piece` at the job's size limit. The `corrupt`
+    /// Returns no plan if nothing can move. It cuts `task` at the job's size limit. The `corrupt`
     /// auditors have reported corrupt rows that are not repaired yet.
     pub(super) fn create_plan(
         &self,
         context: &Context<'_>,
-        piece: &mut Piece,
+        task: &mut ReshareTask,
         mut claims: Claims,
         suspects: &Suspects,
         corrupt: &[AuditorId],
     ) -> (Assignment, Option<Plan>) {
-        let (network, retries) = (context.network, piece.retries.clone());
-        let is_omitted = |&id: &AuditorId| {
-            network.get_firm(id).map(Strategy::Omitting) == Some(retries.strategy)
-        };
-        let receivers = self.select_receivers(context, piece, &claims, suspects, is_omitted);
+        let (network, strategy) = (context.network, task.details.strategy);
+        let is_in_excluded_firm =
+            |&id: &AuditorId| network.get_firm(id).map(Strategy::ExcludeFirm) == Some(strategy);
+        let receivers =
+            self.select_receivers(context, task, &claims, suspects, is_in_excluded_firm);
         claims.retain(|id, _| !self.evicted.contains(id));
-        let omitted: Vec<_> = (claims.extract_if(.., |id, set| is_omitted(id) && !set.is_empty()))
-            .map(|(id, _)| id)
-            .collect();
-        let mut assignment = self.count_claims(context, piece, &claims, corrupt);
+        let excluded_holders: Vec<_> = (claims
+            .extract_if(.., |id, set| is_in_excluded_firm(id) && !set.is_empty()))
+        .map(|(id, _)| id)
+        .collect();
+        let mut assignment = self.count_claims(context, task, &claims, corrupt);
         let Some(receivers) = receivers.filter(|_| !assignment.positions.is_empty()) else {
             return (assignment, None);
         };
@@ -135,12 +139,12 @@ impl Planner {
             non_holders,
             partial_claims,
             excluded: assignment.excluded.clone(),
-            is_diagnostic: retries.attempt_count > 0 || !suspects.is_empty(),
-            suspects: if retries.strategy == Strategy::Lenient { Vec::new() } else { suspects },
+            is_diagnostic: task.retry.attempt_count > 0 || !suspects.is_empty(),
+            suspects: if strategy == Strategy::IncludeAll { Vec::new() } else { suspects },
             evicted: self.evicted.clone(),
-            ambiguous: [&self.ambiguous[..], &omitted].concat(),
-            urgency: if omitted.is_empty() { self.urgency } else { Urgency::Normal },
-            receive_timeout_ms: retries.get_receive_timeout(),
+            ambiguous: [&self.ambiguous[..], &excluded_holders].concat(),
+            urgency: if excluded_holders.is_empty() { self.urgency } else { Urgency::Normal },
+            receive_timeout_ms: task.get_receive_timeout(),
         };
         assignment.seed = (!plan.is_redrawn(&self.selector)).then(|| network.id());
         (assignment, Some(plan))
@@ -149,11 +153,11 @@ impl Planner {
     fn count_claims(
         &self,
         context: &Context<'_>,
-        piece: &mut Piece,
+        task: &mut ReshareTask,
         claims: &Claims,
         corrupt: &[AuditorId],
     ) -> Assignment {
-        let (network, range) = (context.network, piece.range.clone());
+        let (network, range) = (context.network, task.range.clone());
         let absent =
             self.expected.iter().chain(&self.evicted).filter(|id| !claims.contains_key(id));
         let absent_firm_count = count_firms(network, absent.clone().copied());
@@ -167,22 +171,21 @@ impl Planner {
                 0 => {}
                 // The claims are cheap, so the range can be far longer than a job is able to move.
                 THRESHOLD.. if positions.len() == self.max_row_count => {
-                    assignment.remainder =
-                        Some(position..std::mem::replace(&mut piece.range.end, position));
+                    assignment.remainder = task.split_off(position);
                     break;
                 }
                 THRESHOLD.. => positions.push(position),
                 _ if count + absent_firm_count >= THRESHOLD => assignment.uncertain_count += 1,
                 _ => {
                     assignment.stranded_count +=
-                        u64::from(is_credible_remnant(count, missing_firm_count));
+                        u64::from(is_credible_partial_claim(count, missing_firm_count));
                 }
             }
         }
         // Only a leaver's own word keeps it from retiring, or any liar could.
         if !self.selector.avoided.is_empty() {
             let held = self.selector.avoided.iter().filter_map(|auditor| claims.get(auditor));
-            let held = held.flat_map(|set| set.iter_range(piece.range.clone()));
+            let held = held.flat_map(|set| set.iter_range(task.range.clone()));
             assignment.stranded_count =
                 held.filter(|position| positions.binary_search(position).is_err()).count() as u64;
         }
@@ -198,44 +201,41 @@ impl Planner {
     fn select_receivers(
         &self,
         context: &Context<'_>,
-        piece: &Piece,
+        task: &ReshareTask,
         claims: &Claims,
         suspects: &Suspects,
-        is_omitted: impl Fn(&AuditorId) -> bool,
+        is_in_excluded_firm: impl Fn(&AuditorId) -> bool,
     ) -> Option<BTreeSet<AuditorId>> {
-        let suspected = suspects.list();
         // Each class gets seats only if the ones before it span too few firms.
         let get_class = |id: &AuditorId| match id {
-            _ if self.evicted.contains(id) => 4,
-            _ if self.selector.avoided.contains(id) => 3,
-            _ if is_omitted(id) => 2,
-            _ => usize::from(suspected.contains(id) || context.suspended.contains(id)),
+            _ if self.evicted.contains(id) => 3,
+            _ if self.selector.avoided.contains(id) => 2,
+            _ => usize::from(is_in_excluded_firm(id)),
         };
-        // A request avoids auditors on a hint, which must not keep rows with an evicted holder.
-        let last_class = if self.evicted.is_empty() { 2 } else { 4 };
+        // A request avoids auditors without proof, which must not keep rows with an evicted holder.
+        let last_class = if self.evicted.is_empty() { 1 } else { 3 };
         let active = claims.keys().copied().filter(|&id| is_active(context, id));
-        let mut receivers = (0..=last_class)
+        let receivers = (0..=last_class)
             .map(|class| active.clone().filter(|id| get_class(id) <= class).collect())
             .find(|receivers| can_form_committee(context, receivers))?;
-        let mut remove_if_dispensable = |is_removed: &dyn Fn(AuditorId) -> bool| {
-            let others =
-                BTreeSet::iter(&receivers).copied().filter(|&id| !is_removed(id)).collect();
-            if can_form_committee(context, &others) {
-                receivers = others;
-            }
-        };
+
+        let is_for_reaudit = self.selector.positions.is_some();
+        let max_firm_count = if is_for_reaudit { usize::MAX } else { MAX_EXCLUDED_FIRM_COUNT };
+        let mut selection = Selection::new(context.network, receivers, max_firm_count);
+        let alternatives = context
+            .fault_table
+            .exclude_hitting_set(&mut selection, Query::for_seats(CommitteeKind::Row));
+        let suspected = suspects.list();
+        selection.exclude_group(|id| suspected.contains(&id));
+        selection.exclude_group(|id| context.suspended.contains(&id));
         // Without its accusers, a holder that withholds its value must choose new ones, or send it.
-        if piece.retries.failure_count > 0 && piece.retries.strategy != Strategy::Lenient {
+        if task.retry.failure_count > 0 && task.details.strategy != Strategy::IncludeAll {
             let holders = claims.iter().filter(|(_, set)| !set.is_empty());
             for firm in holders.flat_map(|(&holder, _)| suspects.list_complainants(holder)) {
-                remove_if_dispensable(&|id| context.network.get_firm(id) == Some(firm));
+                selection.exclude_group(|id| context.network.get_firm(id) == Some(firm));
             }
         }
-        for obstructor in suspects.obstructors.iter() {
-            let firm = context.network.get_firm(obstructor);
-            remove_if_dispensable(&|id| context.network.get_firm(id) == firm);
-            remove_if_dispensable(&|id| id == obstructor);
-        }
-        Some(receivers)
+        selection.exclude_candidates(alternatives);
+        Some(selection.list_auditors())
     }
 }

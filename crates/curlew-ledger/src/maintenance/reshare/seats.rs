@@ -1,6 +1,6 @@
 //! Which new holders of a job have stored which rows.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
 use curlew_messages::genesis::AuditorId;
@@ -9,6 +9,7 @@ use curlew_messages::maintenance::reshare::{Placement, Stored};
 use curlew_messages::{ACCEPTANCE_QUORUM, Network};
 
 use super::planning::{Assignment, PLAN_HAS_SEED};
+use crate::maintenance::faults::{MAX_SAMPLE_COUNT, sample_evenly};
 
 pub(super) struct NewSeats {
     placement: Placement,
@@ -65,24 +66,22 @@ impl NewSeats {
         (positions.subtract(&PositionSet::from_ascending(&failed)), missing.collect())
     }
 
-    /// Returns the new holders with the most seats in rows whose check of the tags is `aborted`, and
-    /// those that most often lack a row that 4 others have stored.
-    ///
-    /// The two are counted apart. A lying dealer can make an honest holder lack a row, and in a sum
-    /// that holder would outrank the liar that aborts every check.
-    pub(super) fn list_obstructors(&self, aborted: &PositionSet) -> Vec<AuditorId> {
-        let absences = self.absences.values().filter(|ids| COMMITTEE_SIZE - ids.len() >= THRESHOLD);
-        let seats = aborted.iter().flat_map(|at| self.placement.get_committee(at).auditors());
-        let mut obstructors = select_most_frequent(seats);
-        obstructors.extend(select_most_frequent(absences.flatten().copied()));
-        obstructors.into_iter().collect()
+    /// Returns the committees of a sample of the `aborted` rows.
+    pub(super) fn list_committees(
+        &self,
+        aborted: &PositionSet,
+    ) -> Vec<[AuditorId; COMMITTEE_SIZE]> {
+        let sample = sample_evenly(aborted.len(), aborted.iter(), MAX_SAMPLE_COUNT);
+        sample.map(|position| self.placement.get_committee(position).auditors()).collect()
     }
-}
 
-fn select_most_frequent(auditors: impl Iterator<Item = AuditorId>) -> BTreeSet<AuditorId> {
-    let mut counts = BTreeMap::<_, usize>::new();
-    auditors.for_each(|id| *counts.entry(id).or_default() += 1);
-    let max_count = counts.values().max().copied();
-    counts.retain(|_, count| Some(*count) == max_count);
-    counts.into_keys().collect()
+    /// Returns the new holders that most often lack a row that 4 others have stored.
+    pub(super) fn list_most_absent(&self) -> Vec<AuditorId> {
+        let absences = self.absences.values().filter(|ids| COMMITTEE_SIZE - ids.len() >= THRESHOLD);
+        let mut counts = BTreeMap::<_, usize>::new();
+        absences.flatten().for_each(|&id| *counts.entry(id).or_default() += 1);
+        let max_count = counts.values().max().copied();
+        counts.retain(|_, count| Some(*count) == max_count);
+        counts.into_keys().collect()
+    }
 }

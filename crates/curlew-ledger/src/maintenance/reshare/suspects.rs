@@ -14,12 +14,10 @@ use curlew_messages::maintenance::reshare::Blame;
 use serde::{Deserialize, Serialize};
 
 use super::evidence::Evidence;
-use super::obstructors::Obstructors;
 use crate::maintenance::Context;
+use crate::maintenance::faults::{Conflict, EVIDENCE_LIFETIME_MS, count_disjoint_conflicts};
 use crate::maintenance::round::{MAX_LYING_FIRM_COUNT, collect_confirmed, count_firms};
 
-/// How long the ledger remembers an auditor after the last job that pointed to it.
-pub(super) const SUSPICION_LIFETIME_MS: u64 = 600_000;
 /// An honest auditor that crashes within a job is accused once.
 const EVICTION_ACCUSATION_COUNT: u32 = 2;
 /// The honest firms among 4 that report an item, if 2 lie.
@@ -52,17 +50,6 @@ struct Complaints {
 pub(super) struct Suspects {
     suspects: BTreeMap<AuditorId, Suspect>,
     complaints: BTreeMap<AuditorId, Complaints>,
-    pub(super) obstructors: Obstructors,
-}
-
-/// The fields of [`Suspects`] in format version 1.
-#[derive(Deserialize)]
-pub(super) struct SuspectsVersion1(BTreeMap<AuditorId, Suspect>, BTreeMap<AuditorId, Complaints>);
-
-impl From<SuspectsVersion1> for Suspects {
-    fn from(SuspectsVersion1(suspects, complaints): SuspectsVersion1) -> Self {
-        Self { suspects, complaints, obstructors: Obstructors::default() }
-    }
 }
 
 impl Suspects {
@@ -94,8 +81,7 @@ impl Suspects {
         self.complaints.get(&auditor).into_iter().flat_map(|it| it.firms.iter().copied())
     }
 
-    pub(super) fn expire(&mut self, now_ms: u64) {
-        self.obstructors.remove_expired(now_ms);
+    pub(super) fn remove_expired(&mut self, now_ms: u64) {
         self.complaints.retain(|_, complaints| now_ms < complaints.expiry_ms);
         self.suspects.retain(|_, suspect| now_ms < suspect.expiry_ms);
     }
@@ -120,7 +106,9 @@ impl Suspects {
         let disputes = list_reported(context, reports, THRESHOLD, |blame| &blame.disputes);
         let are_suspects_credible =
             count_firms(context.network, suspected.iter().copied()) < THRESHOLD;
-        let are_disputes_credible = count_disjoint_disputes(context.network, &disputes) < THRESHOLD;
+        let to_conflict = |&(holder, dealer)| Conflict::new(context.network, [holder], [dealer]);
+        let are_disputes_credible =
+            count_disjoint_conflicts(&Vec::from_iter(disputes.iter().map(to_conflict))) < THRESHOLD;
         for auditor in suspected.into_iter().filter(|_| are_suspects_credible) {
             self.add_suspect(context, auditor);
         }
@@ -158,7 +146,7 @@ impl Suspects {
             complaints.is_ambiguous |= is_ambiguous;
             // Repeating a complaint does not keep the others alive.
             if complaints.firms.insert(firm) {
-                complaints.expiry_ms = context.now.time_ms + SUSPICION_LIFETIME_MS;
+                complaints.expiry_ms = context.now.time_ms + EVIDENCE_LIFETIME_MS;
             }
         }
         let complete = self.complaints.extract_if(.., |_, it| it.firms.len() >= THRESHOLD);
@@ -176,7 +164,7 @@ impl Suspects {
         start_height: u64,
         absent: impl Iterator<Item = AuditorId>,
     ) -> Vec<AuditorId> {
-        let absent: Vec<_> = absent.filter(|&auditor| !context.is_silent(auditor)).collect();
+        let absent: Vec<_> = absent.filter(|&auditor| !context.is_unresponsive(auditor)).collect();
         if context.is_congested()
             || count_firms(context.network, absent.iter().copied()) > MAX_LYING_FIRM_COUNT
         {
@@ -207,21 +195,9 @@ impl Suspects {
 
     fn add_suspect(&mut self, context: &Context<'_>, auditor: AuditorId) -> &mut Suspect {
         let suspect = self.suspects.entry(auditor).or_default();
-        suspect.expiry_ms = context.now.time_ms + SUSPICION_LIFETIME_MS;
+        suspect.expiry_ms = context.now.time_ms + EVIDENCE_LIFETIME_MS;
         suspect
     }
-}
-
-/// Returns a number of `disputes` that have no firm in common, so that each needs a liar of its own.
-fn count_disjoint_disputes(network: &Network, disputes: &[(AuditorId, AuditorId)]) -> usize {
-    let mut involved = BTreeSet::new();
-    for &(participant, dealer) in disputes {
-        let firms = [participant, dealer].map(|auditor| network.get_firm(auditor));
-        if firms.iter().all(|firm| !involved.contains(firm)) {
-            involved.extend(firms);
-        }
-    }
-    involved.len() / 2
 }
 
 /// Returns the items that `min_firm_count` firms report. With 4, one is honest, so the ids are valid.

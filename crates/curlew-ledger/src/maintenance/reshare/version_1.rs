@@ -8,7 +8,7 @@ use curlew_messages::maintenance::Losses;
 use curlew_messages::maintenance::reshare::CampaignStatus;
 use serde::Deserialize;
 
-use super::suspects::SuspectsVersion1;
+use super::suspects::Suspects;
 
 #[derive(Deserialize)]
 pub(crate) struct Resharing {
@@ -20,7 +20,7 @@ pub(crate) struct Resharing {
     _campaigns: Vec<Unfinished>,
     finished: VecDeque<CampaignStatus>,
     _attempts: Vec<Unfinished>,
-    suspects: SuspectsVersion1,
+    suspects: Suspects,
     _missing_seats: [Option<Unfinished>; 2],
     missing_seats_due_ms: Option<u64>,
     last_refresh_ms: u64,
@@ -33,11 +33,12 @@ impl From<Resharing> for super::Resharing {
             flow_start: old.flow_start,
             totals: old.totals,
             losses: old.losses,
+            latest_non_receivers: Vec::new(),
             last_campaign_id: old.last_campaign_id,
             campaigns: Default::default(),
             finished: old.finished,
             attempts: Default::default(),
-            suspects: old.suspects.into(),
+            suspects: old.suspects,
             missing_seats: Default::default(),
             missing_seats_due_ms: old.missing_seats_due_ms,
             last_refresh_ms: old.last_refresh_ms,

@@ -1,40 +1,46 @@
-//! How much work a campaign has in progress.
-//!
-//! Auditors that are given more than they can do within a receive timeout take each other for silent,
-//! and the retries and suspects that follow add work. So the window follows the speed of the jobs.
+//! The number and the size of the jobs that a campaign runs concurrently.
 
 use curlew_crypto::COMMITTEE_SIZE;
 use curlew_messages::Network;
 use serde::{Deserialize, Serialize};
 
 use super::MAX_RUNNING_JOB_COUNT;
+use crate::maintenance::driver::{Pace, SizeController};
 
 /// The number of records that one auditor receives in a job of the full size. It bounds the job's
 /// memory and amortizes its messages, of which every pair of auditors exchanges two.
 const FULL_JOB_ROW_COUNT: u64 = 10_240;
 /// The window is counted in these fractions of such a job.
-const UNITS_PER_JOB: usize = 4;
+const UNITS_PER_JOB: u64 = 4;
 /// While one job waits for the ledger, the other computes. Below this, jobs get smaller, not fewer.
-const MIN_JOB_COUNT: usize = 2;
+const MIN_JOB_COUNT: u64 = 2;
 /// A job that is faster than this widens the window.
 const FAST_JOB_MS: u64 = 2000;
 /// One that is slower than this reduces the number of jobs; twice as slow, their size too.
 const SLOW_JOB_MS: u64 = 3500;
+const UNIT_COUNT: SizeController = SizeController {
+    min_size: MIN_JOB_COUNT,
+    initial_size: MIN_JOB_COUNT * UNITS_PER_JOB,
+    max_size: MAX_RUNNING_JOB_COUNT as u64 * UNITS_PER_JOB,
+    fast_percent: 150,
+    slow_percent: 75,
+    overloaded_percent: 50,
+};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Window {
-    unit_count: usize,
+    unit_count: u64,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { unit_count: MIN_JOB_COUNT * UNITS_PER_JOB }
+        Self { unit_count: UNIT_COUNT.initial_size }
     }
 }
 
 impl Window {
     pub(super) fn get_job_count(&self) -> usize {
-        (self.unit_count / UNITS_PER_JOB).max(MIN_JOB_COUNT)
+        (self.unit_count / UNITS_PER_JOB).max(MIN_JOB_COUNT) as usize
     }
 
     /// Returns the number of rows that one job should move.
@@ -42,29 +48,23 @@ impl Window {
         // A flow has one element for each member, and the smallest record has 5 elements.
         let member_count = network.member_count() as u64;
         let size_factor = if has_flows { 1 + member_count.div_ceil(5) } else { 1 };
-        let row_count =
-            FULL_JOB_ROW_COUNT * self.get_job_unit_count() as u64 / UNITS_PER_JOB as u64;
+        let row_count = FULL_JOB_ROW_COUNT * self.get_job_unit_count() / UNITS_PER_JOB;
         row_count * network.auditors().count() as u64 / COMMITTEE_SIZE as u64 / size_factor
     }
 
     /// Records a job whose rounds took two thirds of the auditors `majority_ms` in all. Unlike the
     /// job's duration, that does not include the delay of a few liars or their victims.
     pub(super) fn record_job(&mut self, majority_ms: u64) {
-        let Self { unit_count } = *self;
-        let initial_count = Self::default().unit_count;
-        self.unit_count = if majority_ms < FAST_JOB_MS {
-            unit_count + (unit_count / 2).min(UNITS_PER_JOB)
-        } else if majority_ms > 2 * SLOW_JOB_MS {
-            unit_count / 2
-        } else if majority_ms > SLOW_JOB_MS && unit_count > initial_count {
-            initial_count.max(unit_count - UNITS_PER_JOB)
-        } else {
-            unit_count
-        }
-        .clamp(MIN_JOB_COUNT, MAX_RUNNING_JOB_COUNT * UNITS_PER_JOB);
+        let pace = match majority_ms {
+            ..FAST_JOB_MS => Pace::Fast,
+            FAST_JOB_MS..=SLOW_JOB_MS => Pace::Normal,
+            _ if majority_ms <= 2 * SLOW_JOB_MS => Pace::Slow,
+            _ => Pace::Overloaded,
+        };
+        self.unit_count = UNIT_COUNT.adapt_size(self.unit_count, pace);
     }
 
-    fn get_job_unit_count(&self) -> usize {
+    fn get_job_unit_count(&self) -> u64 {
         (self.unit_count / MIN_JOB_COUNT).min(UNITS_PER_JOB)
     }
 }

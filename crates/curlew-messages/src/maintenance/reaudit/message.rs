@@ -103,8 +103,8 @@ pub enum ReauditPost {
     Vote {
         /// The signed verdicts.
         vote: Vote,
-        /// The peers of which a message was missing or malformed.
-        silent: Vec<AuditorId>,
+        /// The peers whose message was missing or malformed, in the first round with such a failure.
+        unresponsive: Vec<AuditorId>,
     },
 }
 

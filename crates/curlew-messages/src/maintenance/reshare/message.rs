@@ -59,7 +59,7 @@ pub struct Plan {
     /// hold none of the others.
     pub partial_claims: Vec<(AuditorId, PositionSet)>,
     /// The auditors that count as absent on evidence that 2 liars could have fabricated: some
-    /// evicted ones (see [`Blame::ambiguous`]), and those that only this attempt omits.
+    /// evicted ones (see [`Blame::ambiguous`]), and those that only this attempt excludes.
     pub ambiguous: Vec<AuditorId>,
     /// What happens to a row with 4 running holders and a fifth that is only away.
     pub urgency: Urgency,
@@ -98,7 +98,7 @@ pub enum Urgency {
 pub struct Commit {
     /// The height of the plan, which is the generation of the new shares.
     pub generation: u64,
-    /// That of the [`Placement`](super::Placement): the network's id, or the beacon of the plan.
+    /// The seed of the [`Placement`](super::Placement): the network's id, or the beacon of the plan.
     pub seed: Digest,
     /// [`Plan::excluded`].
     pub excluded: Vec<AuditorId>,
@@ -186,6 +186,8 @@ pub struct TagResults {
     pub passed: PositionSet,
     /// The rows with a tag that does not match.
     pub failed: PositionSet,
+    /// The peers whose message was missing or malformed, in the first round with such a failure.
+    pub unresponsive: Vec<AuditorId>,
 }
 
 /// An auditor's answer to a [`ReshareEvent`].
@@ -197,6 +199,8 @@ pub enum ResharePost {
     Frozen,
     /// The auditor has checked and stored its new rows.
     Stored(Box<Stored>),
+    /// The passed and the failed rows of format version 1. The ledger ignores it.
+    TagsCheckedV1(PositionSet, PositionSet),
     /// The auditor has checked the tags.
     TagsChecked(TagResults),
 }

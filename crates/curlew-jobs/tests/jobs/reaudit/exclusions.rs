@@ -1,0 +1,69 @@
+//! Re-audits finish because their rows move to committees without the Byzantine auditors.
+
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::PostBody;
+use curlew_messages::maintenance::reaudit::ReauditPost;
+use curlew_sim::JobBehaviour::{self, TamperedFragments, WithheldFragments};
+use curlew_sim::JobLiar;
+
+use super::*;
+use crate::support::sweep_seeds;
+
+/// Each of `byzantine` is an auditor's index, its behaviour and the probability of a deviation. The
+/// links have so much jitter that honest auditors miss deadlines after they have waited for one.
+fn assert_reaudit_finishes(
+    seed: u64,
+    auditor_counts: &[usize],
+    byzantine: [(u16, JobBehaviour, f64); 2],
+) {
+    let job_liars = byzantine.map(|(index, behaviour, probability)| {
+        (AuditorId(index), JobLiar { behaviour, probability })
+    });
+    let mut simulation = start_with_new_policy(Config {
+        auditor_counts: auditor_counts.to_vec(),
+        job_liars: job_liars.into(),
+        max_link_delay_ms: 60,
+        ..Config::new(seed, auditor_counts.len())
+    });
+    assert_reaudit_is_exact(&mut simulation, Rule::CounterpartyLimit, PAYMENT_COUNT);
+}
+
+#[test]
+fn reaudit_excludes_two_auditors_that_withhold_some_messages() {
+    sweep_seeds(&[0], |seed| {
+        let byzantine = [(9, WithheldFragments, 0.05), (10, WithheldFragments, 0.3)];
+        assert_reaudit_finishes(seed, &[1, 2, 1, 1, 1, 2, 1, 1, 1, 2, 1], byzantine);
+    });
+}
+
+#[test]
+fn reaudit_excludes_two_withholding_firms_when_only_two_are_spare() {
+    sweep_seeds(&[0], |seed| {
+        let byzantine = [(5, WithheldFragments, 1.0), (6, WithheldFragments, 0.05)];
+        assert_reaudit_finishes(seed, &[1, 1, 1, 2, 1, 1, 1, 2, 1], byzantine);
+    });
+}
+
+#[test]
+fn reaudit_excludes_a_withholding_auditor_although_another_makes_honest_ones_suspects() {
+    sweep_seeds(&[0, 3], |seed| {
+        let byzantine = [(0, WithheldFragments, 0.05), (1, TamperedFragments, 0.3)];
+        assert_reaudit_finishes(seed, &[2, 1, 1, 1, 1, 2, 1, 2], byzantine);
+    });
+}
+
+#[test]
+fn reaudit_excludes_auditors_that_deny_their_rows() {
+    sweep_seeds(&[0, 1], |seed| {
+        let mut simulation = start_with_new_policy(Config::new(seed, 9));
+        simulation.set_post_filter(|post| {
+            if let (AuditorId(3 | 7), PostBody::Reaudit(ReauditPost::Claim(claim))) =
+                (post.auditor, &mut post.body)
+            {
+                claim.positions = Default::default();
+            }
+            true
+        });
+        assert_reaudit_is_exact(&mut simulation, Rule::Sanctions, PAYMENT_COUNT);
+    });
+}

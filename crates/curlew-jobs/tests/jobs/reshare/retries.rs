@@ -1,0 +1,74 @@
+//! Repairs of many losses finish although some of their jobs fail repeatedly.
+
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::message::Message;
+use curlew_messages::{NodeId, codec};
+use curlew_rules::MemberId;
+use curlew_sim::{Config, DiskState, Fault, JobBehaviour, JobLiar, Simulation};
+
+use super::support::*;
+use crate::support::sweep_seeds;
+
+/// Settles `payment_count` payments in separate blocks, so that their committees are independent.
+fn submit_separately(simulation: &mut Simulation, payment_count: usize) {
+    for _ in 0..payment_count {
+        simulation.submit_payments(MemberId(0), 1, 3);
+        simulation.run_for(300);
+    }
+    simulation.run_for(5000);
+}
+
+fn erase_disks(simulation: &mut Simulation, auditors: &[AuditorId]) {
+    let nodes = auditors.iter().copied().map(NodeId::Auditor).collect();
+    let crash = simulation.begin_fault(Fault::Crash(nodes, DiskState::Empty));
+    simulation.end_fault(crash);
+}
+
+/// Asserts that no row after the first has 4 to 6 holders after at most `timeout_s`.
+#[track_caller]
+fn assert_rows_are_repaired(simulation: &mut Simulation, timeout_s: u64) {
+    let is_repaired = |_: &u64| {
+        simulation.run_for(1000);
+        !simulation.list_rows().values().skip(1).any(|holders| (4..7).contains(&holders.len()))
+    };
+    let duration_s = (1..600).find(is_repaired);
+    assert!(duration_s.is_some_and(|it| it <= timeout_s), "duration_s is {duration_s:?}");
+}
+
+#[test]
+fn tag_checks_exclude_an_auditor_whose_withheld_messages_delay_honest_ones() {
+    sweep_seeds(&[0], |seed| {
+        let liar = JobLiar { behaviour: JobBehaviour::WithheldFragments, probability: 0.05 };
+        let config = Config {
+            auditor_counts: [vec![1; 10], vec![2; 2]].concat(),
+            job_liars: [(AuditorId(11), liar)].into(),
+            max_link_delay_ms: 60,
+            ..create_config(seed)
+        };
+        let simulation = &mut Network::from_config(config, 0).simulation;
+        submit_separately(simulation, 40);
+        erase_disks(simulation, &[1, 3, 4, 10, 11, 12].map(AuditorId));
+        assert_rows_are_repaired(simulation, 120);
+    });
+}
+
+#[test]
+fn retries_of_one_row_by_many_campaigns_starve_no_later_pass() {
+    sweep_seeds(&[0], |seed| {
+        let config =
+            Config { auditor_counts: vec![2; 10], block_interval_ms: 25, ..create_config(seed) };
+        let mut network = Network::from_config(config, 1);
+        let holders = network.list_holders();
+        // Every pass of every campaign checks the tags of this row, which takes about 7 s and fails.
+        network.corrupt_shares(holders[6], 0);
+        let simulation = &mut network.simulation;
+        simulation.set_frame_delay(|_, _, frame| {
+            250 * u64::from(matches!(codec::decode(frame), Ok(Message::JobFragment(_))))
+        });
+        erase_disks(simulation, &holders[..3]);
+        simulation.run_for(2000);
+        submit_separately(simulation, 20);
+        erase_disks(simulation, &Vec::from_iter(holders[2..].iter().map(|id| AuditorId(id.0 ^ 1))));
+        assert_rows_are_repaired(simulation, 200);
+    });
+}

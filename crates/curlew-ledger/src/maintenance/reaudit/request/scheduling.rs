@@ -1,0 +1,44 @@
+//! Which re-audit gets the next job, and the cancellation of one.
+
+use super::Reaudit;
+use crate::maintenance::Context;
+use crate::maintenance::reshare::Resharing;
+
+impl Reaudit {
+    /// Returns the unfinished `reaudits` in the order in which they are offered a job. The stalled ones
+    /// together get no more jobs than the others, and within each kind they take turns, the newest first.
+    pub(in crate::maintenance::reaudit) fn rank_unfinished(
+        reaudits: &mut [Self],
+    ) -> Vec<&mut Self> {
+        let mut job_counts = [0; 2];
+        reaudits.iter().for_each(|reaudit| {
+            job_counts[usize::from(reaudit.is_stalled)] += reaudit.running.job_count()
+        });
+        let mut reaudits =
+            Vec::from_iter(reaudits.iter_mut().rev().filter(|reaudit| !reaudit.is_finished()));
+        reaudits.sort_by_key(|reaudit| {
+            (
+                job_counts[usize::from(reaudit.is_stalled)],
+                reaudit.running.job_count(),
+                reaudit.last_job,
+            )
+        });
+        reaudits
+    }
+
+    /// Ends the jobs and repairs. The tasks stay, so that a later request evaluates no position twice.
+    pub(in crate::maintenance::reaudit) fn cancel(
+        &mut self,
+        context: &mut Context<'_>,
+        resharing: &mut Resharing,
+    ) {
+        for attempt in self.running.cancel_all_jobs(context) {
+            self.add_task(attempt.task);
+        }
+        for task in self.waiting.values_mut() {
+            std::mem::take(&mut task.retry).cancel_repair(resharing);
+        }
+        self.is_cancelled = true;
+        self.emit_status(context);
+    }
+}

@@ -1,0 +1,170 @@
+//! A range that a campaign moves, and how its attempts differ so that no Byzantine holder fails them all.
+//!
+//! The reports of a failed job do not always identify that holder, but it is among the few that they
+//! name. An attempt without it moves every row that has 5 other holders.
+
+use std::collections::BTreeMap;
+
+use curlew_messages::genesis::FirmId;
+use serde::{Deserialize, Serialize};
+
+use super::campaign::Progress;
+use crate::maintenance::driver::{Backoff, RangeTask, TaskDetails};
+
+const MIN_RECEIVE_TIMEOUT_MS: u64 = 4000;
+const BACKOFF: Backoff =
+    Backoff { min_failure_count: 0, doubling_period: 2, delay_ms: 250..=60_000 };
+/// The [`FaultScore::attempt_count`] at which a firm's holders are excluded. That weakens the check of
+/// values, so it follows the attempts in which the reports can lead to an eviction.
+const EXCLUSION_ATTEMPT_COUNT: u32 = 3;
+/// The consecutive attempts without a moved row after which a task yields to other work.
+const STALL_FAILURE_COUNT: u32 = 4;
+/// Every fifth attempt of a stalled task has the long timeout. The strategies repeat after 2 or 3
+/// attempts, so each of them gets it in turn.
+const LONG_ATTEMPT_PERIOD: u32 = 5;
+
+pub(super) type ReshareTask = RangeTask<ReshareDetails>;
+
+/// Which old holders take part in an attempt.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Strategy {
+    /// Suspects deal last, and evicted auditors count as absent.
+    #[default]
+    Normal,
+    /// This firm's holders count as absent too.
+    ExcludeFirm(FirmId),
+    /// Suspects and evicted auditors take part like any holder. A Byzantine dealer can make all other
+    /// holders of a row suspects, and a row can depend on an honest holder that a fault got evicted.
+    IncludeAll,
+}
+
+/// The reports against a firm since its last exclusion.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct FaultScore {
+    /// The number of attempts that named the firm.
+    attempt_count: u32,
+    /// The number of firms that named it, summed over those attempts.
+    reporter_count: u32,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct ReshareDetails {
+    /// The pass: the task moves the rows with at most this many holders.
+    pub(super) max_holder_count: u8,
+    /// The strategy of the next attempt.
+    pub(super) strategy: Strategy,
+    scores: BTreeMap<FirmId, FaultScore>,
+    /// Whether the last attempt named a firm.
+    has_suspect: bool,
+    /// The rows that the last attempt failed to move.
+    pub(super) exception_count: u64,
+    /// The most rows whose tags have failed in one attempt.
+    pub(super) failed_tag_count: u64,
+}
+
+impl ReshareDetails {
+    pub(super) fn new(max_holder_count: u8) -> Self {
+        Self { max_holder_count, ..Self::default() }
+    }
+}
+
+impl TaskDetails for ReshareDetails {
+    fn split_off(&mut self, _: u64) -> Self {
+        Self { exception_count: 0, failed_tag_count: 0, ..self.clone() }
+    }
+}
+
+impl ReshareTask {
+    /// The timeout grows after attempts that moved nothing, in case the network is slow. Once that has
+    /// not helped against a named firm, most attempts are short again, since they hold a lock.
+    pub(super) fn get_receive_timeout(&self) -> u64 {
+        let failure_count = self.retry.failure_count;
+        let is_short = self.is_stalled()
+            && self.details.has_suspect
+            && !failure_count.is_multiple_of(LONG_ATTEMPT_PERIOD);
+        MIN_RECEIVE_TIMEOUT_MS << if is_short { 0 } else { failure_count.min(2) }
+    }
+
+    /// Whether every strategy has been tried without moving a row.
+    pub(super) fn is_stalled(&self) -> bool {
+        self.retry.failure_count >= STALL_FAILURE_COUNT
+    }
+
+    /// Schedules the attempt after one with incomplete `progress`. `get_initial_score` returns the
+    /// [`FaultScore::attempt_count`] that a firm starts from when an attempt first names it.
+    pub(super) fn schedule_retry(
+        &mut self,
+        now_ms: u64,
+        progress: &Progress,
+        get_initial_score: impl Fn(FirmId) -> u32,
+    ) {
+        self.retry.record_attempt(now_ms, progress.moved_count > 0, &BACKOFF);
+        let is_stalled = self.is_stalled();
+        // A stalled task leaves its range unlocked for at least half of the time.
+        if is_stalled {
+            self.retry.due_ms = self.retry.due_ms.max(now_ms + progress.duration_ms);
+        }
+        let ReshareDetails { strategy, scores, has_suspect, .. } = &mut self.details;
+        *has_suspect = !progress.named_firms.is_empty();
+        for (&firm, &reporter_count) in &progress.named_firms {
+            let initial = FaultScore { attempt_count: get_initial_score(firm), reporter_count: 0 };
+            let score = scores.entry(firm).or_insert(initial);
+            score.attempt_count += 1;
+            score.reporter_count += reporter_count;
+        }
+        let highest = scores.iter().max_by_key(|&(_, score)| score);
+        let excluded = highest.filter(|(_, score)| score.attempt_count >= EXCLUSION_ATTEMPT_COUNT);
+        // No exclusion follows another, since a row with 5 holders needs them all.
+        *strategy = match (*strategy, excluded) {
+            (Strategy::Normal | Strategy::IncludeAll, Some((&firm, _)))
+                if !is_stalled || *strategy == Strategy::Normal =>
+            {
+                scores.remove(&firm);
+                Strategy::ExcludeFirm(firm)
+            }
+            (Strategy::Normal | Strategy::ExcludeFirm(_), _) if self.retry.failure_count >= 2 => {
+                Strategy::IncludeAll
+            }
+            _ => Strategy::Normal,
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the state after each of 12 attempts of 20 s that move nothing and name `firms`.
+    fn fail_attempts(firms: &[FirmId]) -> Vec<ReshareTask> {
+        let named_firms = firms.iter().map(|&firm| (firm, 4)).collect();
+        let progress = Progress { named_firms, duration_ms: 20_000, ..Progress::default() };
+        let mut task = ReshareTask::default();
+        let fail = |_| {
+            task.schedule_retry(0, &progress, |_| 0);
+            task.clone()
+        };
+        (0..12).map(fail).collect()
+    }
+
+    #[test]
+    fn stalled_task_still_tries_every_strategy_and_every_named_firm() {
+        let states = fail_attempts(&[FirmId(1), FirmId(2)]);
+        let strategies = Vec::from_iter(states[3..].iter().map(|task| task.details.strategy));
+        let exclusions = [1, 2].map(|index| Strategy::ExcludeFirm(FirmId(index)));
+        for expected in [Strategy::Normal, Strategy::IncludeAll].into_iter().chain(exclusions) {
+            assert!(strategies.contains(&expected), "{strategies:?}");
+        }
+    }
+
+    #[test]
+    fn stalled_task_releases_its_lock_and_waits_long_only_for_a_slow_network() {
+        let list_timeouts = |firms: &[FirmId]| {
+            let states = fail_attempts(firms);
+            assert!(states[..3].iter().all(|task| task.retry.due_ms <= 500));
+            assert!(states[3..].iter().all(|task| task.retry.due_ms >= 20_000));
+            Vec::from_iter(states[..6].iter().map(|task| task.get_receive_timeout() / 1000))
+        };
+        assert_eq!(list_timeouts(&[]), [8, 16, 16, 16, 16, 16]);
+        assert_eq!(list_timeouts(&[FirmId(1)]), [8, 16, 16, 4, 16, 4]);
+    }
+}
