@@ -66,7 +66,6 @@ impl Auditor {
         if self.disk.start_counter.take_if(|start| counter != *start).is_some() {
             self.schedule.acknowledged.extend(self.batches.keys());
         }
-        self.schedule.is_progress_due |= counter != self.disk.counter;
         self.disk.counter = counter;
     }
 

@@ -23,7 +23,10 @@ impl Auditor {
         }
         let is_first = std::mem::replace(&mut self.height, header.height) == 0;
         self.is_suspended = header.suspended.contains(&self.id);
-        self.schedule.is_progress_due |= self.is_suspended;
+        if self.is_suspended {
+            // It returns to the draw as soon as the ledger nodes see it caught up.
+            self.heartbeat_due_ms = now_ms;
+        }
         let (mut context, mut draws) =
             (None, LaneDraws::from_header(network, header, block.beacon()));
         for event in &block.result.events {
@@ -46,7 +49,6 @@ impl Auditor {
                         })
                     });
                     self.track_batch(now_ms, batch, draws.get_draw(batch.first_position), context);
-                    self.schedule.is_progress_due = true;
                 }
                 Event::Closed { batch, acceptance, missing } => {
                     self.close_batch(*batch, *acceptance, missing)

@@ -92,6 +92,7 @@ pub struct Auditor {
     awaited_deals: BTreeSet<u64>,
     schedule: Schedule,
     tick_due_ms: u64,
+    heartbeat_due_ms: u64,
     outbox: Outbox,
     store_commands: Vec<(u64, StoreCommand)>,
     maintenance: MaintenanceLink,
@@ -111,7 +112,7 @@ impl Auditor {
             Ok((batch, TrackedBatch::recover(ShareSet::from_open_record(&record)?).into()))
         });
         let mut auditor = Self {
-            follower: Follower::new(network.clone(), id.0.into(), FIRST_HEIGHT),
+            follower: Follower::new(network.clone(), id.0.into(), FIRST_HEIGHT).with_sparse_feed(),
             batches: batches.collect::<Result<_, StoredSharesError>>()?,
             network,
             id,
@@ -123,6 +124,7 @@ impl Auditor {
             awaited_deals: BTreeSet::new(),
             schedule: Schedule::default(),
             tick_due_ms: 0,
+            heartbeat_due_ms: 0,
             outbox: Outbox::default(),
             store_commands: Vec::new(),
             maintenance: MaintenanceLink::default(),
@@ -169,6 +171,9 @@ impl Auditor {
     pub fn handle_connection(&mut self, peer: NodeId, is_connected: bool) {
         if let NodeId::Ledger(firm) = peer {
             self.follower.handle_connection(firm, is_connected, &mut self.outbox);
+            if is_connected {
+                self.outbox.send(peer, &Message::Heartbeat { height: self.height });
+            }
         } else if let NodeId::Auditor(auditor) = peer {
             self.maintenance.set_connection(auditor, is_connected);
         }
@@ -248,6 +253,7 @@ impl Auditor {
             self.follower.handle_timeout(now_ms, &mut self.outbox);
             self.start_retries(now);
         }
+        self.send_heartbeats(now_ms);
         self.store_deals(now);
         self.send_answers(now);
         self.send_disk_report(now_ms);
@@ -284,7 +290,7 @@ impl Auditor {
     /// Returns when to call [`Self::handle_timeout`] if no input arrives.
     pub fn poll_timeout(&self) -> u64 {
         let due_times = [self.schedule.get_due_time(), self.follower.poll_block_timeout()];
-        due_times.into_iter().flatten().fold(self.tick_due_ms, u64::min)
+        due_times.into_iter().flatten().fold(self.tick_due_ms.min(self.heartbeat_due_ms), u64::min)
     }
 
     /// Removes and returns the frames to send.

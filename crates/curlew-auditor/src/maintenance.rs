@@ -122,7 +122,6 @@ impl Auditor {
             }
         }
         let has_event = block.result.list_maintenance_events().next().is_some();
-        self.schedule.is_progress_due |= has_event;
         if let Some((_, verifier)) = self.follower.beacon_key().filter(|_| has_event || follows_gap)
         {
             self.maintenance.blocks.push(MaintenanceBlock {

@@ -1,10 +1,11 @@
-//! Signs and sends the auditor's acknowledgements and votes.
+//! Sends the auditor's heartbeats, and its signed acknowledgements and votes.
 
 use std::collections::BTreeMap;
 
 use curlew_follower::Follower;
 use curlew_follower::stages::Stage;
 use curlew_messages::entry::EntryBody;
+use curlew_messages::liveness::get_heartbeat_interval_ms;
 use curlew_messages::message::Message;
 use curlew_messages::report::Report;
 use curlew_messages::{NodeId, codec};
@@ -16,6 +17,16 @@ use crate::schedule::DueReport;
 const MAX_REPORT_ITEM_COUNT: usize = 512;
 
 impl Auditor {
+    pub(crate) fn send_heartbeats(&mut self, now_ms: u64) {
+        if now_ms >= self.heartbeat_due_ms {
+            self.heartbeat_due_ms = now_ms + get_heartbeat_interval_ms(&self.network);
+            let frame = Message::Heartbeat { height: self.height }.to_frame();
+            for firm in self.network.firms() {
+                self.outbox.send_frame(NodeId::Ledger(firm), frame.clone());
+            }
+        }
+    }
+
     pub(crate) fn send_reports(&mut self, now_ms: u64, due: &DueReport) {
         let mut acknowledgements: Vec<_> = (due.acknowledged.union(&due.retried))
             .filter(|_| self.disk.may_acknowledge())
@@ -43,9 +54,7 @@ impl Auditor {
                 );
             }
         }
-        let mut is_required = due.is_required;
-        while std::mem::take(&mut is_required) || !acknowledgements.is_empty() || !votes.is_empty()
-        {
+        while !acknowledgements.is_empty() || !votes.is_empty() {
             let report = Report {
                 auditor: self.id,
                 height: self.height,

@@ -7,9 +7,6 @@ use std::collections::BTreeSet;
 
 use curlew_follower::pacing::{Now, get_next_entry_time};
 
-/// The least time between the last report and one that only shows progress.
-const PROGRESS_INTERVAL_MS: u64 = 250;
-
 /// Batches that wait for the other batches of their lane. They leave as soon as nothing more is
 /// expected, and at the latest after the least time between two ledger entries.
 #[derive(Default)]
@@ -46,8 +43,6 @@ pub(crate) struct DueReport {
     pub(crate) acknowledged: BTreeSet<u64>,
     pub(crate) voted: BTreeSet<u64>,
     pub(crate) retried: BTreeSet<u64>,
-    /// Whether the report is needed even without an acknowledgement or a vote.
-    pub(crate) is_required: bool,
 }
 
 #[derive(Default)]
@@ -61,9 +56,6 @@ pub(crate) struct Schedule {
     pub(crate) acknowledged: BTreeSet<u64>,
     /// The batches that earlier reports failed to settle.
     pub(crate) retried: BatchGroup,
-    /// Whether the ledger expects a sign of life.
-    pub(crate) is_progress_due: bool,
-    last_report_ms: u64,
 }
 
 impl Schedule {
@@ -77,24 +69,14 @@ impl Schedule {
         let acknowledged = std::mem::take(&mut self.acknowledged);
         let voted = self.voted.poll_batches(now, is_evaluated);
         let retried = self.retried.poll_batches(now, |_| false);
-        if [&acknowledged, &voted, &retried].iter().all(|batches| batches.is_empty())
-            && self.get_progress_time().is_none_or(|due_ms| now.time_ms < due_ms)
-        {
-            return None;
-        }
-        self.last_report_ms = now.time_ms;
-        let is_required = std::mem::take(&mut self.is_progress_due);
-        Some(DueReport { acknowledged, voted, retried, is_required })
+        let is_due = [&acknowledged, &voted, &retried].iter().any(|batches| !batches.is_empty());
+        is_due.then_some(DueReport { acknowledged, voted, retried })
     }
 
-    /// Returns when a group or a report is due without further input.
+    /// Returns when a group is due without further input.
     pub(crate) fn get_due_time(&self) -> Option<u64> {
         let groups = [&self.unstored, &self.attested, &self.unanswered, &self.voted, &self.retried];
-        groups.into_iter().filter_map(|group| group.due_ms).chain(self.get_progress_time()).min()
-    }
-
-    fn get_progress_time(&self) -> Option<u64> {
-        self.is_progress_due.then_some(self.last_report_ms + PROGRESS_INTERVAL_MS)
+        groups.into_iter().filter_map(|group| group.due_ms).min()
     }
 }
 

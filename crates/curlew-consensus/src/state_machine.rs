@@ -59,6 +59,10 @@ pub trait StateMachine: Send + 'static {
     /// other nodes do. A node that is catching up skips the call. It must not affect the state.
     fn publish_share(&mut self, _share: BeaconShare) {}
 
+    /// Receives the beacon of the block that was just executed, before its height is published. It must
+    /// be quick, and must not affect the state.
+    fn publish_beacon(&mut self, _beacon: Digest) {}
+
     /// Applies the beacon of the block that was just executed.
     fn apply_beacon(&mut self, beacon: Digest);
 

@@ -1,9 +1,10 @@
 //! Counts the ledger nodes' [confirmations](curlew_messages::confirmation) of the next block.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use curlew_crypto::Digest;
+use curlew_messages::confirmation::Confirmation;
 use curlew_messages::genesis::FirmId;
 use curlew_messages::{Network, NodeId};
 
@@ -12,11 +13,14 @@ const CONFIRMATION_TIMEOUT_MS: u64 = 15;
 /// How much longer a block waits while the follower is idle.
 const IDLE_TIMEOUT_EXTENSION_MS: u64 = 85;
 
+/// The most confirmations that are kept from one ledger node.
+const MAX_CONFIRMATION_COUNT: usize = 16;
+
 /// The ledger nodes' confirmations, and the copies of the next block that wait for them.
 #[derive(Default)]
 pub(crate) struct Confirmations {
-    /// The latest digest from each ledger node.
-    digests: BTreeMap<FirmId, Digest>,
+    /// The latest confirmations from each ledger node, newest first.
+    received: BTreeMap<FirmId, VecDeque<Confirmation>>,
     /// The height of the latest announcement from each ledger node.
     announced_heights: BTreeMap<FirmId, u64>,
     /// The latest block that arrived without enough confirmations, and when its timeout ends.
@@ -31,14 +35,55 @@ pub(crate) struct Confirmations {
 
 impl Confirmations {
     pub(crate) fn is_confirmed(&self, network: &Network, digest: Digest) -> bool {
-        let confirmers = (self.digests.iter())
-            .filter(|&(&firm, &known)| known == digest && network.is_current(NodeId::Ledger(firm)));
-        confirmers.count() > network.max_faulty_firm_count()
+        self.has_quorum(network, |confirmation| confirmation.digest == digest)
     }
 
-    /// Records that `firm` has verified the block with `digest`.
-    pub(crate) fn record(&mut self, network: &Network, now_ms: u64, firm: FirmId, digest: Digest) {
-        self.digests.insert(firm, digest);
+    /// Whether `f + 1` ledger nodes have sent a confirmation that satisfies `predicate`.
+    pub(crate) fn has_quorum(
+        &self,
+        network: &Network,
+        predicate: impl Fn(&Confirmation) -> bool,
+    ) -> bool {
+        let matching = self.list_current(network).filter(|list| list.iter().any(&predicate));
+        matching.count() > network.max_faulty_firm_count()
+    }
+
+    /// Whether an honest ledger node has confirmed or announced a block at `height` or above.
+    pub(crate) fn has_reached(&self, network: &Network, height: u64) -> bool {
+        let announcers = self.announced_heights.values().filter(|&&other| other >= height);
+        announcers.count() > network.max_faulty_firm_count()
+            || self.has_quorum(network, |confirmation| confirmation.height >= height)
+    }
+
+    /// Returns the greatest height up to which `f + 1` ledger nodes have omitted every block from
+    /// `next_height` on. One of them is honest, so none of those blocks concerns the follower.
+    pub(crate) fn find_needed_height(&self, network: &Network, next_height: u64) -> Option<u64> {
+        let is_next = |it: &&Confirmation| {
+            it.height.checked_sub(next_height).is_some_and(|count| count <= it.omitted_count)
+        };
+        let claims = self.list_current(network).filter_map(|list| list.iter().find(is_next));
+        let mut heights = Vec::from_iter(claims.map(|confirmation| confirmation.height));
+        heights.sort_unstable();
+        heights.into_iter().nth_back(network.max_faulty_firm_count())
+    }
+
+    fn list_current(&self, network: &Network) -> impl Iterator<Item = &VecDeque<Confirmation>> {
+        let current =
+            self.received.iter().filter(|&(&firm, _)| network.is_current(NodeId::Ledger(firm)));
+        current.map(|(_, list)| list)
+    }
+
+    /// Records that `firm` has verified the block of `confirmation`.
+    pub(crate) fn record(
+        &mut self,
+        network: &Network,
+        now_ms: u64,
+        firm: FirmId,
+        confirmation: Confirmation,
+    ) {
+        let (list, digest) = (self.received.entry(firm).or_default(), confirmation.digest);
+        list.truncate(MAX_CONFIRMATION_COUNT - 1);
+        list.push_front(confirmation);
         if let Some((awaited, due_ms)) = self.awaited
             && awaited == digest
             && self.is_confirmed(network, digest)

@@ -7,26 +7,30 @@
 mod announcements;
 mod blocks;
 pub mod confirmation;
+mod entries;
+mod omissions;
 pub mod pacing;
 mod roster_tracker;
 mod sources;
 pub mod stages;
 mod wait;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
+use curlew_crypto::Digest;
 use curlew_messages::block::PolicyId;
-use curlew_messages::confirmation::hash_block;
+use curlew_messages::confirmation::{Confirmation, hash_block};
 use curlew_messages::genesis::FirmId;
-use curlew_messages::message::{Message, Outbox, Subscription};
+use curlew_messages::message::{FeedItem, Message, Outbox, Subscription};
 use curlew_messages::{Network, NodeId, codec};
 use curlew_proof::CompiledPolicy;
 use curlew_rules::{MemberId, Policy};
 
 use self::announcements::Announcements;
 pub use self::blocks::FollowedBlock;
+use self::omissions::Omissions;
 use self::sources::{SOURCE_COUNT, Sources};
 pub use self::wait::WaitTimer;
 use crate::confirmation::Confirmations;
@@ -69,6 +73,7 @@ pub struct Follower {
     beacon_key: Option<(BeaconKeyCertificate, BeaconVerifier)>,
     confirmations: Confirmations,
     announcements: Announcements,
+    omissions: Omissions,
     next_height: u64,
     skip_limit: u64,
     records_member: Option<MemberId>,
@@ -80,7 +85,7 @@ pub struct Follower {
     /// When `backlog_count` was last short. One sender's claim of a long backlog does not undo it.
     last_caught_up_ms: Option<u64>,
     rotation_due_ms: u64,
-    /// Set while an entry was submitted and no block has arrived since.
+    /// Set while a block is expected, after an entry or after confirmations of it.
     stall_due_ms: Option<u64>,
     policy_request_due_ms: u64,
     /// Runs while the next block lacks its policy or its roster.
@@ -97,6 +102,7 @@ impl Follower {
             beacon_key: None,
             confirmations: Confirmations::default(),
             announcements: Announcements::default(),
+            omissions: Omissions::default(),
             next_height,
             skip_limit: 0,
             records_member: None,
@@ -183,29 +189,46 @@ impl Follower {
                 self.announcements.record(network, self.next_height, firm, announcement);
                 self.apply_announcements(now_ms, outbox);
             }
-            Message::Confirmation(digest) => confirmations.record(network, now_ms, firm, *digest),
-            Message::Block(item) => {
-                let digest = hash_block(item.result, &item.signature);
-                confirmations.record(network, now_ms, firm, digest);
-                // Only the ledger's latest block is confirmed.
-                if [item.height, item.latest_height] == [self.next_height; 2]
-                    && confirmations.defer_block(
-                        network,
-                        now_ms,
-                        (firm, item.height, digest),
-                        || message.to_frame(),
-                    )
-                {
-                    return;
-                }
-                if item.height >= self.next_height {
-                    self.apply_deferred_blocks(now_ms, outbox);
-                }
-            }
+            &Message::Confirmation(it) => confirmations.record(network, now_ms, firm, it),
             _ => {}
         }
-        self.handle_block_timeout(now_ms, outbox);
-        self.apply_unless_banned(now_ms, firm, message, outbox);
+        if let Message::Block(FeedItem { height, omitted_count, result, signature, .. }) = message {
+            let digest = hash_block(result, &signature);
+            let confirmation = Confirmation { height, omitted_count, digest };
+            self.confirmations.record(self.rosters.latest(), now_ms, firm, confirmation);
+            self.skip_omitted_blocks(now_ms, outbox);
+            self.receive_block(now_ms, firm, digest, message, outbox);
+        } else {
+            self.handle_block_timeout(now_ms, outbox);
+            self.apply_unless_banned(now_ms, firm, message, outbox);
+        }
+        self.skip_omitted_blocks(now_ms, outbox);
+        self.compare_with_confirmers(now_ms, outbox);
+    }
+
+    /// Applies `block`, which has `digest`, unless it waits for confirmations.
+    fn receive_block(
+        &mut self,
+        now_ms: u64,
+        firm: FirmId,
+        digest: Digest,
+        block: Message<'_>,
+        outbox: &mut Outbox,
+    ) {
+        let Message::Block(FeedItem { height, latest_height, .. }) = block else { return };
+        let (network, copy) = (self.rosters.latest(), (firm, height, digest));
+        // Only the ledger's latest block is confirmed.
+        if [height, latest_height] == [self.next_height; 2]
+            && self.confirmations.defer_block(network, now_ms, copy, || block.to_frame())
+        {
+            return;
+        }
+        if height >= self.next_height {
+            self.apply_deferred_blocks(now_ms, outbox);
+        }
+        if !self.keep_later_block(firm, digest, &block) {
+            self.apply_unless_banned(now_ms, firm, block, outbox);
+        }
     }
 
     /// Returns when to call [`Self::handle_block_timeout`], if a block waits for confirmations.
@@ -217,6 +240,7 @@ impl Follower {
     pub fn handle_block_timeout(&mut self, now_ms: u64, outbox: &mut Outbox) {
         if self.poll_block_timeout().is_some_and(|due_ms| now_ms >= due_ms) {
             self.apply_deferred_blocks(now_ms, outbox);
+            self.skip_omitted_blocks(now_ms, outbox);
         }
     }
 
@@ -287,6 +311,7 @@ impl Follower {
     pub fn handle_timeout(&mut self, now_ms: u64, outbox: &mut Outbox) {
         self.handle_block_timeout(now_ms, outbox);
         let is_stalled = self.stall_due_ms.is_some_and(|due_ms| now_ms >= due_ms);
+        self.end_unconfirmed_omission(now_ms, is_stalled, outbox);
         if now_ms >= self.rotation_due_ms || is_stalled {
             if !self.add_source(outbox) {
                 self.resubscribe(outbox);
@@ -309,37 +334,6 @@ impl Follower {
         let followed = self.find_missing_policy().is_none().then(|| self.queue.pop_front())??;
         self.wait_timer = WaitTimer::default();
         Some(FollowedBlock { network, ..followed })
-    }
-
-    /// Sends an encoded entry to the sources.
-    pub fn submit_entry(&mut self, now_ms: u64, entry: &[u8], outbox: &mut Outbox) {
-        let frame = Message::Entry(entry).to_frame();
-        for source in self.sources.iter() {
-            outbox.send_frame(NodeId::Ledger(source), frame.clone());
-        }
-        self.stall_due_ms.get_or_insert(now_ms + STALL_TIMEOUT_MS);
-    }
-
-    /// Sends an entry that [is broadcast](curlew_messages::entry::EntryBody::is_broadcast) to every ledger node.
-    pub fn broadcast_entry(&mut self, now_ms: u64, entry: &[u8], outbox: &mut Outbox) {
-        let frame = Message::Entry(entry).to_frame();
-        for firm in self.network().firms() {
-            outbox.send_frame(NodeId::Ledger(firm), frame.clone());
-        }
-        self.stall_due_ms.get_or_insert(now_ms + STALL_TIMEOUT_MS);
-    }
-
-    /// Sends an entry that had no effect to the sources and to further ledger nodes: at least
-    /// one, and enough that not all recipients are Byzantine.
-    pub fn resubmit_entry(&mut self, now_ms: u64, entry: &[u8], outbox: &mut Outbox) {
-        self.submit_entry(now_ms, entry, outbox);
-        let further_count =
-            (self.network().max_faulty_firm_count() + 1).saturating_sub(SOURCE_COUNT);
-        let further = (0..further_count.max(1)).filter_map(|_| self.sources.choose_other_firm());
-        let frame = Message::Entry(entry).to_frame();
-        for firm in further.collect::<BTreeSet<_>>() {
-            outbox.send_frame(NodeId::Ledger(firm), frame.clone());
-        }
     }
 
     /// Returns the local time `now_ms` together with the follower's progress.
@@ -385,6 +379,7 @@ impl Follower {
             // The owner sets the limit from the blocks that it has seen, not from the queued ones.
             skip_limit: if self.queue.is_empty() { self.skip_limit } else { 0 },
             include_records: self.records_member.is_some(),
+            is_sparse: self.omissions.is_requested,
         }
     }
 

@@ -23,7 +23,9 @@ impl State {
     pub(crate) fn expire_batches(&mut self, network: &Network) -> BTreeSet<u64> {
         let timeout_ms = network.genesis().parameters.acceptance_timeout_ms;
         let overdue_ms = timeout_ms / OVERDUE_TIMEOUT_DIVISOR;
-        let stranded = self.list_stranded_batches(network, overdue_ms);
+        let overdue: Vec<_> = self.list_older_batches(network, overdue_ms).collect();
+        self.record_absences(network, &overdue);
+        let stranded = self.list_stranded_batches(network, &overdue);
         let orphaned = (self.list_older_batches(network, overdue_ms))
             .filter(|first_position| self.batches[first_position].is_orphaned);
         let expired = self.list_older_batches(network, timeout_ms);
@@ -50,16 +52,13 @@ impl State {
         })
     }
 
-    /// Returns the overdue batches with an undecided transaction whose missing holders have all left
-    /// the draw as absent. Silence alone is not enough: a follower that changes its ledger nodes is
-    /// silent too, and acknowledges in time. A batch that waits for a substitute stays open.
-    fn list_stranded_batches(&mut self, network: &Network, overdue_ms: u64) -> Vec<u64> {
-        let overdue: Vec<_> = self.list_older_batches(network, overdue_ms).collect();
+    /// Finds the holders whose acknowledgements many members lack, if a transaction of the `overdue`
+    /// batches is not stored.
+    fn record_absences(&mut self, network: &Network, overdue: &[u64]) {
         let Self { batches, suspensions, now, .. } = self;
-        let mut undecided = overdue.clone();
-        undecided.retain(|first_position| batches[first_position].has_unstored_transaction());
-        if undecided.is_empty() {
-            return undecided;
+        if !overdue.iter().any(|first_position| batches[first_position].has_unstored_transaction())
+        {
+            return;
         }
         let mut unserved_members = BTreeMap::<_, BTreeSet<_>>::new();
         for batch in overdue.iter().map(|first_position| &batches[first_position]) {
@@ -74,14 +73,25 @@ impl State {
             }
         }
         for (auditor, members) in unserved_members {
-            suspensions.record_absence(network, auditor, members.len(), overdue_ms, *now);
+            suspensions.record_absence(network, auditor, members.len(), *now);
         }
-        undecided.retain(|first_position| {
-            let batch = &batches[first_position];
-            batch.verifications.get_stored() == batch.verifications.get_accepted()
-                && (batch.verifications.list_missing_holders(batch.verifications.admitted))
-                    .all(|(auditor, _)| suspensions.is_absent_after(auditor, batch.ordered_at))
-        });
-        undecided
+    }
+
+    /// Returns the batches with an unstored transaction whose missing holders are all unreachable or,
+    /// if the batch is `overdue`, absent. A batch that waits for a substitute stays open.
+    fn list_stranded_batches(&self, network: &Network, overdue: &[u64]) -> Vec<u64> {
+        let replaceable = self.suspensions.list_replaceable(network);
+        let is_stranded = |first_position: &u64| {
+            let batch @ OpenBatch { verifications, ordered_at, .. } = &self.batches[first_position];
+            let is_absent = |(holder, _)| {
+                replaceable.binary_search(&holder).is_ok()
+                    || overdue.binary_search(first_position).is_ok()
+                        && self.suspensions.is_absent_after(holder, *ordered_at)
+            };
+            batch.has_unstored_transaction()
+                && verifications.get_stored() == verifications.get_accepted()
+                && verifications.list_missing_holders(verifications.admitted).all(is_absent)
+        };
+        self.unclosed.iter().copied().filter(is_stranded).collect()
     }
 }

@@ -8,6 +8,7 @@
 //! gateways and operators, and the [`witness`].
 
 mod assignment;
+mod audience;
 mod batch;
 mod clock;
 mod deadline;
@@ -45,6 +46,7 @@ use curlew_messages::{LaneDraws, Network};
 use curlew_rules::MemberId;
 use serde::{Deserialize, Serialize};
 
+pub use self::audience::Audiences;
 use self::batch::OpenBatch;
 use self::clock::Clock;
 pub(crate) use self::clock::Instant;
@@ -96,6 +98,14 @@ struct State {
     outdated_epoch: u64,
     maintenance: Maintenance,
     segments: Segments,
+}
+
+impl State {
+    /// The batches of the last executed block by descending first position.
+    fn list_new_batches(&self) -> impl Iterator<Item = (u64, &OpenBatch)> {
+        let newest_first = self.batches.iter().rev().map(|(&position, batch)| (position, batch));
+        newest_first.take_while(|(_, batch)| batch.ordered_at.height == self.now.height)
+    }
 }
 
 impl Stored<'_> for State {
@@ -162,7 +172,7 @@ impl Ledger {
         self.state.governance.update_members(&self.network, self.state.now);
 
         let mut events = Vec::new();
-        let mut submissions = Vec::new();
+        let (mut submissions, mut liveness_reports) = (Vec::new(), Vec::new());
         let mut reported = ReportedBatches::default();
         let mut maintenance_entries = MaintenanceEntries::default();
         self.prepare(block.entries);
@@ -191,6 +201,7 @@ impl Ledger {
                 Some(EntryBody::DiskReport(report)) => {
                     maintenance_entries.disk_reports.push(report)
                 }
+                Some(EntryBody::Liveness(report)) => liveness_reports.push(report),
                 Some(EntryBody::Post(post)) => maintenance_entries.posts.push(post),
                 Some(EntryBody::Approval(approval)) => maintenance_entries.approvals.push(approval),
                 Some(EntryBody::Time(attestation)) => maintenance_entries.times.push(attestation),
@@ -198,6 +209,7 @@ impl Ledger {
                 Some(EntryBody::CutOffV1(..)) | None => {}
             }
         }
+        self.state.suspensions.advance(&self.network, liveness_reports, self.state.now);
         self.advance_batches(reported.batches, &mut events);
         // Submissions come last, so the header's policy and suspensions hold for all of them.
         let has_new_batch = self.order_submissions(submissions, &mut events);
@@ -207,8 +219,6 @@ impl Ledger {
         }
         let previous_maintenance_height = self.state.maintenance.event_height;
         let maintenance_events = self.execute_maintenance(maintenance_entries);
-        // Auditors report after either, so both show who is silent.
-        let is_report_due = has_new_batch || !maintenance_events.is_empty();
         let settlements = self.state.apply_write_offs(&maintenance_events);
         events.extend(
             maintenance_events.into_iter().map(|event| Event::Maintenance(Box::new(event))),
@@ -216,35 +226,35 @@ impl Ledger {
         events.extend(settlements);
         let State { segments, maintenance, now, .. } = &mut self.state;
         events.extend(segments.advance(&self.network, *now, maintenance.block_retention()));
-        self.state.suspensions.advance(&self.network, self.state.now, is_report_due);
-        let header = Header {
-            height: block.height,
+        BlockResult { header: self.create_header(previous_maintenance_height), events }
+    }
+
+    fn create_header(&self, previous_maintenance_height: u64) -> Header {
+        Header {
+            height: self.state.now.height,
             policy: self.policy().map(|(policy, _)| policy),
             roster: self.network.roster_id(),
             suspended: self.state.suspensions.list_suspended(),
             previous_maintenance_height,
             next_position: self.state.next_position,
-        };
-        BlockResult { header, events }
+        }
     }
 
     /// Draws the committees of the last executed block from its `beacon`.
     pub fn apply_beacon(&mut self, beacon: Digest) {
         self.state.maintenance.apply_beacon(beacon);
-        let State { batches, suspensions, now, next_position, .. } = &mut self.state;
+        let State { suspensions, next_position, .. } = &self.state;
         let mut draws =
             LaneDraws::new(&self.network, beacon, suspensions.list_suspended(), *next_position);
-        let newest_first = batches.iter().rev();
-        let new_batches: Vec<_> = newest_first
-            .take_while(|(_, batch)| batch.ordered_at.height == now.height)
-            .map(|(&position, batch)| (draws.get_draw(position).clone(), position, batch.size))
+        let new_batches: Vec<_> = (self.state.list_new_batches())
+            .map(|(position, batch)| (draws.get_draw(position).clone(), position, batch.size))
             .collect();
         let transaction_count = new_batches.iter().map(|(.., size)| size).sum();
         let assignments = map_items(&new_batches, transaction_count, |(draw, position, size)| {
             draw.assign_batch(*position, *size).into()
         });
         let witnesses = list_witnesses(&self.network);
-        for (batch, assignment) in batches.values_mut().rev().zip(assignments) {
+        for (batch, assignment) in self.state.batches.values_mut().rev().zip(assignments) {
             batch.assign(assignment, witnesses.clone());
         }
     }

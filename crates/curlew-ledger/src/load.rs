@@ -14,9 +14,6 @@ const SMOOTHING_MS: f64 = 500.0;
 const HIGH_RATE: f64 = 25.0;
 /// Beyond this, a longer interval saves little CPU.
 const MAX_RATE_INTERVAL_MS: f64 = 200.0;
-/// Every auditor receives each block and reports on it. See journal/scale.md.
-const INTERVAL_PER_AUDITOR_MS: f64 = 0.15;
-const MAX_INTERVAL: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub(super) struct LoadEstimate {
@@ -39,11 +36,9 @@ impl LoadEstimate {
             / (SMOOTHING_MS + f64::from(elapsed_ms));
     }
 
-    pub(super) fn get_block_interval(&self, auditor_count: usize) -> Duration {
+    pub(super) fn get_block_interval(&self) -> Duration {
         let weighted_rate = self.rate + (self.rate - HIGH_RATE).max(0.0);
-        let rate_interval_ms = (weighted_rate * self.growth_ms).min(MAX_RATE_INTERVAL_MS);
-        let interval_ms = rate_interval_ms.max(auditor_count as f64 * INTERVAL_PER_AUDITOR_MS);
-        Duration::from_secs_f64(interval_ms / 1000.0).min(MAX_INTERVAL)
+        Duration::from_secs_f64((weighted_rate * self.growth_ms).min(MAX_RATE_INTERVAL_MS) / 1000.0)
     }
 }
 
@@ -73,12 +68,7 @@ mod tests {
         let mut load = LoadEstimate::new(4);
         for (size, expected_ms) in [(2000, 80), (3000, 140), (50_000, 200), (0, 0)] {
             (0..200).for_each(|_| load.record_block(100, &[create_ordering(0, size)]));
-            assert!(load.get_block_interval(0).as_millis().abs_diff(expected_ms) <= 1);
+            assert!(load.get_block_interval().as_millis().abs_diff(expected_ms) <= 1);
         }
-    }
-
-    #[test]
-    fn interval_grows_with_the_number_of_auditors() {
-        assert_eq!(LoadEstimate::new(4).get_block_interval(1000).as_millis(), 150);
     }
 }

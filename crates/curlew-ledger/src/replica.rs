@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_beacon::BeaconShare;
+use curlew_crypto::Digest;
 use curlew_messages::announcement::{AnnouncementFrames, list_recipients};
 use curlew_messages::block::BlockResult;
 use curlew_messages::codec::Stored;
 use curlew_messages::roster::LedgerNode;
 use curlew_messages::{Network, NodeId};
 
+use crate::audience::{AudienceBuilder, Audiences};
 use crate::load::LoadEstimate;
 use crate::{BlockInput, Ledger};
 
@@ -31,6 +33,7 @@ pub struct Replica {
     /// The replicated state. Execute blocks with [`Self::execute_block`].
     pub ledger: Ledger,
     load: LoadEstimate,
+    audience: AudienceBuilder,
     /// The gateways that have a batch in the last executed block.
     recipients: BTreeSet<NodeId>,
     last_stored_result: Bytes,
@@ -43,20 +46,35 @@ impl Replica {
         Self {
             ledger: Ledger::new(network),
             load: LoadEstimate::new(interval_growth_ms),
+            audience: AudienceBuilder::default(),
             recipients: BTreeSet::new(),
             last_stored_result: Bytes::new(),
         }
     }
 
-    /// Applies a finalized `block` of `epoch`. [`Ledger::apply_beacon`] must follow.
+    /// Applies a finalized `block` of `epoch`. [`Self::publish_audience`] and
+    /// [`Ledger::apply_beacon`] must follow.
     pub fn execute_block(&mut self, epoch: u64, block: BlockInput<'_>) -> Execution {
+        self.audience.start_block(&self.ledger);
         self.ledger.enter_epoch(epoch);
         let result = self.ledger.execute(block);
+        self.audience.add_result(&self.ledger, &result);
         self.load.record_block(block.elapsed_ms, &result.events);
         self.recipients = list_recipients(&result);
         self.last_stored_result = result.to_stored().into();
         let stored_result = self.last_stored_result.clone();
         Execution { result, stored_result, next_nodes: self.ledger.take_epoch_request() }
+    }
+
+    /// Determines the auditors that the last executed block concerns. Call it before the server sees
+    /// the block's height.
+    pub fn publish_audience(&mut self, beacon: Digest) {
+        self.audience.finish_block(&self.ledger, beacon);
+    }
+
+    /// The audiences that [`Self::publish_audience`] adds to.
+    pub fn audiences(&self) -> &Audiences {
+        &self.audience.audiences
     }
 
     /// Encodes this node's signature `share` of the last executed block, unless no gateway needs it.
@@ -66,6 +84,6 @@ impl Replica {
 
     /// Returns the lower bound that the load puts on the time between blocks.
     pub fn get_block_interval(&self) -> Duration {
-        self.load.get_block_interval(self.ledger.network().auditors().count())
+        self.load.get_block_interval()
     }
 }

@@ -23,7 +23,7 @@ pub(crate) struct ReportedBatches {
 
 impl Ledger {
     pub(crate) fn apply_report(&mut self, report: &Report, reported: &mut ReportedBatches) {
-        let State { batches, suspensions, maintenance, now, next_position, .. } = &mut self.state;
+        let State { batches, maintenance, next_position, .. } = &mut self.state;
         for acknowledgement in &report.acknowledgements {
             if let Some(batch) = batches.get_mut(&acknowledgement.batch) {
                 batch.apply_acknowledgement(report.auditor, acknowledgement);
@@ -35,7 +35,6 @@ impl Ledger {
             return;
         }
         maintenance.record_disk_counter(report.auditor, report.height, report.disk_counter);
-        suspensions.record_report(report.auditor, report.height, *now);
         for vote in report.votes.iter().filter(|vote| vote.batch < *next_position) {
             if let Some(batch) = batches.get_mut(&vote.batch) {
                 batch.apply_vote(report.auditor, vote);

@@ -17,7 +17,7 @@ impl State {
         let undecided = (unsettled.iter().zip(self.batches.values()))
             .take_while(|(unsettled, _)| unsettled.is_stuck(self.now))
             .flat_map(|(unsettled, batch)| batch.list_undecided(unsettled.positions.start));
-        let (silent, slow) = self.suspensions.list_silent_and_slow(self.now);
+        let (silent, slow) = self.suspensions.list_silent_and_slow();
         MainPath {
             network,
             now: self.now,

@@ -18,7 +18,7 @@ use crate::clock::{Clock, Instant};
 use crate::governance::version_1::Governance;
 use crate::maintenance::version_1::Maintenance;
 use crate::member::version_1::MemberState;
-use crate::suspension::Suspensions;
+use crate::suspension::version_1::Suspensions;
 
 #[derive(Deserialize)]
 pub(crate) struct State {
@@ -46,7 +46,7 @@ impl From<State> for super::State {
             batches: Default::default(),
             unclosed: Default::default(),
             governance: old.governance.into(),
-            suspensions: old.suspensions,
+            suspensions: old.suspensions.into(),
             roster_changes: old.roster_changes,
             is_epoch_request_due: false,
             outdated_epoch: 0,

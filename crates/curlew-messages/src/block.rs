@@ -306,7 +306,14 @@ mod tests {
         let signature = BeaconSignature([0; _]);
         for count in [MAX_RESULT_ITEM_COUNT, MAX_RESULT_ITEM_COUNT + 1] {
             let records = vec![Vec::new(); count];
-            let item = FeedItem { height: 1, latest_height: 1, result: &[], signature, records };
+            let item = FeedItem {
+                height: 1,
+                omitted_count: 0,
+                latest_height: 1,
+                result: &[],
+                signature,
+                records,
+            };
             let is_decodable = codec::decode::<FeedItem>(&codec::encode(&item)).is_ok();
             assert_eq!(is_decodable, count == MAX_RESULT_ITEM_COUNT);
         }

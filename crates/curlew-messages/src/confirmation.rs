@@ -6,8 +6,21 @@
 
 use curlew_beacon::BeaconSignature;
 use curlew_crypto::{Digest, Hasher};
+use serde::{Deserialize, Serialize};
 
 use crate::{FirmId, NodeId};
+
+/// One ledger node's statement about a certified block.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Confirmation {
+    /// The block's height.
+    pub height: u64,
+    /// The number of directly preceding blocks that do not concern the recipient. Only an auditor's is
+    /// ever positive.
+    pub omitted_count: u64,
+    /// The output of [`hash_block`].
+    pub digest: Digest,
+}
 
 /// Returns the digest that confirms a block, given the stored form of its `result`.
 pub fn hash_block(result: &[u8], signature: &BeaconSignature) -> Digest {

@@ -7,6 +7,7 @@ use curlew_rules::{MAX_POLICY_BYTES, MemberId, PublicTerms, SettlementDate, Tran
 use serde::{Deserialize, Serialize};
 
 use crate::block::PolicyId;
+use crate::liveness::LivenessReport;
 use crate::maintenance::day::TimeAttestation;
 use crate::maintenance::{Approval, DiskReport, Post};
 use crate::report::Report;
@@ -168,6 +169,8 @@ pub enum EntryBody {
     ShardClaim(ShardClaim),
     /// From a ledger node.
     SegmentReport(Box<SegmentReport>),
+    /// From a ledger node.
+    Liveness(LivenessReport),
 }
 
 impl EntryBody {
@@ -183,6 +186,7 @@ impl EntryBody {
             Self::SubstituteReport(report) => NodeId::Auditor(report.auditor),
             Self::Seal(seal) => NodeId::Ledger(seal.firm),
             Self::SegmentReport(report) => NodeId::Ledger(report.firm),
+            Self::Liveness(report) => NodeId::Ledger(report.firm),
             Self::Post(post) => NodeId::Auditor(post.auditor),
             Self::Approval(approval) => NodeId::Operator(approval.firm),
             &Self::CutOffV1(firm, _) | &Self::Time(TimeAttestation { firm, .. }) => {
@@ -265,6 +269,7 @@ impl Entry {
         let public_key = match &self.body {
             // A node keeps its previous key until the next epoch, and that epoch waits for seals.
             EntryBody::Seal(seal) => network.get_running_ledger_key(seal.firm),
+            EntryBody::Liveness(report) => network.get_running_ledger_key(report.firm),
             body => network.get_public_key(body.author()),
         }?;
         let digest = self.body.compute_digest(network);

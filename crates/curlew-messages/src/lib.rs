@@ -16,6 +16,7 @@ pub mod entry;
 pub mod evidence;
 pub mod genesis;
 mod index_set;
+pub mod liveness;
 pub mod maintenance;
 pub mod message;
 mod network;

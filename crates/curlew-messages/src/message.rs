@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::announcement::Announcement;
 use crate::block::{Acceptance, CertifiedEvent, MAX_RESULT_ITEM_COUNT, SignedResult};
 use crate::certificate::advice::BlockLeaves;
+use crate::confirmation::Confirmation;
 use crate::entry::TransactionRecord;
 use crate::evidence::Evidence;
 use crate::maintenance::checkpoint::TotalsShare;
@@ -40,9 +41,13 @@ pub enum Message<'a> {
     BeaconKey(BeaconKeyCertificate),
     /// From a ledger node: the next block of a subscription.
     Block(FeedItem<'a>),
-    /// From a ledger node without a subscription: the
-    /// [digest](crate::confirmation::hash_block) of its latest block.
-    Confirmation(Digest),
+    /// From a ledger node without a subscription: its latest block.
+    Confirmation(Confirmation),
+    /// From an auditor to every ledger node: shows that it [is running](crate::liveness).
+    Heartbeat {
+        /// The last block that the auditor has processed.
+        height: u64,
+    },
     /// From a ledger node: the reply to [`Self::GetPolicy`].
     Policy {
         /// The version.
@@ -266,6 +271,8 @@ pub struct Subscription {
     pub skip_limit: u64,
     /// Whether a gateway also needs the records of its member's batches.
     pub include_records: bool,
+    /// Whether an auditor asks only for the blocks that concern it.
+    pub is_sparse: bool,
 }
 
 impl Subscription {
@@ -285,6 +292,8 @@ impl Subscription {
 pub struct FeedItem<'a> {
     /// The block's height, so that a duplicate is dropped without decoding `result`.
     pub height: u64,
+    /// [`Confirmation::omitted_count`].
+    pub omitted_count: u64,
     /// The sender's latest height. It is a hint that nothing certifies.
     pub latest_height: u64,
     /// The stored form of the [`BlockResult`](crate::block::BlockResult).

@@ -51,7 +51,7 @@ impl Vote {
     }
 }
 
-/// An auditor's entry. Without acknowledgements or votes it only shows that the auditor is alive.
+/// An auditor's entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     /// The author.

@@ -148,6 +148,7 @@ impl Simulation {
         let Execution { result, stored_result, next_nodes } = execution;
         epoch_heights.extend(next_nodes.map(|_| height + EPOCH_CHANGE_BLOCK_COUNT));
         let signature = self.fixture.beacon.sign_and_memoize(height, &result.compute_digest());
+        replica.publish_audience(signature.to_beacon());
         let (ledger, restarting_ledger) = (&mut replica.ledger, &mut restarting_replica.ledger);
         ledger.apply_beacon(signature.to_beacon());
         restarting_ledger.apply_beacon(signature.to_beacon());

@@ -21,7 +21,9 @@ impl Simulation {
     pub(crate) fn start_ledger_node(&mut self, firm: FirmId) {
         let height = self.get_served_height(firm, self.blocks().len() as u64);
         let host = Arc::new(SimulatedHost::new(self.consensus.chain.clone(), height));
-        let node = ServerNode { server: Server::new(firm, host), executor: Executor::default() };
+        let keystore = self.fixture.get_keystore(NodeId::Ledger(firm));
+        let server = Server::new(firm, keystore, self.consensus.replica.audiences().clone(), host);
+        let node = ServerNode { server, executor: Executor::default() };
         self.servers.insert(firm, node);
         self.start_witness(firm);
     }
@@ -73,7 +75,9 @@ impl Simulation {
         let node = self.servers.get_mut(&firm).expect("only a running process gets input");
         let server = &mut node.server;
         match input {
-            Input::Connection(peer, _) => server.handle_connection(*peer),
+            &Input::Connection(peer, is_connected) => {
+                server.handle_connection(now_ms, peer, is_connected)
+            }
             Input::Frame(peer, frame) => {
                 let frame = match behaviour {
                     Some(behaviour) => behaviour.filter_request(frame.clone(), served_height),
@@ -83,7 +87,7 @@ impl Simulation {
             }
             Input::BlockExecuted(announcements) => server.announce_block((**announcements).clone()),
             Input::BlockCertified(_) if server.host().raise_height(served_height) => {
-                let confirmation = server.confirm_block(served_height);
+                let confirmation = server.handle_height(now_ms, served_height);
                 confirmation.now_or_never().expect("reads of the archive take no time");
             }
             _ => {}

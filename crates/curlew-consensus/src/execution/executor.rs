@@ -276,6 +276,7 @@ impl<M: StateMachine> Executor<M> {
     /// Publishes an archived commit, and only then spends time on its beacon and a snapshot.
     async fn finish_block(&mut self, commit: Commit) -> Result<(), ConsensusError> {
         let signature = commit.certification.as_ref().map(|certification| certification.signature);
+        signature.inspect(|signature| self.machine.publish_beacon(signature.to_beacon()));
         self.node.cache_commit(commit);
         self.node.publish_height(self.position.height);
         let (Some(signature), Phase::Application(certifier)) = (signature, &mut self.phase) else {

@@ -9,10 +9,12 @@ use curlew_messages::evidence::extract_member_records;
 use curlew_messages::message::{FeedItem, Message, Subscription};
 
 use super::Host;
+use crate::Audiences;
 
 /// Ends when `peer` disconnects or this node lacks a block; the peer then tries another node.
 pub(super) async fn stream_blocks(
     host: Arc<impl Host>,
+    audiences: Audiences,
     peer: NodeId,
     subscription: Subscription,
 ) -> Option<()> {
@@ -21,6 +23,14 @@ pub(super) async fn stream_blocks(
         .await?;
     for height in subscription.get_start_height(latest_height)..u64::MAX {
         let latest_height = host.wait_for_height(height).await?;
+        let omitted_count = match (peer, audiences.get_audience(height)) {
+            (NodeId::Auditor(auditor), Some(audience)) => audience.count_omitted_blocks(auditor),
+            _ => Some(0),
+        };
+        if omitted_count.is_none() && subscription.is_sparse {
+            continue;
+        }
+        let omitted_count = omitted_count.unwrap_or(0);
         let signed = host.read_signed_result(height).await?;
         let records = match peer {
             NodeId::Gateway(member) if subscription.include_records => {
@@ -30,7 +40,7 @@ pub(super) async fn stream_blocks(
             _ => Vec::new(),
         };
         let (result, signature) = (&signed.result[..], signed.signature);
-        let item = FeedItem { height, latest_height, result, signature, records };
+        let item = FeedItem { height, omitted_count, latest_height, result, signature, records };
         host.send_with_backpressure(peer, Message::Block(item).to_frame()).await?;
     }
     None

@@ -5,7 +5,9 @@
 //! the methods of a [`Host`], so a process polls them on tokio and the simulator in virtual time.
 
 mod admission;
+mod confirmations;
 mod feed;
+mod heartbeats;
 mod host;
 mod maintenance_blocks;
 mod policy_history;
@@ -15,8 +17,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use curlew_crypto::Keystore;
 use curlew_messages::announcement::AnnouncementFrames;
-use curlew_messages::confirmation::{hash_block, is_confirmer};
 use curlew_messages::entry::Entry;
 use curlew_messages::genesis::FirmId;
 use curlew_messages::maintenance::Status;
@@ -28,10 +30,12 @@ use futures::FutureExt;
 use futures::future::{AbortHandle, abortable};
 
 use self::admission::{EntryQuota, describe_source, is_author};
+use self::heartbeats::HeartbeatMonitor;
 pub use self::host::{Archive, Host};
 use self::maintenance_blocks::MaintenanceBlocks;
 pub use self::policy_history::{PolicyHistory, RecoveryError};
 pub use self::replies::collect_evidence;
+use crate::Audiences;
 
 /// The most requests of one peer in progress; further ones are dropped.
 const MAX_REQUEST_COUNT: usize = 32;
@@ -51,15 +55,33 @@ pub struct Server<H> {
     host: Arc<H>,
     peers: BTreeMap<NodeId, PeerState>,
     maintenance_blocks: MaintenanceBlocks,
+    audiences: Audiences,
+    heartbeats: HeartbeatMonitor,
+    confirmed_height: u64,
     /// The announcements of the latest block that had any.
     announcements: AnnouncementFrames,
 }
 
 impl<H: Host> Server<H> {
-    /// Creates the server of `firm`.
-    pub fn new(firm: FirmId, host: Arc<H>) -> Self {
+    /// Creates the server of `firm`, with the `audiences` of its replica.
+    pub fn new(
+        firm: FirmId,
+        keystore: Arc<dyn Keystore>,
+        audiences: Audiences,
+        host: Arc<H>,
+    ) -> Self {
         let (peers, maintenance_blocks, announcements) = Default::default();
-        Self { firm, host, peers, maintenance_blocks, announcements }
+        let heartbeats = HeartbeatMonitor::new(firm, keystore);
+        Self {
+            firm,
+            host,
+            audiences,
+            heartbeats,
+            confirmed_height: 0,
+            peers,
+            maintenance_blocks,
+            announcements,
+        }
     }
 
     /// The host.
@@ -68,8 +90,12 @@ impl<H: Host> Server<H> {
     }
 
     /// Handles the start or the end of a connection. Either ends the subscription of `peer`.
-    pub fn handle_connection(&mut self, peer: NodeId) {
+    pub fn handle_connection(&mut self, now_ms: u64, peer: NodeId, is_connected: bool) {
         self.replace_subscription(peer, None);
+        if let (NodeId::Auditor(auditor), false) = (peer, is_connected) {
+            self.heartbeats.handle_disconnection(now_ms, auditor);
+            self.report_liveness(now_ms);
+        }
     }
 
     /// Handles a frame from an authenticated peer. An unexpected one is dropped.
@@ -78,6 +104,11 @@ impl<H: Host> Server<H> {
         match message {
             Message::Entry(entry) => self.submit_entry(now_ms, peer, entry),
             Message::Subscribe(subscription) => self.replace_subscription(peer, subscription),
+            Message::Heartbeat { height } => {
+                let NodeId::Auditor(auditor) = peer else { return };
+                self.heartbeats.handle_heartbeat(now_ms, auditor, height);
+                self.report_liveness(now_ms);
+            }
             request => self.handle_request(peer, request),
         }
     }
@@ -92,18 +123,10 @@ impl<H: Host> Server<H> {
         self.announcements = announcements;
     }
 
-    /// Sends the digest of the block at `height` to this node's share of the followers that have no
-    /// subscription here. Call it whenever [`Archive::get_height`] rises.
-    pub async fn confirm_block(&self, height: u64) {
-        let Some(signed) = self.host.read_signed_result(height).await else { return };
-        let frame = Message::Confirmation(hash_block(&signed.result, &signed.signature)).to_frame();
-        for (&peer, state) in &self.peers {
-            if state.subscription.is_none()
-                && is_confirmer(self.firm, peer)
-                && !self.announcements.replaces_confirmation(height, peer)
-            {
-                self.host.send_frame(peer, frame.clone());
-            }
+    fn report_liveness(&mut self, now_ms: u64) {
+        if let Some(entry) = self.heartbeats.poll_report(now_ms) {
+            let source = describe_source(NodeId::Ledger(self.firm), &entry);
+            self.host.submit_entry(codec::encode(&entry).into(), source);
         }
     }
 
@@ -127,8 +150,12 @@ impl<H: Host> Server<H> {
         let state = self.peers.entry(peer).or_default();
         state.subscription.take().inspect(AbortHandle::abort);
         if let Some(subscription) = subscription {
-            let (task, handle) =
-                abortable(feed::stream_blocks(self.host.clone(), peer, subscription));
+            let (task, handle) = abortable(feed::stream_blocks(
+                self.host.clone(),
+                self.audiences.clone(),
+                peer,
+                subscription,
+            ));
             self.host.spawn_task(task.map(drop));
             state.subscription = Some(handle);
         }

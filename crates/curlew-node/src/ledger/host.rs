@@ -35,7 +35,8 @@ pub(super) async fn run_server(
     loop {
         tokio::select! {
             Some(event) = events.recv() => match event {
-                Event::Connected(peer) | Event::Disconnected(peer) => server.handle_connection(peer),
+                Event::Connected(peer) => server.handle_connection(clock.now_ms(), peer, true),
+                Event::Disconnected(peer) => server.handle_connection(clock.now_ms(), peer, false),
                 Event::Message(peer, frame) => server.handle_frame(clock.now_ms(), peer, &frame),
             },
             Ok(()) = announcements.changed() => {
@@ -44,7 +45,7 @@ pub(super) async fn run_server(
             }
             Ok(()) = heights.changed() => {
                 let height = *heights.borrow_and_update();
-                server.confirm_block(height).await;
+                server.handle_height(clock.now_ms(), height).await;
             }
             else => return,
         }

@@ -59,7 +59,7 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
     let derived_data = policies.clone();
     consensus_config.has_derived_data = Arc::new(move || derived_data.is_complete());
     let replica = Replica::new(identity.network.clone(), config.block_interval_growth_ms);
-    let ledger = &replica.ledger;
+    let (ledger, audiences) = (&replica.ledger, replica.audiences().clone());
     let (network_sender, network) = watch::channel(ledger.network().clone());
     let (status_sender, status) = watch::channel(ledger.get_status());
     let (view_sender, views) = watch::channel(Arc::new(ledger.create_view()));
@@ -93,7 +93,13 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
         let witness =
             witness.run(identity.clone(), firm, config.node.data_directory.join("witness"));
         let Identity { network: genesis, keystore, .. } = identity;
-        tokio::spawn(attest_time(firm, genesis, keystore, status.clone(), consensus.clone()));
+        tokio::spawn(attest_time(
+            firm,
+            genesis,
+            keystore.clone(),
+            status.clone(),
+            consensus.clone(),
+        ));
         let host = ProcessHost {
             consensus,
             endpoint,
@@ -104,7 +110,11 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
         };
         let host = Arc::new(host);
         tokio::spawn(policies.run_repair(host.clone()));
-        tokio::spawn(run_server(Server::new(firm, host), events, announcements));
+        tokio::spawn(run_server(
+            Server::new(firm, keystore, audiences, host),
+            events,
+            announcements,
+        ));
         tokio::select! {
             Err(error) = witness => Err(error),
             result = wait_for_shutdown() => result,
@@ -180,6 +190,10 @@ impl StateMachine for ReplicaAdapter {
         if let Some(frames) = self.replica.encode_announcements(share) {
             self.announcements.send_replace(frames);
         }
+    }
+
+    fn publish_beacon(&mut self, beacon: Digest) {
+        self.replica.publish_audience(beacon);
     }
 
     fn apply_beacon(&mut self, beacon: Digest) {

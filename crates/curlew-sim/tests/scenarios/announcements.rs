@@ -78,7 +78,14 @@ impl TestFollower {
     }
 
     fn send_feed_item(&mut self, &TestBlock { height, ref result, signature }: &TestBlock) {
-        let item = FeedItem { height, latest_height: height, result, signature, records: vec![] };
+        let item = FeedItem {
+            height,
+            omitted_count: 0,
+            latest_height: height,
+            result,
+            signature,
+            records: vec![],
+        };
         self.send_message(11, Message::Block(item));
     }
 

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use curlew_auditor::Auditor;
 use curlew_follower::{FIRST_HEIGHT, Follower};
-use curlew_messages::confirmation::hash_block;
+use curlew_messages::confirmation::{Confirmation, hash_block};
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::message::{FeedItem, Message, Outbox};
 use curlew_messages::{NodeId, codec};
@@ -100,8 +100,16 @@ impl ConfirmationFixture {
         let block = &self.simulation.blocks()[height as usize - 1];
         let (result, mut signature) = (&block.stored_result[..], block.signature);
         signature.0[47] ^= u8::from(is_forged);
-        let item = FeedItem { height, latest_height: height, result, signature, records: vec![] };
-        let confirmation = Message::Confirmation(hash_block(result, &signature));
+        let item = FeedItem {
+            height,
+            omitted_count: 0,
+            latest_height: height,
+            result,
+            signature,
+            records: vec![],
+        };
+        let digest = hash_block(result, &signature);
+        let confirmation = Message::Confirmation(Confirmation { height, omitted_count: 0, digest });
         (Message::Block(item).to_frame(), confirmation.to_frame())
     }
 

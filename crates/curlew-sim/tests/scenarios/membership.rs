@@ -9,9 +9,10 @@ use curlew_messages::maintenance::reshare::Purpose;
 use curlew_messages::maintenance::{Approval, AuditorChange, Departure, MaintenanceEvent, Motion};
 use curlew_messages::report::{Report, Vote};
 use curlew_messages::roster::{RosterChange, RosterChanges, Status};
-use curlew_messages::{NodeId, Outcomes, codec};
+use curlew_messages::{NodeId, Outcomes};
 
 use crate::ledger::Chain;
+use crate::liveness::create_reports;
 use crate::roster::create_keystore;
 use crate::support::MEMBER;
 
@@ -104,16 +105,7 @@ fn replaced_auditor_stays_active_until_its_replacement_reports() {
     assert!(decide_motion(&mut chain, create_replacement(2)).unwrap().contains("already waits"));
     assert_eq!((get_status(&chain, 0), list_purposes(&chain)), (Status::Active, vec![]));
 
-    let (height, (acknowledgements, votes)) = (chain.height, Default::default());
-    let report = EntryBody::Report(Report {
-        auditor: ADDED,
-        height,
-        disk_counter: Default::default(),
-        acknowledgements,
-        votes,
-    });
-    let entry = report.sign(&chain.fixture.network, &create_keystore(1));
-    chain.execute_block(10, &[codec::encode(&entry).into()]);
+    chain.execute_block(10, &create_reports(&chain, 0..12, &[]));
     assert_eq!(get_status(&chain, 0), Status::Leaving);
 }
 

@@ -8,7 +8,7 @@ use curlew_ledger::{BlockInput, Ledger};
 use curlew_messages::block::{BlockResult, Event};
 use curlew_messages::entry::{EntryBody, SessionOpening, Tag};
 use curlew_messages::genesis::{Auditor, AuditorId, FirmId};
-use curlew_messages::report::Report;
+use curlew_messages::liveness::{Findings, LivenessReport};
 use curlew_messages::roster::RosterChange::*;
 use curlew_messages::roster::{RosterChange, RosterError, Status};
 use curlew_messages::{Draw, Network, NodeId, codec};
@@ -124,7 +124,7 @@ fn digest_binds_every_change() {
 }
 
 #[test]
-fn added_auditor_is_suspended_until_it_reports() {
+fn added_auditor_is_suspended_until_its_heartbeats_are_reported() {
     let fixture = create_fixture();
     let mut ledger = Ledger::new(fixture.network.clone());
     ledger.apply_roster_changes(&create_replacement()).unwrap();
@@ -133,15 +133,11 @@ fn added_auditor_is_suspended_until_it_reports() {
 
     let mut restored = Ledger::new(fixture.network.clone());
     restored.restore_snapshot(&ledger.to_snapshot()).unwrap();
-    let report = Report {
-        auditor: ADDED,
-        height: 1,
-        disk_counter: Default::default(),
-        acknowledgements: vec![],
-        votes: vec![],
-    };
-    let entry = EntryBody::Report(report).sign(&fixture.network, &create_keystore(1));
-    let entries = [codec::encode(&entry).into()];
+    let findings = Findings { auditor_count: ADDED.0 + 1, conditions: Default::default() };
+    let entries = Vec::from_iter(fixture.network.firms().map(|firm| {
+        let report = LivenessReport { firm, height: 1, findings: findings.clone() };
+        fixture.sign_entry(EntryBody::Liveness(report))
+    }));
     let result = execute_block(&mut ledger, 2, &entries);
     assert_eq!(result.header.suspended, []);
     assert_eq!(execute_block(&mut restored, 2, &entries), result);

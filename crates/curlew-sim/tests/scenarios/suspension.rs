@@ -70,6 +70,11 @@ fn no_single_member_gets_an_auditor_suspended() {
     }
 }
 
+/// Stops `auditor` without closing its connections, so that it is still drawn at first.
+fn pause_auditor(simulation: &mut Simulation, auditor: AuditorId) {
+    simulation.begin_fault(Fault::Pause(NodeId::Auditor(auditor)));
+}
+
 fn count_refused(simulation: &Simulation) -> usize {
     let count_in_event = |event: &Event| match event {
         Event::Closed { batch, .. } => {
@@ -85,7 +90,7 @@ fn count_refused(simulation: &Simulation) -> usize {
 fn transaction_with_two_absent_holders_is_retried_long_before_the_deadline() {
     let faulty_auditors = [(AuditorId(2), AuditorBehaviour::WithheldAcknowledgements)].into();
     let mut simulation = start_simulation(Config { faulty_auditors, ..Config::new(0, 12) });
-    crash_auditor(&mut simulation, AuditorId(5));
+    pause_auditor(&mut simulation, AuditorId(5));
     let payments: Vec<_> =
         (0..3).flat_map(|member| simulation.submit_payments(MemberId(member), 20, 0)).collect();
     let has_verdicts = |simulation: &Simulation| {
@@ -104,7 +109,7 @@ fn loss_of_two_firms_leaves_no_transaction_waiting_for_the_deadline() {
     let mut simulation =
         start_simulation(Config { auditor_counts: vec![5; 12], ..Config::new(0, 12) });
     for id in 0..10 {
-        crash_auditor(&mut simulation, AuditorId(id));
+        pause_auditor(&mut simulation, AuditorId(id));
     }
     let mut payments = Vec::new();
     for _ in 0..15 {

@@ -254,15 +254,22 @@ fn challenge_waits_for_the_freeze_of_every_member() {
 
 #[test]
 fn mismatch_that_frames_honest_firms_is_only_a_hint() {
-    let mut config = create_config(0, 10);
-    // A liar's message to itself passes no filter, so a seat would expose it. It rarely gets one.
-    config.auditor_counts[usize::from(LIAR_FIRM.0)] = 6;
-    let mut harness = Harness::start(config);
-    harness.pay_total(DAILY_LIMIT + 1);
-    // Only the run without two honest firms disagrees, as if those had falsified all others.
-    falsify_total(&mut harness, None, |pair| (pair == [FirmId(2), FirmId(3)]).then_some(LIAR));
-    assert!(!harness.evaluate_exposure());
-    harness.run_checkpoint();
+    let run_checkpoints = |seed| {
+        let mut config = create_config(seed, 10);
+        // A liar's message to itself passes no filter, so a seat would expose it. It rarely gets one.
+        config.auditor_counts[usize::from(LIAR_FIRM.0)] = 6;
+        let mut harness = Harness::start(config);
+        harness.pay_total(DAILY_LIMIT + 1);
+        // Only the run without two honest firms disagrees, as if those had falsified all others.
+        falsify_total(&mut harness, None, |pair| (pair == [FirmId(2), FirmId(3)]).then_some(LIAR));
+        assert!(!harness.evaluate_exposure());
+        harness.run_checkpoint();
+        harness
+    };
+    let has_no_seat = |harness: &Harness| {
+        harness.list_attempts().iter().all(|attempt| !attempt.list_members().contains(&LIAR))
+    };
+    let harness = (0..20).map(run_checkpoints).find(has_no_seat).unwrap();
     let network = harness.simulation.fixture().network.clone();
     let find_excluded_firm = |attempt: &Attempt| {
         network.get_firm(network.auditors().find(|&auditor| !attempt.is_participant(auditor))?)

@@ -1,0 +1,49 @@
+//! Submits entries to the ledger nodes.
+
+use std::collections::BTreeSet;
+
+use curlew_messages::NodeId;
+use curlew_messages::message::{Message, Outbox};
+
+use crate::sources::SOURCE_COUNT;
+use crate::{Follower, STALL_TIMEOUT_MS};
+
+impl Follower {
+    /// Sends an encoded entry to the sources.
+    pub fn submit_entry(&mut self, now_ms: u64, entry: &[u8], outbox: &mut Outbox) {
+        let frame = Message::Entry(entry).to_frame();
+        for source in self.sources.iter() {
+            outbox.send_frame(NodeId::Ledger(source), frame.clone());
+        }
+        self.expect_block(now_ms);
+    }
+
+    /// Sends an entry that [is broadcast](curlew_messages::entry::EntryBody::is_broadcast) to every ledger node.
+    pub fn broadcast_entry(&mut self, now_ms: u64, entry: &[u8], outbox: &mut Outbox) {
+        let frame = Message::Entry(entry).to_frame();
+        for firm in self.network().firms() {
+            outbox.send_frame(NodeId::Ledger(firm), frame.clone());
+        }
+        self.expect_block(now_ms);
+    }
+
+    /// Sends an entry that had no effect to the sources and to further ledger nodes: at least
+    /// one, and enough that not all recipients are Byzantine.
+    pub fn resubmit_entry(&mut self, now_ms: u64, entry: &[u8], outbox: &mut Outbox) {
+        self.submit_entry(now_ms, entry, outbox);
+        let further_count =
+            (self.network().max_faulty_firm_count() + 1).saturating_sub(SOURCE_COUNT);
+        let further = (0..further_count.max(1)).filter_map(|_| self.sources.choose_other_firm());
+        let frame = Message::Entry(entry).to_frame();
+        for firm in further.collect::<BTreeSet<_>>() {
+            outbox.send_frame(NodeId::Ledger(firm), frame.clone());
+        }
+    }
+
+    /// An entry causes a block, which only a sparse feed may omit.
+    fn expect_block(&mut self, now_ms: u64) {
+        if !self.omissions.is_requested {
+            self.stall_due_ms.get_or_insert(now_ms + STALL_TIMEOUT_MS);
+        }
+    }
+}

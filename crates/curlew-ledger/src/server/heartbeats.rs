@@ -1,0 +1,156 @@
+//! Derives one ledger node's [findings](curlew_messages::liveness) from the auditors' heartbeats.
+//!
+//! It needs no timer. It finds nobody unhealthy unless most auditors send heartbeats, and those trigger
+//! its checks.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use curlew_crypto::Keystore;
+use curlew_messages::entry::{Entry, EntryBody};
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::liveness::{
+    Condition, Findings, LivenessReport, get_heartbeat_timeout_ms, list_observers,
+};
+
+use crate::audience::Audience;
+
+/// An auditor without progress for this long is down, and not just slow.
+const SILENCE_MS: u64 = 3000;
+/// The least time between two checks of all auditors.
+const CHECK_INTERVAL_MS: u64 = 20;
+/// How long a report may wait for a block before it is replaced.
+const REPORT_TIMEOUT_MS: u64 = 1000;
+/// Bounds the recent blocks of a node that is catching up.
+const MAX_BLOCK_COUNT: usize = 256;
+
+/// What an auditor's heartbeats have shown.
+#[derive(Clone, Copy)]
+struct AuditorProgress {
+    /// The latest heartbeat's time. Before the first, when the node learned of the auditor.
+    heartbeat_ms: u64,
+    /// The same for the heartbeats whose height was timely or had risen.
+    progress_ms: u64,
+    height: u64,
+    /// The condition at the latest heartbeat or disconnection. Before the first heartbeat,
+    /// the recorded one applies.
+    observed: Option<Option<Condition>>,
+}
+
+impl AuditorProgress {
+    fn new(now_ms: u64) -> Self {
+        Self { heartbeat_ms: now_ms, progress_ms: now_ms, height: 0, observed: None }
+    }
+
+    fn get_condition(
+        &self,
+        now_ms: u64,
+        timeout_ms: u64,
+        recorded: Option<Condition>,
+    ) -> Option<Condition> {
+        let silent =
+            (now_ms >= self.progress_ms + SILENCE_MS.max(timeout_ms)).then_some(Condition::Silent);
+        let overdue = (now_ms >= self.heartbeat_ms + timeout_ms).then_some(Condition::Unreachable);
+        silent.max(overdue).max(self.observed.unwrap_or(recorded))
+    }
+}
+
+pub(super) struct HeartbeatMonitor {
+    firm: FirmId,
+    keystore: Arc<dyn Keystore>,
+    /// By auditor.
+    auditors: Vec<AuditorProgress>,
+    /// The latest block that is older than the silence timeout.
+    overdue_block: Option<Arc<Audience>>,
+    /// The later blocks with the times of their certification, oldest first.
+    recent_blocks: VecDeque<(u64, Arc<Audience>)>,
+    check_due_ms: u64,
+    /// The latest report, and when it was submitted.
+    submitted: Option<(u64, LivenessReport)>,
+}
+
+impl HeartbeatMonitor {
+    pub(super) fn new(firm: FirmId, keystore: Arc<dyn Keystore>) -> Self {
+        let (auditors, overdue_block, recent_blocks, submitted) = Default::default();
+        Self { firm, keystore, auditors, overdue_block, recent_blocks, check_due_ms: 0, submitted }
+    }
+
+    pub(super) fn handle_block(&mut self, now_ms: u64, block: Arc<Audience>) {
+        self.expire_blocks(now_ms);
+        self.recent_blocks.truncate(MAX_BLOCK_COUNT - 1);
+        self.recent_blocks.push_back((now_ms, block));
+    }
+
+    /// Handles a heartbeat of `auditor`, which has processed the block at `height`.
+    pub(super) fn handle_heartbeat(&mut self, now_ms: u64, auditor: AuditorId, height: u64) {
+        self.expire_blocks(now_ms);
+        let due_height = self.overdue_block.as_ref().map_or(0, |it| it.get_latest_height(auditor));
+        let progress = self.get_progress(now_ms, auditor);
+        if height >= due_height.min(progress.height.saturating_add(1)) {
+            progress.progress_ms = now_ms;
+        }
+        (progress.heartbeat_ms, progress.height) = (now_ms, height);
+        progress.observed = Some((height < due_height).then_some(Condition::Lagging));
+    }
+
+    pub(super) fn handle_disconnection(&mut self, now_ms: u64, auditor: AuditorId) {
+        if let Some(condition) = &mut self.get_progress(now_ms, auditor).observed {
+            *condition = Some(Condition::Unreachable);
+        }
+    }
+
+    /// Returns a signed report if the findings differ from those that the ledger has or is about to have.
+    pub(super) fn poll_report(&mut self, now_ms: u64) -> Option<Entry> {
+        let latest =
+            self.recent_blocks.back().map(|(_, block)| block).or(self.overdue_block.as_ref());
+        let block = latest.filter(|_| now_ms >= self.check_due_ms)?.clone();
+        self.check_due_ms = now_ms + CHECK_INTERVAL_MS;
+        let (recorded_height, recorded) = block.observers.get_report(self.firm);
+        let findings = self.collect_findings(now_ms, &block, recorded);
+        let is_due = match self.submitted.as_ref().filter(|(_, it)| it.height > recorded_height) {
+            Some((submitted_ms, pending)) => {
+                block.height > pending.height
+                    && (findings != pending.findings || now_ms >= submitted_ms + REPORT_TIMEOUT_MS)
+            }
+            None => findings != *recorded,
+        };
+        let is_own = |observer| observer == (self.firm, self.keystore.public_key());
+        if !is_due || !list_observers(&block.network).any(is_own) {
+            return None;
+        }
+        let report = LivenessReport { firm: self.firm, height: block.height, findings };
+        self.submitted = Some((now_ms, report.clone()));
+        Some(EntryBody::Liveness(report).sign(&block.network, &*self.keystore))
+    }
+
+    fn collect_findings(&mut self, now_ms: u64, block: &Audience, recorded: &Findings) -> Findings {
+        let (network, mut conditions) = (&block.network, BTreeMap::new());
+        let timeout_ms = get_heartbeat_timeout_ms(network);
+        for auditor in network.auditors() {
+            let progress = self.get_progress(now_ms, auditor);
+            let condition =
+                progress.get_condition(now_ms, timeout_ms, recorded.get_condition(auditor));
+            conditions.extend(condition.map(|condition| (auditor, condition)));
+        }
+        // Unless most auditors are healthy, the fault is this node's or the network's.
+        if 2 * conditions.len() >= network.auditors().count() {
+            conditions.retain(|&auditor, _| recorded.get_condition(auditor).is_some());
+        }
+        Findings { auditor_count: network.auditor_records().len() as u16, conditions }
+    }
+
+    fn get_progress(&mut self, now_ms: u64, auditor: AuditorId) -> &mut AuditorProgress {
+        let index = usize::from(auditor.0);
+        self.auditors.resize(self.auditors.len().max(index + 1), AuditorProgress::new(now_ms));
+        &mut self.auditors[index]
+    }
+
+    fn expire_blocks(&mut self, now_ms: u64) {
+        let is_overdue = |(time_ms, block): &mut (u64, Arc<Audience>)| {
+            now_ms > *time_ms + block.network.genesis().parameters.silence_timeout_ms
+        };
+        while let Some((_, block)) = self.recent_blocks.pop_front_if(is_overdue) {
+            self.overdue_block = Some(block);
+        }
+    }
+}
