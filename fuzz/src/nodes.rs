@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use curlew_api::PaymentState;
 use curlew_auditor::{Auditor, StoreCommand};
-use curlew_gateway::{Gateway, MemberKeys};
+use curlew_gateway::{Gateway, MemberKeys, ReplicaConfig, Request};
 use curlew_indexer::index::Index;
 use curlew_indexer::memory_store::MemoryStore;
 use curlew_messages::block::Event;
@@ -83,17 +83,15 @@ pub fn create_auditor_seeds() -> Vec<Vec<u8>> {
 pub(crate) fn run_gateway(store: Arc<MemoryStore>, frames: Frames) -> Gateway {
     let (network, keystore) =
         (&RECORDING.fixture.network, RECORDING.fixture.get_keystore(NodeId::Gateway(MEMBER)));
-    let nonce =
-        HISTORY.iter().flat_map(|(_, result)| &result.events).find_map(|event| match event {
-            Event::SessionOpened(opening) if opening.member == MEMBER => Some(opening.nonce),
-            _ => None,
-        });
+    let claims = HISTORY.iter().flat_map(|(_, result)| &result.events).filter_map(Event::get_claim);
+    let opening = claims.map(|claim| claim.opening).find(|opening| opening.member == MEMBER);
     let mut gateway = Gateway::new(
         network.clone(),
         MEMBER,
+        ReplicaConfig::default(),
         MemberKeys::from_first_key(keystore.clone()),
         Index::new(store),
-        nonce.unwrap(),
+        opening.unwrap().nonce,
     )
     .unwrap();
     network.nodes().for_each(|peer| gateway.handle_connection(peer, true));
@@ -104,7 +102,7 @@ pub(crate) fn run_gateway(store: Arc<MemoryStore>, frames: Frames) -> Gateway {
             gateway.handle_message(now_ms, sender, message).expect("no frame stops the gateway");
         }
         if let Some(payments) = payments.take_if(|_| gateway.check_readiness(now_ms).is_ok()) {
-            gateway.submit_payments(now_ms, payments).unwrap().expect("the gateway is ready");
+            gateway.start_request(now_ms, Request::SubmitPayments(payments)).unwrap();
         }
         gateway.handle_timeout(now_ms).expect("no frame stops the gateway");
         for job in gateway.poll_jobs() {

@@ -3,6 +3,7 @@
 mod disk;
 mod operator;
 pub mod phases;
+mod proxy;
 pub mod readings;
 pub mod recorder;
 pub mod records;

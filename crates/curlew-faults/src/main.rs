@@ -70,7 +70,7 @@ struct RunArguments {
     /// The auditors of each firm
     #[arg(long, default_value_t = Topology::default().auditors_per_firm)]
     auditors_per_firm: usize,
-    /// The members, each with one gateway
+    /// The members, each with one gateway, or 3 in the group gateway-failover
     #[arg(long, default_value_t = Topology::default().member_count, value_parser = RangedU64ValueParser::<usize>::new().range(3..))]
     members: usize,
     /// The `curlew` executable for nodes and commands [default: the nodes built into this tool, and
@@ -158,6 +158,7 @@ async fn run_selections(arguments: RunArguments) -> anyhow::Result<bool> {
             firm_count: arguments.firms,
             auditors_per_firm: arguments.auditors_per_firm,
             member_count: arguments.members,
+            gateways_per_member: 1,
         },
         rate: arguments.load.rate.into(),
         seed: arguments.load.seed,

@@ -88,7 +88,10 @@ pub async fn run_scenarios(
     let (start, mut report) = (Instant::now(), RunReport::default());
     let directory =
         tempfile::Builder::new().prefix("curlew-faults-").tempdir_in(&options.parent_directory)?;
-    let mut cluster = LocalCluster::open_or_create(directory.path(), options.topology).await?;
+    let gateway_counts = scenarios.iter().map(Scenario::get_min_gateway_count);
+    let gateways_per_member = gateway_counts.fold(options.topology.gateways_per_member, usize::max);
+    let topology = Topology { gateways_per_member, ..options.topology };
+    let mut cluster = LocalCluster::open_or_create(directory.path(), topology).await?;
     let nodes = cluster.nodes().to_vec();
     nodes.iter().for_each(|node| cluster.set_executable(&node.name, &options.executable));
     // The guard is declared later, so the nodes stop before the testbed unmounts their volumes.

@@ -118,9 +118,14 @@ impl Testbed {
         let first_index = self.recorder.count_payments();
         sleep(duration).await;
         let indices = first_index..self.recorder.count_payments();
+        let is_down = |member: &&String| {
+            let gateways = self.cluster.layout().list_gateways(member);
+            gateways.iter().all(|gateway| self.outages.contains_key(&gateway.name))
+        };
+        let down_members = Vec::from_iter(self.cluster.members().names().iter().filter(is_down));
         let is_served = |payment: &Progress| {
             let member = self.recorder.clients()[payment.client_index].get_member();
-            is_finished(payment) || self.outages.contains_key(member)
+            is_finished(payment) || down_members.iter().any(|&name| name == member)
         };
         let waiting_count = self.recorder.wait_for_payments(indices, is_served).await;
         for node in self.cluster.nodes().iter().filter(|n| !self.outages.contains_key(&n.name)) {

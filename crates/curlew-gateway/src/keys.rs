@@ -43,12 +43,26 @@ pub fn count_rotations(network: &Network, member: MemberId, public_key: PublicKe
     numbered.find(|&(key, _)| key == public_key).map_or(0, |(_, count)| count)
 }
 
-/// Returns the nonce of a session under the key after `rotation_count` rotations. It has the last 80
-/// bits of `random`, and must differ only among one member's sessions.
-pub fn create_session_nonce(rotation_count: u16, Tag(mut random): Tag) -> Tag {
-    let header = [&NONCE_PREFIX[..], &rotation_count.to_be_bytes()].concat();
+/// Returns the nonce of a session under the key after `rotation_count` rotations, in one of
+/// `replica_count` processes. It has the last 72 bits of `random`, and must differ only among the starts
+/// of one member's processes.
+pub fn create_session_nonce(
+    rotation_count: u16,
+    replica_count: usize,
+    Tag(mut random): Tag,
+) -> Tag {
+    let header =
+        [&NONCE_PREFIX[..], &rotation_count.to_be_bytes(), &[replica_count as u8]].concat();
     random[..header.len()].copy_from_slice(&header);
     Tag(random)
+}
+
+/// Returns the `rotation_count` and the `replica_count` of [`create_session_nonce`].
+pub fn parse_session_nonce(nonce: Tag) -> (u16, usize) {
+    match nonce.0.strip_prefix(NONCE_PREFIX) {
+        Some(&[high, low, count, ..]) => (u16::from_be_bytes([high, low]), count.into()),
+        _ => (0, 1),
+    }
 }
 
 /// The keys that a gateway holds.
@@ -82,8 +96,7 @@ impl MemberKeys {
         member: MemberId,
         session: SessionId,
     ) -> Result<Option<&Arc<dyn Keystore>>, GatewayError> {
-        let rotated = (session.nonce.0.strip_prefix(NONCE_PREFIX))
-            .and_then(|rest| u16::from_be_bytes(*rest.first_chunk()?).checked_sub(1))
+        let rotated = (parse_session_nonce(session.nonce).0.checked_sub(1))
             .and_then(|index| list_later_keys(network, member).nth(index.into()));
         let Some(public_key) = rotated else { return Ok(Some(&self.first)) };
         match self.iter().find(|key| key.public_key() == public_key) {
@@ -106,8 +119,11 @@ impl GroupKeys {
         keys: &MemberKeys,
     ) -> Result<Self, GatewayError> {
         let mut group_keys = BTreeMap::new();
-        for row in index.scan_rows(Table::Groups, &[]) {
-            let GroupRow { group, session } = row?;
+        let mut rows: Vec<GroupRow> =
+            index.scan_rows(Table::Groups, &[]).collect::<Result<_, _>>()?;
+        // The numbers of different replicas' sessions have no order in time, but the keys do.
+        rows.sort_by_key(|row| parse_session_nonce(row.session.nonce).0);
+        for GroupRow { group, session } in rows {
             if let Some(key) = keys.find_session_key(network, group.member, session)? {
                 group_keys.entry(group).or_insert_with(|| key.clone());
             }

@@ -4,7 +4,6 @@ use curlew_follower::FollowedBlock;
 use curlew_follower::pacing::Now;
 use curlew_follower::stages::Stage;
 use curlew_messages::block::{Batch, CertifiedBlock, Event};
-use curlew_messages::entry::SessionOpening;
 use curlew_messages::{LaneDraws, Network};
 
 use crate::jobs::{DealJob, Job};
@@ -21,25 +20,26 @@ impl Gateway {
         let FollowedBlock { block, network, records, .. } = followed;
         self.network = self.follower.network().clone();
         let now = Now { height: block.result.header.height, ..self.follower.get_now(now_ms) };
-        let was_opening = matches!(self.session, Session::Opening { .. });
+        let was_opening = self.session == Session::Opening;
         self.activity.record_block(self.is_current(now_ms));
         let mut fed_records = records.iter();
         for (event_index, event) in block.result.events.iter().enumerate() {
             let reference = || EventReference(block.clone(), event_index);
             match event {
-                Event::SessionOpened(opening) if opening.member == self.member => {
-                    self.apply_session(opening)?;
+                Event::SessionOpened(_) | Event::ShardsClaimed(_) => {
+                    let claim = event.get_claim().filter(|it| it.opening.member == self.member);
+                    claim
+                        .map_or(Ok(()), |it| self.apply_claim(now_ms, &block.result.header, &it))?;
                 }
-                Event::Ordered(batch) if batch.member == self.member => match self.session {
-                    Session::Open(_) => {
-                        self.deal_batch(now, &network, &block, batch, reference())?
+                Event::Ordered(batch) if batch.member == self.member => {
+                    let records = fed_records.next().map(Vec::as_slice);
+                    // Another session's batch may have the sequence numbers of this one's submissions.
+                    if self.session == Session::Open(batch.session) {
+                        self.deal_batch(now, &network, &block, batch, reference())?;
+                    } else {
+                        self.index_writer.add_own_batch(now.height, batch, records);
                     }
-                    Session::Opening { .. } => {
-                        let records =
-                            fed_records.next().expect("the follower requires the records");
-                        self.index_writer.add_own_batch(now.height, batch, Some(records));
-                    }
-                },
+                }
                 Event::Maintenance(event) => {
                     self.totals.apply_event(event);
                     let calendar = &mut self.payments.calendar;
@@ -89,23 +89,11 @@ impl Gateway {
         // a lookup has shown it a later state.
         self.publication_due_ms = 0;
         self.index_writer.write_changes()?;
+        self.request_records(now_ms, header.height);
         if was_opening && matches!(self.session, Session::Open(_)) {
             self.group_keys =
                 GroupKeys::load(self.index_writer.index(), &self.network, &self.keys)?.into();
         }
-        Ok(())
-    }
-
-    fn apply_session(&mut self, opening: &SessionOpening) -> Result<(), GatewayError> {
-        self.index_writer.apply_own_claim(&(*opening).into())?;
-        self.session = match self.session {
-            Session::Open(_) => return Err(GatewayError::Superseded),
-            Session::Opening { .. } if opening.nonce == self.nonce => {
-                self.follower.set_records_member(None, &mut self.outbox);
-                Session::Open(opening.session)
-            }
-            Session::Opening { .. } => Session::Opening { due_ms: 0 },
-        };
         Ok(())
     }
 

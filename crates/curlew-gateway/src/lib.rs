@@ -16,6 +16,9 @@ mod own_batch;
 mod payments;
 mod pipeline;
 pub mod recovery;
+mod replicas;
+mod requests;
+mod sessions;
 mod statements;
 mod substitutes;
 mod tags;
@@ -38,22 +41,27 @@ use curlew_indexer::activity::Activity;
 use curlew_indexer::index::Index;
 use curlew_indexer::summary::Summary;
 use curlew_indexer::{IndexWriter, SessionId};
-use curlew_messages::entry::{EntryBody, SessionOpening, Tag};
+use curlew_messages::entry::Tag;
 use curlew_messages::evidence::Evidence;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::message::{Message, Outbox};
-use curlew_messages::{Network, NodeId, codec};
+use curlew_messages::{Network, NodeId};
 use curlew_rules::MemberId;
 
 use self::jobs::Output;
 pub use self::jobs::{CommitJob, DealJob, Job, JobOutput};
 use self::keys::GroupKeys;
-pub use self::keys::{MemberKeys, NONCE_PREFIX, count_rotations, create_session_nonce};
+pub use self::keys::{
+    MemberKeys, NONCE_PREFIX, count_rotations, create_session_nonce, parse_session_nonce,
+};
 use self::own_batch::OwnBatch;
 use self::payments::Payments;
-pub use self::payments::Rejection;
+pub use self::payments::{Attempt, Rejection};
 pub use self::pipeline::MAX_PENDING_COUNT;
-pub use self::statements::AdmittedStatements;
+use self::replicas::Replicas;
+pub use self::replicas::{AdviceCommand, Presentation, ReplicaConfig, ReplicaFrame};
+pub use self::requests::{Admission, ClientOutput, Request, RequestId, Response};
+use self::sessions::{Ownership, Session};
 pub use self::tags::{TaggedPayment, derive_id_tag};
 pub use self::totals::TotalsError;
 use self::totals::TotalsFetcher;
@@ -64,8 +72,6 @@ const TICK_INTERVAL_MS: u64 = 100;
 /// The least time between two rounds of updates. Votes arrive from one holder after another, and
 /// each round costs an index write and a response chunk for every open request.
 const PUBLICATION_INTERVAL_MS: u64 = 8;
-/// How often the opening of a session is sent until the ledger orders it.
-const SESSION_RETRY_INTERVAL_MS: u64 = 500;
 
 /// A failure after which the gateway must stop. A restart recovers from the ledger.
 #[derive(Debug, thiserror::Error)]
@@ -88,8 +94,11 @@ pub enum GatewayError {
          longer exists, the key to lost_keys"
     )]
     MissingKey(PublicKey),
-    /// Another process uses the member's key.
-    #[error("another gateway with this member's key is running")]
+    /// Another process uses the member's key, and is not configured as a further replica.
+    #[error(
+        "another gateway with this member's key is running; each process of a member needs the table \
+         `replicas`, with an index of its own"
+    )]
     Superseded,
 }
 
@@ -102,12 +111,8 @@ pub struct GatewayStatistics {
     pub refused_count: u64,
     /// Accepted transactions whose verdicts are final.
     pub verdict_count: u64,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Session {
-    Opening { due_ms: u64 },
-    Open(u64),
+    /// Rounds of updates, each of which follows a write of the index.
+    pub publication_count: u64,
 }
 
 /// The state machine.
@@ -119,6 +124,8 @@ pub struct Gateway {
     group_keys: Arc<GroupKeys>,
     nonce: Tag,
     session: Session,
+    ownership: Ownership,
+    replicas: Replicas,
     recording_wait: Option<recovery::RecordingWait>,
     follower: Follower,
     index_writer: IndexWriter,
@@ -130,10 +137,10 @@ pub struct Gateway {
     /// The auditors that witnesses found late, until a vote of theirs precedes its verdict.
     late_auditors: BTreeSet<AuditorId>,
     payments: Payments,
-    /// The unsettled batches of this session, by first position.
+    /// The unsettled batches of this process, by first position.
     own_batches: BTreeMap<u64, OwnBatch>,
-    /// The updates that the index already shows.
-    published_updates: Vec<(Tag, PaymentState)>,
+    last_request_id: RequestId,
+    client_outputs: Vec<ClientOutput>,
     publication_due_ms: u64,
     tick_due_ms: u64,
     jobs: Vec<Job>,
@@ -146,6 +153,7 @@ impl Gateway {
     pub fn new(
         network: Arc<Network>,
         member: MemberId,
+        replicas: ReplicaConfig,
         keys: MemberKeys,
         index: Index,
         nonce: Tag,
@@ -156,16 +164,19 @@ impl Gateway {
         let totals = TotalsFetcher::open(member, index_writer.index())?;
         // The block of the cursor is fetched again, to check the index against it.
         let next_height = index_writer.cursor.height.max(FIRST_HEIGHT);
-        let mut follower = Follower::new(network.clone(), member.0.into(), next_height);
+        let node_index = usize::from(member.0) + usize::from(replicas.own.0);
+        let mut follower = Follower::new(network.clone(), node_index, next_height);
         follower.set_records_member(Some(member), &mut outbox);
         let rotation_count = count_rotations(&network, member, keys.current.public_key());
         Ok(Self {
             network,
             member,
-            nonce: create_session_nonce(rotation_count, nonce),
+            nonce: create_session_nonce(rotation_count, replicas.count, nonce),
             keys,
             group_keys: Arc::default(),
-            session: Session::Opening { due_ms: 0 },
+            session: Session::Opening,
+            ownership: Ownership::default(),
+            replicas: Replicas::new(replicas, node_index),
             recording_wait: None,
             follower,
             index_writer,
@@ -177,7 +188,8 @@ impl Gateway {
             late_auditors: BTreeSet::new(),
             payments,
             own_batches: BTreeMap::new(),
-            published_updates: Vec::new(),
+            last_request_id: RequestId::default(),
+            client_outputs: Vec::new(),
             publication_due_ms: 0,
             tick_due_ms: 0,
             jobs: Vec::new(),
@@ -185,8 +197,17 @@ impl Gateway {
         })
     }
 
-    /// Returns the policy in force, or why the gateway admits no payment.
+    /// Returns the policy in force, or why the gateway takes no payment from a client.
     pub fn check_readiness(&self, now_ms: u64) -> Result<&LoadedPolicy, &'static str> {
+        let policy = self.check_admission(now_ms)?;
+        if self.is_starting() {
+            return Err("the gateway is connecting to the member's other gateway processes");
+        }
+        self.replicas.connectivity.map(|()| policy)
+    }
+
+    /// Returns the policy in force, or why the process admits no payment in its own shards.
+    fn check_admission(&self, now_ms: u64) -> Result<&LoadedPolicy, &'static str> {
         self.follower.check_progress(now_ms)?;
         if !self.follower.is_synchronized(now_ms) {
             return Err("the gateway is not synchronized with the ledger");
@@ -252,12 +273,6 @@ impl Gateway {
         self.follower.beacon_key().map(|(certificate, _)| certificate)
     }
 
-    /// Whether every attempt of an earlier session is decided and in the index.
-    pub fn has_complete_index(&self) -> bool {
-        let oldest_session = self.index_writer.cursor.unclosed_batches.values().next();
-        matches!(self.session, Session::Open(own) if oldest_session.is_none_or(|&old| old == own))
-    }
-
     /// Returns the certificate parts that the gateway holds in memory for `position`.
     pub fn collect_evidence(&self, position: u64) -> Evidence {
         let own_batch = self.find_own_batch(position);
@@ -268,6 +283,7 @@ impl Gateway {
     pub fn handle_connection(&mut self, peer: NodeId, is_connected: bool) {
         match peer {
             NodeId::Ledger(firm) => {
+                self.replicas.handle_ledger_connection(firm, is_connected);
                 self.follower.handle_connection(firm, is_connected, &mut self.outbox)
             }
             NodeId::Auditor(auditor) if is_connected => {
@@ -278,7 +294,11 @@ impl Gateway {
                     .for_each(|batch| batch.resend_deal(auditor, &mut self.outbox));
             }
             NodeId::Auditor(auditor) => drop(self.connected_auditors.remove(&auditor)),
-            _ => {}
+            _ => {
+                if let Some((_, replica)) = peer.as_replica().filter(|it| it.0 == self.member) {
+                    self.handle_replica_connection(replica, is_connected);
+                }
+            }
         }
     }
 
@@ -293,6 +313,12 @@ impl Gateway {
         match (sender, message) {
             (NodeId::Ledger(firm), Message::LateSeats(batch, seats)) => {
                 self.handle_late_seats(now_ms, firm, batch, seats);
+            }
+            (NodeId::Ledger(firm), Message::Height { request_id, height }) => {
+                self.replicas.handle_height(firm, request_id, height);
+            }
+            (NodeId::Ledger(_), Message::Entries { height, entries }) => {
+                self.handle_entries(height, entries)?;
             }
             (NodeId::Ledger(firm), message) => {
                 self.follower.handle_message(now_ms, firm, message, &mut self.outbox);
@@ -340,7 +366,7 @@ impl Gateway {
     }
 
     /// Starts what is due and writes the index. Call it after each round of input, before
-    /// [`Self::poll_updates`], and at [`Self::poll_timeout`].
+    /// [`Self::poll_client_outputs`], and at [`Self::poll_timeout`].
     pub fn handle_timeout(&mut self, now_ms: u64) -> Result<(), GatewayError> {
         self.activity.advance_time(now_ms);
         self.follower.handle_block_timeout(now_ms, &mut self.outbox);
@@ -360,9 +386,12 @@ impl Gateway {
             for batch in self.own_batches.values_mut() {
                 batch.relay_acceptance(now_ms, &mut self.outbox);
             }
+            self.handle_replica_tick(now_ms)?;
+            self.send_claim(now_ms);
         }
+        self.advance_replicas(now_ms)?;
         match (self.session, self.follower.policy()) {
-            (Session::Opening { due_ms }, _) if now_ms >= due_ms => self.open_session(now_ms),
+            (Session::Opening, _) => self.send_claim(now_ms),
             (Session::Open(number), Some(policy)) => {
                 let session = SessionId { number, nonce: self.nonce };
                 let pipeline = &mut self.payments.pipeline;
@@ -376,14 +405,8 @@ impl Gateway {
         if self.get_vote_due_time().is_some_and(|due_ms| now_ms >= due_ms) {
             self.count_queued_votes(now_ms);
         }
-        if !self.payments.updates.is_empty() && now_ms >= self.publication_due_ms {
-            self.publication_due_ms = now_ms + PUBLICATION_INTERVAL_MS;
-            if self.index_writer.has_changes() {
-                self.index_writer.write_changes()?;
-            }
-            self.published_updates.append(&mut self.payments.updates);
-        }
-        Ok(())
+        self.publish_due_updates(now_ms)?;
+        self.advance_replicas(now_ms)
     }
 
     /// Returns when to call [`Self::handle_timeout`] if no input arrives.
@@ -405,26 +428,9 @@ impl Gateway {
         std::mem::take(&mut self.jobs)
     }
 
-    /// Removes and returns the new states of submitted payments, by id tag.
-    pub fn poll_updates(&mut self) -> Vec<(Tag, PaymentState)> {
-        std::mem::take(&mut self.published_updates)
-    }
-
     fn find_own_batch(&self, position: u64) -> Option<(&OwnBatch, usize)> {
         let (first_position, batch) = self.own_batches.range(..=position).next_back()?;
         let index = usize::try_from(position - first_position).ok()?;
         (index < batch.records.len()).then_some((batch, index))
-    }
-
-    fn open_session(&mut self, now_ms: u64) {
-        if !self.follower.is_synchronized(now_ms) {
-            return;
-        }
-        let session =
-            self.index_writer.cursor.sessions.iter().last().map_or(1, |latest| latest.number + 1);
-        let opening = SessionOpening { member: self.member, session, nonce: self.nonce };
-        let entry = EntryBody::SessionOpening(opening).sign(&self.network, &*self.keys.current);
-        self.follower.resubmit_entry(now_ms, &codec::encode(&entry), &mut self.outbox);
-        self.session = Session::Opening { due_ms: now_ms + SESSION_RETRY_INTERVAL_MS };
     }
 }

@@ -1,16 +1,20 @@
 //! The admission of a member's payments, the lookup of their states, and the changes to publish.
 
-use curlew_api::{PaymentState, RefusalReason};
+use curlew_api::{PaymentState, RefusalReason, Wait};
 use curlew_indexer::Change;
 use curlew_messages::entry::{Tag, TransactionRecord};
 use curlew_messages::maintenance::day::{BarReason, Calendar};
+use curlew_messages::shards::Shard;
 use curlew_rules::TransactionKind;
 use foldhash::{HashMap, HashMapExt};
 
 use crate::own_batch::OwnBatch;
 use crate::pipeline::{MAX_PENDING_COUNT, Pipeline};
+use crate::recovery::Recovery;
 use crate::tags::TaggedPayment;
-use crate::{Gateway, GatewayError, GatewayStatistics};
+use crate::{Admission, Gateway, GatewayError, GatewayStatistics, PUBLICATION_INTERVAL_MS};
+
+const FOREIGN_SHARD_REASON: &str = "another gateway process owns the payment's shard";
 
 /// The reason that none of a request's payments is admitted.
 #[derive(Debug, PartialEq, Eq)]
@@ -30,14 +34,14 @@ pub enum Rejection {
 pub(crate) struct Payments {
     pub(crate) pipeline: Pipeline,
     pub(crate) calendar: Calendar,
-    /// Payments of earlier sessions whose verdicts a client waits for, by position.
+    /// Payments of other processes whose verdicts a client waits for, by position.
     pub(crate) watched: HashMap<u64, Tag>,
     pub(crate) updates: Vec<(Tag, PaymentState)>,
     pub(crate) statistics: GatewayStatistics,
 }
 
 impl Payments {
-    /// Handles changed transactions; `own_batch` is present if this session dealt them.
+    /// Handles changed transactions; `own_batch` is present if this process dealt them.
     pub(crate) fn apply_change(
         &mut self,
         Change { record, indices }: Change<'_>,
@@ -68,7 +72,7 @@ impl Payments {
                 }
                 PaymentState::Pending | PaymentState::Refused(_) => {
                     self.statistics.refused_count += 1;
-                    if self.pipeline.retry_payment(id_tag) {
+                    if self.pipeline.retry_payment(id_tag, record.is_orphaned) {
                         continue;
                     }
                 }
@@ -78,67 +82,174 @@ impl Payments {
     }
 }
 
+/// The latest attempt of a payment.
+#[derive(Clone, Copy)]
+pub struct Attempt {
+    pub(crate) content_tag: Tag,
+    /// The state by this process's index.
+    pub state: PaymentState,
+    /// Whether this process made it.
+    is_own: bool,
+    /// Whether it was refused because its process had failed. Its coordinator may still resume it.
+    is_interrupted: bool,
+}
+
+impl Attempt {
+    /// Returns the state to serve. The process that made the attempt may have served a later one.
+    fn filter_state(&self, recovery: Recovery) -> Result<PaymentState, &'static str> {
+        match self.state {
+            state if self.is_own => Ok(state),
+            PaymentState::Pending => Err("the ledger has yet to decide an earlier attempt"),
+            state => recovery.filter_state(state),
+        }
+    }
+}
+
+/// What the admission of one payment does.
+pub(crate) struct CheckedPayment {
+    state: PaymentState,
+    is_queued: bool,
+    /// The refusal that a new attempt would follow.
+    final_refusal: Option<PaymentState>,
+}
+
+impl CheckedPayment {
+    pub(crate) fn keep_final_refusal(&mut self) {
+        if let Some(refusal) = self.final_refusal {
+            (self.state, self.is_queued) = (refusal, false);
+        }
+    }
+}
+
 impl Gateway {
-    /// Admits all of `payments` or none, and returns their states. A payment that is already known
-    /// keeps its state, except that a refused one starts again. Any other is refused at once if its
-    /// date does not admit it. Later states come from
-    /// [`Self::poll_updates`].
-    pub fn submit_payments(
+    /// Admits all of `payments` or none.
+    pub(crate) fn submit_payments(
         &mut self,
         now_ms: u64,
         payments: Vec<TaggedPayment>,
-    ) -> Result<Result<Vec<PaymentState>, Rejection>, GatewayError> {
-        let policy = match self.check_readiness(now_ms) {
+    ) -> Result<Result<Admission, Rejection>, GatewayError> {
+        let checked = self.check_payments(now_ms, &payments, MAX_PENDING_COUNT)?;
+        Ok(checked.map(|checked| self.admit_payments(now_ms, payments, checked)))
+    }
+
+    /// Decides the admission of `payments`, after which at most `capacity` may be pending. It changes
+    /// nothing.
+    pub(crate) fn check_payments(
+        &self,
+        now_ms: u64,
+        payments: &[TaggedPayment],
+        capacity: usize,
+    ) -> Result<Result<Vec<CheckedPayment>, Rejection>, GatewayError> {
+        let policy = match self.check_admission(now_ms) {
             Ok(loaded) => loaded.compiled.policy(),
             Err(reason) => return Ok(Err(Rejection::NotReady(reason))),
         };
-        let recovery = self.get_recovery();
-        let mut states = Vec::with_capacity(payments.len());
+        let (recovery, shards) = (self.get_recovery(), self.get_writable_shards());
+        let mut checked = Vec::with_capacity(payments.len());
         let mut new_contents = HashMap::with_capacity(payments.len());
         for (index, payment) in payments.iter().enumerate() {
+            if !shards.contains(payment.get_shard()) {
+                return Ok(Err(Rejection::NotReady(FOREIGN_SHARD_REASON)));
+            }
             // A permanent refusal frees the payment id for other content.
-            let known = self.find_attempt(payment)?.filter(|(_, state)| {
-                state.get_refusal_reason().is_none_or(RefusalReason::is_transient)
+            let known = self.find_attempt(payment)?.filter(|attempt| {
+                attempt.state.get_refusal_reason().is_none_or(RefusalReason::is_transient)
             });
             let (kind, date) = (payment.payment.kind, payment.payment.settlement_date);
             let admission = self.payments.calendar.check_admission(kind, date).and_then(|()| {
                 policy.check_eligibility(&payment.payment).or(Err(BarReason::MemberNotEligible))
             });
+            let (previous_count, mut final_refusal) = (new_contents.len(), None);
             let (content_tag, state) = match (known, admission) {
-                (Some(known), _) if !known.1.is_transient_refusal() => known,
-                (_, Err(reason)) => (payment.content_tag, PaymentState::Refused(reason.into())),
+                (Some(known), _) if !known.state.is_transient_refusal() => {
+                    // No response shows the verdicts of a statement's parts.
+                    let is_decided_part =
+                        kind != TransactionKind::Payment && known.state != PaymentState::Pending;
+                    let state = known.filter_state(recovery);
+                    (known.content_tag, if is_decided_part { Ok(known.state) } else { state })
+                }
+                (_, Err(reason)) => (payment.content_tag, Ok(PaymentState::Refused(reason.into()))),
                 (refused, Ok(())) => {
-                    let content_tag = refused.map_or(payment.content_tag, |(known, _)| known);
-                    (
-                        *new_contents.entry(payment.id_tag).or_insert(content_tag),
-                        PaymentState::Pending,
-                    )
+                    final_refusal = refused.filter(|it| !it.is_interrupted).map(|it| it.state);
+                    let tag = refused.map_or(payment.content_tag, |it| it.content_tag);
+                    (*new_contents.entry(payment.id_tag).or_insert(tag), Ok(PaymentState::Pending))
                 }
             };
-            if content_tag != payment.content_tag {
-                return Ok(Err(Rejection::Conflict(index)));
+            let state = match state {
+                _ if content_tag != payment.content_tag => Err(Rejection::Conflict(index)),
+                Err(reason) => Err(Rejection::NotReady(reason)),
+                _ if self.pending_count() + new_contents.len() > capacity => {
+                    Err(Rejection::Overloaded)
+                }
+                Ok(state) => Ok(state),
+            };
+            let is_queued = new_contents.len() > previous_count;
+            match state {
+                Ok(state) => checked.push(CheckedPayment { state, is_queued, final_refusal }),
+                Err(rejection) => return Ok(Err(rejection)),
             }
-            if payment.payment.kind == TransactionKind::Payment
-                && let Err(reason) = recovery.filter_state(state)
-            {
-                return Ok(Err(Rejection::NotReady(reason)));
-            }
-            if self.pending_count() + new_contents.len() > MAX_PENDING_COUNT {
-                return Ok(Err(Rejection::Overloaded));
-            }
-            states.push(state);
         }
-        for (payment, &state) in payments.into_iter().zip(&states) {
-            if state == PaymentState::Pending && new_contents.remove(&payment.id_tag).is_some() {
+        Ok(Ok(checked))
+    }
+
+    /// Admits `payments` as [`Self::check_payments`] has just decided.
+    pub(crate) fn admit_payments(
+        &mut self,
+        now_ms: u64,
+        payments: Vec<TaggedPayment>,
+        checked: Vec<CheckedPayment>,
+    ) -> Admission {
+        let id_tags = payments.iter().map(|payment| payment.id_tag).collect();
+        for (payment, &CheckedPayment { state, is_queued, .. }) in
+            payments.into_iter().zip(&checked)
+        {
+            if is_queued {
                 self.payments.pipeline.add_payment(now_ms, payment);
-            } else if let PaymentState::Accepted { position, outcome: None, .. } = state
+            } else if let Some(position) = state.get_position()
+                && !state.satisfies(Wait::Verdict)
                 && self.find_own_batch(position).is_none()
             {
                 self.payments.watched.insert(position, payment.id_tag);
             }
         }
-        let filter_state = |state| recovery.filter_state(state).unwrap_or(state);
-        Ok(Ok(states.into_iter().map(filter_state).collect()))
+        Admission {
+            revisions: Vec::new(),
+            id_tags,
+            states: checked.iter().map(|it| it.state).collect(),
+        }
+    }
+
+    /// Writes the index, and then publishes the updates that it shows, if they are due.
+    pub(crate) fn publish_due_updates(&mut self, now_ms: u64) -> Result<(), GatewayError> {
+        if !self.payments.updates.is_empty() && now_ms >= self.publication_due_ms {
+            self.publication_due_ms = now_ms + PUBLICATION_INTERVAL_MS;
+            if self.index_writer.has_changes() {
+                self.index_writer.write_changes()?;
+            }
+            self.payments.statistics.publication_count += 1;
+            let updates = std::mem::take(&mut self.payments.updates);
+            self.route_updates(updates);
+        }
+        Ok(())
+    }
+
+    /// Returns this process's answer to a lookup, or the reason why it has none.
+    pub(crate) fn look_up_payment(
+        &self,
+        id_tag: Tag,
+    ) -> Result<Result<Option<PaymentState>, &'static str>, GatewayError> {
+        let (recovery, attempt) = (self.get_recovery(), self.find_payment(id_tag)?);
+        let is_owned = self.get_writable_shards().contains(Shard::from_id_tag(id_tag));
+        Ok(match attempt.filter(|attempt| !attempt.is_interrupted) {
+            Some(attempt) if attempt.state.get_outcome().is_some() => Ok(Some(attempt.state)),
+            _ if self.is_replicated() && !is_owned => Err(FOREIGN_SHARD_REASON),
+            Some(attempt) => attempt.filter_state(recovery).map(Some),
+            None => recovery.check_absence().map(|()| None),
+        })
+    }
+
+    pub(crate) fn has_verdict(&self, id_tag: Tag) -> Result<bool, GatewayError> {
+        Ok(self.find_payment(id_tag)?.is_some_and(|it| it.state.get_outcome().is_some()))
     }
 
     /// Like [`Self::find_payment`], but an attempt with the content of `payment` has the content tag
@@ -146,29 +257,34 @@ impl Gateway {
     pub(crate) fn find_attempt(
         &self,
         payment: &TaggedPayment,
-    ) -> Result<Option<(Tag, PaymentState)>, GatewayError> {
-        Ok(self.find_payment(payment.id_tag)?.map(|(tag, state)| {
-            let is_equal =
-                tag == payment.content_tag || payment.find_content_key(&self.keys, tag).is_some();
-            (if is_equal { payment.content_tag } else { tag }, state)
-        }))
+    ) -> Result<Option<Attempt>, GatewayError> {
+        Ok(self.find_payment(payment.id_tag)?.map(
+            |attempt @ Attempt { content_tag: tag, .. }| {
+                let is_equal = tag == payment.content_tag
+                    || payment.find_content_key(&self.keys, tag).is_some();
+                Attempt { content_tag: if is_equal { payment.content_tag } else { tag }, ..attempt }
+            },
+        ))
     }
 
-    /// Returns the content tag and the state of the payment with `id_tag`. It may be served only
-    /// if [`Self::get_recovery`] allows that.
-    pub fn find_payment(&self, id_tag: Tag) -> Result<Option<(Tag, PaymentState)>, GatewayError> {
+    /// Returns the latest attempt of the payment with `id_tag` that this process knows of. Only
+    /// [`Request::FindPayment`](crate::Request::FindPayment) gives a state that may be served.
+    pub fn find_payment(&self, id_tag: Tag) -> Result<Option<Attempt>, GatewayError> {
         if let Some(content_tag) = self.payments.pipeline.get_content_tag(id_tag) {
-            return Ok(Some((content_tag, PaymentState::Pending)));
+            let state = PaymentState::Pending;
+            return Ok(Some(Attempt { content_tag, state, is_own: true, is_interrupted: false }));
         }
         let Some(row) = self.index_writer.index().get_payment(id_tag)? else { return Ok(None) };
-        let state = self.index_writer.get_state(row.position)?;
-        Ok(Some((
-            row.content_tag,
-            state.explain_refusal(|| {
-                self.payments
-                    .calendar
-                    .check_admission(TransactionKind::Payment, row.settlement_date)
-            }),
-        )))
+        let (state, is_orphaned) = (self.index_writer)
+            .read_batch(row.position, |batch| (batch.get_state(row.position), batch.is_orphaned))?;
+        let state = state.explain_refusal(|| {
+            self.payments.calendar.check_admission(TransactionKind::Payment, row.settlement_date)
+        });
+        Ok(Some(Attempt {
+            content_tag: row.content_tag,
+            state,
+            is_own: row.session.nonce == self.nonce,
+            is_interrupted: is_orphaned && state.is_transient_refusal(),
+        }))
     }
 }

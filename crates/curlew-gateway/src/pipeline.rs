@@ -12,6 +12,7 @@ use curlew_follower::stages::{Stage, StageTimes};
 use curlew_indexer::SessionId;
 use curlew_messages::block::Batch;
 use curlew_messages::entry::{MAX_SUBMISSION_SIZE, Submission, Tag, TransactionRecord};
+use curlew_messages::shards::ShardSet;
 use curlew_proof::CommittedPayment;
 use curlew_rules::MemberId;
 use foldhash::HashMap;
@@ -58,6 +59,10 @@ pub(crate) struct Pipeline {
     /// When the last 3 blocks arrived, in that order.
     block_times_ms: [u64; 3],
     window: Window,
+    /// The shards of the current session. Every payment that is not ordered is in one of them.
+    shards: ShardSet,
+    /// The payments that were removed undecided, because another process owns their shards.
+    released: Vec<Tag>,
     pub(crate) stage_times: StageTimes,
 }
 
@@ -82,18 +87,41 @@ impl Pipeline {
         self.payments.remove(&id_tag);
     }
 
-    /// Queues a refused payment for a new attempt, or removes it and returns `false`.
-    pub(crate) fn retry_payment(&mut self, id_tag: Tag) -> bool {
-        let has_attempt_left = self.payments.get_mut(&id_tag).is_some_and(|pending| {
-            pending.refusal_count += 1;
-            pending.refusal_count < MAX_ATTEMPT_COUNT
-        });
-        if has_attempt_left {
+    /// Queues a refused payment for a new attempt, or releases it. If the refusal is final, it removes the
+    /// payment and returns `false`. That of an orphaned batch never is.
+    pub(crate) fn retry_payment(&mut self, id_tag: Tag, is_orphaned: bool) -> bool {
+        let Some(pending) = self.payments.get_mut(&id_tag) else { return false };
+        pending.refusal_count += u8::from(!is_orphaned);
+        let is_owned = self.shards.contains(pending.tagged.get_shard());
+        if is_owned && pending.refusal_count < MAX_ATTEMPT_COUNT {
             self.queue.push_front(id_tag);
-        } else {
-            self.remove_payment(id_tag);
+            return true;
         }
-        has_attempt_left
+        self.remove_payment(id_tag);
+        self.released.extend((!is_owned).then_some(id_tag));
+        !is_owned
+    }
+
+    /// Voids the submissions that the ledger can no longer order, and releases the unordered payments
+    /// outside `shards`. The process still finishes the ordered ones.
+    pub(crate) fn set_shards(&mut self, shards: ShardSet, is_new_session: bool) {
+        let lost_shards = std::mem::replace(&mut self.shards, shards) - shards;
+        let Self { payments, queue, submissions, released, .. } = self;
+        let is_lost = |id_tag: &Tag| {
+            !lost_shards.is_empty() && lost_shards.contains(payments[id_tag].tagged.get_shard())
+        };
+        let is_void = |_: &_, it: &mut OutstandingSubmission| {
+            is_new_session || it.id_tags.iter().any(is_lost)
+        };
+        let voided = submissions.extract_if(.., is_void).flat_map(|(_, it)| it.id_tags);
+        let (lost, kept): (Vec<_>, _) = voided.chain(queue.drain(..)).partition(is_lost);
+        lost.iter().for_each(|id_tag| drop(payments.remove(id_tag)));
+        released.extend(lost);
+        *queue = kept.into();
+    }
+
+    pub(crate) fn take_released_payments(&mut self) -> Vec<Tag> {
+        std::mem::take(&mut self.released)
     }
 
     fn count_in_flight(&self) -> usize {

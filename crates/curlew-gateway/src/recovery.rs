@@ -5,6 +5,8 @@
 //! so only the session that ordered a payment calls its verdict pending. A later one gives no answer
 //! while the ledger is likely to record the verdict, and then calls it unknown.
 
+use std::collections::VecDeque;
+
 use curlew_api::{Page, PaymentState};
 use curlew_messages::block::CertifiedBlock;
 use curlew_rules::MemberId;
@@ -19,15 +21,19 @@ pub const UNRECORDED_VERDICT_REASON: &str = "the gateway has restarted, and wait
 /// has fewer than 4 reachable holders. It must not hide later verdicts for the 60 s within which
 /// those are promised. The timeout only decides between an error and an unknown verdict.
 const RECORDING_TIMEOUT_MS: u64 = 30_000;
+const RECORDING_TICK_COUNT: usize = (RECORDING_TIMEOUT_MS / TICK_INTERVAL_MS) as usize;
 /// Ledger nodes finalize a block at slightly different times, so a backlog this short is no lag.
 const MAX_CURRENT_BACKLOG_COUNT: u64 = 4;
 
 /// The wait for the ledger to record the verdicts that an earlier process may have counted.
-#[derive(Clone, Copy)]
+#[derive(Default)]
 pub(crate) struct RecordingWait {
     /// The first position after the block that opened this process's session.
     first_position: u64,
-    elapsed_ms: u64,
+    /// The first position after the latest block.
+    next_position: u64,
+    /// The `next_position` at each counted tick of the last [`RECORDING_TIMEOUT_MS`], latest first.
+    tick_positions: VecDeque<u64>,
 }
 
 /// How far a gateway has caught up with its earlier processes.
@@ -44,6 +50,13 @@ pub enum Recovery {
         first_position: u64,
         /// Whether those verdicts are reported as unknown, instead of failing the request.
         has_timed_out: bool,
+    },
+    /// The index is complete, but another process may have served any verdict of `member`.
+    Replicated {
+        /// The gateway's member.
+        member: MemberId,
+        /// The missing verdicts below this position are reported as unknown.
+        timed_out_position: u64,
     },
 }
 
@@ -70,17 +83,6 @@ impl Recovery {
         }
     }
 
-    /// Returns the answer to a lookup that found `state`, or the reason why there is none.
-    pub fn filter_lookup(
-        self,
-        state: Option<PaymentState>,
-    ) -> Result<Option<PaymentState>, &'static str> {
-        match state {
-            Some(state) => self.filter_state(state).map(Some),
-            None => self.check_absence().map(|()| None),
-        }
-    }
-
     /// Returns what to serve for an own payment in `state`, or the reason why nothing is served.
     pub fn filter_state(self, state: PaymentState) -> Result<PaymentState, &'static str> {
         match (state, self) {
@@ -90,7 +92,7 @@ impl Recovery {
             ) => Ok(state),
             (
                 PaymentState::Accepted { position, policy_version, .. },
-                Self::CompleteIndex { member, .. },
+                Self::CompleteIndex { member, .. } | Self::Replicated { member, .. },
             ) if self.is_verdict_unknown(member, position)? => {
                 Ok(PaymentState::VerdictUnknown { position, policy_version })
             }
@@ -118,7 +120,9 @@ impl Recovery {
         }
         let served_count = page.transactions.partition_point(|it| it.position < page.next);
         page.transactions.truncate(served_count);
-        if page.next <= from { result.map(|()| page) } else { Ok(page) }
+        // For a replica that is routine, like an undecided position.
+        let is_error = page.next <= from && !matches!(self, Self::Replicated { .. });
+        if is_error { result.map(|()| page) } else { Ok(page) }
     }
 
     /// Returns whether a verdict that the index lacks is unknown rather than pending, or the reason
@@ -126,6 +130,9 @@ impl Recovery {
     fn is_verdict_unknown(self, sender: MemberId, position: u64) -> Result<bool, &'static str> {
         match (self.check_pending_verdict(sender, position), self) {
             (Err(_), Self::CompleteIndex { has_timed_out: true, .. }) => Ok(true),
+            (_, Self::Replicated { member, timed_out_position }) if sender == member => {
+                (position < timed_out_position).then_some(true).ok_or(UNRECORDED_VERDICT_REASON)
+            }
             (result, _) => result.map(|()| false),
         }
     }
@@ -134,13 +141,21 @@ impl Recovery {
 impl Gateway {
     /// Returns the limits on the answers from the index. They only ever loosen.
     pub fn get_recovery(&self) -> Recovery {
-        match self.recording_wait.filter(|_| self.has_complete_index()) {
-            Some(RecordingWait { first_position, elapsed_ms }) => Recovery::CompleteIndex {
-                member: self.member,
-                first_position,
-                has_timed_out: elapsed_ms >= RECORDING_TIMEOUT_MS,
-            },
-            None => Recovery::IncompleteIndex,
+        let Some(wait) = self.recording_wait.as_ref().filter(|_| self.has_complete_index()) else {
+            return Recovery::IncompleteIndex;
+        };
+        let (member, first_position) = (self.member, wait.first_position);
+        let timed_out_position = wait.tick_positions.get(RECORDING_TICK_COUNT - 1).copied();
+        if self.is_replicated() {
+            return Recovery::Replicated {
+                member,
+                timed_out_position: timed_out_position.unwrap_or(0),
+            };
+        }
+        Recovery::CompleteIndex {
+            member,
+            first_position,
+            has_timed_out: timed_out_position.is_some(),
         }
     }
 
@@ -156,7 +171,8 @@ impl Gateway {
         if let Some(wait) = &mut self.recording_wait
             && self.follower.is_synchronized(now_ms)
         {
-            wait.elapsed_ms += TICK_INTERVAL_MS;
+            wait.tick_positions.truncate(RECORDING_TICK_COUNT - 1);
+            wait.tick_positions.push_front(wait.next_position);
         }
     }
 
@@ -164,6 +180,7 @@ impl Gateway {
     /// follower's bounded queue.
     pub(crate) fn apply_blocks(&mut self, now_ms: u64) -> Result<(), GatewayError> {
         while !self.index_writer.index().is_buffer_full()
+            && !self.is_awaiting_records()
             && let Some(followed) = self.follower.poll_block()
         {
             let block = followed.block.clone();
@@ -175,7 +192,8 @@ impl Gateway {
             self.apply_block(now_ms, followed)?;
             if let super::Session::Open(_) = self.session {
                 let first_position = block.result.header.next_position;
-                self.recording_wait.get_or_insert(RecordingWait { first_position, elapsed_ms: 0 });
+                let wait = RecordingWait { first_position, ..RecordingWait::default() };
+                self.recording_wait.get_or_insert(wait).next_position = first_position;
             }
         }
         Ok(())

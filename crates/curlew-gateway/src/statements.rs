@@ -3,30 +3,19 @@
 //! The tags of a transaction depend on its revision, so the gateway recognizes a repeated statement
 //! like a repeated payment, and stores no balance.
 
-use curlew_api::PaymentState;
-use curlew_messages::entry::Tag;
 use curlew_rules::BalanceStatement;
 
-use crate::{Gateway, GatewayError, Rejection, TaggedPayment};
-
-/// The statements of one request after their admission.
-pub struct AdmittedStatements {
-    /// The revision of each statement.
-    pub revisions: Vec<u16>,
-    /// The id tags of the transactions, four for each statement.
-    pub id_tags: Vec<Tag>,
-    /// The states of the transactions.
-    pub states: Vec<PaymentState>,
-}
+use crate::payments::Attempt;
+use crate::{Admission, Gateway, GatewayError, Rejection, TaggedPayment};
 
 impl Gateway {
     /// Admits all of `statements`, which differ in currency or date, or none. One that equals its
     /// latest revision is that revision again, and any other is the next revision.
-    pub fn submit_statements(
+    pub(crate) fn submit_statements(
         &mut self,
         now_ms: u64,
         statements: &[BalanceStatement],
-    ) -> Result<Result<AdmittedStatements, Rejection>, GatewayError> {
+    ) -> Result<Result<Admission, Rejection>, GatewayError> {
         let (mut revisions, mut transactions) = (Vec::new(), Vec::new());
         for (index, statement) in statements.iter().enumerate() {
             let Some(revision) = self.select_revision(statement)? else {
@@ -35,12 +24,15 @@ impl Gateway {
             revisions.push(revision);
             transactions.extend(self.tag_statement(statement, revision));
         }
-        let id_tags = transactions.iter().map(|transaction| transaction.id_tag).collect();
-        let states = self.submit_payments(now_ms, transactions)?;
-        Ok(states.map(|states| AdmittedStatements { revisions, id_tags, states }))
+        let admission = self.submit_payments(now_ms, transactions)?;
+        Ok(admission.map(|admission| Admission { revisions, ..admission }))
     }
 
-    fn tag_statement(&self, statement: &BalanceStatement, revision: u16) -> [TaggedPayment; 4] {
+    pub(crate) fn tag_statement(
+        &self,
+        statement: &BalanceStatement,
+        revision: u16,
+    ) -> [TaggedPayment; 4] {
         let tag = |part| TaggedPayment::from_statement_part(&self.network, &self.keys, part);
         statement.to_transactions(revision).map(tag)
     }
@@ -75,7 +67,7 @@ impl Gateway {
         let is_early = |position| filing.is_some_and(|filing| position < filing.first_position);
         let mut is_equal = None;
         for part in self.tag_statement(statement, revision) {
-            if let Some((content_tag, state)) = self.find_attempt(&part)? {
+            if let Some(Attempt { content_tag, state, .. }) = self.find_attempt(&part)? {
                 *is_equal.get_or_insert(true) &=
                     content_tag == part.content_tag && !state.get_position().is_some_and(is_early);
             }

@@ -7,6 +7,7 @@ use curlew_indexer::SessionId;
 use curlew_indexer::index::PaymentRow;
 use curlew_messages::entry::Tag;
 use curlew_messages::maintenance::day::Group;
+use curlew_messages::shards::Shard;
 use curlew_messages::{Network, codec};
 use curlew_proof::{CompiledPolicy, Opening, find_opening};
 use curlew_rules::Payment;
@@ -101,6 +102,11 @@ impl TaggedPayment {
         openings.max_by_key(|opening| {
             opening.compute_commitment(policy, &self.payment).is_ok_and(|it| it.1 == commitment)
         })
+    }
+
+    /// The shard whose owner admits the payment.
+    pub fn get_shard(&self) -> Shard {
+        Shard::from_transaction(self.payment.kind, self.id_tag)
     }
 
     pub(crate) fn get_group(&self) -> Group {

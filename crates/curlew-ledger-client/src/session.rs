@@ -65,10 +65,11 @@ impl LedgerSession {
     pub async fn connect(
         network: Arc<Network>,
         keystore: Arc<dyn Keystore>,
+        instance: u8,
     ) -> anyhow::Result<Self> {
         let config = Config {
             keystore,
-            instance: 0,
+            instance,
             network_id: network.id(),
             listen_address: None,
             peers: list_ledger_peers(&network),

@@ -50,9 +50,17 @@ pub fn extract_member_records(
 
 /// Returns the records of `batch` from the `entries` of the block that ordered it.
 pub fn extract_records(batch: &Batch, entries: &[Bytes]) -> Option<Vec<TransactionRecord>> {
+    collect_records(batch, |index| entries.get(index as usize))
+}
+
+/// Returns the unverified records of `batch`. `get_entry` takes an index in the ordering block.
+pub fn collect_records<'a>(
+    batch: &Batch,
+    get_entry: impl Fn(u32) -> Option<&'a Bytes>,
+) -> Option<Vec<TransactionRecord>> {
     let mut records = Vec::with_capacity(batch.size());
     for part in &batch.parts {
-        let entry: Entry = codec::decode(entries.get(part.entry_index as usize)?).ok()?;
+        let entry: Entry = codec::decode(get_entry(part.entry_index)?).ok()?;
         let EntryBody::Submission(submission) = entry.body else { return None };
         records.extend(submission.records);
     }

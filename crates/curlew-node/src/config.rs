@@ -5,9 +5,11 @@ use std::net::SocketAddr;
 use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use curlew_crypto::{Digest, PublicKey};
+use curlew_gateway::ReplicaConfig;
 use curlew_messages::genesis::Genesis;
+use curlew_messages::shards::{MAX_REPLICA_COUNT, ReplicaId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -84,6 +86,40 @@ pub struct GatewayConfig {
     /// the member to about 20,000 payments a second on a saturated machine.
     #[serde(default = "get_default_thread_count")]
     pub thread_count: NonZeroU8,
+    /// Present if the member runs several gateway processes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replicas: Option<ReplicaAddresses>,
+}
+
+/// The links between the gateway processes of one member.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReplicaAddresses {
+    /// The index of this process in `addresses`, from 0.
+    pub index: u8,
+    /// Where the processes with a higher index connect.
+    pub listen_address: SocketAddr,
+    /// The `host:port` of every process, in the same order in each configuration.
+    pub addresses: Vec<String>,
+}
+
+impl GatewayConfig {
+    /// Validates `replicas`, and returns which of the member's processes this is.
+    pub(crate) fn to_replica_config(&self) -> anyhow::Result<ReplicaConfig> {
+        let Some(ReplicaAddresses { index, addresses, .. }) = &self.replicas else {
+            return Ok(ReplicaConfig::default());
+        };
+        let count = addresses.len();
+        ensure!(
+            count <= MAX_REPLICA_COUNT,
+            "replicas.addresses has {count} entries, expected at most {MAX_REPLICA_COUNT}"
+        );
+        ensure!(
+            usize::from(*index) < count,
+            "replicas.index is {index}, expected less than the {count} entries of replicas.addresses"
+        );
+        Ok(ReplicaConfig { own: ReplicaId(*index), count })
+    }
 }
 
 /// The default of [`GatewayConfig::thread_count`].

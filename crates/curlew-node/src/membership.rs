@@ -175,10 +175,11 @@ async fn store_rosters(mut networks: watch::Receiver<Arc<Network>>, directory: P
 pub(crate) async fn wait_for_admission(
     network: Arc<Network>,
     keystore: Arc<dyn Keystore>,
+    instance: u8,
 ) -> anyhow::Result<Identity> {
     let public_key = keystore.public_key();
     info!(%public_key, "the key is not in the roster; waiting until a quorum of firms admits it");
-    let mut session = LedgerSession::connect(network, keystore.clone()).await?;
+    let mut session = LedgerSession::connect(network, keystore.clone(), instance).await?;
     loop {
         session.poll().await;
         let network = session.network().clone();

@@ -30,6 +30,11 @@ impl Identity {
     /// Finds the node's key in the latest roster that it has on disk, or else waits until the
     /// ledger admits the key. Returns `None` if the process is told to stop first.
     pub(crate) fn load_or_join(config: &NodeConfig) -> anyhow::Result<Option<Self>> {
+        Self::load_instance(config, 0)
+    }
+
+    /// Like [`Self::load_or_join`], for one of several processes with the same key.
+    pub(crate) fn load_instance(config: &NodeConfig, instance: u8) -> anyhow::Result<Option<Self>> {
         let network = load_network(&config.genesis_file)?;
         let stored = load_roster(&network, &config.data_directory);
         let network = Arc::new(std::cmp::max_by_key(network, stored, |it| it.roster_id().version));
@@ -55,7 +60,7 @@ impl Identity {
         }
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             tokio::select! {
-                identity = wait_for_admission(network, keystore) => identity.map(Some),
+                identity = wait_for_admission(network, keystore, instance) => identity.map(Some),
                 result = wait_for_shutdown() => result.map(|()| None),
             }
         })

@@ -49,7 +49,7 @@ impl Session {
             }
         };
         let keystores = operators.iter().map(open_keystore).collect::<Result<Vec<_>, _>>()?;
-        let mut ledger = LedgerSession::connect(network.clone(), keystores[0].clone()).await?;
+        let mut ledger = LedgerSession::connect(network.clone(), keystores[0].clone(), 0).await?;
         ledger.synchronize().await;
         store_ledger_nodes(ledger.network(), &network, &first.genesis_file);
         let mut approvers = Vec::new();

@@ -41,6 +41,14 @@ pub struct PaymentKeys {
 }
 
 impl PaymentKeys {
+    /// Returns `keys`, of which the first `exact_count` are exact, or `None` if either has too many.
+    pub fn from_parts(keys: &[ScreeningKey], exact_count: usize) -> Option<Self> {
+        Some(Self {
+            keys: keys.try_into().ok()?,
+            variant_count: keys.len().checked_sub(exact_count)?,
+        })
+    }
+
     /// The keys that identify the payment's content.
     pub fn exact_keys(&self) -> &[ScreeningKey] {
         &self.keys[..self.keys.len().saturating_sub(self.variant_count)]

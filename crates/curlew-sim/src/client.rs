@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use curlew_api::{PaymentState, VerdictPage};
-use curlew_gateway::{Rejection, TaggedPayment};
+use curlew_api::{PaymentState, VerdictPage, Wait};
+use curlew_gateway::{Rejection, Request, RequestId, Response, TaggedPayment};
 use curlew_history::{Event as HistoryEvent, Record};
 use curlew_indexer::index::{KeyValueStore, Table};
 use curlew_messages::NodeId;
@@ -11,8 +11,10 @@ use curlew_messages::certificate::Certificate;
 use curlew_messages::entry::Tag;
 use curlew_rules::{BalanceStatement, MemberId, PaymentRecord, SettlementDate};
 use rand::Rng;
+use rand::seq::IndexedRandom;
 
-use crate::scheduler::{Event, Input};
+use crate::requests::{Purpose, RequestHandle};
+use crate::scheduler::Event;
 use crate::{PlantedBug, Simulation, workload};
 
 const TICK_INTERVAL_MS: u64 = 200;
@@ -24,14 +26,22 @@ pub(crate) struct ClientPayment {
     pub state: Option<PaymentState>,
     /// Whether the client submits it at its next tick.
     pub is_due: bool,
+    /// Its latest submission, and whether the gateway has admitted that.
+    pub request: Option<RequestHandle>,
+    pub is_admitted: bool,
     /// How many more refusals the client answers by submitting the payment again.
-    resubmission_count: usize,
+    pub resubmission_count: usize,
 }
 
 #[derive(Default)]
 pub(crate) struct Client {
     pub payments: Vec<ClientPayment>,
-    indices_by_tag: BTreeMap<Tag, usize>,
+    pub indices_by_tag: BTreeMap<Tag, usize>,
+    /// The requests without a response.
+    pub requests: BTreeMap<(NodeId, RequestId), (RequestHandle, Purpose)>,
+    /// The responses that a test has yet to read.
+    pub responses: BTreeMap<RequestHandle, Result<Response, Rejection>>,
+    preferred_replica: Option<NodeId>,
     pub history: Vec<Record>,
     /// The statements of the dates that have ended.
     pub statements: Vec<BalanceStatement>,
@@ -44,10 +54,19 @@ impl Client {
         SettlementDate(workload::FIRST_DATE.0 + self.ended_date_count)
     }
 
-    /// Submits the payments of `member` again whose responses ended with its gateway's process, and
+    /// Returns the payment with `id_tag` and its request, if the client awaits its states from `gateway`.
+    pub fn find_stream(&self, gateway: NodeId, id_tag: Tag) -> Option<(usize, RequestHandle)> {
+        let index = *self.indices_by_tag.get(&id_tag)?;
+        let ClientPayment { request, is_admitted, .. } = self.payments[index];
+        Some((index, request.filter(|handle| is_admitted && handle.gateway == gateway)?))
+    }
+
+    /// Submits the payments again whose responses ended with the process of `gateway`, and
     /// some that have their verdicts.
-    pub fn handle_gateway_crash(&mut self, member: MemberId, random: &mut impl Rng) {
-        for payment in self.payments.iter_mut().filter(|it| it.tagged.payment.member == member) {
+    pub fn handle_gateway_crash(&mut self, gateway: NodeId, random: &mut impl Rng) {
+        let is_affected =
+            |it: &&mut ClientPayment| it.request.is_some_and(|it| it.gateway == gateway);
+        for payment in self.payments.iter_mut().filter(is_affected) {
             payment.is_due |= match payment.state {
                 Some(state) if state.is_transient_refusal() => false,
                 Some(PaymentState::Accepted { outcome: Some(_), .. }) => random.random_ratio(1, 3),
@@ -108,6 +127,8 @@ impl Simulation {
             tagged,
             state,
             is_due,
+            request: None,
+            is_admitted: false,
             resubmission_count,
         });
         member
@@ -125,7 +146,9 @@ impl Simulation {
 
     /// Requests and records the listing of `gateway` from position `from`.
     pub fn request_listing(&mut self, gateway: MemberId, from: u64) -> Option<VerdictPage> {
-        let page = self.read_page(gateway, from)?;
+        // A member's processes count as one gateway, as they do behind a load balancer.
+        let replica = self.choose_replica(gateway)?;
+        let page = self.read_page(replica, from)?;
         let gateway = self.fixture.network.get_name(NodeId::Gateway(gateway));
         self.record_event(HistoryEvent::Listing { gateway, from, page: page.clone() });
         Some(page)
@@ -133,7 +156,8 @@ impl Simulation {
 
     /// Requests and records the certificate of `position` from `gateway`.
     pub fn request_certificate(&mut self, gateway: MemberId, position: u64) -> Option<Certificate> {
-        let assembled = self.assemble_certificate(gateway, position)?;
+        let replica = self.choose_replica(gateway)?;
+        let assembled = self.assemble_certificate(replica, position)?;
         let gateway = self.fixture.network.get_name(NodeId::Gateway(gateway));
         let certificate = Box::new(assembled.clone());
         self.record_event(HistoryEvent::Certificate { gateway, position, certificate });
@@ -154,14 +178,21 @@ impl Simulation {
         }
     }
 
-    fn request_state(&mut self, index: usize) {
-        let tagged = self.get_payment(index);
-        if let Some(state) = self.look_up_payment(tagged.payment.member, tagged.id_tag) {
-            self.record_state(index, state);
+    /// Looks up the payment at `index`, and records the answer.
+    pub fn request_state(&mut self, index: usize) {
+        let &TaggedPayment { id_tag, ref payment, .. } = self.get_payment(index);
+        if let Some(gateway) = self.choose_replica(payment.member) {
+            self.start_request(gateway, Request::FindPayment(id_tag), Purpose::Lookup(index));
         }
     }
 
     pub(crate) fn handle_client_tick(&mut self) {
+        for index in 0..self.client.payments.len() {
+            let ClientPayment { state, request, .. } = self.client.payments[index];
+            let has_failed = |it| self.is_replicated(it) && self.get_replica(it).is_none();
+            self.client.payments[index].is_due |= request.is_some_and(|it| has_failed(it.gateway))
+                && !state.is_some_and(|state| state.satisfies(Wait::Verdict));
+        }
         for member in self.list_members() {
             self.submit_due_payments(member);
         }
@@ -183,24 +214,6 @@ impl Simulation {
         self.scheduler.schedule_event(self.scheduler.now_ms + TICK_INTERVAL_MS, Event::ClientTick);
     }
 
-    pub(crate) fn handle_update(&mut self, id_tag: Tag, state: PaymentState) {
-        // The other tags are those of statements.
-        let Some(&index) = self.client.indices_by_tag.get(&id_tag) else { return };
-        self.record_state(index, Some(state));
-        let payment = &mut self.client.payments[index];
-        payment.state = Some(state);
-        if state.is_transient_refusal() && payment.resubmission_count > 0 {
-            payment.resubmission_count -= 1;
-            payment.is_due = true;
-        }
-    }
-
-    fn record_state(&mut self, index: usize, state: Option<PaymentState>) {
-        let PaymentRecord { member, payment_id, .. } = &self.client.payments[index].record;
-        let (member, payment_id) = (member.clone(), payment_id.clone());
-        self.record_event(HistoryEvent::State { member, payment_id, state });
-    }
-
     fn submit_due_payments(&mut self, member: MemberId) {
         let node = NodeId::Gateway(member);
         let due = self.client.payments.iter_mut().enumerate();
@@ -214,32 +227,34 @@ impl Simulation {
                 (index, payment.tagged.clone())
             })
             .unzip();
-        if indices.is_empty() || self.get_gateway(member).is_none() {
+        let Some(gateway) = indices.first().and_then(|_| self.choose_replica(member)) else {
             return;
-        }
-        let now_ms = self.get_local_time(node);
-        let gateway = &mut self.gateways[usize::from(member.0)];
+        };
         if self.config.has_bug(PlantedBug::PlaintextInIndex) {
             let content = payments[0].payment.to_canonical_bytes().to_vec();
             let rows = vec![(Table::Progress, b"payment".to_vec(), content)];
-            gateway.store.write(rows).expect("the store is in memory");
+            self.gateways[&gateway].store.write(rows).expect("the store is in memory");
         }
-        let machine = gateway.machine.as_mut().expect("the gateway is running");
-        let states = match machine.submit_payments(now_ms, payments).expect("the gateway stopped") {
-            Ok(states) => states,
-            Err(Rejection::NotReady(_) | Rejection::Overloaded) => return,
-            Err(Rejection::Conflict(index) | Rejection::RevisionLimit(index)) => {
-                panic!("payment {} conflicts with itself", indices[index])
-            }
-        };
-        for (index, state) in indices.into_iter().zip(states) {
-            let payment = &mut self.client.payments[index];
-            payment.is_due = false;
-            let (id_tag, record) = (payment.tagged.id_tag, Box::new(payment.record.clone()));
-            self.client.indices_by_tag.insert(id_tag, index);
-            self.record_event(HistoryEvent::Submission(record));
-            self.handle_update(id_tag, state);
+        self.start_request(
+            gateway,
+            Request::SubmitPayments(payments),
+            Purpose::Submission(indices),
+        );
+    }
+
+    /// Sends the later requests of the first member to `gateway` while it runs, or else to a random one of
+    /// its processes.
+    pub fn prefer_replica(&mut self, gateway: Option<NodeId>) {
+        self.client.preferred_replica = gateway;
+    }
+
+    /// Returns a running gateway process of `member`.
+    pub(crate) fn choose_replica(&mut self, member: MemberId) -> Option<NodeId> {
+        let mut replicas = self.config.list_replicas(member);
+        replicas.retain(|&replica| self.get_replica(replica).is_some());
+        match self.client.preferred_replica.filter(|it| replicas.contains(it)) {
+            None if replicas.len() > 1 => replicas.choose(&mut self.scheduler.random).copied(),
+            preferred => preferred.or(replicas.pop()),
         }
-        self.handle_gateway_input(member, Input::Timer);
     }
 }

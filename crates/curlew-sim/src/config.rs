@@ -6,6 +6,7 @@ use curlew_messages::NodeId;
 use curlew_messages::byzantine::{AuditorBehaviour, MemberBehaviour};
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::{DayWindows, Schedule};
+use curlew_messages::shards::ReplicaId;
 use curlew_rules::MemberId;
 
 use crate::{AcceptanceFaults, FeedBehaviour, JobLiar};
@@ -21,6 +22,8 @@ pub struct Config {
     pub spare_auditor_firms: Vec<FirmId>,
     /// The number of members.
     pub member_count: usize,
+    /// The number of gateway processes of the first member. The others have one.
+    pub replica_count: usize,
     /// The greatest usual delay of a frame. One frame in 100 takes up to 20 times as long.
     pub max_link_delay_ms: u64,
     /// The greatest usual duration of a disk sync or a gateway job, with the same outliers.
@@ -53,6 +56,7 @@ impl Config {
             auditor_counts: vec![1; firm_count],
             spare_auditor_firms: Vec::new(),
             member_count: 3,
+            replica_count: 1,
             max_link_delay_ms: 5,
             max_work_delay_ms: 5,
             block_interval_ms: 50,
@@ -75,6 +79,12 @@ impl Config {
             ..DayWindows::default()
         };
         Self { day_windows: Some(day_windows), ..self }
+    }
+
+    /// Returns the gateway processes of `member`.
+    pub fn list_replicas(&self, member: MemberId) -> Vec<NodeId> {
+        let replicas = ReplicaId::list(if member.0 == 0 { self.replica_count } else { 1 });
+        replicas.map(|replica| NodeId::from_replica(member, replica)).collect()
     }
 
     pub(crate) fn is_byzantine(&self, node: NodeId) -> bool {

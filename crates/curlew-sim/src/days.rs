@@ -1,6 +1,7 @@
 //! The members' balance statements, the closing of dates, and the record of daily certificates.
 
 use curlew_api::{DayStatus, StatementResult};
+use curlew_gateway::{Request, Response};
 use curlew_history::Event as HistoryEvent;
 use curlew_indexer::day_reports::{read_exposure_page, read_report};
 use curlew_messages::NodeId;
@@ -12,7 +13,6 @@ use curlew_messages::maintenance::day::{Group, TimeAttestation, WallTime};
 use curlew_rules::{BalanceStatement, DailyEvaluator, MemberId, SettlementDate, StatementRecord};
 use rand::Rng;
 
-use crate::scheduler::Input;
 use crate::{PlantedBug, Simulation, workload};
 
 /// How long the end of a run waits for closing dates. Lying or lost auditors can block them forever.
@@ -23,12 +23,9 @@ impl Simulation {
     /// not admit it now. Submitting it again returns its later state.
     pub fn submit_statement(&mut self, statement: &BalanceStatement) -> Option<StatementResult> {
         let &BalanceStatement { member, currency, settlement_date, .. } = statement;
-        self.get_gateway(member)?;
-        let now_ms = self.get_local_time(NodeId::Gateway(member));
-        let machine = self.gateways[usize::from(member.0)].machine.as_mut()?;
-        let admitted =
-            machine.submit_statements(now_ms, &[*statement]).expect("the gateway stopped").ok()?;
-        self.handle_gateway_input(member, Input::Timer);
+        let gateway = self.choose_replica(member)?;
+        let response = self.execute_request(gateway, Request::SubmitStatements(vec![*statement]));
+        let Ok(Response::Admitted(admitted)) = response else { return None };
         let result = StatementResult::new(
             currency,
             settlement_date,

@@ -152,9 +152,10 @@ impl Simulation {
                     auditor.loss_height = Some(self.consensus.blocks.len() as u64);
                 }
             }
-            NodeId::Gateway(member) | NodeId::Replica(member, _) => {
-                self.gateways[usize::from(member.0)].crash(disk_state, random);
-                self.client.handle_gateway_crash(member, random);
+            NodeId::Gateway(_) | NodeId::Replica(..) => {
+                self.gateways.entry(node).and_modify(|gateway| gateway.crash(disk_state, random));
+                self.client.handle_gateway_crash(node, random);
+                self.fail_requests(node);
             }
             NodeId::Ledger(firm) => {
                 self.servers.remove(&firm);

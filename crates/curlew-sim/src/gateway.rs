@@ -1,11 +1,12 @@
 //! A gateway's process, its index, and the requests that it answers.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use curlew_api::{ListedTransaction, PaymentState, RefusalReason, VerdictPage};
-use curlew_gateway::Gateway;
+use curlew_api::{ListedTransaction, VerdictPage};
 use curlew_gateway::byzantine::FaultyMember;
+use curlew_gateway::{AdviceCommand, Gateway, Presentation, ReplicaConfig, ReplicaFrame};
 use curlew_indexer::index::{Index, KeyValueStore, Row, Table};
 use curlew_indexer::listing::read_page;
 use curlew_indexer::memory_store::MemoryStore;
@@ -59,11 +60,39 @@ impl KeyValueStore for RecordingStore {
     }
 }
 
+/// The granted advice positions of one process.
+#[derive(Default)]
+struct AdviceLog {
+    positions: BTreeSet<u64>,
+    has_lost_disk: bool,
+    /// They wait for the disk.
+    commands: Vec<AdviceCommand>,
+}
+
+impl AdviceLog {
+    fn apply_commands(&mut self, gateway: &mut Gateway) {
+        for command in std::mem::take(&mut self.commands) {
+            match command {
+                AdviceCommand::Revoke(position) => drop(self.positions.remove(&position)),
+                AdviceCommand::Grant(position) if self.has_lost_disk => {
+                    gateway.handle_advice_grant(position, Presentation::Unknown);
+                }
+                AdviceCommand::Grant(position) => {
+                    let is_new = self.positions.insert(position);
+                    let result = if is_new { Presentation::First } else { Presentation::Repeated };
+                    gateway.handle_advice_grant(position, result);
+                }
+            }
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct GatewayNode {
     /// `None` while the process is down.
     pub machine: Option<Gateway>,
     pub store: Arc<RecordingStore>,
+    advice_log: AdviceLog,
     /// It outlives the process, so that a member keeps its old policy across restarts.
     cheater: Option<FaultyMember>,
 }
@@ -72,6 +101,8 @@ impl GatewayNode {
     /// Ends the process and loses a suffix of the index's writes.
     pub fn crash(&mut self, disk_state: DiskState, random: &mut impl Rng) {
         self.machine = None;
+        self.advice_log.commands.clear();
+        self.advice_log.has_lost_disk |= disk_state != DiskState::Current;
         let mut writes = std::mem::take(&mut *self.store.lock_writes());
         self.store.rows.lock_rows().clear();
         let lost_count = match disk_state {
@@ -89,89 +120,113 @@ impl GatewayNode {
 }
 
 impl Simulation {
-    pub(crate) fn start_gateway(&mut self, member: MemberId) {
-        let node = &mut self.gateways[usize::from(member.0)];
+    pub(crate) fn get_gateway_node(&mut self, gateway: NodeId) -> &mut GatewayNode {
+        self.gateways.get_mut(&gateway).expect("the node is a gateway")
+    }
+
+    /// Whether the member of `gateway` has further processes.
+    pub(crate) fn is_replicated(&self, gateway: NodeId) -> bool {
+        gateway.as_replica().is_some_and(|(member, _)| self.config.list_replicas(member).len() > 1)
+    }
+
+    pub(crate) fn start_gateway(&mut self, gateway: NodeId) {
+        let (member, own) = gateway.as_replica().expect("the node is a gateway");
+        let replicas = ReplicaConfig { own, count: self.config.list_replicas(member).len() };
+        let node = self.gateways.get_mut(&gateway).expect("the node is a gateway");
         if node.cheater.is_none() {
             node.cheater = self.config.faulty_members.get(&member).copied().map(FaultyMember::new);
         }
         let keys = self.fixture.get_member_keys(member);
         let (network, nonce) = (self.fixture.network.clone(), Tag(self.scheduler.random.random()));
-        let machine = Gateway::new(network, member, keys, node.get_index(), nonce);
+        let machine = Gateway::new(network, member, replicas, keys, node.get_index(), nonce);
         node.machine = Some(machine.expect("a prefix of the writes is a valid index"));
     }
 
-    pub(crate) fn handle_gateway_input(&mut self, member: MemberId, input: Input) {
-        let sender = NodeId::Gateway(member);
+    pub(crate) fn handle_gateway_input(&mut self, sender: NodeId, input: Input) {
         let now_ms = self.get_local_time(sender);
-        let node = &mut self.gateways[usize::from(member.0)];
+        let node = self.gateways.get_mut(&sender).expect("the node is a gateway");
         let machine = node.machine.as_mut().expect("only a running process gets input");
         match input {
             Input::Connection(peer, is_connected) => machine.handle_connection(peer, is_connected),
             Input::Frame(peer, frame) => {
-                if let Ok(message) = codec::decode(&frame) {
+                if let Some((_, replica)) = peer.as_replica() {
+                    let frame = ReplicaFrame::decode(&frame).expect("a replica encoded the frame");
+                    machine
+                        .handle_replica_frame(now_ms, replica, frame)
+                        .expect("the gateway stopped");
+                } else if let Ok(message) = codec::decode(&frame) {
                     machine.handle_message(now_ms, peer, message).expect("the gateway stopped");
                 }
             }
             Input::JobFinished(output) => machine.handle_job_output(now_ms, output),
+            Input::DiskSynced => node.advice_log.apply_commands(machine),
             _ => {}
         }
         machine.handle_timeout(now_ms).expect("the gateway stopped");
-        let (network, keystore) = (&self.fixture.network, self.fixture.get_keystore(sender));
+        let (network, keystore) =
+            (&self.fixture.network, self.fixture.get_keystore(sender.to_identity()));
         let outputs = machine.poll_jobs().into_iter().map(|job| match &node.cheater {
             Some(cheater) => cheater.run_job(job, network, &*keystore),
             None => job.run(network, &*keystore),
         });
         let outputs: Vec<_> = outputs.collect();
-        let (frames, updates) = (machine.poll_frames(), machine.poll_updates());
+        let (frames, client_outputs) = (machine.poll_frames(), machine.poll_client_outputs());
         let timeout_ms = machine.poll_timeout();
+        let commands = machine.poll_advice_commands();
+        if !commands.is_empty() {
+            node.advice_log.commands.extend(commands);
+            self.schedule_work(sender, Input::DiskSynced);
+        }
         for output in outputs {
             self.schedule_work(sender, Input::JobFinished(output));
         }
-        for (id_tag, state) in updates {
-            self.handle_update(id_tag, state);
+        for output in client_outputs {
+            self.handle_client_output(sender, output);
         }
         self.finish_round(sender, frames, timeout_ms);
     }
 
-    /// Returns the state machine of `member`'s gateway, unless it is down or paused.
+    /// Returns the state machine of `member`'s first gateway, unless it is down or paused.
     pub fn get_gateway(&self, member: MemberId) -> Option<&Gateway> {
-        let is_running = self.processes[&NodeId::Gateway(member)].is_running();
-        self.gateways[usize::from(member.0)].machine.as_ref().filter(|_| is_running)
+        self.get_replica(NodeId::Gateway(member))
     }
 
-    /// Returns the index of `member`'s gateway.
+    /// Returns the state machine of the process `gateway`, unless it is down or paused.
+    pub fn get_replica(&self, gateway: NodeId) -> Option<&Gateway> {
+        self.gateways[&gateway].machine.as_ref().filter(|_| self.processes[&gateway].is_running())
+    }
+
+    /// Does what SIGTERM does to `gateway`, unless it is down.
+    pub fn drain_gateway(&mut self, gateway: NodeId) {
+        self.get_gateway_node(gateway).machine.iter_mut().for_each(Gateway::start_draining);
+        self.set_timer(gateway, self.now_ms());
+    }
+
+    /// Returns the index of `member`'s first gateway.
     pub fn get_index(&self, member: MemberId) -> Index {
-        self.gateways[usize::from(member.0)].get_index()
+        self.gateways[&NodeId::Gateway(member)].get_index()
     }
 
-    /// Whether `member`'s gateway admits payments.
+    /// Whether every gateway process of `member` admits payments.
     pub fn is_gateway_ready(&self, member: MemberId) -> bool {
-        let now_ms = self.get_local_time(NodeId::Gateway(member));
-        self.get_gateway(member).is_some_and(|gateway| gateway.check_readiness(now_ms).is_ok())
+        self.config.list_replicas(member).into_iter().all(|gateway| self.is_replica_ready(gateway))
     }
 
-    /// Answers a lookup. The outer `None` means that the gateway cannot answer.
-    pub fn look_up_payment(&self, member: MemberId, id_tag: Tag) -> Option<Option<PaymentState>> {
-        let gateway = self.get_gateway(member)?;
-        let state =
-            gateway.find_payment(id_tag).expect("the index is valid").map(|(_, state)| state);
-        match state {
-            Some(PaymentState::Pending) if self.config.has_bug(PlantedBug::EarlyRefusal) => {
-                Some(Some(PaymentState::Refused(RefusalReason::TooFewAuditors)))
-            }
-            _ if self.config.has_bug(PlantedBug::EarlyLookup) => Some(state),
-            _ => gateway.get_recovery().filter_lookup(state).ok(),
-        }
+    /// Whether the process `gateway` admits payments.
+    pub fn is_replica_ready(&self, gateway: NodeId) -> bool {
+        let now_ms = self.get_local_time(gateway);
+        self.get_replica(gateway).is_some_and(|gateway| gateway.check_readiness(now_ms).is_ok())
     }
 
     /// Answers a request for a listing, which ends before the first undecided position.
-    pub(crate) fn read_page(&self, member: MemberId, from: u64) -> Option<VerdictPage> {
-        let recovery = self.get_gateway(member)?.get_recovery();
-        let page =
-            read_page(&self.get_index(member), from, usize::MAX).expect("the index is valid");
+    pub(crate) fn read_page(&self, gateway: NodeId, from: u64) -> Option<VerdictPage> {
+        let (recovery, index) =
+            (self.get_replica(gateway)?.get_recovery(), self.gateways[&gateway].get_index());
+        let page = read_page(&index, from, usize::MAX).expect("the index is valid");
         let page = recovery.truncate_page(page, from).ok()?;
         let omits_pending = self.config.has_bug(PlantedBug::OmittedPending);
-        let lists_passes = member.0 == 0 && self.config.has_bug(PlantedBug::FalseListing);
+        let lists_passes = gateway == NodeId::Gateway(MemberId(0))
+            && self.config.has_bug(PlantedBug::FalseListing);
         let listed = page.transactions.into_iter().filter(|it| !it.is_pending() || !omits_pending);
         let transactions = listed.map(|listed @ ListedTransaction { member, outcome, .. }| {
             let outcome = if lists_passes { outcome.and(Some(Outcome::PASS)) } else { outcome };
@@ -185,14 +240,14 @@ impl Simulation {
     /// index names. It reads those from an honest ledger node without delay.
     pub(crate) fn assemble_certificate(
         &self,
-        member: MemberId,
+        replica: NodeId,
         position: u64,
     ) -> Option<Certificate> {
-        let gateway = self.get_gateway(member)?;
+        let gateway = self.get_replica(replica)?;
         let network = gateway.network();
         let (local, beacon_key) = (gateway.collect_evidence(position), gateway.beacon_key()?);
         let mut certificate = local.assemble(network, beacon_key, position).or_else(|| {
-            let index = self.gateways[usize::from(member.0)].get_index();
+            let index = self.gateways[&replica].get_index();
             let batch = index.get_batch(position).expect("the index is valid")?;
             let transaction_index = (position - batch.first_position) as usize;
             batch.verdicts.get(transaction_index)?;

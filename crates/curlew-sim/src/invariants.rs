@@ -135,7 +135,10 @@ impl Simulation {
 
     /// Checks that an honest member's substitute is in a firm that has no seat of the transaction.
     pub(crate) fn check_dealt_seats(&mut self, sender: NodeId, recipient: NodeId, frame: &Bytes) {
-        let (NodeId::Gateway(_), NodeId::Auditor(substitute)) = (sender, recipient) else { return };
+        let (NodeId::Gateway(_), NodeId::Auditor(substitute)) = (sender.to_identity(), recipient)
+        else {
+            return;
+        };
         let Ok(Message::SubstituteDeal(seats, deal)) = codec::decode(frame) else { return };
         let firm = self.network().get_firm(substitute);
         for index in seats.indices().iter() {
@@ -232,18 +235,19 @@ impl Simulation {
                 return Some(format!("{auditor:?} keeps a settled batch open"));
             }
         }
-        for member in self.list_honest_members() {
-            let gateway = self.get_gateway(member)?;
-            if !self.is_gateway_ready(member) {
-                return Some(format!("{member:?} is not ready"));
+        let members = self.list_honest_members();
+        for replica in members.into_iter().flat_map(|member| self.config.list_replicas(member)) {
+            let gateway = self.get_replica(replica)?;
+            if !self.is_replica_ready(replica) {
+                return Some(format!("{replica:?} is not ready"));
             }
             let mut settled = self.truth.batches.iter().filter(|(_, truth)| truth.is_settled);
             if gateway.pending_count() > 0
                 || settled.any(|(&batch, _)| gateway.collect_evidence(batch).inclusion.is_some())
             {
-                return Some(format!("{member:?} keeps a pending payment or a settled batch"));
+                return Some(format!("{replica:?} keeps a pending payment or a settled batch"));
             }
-            let page = self.read_page(member, 0)?;
+            let page = self.read_page(replica, 0)?;
             let decided_count = page.transactions.iter().filter(|it| !it.is_pending()).count();
             let recorded = self
                 .truth
@@ -251,7 +255,7 @@ impl Simulation {
                 .values()
                 .map(|truth| (truth.verdicts.indices() - truth.batch.statements).len());
             if decided_count < recorded.sum() {
-                return Some(format!("{member:?} lists only {decided_count} verdicts"));
+                return Some(format!("{replica:?} lists only {decided_count} verdicts"));
             }
         }
         let is_unevaluable = |state: PaymentState| {

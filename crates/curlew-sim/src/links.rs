@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use curlew_messages::{Network, NodeId};
+use curlew_messages::NodeId;
 
 use crate::scheduler::{Event, Input, Scheduler};
 
@@ -28,14 +28,12 @@ pub(crate) struct Links {
 }
 
 impl Links {
-    pub fn new(network: &Network, max_delay_ms: u64) -> Self {
-        let pairs = network.nodes().flat_map(|from| network.nodes().map(move |to| (from, to)));
-        let linked = pairs.filter(|&pair| match pair {
-            (NodeId::Operator(_), _) | (_, NodeId::Operator(_)) => false,
-            (NodeId::Ledger(_), NodeId::Ledger(_)) | (NodeId::Gateway(_), NodeId::Gateway(_)) => {
-                false
-            }
-            (sender, recipient) => sender != recipient,
+    pub fn new(nodes: &[NodeId], max_delay_ms: u64) -> Self {
+        let pairs = nodes.iter().flat_map(|&from| nodes.iter().map(move |&to| (from, to)));
+        let linked = pairs.filter(|&(from, to)| match (from.to_identity(), to.to_identity()) {
+            (NodeId::Ledger(_), NodeId::Ledger(_)) => false,
+            (NodeId::Gateway(first), NodeId::Gateway(second)) if first != second => false,
+            _ => from != to,
         });
         Self { links: linked.map(|pair| (pair, Link::default())).collect(), max_delay_ms }
     }

@@ -10,7 +10,7 @@ use std::time::Instant;
 use std::{panic, thread};
 
 use clap::Parser;
-use curlew_sim::{RunResult, run_seed};
+use curlew_sim::{RunResult, run_replicated_seed, run_seed};
 use tracing::level_filters::LevelFilter;
 
 /// The most violations printed for one seed.
@@ -25,6 +25,9 @@ struct Arguments {
     /// The number of consecutive seeds.
     #[arg(long, default_value_t = 100)]
     seed_count: u64,
+    /// Gives the first member 2 to 4 gateway processes, and adds faults of those.
+    #[arg(long)]
+    replicas: bool,
     /// The number of threads.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
     thread_count: u16,
@@ -84,7 +87,8 @@ fn run_seeds(
         }
         let seed = arguments.first_seed.wrapping_add(index);
         CURRENT_SEED.set(seed);
-        let result = run_seed(seed, None);
+        let result =
+            if arguments.replicas { run_replicated_seed(seed) } else { run_seed(seed, None) };
         totals.lock().expect("no thread panics with the lock").add_result(&result);
         for violation in result.violations.iter().take(MAX_PRINTED_COUNT) {
             println!("seed {seed}: {violation}");

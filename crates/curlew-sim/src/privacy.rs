@@ -85,7 +85,7 @@ impl Simulation {
             .auditors
             .iter()
             .flat_map(|it| it.disk().open.values().chain(it.disk().archive.values()));
-        let is_in_index = self.gateways.iter().any(|gateway| {
+        let is_in_index = self.gateways.values().any(|gateway| {
             let writes = gateway.store.lock_writes();
             let mut rows = writes.iter().flatten();
             rows.any(|(_, key, value)| patterns.is_found_in(key) || patterns.is_found_in(value))

@@ -17,6 +17,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::acceptance_faults::{add_evidence_losses, configure_acceptance_faults};
 use crate::random_jobs::{add_job_liars, add_jobs};
+use crate::random_replicas::add_replica_faults;
 use crate::{Config, DiskState, Fault, FeedBehaviour, PlantedBug, RunResult, Simulation};
 
 /// Actions with their times, in any order.
@@ -48,6 +49,9 @@ pub(crate) enum Action {
     Refresh,
     Reaudit(Rule, Range<u64>),
     Corruption(AuditorId, Range<u64>),
+    /// Sends SIGTERM to a gateway process.
+    Drain(NodeId),
+    LookUpPayments(MemberId),
     BeginFault(Fault),
     /// With the index of its `BeginFault` in the schedule.
     EndFault(usize),
@@ -55,10 +59,23 @@ pub(crate) enum Action {
 
 /// Runs the simulation that `seed` determines. `planted_bug` is `None` except in tests of the checks.
 pub fn run_seed(seed: u64, planted_bug: Option<PlantedBug>) -> RunResult {
+    run_random_schedule(seed, planted_bug, 1)
+}
+
+/// Like [`run_seed`], with 2 to 4 gateway processes for the first member, and further faults of those.
+pub fn run_replicated_seed(seed: u64) -> RunResult {
+    run_random_schedule(seed, None, 2 + (seed % 3) as usize)
+}
+
+fn run_random_schedule(
+    seed: u64,
+    planted_bug: Option<PlantedBug>,
+    replica_count: usize,
+) -> RunResult {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     // The simulation draws its delays from stream 0.
     random.set_stream(1);
-    let mut config = Config { planted_bug, ..draw_config(seed, &mut random) };
+    let mut config = Config { planted_bug, replica_count, ..draw_config(seed, &mut random) };
     let mut acceptance_random = ChaCha8Rng::seed_from_u64(seed);
     acceptance_random.set_stream(4);
     if acceptance_random.random() {
@@ -85,12 +102,15 @@ pub fn run_seed(seed: u64, planted_bug: Option<PlantedBug>) -> RunResult {
     if has_jobs {
         add_jobs(&simulation, &mut schedule, &mut job_random);
     }
+    if replica_count > 1 {
+        add_replica_faults(&simulation.config, &mut schedule, &mut random);
+    }
     let mut schedule: Vec<_> = schedule.into_iter().enumerate().collect();
     schedule.sort_by_key(|&(_, (time_ms, _))| time_ms);
     let mut faults = BTreeMap::new();
     let (mut ended_dates, mut unfiled_groups) = (VecDeque::new(), Vec::new());
     for (index, (time_ms, action)) in schedule {
-        simulation.run_for(time_ms - simulation.now_ms());
+        simulation.run_for(time_ms.saturating_sub(simulation.now_ms()));
         tracing::debug!("{time_ms} {action:?}");
         match action {
             Action::Submit { member, payment_count, resubmission_count } => {
@@ -117,6 +137,8 @@ pub fn run_seed(seed: u64, planted_bug: Option<PlantedBug>) -> RunResult {
             Action::Refresh => simulation.approve_motion(&Motion::Refresh),
             Action::Reaudit(rule, range) => simulation.request_reaudit(rule, range),
             Action::Corruption(auditor, positions) => simulation.corrupt_rows(auditor, positions),
+            Action::Drain(gateway) => simulation.drain_gateway(gateway),
+            Action::LookUpPayments(member) => simulation.request_states(member),
             Action::BeginFault(fault) => drop(faults.insert(index, simulation.begin_fault(fault))),
             Action::EndFault(index) => simulation.end_fault(faults[&index]),
         }

@@ -49,7 +49,7 @@ pub struct Simulation {
     /// The batches and proof roots that the double signers have signed.
     pub(crate) double_signed_roots: BTreeSet<(u64, Digest)>,
     pub(crate) auditors: Vec<AuditorNode>,
-    pub(crate) gateways: Vec<GatewayNode>,
+    pub(crate) gateways: BTreeMap<NodeId, GatewayNode>,
     pub(crate) client: Client,
     pub(crate) faults: Vec<Option<ActiveFault>>,
     /// The auditors that were declared lost, with the times.
@@ -89,17 +89,22 @@ impl Simulation {
         let fixture = Fixture::new(&config);
         let network = fixture.network.clone();
         let extended = &fixture.extended_network;
-        let nodes = extended.nodes().filter(|node| !matches!(node, NodeId::Operator(_)));
+        let nodes = Vec::from_iter(extended.nodes().flat_map(|node| match node {
+            NodeId::Gateway(member) => config.list_replicas(member),
+            NodeId::Operator(_) => Vec::new(),
+            _ => vec![node],
+        }));
+        let gateways = nodes.iter().filter(|node| node.as_replica().is_some());
         let mut simulation = Self {
             scheduler: Scheduler::new(config.seed),
-            links: Links::new(extended, config.max_link_delay_ms),
-            processes: nodes.map(|node| (node, Process::default())).collect(),
+            links: Links::new(&nodes, config.max_link_delay_ms),
+            processes: nodes.iter().map(|&node| (node, Process::default())).collect(),
             consensus: Consensus::new(&fixture),
             servers: BTreeMap::new(),
             witnesses: network.firms().map(|_| WitnessNode::default()).collect(),
             double_signed_roots: BTreeSet::new(),
             auditors: extended.auditors().map(AuditorNode::new).collect(),
-            gateways: (0..config.member_count).map(|_| GatewayNode::default()).collect(),
+            gateways: gateways.map(|&node| (node, GatewayNode::default())).collect(),
             client: Client::default(),
             faults: Vec::new(),
             declared_losses: Vec::new(),
@@ -237,6 +242,7 @@ impl Simulation {
         self.wait_for_quiescence();
         self.record_daily_certificates();
         self.list_members().for_each(|member| self.request_states(member));
+        self.wait_for_responses();
         for member in self.list_honest_members() {
             self.request_listing(member, 0);
             self.check_random_certificate(member);
@@ -308,7 +314,7 @@ impl Simulation {
         match node {
             NodeId::Auditor(auditor) => self.start_auditor(auditor),
             NodeId::Gateway(member) | NodeId::Replica(member, _) => {
-                self.start_gateway(member);
+                self.start_gateway(node);
                 // Clients reconnect before the gateway has caught up.
                 self.request_states(member);
             }
@@ -367,9 +373,7 @@ impl Simulation {
             _ if process.crash_count > 0 => {}
             _ if process.pause_count > 0 => process.backlog.push(input),
             NodeId::Auditor(auditor) => self.handle_auditor_input(auditor, input),
-            NodeId::Gateway(member) | NodeId::Replica(member, _) => {
-                self.handle_gateway_input(member, input)
-            }
+            NodeId::Gateway(_) | NodeId::Replica(..) => self.handle_gateway_input(node, input),
             NodeId::Ledger(firm) | NodeId::Operator(firm) => self.handle_ledger_input(firm, input),
         }
     }

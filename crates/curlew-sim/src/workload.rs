@@ -9,8 +9,8 @@ use rand::seq::IndexedRandom;
 
 pub(crate) const CURRENCY: Currency = Currency(*b"EUR");
 
-/// 2027-01-08.
-pub(crate) const FIRST_DATE: SettlementDate = SettlementDate(20_826);
+/// The settlement date of the first random payments: 2027-01-08.
+pub const FIRST_DATE: SettlementDate = SettlementDate(20_826);
 
 /// The parties that a policy may list. Each policy lists about half of them.
 const SUSPECT_COUNT: u64 = 16;

@@ -3,7 +3,7 @@
 use curlew_history::Promise::*;
 use curlew_history::{check_history, read_records, write_records};
 use curlew_sim::Invariant::{self, *};
-use curlew_sim::{PlantedBug, RunResult, run_seed};
+use curlew_sim::{PlantedBug, RunResult, run_replicated_seed, run_seed};
 
 const SEED_COUNT: u64 = 40;
 
@@ -48,6 +48,13 @@ fn fixed_seeds_from_2_keep_every_invariant() {
 #[test]
 fn fixed_seeds_from_3_keep_every_invariant() {
     assert_seeds_pass(3);
+}
+
+#[test]
+fn takeovers_and_partitions_between_replicas_keep_every_invariant() {
+    for seed in 0..9 {
+        assert_eq!(run_replicated_seed(seed).violations, [], "seed {seed}");
+    }
 }
 
 #[test]

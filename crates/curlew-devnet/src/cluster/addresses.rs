@@ -8,7 +8,7 @@ use curlew_node::config::{AuditorConfig, GatewayConfig, LedgerConfig};
 
 use super::files::{read_toml, update_toml, write_json};
 use super::ports::PortReservation;
-use super::{Layout, LocalCluster, Role};
+use super::{Layout, LocalCluster, Node, Role};
 
 impl LocalCluster {
     /// Moves a stopped cluster to other free ports, such as a copy that must not reach its original.
@@ -21,8 +21,13 @@ impl LocalCluster {
 /// does not depend on addresses, so the nodes' data stays valid.
 pub fn assign_addresses(layout: &Layout, network: &Network) -> anyhow::Result<PortReservation> {
     let mut genesis = network.genesis().clone();
-    let port_count =
-        3 * (network.firms().count() + genesis.members.len()) + 2 * network.auditors().count();
+    // The web page has a port too.
+    let count_ports = |node: Node| match node.role {
+        Role::Ledger => 3,
+        Role::Auditor => 2,
+        Role::Gateway => 4,
+    };
+    let port_count = layout.list_nodes(network).into_iter().map(count_ports).sum();
     let reservation = PortReservation::allocate(port_count)?;
     let mut addresses = reservation.list_addresses().collect::<Vec<_>>().into_iter();
     let mut take_address = |field: &mut SocketAddr| {
@@ -51,15 +56,23 @@ pub fn assign_addresses(layout: &Layout, network: &Network) -> anyhow::Result<Po
         })?;
     }
     for member in &genesis.members {
-        let mut url = String::from("https://");
-        let config_file = layout.describe_gateway(&member.name).config_file();
-        update_toml(&config_file, |config: &mut GatewayConfig| {
-            take_address(&mut config.node.monitoring_address);
-            take_address(config.web_listen_address.insert(config.api_listen_address));
-            url += &take_address(&mut config.api_listen_address);
+        let nodes = layout.list_gateways(&member.name);
+        let mut link_addresses = vec![SocketAddr::from(([0; 4], 0)); nodes.len()];
+        let links: Vec<_> = link_addresses.iter_mut().map(&mut take_address).collect();
+        let mut urls = Vec::new();
+        for (node, link_address) in nodes.iter().zip(link_addresses) {
+            update_toml(&node.config_file(), |config: &mut GatewayConfig| {
+                take_address(&mut config.node.monitoring_address);
+                take_address(config.web_listen_address.insert(config.api_listen_address));
+                urls.push(format!("https://{}", take_address(&mut config.api_listen_address)));
+                if let Some(replicas) = &mut config.replicas {
+                    (replicas.listen_address, replicas.addresses) = (link_address, links.clone());
+                }
+            })?;
+        }
+        update_toml(&layout.client_config_file(&member.name), |config: &mut ClientConfig| {
+            (config.url, config.replica_urls) = (urls.remove(0), urls);
         })?;
-        let client_file = layout.client_config_file(&member.name);
-        update_toml(&client_file, |config: &mut ClientConfig| config.url = url)?;
     }
     write_json(&layout.genesis_file(), &genesis)?;
     Ok(reservation)

@@ -12,7 +12,7 @@ impl LocalCluster {
     /// Creates the files of a firm under the next free name, with as many auditors as a firm of the
     /// genesis. The keys of an attempt that was not admitted are reused.
     pub fn provision_firm(&self) -> anyhow::Result<(PublicPart, PortReservation)> {
-        let auditor_count = super::Topology::from(self.genesis()).auditors_per_firm;
+        let auditor_count = super::Topology::from(self).auditors_per_firm;
         let port_count = 3 + 2 * auditor_count;
         let reservation = PortReservation::allocate(port_count)?;
         let endpoints: Vec<_> = reservation

@@ -12,7 +12,7 @@ use curlew_crypto::{Keystore, SoftwareKeystore};
 use curlew_messages::Network;
 use curlew_node::config::{ConfigFile, GatewayConfig, LedgerConfig, OperatorConfig};
 
-use super::files::update_toml;
+use super::files::{copy_file, update_toml};
 use super::{LocalCluster, Node, Role, stop_nodes};
 
 /// The key files of one ledger node, gateway or operator.
@@ -74,9 +74,17 @@ impl KeyFiles<'_> {
 
 impl LocalCluster {
     /// Returns the next key of the ledger node or gateway `node`, which its next start installs
-    /// once the roster has it.
+    /// once the roster has it. A member's further gateways get a copy.
     pub fn stage_node_key(&self, node: &Node) -> anyhow::Result<SoftwareKeystore> {
-        self.open_node_keys(node)?.stage_key()
+        let keys = self.open_node_keys(node)?;
+        let keystore = keys.stage_key()?;
+        let [_, staged] = keys.list_previous_and_staged()?;
+        for replica in self.layout.list_gateways(&node.name).iter().skip(1) {
+            for name in staged.values().filter_map(|path| path.file_name()) {
+                copy_file(&node.directory.join(name), &replica.directory.join(name))?;
+            }
+        }
+        Ok(keystore)
     }
 
     /// Returns the next key of the operator of `firm`, which [`Self::load_operators`] installs once

@@ -6,6 +6,7 @@ mod daily;
 mod outages;
 mod reaudit;
 mod recovery;
+mod replicas;
 mod verifiers;
 
 use std::time::Duration;
@@ -14,6 +15,7 @@ use anyhow::ensure;
 use curlew_devnet::cluster::Role;
 
 use self::recovery::NodeFault;
+use self::replicas::ReplicaFault;
 use crate::testbed::Testbed;
 
 /// How long the load runs under a fault. It exceeds the acceptance deadline.
@@ -41,6 +43,7 @@ enum Kind {
     SlowFirm,
     FaultyLedger(&'static str),
     Recovery(usize, Role, NodeFault),
+    Failover(ReplicaFault),
     DestroyedFirm,
     CorruptDisks,
     RandomKills,
@@ -94,6 +97,9 @@ impl Scenario {
                     Kind::Recovery(index, role, fault),
                 );
             }
+        }
+        for (name, fault) in ReplicaFault::ALL {
+            add(format!("gateway-failover/{name}"), Kind::Failover(fault));
         }
         add("churn/destroyed-firm".into(), Kind::DestroyedFirm);
         add("churn/damaged-disks".into(), Kind::CorruptDisks);
@@ -162,6 +168,11 @@ impl Scenario {
             )
     }
 
+    /// The fewest gateway processes that each member needs.
+    pub fn get_min_gateway_count(&self) -> usize {
+        if let Kind::Failover(_) = self.kind { replicas::MIN_REPLICA_COUNT } else { 1 }
+    }
+
     pub(crate) fn has_cheater(&self) -> bool {
         matches!(
             self.kind,
@@ -192,6 +203,7 @@ impl Scenario {
             Kind::Recovery(index, role, fault) => {
                 recovery::run_recovery(testbed, index, role, fault).await
             }
+            Kind::Failover(fault) => replicas::run_failover(testbed, &self.name, fault).await,
             Kind::DestroyedFirm => churn::run_destroyed_firm(testbed).await,
             Kind::CorruptDisks => churn::run_corrupt_disks(testbed).await,
             Kind::RandomKills => churn::run_random_kills(testbed).await,

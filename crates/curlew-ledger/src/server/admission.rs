@@ -7,9 +7,12 @@ use curlew_ordering::EntrySource;
 /// What one peer may submit in a second. An operator's quota covers the largest policy.
 const ENTRY_BYTES_PER_SECOND: usize = 8 << 20;
 const OPERATOR_ENTRY_BYTES_PER_SECOND: usize = 32 << 20;
+/// For all of a member's gateway processes together. It covers 200,000 payments.
+const MEMBER_ENTRY_BYTES_PER_SECOND: usize = 16 << 20;
 /// The least charge for an entry, which pays for its signature check.
 const MIN_ENTRY_COST: usize = 8 << 10;
-/// The most bytes of one peer's entries that wait for a block. An operator may add the largest policy.
+/// The most bytes of one peer's entries that wait for a block. An operator may add the largest policy,
+/// and a member's gateway processes together have twice as much.
 const MAX_WAITING_BYTES: usize = 4 << 20;
 
 /// Returns how the mempool accounts for an `entry` of `peer`.
@@ -17,7 +20,9 @@ pub(super) fn describe_source(peer: NodeId, entry: &Entry) -> EntrySource {
     let (role, index, extra_bytes) = match peer {
         NodeId::Ledger(firm) => (0, firm.0.into(), 0),
         NodeId::Auditor(auditor) => (1, auditor.0, 0),
-        NodeId::Gateway(member) | NodeId::Replica(member, _) => (2, member.0.into(), 0),
+        NodeId::Gateway(member) | NodeId::Replica(member, _) => {
+            (2, member.0.into(), MAX_WAITING_BYTES)
+        }
         NodeId::Operator(firm) => (3, firm.0.into(), curlew_rules::MAX_POLICY_BYTES),
     };
     EntrySource {
@@ -42,6 +47,7 @@ impl EntryQuota {
         *self = Self { second, cost: previous_cost + entry_length.max(MIN_ENTRY_COST) };
         match peer {
             NodeId::Operator(_) => self.cost <= OPERATOR_ENTRY_BYTES_PER_SECOND,
+            NodeId::Gateway(_) => self.cost <= MEMBER_ENTRY_BYTES_PER_SECOND,
             _ => self.cost <= ENTRY_BYTES_PER_SECOND,
         }
     }
@@ -49,7 +55,7 @@ impl EntryQuota {
 
 /// Whether `peer` may submit `entry`. An operator may deliver the approvals of other firms.
 pub(super) fn is_author(peer: NodeId, entry: &Entry) -> bool {
-    match (entry.body.author(), peer) {
+    match (entry.body.author(), peer.to_identity()) {
         (NodeId::Operator(_), NodeId::Operator(_)) => true,
         (author, peer) => author == peer,
     }

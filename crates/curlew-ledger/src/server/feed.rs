@@ -32,7 +32,7 @@ pub(super) async fn stream_blocks(
         }
         let omitted_count = omitted_count.unwrap_or(0);
         let signed = host.read_signed_result(height).await?;
-        let records = match peer {
+        let records = match peer.to_identity() {
             NodeId::Gateway(member) if subscription.include_records => {
                 let result = BlockResult::from_stored(&signed.result).ok()?;
                 extract_member_records(member, &result, &host.read_entries(height).await?)

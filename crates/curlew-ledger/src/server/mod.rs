@@ -46,7 +46,6 @@ struct PeerState {
     subscription: Option<AbortHandle>,
     /// Each request in progress holds a clone.
     request_guard: Arc<()>,
-    quota: EntryQuota,
 }
 
 /// The server of one ledger node.
@@ -54,6 +53,8 @@ pub struct Server<H> {
     firm: FirmId,
     host: Arc<H>,
     peers: BTreeMap<NodeId, PeerState>,
+    /// By identity, so that a member gains nothing by running more processes.
+    quotas: BTreeMap<NodeId, EntryQuota>,
     maintenance_blocks: MaintenanceBlocks,
     audiences: Audiences,
     heartbeats: HeartbeatMonitor,
@@ -70,7 +71,7 @@ impl<H: Host> Server<H> {
         audiences: Audiences,
         host: Arc<H>,
     ) -> Self {
-        let (peers, maintenance_blocks, announcements) = Default::default();
+        let (peers, quotas, maintenance_blocks, announcements) = Default::default();
         let heartbeats = HeartbeatMonitor::new(firm, keystore);
         Self {
             firm,
@@ -79,6 +80,7 @@ impl<H: Host> Server<H> {
             heartbeats,
             confirmed_height: 0,
             peers,
+            quotas,
             maintenance_blocks,
             announcements,
         }
@@ -132,7 +134,8 @@ impl<H: Host> Server<H> {
 
     /// The author retransmits an entry that the quota or a full mempool drops.
     fn submit_entry(&mut self, now_ms: u64, peer: NodeId, bytes: &[u8]) {
-        if !self.peers.entry(peer).or_default().quota.charge_entry(peer, now_ms, bytes.len()) {
+        let identity = peer.to_identity();
+        if !self.quotas.entry(identity).or_default().charge_entry(identity, now_ms, bytes.len()) {
             return;
         }
         let entry = codec::decode::<Entry>(bytes).ok().filter(|entry| is_author(peer, entry));
@@ -167,6 +170,14 @@ impl<H: Host> Server<H> {
             Message::GetStatus => {
                 host.send_frame(peer, Message::Status(Box::new(host.get_status())).to_frame());
             }
+            Message::GetHeight { request_id } => {
+                let reply = Message::Height { request_id, height: host.get_height() };
+                host.send_frame(peer, reply.to_frame());
+            }
+            Message::GetEntries { height, indices } => self.spawn_reply(peer, async move {
+                let entries = host.read_entries(height).await?;
+                Some(Message::create_entries_reply(height, indices, &entries).to_frame())
+            }),
             Message::GetPolicy { version } => {
                 self.spawn_reply(peer, replies::read_policy(host, version));
             }

@@ -1,4 +1,4 @@
-//! The positions whose advice this member has accepted.
+//! The positions that this gateway process has granted to a request for the acceptance of an advice.
 //!
 //! The ledger must not learn them, so nothing rebuilds them. The log has two copies, which repair
 //! each other. It also records the nonce of each session before that session opens, so a session on
@@ -17,12 +17,16 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use curlew_crypto::{Digest, Keystore, Secret};
-use curlew_gateway::{NONCE_PREFIX, create_session_nonce};
+use curlew_gateway::{
+    AdviceCommand, NONCE_PREFIX, Presentation, ReplicaConfig, create_session_nonce,
+    parse_session_nonce,
+};
 use curlew_indexer::index::SessionRow;
 use curlew_lsm::Store;
 use curlew_messages::codec;
 use curlew_messages::codec::Stored;
 use curlew_messages::entry::Tag;
+use curlew_messages::shards::ReplicaId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
@@ -32,8 +36,9 @@ use tracing::error;
 const COVERAGE_TABLE: u8 = 0;
 /// An empty value for each nonce.
 const NONCE_TABLE: u8 = 1;
-/// An empty value for the tag of each accepted position.
+/// An empty value for the tag of each granted position, or [`REVOKED`].
 const POSITION_TABLE: u8 = 2;
+const REVOKED: &[u8] = &[1];
 
 /// Version 1 is this header and then one bit for each position.
 const VERSION_1_HEADER: &[u8] = b"curlew-advice-1\n";
@@ -58,18 +63,10 @@ impl Stored<'_> for Coverage {
     const FORMAT_VERSION: u8 = 2;
 }
 
-/// Whether a position was accepted before.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Presentation {
-    First,
-    Repeated,
-    /// The log has lost acceptances, and this may be one of them.
-    Unknown,
-}
-
 pub(super) struct AdviceLog {
     pub(super) store: Store,
     origin: Digest,
+    replicas: ReplicaConfig,
     first_key: Arc<dyn Keystore>,
     directory_ids: Vec<DirectoryId>,
     version_1_path: PathBuf,
@@ -87,6 +84,7 @@ impl AdviceLog {
         data_directory: &Path,
         mirror_directory: Option<PathBuf>,
         origin: Digest,
+        replicas: ReplicaConfig,
         first_key: Arc<dyn Keystore>,
     ) -> io::Result<Self> {
         let directories = vec![
@@ -98,6 +96,7 @@ impl AdviceLog {
         let mut log = Self {
             store,
             origin,
+            replicas,
             first_key,
             directory_ids: directories.iter().map(read_id).collect::<Result<_, _>>()?,
             version_1_path: data_directory.join("advices"),
@@ -121,7 +120,8 @@ impl AdviceLog {
 
     /// Returns a random nonce for the next session, after recording it durably.
     pub(super) fn create_nonce(&self, rotation_count: u16) -> io::Result<Tag> {
-        let nonce = create_session_nonce(rotation_count, Tag::from_secret(&Secret::generate()));
+        let random = Tag::from_secret(&Secret::generate());
+        let nonce = create_session_nonce(rotation_count, self.replicas.count, random);
         self.store.write([(NONCE_TABLE, nonce.0.to_vec(), Vec::new())]);
         let open_directories = self.directory_ids.clone();
         self.store_coverage(&Coverage { open_directories, ..self.get_coverage()? }).map(|()| nonce)
@@ -132,16 +132,23 @@ impl AdviceLog {
         self.store_coverage(&Coverage { open_directories: Vec::new(), ..self.get_coverage()? })
     }
 
-    /// Compares the log with the member's sessions on the ledger. `scan_sessions` returns those
-    /// from a number on, of which the last is this process's.
-    pub(super) fn verify_sessions<I: Iterator<Item = io::Result<SessionRow>>>(
-        &self,
-        scan_sessions: impl FnOnce(u64) -> I,
-    ) -> io::Result<()> {
+    /// Compares the log with all of the member's `sessions` on the ledger, by ascending number. The last
+    /// one of this replica is this process's.
+    pub(super) fn verify_sessions(&self, sessions: &[SessionRow]) -> io::Result<()> {
         let coverage = self.get_coverage()?;
-        let (mut is_complete, mut own_session) = (!coverage.has_lost_file, None);
-        for session in scan_sessions(coverage.verified_session + 1) {
-            let nonce = own_session.insert(session?).id.nonce.0;
+        let ReplicaConfig { own, count } = self.replicas;
+        let own_sessions =
+            sessions.iter().filter(|it| ReplicaId::from_session(it.id.number) == own);
+        // A majority of the earlier processes need not overlap with a majority of the current ones.
+        let get_count = |session: &SessionRow| parse_session_nonce(session.id.nonce).1;
+        let is_added = coverage.verified_session == 0
+            && sessions.iter().any(|session| get_count(session) <= own.0.into());
+        let has_shrunk = (own_sessions.clone())
+            .any(|it| it.id.number >= coverage.verified_session && get_count(it) > count);
+        let (mut is_complete, mut own_session) =
+            (!coverage.has_lost_file && !is_added && !has_shrunk, None);
+        for session in own_sessions.filter(|it| it.id.number > coverage.verified_session) {
+            let nonce = own_session.insert(session).id.nonce.0;
             is_complete &= if nonce.starts_with(NONCE_PREFIX) {
                 self.store.get(NONCE_TABLE, &nonce)?.is_some()
             } else {
@@ -178,12 +185,29 @@ impl AdviceLog {
         self.first_complete_position.wait().await;
     }
 
-    /// Durably marks `position`, unless the result is [`Presentation::Unknown`], as it is for every
-    /// unmarked position before [`Self::verify_sessions`].
-    pub(super) fn insert(&self, position: u64) -> io::Result<Presentation> {
-        let is_covered = self.first_complete_position.get().is_some_and(|&first| position >= first);
-        let presentation = self.mark_position(position, is_covered)?;
-        self.store.flush().map(|()| presentation)
+    /// Applies `commands` durably, and returns the position and the result of each grant. Before
+    /// [`Self::verify_sessions`], every unmarked position is [`Presentation::Unknown`].
+    pub(super) fn apply_commands(
+        &self,
+        commands: &[AdviceCommand],
+    ) -> io::Result<Vec<(u64, Presentation)>> {
+        let (first_position, mut grants) = (self.first_complete_position.get(), Vec::new());
+        for &command in commands {
+            match command {
+                AdviceCommand::Grant(position) => {
+                    let is_covered = first_position.is_some_and(|&first| position >= first);
+                    grants.push((position, self.mark_position(position, is_covered)?));
+                }
+                AdviceCommand::Revoke(position) => {
+                    self.store.write([(
+                        POSITION_TABLE,
+                        self.derive_tag(position),
+                        REVOKED.to_vec(),
+                    )]);
+                }
+            }
+        }
+        self.store.flush().map(|()| grants)
     }
 
     /// Marks `positions`, which are all that the member has accepted, and ends the refusals.
@@ -207,17 +231,20 @@ impl AdviceLog {
         })?)
     }
 
-    fn mark_position(&self, position: u64, is_covered: bool) -> io::Result<Presentation> {
+    fn derive_tag(&self, position: u64) -> Vec<u8> {
         let input = codec::encode(&(self.origin, position));
-        let Tag(tag) =
-            Tag::from_secret(&self.first_key.derive_secret("gateway/advice-tag", &input));
+        Tag::from_secret(&self.first_key.derive_secret("gateway/advice-tag", &input)).0.to_vec()
+    }
+
+    fn mark_position(&self, position: u64, is_covered: bool) -> io::Result<Presentation> {
+        let tag = self.derive_tag(position);
         let _guard = self.insertion_lock.lock();
-        if self.store.get(POSITION_TABLE, &tag)?.is_some() {
+        if self.store.get(POSITION_TABLE, &tag)?.is_some_and(|value| value != REVOKED) {
             return Ok(Presentation::Repeated);
         } else if !is_covered {
             return Ok(Presentation::Unknown);
         }
-        self.store.write([(POSITION_TABLE, tag.to_vec(), Vec::new())]);
+        self.store.write([(POSITION_TABLE, tag, Vec::new())]);
         Ok(Presentation::First)
     }
 

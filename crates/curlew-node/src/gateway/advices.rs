@@ -3,23 +3,30 @@
 //! A transaction's sender is public, so any other member that asks about its position is its
 //! receiver. Verification therefore reads only the advice and what the gateway holds in any case.
 
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_api::PaymentState;
+use curlew_gateway::{AdviceCommand, Presentation, Request, Response};
 use curlew_http::{AdviceProof, BackendError, GatewayBackend, NewPayment, VerifiedAdvice};
 use curlew_indexer::index::BatchRecord;
 use curlew_messages::certificate::Certificate;
 use curlew_messages::certificate::advice::{AdviceError, AdvisedTransaction};
 use curlew_proof::Opening;
 use curlew_rules::{Outcome, Payment};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
-use super::advice_log::Presentation;
-use super::backend::{Backend, run_blocking};
+use super::advice_log::AdviceLog;
+use super::backend::{Backend, create_unavailable_error, run_blocking};
 use super::certificates::get_certificate;
+use super::driver::{Driver, DriverHandle};
+use super::index_wait::IndexWait;
 
 /// How long a request waits for the verdict, the policy or the commitment that it needs.
 pub(super) const ADVICE_TIMEOUT: Duration = Duration::from_secs(8);
+const MAX_COMMANDS_PER_SYNC: usize = 4096;
 
 pub(super) async fn create_advice(
     backend: &Backend,
@@ -29,8 +36,20 @@ pub(super) async fn create_advice(
     let position =
         state.ok_or(BackendError::NotFound)?.get_position().ok_or(BackendError::NotAccepted)?;
     let tagged = backend.tag_payment(payment);
-    let row = backend.read_index(move |index| index.get_payment(tagged.id_tag)).await?;
-    let row = (row.filter(|row| tagged.find_content_key(&backend.keys, row.content_tag).is_some()))
+    // The payments of the member's other processes reach the index after their blocks.
+    let mut wait = IndexWait::start(&backend.driver.change_time, ADVICE_TIMEOUT);
+    let row = loop {
+        match backend.read_index(move |index| index.get_payment(tagged.id_tag)).await? {
+            Some(row) if row.position == position => break row,
+            _ if wait.wait_for_change().await => {}
+            _ => {
+                return Err(create_unavailable_error(
+                    "the gateway's index lacks the payment so far",
+                ));
+            }
+        }
+    };
+    (tagged.find_content_key(&backend.keys, row.content_tag))
         .ok_or(BackendError::Conflict { index: 0 })?;
     wait_for_verdict(backend, position).await?;
     let certificate = get_certificate(backend, position).await?;
@@ -78,9 +97,8 @@ pub(super) async fn verify_advice(
         .map_err(|error| BackendError::Mismatch(error.to_string()))?;
     (transaction.check_verdict(&policy, &payment, outcome))
         .map_err(|error| BackendError::VerdictMismatch(error.to_string()))?;
-    let advices = backend.advices.clone();
-    advices.wait_until_verified().await;
-    let presentation = run_blocking(move || advices.insert(position)).await?;
+    let convert = |_: &mut _, it| if let Response::Advice(it) = it { Some(it) } else { None };
+    let presentation = backend.execute_request(Request::AcceptAdvice { position }, convert).await?;
     if presentation == Presentation::Unknown {
         return Err(BackendError::AdviceLogIncomplete);
     }
@@ -89,6 +107,29 @@ pub(super) async fn verify_advice(
         policy_version: transaction.policy_version,
         outcome,
     })
+}
+
+/// Applies `commands` to `log` in order, with one sync for all that are waiting.
+pub(super) async fn write_advice_log(
+    log: Arc<AdviceLog>,
+    mut commands: mpsc::UnboundedReceiver<AdviceCommand>,
+    driver: DriverHandle,
+) -> io::Result<()> {
+    log.wait_until_verified().await;
+    loop {
+        let (log, mut waiting) = (log.clone(), Vec::new());
+        if commands.recv_many(&mut waiting, MAX_COMMANDS_PER_SYNC).await == 0 {
+            return Ok(());
+        }
+        let grants = tokio::task::spawn_blocking(move || log.apply_commands(&waiting)).await??;
+        let handle_grants = move |Driver { gateway, .. }: &mut Driver| {
+            for (position, presentation) in grants {
+                gateway.handle_advice_grant(position, presentation);
+            }
+            Ok(())
+        };
+        driver.send_call(Box::new(handle_grants)).await;
+    }
 }
 
 async fn verify_certificate(

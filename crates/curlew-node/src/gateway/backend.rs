@@ -10,7 +10,7 @@ use curlew_api::{
 };
 use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
 pub(super) use curlew_gateway::recovery::INCOMPLETE_INDEX_REASON;
-use curlew_gateway::{GatewayError, MemberKeys, Rejection, TaggedPayment, derive_id_tag};
+use curlew_gateway::{GatewayError, MemberKeys, Request, Response, TaggedPayment, derive_id_tag};
 use curlew_http::{
     AdviceProof, BackendError, GatewayBackend, NewPayment, Page, PaymentState, Status, Submission,
     VerifiedAdvice,
@@ -30,7 +30,6 @@ use curlew_rules::{
 };
 use tokio::sync::watch;
 
-use super::advice_log::AdviceLog;
 use super::commitment_copy::CommitmentCopy;
 use super::driver::{Driver, DriverHandle};
 use super::holders::wait_until_closed;
@@ -49,22 +48,12 @@ pub(super) struct Backend {
     pub(super) index: Index,
     pub(super) ledger: Arc<LedgerClient>,
     pub(super) overview_caches: OverviewCaches,
-    pub(super) advices: Arc<AdviceLog>,
     pub(super) policies: Arc<PolicyArchive>,
     pub(super) commitments: Arc<CommitmentCopy>,
 }
 
 pub(super) fn create_unavailable_error(reason: &str) -> BackendError {
     BackendError::Unavailable(reason.to_owned())
-}
-
-fn convert_rejection(rejection: Rejection) -> BackendError {
-    match rejection {
-        Rejection::NotReady(reason) => create_unavailable_error(reason),
-        Rejection::Conflict(index) => BackendError::Conflict { index },
-        Rejection::RevisionLimit(index) => BackendError::RevisionLimit { index },
-        Rejection::Overloaded => BackendError::Overloaded,
-    }
 }
 
 pub(super) async fn run_blocking<T: Send + 'static>(
@@ -184,38 +173,27 @@ impl GatewayBackend for Backend {
     async fn submit_payments(&self, payments: Vec<NewPayment>) -> Result<Submission, BackendError> {
         let payments: Vec<_> = payments.into_iter().map(|new| self.tag_payment(new)).collect();
         let id_tags: Vec<_> = payments.iter().map(|payment| payment.id_tag).collect();
-        let prefetch = move |index: &Index| index.prefetch_payments(&id_tags).map(|()| id_tags);
-        let id_tags = self.read_index(prefetch).await?;
-        let submission = self.call_driver(move |Driver { gateway, clock, waiters, .. }| {
-            Ok(gateway.submit_payments(clock.now_ms(), payments)?.map(|states| Submission {
-                updates: waiters.add_request(&id_tags, &states),
-                states,
-            }))
-        });
-        submission.await?.map_err(convert_rejection)
+        self.read_index(move |index| index.prefetch_payments(&id_tags)).await?;
+        Ok(self.execute_submission(Request::SubmitPayments(payments)).await?.1)
+    }
+
+    async fn synchronize_states(&self) -> Result<(), BackendError> {
+        self.execute_request(Request::Synchronize, |_, _| Some(())).await
     }
 
     async fn submit_statements(
         &self,
         statements: Vec<BalanceStatement>,
     ) -> Result<(Vec<u16>, Submission), BackendError> {
-        let submission = self.call_driver(move |Driver { gateway, clock, waiters, .. }| {
-            Ok(gateway.submit_statements(clock.now_ms(), &statements)?.map(|admitted| {
-                let updates = waiters.add_request(&admitted.id_tags, &admitted.states);
-                (admitted.revisions, Submission { updates, states: admitted.states })
-            }))
-        });
-        submission.await?.map_err(convert_rejection)
+        self.execute_submission(Request::SubmitStatements(statements)).await
     }
 
     async fn get_payment(&self, payment_id: String) -> Result<Option<PaymentState>, BackendError> {
         let id_tag = derive_id_tag(&self.identity.network, &self.keys, &payment_id);
         self.read_index(move |index| index.prefetch_payments(&[id_tag])).await?;
-        let lookup = self.call_driver(move |Driver { gateway, .. }| {
-            let state = gateway.find_payment(id_tag)?.map(|(_, state)| state);
-            Ok(gateway.get_recovery().filter_lookup(state))
-        });
-        lookup.await?.map_err(create_unavailable_error)
+        let convert =
+            |_: &mut _, it| if let Response::Found(state) = it { Some(state) } else { None };
+        self.execute_request(Request::FindPayment(id_tag), convert).await
     }
 
     async fn list_transactions(&self, from: u64, limit: usize) -> Result<Page, BackendError> {
@@ -314,7 +292,8 @@ impl GatewayBackend for Backend {
     }
 
     async fn get_status(&self) -> Result<Status, BackendError> {
-        let (network, member) = (self.driver.get_network(), self.identity.get_name());
+        let network = self.driver.get_network();
+        let member = network.get_name(self.identity.node.to_identity());
         let policy_version = self.get_policy().map_or(0, |(version, _)| version);
         let status = self.call_driver(move |Driver { gateway, .. }| {
             let suspended = gateway.suspended_auditors().iter();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use curlew_api::{PaymentState, Wait};
-use curlew_http::BackendError;
+use curlew_http::{BackendError, GatewayBackend};
 use curlew_messages::certificate::Certificate;
 use curlew_messages::evidence::Evidence;
 
@@ -19,6 +19,10 @@ pub(super) async fn get_certificate(
     backend: &Backend,
     position: u64,
 ) -> Result<Certificate, BackendError> {
+    // The client may have the position from another of the member's processes.
+    if backend.read_index(move |index| index.get_batch(position)).await?.is_none() {
+        backend.synchronize_states().await?;
+    }
     let mut wait = IndexWait::start(&backend.driver.change_time, RECORDING_TIMEOUT);
     loop {
         // The sender's gateway has a verdict before the ledger, and so before this one.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_gateway::recovery::Recovery;
-use curlew_gateway::{Gateway, GatewayError, Job, JobOutput};
+use curlew_gateway::{AdviceCommand, Gateway, GatewayError, Job, JobOutput};
 use curlew_ledger_client::{LedgerClient, NodeSelection};
 use curlew_messages::{Network, NodeId, codec};
 use curlew_rules::Policy;
@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use super::waiters::Waiters;
+use super::requests::Clients;
 use crate::behaviour::Hooks;
 use crate::links::send_frames;
 use crate::membership::RosterUpdater;
@@ -43,10 +43,14 @@ pub(super) type Readiness = Result<(u64, Arc<Policy>), &'static str>;
 pub(super) struct Driver {
     pub(super) gateway: Gateway,
     pub(super) clock: Clock,
-    pub(super) waiters: Waiters,
+    pub(super) clients: Clients,
     pub(super) ledger: Arc<LedgerClient>,
     hooks: Hooks,
     pub(super) endpoint: Endpoint<NodeId>,
+    /// The links to the member's other gateway processes, if it has any.
+    replica_endpoint: Option<Endpoint<NodeId>>,
+    /// Bounded by the requests in progress at the member's processes.
+    advice_commands: mpsc::UnboundedSender<AdviceCommand>,
     roster: RosterUpdater,
     calls: mpsc::Receiver<Call>,
     readiness: watch::Sender<Readiness>,
@@ -90,8 +94,13 @@ impl DriverHandle {
         let (sender, receiver) = oneshot::channel();
         let call =
             move |driver: &mut Driver| function(driver).map(|value| drop(sender.send(value)));
-        self.calls.send(Box::new(call)).await.ok()?;
+        self.send_call(Box::new(call)).await;
         receiver.await.ok()
+    }
+
+    /// Queues `call`, or drops it if the gateway is stopping.
+    pub(super) async fn send_call(&self, call: Call) {
+        let _ = self.calls.send(call).await;
     }
 }
 
@@ -100,6 +109,8 @@ impl Driver {
         hooks: Hooks,
         gateway: Gateway,
         endpoint: Endpoint<NodeId>,
+        replica_endpoint: Option<Endpoint<NodeId>>,
+        advice_commands: mpsc::UnboundedSender<AdviceCommand>,
         roster: RosterUpdater,
     ) -> (Self, DriverHandle) {
         let (call_sender, calls) = mpsc::channel(CALL_QUEUE_CAPACITY);
@@ -109,10 +120,12 @@ impl Driver {
             roster,
             gateway,
             clock: Clock::start(),
-            waiters: Waiters::default(),
+            clients: Clients::default(),
             ledger: Arc::new(ledger),
             hooks,
             endpoint,
+            replica_endpoint,
+            advice_commands,
             calls,
             readiness: watch::Sender::new(Err("the gateway is starting")),
             has_complete_index: watch::Sender::new(false),
@@ -144,7 +157,6 @@ impl Driver {
         // than necessary is kept.
         let (mut timer, mut timer_due_ms) = (pin!(self.clock.sleep_until(0)), 0);
         loop {
-            let previous_height = self.gateway.height();
             let due_ms = self.gateway.poll_timeout();
             if due_ms < timer_due_ms {
                 timer.set(self.clock.sleep_until(due_ms));
@@ -164,7 +176,7 @@ impl Driver {
             }
             let now_ms = self.clock.now_ms();
             self.gateway.handle_timeout(now_ms)?;
-            self.publish_output(now_ms, previous_height);
+            self.publish_output(now_ms);
             if let Some(poll_interval) = &poll_interval {
                 let is_busy = self.gateway.pending_count() >= MIN_BUSY_PAYMENT_COUNT;
                 poll_interval.set_interval(if is_busy {
@@ -176,7 +188,7 @@ impl Driver {
             monitor.refresh(now_ms, || describe_status(&self.gateway, now_ms));
             if now_ms >= cleanup_due_ms {
                 cleanup_due_ms = now_ms + CLEANUP_INTERVAL_MS;
-                self.waiters.remove_abandoned();
+                self.clients.waiters.remove_abandoned();
             }
         }
     }
@@ -209,10 +221,18 @@ impl Driver {
         }
     }
 
-    fn publish_output(&mut self, now_ms: u64, previous_height: u64) {
+    fn publish_output(&mut self, now_ms: u64) {
         self.roster.update_roster(self.gateway.network());
         self.start_jobs();
-        send_frames(&self.endpoint, self.gateway.poll_frames());
+        let mut frames = self.gateway.poll_frames();
+        if let Some(endpoint) = &self.replica_endpoint {
+            let to_replicas = frames.extract_if(.., |(peer, _)| peer.as_replica().is_some());
+            send_frames(endpoint, to_replicas.collect());
+        }
+        send_frames(&self.endpoint, frames);
+        for command in self.gateway.poll_advice_commands() {
+            let _ = self.advice_commands.send(command);
+        }
         let recovery = self.gateway.get_recovery();
         if *self.recovery.borrow() != recovery {
             self.recovery.send_replace(recovery);
@@ -220,12 +240,15 @@ impl Driver {
         if !*self.has_complete_index.borrow() && self.gateway.has_complete_index() {
             self.has_complete_index.send_replace(true);
         }
-        let updates = self.gateway.poll_updates();
-        if !updates.is_empty() || self.gateway.height() != previous_height {
-            self.changes.send_modify(|change_count| *change_count += 1);
+        let change_count = self.gateway.height() + self.gateway.statistics().publication_count;
+        if *self.changes.borrow() != change_count {
+            self.changes.send_replace(change_count);
             self.change_time.send_replace(Instant::now());
         }
-        self.waiters.publish_updates(updates);
+        self.gateway
+            .poll_client_outputs()
+            .into_iter()
+            .for_each(|it| self.clients.handle_output(it));
         let policy = self.gateway.check_readiness(now_ms);
         let published =
             self.readiness.borrow().as_ref().map(|(version, _)| *version).map_err(|reason| *reason);
@@ -245,6 +268,11 @@ fn describe_status(gateway: &Gateway, now_ms: u64) -> NodeStatus {
             "pending_payments",
             "Payments neither accepted nor refused",
             gateway.pending_count() as u64,
+        ),
+        Sample::gauge(
+            "owned_shards",
+            "Shards of the member's 64 that this process owns",
+            gateway.get_owned_shards().len() as u64,
         ),
         Sample::gauge(
             "suspended_auditors",
@@ -268,5 +296,9 @@ fn describe_status(gateway: &Gateway, now_ms: u64) -> NodeStatus {
         ),
     ];
     samples.extend(Sample::from_stage_times(gateway.stage_times()));
-    NodeStatus { readiness: gateway.check_readiness(now_ms).map(drop), samples }
+    let readiness = match gateway.is_draining() {
+        true => Err("the gateway is stopping"),
+        false => gateway.check_readiness(now_ms).map(drop),
+    };
+    NodeStatus { readiness, samples }
 }

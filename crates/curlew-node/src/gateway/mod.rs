@@ -14,6 +14,8 @@ mod keys;
 mod overview;
 mod policy_archive;
 mod reaudits;
+mod replica_links;
+mod requests;
 mod storage;
 mod totals;
 mod waiters;
@@ -21,19 +23,24 @@ mod waiters;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use curlew_gateway::{Gateway, MemberKeys};
-use curlew_http::{ApiConfig, HttpMetrics, Limits};
+use curlew_http::{ApiConfig, HttpMetrics, Limits, Server};
 use curlew_messages::NodeId;
 use curlew_rules::MemberId;
+use futures::FutureExt;
 use prometheus_client::registry::Registry;
 use tokio::runtime::{Builder, Runtime};
-use tracing::info;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use tracing::{info, warn};
 
 use self::backend::Backend;
-use self::driver::Driver;
+use self::driver::{Driver, DriverHandle};
 use self::keys::open_member_keys;
 use self::policy_archive::PolicyArchive;
+use self::replica_links::start_replica_endpoint;
 pub use self::storage::restore_advices;
 use self::storage::{Storage, run_with_storage};
 use crate::behaviour::Hooks;
@@ -46,13 +53,13 @@ use crate::process::{Identity, wait_for_shutdown};
 
 /// The most threads for proofs, large requests and index reads. They start on demand.
 const MAX_BLOCKING_THREAD_COUNT: usize = 8;
+/// The longest time from SIGTERM to the exit. It covers two attempts of a payment.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(8);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Runs a gateway.
 pub fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
-    let Some(identity) = Identity::load_or_join(&config.node)? else { return Ok(()) };
-    let NodeId::Gateway(member) = identity.node else {
-        return Err(identity.create_role_error("a member's gateway"));
-    };
+    let Some((identity, member)) = load_identity(&config)? else { return Ok(()) };
     let keys = open_member_keys(&identity, member, &config)?;
     identity.claim_data_directory(&config.node.data_directory)?;
     // It outlives each runtime, so that a signal during a restart is not lost.
@@ -66,14 +73,20 @@ pub fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
             keys.clone(),
             storage,
             poll_interval,
+            &mut shutdown,
         );
-        runtime.block_on(async {
-            tokio::select! {
-                result = serve => result,
-                result = &mut shutdown => result,
-            }
-        })
+        runtime.block_on(serve)
     })
+}
+
+/// Returns the process's identity and its member, or `None` if it is told to stop before it has one.
+fn load_identity(config: &GatewayConfig) -> anyhow::Result<Option<(Identity, MemberId)>> {
+    let replica = config.to_replica_config()?.own;
+    let Some(identity) = Identity::load_instance(&config.node, replica.0)? else { return Ok(None) };
+    let NodeId::Gateway(member) = identity.node else {
+        return Err(identity.create_role_error("a member's gateway"));
+    };
+    Ok(Some((Identity { node: NodeId::from_replica(member, replica), ..identity }, member)))
 }
 
 /// Several workers wake each other for most messages, which costs up to a sixth of a gateway's CPU.
@@ -94,20 +107,35 @@ async fn serve_gateway(
     keys: MemberKeys,
     storage: Storage,
     poll_interval: Option<PollInterval>,
+    mut shutdown: impl Future<Output = anyhow::Result<()>> + Unpin,
 ) -> anyhow::Result<()> {
+    // The first poll installs the signal handlers.
+    if let Some(result) = (&mut shutdown).now_or_never() {
+        return result;
+    }
     let Storage { index, advices, nonce, .. } = storage.clone();
     let network = identity.network.clone();
-    let gateway = Gateway::new(network.clone(), member, keys.clone(), index.clone(), nonce)?;
+    let replicas = config.to_replica_config()?;
+    let gateway =
+        Gateway::new(network.clone(), member, replicas, keys.clone(), index.clone(), nonce)?;
     info!(name = identity.get_name(), height = gateway.height(), "starting");
 
     let mut registry = Registry::default();
     let (endpoint, events) = start_endpoint(&identity, None, &mut registry).await?;
+    let (replica_endpoint, replica_events) = match &config.replicas {
+        Some(it) => Some(start_replica_endpoint(&identity, member, it, &mut registry).await?),
+        None => None,
+    }
+    .unzip();
     let http_metrics = HttpMetrics::register(&mut registry);
     let monitor = Monitor::start(config.node.monitoring_address, registry).await?;
     let hooks = Hooks::start(&identity, &config.node.data_directory)?;
     let roster = RosterUpdater::start(&identity, endpoint.clone(), &config.node.data_directory);
     let directory = roster.subscribe_members();
-    let (driver, handle) = Driver::new(hooks, gateway, endpoint, roster);
+    let (advice_sender, advice_commands) = mpsc::unbounded_channel();
+    let (driver, handle) =
+        Driver::new(hooks, gateway, endpoint, replica_endpoint, advice_sender, roster);
+    let advice_writer = advices::write_advice_log(advices, advice_commands, handle.clone());
     // Rotating an API token revokes the viewer tokens that it may have created.
     let token_digests: Vec<_> = config.token_digests.iter().flat_map(|digest| digest.0).collect();
     let viewer_secret = identity.keystore.derive_secret("gateway/viewer-token", &token_digests);
@@ -115,17 +143,19 @@ async fn serve_gateway(
     let backend = Backend {
         ledger: driver.ledger.clone(),
         overview_caches: Default::default(),
-        advices,
         policies: Arc::new(PolicyArchive::new(config.node.data_directory.join("policies"))),
         commitments: Arc::default(),
         identity,
         keys,
-        driver: handle,
+        driver: handle.clone(),
         index,
     };
     let commitments_path = config.node.data_directory.join("commitments");
     tokio::spawn(commitment_copy::maintain_copy(backend.clone(), commitments_path));
     tokio::spawn(policy_archive::maintain_archive(backend.clone()));
+    if let Some(events) = replica_events {
+        tokio::spawn(replica_links::receive_events(backend.clone(), events));
+    }
     let api_config = ApiConfig {
         listen_address: config.api_listen_address,
         certificate_file: config.tls_certificate_file,
@@ -137,11 +167,43 @@ async fn serve_gateway(
         directory,
         limits: Limits::default(),
     };
-    let _server =
+    let server =
         curlew_http::serve(api_config, Arc::new(backend), http_metrics, monitor.get_encoder())
             .await?;
+    let drain = async {
+        shutdown.await?;
+        if timeout(DRAIN_TIMEOUT, drain_gateway(server, &handle)).await != Ok(true) {
+            warn!("stopping before all requests and payments have finished");
+        }
+        Ok(())
+    };
     tokio::select! {
+        result = drain => result,
+        Err(error) = advice_writer => Err(error.into()),
         result = tokio::spawn(driver.run(events, monitor, poll_interval)) => Ok(result??),
         result = storage.supervise_stores(has_complete_index) => result,
+    }
+}
+
+/// Hands the shards over, and finishes the requests and payments in progress. Returns `false` if the
+/// ledger is unreachable before that.
+async fn drain_gateway(server: Server, driver: &DriverHandle) -> bool {
+    info!("draining");
+    let check = async |condition: fn(&Gateway) -> bool| {
+        driver.call(move |driver| Ok(condition(&driver.gateway))).await != Some(false)
+    };
+    let wait_until = async |condition| {
+        while !check(condition).await {
+            tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+        }
+    };
+    let start_draining = |Driver { gateway, .. }: &mut Driver| {
+        gateway.start_draining();
+        Ok(())
+    };
+    driver.call(start_draining).await;
+    tokio::select! {
+        () = server.drain().then(|()| wait_until(Gateway::is_drained)) => true,
+        () = wait_until(|gateway| !gateway.has_ledger_quorum()) => check(Gateway::is_drained).await,
     }
 }

@@ -10,8 +10,8 @@ use anyhow::{Context, anyhow};
 use curlew_crypto::Digest;
 use curlew_gateway::count_rotations;
 use curlew_indexer::index::Index;
+use curlew_messages::codec;
 use curlew_messages::entry::Tag;
-use curlew_messages::{NodeId, codec};
 use curlew_rules::MemberId;
 use tokio::sync::{Notify, watch};
 use tracing::warn;
@@ -49,8 +49,8 @@ impl Storage {
         let complete_start = async {
             if has_complete_index.wait_for(|&is_complete| is_complete).await.is_ok() {
                 tokio::task::spawn_blocking(move || {
-                    self.advices
-                        .verify_sessions(|first| self.index.scan_sessions(self.member, first))
+                    let sessions = self.index.scan_sessions(self.member, 0);
+                    self.advices.verify_sessions(&sessions.collect::<Result<Vec<_>, _>>()?)
                 })
                 .await??;
             }
@@ -87,10 +87,7 @@ pub fn restore_advices(
     config: &GatewayConfig,
     positions: impl Iterator<Item = anyhow::Result<u64>>,
 ) -> anyhow::Result<()> {
-    let identity = Identity::load_or_join(&config.node)?.context("interrupted")?;
-    let NodeId::Gateway(member) = identity.node else {
-        return Err(identity.create_role_error("a member's gateway"));
-    };
+    let (identity, member) = super::load_identity(config)?.context("interrupted")?;
     open_advice_log(config, &identity, member)?.restore_positions(positions)
 }
 
@@ -163,7 +160,8 @@ fn open_advice_log(
     let origin = derive_origin("gateway/advices", identity);
     let first_key = open_member_keys(identity, member, config)?.first;
     let mirror_directory = config.advice_mirror_directory.clone();
-    AdviceLog::open(&config.node.data_directory, mirror_directory, origin, first_key)
+    let replicas = config.to_replica_config()?;
+    AdviceLog::open(&config.node.data_directory, mirror_directory, origin, replicas, first_key)
         .context("cannot open the log of accepted advices")
 }
 

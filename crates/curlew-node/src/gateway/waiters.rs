@@ -2,7 +2,7 @@
 
 use curlew_api::{PaymentState, Wait};
 use curlew_messages::entry::Tag;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -73,10 +73,22 @@ impl Waiters {
         }
     }
 
+    /// Closes the channels of the requests that wait for one of `id_tags`.
+    pub(super) fn end_requests(&mut self, id_tags: &[Tag]) {
+        let waiting = id_tags.iter().filter_map(|id_tag| self.requests_by_payment.get(id_tag));
+        let request_ids: HashSet<_> =
+            waiting.flatten().map(|&(request_id, _)| request_id).collect();
+        self.remove_requests(|request_id, _| request_ids.contains(&request_id));
+    }
+
     /// Removes the requests whose clients have disconnected.
     pub(super) fn remove_abandoned(&mut self) {
+        self.remove_requests(|_, request| request.sender.is_closed());
+    }
+
+    fn remove_requests(&mut self, is_selected: impl Fn(u64, &Request) -> bool) {
         let previous_count = self.requests.len();
-        self.requests.retain(|_, request| !request.sender.is_closed());
+        self.requests.retain(|&request_id, request| !is_selected(request_id, request));
         if self.requests.len() < previous_count {
             self.requests_by_payment.retain(|_, waiting| {
                 waiting.retain(|(request_id, _)| self.requests.contains_key(request_id));

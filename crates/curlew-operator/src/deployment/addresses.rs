@@ -92,6 +92,17 @@ impl Interfaces {
         let endpoints = (0..COUNT).map(create_endpoint).collect::<anyhow::Result<Vec<_>>>()?;
         Ok(endpoints.try_into().expect("the range has `COUNT` offsets"))
     }
+
+    /// Returns a gateway's consecutive API, monitoring and replica endpoints from `first_address`.
+    pub fn create_gateway_endpoints(
+        self,
+        first_address: &PublicAddress,
+    ) -> anyhow::Result<[Endpoint; 3]> {
+        let [api, monitoring] = self.create_endpoints(first_address)?;
+        let public_address = first_address.add_port_offset(2)?;
+        let listen_address = (self.listen_ip, public_address.port).into();
+        Ok([api, monitoring, Endpoint { listen_address, public_address }])
+    }
 }
 
 /// Fails if two of `endpoints` have the same host and port.
@@ -102,7 +113,7 @@ pub fn ensure_disjoint_ports<'a>(
     for Endpoint { public_address, .. } in endpoints {
         ensure!(
             used_addresses.insert(public_address.to_string()),
-            "two nodes use {public_address}: a ledger node uses 3 consecutive ports and an auditor 2"
+            "two nodes use {public_address}: a ledger node or a gateway uses 3 consecutive ports, and an auditor 2"
         );
     }
     Ok(())

@@ -12,6 +12,12 @@ pub fn write_file(path: &Path, content: &str) -> anyhow::Result<()> {
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
+/// Copies the text file at `source` to `path`, as [`write_file`] writes it.
+pub fn copy_file(source: &Path, path: &Path) -> anyhow::Result<()> {
+    let content = std::fs::read_to_string(source);
+    write_file(path, &content.with_context(|| format!("cannot read {}", source.display()))?)
+}
+
 /// Deletes the file at `path`.
 pub fn remove_file(path: &Path) -> anyhow::Result<()> {
     std::fs::remove_file(path).with_context(|| format!("cannot delete {}", path.display()))

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use curlew_messages::Network;
 use curlew_messages::roster::Status;
+use curlew_messages::shards::{MAX_REPLICA_COUNT, ReplicaId};
 use curlew_node::config::NodeConfig;
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +38,7 @@ impl Role {
 /// One process of a local cluster.
 #[derive(Clone, Debug)]
 pub struct Node {
-    /// For example `f01-ledger`, `f01-a1` or, for a gateway, its member's name.
+    /// For example `f01-ledger`, `f01-a1` or, for the gateways of a member, `m01` and `m01-g2`.
     pub name: String,
     /// What the process runs.
     pub role: Role,
@@ -150,6 +151,13 @@ impl Layout {
         self.describe_node(member.into(), Role::Gateway, None)
     }
 
+    /// Returns the gateway processes of `member`: the first, and the further ones that are configured.
+    pub fn list_gateways(&self, member: &str) -> Vec<Node> {
+        let replicas = ReplicaId::list(MAX_REPLICA_COUNT);
+        let nodes = replicas.map(|replica| self.describe_gateway(&replica.format_name(member)));
+        nodes.take_while(|node| node.name == member || node.config_file().exists()).collect()
+    }
+
     /// Returns the ledger nodes, the auditors and the gateways that are not retired, in that order.
     pub fn list_nodes(&self, network: &Network) -> Vec<Node> {
         self.list_nodes_by_status(network, |status| status != Status::Retired)
@@ -168,7 +176,7 @@ impl Layout {
             Some(self.describe_auditor(&auditor.name, &network.get_firm_record(auditor.firm)?.name))
         });
         let members = network.genesis().members.iter().filter(|_| is_selected(Status::Active));
-        let gateways = members.map(|member| self.describe_gateway(&member.name));
+        let gateways = members.flat_map(|member| self.list_gateways(&member.name));
         ledgers.chain(auditors).chain(gateways).collect()
     }
 

@@ -1,18 +1,20 @@
 //! Creates the keys, credentials and configuration files of one firm or one member. Keys of an
 //! interrupted attempt are reused.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use curlew_client::ClientConfig;
 use curlew_crypto::{Keystore, SoftwareKeystore};
 use curlew_messages::genesis::{Firm, Member};
+use curlew_messages::shards::{MAX_REPLICA_COUNT, ReplicaId};
 use curlew_node::config::{
-    AuditorConfig, GatewayConfig, LedgerConfig, NodeConfig, OperatorConfig,
+    AuditorConfig, GatewayConfig, LedgerConfig, NodeConfig, OperatorConfig, ReplicaAddresses,
     get_default_block_interval_growth_ms, get_default_block_interval_ms, get_default_thread_count,
 };
 
-use super::files::{write_file, write_toml};
+use super::files::{copy_file, write_file, write_toml};
 use super::public_part::PublicAuditor;
 use super::{Endpoint, Layout, Node, PublicPart};
 
@@ -31,13 +33,15 @@ pub struct FirmPlan {
     pub data_root: Option<PathBuf>,
 }
 
-/// The gateway of a member.
+/// The gateway processes of a member.
 #[derive(Debug)]
 pub struct MemberPlan {
     /// The member's name.
     pub name: String,
-    /// The gateway's API and monitoring endpoints.
-    pub gateway: [Endpoint; 2],
+    /// Each process's API, monitoring and replica endpoints. A sole process does not use the last.
+    pub gateways: Vec<[Endpoint; 3]>,
+    /// Further host names for the API's certificate, such as that of a load balancer.
+    pub tls_names: Vec<String>,
     /// The parent of each node's data directory, which is otherwise beside its configuration.
     pub data_root: Option<PathBuf>,
 }
@@ -94,35 +98,57 @@ pub fn provision_auditor(
     })
 }
 
-/// Writes the files of a member's gateway and of its client.
+/// Writes the files of a member's gateway processes and of its client. Each process gets a copy of the
+/// same keys, so that its directory is complete.
 pub fn provision_member(layout: &Layout, plan: &MemberPlan) -> anyhow::Result<PublicPart> {
-    let MemberPlan { name, gateway: [api, monitoring], data_root } = plan;
-    let node = layout.describe_gateway(name);
-    let host_names = [api.public_address.get_host_name(), "localhost"];
-    let (certificate, tls_key) = curlew_http::generate_tls_identity(host_names)?;
+    let MemberPlan { name, gateways, tls_names, data_root } = plan;
+    ensure!(
+        (1..=MAX_REPLICA_COUNT).contains(&gateways.len()),
+        "{name} has {} gateways, expected 1 to {MAX_REPLICA_COUNT}",
+        gateways.len()
+    );
+    let host_names = (gateways.iter().map(|[api, ..]| api.public_address.get_host_name()))
+        .chain(tls_names.iter().map(String::as_str))
+        .chain(["localhost"]);
+    let (certificate, tls_key) =
+        curlew_http::generate_tls_identity(BTreeSet::from_iter(host_names))?;
     let token = curlew_http::generate_token();
-    let gateway_config = GatewayConfig {
-        node: create_node_config(&node, monitoring, data_root),
-        api_listen_address: api.listen_address,
-        tls_certificate_file: "tls.crt".into(),
-        tls_key_file: "tls.key".into(),
-        token_digests: vec![curlew_http::hash_token(&token)],
-        web_listen_address: None,
-        tag_key_file: None,
-        former_key_files: Vec::new(),
-        lost_keys: Vec::new(),
-        // With a `data_root`, the directory of the configuration may be read-only.
-        advice_mirror_directory: data_root.is_none().then(|| "advice-mirror".into()),
-        thread_count: get_default_thread_count(),
-    };
-    write_toml(&node.config_file(), &gateway_config)?;
-    write_file(&node.directory.join(gateway_config.tls_certificate_file), &certificate)?;
-    write_file(&node.directory.join(gateway_config.tls_key_file), &tls_key)?;
+    let first_key_file = layout.describe_gateway(name).directory.join(KEY_FILE_NAME);
+    for (index, [api, monitoring, link]) in (0..).zip(gateways) {
+        let node = layout.describe_gateway(&ReplicaId(index).format_name(name));
+        let gateway_config = GatewayConfig {
+            node: create_node_config(&node, monitoring, data_root),
+            api_listen_address: api.listen_address,
+            tls_certificate_file: "tls.crt".into(),
+            tls_key_file: "tls.key".into(),
+            token_digests: vec![curlew_http::hash_token(&token)],
+            web_listen_address: None,
+            tag_key_file: None,
+            former_key_files: Vec::new(),
+            lost_keys: Vec::new(),
+            // With a `data_root`, the directory of the configuration may be read-only.
+            advice_mirror_directory: data_root.is_none().then(|| "advice-mirror".into()),
+            thread_count: get_default_thread_count(),
+            replicas: (gateways.len() > 1).then(|| ReplicaAddresses {
+                index,
+                listen_address: link.listen_address,
+                addresses: gateways.iter().map(|[.., it]| it.public_address.to_string()).collect(),
+            }),
+        };
+        write_toml(&node.config_file(), &gateway_config)?;
+        write_file(&node.directory.join(gateway_config.tls_certificate_file), &certificate)?;
+        write_file(&node.directory.join(gateway_config.tls_key_file), &tls_key)?;
+        match index {
+            0 => drop(open_keystore(&first_key_file)?),
+            _ => copy_file(&first_key_file, &node.directory.join(KEY_FILE_NAME))?,
+        }
+    }
 
     let client_file = layout.client_config_file(name);
+    let format_url = |[api, ..]: &[Endpoint; 3]| format!("https://{}", api.public_address);
     let client_config = ClientConfig {
-        url: format!("https://{}", api.public_address),
-        replica_urls: Vec::new(),
+        url: format_url(&gateways[0]),
+        replica_urls: gateways[1..].iter().map(format_url).collect(),
         ca_certificate_file: format!("{name}.crt").into(),
         token_file: format!("{name}.token").into(),
         member: name.clone(),
@@ -130,7 +156,7 @@ pub fn provision_member(layout: &Layout, plan: &MemberPlan) -> anyhow::Result<Pu
     write_toml(&client_file, &client_config)?;
     write_file(&client_file.with_file_name(client_config.ca_certificate_file), &certificate)?;
     write_file(&client_file.with_file_name(client_config.token_file), &format!("{token}\n"))?;
-    let public_key = open_node_keystore(&node)?.public_key();
+    let public_key = open_keystore(&first_key_file)?.public_key();
     Ok(PublicPart::Member(Member { name: name.clone(), public_key }))
 }
 

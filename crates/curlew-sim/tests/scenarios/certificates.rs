@@ -7,7 +7,7 @@ use curlew_api::Wait;
 use curlew_beacon::KeyAttestation;
 use curlew_indexer::SessionId;
 use curlew_indexer::index::PaymentRow;
-use curlew_messages::block::{Event, SignedResult};
+use curlew_messages::block::SignedResult;
 use curlew_messages::byzantine::MemberBehaviour;
 use curlew_messages::certificate::advice::{AdviceError, AdvisedTransaction, BlockLeaves};
 use curlew_messages::certificate::{Certificate, CertificateError};
@@ -173,14 +173,9 @@ fn prepare_advice(simulation: &mut Simulation, payment: usize) -> ReceivedAdvice
     let policy = CompiledPolicy::new(Arc::new(simulation.policies()[0].clone()));
     let (batch, tagged) = (&simulation.batches()[&position].batch, simulation.get_payment(payment));
     let keys = simulation.fixture().get_member_keys(MEMBER);
-    let session = list_events(simulation).find_map(|event| match *event {
-        Event::SessionOpened(opened)
-            if (opened.member, opened.session) == (MEMBER, batch.session) =>
-        {
-            Some(SessionId { number: opened.session, nonce: opened.nonce })
-        }
-        _ => None,
-    });
+    let session = (list_events(simulation).filter_map(|event| Some(event.get_claim()?.opening)))
+        .find(|opening| (opening.member, opening.session) == (MEMBER, batch.session))
+        .map(|opening| SessionId { number: opening.session, nonce: opening.nonce });
     let (network, sequence) = (&simulation.fixture().network, batch.parts[0].sequence);
     let (content_tag, settlement_date) = (tagged.content_tag, tagged.payment.settlement_date);
     let row =

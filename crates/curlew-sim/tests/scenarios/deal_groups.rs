@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use curlew_api::Wait;
-use curlew_messages::codec;
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::message::Message;
+use curlew_messages::{NodeId, codec};
 use curlew_rules::MemberId;
 use curlew_sim::{Config, Simulation};
 
@@ -13,9 +13,8 @@ use crate::support::*;
 
 const MEMBER_COUNT: u8 = 24;
 
-fn start_with_many_members() -> Simulation {
-    let config =
-        Config { member_count: MEMBER_COUNT.into(), block_interval_ms: 200, ..Config::new(0, 7) };
+fn start_with_many_members(config: Config) -> Simulation {
+    let config = Config { member_count: MEMBER_COUNT.into(), block_interval_ms: 200, ..config };
     let mut simulation = start_simulation(config);
     // The auditors learn the block interval.
     for _ in 0..3 {
@@ -38,7 +37,13 @@ fn count_acknowledgements(message: &Message<'_>) -> usize {
 
 #[test]
 fn first_report_acknowledges_most_deals_of_the_block() {
-    let mut simulation = start_with_many_members();
+    // The deals arrive one after another. A random outlier could exceed the wait for a group.
+    let config = Config { max_link_delay_ms: 0, max_work_delay_ms: 0, ..Config::new(0, 7) };
+    let mut simulation = start_with_many_members(config);
+    simulation.set_frame_delay(|sender, recipient, _| match (sender, recipient) {
+        (NodeId::Gateway(member), NodeId::Auditor(_)) => u64::from(member.0 / 2),
+        _ => 0,
+    });
     let reports = capture_frames(&mut simulation, true, |it| count_acknowledgements(it) > 0);
     for payment in submit_from_each_member(&mut simulation) {
         wait_for_state(&mut simulation, payment, Wait::Accepted);
@@ -54,7 +59,7 @@ fn first_report_acknowledges_most_deals_of_the_block() {
 
 #[test]
 fn deal_is_acknowledged_although_the_other_members_withhold_theirs() {
-    let mut simulation = start_with_many_members();
+    let mut simulation = start_with_many_members(Config::new(0, 7));
     simulation.set_frame_filter(|sender, _, frame| {
         sender == GATEWAY || !matches!(codec::decode(frame), Ok(Message::Deal(_)))
     });

@@ -88,7 +88,7 @@ fn replay_feed(
 ) -> Result<Gateway, GatewayError> {
     let (network, keys) =
         (simulation.network().clone(), simulation.fixture().get_member_keys(MEMBER));
-    let mut gateway = Gateway::new(network, MEMBER, keys, index, Tag([0; 16]))?;
+    let mut gateway = Gateway::new(network, MEMBER, Default::default(), keys, index, Tag([0; 16]))?;
     // The policy is accepted only after a block that needs it, which can be later in the feed.
     for (sender, _, frame) in frames.borrow().iter().chain(frames.borrow().iter()) {
         gateway.handle_message(0, *sender, codec::decode(frame).unwrap())?;

@@ -13,7 +13,7 @@ use curlew_sim::{Config, DiskState, Fault, Simulation};
 use crate::support::*;
 
 /// The policy has no limits in its currency.
-fn create_statement(closing_balance: i128) -> BalanceStatement {
+pub fn create_statement(closing_balance: i128) -> BalanceStatement {
     let (currency, settlement_date) = (Currency(*b"ISK"), SettlementDate(20_000));
     BalanceStatement {
         member: MEMBER,

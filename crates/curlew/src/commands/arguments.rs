@@ -11,6 +11,7 @@ use curlew_formats::{
     PaymentOptions, SanctionsList, read_exemptions, read_limits, read_member_codes,
 };
 use curlew_messages::genesis::{MAX_AUDITOR_COUNT, MAX_FIRM_COUNT};
+use curlew_messages::shards::MAX_REPLICA_COUNT;
 use curlew_node::config::{ConfigFile, OperatorConfig, load_genesis};
 use curlew_operator::ledger_reader::LedgerReader;
 use curlew_rules::{MAX_MEMBER_COUNT, MemberDirectory, SizeClass};
@@ -141,9 +142,12 @@ pub struct TopologyArguments {
     /// The number of auditors in each firm [default: 5]
     #[arg(long, value_name = "COUNT", value_parser = parse_count(1, MAX_AUDITOR_COUNT / COMMITTEE_SIZE))]
     auditors_per_firm: Option<usize>,
-    /// The number of members, each with one gateway [default: 40]
+    /// The number of members [default: 40]
     #[arg(long, value_name = "COUNT", value_parser = parse_count(1, MAX_MEMBER_COUNT))]
     members: Option<usize>,
+    /// The number of gateway processes of each member, named m01, m01-g2 and so on [default: 1]
+    #[arg(long, value_name = "COUNT", value_parser = parse_count(1, MAX_REPLICA_COUNT))]
+    gateways_per_member: Option<usize>,
 }
 
 impl TopologyArguments {
@@ -153,6 +157,7 @@ impl TopologyArguments {
             firm_count: self.firms.unwrap_or(default.firm_count),
             auditors_per_firm: self.auditors_per_firm.unwrap_or(default.auditors_per_firm),
             member_count: self.members.unwrap_or(default.member_count),
+            gateways_per_member: self.gateways_per_member.unwrap_or(default.gateways_per_member),
         }
     }
 }

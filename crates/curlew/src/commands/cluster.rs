@@ -23,7 +23,7 @@ const SCHEDULE_TIMEOUT: Duration = Duration::from_secs(120);
 #[derive(Subcommand)]
 pub enum ClusterCommand {
     /// Create a cluster or reuse one, start every node, and wait until payments can be accepted
-    Up(UpArguments),
+    Up(Box<UpArguments>),
     /// Show every node's process and readiness
     Status(DirectoryArgument),
     /// Start stopped nodes
@@ -102,7 +102,7 @@ async fn run_up(arguments: &UpArguments) -> anyhow::Result<()> {
     let directory = &arguments.directory.path;
     let existing =
         LocalCluster::exists(directory).then(|| LocalCluster::open(directory)).transpose()?;
-    let default = existing.as_ref().map(|cluster| cluster.genesis().into()).unwrap_or_default();
+    let default = existing.as_ref().map(Topology::from).unwrap_or_default();
     let topology = arguments.topology.override_topology(default);
     // The policy and the schedule are checked before anything is created or started.
     let members = MemberDirectory::new(generate_member_names(topology.member_count))?;
@@ -112,7 +112,7 @@ async fn run_up(arguments: &UpArguments) -> anyhow::Result<()> {
     }
     arguments.schedule.override_parameters(Parameters::default())?;
     let cluster = LocalCluster::open_or_create(directory, topology).await?;
-    let actual = Topology::from(cluster.genesis());
+    let actual = Topology::from(&cluster);
     ensure!(
         actual == topology,
         "{} holds a cluster of {actual}, not {topology}",

@@ -29,7 +29,8 @@ const LIMITS: &[u8] = include_bytes!("../../../../examples/limits.csv");
 const SANCTIONS: &[u8] = include_bytes!("../../../../examples/sanctions.txt");
 
 /// The smallest network, with the members that the samples name.
-const SMALL_TOPOLOGY: Topology = Topology { firm_count: 7, auditors_per_firm: 1, member_count: 3 };
+const SMALL_TOPOLOGY: Topology =
+    Topology { firm_count: 7, auditors_per_firm: 1, member_count: 3, gateways_per_member: 1 };
 
 const FULL_TOPOLOGY_CORE_COUNT: usize = 8;
 const FULL_TOPOLOGY_MEMORY_BYTES: u64 = 6 << 30;

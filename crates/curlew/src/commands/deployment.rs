@@ -40,9 +40,13 @@ pub enum InitCommand {
     Member {
         #[command(flatten)]
         party: PartyArguments,
-        /// The address of the gateway's API; monitoring uses the next port
-        #[arg(long, value_name = "HOST:PORT")]
-        gateway: PublicAddress,
+        /// The address of the gateway's API; monitoring uses the next port. Repeat it for up to 16
+        /// processes, which reach each other on the port after that
+        #[arg(long = "gateway", value_name = "HOST:PORT", required = true)]
+        gateways: Vec<PublicAddress>,
+        /// A further host name for the API's certificate, such as that of a load balancer
+        #[arg(long = "tls-name", value_name = "HOST")]
+        tls_names: Vec<String>,
     },
     /// Create the key and configuration of an auditor that joins a running network
     Auditor {
@@ -124,10 +128,12 @@ pub fn run_init_command(command: InitCommand, output: Option<Format>) -> anyhow:
             ensure_absent(&[layout.public_part_file(), layout.genesis_file()])?;
             publish_part(&layout.public_part_file(), &provision_firm(&layout, &plan)?, output)
         }
-        InitCommand::Member { party, gateway } => {
+        InitCommand::Member { party, gateways, tls_names } => {
             let (layout, interfaces, data_root) = party.resolve_paths()?;
-            let gateway = interfaces.create_endpoints(&gateway)?;
-            let plan = MemberPlan { name: party.name, gateway, data_root };
+            let gateways = gateways.iter().map(|it| interfaces.create_gateway_endpoints(it));
+            let gateways = gateways.collect::<anyhow::Result<_>>()?;
+            let plan = MemberPlan { name: party.name, gateways, tls_names, data_root };
+            ensure_disjoint_ports(plan.gateways.iter().flatten())?;
             ensure_absent(&[layout.public_part_file(), layout.genesis_file()])?;
             publish_part(&layout.public_part_file(), &provision_member(&layout, &plan)?, output)
         }

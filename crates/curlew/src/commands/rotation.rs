@@ -61,8 +61,9 @@ pub async fn run_gateway_rotation(
             .change_roster(vec![RosterChange::RotateGatewayKey { member, public_key }])
             .await?;
     }
-    if operators.cluster.is_some() {
-        start_nodes(&operators, &[&name]).await?;
+    if let Some(cluster) = &operators.cluster {
+        let nodes = cluster.layout().list_gateways(&name);
+        start_nodes(&operators, &Vec::from_iter(nodes.iter().map(|node| &node.name))).await?;
     }
     print_roster_version(&operators, format)
 }

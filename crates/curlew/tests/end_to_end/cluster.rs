@@ -98,7 +98,8 @@ fn stopped_cluster_moves_to_other_ports_when_one_is_taken() {
 #[tokio::test]
 async fn failed_start_names_the_node_and_leaves_no_process() {
     let cluster = TestCluster::create();
-    let topology = Topology { firm_count: 7, auditors_per_firm: 1, member_count: 1 };
+    let topology =
+        Topology { firm_count: 7, auditors_per_firm: 1, member_count: 1, gateways_per_member: 1 };
     LocalCluster::open_or_create(&cluster.get_path("cluster"), topology).await.unwrap();
     let count_stopped_nodes =
         || list_stopped_names(&cluster.run_command("cluster status").expect_json()).len();

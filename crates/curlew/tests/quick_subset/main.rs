@@ -18,7 +18,12 @@ async fn expect_clean_run(selection: &str, auditors_per_firm: usize) {
 async fn expect_clean_run_with_firms(selection: &str, firm_count: usize, auditors_per_firm: usize) {
     let _lock = CLUSTER_LOCK.lock().await;
     let options = RunOptions {
-        topology: Topology { firm_count, auditors_per_firm, member_count: 3 },
+        topology: Topology {
+            firm_count,
+            auditors_per_firm,
+            member_count: 3,
+            gateways_per_member: 1,
+        },
         rate: 50.0,
         seed: 1,
         executable: env!("CARGO_BIN_EXE_curlew").into(),

@@ -16,28 +16,41 @@ struct Fixture {
     directory: TempDir,
     sessions: Vec<SessionRow>,
     key_seed: [u8; 32],
+    replicas: ReplicaConfig,
+}
+
+impl AdviceLog {
+    fn insert(&self, position: u64) -> io::Result<Presentation> {
+        Ok(self.apply_commands(&[AdviceCommand::Grant(position)])?[0].1)
+    }
 }
 
 impl Fixture {
     fn create() -> Self {
-        Self { directory: tempfile::tempdir().unwrap(), sessions: Vec::new(), key_seed: [1; 32] }
+        Self {
+            directory: tempfile::tempdir().unwrap(),
+            sessions: Vec::new(),
+            key_seed: [1; 32],
+            replicas: ReplicaConfig::default(),
+        }
     }
 
     fn open_log(&self) -> io::Result<AdviceLog> {
         let first_key = Arc::new(SoftwareKeystore::from_seed(&self.key_seed.into()));
-        AdviceLog::open(self.directory.path(), None, Digest([0; 32]), first_key)
+        AdviceLog::open(self.directory.path(), None, Digest([0; 32]), self.replicas, first_key)
     }
 
     fn open_session(&mut self, nonce: Tag) {
-        let number = self.sessions.len() as u64 + 1;
+        let session_count = self.sessions.len() as u64;
+        let number = self.replicas.own.get_first_session() + session_count;
         let (member, id) = (MemberId(0), SessionId { number, nonce });
-        self.sessions.push(SessionRow { member, id, first_position: 100 * number });
+        self.sessions.push(SessionRow { member, id, first_position: 100 * (session_count + 1) });
     }
 
     fn start_log(&mut self) -> io::Result<AdviceLog> {
         let log = self.open_log()?;
         self.open_session(log.create_nonce(0)?);
-        log.verify_sessions(|first| self.sessions[first as usize - 1..].iter().copied().map(Ok))?;
+        log.verify_sessions(&self.sessions)?;
         Ok(log)
     }
 
@@ -210,4 +223,31 @@ fn missing_log_of_version_1_is_a_loss() {
     let mut fixture = Fixture::create();
     fixture.open_session(Tag([7; 16]));
     assert_eq!(fixture.run_session([9, 200]), [Unknown, First]);
+}
+
+#[test]
+fn revoked_position_is_new_again() {
+    let mut fixture = Fixture::create();
+    assert_eq!(fixture.run_session([1, 2]), [First; 2]);
+    fixture.start_log().unwrap().apply_commands(&[AdviceCommand::Revoke(1)]).unwrap();
+    assert_eq!(fixture.run_session([1, 2, 1]), [First, Repeated, Repeated]);
+}
+
+#[test]
+fn earlier_positions_are_unknown_once_the_majority_has_changed() {
+    let create_config = |own, count| ReplicaConfig { own: ReplicaId(own), count };
+    // The second replica is new in the first case only.
+    for (earlier_count, expected) in [(1, Unknown), (3, First)] {
+        let mut first = Fixture { replicas: create_config(0, earlier_count), ..Fixture::create() };
+        first.run_session([]);
+        let (sessions, replicas) = (first.sessions, create_config(1, 3));
+        let mut second = Fixture { sessions, replicas, ..Fixture::create() };
+        assert_eq!(second.run_session([199, 200]), [expected, First]);
+    }
+    for (later_count, expected) in [(5, First), (1, Unknown)] {
+        let mut fixture = Fixture { replicas: create_config(0, 3), ..Fixture::create() };
+        fixture.run_session([]);
+        fixture.replicas.count = later_count;
+        assert_eq!(fixture.run_session([199, 200]), [expected, First]);
+    }
 }

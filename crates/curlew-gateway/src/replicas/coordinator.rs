@@ -1,0 +1,315 @@
+//! Has a client's request executed by the owners of its shards.
+//!
+//! A request is admitted whole or not at all, so one with several owners takes two phases. A round
+//! that meets a takeover or a failure is aborted, and the request waits for the next one.
+
+use std::collections::BTreeMap;
+
+use curlew_api::{PaymentState, Wait};
+use curlew_messages::entry::Tag;
+use curlew_messages::shards::{ReplicaId, Shard};
+
+use super::advices::{Presentation, count_grants};
+use super::message::{Call, Denial, Progress, ReplicaMessage, Reply, WirePayment, WireStatement};
+use crate::{
+    Admission, ClientOutput, Gateway, MAX_PENDING_COUNT, Rejection, Request, RequestId, Response,
+};
+
+/// A request that no round has executed after this long fails.
+const REQUEST_TIMEOUT_MS: u64 = 10_000;
+const TIMEOUT_REASON: &str = "the responsible gateway process gave no result in 10 s";
+const NO_MAJORITY_REASON: &str =
+    "no majority of the member's gateway processes can record the advice";
+
+pub(super) struct OpenRequest {
+    id: RequestId,
+    request: Request,
+    deadline_ms: u64,
+    /// The query of the read barrier that precedes the next round; 0 for none.
+    barrier_id: u64,
+    /// Whether an aborted round may have queued some of the payments.
+    is_partly_queued: bool,
+}
+
+/// One replica's part in a round.
+#[derive(Default)]
+struct Participant {
+    /// The indices in the request of the payments that it owns.
+    indices: Vec<usize>,
+    reply: Option<Reply>,
+}
+
+struct Round {
+    open: OpenRequest,
+    participants: BTreeMap<ReplicaId, Participant>,
+    /// Whether the calls in progress are [`Call::Reserve`].
+    is_reserving: bool,
+    /// The updates from participants that have admitted their payments before the others.
+    early_updates: Vec<(Tag, Progress)>,
+}
+
+#[derive(Default)]
+pub(super) struct Coordinator {
+    /// The requests between rounds.
+    waiting: BTreeMap<RequestId, OpenRequest>,
+    rounds: BTreeMap<u64, Round>,
+    next_round: u64,
+    /// The sum of [`Request::count_items`] over `waiting` and `rounds`.
+    pub item_count: usize,
+}
+
+impl Coordinator {
+    pub(super) fn record_early_updates(&mut self, sender: ReplicaId, updates: &[(Tag, Progress)]) {
+        for round in self.rounds.values_mut().filter(|round| !round.is_reserving) {
+            let reply = round.participants.get(&sender).and_then(|it| it.reply.as_ref());
+            if let Some(Reply::Admitted { .. }) = reply {
+                round.early_updates.extend(updates);
+            }
+        }
+    }
+}
+
+impl Gateway {
+    pub(crate) fn coordinate_request(&mut self, now_ms: u64, id: RequestId, request: Request) {
+        let replicas = &mut self.replicas;
+        replicas.coordinator.item_count += request.count_items();
+        let is_barrier = matches!(request, Request::Synchronize);
+        let barrier_id = if is_barrier { replicas.barrier.request_query() } else { 0 };
+        let deadline_ms = now_ms + REQUEST_TIMEOUT_MS;
+        let open = OpenRequest { id, request, deadline_ms, barrier_id, is_partly_queued: false };
+        if replicas.coordinator.item_count + replicas.forwarded.count_pending() > MAX_PENDING_COUNT
+        {
+            return self.finish_request(open, Err(Rejection::Overloaded));
+        }
+        self.start_round(now_ms, open);
+    }
+
+    /// Starts a round for each waiting request that can have one.
+    pub(super) fn retry_requests(&mut self, now_ms: u64) {
+        self.abort_rounds(|round| now_ms >= round.open.deadline_ms);
+        for open in std::mem::take(&mut self.replicas.coordinator.waiting).into_values() {
+            self.start_round(now_ms, open);
+        }
+    }
+
+    /// Aborts the rounds in which `replica` takes part, or all rounds.
+    pub(super) fn abort_rounds_with(&mut self, replica: Option<ReplicaId>) {
+        self.abort_rounds(|round| replica.is_none_or(|it| round.participants.contains_key(&it)));
+    }
+
+    fn abort_rounds(&mut self, is_selected: impl Fn(&Round) -> bool) {
+        let rounds = self.replicas.coordinator.rounds.extract_if(.., |_, round| is_selected(round));
+        for (round_id, round) in Vec::from_iter(rounds) {
+            self.deny_round(round_id, round, Denial::Deferred);
+        }
+    }
+
+    fn start_round(&mut self, now_ms: u64, open: OpenRequest) {
+        let participants = match self.select_participants(now_ms, &open) {
+            Ok(Some(participants)) => participants,
+            Ok(None) => return drop(self.replicas.coordinator.waiting.insert(open.id, open)),
+            Err(reason) => return self.finish_request(open, Err(Rejection::NotReady(reason))),
+        };
+        let round_id = self.replicas.coordinator.next_round;
+        self.replicas.coordinator.next_round += 1;
+        let is_reserving =
+            participants.len() > 1 && matches!(open.request, Request::SubmitPayments(_));
+        for (&replica, Participant { indices, .. }) in &participants {
+            let call = match &open.request {
+                Request::SubmitPayments(payments) => {
+                    let owned =
+                        indices.iter().map(|&it| WirePayment(payments[it].clone())).collect();
+                    if is_reserving { Call::Reserve(owned) } else { Call::Submit(owned) }
+                }
+                Request::SubmitStatements(statements) => {
+                    Call::SubmitStatements(statements.iter().copied().map(WireStatement).collect())
+                }
+                &Request::FindPayment(id_tag) => Call::FindPayment(id_tag),
+                &Request::AcceptAdvice { position } => Call::GrantAdvice { position },
+                Request::Synchronize => continue,
+            };
+            self.send_call(replica, round_id, call);
+        }
+        let round = Round { open, participants, is_reserving, early_updates: Vec::new() };
+        self.advance_round(round_id, round);
+    }
+
+    /// Returns `None` if the request must wait.
+    fn select_participants(
+        &self,
+        now_ms: u64,
+        open: &OpenRequest,
+    ) -> Result<Option<BTreeMap<ReplicaId, Participant>>, &'static str> {
+        self.replicas.connectivity?;
+        if now_ms >= open.deadline_ms {
+            return Err(TIMEOUT_REASON);
+        } else if open.barrier_id > self.replicas.barrier.completed_id {
+            return Ok(None);
+        }
+        let select_owner =
+            |shard| Some([(self.find_reachable_owner(shard)?, Participant::default())].into());
+        Ok(match &open.request {
+            Request::SubmitPayments(payments) => {
+                payments.iter().enumerate().try_fold(BTreeMap::new(), |mut owners, (index, it)| {
+                    let owner = self.find_reachable_owner(it.get_shard())?;
+                    owners.entry(owner).or_insert_with(Participant::default).indices.push(index);
+                    Some(owners)
+                })
+            }
+            Request::SubmitStatements(_) => select_owner(Shard::STATEMENTS),
+            &Request::FindPayment(id_tag) => select_owner(Shard::from_id_tag(id_tag)),
+            Request::Synchronize => Some(BTreeMap::new()),
+            Request::AcceptAdvice { .. } => {
+                let grantors = self.list_running_replicas();
+                if grantors.len() <= self.replicas.config.count / 2 {
+                    return if self.is_starting() { Ok(None) } else { Err(NO_MAJORITY_REASON) };
+                }
+                Some(grantors.into_iter().map(|it| (it, Participant::default())).collect())
+            }
+        })
+    }
+
+    fn send_call(&mut self, replica: ReplicaId, round: u64, call: Call) {
+        let min_height = self.replicas.barrier.height;
+        self.send_to_replica(replica, ReplicaMessage::Call { round, min_height, call });
+    }
+
+    pub(super) fn handle_reply(
+        &mut self,
+        sender: ReplicaId,
+        round_id: u64,
+        result: Result<Reply, Denial>,
+    ) {
+        let Some(mut round) = self.replicas.coordinator.rounds.remove(&round_id) else { return };
+        let participant = round.participants.entry(sender).or_default();
+        match result {
+            Ok(reply) => {
+                participant.reply = Some(reply);
+                self.advance_round(round_id, round);
+            }
+            Err(Denial::Conflict(index)) => {
+                let index = participant.indices.get(index).copied().unwrap_or(index);
+                self.deny_round(round_id, round, Denial::Conflict(index));
+            }
+            Err(denial) => self.deny_round(round_id, round, denial),
+        }
+    }
+
+    fn deny_round(&mut self, round_id: u64, round: Round, denial: Denial) {
+        let Round { mut open, participants, is_reserving, .. } = round;
+        for replica in participants.into_keys() {
+            self.send_to_replica(replica, ReplicaMessage::Abort { round: round_id });
+        }
+        let rejection = match denial {
+            Denial::Conflict(index) => Rejection::Conflict(index),
+            Denial::RevisionLimit(index) => Rejection::RevisionLimit(index),
+            // That rejection states that nothing is queued.
+            Denial::Overloaded if !open.is_partly_queued => Rejection::Overloaded,
+            Denial::Overloaded | Denial::Deferred => {
+                open.is_partly_queued |= !is_reserving;
+                return drop(self.replicas.coordinator.waiting.insert(open.id, open));
+            }
+        };
+        self.finish_request(open, Err(rejection));
+    }
+
+    fn advance_round(&mut self, round_id: u64, mut round: Round) {
+        let is_complete = round.participants.values().all(|it| it.reply.is_some());
+        if is_complete && !std::mem::take(&mut round.is_reserving) {
+            return self.finish_round(round_id, round);
+        }
+        for (&replica, participant) in round.participants.iter_mut().filter(|_| is_complete) {
+            participant.reply = None;
+            self.send_call(replica, round_id, Call::Commit);
+        }
+        self.replicas.coordinator.rounds.insert(round_id, round);
+    }
+
+    fn finish_round(&mut self, round_id: u64, mut round: Round) {
+        let replies = round.participants.values().filter_map(|it| it.reply.as_ref());
+        let result = match round.open.request {
+            Request::SubmitPayments(_) | Request::SubmitStatements(_) => {
+                return self.finish_admission(round);
+            }
+            Request::Synchronize => Ok(Response::Synchronized),
+            Request::FindPayment(_) => {
+                let state = replies.into_iter().find_map(|reply| match reply {
+                    Reply::Found(state) => state.map(|it| it.0),
+                    _ => None,
+                });
+                // Any other state is outdated if the owner has been replaced without knowing it.
+                if state.and_then(PaymentState::get_outcome).is_none() && round.open.barrier_id == 0
+                {
+                    round.open.barrier_id = self.replicas.barrier.request_query();
+                    return drop(
+                        self.replicas.coordinator.waiting.insert(round.open.id, round.open),
+                    );
+                }
+                Ok(Response::Found(state))
+            }
+            Request::AcceptAdvice { .. } => {
+                let grants = Vec::from_iter(replies.filter_map(|reply| match reply {
+                    &Reply::Granted(presentation) => Some(presentation),
+                    _ => None,
+                }));
+                let presentation = count_grants(&grants, self.replicas.config.count);
+                for replica in round.participants.into_keys() {
+                    let message = match presentation {
+                        None | Some(Presentation::Unknown) => {
+                            ReplicaMessage::Abort { round: round_id }
+                        }
+                        Some(_) => ReplicaMessage::Confirm { round: round_id },
+                    };
+                    self.send_to_replica(replica, message);
+                }
+                presentation.map(Response::Advice).ok_or(Rejection::NotReady(NO_MAJORITY_REASON))
+            }
+        };
+        self.finish_request(round.open, result);
+    }
+
+    fn finish_admission(&mut self, Round { open, participants, early_updates, .. }: Round) {
+        self.replicas.coordinator.item_count -= open.request.count_items();
+        let (mut revisions, mut results) = (Vec::new(), Vec::new());
+        for (owner, Participant { indices, reply }) in participants {
+            let Some(Reply::Admitted { revisions: selected, states }) = reply else { continue };
+            revisions = selected;
+            // The parts of statements have one owner, and no listed indices.
+            let indices = indices.into_iter().chain(0..);
+            results.extend(indices.zip(states).map(|(index, state)| (index, owner, state.0)));
+        }
+        results.sort_by_key(|&(index, ..)| index);
+        let payments = match open.request {
+            Request::SubmitPayments(payments) => payments,
+            Request::SubmitStatements(statements) => (statements.iter().zip(&revisions))
+                .flat_map(|(statement, &revision)| self.tag_statement(statement, revision))
+                .collect(),
+            _ => unreachable!("only a submission has an admission"),
+        };
+        let early_updates = foldhash::HashMap::from_iter(early_updates);
+        let (id_tags, states) = (payments.into_iter().zip(results))
+            .map(|(payment, (_, owner, state))| {
+                let (id_tag, mut owner, mut state) = (payment.id_tag, Some(owner), state);
+                match early_updates.get(&id_tag).filter(|_| !state.satisfies(Wait::Verdict)) {
+                    Some(&Progress::State(later)) => state = later,
+                    Some(Progress::Returned | Progress::Conflict) => owner = None,
+                    None => {}
+                }
+                self.replicas.forwarded.add_payment(
+                    payment,
+                    owner,
+                    state,
+                    &mut self.client_outputs,
+                );
+                (id_tag, state)
+            })
+            .unzip();
+        let response = Response::Admitted(Admission { revisions, id_tags, states });
+        self.client_outputs.push(ClientOutput::Response(open.id, Ok(response)));
+    }
+
+    fn finish_request(&mut self, open: OpenRequest, result: Result<Response, Rejection>) {
+        self.replicas.coordinator.item_count -= open.request.count_items();
+        self.client_outputs.push(ClientOutput::Response(open.id, result));
+    }
+}

@@ -1,0 +1,154 @@
+//! The payments that this process has answered for and that their owners have yet to finish.
+//!
+//! The coordinator keeps each payment until it is accepted or refused, and resumes it at the next
+//! owner. So the failure of an owner interrupts no request, and loses no queued payment.
+
+use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
+
+use curlew_api::{PaymentState, Wait};
+use curlew_indexer::index::BatchRecord;
+use curlew_messages::entry::Tag;
+use curlew_messages::shards::{ReplicaId, Shard};
+use foldhash::HashMap;
+
+use super::message::{Progress, ReplicaMessage, WirePayment};
+use crate::{ClientOutput, Gateway, GatewayError, TaggedPayment};
+
+#[derive(Default)]
+pub(super) struct ForwardedPayments {
+    /// By id tag, each undecided payment and the replica that pursues it.
+    pending: HashMap<Tag, (Box<TaggedPayment>, Option<ReplicaId>)>,
+    /// Whether one of `pending` may have no replica.
+    has_unassigned_payment: bool,
+    /// By id tag, the position of each accepted payment that lacks its verdicts.
+    accepted: HashMap<Tag, u64>,
+}
+
+impl ForwardedPayments {
+    pub(super) fn count_pending(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub(super) fn list_id_tags(&self) -> Vec<Tag> {
+        self.pending.keys().chain(self.accepted.keys()).copied().collect()
+    }
+
+    /// Follows `payment`, which `owner` has admitted in `state`.
+    pub(super) fn add_payment(
+        &mut self,
+        payment: TaggedPayment,
+        owner: Option<ReplicaId>,
+        state: PaymentState,
+        outputs: &mut Vec<ClientOutput>,
+    ) {
+        let TaggedPayment { id_tag, content_tag, .. } = payment;
+        if let Entry::Occupied(earlier) = self.pending.entry(id_tag)
+            && earlier.get().0.content_tag != content_tag
+        {
+            earlier.remove();
+            outputs.push(ClientOutput::Interrupted(vec![id_tag]));
+        }
+        match state.get_position() {
+            _ if state.satisfies(Wait::Verdict) => {}
+            Some(position) => drop(self.accepted.insert(id_tag, position)),
+            None => {
+                self.has_unassigned_payment |= owner.is_none();
+                self.pending.insert(id_tag, (Box::new(payment), owner));
+            }
+        }
+    }
+
+    /// Marks for resumption the payments for whose shard and replica `is_selected` holds.
+    pub(super) fn unassign_payments(&mut self, is_selected: impl Fn(Shard, ReplicaId) -> bool) {
+        for (payment, owner) in self.pending.values_mut() {
+            let is_taken = owner.take_if(|it| is_selected(payment.get_shard(), *it)).is_some();
+            self.has_unassigned_payment |= is_taken;
+        }
+    }
+
+    /// Passes the `updates` of `sender` on to the clients. Those of a former owner are ignored: its
+    /// refusal could be that of an earlier submission.
+    pub(super) fn apply_updates(
+        &mut self,
+        sender: ReplicaId,
+        updates: Vec<(Tag, Progress)>,
+        outputs: &mut Vec<ClientOutput>,
+    ) {
+        let (mut states, mut conflicts) = (Vec::with_capacity(updates.len()), Vec::new());
+        for (id_tag, progress) in updates {
+            let pending = match self.pending.entry(id_tag) {
+                Entry::Occupied(entry) if entry.get().1 == Some(sender) => Some(entry),
+                _ => None,
+            };
+            match (progress, pending) {
+                (Progress::State(PaymentState::Pending), _) => {}
+                (Progress::State(state), pending) => {
+                    let mut is_awaited = pending.map(|entry| entry.remove()).is_some();
+                    match state.get_position() {
+                        Some(_) if state.satisfies(Wait::Verdict) => {
+                            is_awaited |= self.accepted.remove(&id_tag).is_some();
+                        }
+                        Some(position) if is_awaited => {
+                            self.accepted.insert(id_tag, position);
+                        }
+                        _ => {}
+                    }
+                    states.extend(is_awaited.then_some((id_tag, state)));
+                }
+                (Progress::Returned, Some(entry)) => {
+                    (entry.into_mut().1, self.has_unassigned_payment) = (None, true);
+                }
+                (Progress::Conflict, Some(entry)) => conflicts.push(entry.remove_entry().0),
+                (_, None) => {}
+            }
+        }
+        outputs.extend((!states.is_empty()).then_some(ClientOutput::Updates(states)));
+        outputs.extend((!conflicts.is_empty()).then_some(ClientOutput::Interrupted(conflicts)));
+    }
+}
+
+impl Gateway {
+    /// Sends the payments that no replica pursues to the owners of their shards.
+    pub(super) fn resume_unassigned_payments(&mut self) {
+        if !self.replicas.forwarded.has_unassigned_payment {
+            return;
+        }
+        let mut forwarded = std::mem::take(&mut self.replicas.forwarded);
+        forwarded.has_unassigned_payment = false;
+        let mut lists = BTreeMap::<_, Vec<_>>::new();
+        for (payment, owner) in forwarded.pending.values_mut().filter(|it| it.1.is_none()) {
+            *owner = self.find_reachable_owner(payment.get_shard());
+            match *owner {
+                Some(owner) => lists.entry(owner).or_default().push(WirePayment(*payment.clone())),
+                None => forwarded.has_unassigned_payment = true,
+            }
+        }
+        self.replicas.forwarded = forwarded;
+        for (owner, mut payments) in lists {
+            // The order of a hash map would make a simulation irreproducible.
+            payments.sort_by_cached_key(|payment| payment.0.id_tag);
+            self.send_to_replica(owner, ReplicaMessage::Resume(payments));
+        }
+    }
+
+    /// Publishes the verdicts that the ledger has recorded for accepted payments. Their owner usually
+    /// sends them earlier, but may have failed.
+    pub(super) fn publish_recorded_verdicts(&mut self) -> Result<(), GatewayError> {
+        let accepted = &mut self.replicas.forwarded.accepted;
+        let (mut batch, mut updates) = (None, Vec::new());
+        for (position, id_tag) in BTreeMap::from_iter(accepted.iter().map(|it| (*it.1, *it.0))) {
+            batch = match batch.filter(|it: &BatchRecord| it.positions().contains(&position)) {
+                None => self.index_writer.index().get_batch(position)?,
+                batch => batch,
+            };
+            let Some(state) = batch.as_ref().map(|it| it.get_state(position)) else { break };
+            if state.satisfies(Wait::Verdict) {
+                accepted.remove(&id_tag);
+                updates.push((id_tag, state));
+            }
+        }
+        self.client_outputs.extend((!updates.is_empty()).then_some(ClientOutput::Updates(updates)));
+        Ok(())
+    }
+}

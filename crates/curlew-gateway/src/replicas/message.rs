@@ -1,0 +1,181 @@
+//! The messages between the gateway processes of one member.
+//!
+//! They carry payments in plaintext, so they travel only on links that both ends authenticate with
+//! the member's key. This is the only encoding of a [`Payment`] that can be decoded.
+
+use curlew_api::{PaymentState, RefusalReason};
+use curlew_messages::entry::Tag;
+use curlew_rules::{
+    BalanceStatement, Currency, MemberId, Outcome, Payment, PaymentKeys, SettlementDate,
+    TransactionKind,
+};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::advices::Presentation;
+use super::failover::Heartbeat;
+use crate::{Rejection, TaggedPayment};
+
+/// A decoded frame from another of the member's gateway processes.
+pub struct ReplicaFrame(pub(super) ReplicaMessage);
+
+impl ReplicaFrame {
+    /// Returns `None` if `frame` is malformed.
+    pub fn decode(frame: &[u8]) -> Option<Self> {
+        curlew_messages::codec::decode(frame).ok().map(Self)
+    }
+
+    /// Returns the id tags that handling the frame looks up in the index.
+    pub fn list_id_tags(&self) -> Vec<Tag> {
+        match &self.0 {
+            ReplicaMessage::Call {
+                call: Call::Reserve(payments) | Call::Submit(payments), ..
+            }
+            | ReplicaMessage::Resume(payments) => payments.iter().map(|it| it.0.id_tag).collect(),
+            ReplicaMessage::Call { call: Call::FindPayment(id_tag), .. } => vec![*id_tag],
+            _ => Vec::new(),
+        }
+    }
+}
+
+/// The *coordinator* of a request is the process that received it from the client. A *round* is one
+/// of its attempts to have the request executed.
+#[derive(Serialize, Deserialize)]
+pub(super) enum ReplicaMessage {
+    Heartbeat(Heartbeat),
+    /// The recipient defers `call` unless it has applied the block at `min_height`.
+    Call {
+        round: u64,
+        min_height: u64,
+        call: Call,
+    },
+    Reply {
+        round: u64,
+        result: Result<Reply, Denial>,
+    },
+    /// Drops the round's reservation, or revokes its grant.
+    Abort {
+        round: u64,
+    },
+    /// Makes the round's grant irrevocable.
+    Confirm {
+        round: u64,
+    },
+    /// Payments that an earlier owner admitted. Unlike a submission, it restarts no refused one.
+    Resume(Vec<WirePayment>),
+    /// From an owner to a coordinator.
+    Updates(Vec<(Tag, Progress)>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Call {
+    /// Checks the payments, and keeps their ids and capacity for a [`Self::Commit`].
+    Reserve(Vec<WirePayment>),
+    Commit,
+    /// Both at once, for a request with one owner.
+    Submit(Vec<WirePayment>),
+    SubmitStatements(Vec<WireStatement>),
+    FindPayment(Tag),
+    GrantAdvice {
+        position: u64,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Reply {
+    Reserved,
+    Admitted { revisions: Vec<u16>, states: Vec<WireState> },
+    Found(Option<WireState>),
+    Granted(Presentation),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Denial {
+    /// The coordinator tries again.
+    Deferred,
+    Conflict(usize),
+    RevisionLimit(usize),
+    Overloaded,
+}
+
+impl From<Rejection> for Denial {
+    fn from(rejection: Rejection) -> Self {
+        match rejection {
+            Rejection::NotReady(_) => Self::Deferred,
+            Rejection::Conflict(index) => Self::Conflict(index),
+            Rejection::RevisionLimit(index) => Self::RevisionLimit(index),
+            Rejection::Overloaded => Self::Overloaded,
+        }
+    }
+}
+
+/// What became of a payment at its owner.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Progress {
+    State(#[serde(with = "StateLayout")] PaymentState),
+    /// The sender does not pursue the payment, so the coordinator resumes it later.
+    Returned,
+    /// Other content has taken the payment id since a takeover.
+    Conflict,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct WirePayment(#[serde(with = "TaggedPaymentLayout")] pub TaggedPayment);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct WireStatement(#[serde(with = "StatementLayout")] pub BalanceStatement);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct WireState(#[serde(with = "StateLayout")] pub PaymentState);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "TaggedPayment")]
+struct TaggedPaymentLayout {
+    id_tag: Tag,
+    content_tag: Tag,
+    #[serde(with = "PaymentLayout")]
+    payment: Payment,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Payment")]
+struct PaymentLayout {
+    kind: TransactionKind,
+    member: MemberId,
+    counterparty: MemberId,
+    amount: u64,
+    currency: Currency,
+    settlement_date: SettlementDate,
+    #[serde(serialize_with = "serialize_keys", deserialize_with = "deserialize_keys")]
+    screening_keys: PaymentKeys,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "BalanceStatement")]
+struct StatementLayout {
+    member: MemberId,
+    currency: Currency,
+    settlement_date: SettlementDate,
+    opening_balance: i128,
+    closing_balance: i128,
+}
+
+/// The JSON form of a state omits fields, which postcard cannot decode.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "PaymentState")]
+enum StateLayout {
+    Pending,
+    Refused(RefusalReason),
+    Accepted { position: u64, policy_version: u64, outcome: Option<Outcome> },
+    WrittenOff { position: u64, policy_version: u64 },
+    VerdictUnknown { position: u64, policy_version: u64 },
+}
+
+fn serialize_keys<S: Serializer>(keys: &PaymentKeys, sink: S) -> Result<S::Ok, S::Error> {
+    (&keys[..], keys.exact_keys().len()).serialize(sink)
+}
+
+fn deserialize_keys<'de, D: Deserializer<'de>>(source: D) -> Result<PaymentKeys, D::Error> {
+    let (keys, exact_count): (Vec<_>, _) = Deserialize::deserialize(source)?;
+    PaymentKeys::from_parts(&keys, exact_count)
+        .ok_or_else(|| serde::de::Error::custom("a count of screening keys is out of range"))
+}

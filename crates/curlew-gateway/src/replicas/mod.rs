@@ -1,0 +1,339 @@
+//! The cooperation of a member's gateway processes: any of them takes any request, each owns some
+//! [shards](curlew_messages::shards), and the others take those over when it fails or stops.
+//!
+//! See docs/gateway-replicas.md and journal/gateway-replicas.md.
+
+mod advices;
+mod barrier;
+mod coordinator;
+mod failover;
+mod forwarded;
+mod message;
+mod owner;
+mod records;
+
+use std::collections::VecDeque;
+
+use curlew_api::PaymentState;
+use curlew_messages::entry::Tag;
+use curlew_messages::shards::{ReplicaId, Shard, ShardClaim, ShardSet};
+use curlew_messages::{FirmId, NodeId, codec};
+
+use self::advices::Grants;
+pub use self::advices::{AdviceCommand, Presentation};
+use self::barrier::ReadBarrier;
+use self::coordinator::Coordinator;
+pub(crate) use self::failover::Takeover;
+use self::failover::{Availability, Failover, Heartbeat};
+use self::forwarded::ForwardedPayments;
+pub use self::message::ReplicaFrame;
+use self::message::{Denial, Progress, ReplicaMessage};
+use self::owner::{Reservations, Subscriptions};
+use self::records::RecordFetcher;
+use crate::{ClientOutput, Gateway, GatewayError};
+
+/// A process that reaches no other replica is isolated once its claim has had no block for this long.
+const ISOLATION_TIMEOUT_MS: u64 = 600;
+
+/// Which of its member's processes a gateway is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplicaConfig {
+    /// This process; below `count`.
+    pub own: ReplicaId,
+    /// From 1 to [`MAX_REPLICA_COUNT`](curlew_messages::shards::MAX_REPLICA_COUNT).
+    pub count: usize,
+}
+
+impl Default for ReplicaConfig {
+    fn default() -> Self {
+        Self { own: ReplicaId(0), count: 1 }
+    }
+}
+
+impl ReplicaConfig {
+    /// The member's other processes.
+    pub fn list_peers(self) -> impl Iterator<Item = ReplicaId> {
+        ReplicaId::list(self.count).filter(move |&replica| replica != self.own)
+    }
+}
+
+pub(crate) struct Replicas {
+    pub config: ReplicaConfig,
+    is_draining: bool,
+    /// Why this process cannot have requests executed, as of the last tick.
+    pub connectivity: Result<(), &'static str>,
+    failover: Failover,
+    record_fetcher: RecordFetcher,
+    /// This process's height at the last tick.
+    tick_height: u64,
+    barrier: ReadBarrier,
+    coordinator: Coordinator,
+    forwarded: ForwardedPayments,
+    reservations: Reservations,
+    subscriptions: Subscriptions,
+    grants: Grants,
+    /// The messages that this process has sent to itself.
+    loopback: VecDeque<ReplicaMessage>,
+}
+
+impl Replicas {
+    /// `node_index` spreads the processes over the ledger nodes.
+    pub(crate) fn new(config: ReplicaConfig, node_index: usize) -> Self {
+        let mut record_fetcher = RecordFetcher::default();
+        record_fetcher.source_index = node_index;
+        Self {
+            config,
+            is_draining: false,
+            connectivity: Ok(()),
+            failover: Failover::new(config),
+            record_fetcher,
+            tick_height: 0,
+            barrier: ReadBarrier::default(),
+            coordinator: Coordinator::default(),
+            forwarded: ForwardedPayments::default(),
+            reservations: Reservations::default(),
+            subscriptions: Subscriptions::default(),
+            grants: Grants::default(),
+            loopback: VecDeque::new(),
+        }
+    }
+
+    pub(crate) fn handle_ledger_connection(&mut self, firm: FirmId, is_connected: bool) {
+        let firms = &mut self.record_fetcher.connected_firms;
+        let _ = if is_connected { firms.insert(firm) } else { firms.remove(&firm) };
+    }
+
+    pub(crate) fn handle_height(&mut self, firm: FirmId, request_id: u64, height: u64) {
+        self.barrier.handle_reply(firm, request_id, height);
+    }
+}
+
+impl Gateway {
+    /// Handles a frame from the member's process `sender`.
+    pub fn handle_replica_frame(
+        &mut self,
+        now_ms: u64,
+        sender: ReplicaId,
+        ReplicaFrame(message): ReplicaFrame,
+    ) -> Result<(), GatewayError> {
+        // A refusal must reach its coordinator before the reply to the payment's next submission.
+        self.publish_due_updates(now_ms)?;
+        let replicas = &mut self.replicas;
+        match message {
+            ReplicaMessage::Heartbeat(it) => replicas.failover.handle_heartbeat(sender, it),
+            ReplicaMessage::Call { round, min_height, call } => {
+                let result = match self.height() >= min_height {
+                    true => self.execute_call(now_ms, (sender, round), call)?,
+                    false => Some(Err(Denial::Deferred)),
+                };
+                if let Some(result) = result {
+                    self.send_to_replica(sender, ReplicaMessage::Reply { round, result });
+                }
+            }
+            ReplicaMessage::Reply { round, result } => self.handle_reply(sender, round, result),
+            ReplicaMessage::Abort { round } => {
+                replicas.reservations.remove_round((sender, round));
+                replicas.grants.end_grants(|it| it == (sender, round), true);
+            }
+            ReplicaMessage::Confirm { round } => {
+                replicas.grants.end_grants(|it| it == (sender, round), false);
+            }
+            ReplicaMessage::Resume(payments) => self.resume_payments(now_ms, sender, payments)?,
+            ReplicaMessage::Updates(updates) => {
+                replicas.coordinator.record_early_updates(sender, &updates);
+                replicas.forwarded.apply_updates(sender, updates, &mut self.client_outputs);
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks the member's other processes to take over the shards. Requests are still answered.
+    pub fn start_draining(&mut self) {
+        (self.replicas.is_draining, self.tick_due_ms) = (true, 0);
+    }
+
+    /// Whether [`Self::start_draining`] was called.
+    pub fn is_draining(&self) -> bool {
+        self.replicas.is_draining
+    }
+
+    /// Whether enough ledger nodes are connected for a drain to finish.
+    pub fn has_ledger_quorum(&self) -> bool {
+        self.replicas.record_fetcher.connected_firms.len() >= self.network.firm_quorum()
+    }
+
+    /// Whether every admitted payment is decided, and no shard is left that another process could own.
+    pub fn is_drained(&self) -> bool {
+        let Replicas { coordinator, forwarded, .. } = &self.replicas;
+        self.pending_count() + coordinator.item_count + forwarded.count_pending() == 0
+            && self.payments.updates.is_empty()
+            && (self.get_owned_shards().is_empty() || !self.has_successor())
+    }
+
+    pub(crate) fn is_replicated(&self) -> bool {
+        self.replicas.config.count > 1
+    }
+
+    /// Whether the index is incomplete, or the state of another replica is still unknown.
+    pub(crate) fn is_starting(&self) -> bool {
+        !self.has_complete_index() || self.replicas.failover.is_starting()
+    }
+
+    /// Frames may have been lost in either case, so the work with `replica` starts again.
+    pub(crate) fn handle_replica_connection(&mut self, replica: ReplicaId, is_connected: bool) {
+        if !is_connected {
+            self.replicas.failover.handle_disconnection(replica);
+        }
+        self.reset_replica(replica);
+    }
+
+    /// Handles a `claim` of the member, after the session table and the pipeline have.
+    pub(crate) fn handle_ownership_change(&mut self, now_ms: u64, claim: &ShardClaim) {
+        let own = self.replicas.config.own;
+        if claim.get_replica() != own && claim.failed_replicas.contains(&own) {
+            self.replicas.failover.handle_fencing(now_ms);
+        }
+        self.abort_rounds_with(None);
+        let has_moved = |shard, owner| claim.shards.contains(shard) && owner != claim.get_replica();
+        self.replicas.forwarded.unassign_payments(has_moved);
+    }
+
+    pub(crate) fn plan_takeover(&self, now_ms: u64) -> Takeover {
+        let sessions = &self.index_writer.cursor.sessions;
+        self.replicas.failover.plan_takeover(now_ms, self.get_availability(now_ms), sessions)
+    }
+
+    /// Requests the missing records of the blocks below `end_height`. Ledger nodes announce a block
+    /// before they serve its entries, so the latest block waits for the next one or for a whole tick.
+    pub(crate) fn request_records(&mut self, now_ms: u64, end_height: u64) {
+        let batches = &self.index_writer.cursor.unindexed_batches;
+        self.replicas.record_fetcher.send_requests(now_ms, batches, end_height, &mut self.outbox);
+    }
+
+    pub(crate) fn handle_replica_tick(&mut self, now_ms: u64) -> Result<(), GatewayError> {
+        let (config, height) = (self.replicas.config, self.height());
+        for replica in self.replicas.failover.handle_tick(height) {
+            self.reset_replica(replica);
+        }
+        for peer in config.list_peers() {
+            let availability = self.get_availability(now_ms);
+            let is_recipient_failed = !self.replicas.failover.is_reachable(peer);
+            let heartbeat = Heartbeat {
+                replica_count: config.count,
+                height,
+                availability,
+                is_recipient_failed,
+            };
+            self.send_to_replica(peer, ReplicaMessage::Heartbeat(heartbeat));
+        }
+        let previous_height = std::mem::replace(&mut self.replicas.tick_height, height);
+        self.request_records(now_ms, previous_height + 1);
+        let connectivity = self.check_connectivity(now_ms);
+        if std::mem::replace(&mut self.replicas.connectivity, connectivity).is_ok()
+            && connectivity.is_err()
+        {
+            // The clients then turn to another process.
+            self.abort_rounds_with(None);
+            let id_tags = self.replicas.forwarded.list_id_tags();
+            self.client_outputs.push(ClientOutput::Interrupted(id_tags));
+        }
+        self.resume_unassigned_payments();
+        self.retry_requests(now_ms);
+        self.publish_recorded_verdicts()
+    }
+
+    /// Advances the read barrier, and handles the messages that this process has sent to itself.
+    pub(crate) fn advance_replicas(&mut self, now_ms: u64) -> Result<(), GatewayError> {
+        let released = self.payments.pipeline.take_released_payments();
+        if !released.is_empty() {
+            self.notify_coordinators(released.into_iter().map(|it| (it, Progress::Returned)));
+        }
+        loop {
+            let height = self.height();
+            if self.replicas.barrier.advance(now_ms, height, &self.network, &mut self.outbox) {
+                self.retry_requests(now_ms);
+            }
+            let Some(message) = self.replicas.loopback.pop_front() else { return Ok(()) };
+            self.handle_replica_frame(now_ms, self.replicas.config.own, ReplicaFrame(message))?;
+        }
+    }
+
+    /// Sends the new states of this process's payments to their clients or coordinators.
+    pub(crate) fn route_updates(&mut self, updates: Vec<(Tag, PaymentState)>) {
+        if self.is_replicated() {
+            self.notify_coordinators(updates.into_iter().map(|it| (it.0, Progress::State(it.1))));
+        } else {
+            self.client_outputs.push(ClientOutput::Updates(updates));
+        }
+    }
+
+    fn send_to_replica(&mut self, replica: ReplicaId, message: ReplicaMessage) {
+        if replica == self.replicas.config.own {
+            return self.replicas.loopback.push_back(message);
+        }
+        let recipient = NodeId::from_replica(self.member, replica);
+        self.outbox.send_frame(recipient, codec::encode(&message).into());
+    }
+
+    fn reset_replica(&mut self, replica: ReplicaId) {
+        self.replicas.reservations.remove_coordinator(replica);
+        self.replicas.grants.end_grants(|(coordinator, _)| coordinator == replica, false);
+        self.replicas.forwarded.unassign_payments(|_, owner| owner == replica);
+        self.abort_rounds_with(Some(replica));
+    }
+
+    fn find_reachable_owner(&self, shard: Shard) -> Option<ReplicaId> {
+        let owner = self.index_writer.cursor.sessions.find_owner(shard)?;
+        self.replicas.failover.is_reachable(owner).then_some(owner)
+    }
+
+    /// Returns this process once it has started, and the others that are neither starting nor stopping.
+    fn list_running_replicas(&self) -> Vec<ReplicaId> {
+        let Replicas { config, failover, .. } = &self.replicas;
+        let is_running = |&replica: &ReplicaId| match failover.get_heartbeat(replica) {
+            Some(heartbeat) => heartbeat.availability > Availability::Unavailable,
+            None => replica == config.own && self.has_complete_index(),
+        };
+        ReplicaId::list(config.count).filter(is_running).collect()
+    }
+
+    fn has_successor(&self) -> bool {
+        self.list_running_replicas().iter().any(|&replica| replica != self.replicas.config.own)
+    }
+
+    fn get_availability(&self, now_ms: u64) -> Availability {
+        if self.replicas.is_draining || self.is_starting() {
+            Availability::Unavailable
+        } else if self.replicas.failover.is_backing_off(now_ms)
+            || 2 * self.connected_auditors.len() <= self.network.auditors().count()
+        {
+            Availability::Degraded
+        } else {
+            Availability::Available
+        }
+    }
+
+    fn check_connectivity(&self, now_ms: u64) -> Result<(), &'static str> {
+        let failover = &self.replicas.failover;
+        let is_claim_unanswered = self.ownership.claim_start_ms.is_some_and(|start_ms| {
+            now_ms >= start_ms.max(self.follower.get_block_time()) + ISOLATION_TIMEOUT_MS
+        });
+        let sessions = self.index_writer.cursor.sessions.list_owning_sessions(ShardSet::ALL);
+        let mut owners = sessions.map(ReplicaId::from_session);
+        let is_cut_off = |owner| {
+            failover.is_takeover_deferred(now_ms, owner)
+                || failover.get_heartbeat(owner).is_some_and(|it| it.is_recipient_failed)
+        };
+        if !self.is_replicated() {
+            Ok(())
+        } else if failover.is_stalled() {
+            Err("the member's other gateway processes receive blocks that this one does not")
+        } else if is_claim_unanswered && failover.list_heartbeats().next().is_none() {
+            Err("the gateway reaches neither the ledger nor the member's other gateway processes")
+        } else if owners.any(is_cut_off) {
+            Err("a gateway process that this one cannot reach has taken over its shards")
+        } else {
+            Ok(())
+        }
+    }
+}

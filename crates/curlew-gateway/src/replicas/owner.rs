@@ -1,0 +1,214 @@
+//! What the owner of a shard does for the coordinators of requests, itself included.
+
+use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
+
+use curlew_api::{PaymentState, Wait};
+use curlew_messages::entry::Tag;
+use curlew_messages::shards::ReplicaId;
+use curlew_rules::TransactionKind;
+use foldhash::HashMap;
+
+use super::message::{Call, Denial, Progress, ReplicaMessage, Reply, WirePayment, WireState};
+use crate::payments::CheckedPayment;
+use crate::{Admission, Gateway, GatewayError, MAX_PENDING_COUNT, TaggedPayment};
+
+/// The payments of rounds that are neither committed nor aborted.
+#[derive(Default)]
+pub(super) struct Reservations {
+    /// By coordinator and round.
+    rounds: BTreeMap<(ReplicaId, u64), Vec<TaggedPayment>>,
+    /// By id tag, the content tag and the number of its reservations.
+    contents: HashMap<Tag, (Tag, usize)>,
+}
+
+impl Reservations {
+    fn add_round(&mut self, round: (ReplicaId, u64), payments: Vec<TaggedPayment>) {
+        for payment in &payments {
+            self.contents.entry(payment.id_tag).or_insert((payment.content_tag, 0)).1 += 1;
+        }
+        self.rounds.entry(round).or_default().extend(payments);
+    }
+
+    pub(super) fn remove_round(&mut self, round: (ReplicaId, u64)) -> Option<Vec<TaggedPayment>> {
+        let payments = self.rounds.remove(&round)?;
+        for payment in &payments {
+            if let Entry::Occupied(mut entry) = self.contents.entry(payment.id_tag) {
+                match &mut entry.get_mut().1 {
+                    1 => drop(entry.remove()),
+                    count => *count -= 1,
+                }
+            }
+        }
+        Some(payments)
+    }
+
+    pub(super) fn remove_coordinator(&mut self, coordinator: ReplicaId) {
+        let rounds = self.rounds.keys().copied().filter(|round| round.0 == coordinator);
+        for round in Vec::from_iter(rounds) {
+            self.remove_round(round);
+        }
+    }
+
+    fn has_other_content(&self, payment: &TaggedPayment) -> bool {
+        self.contents.get(&payment.id_tag).is_some_and(|(tag, _)| *tag != payment.content_tag)
+    }
+}
+
+/// By id tag, one bit for each coordinator that awaits the payment's final state.
+pub(super) type Subscriptions = HashMap<Tag, u16>;
+
+fn unwrap_payments(payments: Vec<WirePayment>) -> Vec<TaggedPayment> {
+    payments.into_iter().map(|payment| payment.0).collect()
+}
+
+impl Gateway {
+    /// Executes `call` of `round`. Returns `None` if the reply follows a disk write.
+    pub(super) fn execute_call(
+        &mut self,
+        now_ms: u64,
+        round @ (coordinator, _): (ReplicaId, u64),
+        call: Call,
+    ) -> Result<Option<Result<Reply, Denial>>, GatewayError> {
+        Ok(Some(match call {
+            Call::Reserve(payments) => {
+                let payments = unwrap_payments(payments);
+                self.check_forwarded(now_ms, &payments, self.get_capacity())?.map(|_| {
+                    self.replicas.reservations.add_round(round, payments);
+                    Reply::Reserved
+                })
+            }
+            Call::Commit => match self.replicas.reservations.remove_round(round) {
+                Some(payments) => {
+                    self.admit_forwarded(now_ms, coordinator, payments, usize::MAX)?
+                }
+                None => Err(Denial::Deferred),
+            },
+            Call::Submit(payments) => {
+                let capacity = self.get_capacity();
+                self.admit_forwarded(now_ms, coordinator, unwrap_payments(payments), capacity)?
+            }
+            Call::SubmitStatements(statements) => {
+                let statements = Vec::from_iter(statements.into_iter().map(|it| it.0));
+                let admission = self.submit_statements(now_ms, &statements)?.map_err(Denial::from);
+                admission.map(|admission| self.create_reply(coordinator, admission))
+            }
+            Call::FindPayment(id_tag) => (self.look_up_payment(id_tag)?)
+                .map(|state| Reply::Found(state.map(WireState)))
+                .map_err(|_| Denial::Deferred),
+            Call::GrantAdvice { position } => {
+                match self.replicas.grants.start_grant(round, position) {
+                    true => return Ok(None),
+                    false => Err(Denial::Deferred),
+                }
+            }
+        }))
+    }
+
+    /// Continues `payments`, of which the client knows that they are queued.
+    ///
+    /// A refusal stands unless its batch was orphaned, because a lookup may have shown it. The client
+    /// may then have paid under another payment id.
+    pub(super) fn resume_payments(
+        &mut self,
+        now_ms: u64,
+        coordinator: ReplicaId,
+        payments: Vec<WirePayment>,
+    ) -> Result<(), GatewayError> {
+        // A revision must not get parts of two statements, so parts continue all together or not at all.
+        let (payments, parts): (Vec<_>, _) = (unwrap_payments(payments).into_iter())
+            .partition(|it| it.payment.kind == TransactionKind::Payment);
+        let mut updates = Vec::new();
+        for group in payments.into_iter().map(|payment| vec![payment]).chain([parts]) {
+            match self.check_forwarded(now_ms, &group, self.get_capacity())? {
+                Ok(mut checked) => {
+                    checked.iter_mut().for_each(CheckedPayment::keep_final_refusal);
+                    let Admission { id_tags, states, .. } =
+                        self.admit_payments(now_ms, group, checked);
+                    self.subscribe_coordinator(coordinator, &id_tags, &states);
+                    updates
+                        .extend(id_tags.into_iter().zip(states.into_iter().map(Progress::State)));
+                }
+                Err(denial) => {
+                    let is_conflict = matches!(denial, Denial::Conflict(_));
+                    let progress =
+                        if is_conflict { Progress::Conflict } else { Progress::Returned };
+                    updates.extend(group.iter().map(|payment| (payment.id_tag, progress)));
+                }
+            }
+        }
+        self.send_to_replica(coordinator, ReplicaMessage::Updates(updates));
+        Ok(())
+    }
+
+    /// Sends `updates` to the coordinators of their payments.
+    pub(super) fn notify_coordinators(&mut self, updates: impl Iterator<Item = (Tag, Progress)>) {
+        let mut lists = vec![Vec::new(); self.replicas.config.count];
+        for (id_tag, progress) in updates {
+            let Entry::Occupied(entry) = self.replicas.subscriptions.entry(id_tag) else {
+                continue;
+            };
+            let bits = match progress {
+                Progress::State(state) if !state.satisfies(Wait::Verdict) => *entry.get(),
+                _ => entry.remove(),
+            };
+            let selected = lists.iter_mut().enumerate().filter(|(index, _)| bits >> index & 1 == 1);
+            selected.for_each(|(_, list)| list.push((id_tag, progress)));
+        }
+        for (replica, list) in (0..).map(ReplicaId).zip(lists).filter(|(_, it)| !it.is_empty()) {
+            self.send_to_replica(replica, ReplicaMessage::Updates(list));
+        }
+    }
+
+    fn subscribe_coordinator(
+        &mut self,
+        coordinator: ReplicaId,
+        id_tags: &[Tag],
+        states: &[PaymentState],
+    ) {
+        for (&id_tag, _) in id_tags.iter().zip(states).filter(|it| !it.1.satisfies(Wait::Verdict)) {
+            *self.replicas.subscriptions.entry(id_tag).or_default() |= 1 << coordinator.0;
+        }
+    }
+
+    /// The most pending payments that leave room for every reservation.
+    fn get_capacity(&self) -> usize {
+        MAX_PENDING_COUNT.saturating_sub(self.replicas.reservations.contents.len())
+    }
+
+    fn check_forwarded(
+        &self,
+        now_ms: u64,
+        payments: &[TaggedPayment],
+        capacity: usize,
+    ) -> Result<Result<Vec<CheckedPayment>, Denial>, GatewayError> {
+        // It is a conflict only if the other round commits.
+        if payments.iter().any(|payment| self.replicas.reservations.has_other_content(payment)) {
+            return Ok(Err(Denial::Deferred));
+        }
+        Ok(self.check_payments(now_ms, payments, capacity)?.map_err(Denial::from))
+    }
+
+    fn admit_forwarded(
+        &mut self,
+        now_ms: u64,
+        coordinator: ReplicaId,
+        payments: Vec<TaggedPayment>,
+        capacity: usize,
+    ) -> Result<Result<Reply, Denial>, GatewayError> {
+        Ok(self.check_forwarded(now_ms, &payments, capacity)?.map(|checked| {
+            let admission = self.admit_payments(now_ms, payments, checked);
+            self.create_reply(coordinator, admission)
+        }))
+    }
+
+    /// Also subscribes `coordinator` to the later states.
+    fn create_reply(
+        &mut self,
+        coordinator: ReplicaId,
+        Admission { revisions, id_tags, states }: Admission,
+    ) -> Reply {
+        self.subscribe_coordinator(coordinator, &id_tags, &states);
+        Reply::Admitted { revisions, states: states.into_iter().map(WireState).collect() }
+    }
+}

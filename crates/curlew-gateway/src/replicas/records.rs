@@ -1,0 +1,115 @@
+//! Fetches the records of the batches that the member's other replicas submit.
+//!
+//! Every replica indexes all of its member's payments, so that it can take over any shard at once.
+//! The records arrive after their block: in the feed, they would delay this process's own deals.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use curlew_indexer::index::UnindexedBatch;
+use curlew_messages::entry::TransactionRecord;
+use curlew_messages::evidence::collect_records;
+use curlew_messages::message::{MAX_REQUESTED_ENTRY_COUNT, Message, Outbox};
+use curlew_messages::{FirmId, NodeId};
+use itertools::Itertools;
+
+use crate::{Gateway, GatewayError, Session};
+
+/// With this many batches that lack their records, the gateway applies no further block.
+const MAX_UNINDEXED_BATCH_COUNT: usize = 1024;
+/// The most blocks whose entries are requested at once.
+const MAX_REQUESTED_BLOCK_COUNT: usize = 16;
+/// After this long, the next ledger node is asked. A late reply still counts.
+const REQUEST_TIMEOUT_MS: u64 = 600;
+
+#[derive(Default)]
+pub(super) struct RecordFetcher {
+    pub connected_firms: BTreeSet<FirmId>,
+    /// Selects the ledger node that is asked.
+    pub source_index: usize,
+    /// When the entries of each block were requested.
+    request_times_ms: BTreeMap<u64, u64>,
+    /// By batch, the verified records that wait for those of an earlier batch.
+    received: BTreeMap<u64, Vec<TransactionRecord>>,
+}
+
+impl RecordFetcher {
+    /// Requests the entries of those `batches` that were ordered below `end_height`.
+    pub(super) fn send_requests(
+        &mut self,
+        now_ms: u64,
+        batches: &VecDeque<UnindexedBatch>,
+        end_height: u64,
+        outbox: &mut Outbox,
+    ) {
+        let first_height = batches.front().map_or(u64::MAX, |first| first.height);
+        self.request_times_ms.retain(|&height, _| height >= first_height);
+        if self.request_times_ms.values().any(|&sent_ms| now_ms >= sent_ms + REQUEST_TIMEOUT_MS) {
+            self.source_index += 1;
+            self.request_times_ms.clear();
+        }
+        let index = self.source_index.checked_rem(self.connected_firms.len());
+        let Some(&source) = index.and_then(|it| self.connected_firms.iter().nth(it)) else {
+            return;
+        };
+        let blocks =
+            batches.iter().take_while(|it| it.height < end_height).chunk_by(|it| it.height);
+        for (height, batches) in blocks.into_iter().take(MAX_REQUESTED_BLOCK_COUNT) {
+            if self.request_times_ms.contains_key(&height) {
+                continue;
+            }
+            self.request_times_ms.insert(height, now_ms);
+            let missing =
+                batches.filter(|it| !self.received.contains_key(&it.batch.first_position));
+            let index_lists =
+                missing.map(|it| it.batch.parts.iter().map(|part| part.entry_index).collect_vec());
+            let join_lists = |first: Vec<_>, second: Vec<_>| match first.len() + second.len() {
+                ..=MAX_REQUESTED_ENTRY_COUNT => Ok([first, second].concat()),
+                _ => Err((first, second)),
+            };
+            for indices in index_lists.coalesce(join_lists) {
+                outbox.send(NodeId::Ledger(source), &Message::GetEntries { height, indices });
+            }
+        }
+    }
+}
+
+impl Gateway {
+    /// Whether the next block must wait for records. Until the session opens, the feed has the records
+    /// of each block, and they must not precede those that an earlier process left missing.
+    pub(crate) fn is_awaiting_records(&self) -> bool {
+        let limit = if self.session == Session::Opening { 1 } else { MAX_UNINDEXED_BATCH_COUNT };
+        self.index_writer.cursor.unindexed_batches.len() >= limit
+    }
+
+    /// Verifies the `entries` of the block at `height`, and indexes complete batches in ledger order.
+    pub(crate) fn handle_entries(
+        &mut self,
+        height: u64,
+        entries: Vec<(u32, Bytes)>,
+    ) -> Result<(), GatewayError> {
+        let (entries, writer) = (BTreeMap::from_iter(entries), &mut self.index_writer);
+        let received = &mut self.replicas.record_fetcher.received;
+        for UnindexedBatch { batch, .. } in
+            writer.cursor.unindexed_batches.iter().filter(|it| it.height == height)
+        {
+            if !received.contains_key(&batch.first_position)
+                && let Some(records) = collect_records(batch, |index| entries.get(&index))
+                && batch.matches_records(&records)
+            {
+                received.insert(batch.first_position, records);
+            }
+        }
+        let previous_count = writer.cursor.unindexed_batches.len();
+        while let Some(first) = writer.cursor.unindexed_batches.front().cloned()
+            && let Some(records) = received.remove(&first.batch.first_position)
+        {
+            writer.cursor.unindexed_batches.pop_front();
+            writer.add_records(first.session, &first.batch, &records);
+        }
+        if writer.cursor.unindexed_batches.len() < previous_count {
+            writer.write_changes()?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,135 @@
+//! The process's sessions on the ledger, and the shards in which it may admit payments.
+
+use curlew_messages::block::Header;
+use curlew_messages::codec;
+use curlew_messages::entry::{EntryBody, SessionOpening};
+use curlew_messages::shards::{ShardClaim, ShardSet};
+use tracing::info;
+
+use crate::replicas::Takeover;
+use crate::{Gateway, GatewayError};
+
+/// How often a claim is sent until the ledger orders it.
+const CLAIM_RETRY_INTERVAL_MS: u64 = 500;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Session {
+    /// The ledger has ordered no claim of this process.
+    Opening,
+    /// The number of its latest session.
+    Open(u64),
+}
+
+#[derive(Default)]
+pub(crate) struct Ownership {
+    /// The first position after the block that opened this process's first session.
+    first_position: u64,
+    /// The block that opened its latest session.
+    opening_height: u64,
+    /// The shards that were writable just before that block.
+    retained_shards: ShardSet,
+    claim_due_ms: u64,
+    /// Since when the process has needed a claim.
+    pub claim_start_ms: Option<u64>,
+}
+
+impl Gateway {
+    /// The shards that the ledger has given this process.
+    pub fn get_owned_shards(&self) -> ShardSet {
+        let session = self.index_writer.cursor.sessions.get_session(self.replicas.config.own);
+        let session = session.filter(|it| self.session == Session::Open(it.number));
+        session.map(|session| session.shards).unwrap_or_default()
+    }
+
+    /// Whether every attempt from before this process's first session is decided and in the index.
+    pub fn has_complete_index(&self) -> bool {
+        let oldest_batch = self.index_writer.cursor.unclosed_batches.keys().next();
+        self.session != Session::Opening
+            && oldest_batch.is_none_or(|&batch| batch >= self.ownership.first_position)
+    }
+
+    /// Returns the owned shards of which the index has every attempt. Those of a new shard are all in
+    /// the blocks before the claim, whichever sessions ordered them.
+    pub(crate) fn get_writable_shards(&self) -> ShardSet {
+        let Ownership { opening_height, retained_shards, .. } = self.ownership;
+        match self.index_writer.cursor.unindexed_batches.front() {
+            Some(oldest) if oldest.height < opening_height => {
+                self.get_owned_shards() & retained_shards
+            }
+            _ => self.get_owned_shards(),
+        }
+    }
+
+    /// Sends a claim if the process has no session or lacks shards, and the last one is overdue.
+    pub(crate) fn send_claim(&mut self, now_ms: u64) {
+        if now_ms < self.ownership.claim_due_ms || !self.follower.is_synchronized(now_ms) {
+            return;
+        }
+        let own = self.replicas.config.own;
+        let Takeover { shards, failed_replicas } = match self.session {
+            Session::Open(_) if !self.is_replicated() => return,
+            Session::Open(_) => self.plan_takeover(now_ms),
+            // The others keep serving the shards until this process has caught up.
+            Session::Opening if self.is_replicated() => {
+                Takeover { shards: ShardSet::default(), failed_replicas: vec![own] }
+            }
+            Session::Opening => Takeover { shards: ShardSet::ALL, failed_replicas: Vec::new() },
+        };
+        if shards.is_empty() && self.session != Session::Opening {
+            return self.ownership.claim_start_ms = None;
+        }
+        let (sessions, shards) =
+            (&self.index_writer.cursor.sessions, shards | self.get_owned_shards());
+        let session = sessions.get_session(own).map_or(own.get_first_session(), |it| it.number + 1);
+        let claim = ShardClaim {
+            opening: SessionOpening { member: self.member, session, nonce: self.nonce },
+            shards,
+            replaced_sessions: sessions.list_owning_sessions(shards).collect(),
+            failed_replicas,
+        };
+        let entry = EntryBody::ShardClaim(claim).sign(&self.network, &*self.keys.current);
+        self.follower.broadcast_entry(now_ms, &codec::encode(&entry), &mut self.outbox);
+        self.ownership.claim_due_ms = now_ms + CLAIM_RETRY_INTERVAL_MS;
+        self.ownership.claim_start_ms.get_or_insert(now_ms);
+    }
+
+    /// Applies a `claim` of the member that the block with `header` has granted.
+    pub(crate) fn apply_claim(
+        &mut self,
+        now_ms: u64,
+        header: &Header,
+        claim: &ShardClaim,
+    ) -> Result<(), GatewayError> {
+        let (previous_shards, writable_shards) =
+            (self.get_owned_shards(), self.get_writable_shards());
+        self.index_writer.apply_own_claim(claim)?;
+        // A claim in progress may name a session that has ended.
+        (self.ownership.claim_due_ms, self.ownership.claim_start_ms) = (0, None);
+        let is_own_replica = claim.get_replica() == self.replicas.config.own;
+        let is_own = is_own_replica && claim.opening.nonce == self.nonce;
+        match self.session {
+            Session::Opening if is_own => {
+                self.follower.set_records_member(None, &mut self.outbox);
+                self.ownership.first_position = header.next_position;
+            }
+            Session::Opening => return Ok(()),
+            Session::Open(_) if !is_own && (is_own_replica || !self.is_replicated()) => {
+                return Err(GatewayError::Superseded);
+            }
+            Session::Open(_) => {}
+        }
+        if is_own {
+            self.session = Session::Open(claim.opening.session);
+            self.ownership.opening_height = header.height;
+            self.ownership.retained_shards = writable_shards;
+        }
+        let shards = self.get_owned_shards();
+        if shards != previous_shards && self.is_replicated() {
+            let (claimant, failed) = (claim.get_replica().0, &claim.failed_replicas);
+            info!(shard_count = shards.len(), claimant, ?failed, "the owned shards changed");
+        }
+        self.payments.pipeline.set_shards(shards, is_own);
+        self.handle_ownership_change(now_ms, claim);
+        Ok(())
+    }
+}

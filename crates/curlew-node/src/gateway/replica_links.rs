@@ -1,0 +1,90 @@
+//! The links to the member's other gateway processes, which prove the same key.
+
+use std::time::Duration;
+
+use curlew_gateway::ReplicaFrame;
+use curlew_messages::NodeId;
+use curlew_messages::shards::ReplicaId;
+use curlew_rules::MemberId;
+use curlew_transport::{Endpoint, Event, Events, MAX_FRAME_BYTES, Peer};
+use prometheus_client::registry::Registry;
+
+use super::backend::Backend;
+use super::driver::Driver;
+use crate::config::ReplicaAddresses;
+use crate::links::start_endpoint_with_peers;
+use crate::process::Identity;
+
+/// The most events that share one read of the index and one call of the driver.
+const MAX_EVENTS_PER_ROUND: usize = 64;
+
+enum Input {
+    Connection(NodeId, bool),
+    Frame(ReplicaId, ReplicaFrame),
+}
+
+/// Starts the transport. Of two processes, the one with the higher index dials.
+pub(super) async fn start_replica_endpoint(
+    identity: &Identity,
+    member: MemberId,
+    config: &ReplicaAddresses,
+    registry: &mut Registry,
+) -> anyhow::Result<(Endpoint<NodeId>, Events<NodeId>)> {
+    let others = (0..).zip(&config.addresses).filter(|&(index, _)| index != config.index);
+    let peers = others.map(|(index, address)| {
+        let id = NodeId::from_replica(member, ReplicaId(index));
+        Peer {
+            id,
+            name: identity.network.get_name(id),
+            public_key: identity.keystore.public_key(),
+            instance: index,
+            dial_address: (index < config.index).then(|| address.clone()),
+            max_frame_bytes: MAX_FRAME_BYTES,
+            added_delay: Duration::ZERO,
+        }
+    });
+    let registry = registry.sub_registry_with_prefix("replica");
+    start_endpoint_with_peers(identity, Some(config.listen_address), peers.collect(), registry)
+        .await
+}
+
+/// Passes `events` to the driver in order, once the index has read what they need from the disk.
+pub(super) async fn receive_events(backend: Backend, mut events: Events<NodeId>) -> Option<()> {
+    loop {
+        let first = events.recv().await?;
+        let waiting = std::iter::from_fn(|| events.try_recv()).take(MAX_EVENTS_PER_ROUND);
+        let inputs = Vec::from_iter([first].into_iter().chain(waiting).filter_map(decode_event));
+        let id_tags = Vec::from_iter(inputs.iter().flat_map(|input| match input {
+            Input::Frame(_, frame) => frame.list_id_tags(),
+            Input::Connection(..) => Vec::new(),
+        }));
+        if !id_tags.is_empty() {
+            // The driver's own read reports a failure.
+            let _ = backend.read_index(move |index| index.prefetch_payments(&id_tags)).await;
+        }
+        let handle_inputs = |Driver { gateway, clock, .. }: &mut Driver| {
+            for input in inputs {
+                match input {
+                    Input::Connection(peer, is_connected) => {
+                        gateway.handle_connection(peer, is_connected);
+                    }
+                    Input::Frame(sender, frame) => {
+                        gateway.handle_replica_frame(clock.now_ms(), sender, frame)?;
+                    }
+                }
+            }
+            Ok(())
+        };
+        backend.driver.call(handle_inputs).await?;
+    }
+}
+
+fn decode_event(event: Event<NodeId>) -> Option<Input> {
+    Some(match event {
+        Event::Connected(peer) => Input::Connection(peer, true),
+        Event::Disconnected(peer) => Input::Connection(peer, false),
+        Event::Message(peer, frame) => {
+            Input::Frame(peer.as_replica()?.1, ReplicaFrame::decode(&frame)?)
+        }
+    })
+}

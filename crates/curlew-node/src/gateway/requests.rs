@@ -1,0 +1,77 @@
+//! Passes requests to the state machine, and its outputs to the tasks that wait for them.
+
+use curlew_gateway::{Admission, ClientOutput, Rejection, Request, RequestId, Response};
+use curlew_http::{BackendError, Submission};
+use foldhash::HashMap;
+use tokio::sync::oneshot;
+
+use super::backend::{Backend, create_unavailable_error};
+use super::driver::Driver;
+use super::waiters::Waiters;
+
+/// Runs on the driver's task, so that it precedes the updates that follow the response.
+type ResponseHandler = Box<dyn FnOnce(&mut Waiters, Result<Response, Rejection>) + Send>;
+
+#[derive(Default)]
+pub(super) struct Clients {
+    handlers: HashMap<RequestId, ResponseHandler>,
+    pub(super) waiters: Waiters,
+}
+
+impl Clients {
+    pub(super) fn handle_output(&mut self, output: ClientOutput) {
+        match output {
+            ClientOutput::Response(id, result) => {
+                let handler = self.handlers.remove(&id).expect("a request has one response");
+                handler(&mut self.waiters, result);
+            }
+            ClientOutput::Updates(updates) => self.waiters.publish_updates(updates),
+            ClientOutput::Interrupted(id_tags) => self.waiters.end_requests(&id_tags),
+        }
+    }
+}
+
+impl Backend {
+    /// Executes `request`, and returns what `convert` makes of its kind of response.
+    pub(super) async fn execute_request<T: Send + 'static>(
+        &self,
+        request: Request,
+        convert: fn(&mut Waiters, Response) -> Option<T>,
+    ) -> Result<T, BackendError> {
+        let (sender, receiver) = oneshot::channel();
+        let handler = move |waiters: &mut Waiters, result: Result<_, _>| {
+            let convert = |response| convert(waiters, response).expect("it matches the request");
+            let _ = sender.send(result.map(convert));
+        };
+        let start = move |Driver { gateway, clock, clients, .. }: &mut Driver| {
+            let id = gateway.start_request(clock.now_ms(), request)?;
+            clients.handlers.insert(id, Box::new(handler));
+            Ok(())
+        };
+        self.driver.send_call(Box::new(start)).await;
+        let result = receiver.await.unwrap_or(Err(Rejection::NotReady("the gateway is stopping")));
+        result.map_err(|rejection| match rejection {
+            Rejection::NotReady(reason) => create_unavailable_error(reason),
+            Rejection::Conflict(index) => BackendError::Conflict { index },
+            Rejection::RevisionLimit(index) => BackendError::RevisionLimit { index },
+            Rejection::Overloaded => BackendError::Overloaded,
+        })
+    }
+
+    /// Executes a submission, and returns the revisions of its statements and its progress.
+    pub(super) async fn execute_submission(
+        &self,
+        request: Request,
+    ) -> Result<(Vec<u16>, Submission), BackendError> {
+        let convert = |waiters: &mut Waiters, response| {
+            let Response::Admitted(Admission { revisions, id_tags, states }) = response else {
+                return None;
+            };
+            Some((
+                revisions,
+                Submission { updates: waiters.add_request(&id_tags, &states), states },
+            ))
+        };
+        self.execute_request(request, convert).await
+    }
+}

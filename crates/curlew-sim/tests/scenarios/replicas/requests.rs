@@ -1,0 +1,151 @@
+//! Requests that reach another process than the owner of their shards.
+
+use curlew_api::{PaymentState, Wait};
+use curlew_messages::message::Message;
+use curlew_messages::{AuditorId, codec};
+
+use super::*;
+use crate::statements::create_statement;
+
+#[test]
+fn each_batch_is_dealt_by_its_own_process_which_gets_its_votes_and_notices() {
+    let mut simulation = start_replicas_with(Config { replica_count: 3, ..Config::new(0, 10) });
+    let frames = capture_frames(&mut simulation, true, |message| {
+        use Message::{Announcement, Deal, LateSeats, Votes};
+        matches!(message, Announcement(_) | Deal(_) | LateSeats(..) | Votes(_))
+    });
+    crash_auditor(&mut simulation, AuditorId(0));
+    // The first submissions of all three sessions have the same sequence number.
+    for payment in simulation.submit_payments(MEMBER, 30, 0) {
+        assert!(wait_for_state(&mut simulation, payment, Wait::Verdict).get_outcome().is_some());
+    }
+    let get_gateway = |batch| simulation.batches()[&batch].batch.get_gateway();
+    let mut observed = std::collections::BTreeSet::new();
+    for (sender, recipient, frame) in frames.take() {
+        let (kind, actual, expected) = match codec::decode(&frame).unwrap() {
+            Message::Deal(deal) => ("deal", sender, get_gateway(deal.batch)),
+            Message::LateSeats(batch, _) => ("notice", recipient, get_gateway(batch)),
+            Message::Votes(votes) => ("votes", recipient, get_gateway(votes[0].vote.batch)),
+            _ => ("announcement", recipient, recipient),
+        };
+        assert_eq!(actual, expected, "{kind}");
+        observed.insert((kind, actual));
+    }
+    assert_eq!(observed.len(), 4 * REPLICAS.len(), "{observed:?}");
+    assert_clean(simulation);
+}
+
+#[test]
+fn conflict_at_one_owner_queues_no_payment_at_another() {
+    let mut simulation = start_replicas();
+    let [first, second, third] = REPLICAS.map(|owner| create_payment(&simulation, owner, "a"));
+    submit_once(&mut simulation, REPLICAS[0], &[&third]).unwrap();
+    let changed = PaymentRecord { amount: "1".into(), ..third };
+    let result = submit_once(&mut simulation, REPLICAS[1], &[&first, &second, &changed]);
+    assert_eq!(result, Err(Rejection::Conflict(2)));
+    simulation.run_for(2000);
+    assert_eq!(count_accepted(&simulation), 1);
+}
+
+#[test]
+fn one_of_two_concurrent_conflicting_requests_is_admitted_whole() {
+    let mut simulation = start_replicas();
+    let shared = create_payment(&simulation, REPLICAS[2], "shared");
+    let handles = [0, 1].map(|index| {
+        let own = create_payment(&simulation, REPLICAS[index], "own");
+        let contested = PaymentRecord { amount: (index + 1).to_string(), ..shared.clone() };
+        simulation
+            .send_request(REPLICAS[index], create_submission(&simulation, &[&own, &contested]))
+    });
+    let rejections = handles.map(|handle| simulation.wait_for_response(handle).err());
+    assert_eq!(Vec::from_iter(rejections.into_iter().flatten()), [Rejection::Conflict(1)]);
+    simulation.run_for(2000);
+    assert_eq!(count_accepted(&simulation), 2);
+}
+
+#[test]
+fn every_process_finds_a_payment_that_is_only_queued() {
+    let mut simulation = start_replicas();
+    let record = create_payment(&simulation, REPLICAS[0], "a");
+    assert_eq!(look_up_record(&mut simulation, REPLICAS[1], &record), Ok(Response::Found(None)));
+    simulation.begin_fault(Fault::LedgerStall);
+    submit_once(&mut simulation, REPLICAS[1], &[&record]).unwrap();
+    for replica in REPLICAS {
+        let actual = look_up_record(&mut simulation, replica, &record);
+        assert_eq!(actual, Ok(Response::Found(Some(PaymentState::Pending))));
+    }
+}
+
+#[test]
+fn replaced_owner_does_not_deny_a_payment_that_its_successor_has_accepted() {
+    let mut simulation = start_replicas();
+    let record = create_payment(&simulation, REPLICAS[0], "a");
+    simulation.begin_fault(Fault::Isolation(vec![REPLICAS[0]]));
+    let pause = simulation.begin_fault(Fault::Pause(REPLICAS[0]));
+    let payment = simulation.submit_record(record.clone());
+    wait_for_state(&mut simulation, payment, Wait::Verdict);
+    simulation.end_fault(pause);
+    assert!(count_shards(&simulation, REPLICAS[0]) > 0);
+    let result = look_up_record(&mut simulation, REPLICAS[0], &record);
+    assert!(matches!(result, Err(Rejection::NotReady(_))), "{result:?}");
+    assert_clean(simulation);
+}
+
+/// Submits a payment of the first process to the second, which is then isolated. Every deal is lost.
+fn strand_payment_at_coordinator(simulation: &mut Simulation) -> PaymentRecord {
+    let record = create_payment(simulation, REPLICAS[0], "a");
+    capture_frames(simulation, false, |message| matches!(message, Message::Deal(_)));
+    submit_once(simulation, REPLICAS[1], &[&record]).unwrap();
+    simulation.begin_fault(Fault::Isolation(vec![REPLICAS[1]]));
+    record
+}
+
+fn heal_and_count_accepted(simulation: &mut Simulation) -> usize {
+    deliver_all_frames(simulation);
+    simulation.end_all_faults();
+    simulation.run_for(10_000);
+    count_accepted(simulation)
+}
+
+#[test]
+fn coordinator_does_not_resume_a_payment_that_a_lookup_has_shown_as_refused() {
+    let mut simulation = start_replicas();
+    let record = strand_payment_at_coordinator(&mut simulation);
+    simulation.run_for(12_000);
+    let result = look_up_record(&mut simulation, REPLICAS[2], &record);
+    assert!(matches!(result, Ok(Response::Found(Some(PaymentState::Refused(_))))), "{result:?}");
+    assert_eq!(heal_and_count_accepted(&mut simulation), 0);
+}
+
+#[test]
+fn lookup_shows_no_refusal_of_a_payment_that_its_coordinator_may_resume() {
+    let mut simulation = start_replicas();
+    let record = strand_payment_at_coordinator(&mut simulation);
+    simulation.run_for(300);
+    kill_replica(&mut simulation, REPLICAS[0]);
+    assert!(simulation.run_until(2000, |it| it.batches()[&1].is_closed));
+    assert_eq!(look_up_record(&mut simulation, REPLICAS[2], &record), Ok(Response::Found(None)));
+    assert_eq!(heal_and_count_accepted(&mut simulation), 1);
+}
+
+#[test]
+fn concurrent_statements_get_separate_revisions_and_survive_a_takeover() {
+    let mut simulation = start_replicas();
+    simulation.fix_totals(create_statement(0).settlement_date);
+    let stall = simulation.begin_fault(Fault::LedgerStall);
+    let handles = [1, 2].map(|index| {
+        let statements = vec![create_statement(index as i128)];
+        simulation.send_request(REPLICAS[index], Request::SubmitStatements(statements))
+    });
+    let mut revisions = handles.map(|handle| match simulation.wait_for_response(handle) {
+        Ok(Response::Admitted(admission)) => admission.revisions,
+        other => panic!("{other:?}"),
+    });
+    revisions.sort();
+    assert_eq!(revisions, [[0], [1]]);
+    kill_replica(&mut simulation, GATEWAY);
+    simulation.run_for(1000);
+    simulation.end_fault(stall);
+    simulation.run_for(3000);
+    assert_eq!(count_accepted(&simulation), 8);
+}
