@@ -79,5 +79,7 @@ impl Simulation {
         let node = NodeId::Auditor(auditor);
         self.get_process(node).crash_count += 1;
         self.crash_node(node, if is_lost { DiskState::Empty } else { DiskState::Current });
+        // It never runs again, so a later rollback must not restore shares that the checks would count.
+        self.back_up_disk(auditor);
     }
 }

@@ -5,7 +5,7 @@ use curlew_messages::byzantine::AuditorBehaviour;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::Departure;
 use curlew_rules::MemberId;
-use curlew_sim::{Config, Simulation};
+use curlew_sim::{Config, DiskState, Fault, Simulation};
 
 use crate::support::TIMEOUT_MS;
 
@@ -29,10 +29,16 @@ fn transaction_that_a_declared_loss_leaves_with_three_honest_holders_is_reported
         let is_accepted =
             |it: &Simulation| it.batches().values().any(|batch| batch.acceptance.is_some());
         assert!(simulation.run_until(TIMEOUT_MS, is_accepted));
+        simulation.run_for(500);
+        simulation.back_up_disk(LOST);
         if is_declared {
             simulation.change_auditors(1, &[LOST], Departure::Loss { is_forced: false });
         }
         simulation.run_for(2000);
+        // A retired auditor is disconnected, so a backup does not make it a holder again.
+        let crash =
+            simulation.begin_fault(Fault::Crash(vec![NodeId::Auditor(LOST)], DiskState::Old));
+        simulation.end_fault(crash);
         simulation.set_frame_filter(|_, _, _| true);
         simulation.run_for(60_000);
         assert_eq!(simulation.batches()[&1].is_settled, !is_declared);
