@@ -6,11 +6,14 @@
 use std::ops::Range;
 
 use curlew_crypto::THRESHOLD;
-use curlew_messages::genesis::AuditorId;
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::maintenance::PositionSet;
 use curlew_messages::maintenance::checkpoint::Inputs;
-use curlew_messages::maintenance::{PositionSet, count_firms_by_position};
 use curlew_messages::{Network, codec};
 use serde::{Deserialize, Serialize};
+
+/// The positions that are counted at a time, so that memory does not depend on the length of a range.
+const SLICE_LENGTH: usize = 1 << 13;
 
 /// The input rows that a participant holds and that have enough holders to be folded.
 #[derive(Serialize, Deserialize)]
@@ -40,15 +43,63 @@ pub(super) fn has_claims_for_all_rows<'a>(
     claims: impl Iterator<Item = (AuditorId, &'a Claim)> + Clone,
 ) -> bool {
     let count_rows = |range: &Range<u64>, get_set: fn(&Claim) -> &PositionSet| {
-        let sets = claims.clone().map(|(auditor, claim)| (auditor, get_set(claim)));
-        let firm_counts = count_firms_by_position(network, range.clone(), sets);
-        let mut is_skipped = inputs.skipped.to_cursor();
-        let is_claimed = |&(position, count): &(u64, u8)| {
-            usize::from(count) >= THRESHOLD && !is_skipped(position)
-        };
-        range.clone().zip(firm_counts).filter(is_claimed).count() as u64
+        let sets =
+            claims.clone().filter_map(|(id, claim)| Some((network.get_firm(id)?, get_set(claim))));
+        count_claimed_rows(range.clone(), sets, &inputs.skipped)
     };
     count_rows(&inputs.flows, |claim| &claim.flows)
         + count_rows(&inputs.totals, |claim| &claim.totals)
         >= inputs.row_count
+}
+
+/// Returns the number of positions in `range` that are in the `sets` of 4 firms and not `skipped`.
+fn count_claimed_rows<'a>(
+    range: Range<u64>,
+    sets: impl Iterator<Item = (FirmId, &'a PositionSet)>,
+    skipped: &PositionSet,
+) -> u64 {
+    let mut cursors =
+        Vec::from_iter(sets.map(|(firm, set)| (firm, set.iter_range(range.clone()).peekable())));
+    cursors.sort_by_key(|&(firm, _)| firm);
+    let (mut is_skipped, mut row_count) = (skipped.to_cursor(), 0);
+    for start in range.step_by(SLICE_LENGTH) {
+        // For each position, the number of firms that claim it, and the last of those firms.
+        let mut counts = vec![(0u8, None); SLICE_LENGTH];
+        for (firm, cursor) in &mut cursors {
+            while let Some(position) =
+                cursor.next_if(|position| position - start < SLICE_LENGTH as u64)
+            {
+                let (firm_count, last_firm) = &mut counts[(position - start) as usize];
+                *firm_count += u8::from(last_firm.replace(*firm) != Some(*firm));
+            }
+        }
+        for (position, (firm_count, _)) in (start..).zip(counts) {
+            row_count += u64::from(usize::from(firm_count) >= THRESHOLD && !is_skipped(position));
+        }
+    }
+    row_count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn row_counts_with_claims_of_four_distinct_firms_in_any_slice() {
+        // Each set has a firm, and lacks the multiples of its divisor. Firm 0 has two auditors.
+        let sets = [(0, 2), (1, 3), (2, 5), (0, 7), (3, 11)].map(|(firm, divisor)| {
+            (
+                FirmId(firm),
+                PositionSet::from_iter((0..30_000).filter(|position| position % divisor != 0)),
+            )
+        });
+        let skipped = (0..30_000).step_by(13).collect();
+        for range in [0..0, 1..2, 1..8193, 1..8194, 100..29_000] {
+            let is_counted =
+                |position: &u64| [14, 3, 5, 11, 13].iter().all(|it| !position.is_multiple_of(*it));
+            let expected = range.clone().filter(is_counted).count() as u64;
+            let sets = sets.iter().map(|(firm, set)| (*firm, set));
+            assert_eq!(count_claimed_rows(range, sets, &skipped), expected);
+        }
+    }
 }
