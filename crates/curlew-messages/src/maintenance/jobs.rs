@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// One attempt at a piece of work. A retry is a new job, so no message or staged row carries over.
+/// One attempt at a task. A retry is a new job, so no message or staged row carries over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct JobId(pub u64);
 

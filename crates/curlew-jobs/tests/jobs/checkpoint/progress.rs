@@ -105,7 +105,7 @@ fn liar_is_left_out_although_two_honest_auditors_are_evicted() {
 }
 
 #[test]
-fn second_liar_is_left_out_however_many_strikes_the_first_has() {
+fn second_liar_is_left_out_however_many_failures_the_first_has() {
     let mut harness = Harness::start(create_config(0, 9));
     // With two firms down, no attempt can leave out the first liar.
     let outage = crash_auditors(&mut harness.simulation, &[AuditorId(7), ABSENT]);
@@ -134,7 +134,7 @@ fn false_accuser_loses_its_seat_although_only_one_firm_can_be_spared() {
 }
 
 #[test]
-fn liar_loses_its_seat_although_the_only_spare_firm_has_a_strike() {
+fn liar_loses_its_seat_although_the_only_spare_firm_has_failed_once() {
     for is_silent in [false, true] {
         let mut harness = Harness::start(create_config(0, 8));
         harness.pay_total(DAILY_LIMIT + 1);
@@ -179,7 +179,7 @@ fn dealer_is_left_out_although_only_one_member_names_it_in_time() {
 }
 
 #[test]
-fn strikes_from_an_outage_do_not_shield_a_later_liar() {
+fn failures_from_an_outage_do_not_shield_a_later_liar() {
     let mut harness = Harness::start(create_config(0, 8));
     let outage = crash_auditors(&mut harness.simulation, &[LIAR]);
     spoil_dealings(&mut harness, &[AuditorId(1)]);

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
+use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::{
     Blockage, CensusStart, JobId, Losses, MaintenanceEvent, PositionSet, count_firms_by_position,
 };
@@ -12,15 +13,46 @@ use serde::{Deserialize, Serialize};
 
 use crate::maintenance::Context;
 use crate::maintenance::checkpoint::Checkpoints;
+use crate::maintenance::driver::{JobDriver, JobHeader, JobProtocol, Transition};
 use crate::maintenance::jobs::Access;
 use crate::maintenance::round::Round;
 
 /// The most positions in one job. A claim of all of them fits in an entry.
 const MAX_JOB_LENGTH: u64 = 1 << 20;
 
+/// One job, whose only step collects the rows that each auditor holds.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Attempt(Round<PositionSet>);
+
+impl JobProtocol for Attempt {
+    type Post = PositionSet;
+    type Outcome = ();
+    type Environment<'a> = ();
+
+    fn apply_post(
+        &mut self,
+        context: &Context<'_>,
+        _: JobId,
+        auditor: AuditorId,
+        held: PositionSet,
+    ) {
+        self.0.add_post(context.now, auditor, held);
+    }
+
+    fn advance_step(
+        &mut self,
+        context: &mut Context<'_>,
+        _: &JobHeader,
+        (): &mut (),
+    ) -> Option<Transition<()>> {
+        self.0.is_closed(context).then_some(Transition::End(()))
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Census {
-    pub(super) job: Option<(JobId, Round<PositionSet>)>,
+    /// At most one job.
+    pub(super) attempts: JobDriver<Attempt>,
     /// The positions that are not counted yet. The job covers the first of them.
     remaining: Range<u64>,
     has_counted_totals: bool,
@@ -31,9 +63,9 @@ pub(super) struct Census {
 
 impl Census {
     pub(super) fn new(checkpoints: &Checkpoints) -> Self {
-        let (job, has_counted_totals, blockage, attended) = Default::default();
+        let (attempts, has_counted_totals, blockage, attended) = Default::default();
         let remaining = checkpoints.get_inputs(false).totals;
-        Self { job, remaining, has_counted_totals, blockage, attended }
+        Self { attempts, remaining, has_counted_totals, blockage, attended }
     }
 
     /// Starts or ends a job, and returns whether the census is complete.
@@ -46,14 +78,17 @@ impl Census {
     ) -> bool {
         let Range { start, end } = self.remaining;
         let range = start..end.min(start + MAX_JOB_LENGTH);
-        if self.job.is_none() {
+        if self.attempts.job_count() == 0 {
             self.start_job(context, CensusStart { range, losses: losses.clone() });
             return false;
         }
-        let Some((job, round)) = self.job.take_if(|(_, round)| round.is_closed(context)) else {
-            return false;
-        };
-        context.end_job(job);
+        let mut ended = None;
+        self.attempts = std::mem::take(&mut self.attempts).advance_jobs(
+            context,
+            &mut (),
+            |_, _, attempt, ()| ended = Some(attempt),
+        );
+        let Some(Attempt(round)) = ended else { return false };
         self.remaining.start = range.end;
         self.blockage.absent.extend(round.list_absent());
         let mut short_rows = list_short_rows(context, &round, range.clone());
@@ -82,9 +117,12 @@ impl Census {
 
     fn start_job(&mut self, context: &mut Context<'_>, start: CensusStart) {
         let Some(job) = context.start_job(Access::Read, vec![start.range.clone()]) else { return };
-        let expected = context.network.auditors().filter(|&id| !start.losses.is_permanent(id));
-        self.job = Some((job, Round::open(context.now, job, expected)));
-        context.emit(MaintenanceEvent::Census(job, Box::new(start)));
+        let attempt = Attempt(Round::open_for_all(context, job, &start.losses));
+        self.attempts.add_job(
+            context,
+            job,
+            (attempt, MaintenanceEvent::Census(job, Box::new(start))),
+        );
     }
 
     /// Four honest holders that run give a verdict, and 7 holders include 4 honest ones.

@@ -37,10 +37,8 @@ impl WriteOffs {
         auditor: AuditorId,
         positions: PositionSet,
     ) {
-        if let Some(Census { job: Some((id, round)), .. }) = &mut self.census
-            && *id == job
-        {
-            round.add_post(context.now, auditor, positions);
+        if let Some(census) = &mut self.census {
+            census.attempts.apply_post(context, job, auditor, positions);
         }
     }
 
@@ -109,8 +107,8 @@ impl WriteOffs {
     }
 
     fn end_census(&mut self, context: &mut Context<'_>) {
-        if let Some(Census { job: Some((job, _)), .. }) = self.census.take() {
-            context.end_job(job);
+        if let Some(mut census) = self.census.take() {
+            census.attempts.cancel_all_jobs(context);
         }
     }
 }

@@ -105,7 +105,7 @@ pub struct Shortfall {
     pub in_flows: bool,
 }
 
-/// Why a committee member has no result. It is a hint for the next attempt, and proves nothing.
+/// Why a committee member has no result. The report guides the next attempt, and proves nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Failure {
     /// A dealing was missing or wrong. The list has the auditors that could be at fault, if known.
