@@ -98,4 +98,20 @@ A reshared record takes 61 bytes in a vault instead of 108. I did not time a who
 ## What remains
 
 A member knows its keys. With one liar among 4 holders, or 2 among 6, it can change its own record or unfolded flow without a mark.
-The repair tags had the same limit.
+The repair tags had the same limit. None of these ways to close it was built.
+
+| option | why not |
+| --- | --- |
+| Compare each share with the commitment | That needs the preimage of a hash inside the computation. Opening one share would give 3 firms their fourth. |
+| A public linear checksum of each share | The liars choose an error in its kernel. |
+| Tags under a key that nobody knows, as totals have | It takes a joint computation for every payment, at about 6,700 bytes and 18 rounds. |
+| Mark every row that moved on its member's tags alone | One liar among 6 holders, or an outage, then marks honest members' verdicts, which is the fault that the proved tags removed. |
+| Test every candidate | See below. |
+
+With 3 honest holders nothing in the shares determines the row, so the first case lies beyond the threshold. In the second, 4
+honest holders take part: the outlier and 3 of the 5 that agree. One of those 10 subsets therefore gives the true row, with a valid
+tag. A lone liar cannot make any of them valid without the key, so a second valid candidate proves that the member colluded.
+Testing them needs the outlier's share under a sharing that 2 lying dealers or new holders cannot spoil selectively, which
+resharing does not provide today.
+
+The receiver's [totals](../docs/totals.md) show a changed flow, and its advice opens the commitment to the true amount.

@@ -50,7 +50,18 @@ Ledger nodes wait for a quorum of each other too. Otherwise one that stopped jus
 would upgrade alone, while those that stopped just before it refuse. The barrier needs no message: the
 wire version is part of the TLS handshake, and a ledger node listens only after its check.
 
+## Payments that never get a verdict
+
+A member with 3 accomplices can leave an accepted payment with 3 holders. Its batch never settles, so release 0.1.0 plans
+no further checkpoint. No job runs, so its blocks are idle, and only the snapshot needed a conversion: the closed batch,
+its terms, and the dates whose close waits.
+
+- The new rules would start a census and fix the totals of an empty date during the replay. Both wait for the first
+  attestation of the time, an entry that 0.1.0 could not write.
+- A waiting close restarts at the cut-off, because the close now reads member vectors. Gateways read the old `Closing`
+  event the same way; otherwise they would serve empty totals.
+
 ## Limit
 
-A network of 0.1.0 that can never become idle cannot upgrade. An accepted transaction that has lost 4
-holders before its verdict causes that, since it blocks every later checkpoint.
+A network that keeps running jobs cannot upgrade, because their steps have changed and cannot be replayed. A transaction that
+loses 4 holders between its verdict and the next checkpoint causes that. The ledger nodes refuse it without a write.

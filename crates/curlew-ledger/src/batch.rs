@@ -1,5 +1,7 @@
 //! The ledger's count of acknowledgements and votes for one batch.
 
+pub(crate) mod version_1;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 

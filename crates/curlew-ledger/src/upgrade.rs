@@ -19,11 +19,13 @@ pub struct IdleError {
 
 impl Ledger {
     /// Checks that no work is due. A snapshot of an earlier release with work in progress has
-    /// already failed to decode.
+    /// already failed to decode. No checkpoint is due while a closed batch lacks a verdict.
     pub fn check_idle(&self) -> Result<(), IdleError> {
         let work = if self.network.is_epoch_pending() {
             "a pending change of ledger nodes"
-        } else if self.get_status().checkpoints.end_position < self.state.next_position {
+        } else if self.state.batches.is_empty()
+            && self.get_status().checkpoints.end_position < self.state.next_position
+        {
             "transactions that no checkpoint covers"
         } else {
             return Ok(());

@@ -3,7 +3,8 @@
 //! Each part of the state has a module `version_1` with its fields in that release and their
 //! conversion. A field has the current type as long as that type's encoding is unchanged; before
 //! changing the type, copy it into the module. Only an idle state is read, so work in progress other
-//! than a re-audit is [`Unfinished`], and its types change freely.
+//! than a re-audit, a closed batch and what waits for that batch is [`Unfinished`],
+//! and its types change freely.
 //!
 //! Nodes can start from different snapshots, so a conversion must commute with the execution of idle
 //! blocks. It must not record the snapshot's height or time.
@@ -14,6 +15,7 @@ use curlew_messages::codec::Unfinished;
 use curlew_messages::roster::RosterChanges;
 use serde::Deserialize;
 
+use crate::batch::version_1::OpenBatch;
 use crate::clock::{Clock, Instant};
 use crate::governance::version_1::Governance;
 use crate::maintenance::version_1::Maintenance;
@@ -27,7 +29,7 @@ pub(crate) struct State {
     next_position: u64,
     proposals: BTreeMap<u16, Instant>,
     members: Vec<MemberState>,
-    _batches: Vec<Unfinished>,
+    batches: BTreeMap<u64, OpenBatch>,
     _unclosed: Vec<Unfinished>,
     governance: Governance,
     suspensions: Suspensions,
@@ -43,7 +45,11 @@ impl From<State> for super::State {
             next_position: old.next_position,
             proposals: old.proposals,
             members: old.members.into_iter().map(Into::into).collect(),
-            batches: Default::default(),
+            batches: old
+                .batches
+                .into_iter()
+                .map(|(position, batch)| (position, batch.into()))
+                .collect(),
             unclosed: Default::default(),
             governance: old.governance.into(),
             suspensions: old.suspensions.into(),

@@ -21,9 +21,7 @@ pub enum DecodeError {
         actual: Option<u8>,
     },
     /// A record of an earlier release holds work in progress.
-    #[error(
-        "it has an unsettled batch, or an unfinished checkpoint, day close, resharing or re-audit"
-    )]
+    #[error("it has an open batch, or an unfinished checkpoint, resharing or re-audit")]
     NotIdle,
 }
 

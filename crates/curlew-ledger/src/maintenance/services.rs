@@ -98,7 +98,9 @@ impl Services {
         self.resharing.advance_jobs(context);
         self.days.advance(context);
         self.checkpoints.advance(context, &mut self.days, &mut self.resharing);
-        self.write_offs.advance(context, &self.checkpoints, &self.resharing.losses);
+        if !self.days.is_replaying_version_1 {
+            self.write_offs.advance(context, &self.checkpoints, &self.resharing.losses);
+        }
         self.resharing.start_priority_jobs(context);
         self.reaudits.advance(context, &mut self.resharing);
         self.retention.advance(context, &mut self.resharing);

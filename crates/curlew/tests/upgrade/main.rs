@@ -5,4 +5,5 @@ mod fixture;
 mod harness;
 mod history;
 mod interruptions;
+mod lost_payments;
 mod stuck_reaudits;

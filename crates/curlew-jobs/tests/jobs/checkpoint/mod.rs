@@ -10,6 +10,7 @@ mod harness;
 mod liars;
 mod moved_inputs;
 mod omissions;
+mod owed_statements;
 mod phases;
 mod progress;
 mod totals;

@@ -13,6 +13,11 @@ use serde::{Deserialize, Serialize};
 /// checkpoint's plan. Each gap between its closed dates takes one for each of its currencies.
 pub(super) const MAX_EARLIER_BALANCE_COUNT: usize = 512;
 
+/// Like the limit on groups, that on earlier balances is lower in a large network.
+pub(super) fn get_earlier_balance_limit(member_count: usize) -> usize {
+    MAX_EARLIER_BALANCE_COUNT.min(super::get_group_limit(member_count))
+}
+
 /// The final verdicts of one account on one date.
 #[derive(Serialize, Deserialize)]
 struct Closing {
@@ -84,7 +89,11 @@ impl Closings {
 
     /// Keeps the latest closing of each account, and each one for which `can_close` holds with the
     /// dates that have it as their predecessor.
-    pub(super) fn retain_needed(&mut self, can_close: impl Fn(Range<SettlementDate>) -> bool) {
+    pub(super) fn retain_needed(
+        &mut self,
+        member_count: usize,
+        can_close: impl Fn(Range<SettlementDate>) -> bool,
+    ) {
         let mut earlier_balances = BTreeMap::<_, Vec<_>>::new();
         for (&(currency, member), history) in &mut self.0 {
             history.closings.retain(|&date, closing| {
@@ -98,7 +107,9 @@ impl Closings {
         }
         for (member, mut balances) in earlier_balances {
             balances.sort_unstable();
-            for Reverse((date, currency)) in balances.into_iter().skip(MAX_EARLIER_BALANCE_COUNT) {
+            for Reverse((date, currency)) in
+                balances.into_iter().skip(get_earlier_balance_limit(member_count))
+            {
                 let history = self.0.get_mut(&(currency, member)).expect("it has the balance");
                 history.closings.remove(&date);
             }

@@ -31,8 +31,8 @@ use self::write_offs::WrittenOffGroups;
 const MAX_GROUP_COUNT: usize = 1024;
 /// What that limit falls to in a large network.
 const MIN_GROUP_LIMIT: usize = 64;
-/// Between the two, the limit keeps the groups of all members at this many totals. With the closing
-/// balances of every currency, a checkpoint's plan then stays below the 12 MiB of a block result.
+/// Between the two, the limit keeps the groups of all members at this many totals. With the owed
+/// statements and the closing balances, a checkpoint's plan then stays below the 12 MiB of a block result.
 const MAX_TOTAL_COUNT: usize = MAX_GROUP_COUNT * 40 * 40;
 /// The most payments of all members in one currency on one date. Each member has an equal part.
 /// A limb of an amount is below 2^24, so no sum of limbs, sent or received, reaches 2^58.
@@ -52,6 +52,9 @@ struct PendingBatch {
 pub(crate) struct Days {
     groups: BTreeMap<Group, GroupState>,
     group_counts: BTreeMap<MemberId, usize>,
+    /// The groups that an owed statement has created, with its revision. `group_counts` leaves them out
+    /// until they have another revision, so no other member's payments use up a member's limit.
+    exempt_groups: BTreeMap<Group, u16>,
     /// The unsettled batches, by first position.
     batches: BTreeMap<u64, PendingBatch>,
     calendar: Calendar,
@@ -63,6 +66,8 @@ pub(crate) struct Days {
     closings: Closings,
     written_off: WrittenOffGroups,
     members: MemberChanges,
+    /// Whether the state comes from a version 1 snapshot, and the blocks since can all be that release's.
+    pub(super) is_replaying_version_1: bool,
 }
 
 fn get_group_limit(member_count: usize) -> usize {
@@ -165,14 +170,7 @@ impl Days {
         if !self.members.can_submit(member, terms) {
             return Err(BarReason::MemberNotEligible);
         }
-        if !self.groups.contains_key(&group) {
-            group.currency.get_decimal_count().ok_or(BarReason::UnknownCurrency)?;
-            let group_count = self.group_counts.entry(member).or_default();
-            if *group_count >= get_group_limit(member_count) {
-                return Err(BarReason::GroupLimit);
-            }
-            *group_count += 1;
-        }
+        self.count_group(member_count, group, terms.kind)?;
         let state = self.groups.entry(group).or_default();
         if terms.kind == TransactionKind::Payment
             && state.payment_count >= get_payment_limit(member_count)
@@ -183,8 +181,36 @@ impl Days {
         Ok(())
     }
 
+    /// Counts the group of a new transaction of `kind` toward its member's limit, unless it is counted
+    /// already or is exempt.
+    fn count_group(
+        &mut self,
+        member_count: usize,
+        group: Group,
+        kind: TransactionKind,
+    ) -> Result<(), BarReason> {
+        if self.groups.contains_key(&group) && !self.exempt_groups.contains_key(&group) {
+            return Ok(());
+        }
+        group.currency.get_decimal_count().ok_or(BarReason::UnknownCurrency)?;
+        if let TransactionKind::Statement { revision, .. } = kind
+            && let Some(filing) = self.calendar.get_filing(group.date)
+            && filing.currencies.contains(&group.currency)
+            && *self.exempt_groups.entry(group).or_insert(revision) == revision
+        {
+            return Ok(());
+        }
+        let group_count = self.group_counts.entry(group.member).or_default();
+        if *group_count >= get_group_limit(member_count) {
+            return Err(BarReason::GroupLimit);
+        }
+        *group_count += 1;
+        self.exempt_groups.remove(&group);
+        Ok(())
+    }
+
     fn remove_group(&mut self, group: Group) {
-        if self.groups.remove(&group).is_some() {
+        if self.groups.remove(&group).is_some() && self.exempt_groups.remove(&group).is_none() {
             self.group_counts.entry(group.member).and_modify(|count| *count -= 1);
         }
     }

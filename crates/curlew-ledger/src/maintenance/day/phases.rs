@@ -13,16 +13,22 @@ use serde::{Deserialize, Serialize};
 use super::Days;
 use crate::maintenance::{Context, MainPath};
 
+/// The most statements that a member owes at once, over all dates. It exceeds the number of currencies,
+/// so one date always fits.
+pub(super) const MAX_OWED_STATEMENT_COUNT: usize = 224;
+
 /// A date from its cut-off until its final verdicts.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Progress {
     /// When the date entered its phase, in the confirmed ledger time, which Byzantine proposers
     /// cannot advance.
-    phase_start_ms: u64,
+    pub(super) phase_start_ms: u64,
     /// The transactions of the date's earlier phases lie below this position.
     pub(super) phase_start_position: u64,
     /// Without it, the date stays in [`Phase::TotalsFixed`].
     pub(super) is_close_requested: bool,
+    /// The number of currencies of the payments that were accepted or pending at the cut-off.
+    pub(super) currency_count: usize,
 }
 
 impl Days {
@@ -31,6 +37,7 @@ impl Days {
         context: &Context<'_>,
         attestation: TimeAttestation,
     ) {
+        self.is_replaying_version_1 = false;
         self.clock.apply_attestation(context.network, attestation);
     }
 
@@ -47,8 +54,44 @@ impl Days {
         if let Some(tomorrow) = tomorrow.filter(|&tomorrow| date > tomorrow) {
             return Err(format!("the date is {date}, expected {tomorrow} (tomorrow) or earlier"));
         }
-        self.enter_phase(context, date, DayEvent::PaymentsBarred(date));
+        // Later dates close after this one, so its totals could not wait for them.
+        let later_count: usize = self.progress.range(date..).map(|it| it.1.currency_count).sum();
+        let currency_count = self.count_currencies(date);
+        if currency_count > 0 && later_count + currency_count > MAX_OWED_STATEMENT_COUNT {
+            return Err(format!(
+                "each member would owe {} statements for {date} and the later dates that are cut off, \
+                 expected at most {MAX_OWED_STATEMENT_COUNT}; close those dates first",
+                later_count + currency_count
+            ));
+        }
+        self.bar_payments(context, date);
         Ok(())
+    }
+
+    fn bar_payments(&mut self, context: &mut Context<'_>, date: SettlementDate) {
+        if self.calendar.get_phase(date).is_none() {
+            self.progress.entry(date).or_default().currency_count = self.count_currencies(date);
+            self.enter_phase(context, date, DayEvent::PaymentsBarred(date));
+        }
+    }
+
+    /// Returns the number of currencies of the accepted and the pending payments of `date`.
+    pub(super) fn count_currencies(&self, date: SettlementDate) -> usize {
+        let senders = self.list_groups(date).filter(|(_, state)| state.payment_count > 0);
+        senders.map(|(group, _)| group.currency).collect::<BTreeSet<_>>().len()
+    }
+
+    /// Returns the earliest date in `phase`, unless its totals must wait for the close of an earlier date
+    /// because the members would owe too many statements.
+    pub(super) fn find_due_date(&self, phase: &Phase) -> Option<SettlementDate> {
+        let has_phase = |date, phase| self.calendar.get_phase(date) == Some(phase);
+        let date = self.progress.keys().copied().find(|&date| has_phase(date, phase))?;
+        let owing =
+            self.progress.iter().filter(|it| *it.0 == date || !has_phase(*it.0, &Phase::CutOff));
+        let is_deferred = *phase == Phase::CutOff
+            && self.progress.range(..date).any(|(_, earlier)| earlier.currency_count > 0)
+            && owing.map(|it| it.1.currency_count).sum::<usize>() > MAX_OWED_STATEMENT_COUNT;
+        (!is_deferred).then_some(date)
     }
 
     /// Cuts off `date`, and lets it close after its statements.
@@ -58,12 +101,20 @@ impl Days {
         date: SettlementDate,
     ) -> Result<(), String> {
         self.cut_off_date(context, date)?;
-        self.progress.entry(date).and_modify(|progress| progress.is_close_requested = true);
+        self.start_close(context, date);
         Ok(())
+    }
+
+    fn start_close(&mut self, context: &mut Context<'_>, date: SettlementDate) {
+        self.bar_payments(context, date);
+        self.progress.entry(date).and_modify(|progress| progress.is_close_requested = true);
     }
 
     /// Takes every step that needs no checkpoint.
     pub(in crate::maintenance) fn advance(&mut self, context: &mut Context<'_>) {
+        if self.is_replaying_version_1 {
+            return;
+        }
         if let Some(time) = self.clock.time {
             self.move_window(context, time.to_date());
             self.apply_scheduled_cut_off(context, time);
@@ -145,7 +196,7 @@ impl Days {
         let date = context.schedule.find_cut_off_date(time);
         if let Some(date) = date.filter(|_| date > self.calendar.cut_off_date) {
             self.close_active_dates(context, ..date);
-            self.request_close(context, date).expect("a cut-off follows the start of its date");
+            self.start_close(context, date);
             self.emit_event(context, DayEvent::CutOff(date));
         }
     }
@@ -156,7 +207,7 @@ impl Days {
         past_dates: impl RangeBounds<SettlementDate>,
     ) {
         for date in self.list_active_dates().into_iter().filter(|it| past_dates.contains(it)) {
-            self.request_close(context, date).expect("the date is in the past");
+            self.start_close(context, date);
         }
     }
 

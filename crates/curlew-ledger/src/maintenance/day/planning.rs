@@ -14,7 +14,7 @@ use crate::maintenance::Context;
 impl Days {
     /// Whether some date waits for its totals or for its final verdicts.
     pub(in crate::maintenance) fn is_awaiting_checkpoint(&self) -> bool {
-        self.progress.keys().any(|&date| self.calendar.get_filing(date).is_none())
+        [Phase::CutOff, Phase::Closing].iter().any(|phase| self.find_due_date(phase).is_some())
     }
 
     /// Whether some payment counts toward an open date.
@@ -88,7 +88,7 @@ impl Days {
             self.fix_totals(context, date);
         }
         if let Some(date) = plan.closed_date {
-            self.record_close(date, &plan.finals);
+            self.record_close(context.network.member_count(), date, &plan.finals);
         }
     }
 
@@ -97,7 +97,7 @@ impl Days {
         self.groups.values_mut().for_each(|state| state.merge_counts(end));
     }
 
-    fn record_close(&mut self, date: SettlementDate, finals: &[FinalCheck]) {
+    fn record_close(&mut self, member_count: usize, date: SettlementDate, finals: &[FinalCheck]) {
         self.progress.remove(&date);
         self.written_off.remove_date(date);
         self.calendar.record_close(date);
@@ -110,7 +110,7 @@ impl Days {
         let groups: Vec<_> = self.list_groups(date).map(|(&group, _)| group).collect();
         groups.into_iter().for_each(|group| self.remove_group(group));
         let active_dates = self.list_active_dates();
-        self.closings.retain_needed(|dates| {
+        self.closings.retain_needed(member_count, |dates| {
             (dates.start.0..dates.end.0).map(SettlementDate).any(|date| {
                 active_dates.contains(&date) || self.calendar.get_status(date) == DayStatus::Open
             })
@@ -119,9 +119,7 @@ impl Days {
 
     /// Returns the earliest date in `phase`, if all its transactions lie below `end`.
     fn find_settled_date(&self, phase: &Phase, end: u64) -> Option<SettlementDate> {
-        let mut dates = self.progress.iter();
-        let (&date, progress) = dates.find(|it| self.calendar.get_phase(*it.0) == Some(phase))?;
-        (progress.phase_start_position <= end).then_some(date)
+        self.find_due_date(phase).filter(|date| self.progress[date].phase_start_position <= end)
     }
 
     /// Every participant has verdicts in each currency of the date's payments. Otherwise a missing

@@ -5,7 +5,8 @@ use curlew_messages::maintenance::checkpoint::{FinalCheck, FlowCount, Predecesso
 use curlew_messages::maintenance::day::{DayEvent, Filing};
 use curlew_rules::{Currency, MAX_MEMBER_COUNT, SizeClass, StatementPart};
 
-use super::closings::MAX_EARLIER_BALANCE_COUNT;
+use super::closings::{MAX_EARLIER_BALANCE_COUNT, get_earlier_balance_limit};
+use super::phases::MAX_OWED_STATEMENT_COUNT;
 use super::*;
 
 const MEMBER_COUNT: usize = 40;
@@ -148,7 +149,7 @@ fn version_1_state_keeps_its_statements_closed_dates_and_closing_balances() {
     // Version 1 has dropped the balance of date 3, but the next one stays.
     assert_eq!(days.closings.get_predecessor(group), Predecessor::Forgotten);
     days.closings.insert(group, Some((0, [None; 4])), Some(future_dates[0]));
-    days.closings.retain_needed(|dates| !dates.is_empty());
+    days.closings.retain_needed(MEMBER_COUNT, |dates| !dates.is_empty());
     let expected = Predecessor::Statement(StatementId { group, revision: 0 });
     assert_eq!(days.closings.get_predecessor(Group::new(MEMBER, create_terms(12))), expected);
 }
@@ -183,7 +184,7 @@ fn closing_balance_that_is_no_longer_held_is_reported() {
     for date in [10, 20, 30, 40, 50] {
         closings.insert(get_group(date), (date != 40).then_some((0, [None; 4])), None);
     }
-    closings.retain_needed(|dates| dates.start > SettlementDate(20));
+    closings.retain_needed(MEMBER_COUNT, |dates| dates.start > SettlementDate(20));
     let get_statement =
         |date| Predecessor::Statement(StatementId { group: get_group(date), revision: 0 });
     let expected = [
@@ -205,7 +206,7 @@ fn only_a_members_own_statements_evict_its_earlier_closing_balances() {
         closings.insert(get_group(0, date), Some((0, [None; 4])), None);
         closings.insert(get_group(1, date), (date == 0).then_some((0, [None; 4])), None);
     }
-    closings.retain_needed(|_| true);
+    closings.retain_needed(MEMBER_COUNT, |_| true);
     let is_forgotten = |(member, date)| {
         closings.get_predecessor(get_group(member, date)) == Predecessor::Forgotten
     };
@@ -233,10 +234,32 @@ fn largest_plan_fits_in_a_block_result() {
             .len();
     let group_bytes = 3 * codec::encode(&group).len() + count_bytes + 4 * statement_bytes;
     for member_count in 1..=MAX_MEMBER_COUNT {
+        // A scheduled cut-off can add one date before those that the members already owe statements for.
+        let exempt_count = MAX_OWED_STATEMENT_COUNT + CURRENCY_COUNT;
         let account_bytes = CURRENCY_COUNT * (statement_bytes + check_bytes)
-            + MAX_EARLIER_BALANCE_COUNT * statement_bytes;
+            + (get_earlier_balance_limit(member_count) + exempt_count) * statement_bytes;
         let plan_bytes =
             member_count * (get_group_limit(member_count) * group_bytes + account_bytes);
         assert!(plan_bytes < 11 << 20, "{plan_bytes} bytes with {member_count} members");
     }
+}
+
+#[test]
+fn owed_statement_counts_toward_the_group_limit_only_with_its_correction() {
+    let mut days = Days::default();
+    let filing = Filing { currencies: vec![STATEMENT.currency], ..FILING };
+    days.calendar.apply_event(&DayEvent::TotalsFixed(STATEMENT.settlement_date, filing));
+    days.group_counts.insert(MEMBER, MAX_GROUP_COUNT);
+    let kind = TransactionKind::Statement { revision: 1, part: StatementPart::OpeningLow };
+    let correction = PublicTerms { kind, ..STATEMENT };
+    assert!(order(&mut days, MEMBER, 1, STATEMENT));
+    assert_eq!(find_bar_reason(&mut days, 2, correction), Some(BarReason::GroupLimit));
+    settle(&mut days, 1, None);
+    assert_eq!(days.group_counts.insert(MEMBER, 0), Some(MAX_GROUP_COUNT));
+    for (position, terms) in (3..).zip([STATEMENT, correction, correction]) {
+        assert!(order(&mut days, MEMBER, position, terms));
+    }
+    assert_eq!(days.group_counts[&MEMBER], 1);
+    (3..6).for_each(|position| _ = settle(&mut days, position, None));
+    assert_eq!(days.group_counts[&MEMBER], 0);
 }

@@ -2,22 +2,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use curlew_messages::codec::Unfinished;
 use curlew_messages::genesis::FirmId;
 use curlew_messages::maintenance::day::{Calendar, Group, PartPositions, Phase};
-use curlew_rules::{Currency, MemberId, SettlementDate};
+use curlew_rules::{Currency, MemberId, PublicTerms, SettlementDate};
 use serde::Deserialize;
 
+use super::PendingBatch;
 use super::closings::Closings;
 use super::group::{self, CountKey};
+use super::phases::Progress;
 
 #[derive(Deserialize)]
 pub(crate) struct Days {
     groups: BTreeMap<Group, GroupState>,
     group_counts: BTreeMap<MemberId, usize>,
-    _batches: Vec<Unfinished>,
+    batches: BTreeMap<u64, (MemberId, Vec<Option<PublicTerms>>)>,
     barred_dates: BTreeSet<SettlementDate>,
-    _closing_dates: Vec<Unfinished>,
+    /// The barred dates without final verdicts, each with a position above its transactions.
+    closing_dates: BTreeMap<SettlementDate, u64>,
     _attested_dates: BTreeMap<FirmId, SettlementDate>,
     cut_off_date: Option<SettlementDate>,
     closings: BTreeMap<(Currency, MemberId), History>,
@@ -61,12 +63,34 @@ impl From<Days> for super::Days {
             }
         }
         let phases = old.barred_dates.into_iter().map(|date| (date, Phase::Closed)).collect();
-        Self {
+        let batches = old.batches.into_iter().map(|(first_position, (member, terms))| {
+            let (written_off_payments, added_member_count) = Default::default();
+            (
+                first_position,
+                PendingBatch { member, terms, written_off_payments, added_member_count },
+            )
+        });
+        let mut days = Self {
+            batches: batches.collect(),
+            is_replaying_version_1: true,
             groups: old.groups.into_iter().map(|(group, state)| (group, state.into())).collect(),
             group_counts: old.group_counts,
             calendar: Calendar { cut_off_date: old.cut_off_date, window: None, phases },
             closings,
             ..Self::default()
+        };
+        // A close that an unsettled batch has held back starts again at the fixing of its totals.
+        for (date, phase_start_position) in old.closing_dates {
+            let currency_count = days.count_currencies(date);
+            days.calendar.phases.insert(date, Phase::CutOff);
+            let progress = Progress {
+                phase_start_ms: 0,
+                phase_start_position,
+                is_close_requested: true,
+                currency_count,
+            };
+            days.progress.insert(date, progress);
         }
+        days
     }
 }

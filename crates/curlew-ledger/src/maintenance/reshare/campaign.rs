@@ -1,5 +1,7 @@
 //! A request to move rows, divided into range tasks of bounded size.
 
+pub(super) mod version_1;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 

@@ -1,13 +1,14 @@
 //! Resharing in a version 1 snapshot.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use curlew_messages::codec::Unfinished;
 use curlew_messages::maintenance::Losses;
-use curlew_messages::maintenance::reshare::CampaignStatus;
+use curlew_messages::maintenance::reshare::{CampaignId, CampaignStatus};
 use serde::Deserialize;
 
+use super::campaign::version_1::Campaign;
 use super::suspects::Suspects;
 
 #[derive(Deserialize)]
@@ -17,7 +18,7 @@ pub(crate) struct Resharing {
     totals: Range<u64>,
     losses: Losses,
     last_campaign_id: u64,
-    _campaigns: Vec<Unfinished>,
+    campaigns: BTreeMap<CampaignId, Campaign>,
     finished: VecDeque<CampaignStatus>,
     _attempts: Vec<Unfinished>,
     suspects: Suspects,
@@ -35,7 +36,11 @@ impl From<Resharing> for super::Resharing {
             losses: old.losses,
             latest_non_receivers: Vec::new(),
             last_campaign_id: old.last_campaign_id,
-            campaigns: Default::default(),
+            campaigns: old
+                .campaigns
+                .into_iter()
+                .map(|(id, campaign)| (id, campaign.into()))
+                .collect(),
             finished: old.finished,
             attempts: Default::default(),
             suspects: old.suspects,

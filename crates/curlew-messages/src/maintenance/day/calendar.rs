@@ -70,6 +70,8 @@ impl Calendar {
             DayEvent::WindowMoved(ref window) => return self.window = Some(window.clone()),
             DayEvent::PaymentsBarred(date) => (date, Phase::CutOff),
             DayEvent::TotalsFixed(date, ref filing) => (date, Phase::TotalsFixed(filing.clone())),
+            // Release 0.1.0 began a close with this event, before any totals were fixed.
+            DayEvent::Closing(date) if !self.phases.contains_key(&date) => (date, Phase::CutOff),
             DayEvent::Closing(date) => (date, Phase::Closing),
         };
         self.phases.insert(date, phase);

@@ -100,6 +100,11 @@ fn stuck_reaudits_replay_with_the_same_results_and_states_from_any_snapshot() {
     assert_snapshots_converge(&Fixture::extract_from("stuck-reaudits", "stuck"));
 }
 
+#[test]
+fn lost_payments_replay_with_the_same_results_and_states_from_any_snapshot() {
+    assert_snapshots_converge(&Fixture::extract_from("lost-payments", "stuck"));
+}
+
 fn assert_snapshots_converge(Fixture { network, consensus_directory, states, .. }: &Fixture) {
     let replay_from = |state| {
         let mut snapshots = Vec::new();

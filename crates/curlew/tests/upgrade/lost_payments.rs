@@ -1,0 +1,33 @@
+//! Under release 0.1.0, a payment that lost its holders before its verdict stops every checkpoint.
+
+use serde_json::Value;
+
+use crate::fixture::extract_cluster_from;
+use crate::harness::{select_columns, wait_until};
+
+#[test]
+fn days_that_lost_payments_held_back_close_after_the_upgrade_and_a_write_off() {
+    let (cluster, _) = extract_cluster_from("fixture/lost-payments/clusters.tar.xz", "stuck");
+    cluster.run_command("cluster up").expect_success();
+    let remedy = wait_until("the status names a write-off", || {
+        let status = cluster.run_command("status").expect_json();
+        let remedy = status["checkpoints"]["blocked_by"]["remedy"].as_str()?;
+        remedy.strip_prefix("curlew ").map(str::to_owned)
+    });
+    cluster.run_command("day totals 2027-01-06 --member m01").expect_error(&["not fixed"]);
+    assert!(!cluster.run_command(&remedy).expect_rows().is_empty());
+    cluster.run_command("day close 2027-01-07").expect_success();
+
+    let listing = std::fs::read_to_string(cluster.get_path("fixture/lost-payments/verdicts.json"));
+    let expected: Vec<Value> =
+        serde_json::from_str(&listing.unwrap().replace("pending", "written_off")).unwrap();
+    let columns = ["position", "member", "well_formed", "counterparty_limit", "sanctions"];
+    let actual = cluster.run_command("verdicts").expect_rows();
+    assert_eq!(select_columns(&actual, &columns), select_columns(&expected, &columns));
+    let has_write_off = |date| {
+        let rows = cluster.run_command(&format!("day report {date}")).expect_rows();
+        assert!(!rows.is_empty() && rows.iter().all(|row| row["daily_conservation"] != "pending"));
+        rows.iter().any(|row| row["daily_conservation_marks"] == "written_off")
+    };
+    assert_eq!(["2027-01-06", "2027-01-07"].map(has_write_off), [false, true]);
+}
