@@ -21,8 +21,8 @@ so it cannot repeat the verdict either.
 The 30 s of 503 remain, but no longer for safety. Within the fault bounds the ledger records the verdict in that time, so a
 client sees only an error or the same verdict, and one that does not know the new value keeps working.
 
-The price of deleting the journal: a verdict that was served in the 2 s before a kill, and whose votes never reach the
-ledger, is now `unknown` instead of being served again. It had no certificate in either case.
+The price of deleting the journal: a verdict that was served in the 2 s before a kill, and that the ledger lacks, is not served
+again until its holders reach the ledger. Meanwhile it gets 503 and then `unknown`. It had no certificate in either case.
 
 The history checker excuses `unknown` only from the sender's own gateway after a restart, and counts it as a missing
 verdict for the 60 s promise.
