@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use arrayvec::ArrayVec;
+use curlew_crypto::parallel::map_chunks_in_parallel;
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Hasher, Seat, THRESHOLD};
-use curlew_messages::Committee;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::{Placement, Plan, Selector, Start};
+use curlew_messages::{Committee, Network};
 use serde::{Deserialize, Serialize};
 
+use super::THREAD_ROW_COUNT;
 use crate::auditor_set::AuditorSet;
 use crate::job::Job;
 use crate::vault::{Row, RowInfo};
@@ -47,7 +49,8 @@ pub(super) struct OldRow {
 }
 
 pub(super) struct Assignment<'a> {
-    auditor: AuditorId,
+    pub(super) auditor: AuditorId,
+    pub(super) network: &'a Network,
     pub(super) plan: &'a Plan,
     selector: &'a Selector,
     pub(super) generation: u64,
@@ -66,7 +69,7 @@ pub(super) struct Assignment<'a> {
 
 impl<'a> Assignment<'a> {
     pub(super) fn new(
-        job: &Job,
+        job: &'a Job,
         start: &'a Start,
         plan: &'a Plan,
         generation: u64,
@@ -80,6 +83,7 @@ impl<'a> Assignment<'a> {
         let seed = if plan.is_redrawn(&start.selector) { beacon } else { job.network.id() };
         Self {
             auditor: job.auditor,
+            network: &job.network,
             plan,
             selector: &start.selector,
             generation,
@@ -172,8 +176,10 @@ impl<'a> Assignment<'a> {
 
     /// Returns those of the plan's `positions` whose new committee includes this auditor.
     pub(super) fn list_new_seats(&self, positions: Vec<u64>) -> Vec<(u64, Committee)> {
+        let list_seats = |chunk: Vec<_>| self.placement.list_committees_of(self.auditor, &chunk);
         match self.receivers.contains(&self.auditor) {
-            true => self.placement.list_committees_of(self.auditor, &positions),
+            // A draw takes a small part of the time of a row.
+            true => map_chunks_in_parallel(positions, 16 * THREAD_ROW_COUNT, list_seats).concat(),
             false => Vec::new(),
         }
     }

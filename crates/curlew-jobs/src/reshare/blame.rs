@@ -24,6 +24,18 @@ pub(super) struct Evidence {
 }
 
 impl Evidence {
+    /// Adds the evidence of other rows.
+    pub(super) fn merge(&mut self, other: Self) {
+        let Self { accused, disputes, suspected, ambiguous, fault_counts } = other;
+        self.accused.extend(accused);
+        self.disputes.extend(disputes);
+        self.suspected.extend(suspected);
+        self.ambiguous.extend(ambiguous);
+        for (dealer, count) in fault_counts {
+            *self.fault_counts.entry(dealer).or_default() += count;
+        }
+    }
+
     /// Examines old holders' entries that are not all on one cubic.
     ///
     /// A dealer can make an honest holder the outlier by dealing it a wrong mask. The blinded mask

@@ -1,6 +1,7 @@
 //! A new holder's check of its rows against the values of all participants.
 
 use arrayvec::ArrayVec;
+use curlew_crypto::parallel::map_in_parallel;
 use curlew_crypto::{COMMITTEE_SIZE, Extension, Seat, THRESHOLD};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::{Stored, Urgency};
@@ -41,11 +42,19 @@ pub(super) fn list_old_points(entries: &OldEntries, index: usize) -> Points {
 }
 
 struct Checker<'a> {
-    auditor: AuditorId,
     assignment: &'a Assignment<'a>,
     challenge: &'a Challenge,
     readers: Readers<'a, VALUE_STREAM_COUNT>,
     evidence: Evidence,
+}
+
+/// The rows that pass, and the positions that [`Stored`] lists.
+#[derive(Default)]
+struct CheckedRows {
+    rows: Vec<Row>,
+    failed: Vec<u64>,
+    tagged: Vec<u64>,
+    unverified: Vec<u64>,
 }
 
 /// What remains to be shown after the check of the values. Any 4 old values fit a cubic, and so do
@@ -63,10 +72,13 @@ pub(super) async fn check_rows(
     job: &Job,
     assignment: &Assignment<'_>,
     challenge: &Challenge,
-    new_seats: Vec<NewSeat>,
-    evidence: Evidence,
+    new_seats: Vec<Vec<NewSeat>>,
+    mut evidence: Evidence,
 ) -> (Vec<Row>, Stored) {
-    let rows = new_seats.iter().filter_map(|seat| Some((seat.committee, seat.row.as_ref().ok()?)));
+    let rows = new_seats
+        .iter()
+        .flatten()
+        .filter_map(|seat| Some((seat.committee, seat.row.as_ref().ok()?)));
     let seats =
         rows.flat_map(|(committee, row)| row.old_holders.iter().copied().chain(committee.seats()));
     let peers: AuditorSet = seats.map(|(_, auditor)| auditor).collect();
@@ -74,42 +86,64 @@ pub(super) async fn check_rows(
         job.network.auditors().filter(|&id| peers.contains(id) && challenge.is_participant(id));
     let messages =
         job.receive_messages(CHECK_ROUND, senders, assignment.plan.receive_timeout_ms).await;
-    let readers = Readers::new(&messages);
-    let mut checker = Checker { auditor: job.auditor, assignment, challenge, readers, evidence };
-    let (mut rows, mut failed, mut tagged, mut unverified) =
-        (Vec::with_capacity(new_seats.len()), Vec::new(), Vec::new(), Vec::new());
-    for NewSeat { position, committee, row } in new_seats {
-        let checked = match row {
-            Ok(row) => checker.check_row(committee, &row).map(|assurance| (row, assurance)),
-            Err(senders) => {
-                // With fewer senders, the fault is that of a dealer that is not among them.
-                if senders.len() >= THRESHOLD {
-                    checker.evidence.record_incomplete_dealing(senders);
-                }
-                None
-            }
-        };
-        let Some((NewRow { description, mut elements, .. }, assurance)) = checked else {
-            failed.push(position);
-            continue;
-        };
-        tagged.extend(assurance.needs_tags.then_some(position));
-        unverified.extend(assurance.is_forced.then_some(position));
-        let (generation, holders) = (assignment.generation, Seat::ALL.into_iter().collect());
-        let flow = elements.split_off(description.record_length.into());
-        rows.push(Row {
-            info: RowInfo { generation, committee, holders, is_reshared: true, ..description.info },
-            record: elements,
-            flow,
-        });
+    let parts = map_in_parallel(new_seats, 1, |new_seats| {
+        let (readers, evidence) = (Readers::new(&messages), Evidence::default());
+        let mut checker = Checker { assignment, challenge, readers, evidence };
+        (checker.check_seats(new_seats), checker.evidence)
+    });
+    let CheckedRows { mut rows, mut failed, mut tagged, mut unverified } = CheckedRows::default();
+    for (part, part_evidence) in parts {
+        rows.extend(part.rows);
+        failed.extend(part.failed);
+        tagged.extend(part.tagged);
+        unverified.extend(part.unverified);
+        evidence.merge(part_evidence);
     }
     let [failed, tagged, unverified] =
         [failed, tagged, unverified].map(|positions| PositionSet::from_ascending(&positions));
-    let blame = checker.evidence.into_blame();
+    let blame = evidence.into_blame();
     (rows, Stored { failed, tagged, unverified, blame, ..Stored::default() })
 }
 
 impl Checker<'_> {
+    fn check_seats(&mut self, new_seats: Vec<NewSeat>) -> CheckedRows {
+        let mut part =
+            CheckedRows { rows: Vec::with_capacity(new_seats.len()), ..CheckedRows::default() };
+        for NewSeat { position, committee, row } in new_seats {
+            let checked = match row {
+                Ok(row) => self.check_row(committee, &row).map(|assurance| (row, assurance)),
+                Err(senders) => {
+                    // With fewer senders, the fault is that of a dealer that is not among them.
+                    if senders.len() >= THRESHOLD {
+                        self.evidence.record_incomplete_dealing(senders);
+                    }
+                    None
+                }
+            };
+            let Some((NewRow { description, mut elements, .. }, assurance)) = checked else {
+                part.failed.push(position);
+                continue;
+            };
+            part.tagged.extend(assurance.needs_tags.then_some(position));
+            part.unverified.extend(assurance.is_forced.then_some(position));
+            let (generation, holders) =
+                (self.assignment.generation, Seat::ALL.into_iter().collect());
+            let flow = elements.split_off(description.record_length.into());
+            part.rows.push(Row {
+                info: RowInfo {
+                    generation,
+                    committee,
+                    holders,
+                    is_reshared: true,
+                    ..description.info
+                },
+                record: elements,
+                flow,
+            });
+        }
+        part
+    }
+
     fn check_row(&mut self, committee: Committee, row: &NewRow) -> Option<Assurance> {
         let old_holders = self.challenge.list_participants(row.old_holders.iter().copied());
         let new_holders = self.challenge.list_participants(committee.seats());
@@ -146,7 +180,7 @@ impl Checker<'_> {
             && secret == new_fit.get_secret(new_holders.len())
             && new_fit
                 .get_outlier()
-                .is_none_or(|seat| committee.find_seat(self.auditor) != Some(seat));
+                .is_none_or(|seat| committee.find_seat(self.assignment.auditor) != Some(seat));
         self.evidence
             .record_dealers(&row.dealers, is_consistent && matches!(new_fit, Fit::Exact(_)));
         is_consistent.then(|| self.get_assurance(row, old_holders.len()))?

@@ -30,6 +30,8 @@ use crate::vault::{Change, Columns, RowInfo};
 const DEALING_ROUND: u32 = 0;
 const CHECK_ROUND: u32 = 1;
 const FIRST_TAG_ROUND: u32 = 2;
+/// A thread of the pool takes a multiple of this many rows, which is a few milliseconds of work.
+const THREAD_ROW_COUNT: usize = 1024;
 
 /// Returns what `event` changes in the vault.
 pub(crate) fn get_changes(job: JobId, event: &ReshareEvent) -> Vec<Change> {
@@ -55,16 +57,14 @@ pub(crate) fn get_changes(job: JobId, event: &ReshareEvent) -> Vec<Change> {
 /// Takes part in the job that `start` begins.
 pub(crate) async fn run_job(job: Job, start: Start) -> io::Result<()> {
     let post = |post| job.post(PostBody::Reshare(post));
-    let claim = list_selected_positions(&job, &start)?;
-    post(ResharePost::Claim(claim.clone()));
+    post(ResharePost::Claim(list_selected_positions(&job, &start)?));
 
     let JobEvent { event, height, beacon } = job.next_event().await;
     let MaintenanceEvent::Reshare(_, ReshareEvent::Planned(plan)) = event else { return Ok(()) };
     let assignment = Assignment::new(&job, &start, &plan, height, beacon);
     let positions: Vec<_> = plan.positions.iter().collect();
     let columns = if start.has_flows { Columns::All } else { Columns::Record };
-    let claim_count = claim.iter().take_while(|at| Some(at) <= positions.last()).count();
-    let old_rows = dealing::deal_rows(&job, &assignment, &positions, columns, claim_count)?;
+    let old_rows = dealing::deal_rows(&job, &assignment, &positions, columns)?;
     let new_seats = assignment.list_new_seats(positions);
     let is_involved = !old_rows.is_empty() || !new_seats.is_empty();
     let inputs = Inputs::receive(&job, &plan, is_involved).await;

@@ -11,6 +11,7 @@ use crate::job::Job;
 const ELEMENT_BYTES: usize = 16;
 /// The usual length of the two varints before an entry.
 const ENTRY_HEADER_BYTES: usize = 4;
+const MAX_VARINT_BYTES: usize = 10;
 const CACHE_LINE_BYTES: usize = 64;
 /// A job reads more streams in turn than the processor's prefetcher follows, so a reader loads this
 /// many bytes at once. Their cache misses then overlap.
@@ -118,18 +119,46 @@ impl<const N: usize> Writers<N> {
         elements.iter().for_each(|element| writer.bytes.extend_from_slice(&element.to_bytes()));
     }
 
-    pub(super) fn send(self, job: &Job, round: u32) {
-        for (index, streams) in self.messages.into_iter().enumerate() {
-            let Some(streams) = streams else { continue };
-            let mut message =
-                Vec::with_capacity(streams.iter().map(|stream| stream.bytes.len() + 10).sum());
-            for StreamWriter { bytes, .. } in streams {
-                write_varint(&mut message, bytes.len() as u64);
-                message.extend_from_slice(&bytes);
+    /// Sends the joined messages of `parts`. The positions of each part follow those of the previous one.
+    pub(super) fn send_all(parts: Vec<Self>, job: &Job, round: u32) {
+        let mut recipients = BTreeMap::<_, Vec<_>>::new();
+        for part in parts {
+            for (recipient, streams) in (0..).map(AuditorId).zip(part.messages) {
+                streams
+                    .into_iter()
+                    .for_each(|it| recipients.entry(recipient).or_default().push(it));
             }
-            job.send(AuditorId(index as u16), round, message);
+        }
+        for (recipient, parts) in recipients {
+            job.send(recipient, round, join_streams(&parts));
         }
     }
+}
+
+/// Returns the message in which each stream has the entries of all `parts`.
+fn join_streams<const N: usize>(parts: &[[StreamWriter; N]]) -> Vec<u8> {
+    let byte_count = parts.as_flattened().iter().map(|it| it.bytes.len() + 2 * MAX_VARINT_BYTES);
+    let mut message = Vec::with_capacity(byte_count.sum());
+    for stream in 0..N {
+        let (mut pieces, mut previous_position) = (Vec::new(), 0);
+        for StreamWriter { bytes, position } in parts.iter().map(|part| &part[stream]) {
+            // A part's first entry has its absolute position, which becomes a difference.
+            let (mut difference, mut remainder) = (Vec::new(), &bytes[..]);
+            let Some(first_position) = read_varint(&mut remainder) else { continue };
+            write_varint(
+                &mut difference,
+                first_position - std::mem::replace(&mut previous_position, *position),
+            );
+            pieces.push((difference, remainder));
+        }
+        let length: usize = pieces.iter().map(|(head, tail)| head.len() + tail.len()).sum();
+        write_varint(&mut message, length as u64);
+        for (difference, remainder) in pieces {
+            message.extend_from_slice(&difference);
+            message.extend_from_slice(remainder);
+        }
+    }
+    message
 }
 
 /// A stream at its first unskipped entry. A malformed stream just lacks its later entries.
@@ -207,5 +236,38 @@ impl<'a, const N: usize> Readers<'a, N> {
     ) -> Option<(AuditorId, &'a [u8])> {
         let mut senders = (first_sender.0..self.0.len() as u16).map(AuditorId);
         senders.find_map(|sender| Some((sender, self.find(sender, stream, position)?)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn joined_message_is_independent_of_the_division_into_parts() {
+        let write_part = |positions: &[u64]| {
+            let mut writers = Writers::new([AuditorId(0)], [0; 2]);
+            for &position in positions {
+                writers.push(
+                    AuditorId(0),
+                    position as usize % 2,
+                    position,
+                    &[7],
+                    &[Extension::ONE],
+                );
+            }
+            writers.messages.remove(0).unwrap()
+        };
+        let positions = [2, 300, 301, 70_000, 1 << 62];
+        let expected = join_streams(&[write_part(&positions)]);
+        for length in 1..positions.len() {
+            let parts = Vec::from_iter(positions.chunks(length).map(write_part));
+            assert_eq!(join_streams(&parts), expected);
+        }
+        let messages = BTreeMap::from([(AuditorId(0), Bytes::from(expected))]);
+        let mut readers = Readers::<2>::new(&messages);
+        assert!(
+            positions.iter().all(|&at| readers.find(AuditorId(0), at as usize % 2, at).is_some())
+        );
     }
 }

@@ -1,17 +1,21 @@
 //! The second round: old and new holders compute their check values from the frozen inputs.
 
+use std::collections::BTreeMap;
+
 use arrayvec::ArrayVec;
+use bytes::Bytes;
+use curlew_crypto::parallel::map_chunks_in_parallel;
 use curlew_crypto::vector::dot;
 use curlew_crypto::{COMMITTEE_SIZE, Digest, Extension, Seat, THRESHOLD};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::{Committee, codec};
 
-use super::CHECK_ROUND;
 use super::assignment::{Assignment, Dealers, Description, OldRow, Seats};
 use super::dealing::{
     DEALING_STREAM_COUNT, DESCRIPTION_STREAM, Inputs, NEW_SEAT_STREAM, OLD_SEAT_STREAM,
 };
 use super::stream::{Readers, Writers, add_elements, decode_elements};
+use super::{CHECK_ROUND, THREAD_ROW_COUNT};
 use crate::auditor_set::AuditorSet;
 use crate::job::Job;
 
@@ -84,7 +88,8 @@ pub(super) struct NewSeat {
     pub(super) row: Result<NewRow, Vec<AuditorId>>,
 }
 
-/// Sends this auditor's check values to the new holders, and returns its unchecked new rows.
+/// Sends this auditor's check values to the new holders, and returns its unchecked new rows, in one
+/// part for each thread.
 pub(super) fn send_values(
     job: &Job,
     assignment: &Assignment<'_>,
@@ -92,10 +97,29 @@ pub(super) fn send_values(
     Inputs(messages): Inputs,
     old_rows: Vec<OldRow>,
     new_seats: Vec<(u64, Committee)>,
-) -> Vec<NewSeat> {
+) -> Vec<Vec<NewSeat>> {
+    let compute_part =
+        |old_rows, new_seats| compute_values(assignment, challenge, &messages, old_rows, new_seats);
+    let mut parts =
+        map_chunks_in_parallel(old_rows, THREAD_ROW_COUNT, |rows| compute_part(rows, Vec::new()));
+    parts.extend(map_chunks_in_parallel(new_seats, THREAD_ROW_COUNT, |seats| {
+        compute_part(Vec::new(), seats)
+    }));
+    let (new_seats, writers): (Vec<_>, _) = parts.into_iter().unzip();
+    Writers::send_all(writers, job, CHECK_ROUND);
+    new_seats
+}
+
+fn compute_values(
+    assignment: &Assignment<'_>,
+    challenge: &Challenge,
+    messages: &BTreeMap<AuditorId, Bytes>,
+    old_rows: Vec<OldRow>,
+    new_seats: Vec<(u64, Committee)>,
+) -> (Vec<NewSeat>, Writers<VALUE_STREAM_COUNT>) {
     let entry_counts: [_; VALUE_STREAM_COUNT] =
         [old_rows.len(), new_seats.len()].map(|count| assignment.count_seats_per_receiver(count));
-    let (mut readers, mut writers) = (Readers::new(&messages), Writers::new([], entry_counts));
+    let (mut readers, mut writers) = (Readers::new(messages), Writers::new([], entry_counts));
     let mut push = |committee: Committee, stream, position, prefix: &[u8], values: &[Extension]| {
         for (_, receiver) in committee.seats().filter(|&(_, id)| challenge.is_participant(id)) {
             writers.push(receiver, stream, position, prefix, values);
@@ -109,7 +133,7 @@ pub(super) fn send_values(
         }
     }
     let receive = |(position, committee)| {
-        let row = receive_row(job, assignment, challenge, &mut readers, position);
+        let row = receive_row(assignment, challenge, &mut readers, position);
         // An empty entry still makes a message, which spares the others a timeout.
         push(
             committee,
@@ -121,8 +145,7 @@ pub(super) fn send_values(
         NewSeat { position, committee, row }
     };
     let new_seats = new_seats.into_iter().map(receive).collect();
-    writers.send(job, CHECK_ROUND);
-    new_seats
+    (new_seats, writers)
 }
 
 /// The error is the index of a dealer without a valid entry.
@@ -150,7 +173,6 @@ fn compute_old_values(
 /// Anyone can send a description. One counts only if the 4 dealers that it implies, of 4 distinct
 /// firms, all send its fingerprint. One of them is honest, so it is the true one.
 fn receive_row(
-    job: &Job,
     assignment: &Assignment<'_>,
     challenge: &Challenge,
     readers: &mut DealingReaders<'_>,
@@ -159,7 +181,7 @@ fn receive_row(
     let mut next_sender = AuditorId(0);
     while let Some((sender, bytes)) = readers.find_first(next_sender, DESCRIPTION_STREAM, position)
     {
-        if let Some(row) = sum_dealings(job, assignment, challenge, readers, position, bytes) {
+        if let Some(row) = sum_dealings(assignment, challenge, readers, position, bytes) {
             return Ok(row);
         }
         next_sender = AuditorId(sender.0 + 1);
@@ -171,7 +193,6 @@ fn receive_row(
 }
 
 fn sum_dealings(
-    job: &Job,
     assignment: &Assignment<'_>,
     challenge: &Challenge,
     readers: &mut DealingReaders<'_>,
@@ -181,7 +202,7 @@ fn sum_dealings(
     let description: Description = codec::decode(description_bytes).ok()?;
     let (old_holders, dealers) = assignment.find_dealers(&description.info)?;
     let mut firms: ArrayVec<_, COMMITTEE_SIZE> =
-        dealers.iter().map(|&(_, id)| job.network.get_firm(id)).collect();
+        dealers.iter().map(|&(_, id)| assignment.network.get_firm(id)).collect();
     firms.sort_unstable();
     (firms.is_sorted_by(|left, right| left < right) && description.info.position == position)
         .then_some(())?;
