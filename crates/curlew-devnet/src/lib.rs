@@ -26,7 +26,7 @@ impl curlew_operator::Cluster for LocalCluster {
 
     fn open_gateways(&self) -> anyhow::Result<Gateways> {
         let get_config_file = |name: &str| self.layout().client_config_file(name);
-        Gateways::from_members(self.clone(), self.members().clone(), get_config_file)
+        Gateways::from_members(self.clone(), self.network(), get_config_file)
     }
 
     fn has_ledger_quorum(&self) -> anyhow::Result<bool> {

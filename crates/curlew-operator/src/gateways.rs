@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use curlew_client::{Client, ClientConfig};
+use curlew_messages::Network;
+use curlew_messages::roster::{MemberRecord, Status};
 use curlew_rules::{MemberDirectory, MemberId};
 use futures::future::join_all;
 
@@ -18,6 +20,8 @@ pub struct Gateways<C> {
     members: MemberDirectory,
     /// Indexed by member.
     clients: Vec<Option<Client>>,
+    /// The removed members of a local cluster, whose gateways can stop at any time.
+    leavers: Vec<String>,
     cluster: Option<C>,
 }
 
@@ -27,16 +31,21 @@ impl<C: Cluster> Gateways<C> {
         cluster.open_gateways()
     }
 
-    /// Loads the credentials of all `members` of `cluster`. `get_config_file` maps a member's name to its
-    /// client configuration.
+    /// Loads the credentials of the members of `cluster` that `network` has not retired. `get_config_file`
+    /// maps a member's name to its client configuration.
     pub fn from_members(
         cluster: C,
-        members: MemberDirectory,
+        network: &Network,
         get_config_file: impl Fn(&str) -> PathBuf,
     ) -> anyhow::Result<Self> {
-        let load = |name: &String| load_client(&get_config_file(name)).map(Some);
-        let clients = members.names().iter().map(load).collect::<anyhow::Result<_>>()?;
-        Ok(Self { members, clients, cluster: Some(cluster) })
+        let (mut clients, mut leavers) = (Vec::new(), Vec::new());
+        for (_, MemberRecord { name, status, .. }) in network.member_records() {
+            let client = (*status != Status::Retired).then(|| load_client(&get_config_file(name)));
+            clients.push(client.transpose()?);
+            leavers.extend((*status != Status::Active).then(|| name.clone()));
+        }
+        let members = MemberDirectory::clone(network.member_directory());
+        Ok(Self { members, clients, leavers, cluster: Some(cluster) })
     }
 
     /// Loads the credentials in `config_files`, and asks the first gateway for the membership.
@@ -45,8 +54,12 @@ impl<C: Cluster> Gateways<C> {
             config_files.iter().map(|file| load_client(file)).collect::<Result<_, _>>()?;
         let first_client = clients.first().context("no client configuration")?;
         let members = MemberDirectory::new(first_client.list_members().await?)?;
-        let mut gateways =
-            Self { clients: vec![None; members.member_count()], members, cluster: None };
+        let mut gateways = Self {
+            clients: vec![None; members.member_count()],
+            members,
+            leavers: Vec::new(),
+            cluster: None,
+        };
         for client in clients {
             let member = gateways.find_member(client.get_member())?;
             gateways.clients[usize::from(member.0)] = Some(client);
@@ -81,8 +94,10 @@ impl<C: Cluster> Gateways<C> {
     /// Returns the client of `member`'s gateway.
     pub fn get_client(&self, member: MemberId) -> anyhow::Result<&Client> {
         let index = usize::from(member.0);
-        self.clients[index].as_ref().with_context(|| {
-            format!("the configuration has no credentials for {}", self.members.names()[index])
+        let name = &self.members.names()[index];
+        self.clients[index].as_ref().with_context(|| match self.leavers.contains(name) {
+            true => format!("{name} has left the network"),
+            false => format!("the configuration has no credentials for {name}"),
         })
     }
 
@@ -99,7 +114,9 @@ impl<C: Cluster> Gateways<C> {
             anyhow::Ok((status.ledger_height, client))
         }))
         .await;
-        let reader = results.iter().flatten().max_by_key(|(height, _)| height);
+        let reader = results.iter().flatten().max_by_key(|(height, client)| {
+            (self.leavers.iter().all(|name| name != client.get_member()), height)
+        });
         if let Some(&(_, client)) = reader {
             return Ok(client.clone());
         }

@@ -3,6 +3,7 @@
 mod preview;
 pub mod synthetic;
 
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -20,7 +21,6 @@ use serde::Serialize;
 
 use self::synthetic::{generate_limit_rows, generate_sanctions_keys};
 use crate::Cluster;
-use crate::gateways::Gateways;
 use crate::operators::Operators;
 use crate::output::{Format, RowWriter};
 
@@ -66,7 +66,8 @@ impl PolicyUpdate {
             .zip(keys)
             .context("no policy is in force, so give both --limits and --sanctions")?;
         let size_class = self.minimum_size_class.or(current.map(Policy::minimum_size_class));
-        let limit_rows = limit_rows.iter().copied();
+        let kept_rows = current.map(|current| list_leavers_rows(current, limit_rows));
+        let limit_rows = limit_rows.iter().copied().chain(kept_rows.unwrap_or_default());
         let policy =
             Policy::new(member_count, limit_rows, keys, size_class.unwrap_or(SizeClass::Two))?;
         let exempt_keys =
@@ -81,6 +82,21 @@ impl PolicyUpdate {
         update.sanctions_keys.get_or_insert_with(generate_sanctions_keys);
         update.apply_to_policy(member_count, None)
     }
+}
+
+/// Returns the limit rows of `current` that name a removed member and that `new_rows` do not replace.
+/// Its open dates and the re-audits of its payments still read them.
+fn list_leavers_rows(current: &Policy, new_rows: &[LimitRow]) -> Vec<LimitRow> {
+    let is_removed = |member: MemberId| current.eligibilities()[usize::from(member.0)].is_removed;
+    let scopes: BTreeSet<_> = new_rows.iter().map(LimitRow::scope).collect();
+    let currencies: BTreeSet<_> = new_rows.iter().map(|row| row.currency).collect();
+    // A row in a currency that the new limits drop would keep that currency open to payments.
+    let is_kept = |row: &LimitRow| {
+        [row.member, row.counterparty].into_iter().flatten().any(is_removed)
+            && currencies.contains(&row.currency)
+            && !scopes.contains(&row.scope())
+    };
+    current.limit_rows().iter().copied().filter(is_kept).collect()
 }
 
 /// The output of `curlew policy set`.
@@ -155,8 +171,11 @@ impl PolicyPlan {
         let previous = operators.session.ledger.policy();
         let previous = previous.map(|loaded| (loaded.id.version, loaded.compiled.policy().clone()));
         let current = previous.as_ref().map(|(_, policy)| &**policy);
-        let policy =
-            update.apply_to_policy(operators.network().genesis().members.len(), current)?;
+        let eligibilities = operators.network().list_eligibilities();
+        let mut policy = update.apply_to_policy(eligibilities.len(), current)?;
+        if policy.eligibilities() != eligibilities {
+            policy = policy.replace_members(&eligibilities)?;
+        }
         let check_change = |current: &Policy| {
             ensure!(
                 minute_count == 0
@@ -213,14 +232,14 @@ pub async fn change_policy(
     if let Some(loaded) = operators.session.ledger.policy() {
         plan.policy = Policy::clone(loaded.compiled.policy());
     }
-    if let Some(cluster) = &operators.cluster {
-        wait_for_version(&cluster.open_gateways()?, version).await;
-    }
+    wait_for_gateways(operators.cluster.as_ref(), version).await?;
     Ok(plan.summarize_change(version))
 }
 
-/// A gateway that lags only delays its own payments, so the timeout is not an error.
-async fn wait_for_version(gateways: &Gateways<impl Cluster>, version: u64) {
+/// Waits until the running gateways of a local `cluster` have loaded policy `version`. A gateway that lags
+/// only delays its own payments, so the timeout is not an error.
+pub async fn wait_for_gateways(cluster: Option<&impl Cluster>, version: u64) -> anyhow::Result<()> {
+    let Some(gateways) = cluster.map(Cluster::open_gateways).transpose()? else { return Ok(()) };
     let waits = gateways.iter_clients().map(async |client| {
         while client.get_status().await.is_ok_and(|status| status.policy_version < version) {
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -229,6 +248,7 @@ async fn wait_for_version(gateways: &Gateways<impl Cluster>, version: u64) {
     if tokio::time::timeout(PROPAGATION_TIMEOUT, join_all(waits)).await.is_err() {
         print_notice!("warning: a gateway has not loaded policy version {version} yet");
     }
+    Ok(())
 }
 
 /// Reads sanctions lists, and reports on stderr what each holds.
@@ -300,6 +320,23 @@ mod tests {
             expected
         );
         assert!(update.apply_to_policy(3, None).is_err());
+    }
+
+    #[test]
+    fn new_limits_keep_the_rows_of_a_removed_member_unless_they_replace_them() {
+        let mut eligibilities = [curlew_rules::Eligibility::UNRESTRICTED; 3];
+        eligibilities[2].is_removed = true;
+        let previous = Policy::new(3, generate_limit_rows(3), [], SizeClass::Two).unwrap();
+        let previous = previous.replace_members(&eligibilities).unwrap();
+        let [default_row, leaver_row, ..] = generate_limit_rows(3)[..] else { unreachable!() };
+        let changed_row = LimitRow { daily_limit: 1, ..leaver_row };
+        for (rows, expected) in
+            [(vec![default_row], leaver_row), (vec![default_row, changed_row], changed_row)]
+        {
+            let update = PolicyUpdate { limit_rows: Some(rows), ..PolicyUpdate::default() };
+            let next = update.apply_to_policy(3, Some(&previous)).unwrap();
+            assert_eq!(next.limit_rows(), [default_row, expected]);
+        }
     }
 
     #[test]

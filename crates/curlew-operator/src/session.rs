@@ -121,16 +121,11 @@ impl Session {
     }
 
     /// Uploads `policy`, approves it as the next version for each firm, and returns its version once
-    /// it is in force. A policy that is in force already keeps its version.
+    /// it is in force. A policy that is in force already keeps its version. It gets the roster's members.
     ///
     /// If another version comes into force meanwhile, only the parts that `policy` changed are proposed
     /// on top of it. It is an error if that version gave one of them another content.
     pub async fn set_policy(&mut self, policy: &Policy) -> anyhow::Result<u64> {
-        let (actual, expected) =
-            (policy.member_count(), self.ledger.network().genesis().members.len());
-        if actual != expected {
-            bail!("the policy covers {actual} members, expected {expected}");
-        }
         let revision = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
         // The version that was proposed last, and when to repeat the proposal.
         let mut proposal = (0, 0);
@@ -154,6 +149,10 @@ impl Session {
                 })?;
                 policy = Cow::Owned(remainder.merge_policies(&policy, current)?);
                 base = Some(current.clone());
+            }
+            let eligibilities = self.ledger.network().list_eligibilities();
+            if policy.eligibilities() != eligibilities {
+                policy = Cow::Owned(policy.replace_members(&eligibilities)?);
             }
             let (in_force, now_ms) =
                 (self.ledger.policy().map(|loaded| loaded.id), self.ledger.now_ms());

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use curlew_client::ClientConfig;
 use curlew_messages::Network;
+use curlew_messages::roster::Status;
 use curlew_node::config::{AuditorConfig, GatewayConfig, LedgerConfig};
 
 use super::files::{read_toml, update_toml, write_json};
@@ -55,7 +56,7 @@ pub fn assign_addresses(layout: &Layout, network: &Network) -> anyhow::Result<Po
             }
         })?;
     }
-    for member in &genesis.members {
+    for (_, member) in network.member_records().filter(|(_, it)| it.status != Status::Retired) {
         let nodes = layout.list_gateways(&member.name);
         let mut link_addresses = vec![SocketAddr::from(([0; 4], 0)); nodes.len()];
         let links: Vec<_> = link_addresses.iter_mut().map(&mut take_address).collect();

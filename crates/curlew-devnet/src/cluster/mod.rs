@@ -5,6 +5,7 @@ mod affinity;
 mod distance;
 mod firms;
 mod keys;
+mod members;
 pub mod monitoring;
 mod operations;
 mod ports;
@@ -42,7 +43,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub struct LocalCluster {
     layout: Layout,
     network: Network,
-    members: MemberDirectory,
     nodes: Vec<Node>,
     /// By node name; the other nodes run the current executable.
     executables: HashMap<String, PathBuf>,
@@ -63,10 +63,8 @@ impl LocalCluster {
         );
         let layout = Layout(directory.canonicalize()?);
         let genesis = load_genesis(&layout.genesis_file())?;
-        let members = genesis.create_member_directory()?;
         let network = roster::load_latest_roster(&layout, Network::new(genesis)?);
         Ok(Self {
-            members,
             nodes: layout.list_nodes(&network),
             network,
             layout,
@@ -101,9 +99,9 @@ impl LocalCluster {
         &self.network
     }
 
-    /// The members.
+    /// The members, removed ones included.
     pub fn members(&self) -> &MemberDirectory {
-        &self.members
+        self.network.member_directory()
     }
 
     /// The ledger nodes, the auditors and the gateways, in that order, without retired ones.

@@ -55,7 +55,7 @@ impl LocalCluster {
                 Operators::from_cluster(Self::open(&self.layout.0)?, STARTUP_TIMEOUT).await
             };
             if is_new {
-                let policy = update.apply_to_synthetic_policy(self.members.member_count())?;
+                let policy = update.apply_to_synthetic_policy(self.network.member_count())?;
                 connect().await?.approve_policy(&policy).await?;
                 write_file(&marker_file, "")?;
             }

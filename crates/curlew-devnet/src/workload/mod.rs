@@ -39,6 +39,8 @@ pub struct WorkloadOptions {
 pub struct Workload {
     options: WorkloadOptions,
     members: MemberDirectory,
+    /// The members that can be a party on the settlement date, by descending share of the traffic.
+    eligible_members: Vec<MemberId>,
     policy: Arc<Policy>,
     /// The seed after mixing, so that consecutive seeds share no payment.
     stream_id: u64,
@@ -61,11 +63,16 @@ impl Workload {
         currencies.sort_by_key(|currency| {
             DEFAULT_LIMITS.iter().take_while(|(common, _)| common != currency).count()
         });
+        let eligible_members: Vec<_> = ((0..=u8::MAX).map(MemberId).zip(policy.eligibilities()))
+            .take(members.member_count())
+            .filter_map(|(member, it)| it.includes(options.settlement_date).then_some(member))
+            .collect();
         let create_zipf = |count| WeightedIndex::new((1..=count).map(|rank| 1.0 / rank as f64));
         Ok(Self {
             stream_id: SmallRng::seed_from_u64(options.seed).random(),
             settlement_date: options.settlement_date.to_string(),
-            member_ranks: create_zipf(members.member_count())?,
+            member_ranks: create_zipf(eligible_members.len())?,
+            eligible_members,
             currency_ranks: create_zipf(currencies.len())?,
             party_ranks: Zipf::new(PARTY_COUNT, 1.0)?,
             currencies,
@@ -85,7 +92,7 @@ impl Workload {
         let (member, mut rng) = self.start_payment(index);
         let counterparty = loop {
             let candidate = self.sample_member(&mut rng);
-            if candidate != member || self.members.member_count() == 1 {
+            if candidate != member || self.eligible_members.len() == 1 {
                 break candidate;
             }
         };
@@ -112,7 +119,7 @@ impl Workload {
     }
 
     fn sample_member(&self, rng: &mut SmallRng) -> MemberId {
-        MemberId(rng.sample(&self.member_ranks) as u8)
+        self.eligible_members[rng.sample(&self.member_ranks)]
     }
 
     fn add_parties(&self, rng: &mut SmallRng, record: &mut PaymentRecord) {

@@ -45,6 +45,27 @@ impl<A: Archive> PolicyHistory<'_, A> {
         height: u64,
         policy: PolicyId,
     ) -> Result<Vec<u8>, RecoveryError> {
+        let error = match self.find_upload(height, policy).await {
+            Err(error @ RecoveryError::UploadNotFound { .. }) => error,
+            result => return result,
+        };
+        // The version after a change of members is the latest uploaded one with the roster's members.
+        for version in (1..policy.version).rev() {
+            let Some((base_height, base)) = self.find_activation(version).await? else { continue };
+            let content = match self.find_upload(base_height, base).await {
+                Err(RecoveryError::UploadNotFound { .. }) => continue,
+                result => result?,
+            };
+            let eligibilities = self.read_network_before(height).await?.list_eligibilities();
+            let derived =
+                Policy::decode(&content).and_then(|it| it.replace_members(&eligibilities));
+            let derived = derived.ok().filter(|derived| derived.digest() == policy.digest);
+            return derived.map(|derived| derived.encode()).ok_or(error);
+        }
+        Err(error)
+    }
+
+    async fn find_upload(&self, height: u64, policy: PolicyId) -> Result<Vec<u8>, RecoveryError> {
         // The ledger takes uploads only for the version after the one in force.
         let lowest_height = self.find_first_height(policy.version - 1).await?;
         let mut search = UploadSearch::new(policy);

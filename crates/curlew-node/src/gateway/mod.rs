@@ -131,7 +131,7 @@ async fn serve_gateway(
     let monitor = Monitor::start(config.node.monitoring_address, registry).await?;
     let hooks = Hooks::start(&identity, &config.node.data_directory)?;
     let roster = RosterUpdater::start(&identity, endpoint.clone(), &config.node.data_directory);
-    let directory = roster.subscribe_members();
+    let (directory, mut networks) = (roster.subscribe_members(), roster.subscribe());
     let (advice_sender, advice_commands) = mpsc::unbounded_channel();
     let (driver, handle) =
         Driver::new(hooks, gateway, endpoint, replica_endpoint, advice_sender, roster);
@@ -181,6 +181,10 @@ async fn serve_gateway(
         result = drain => result,
         Err(error) = advice_writer => Err(error.into()),
         result = tokio::spawn(driver.run(events, monitor, poll_interval)) => Ok(result??),
+        true = async { networks.wait_for(|it| !it.is_current(NodeId::Gateway(member))).await.is_ok() } => {
+            info!("the member has left the network, so its gateway stops");
+            Ok(())
+        }
         result = storage.supervise_stores(has_complete_index) => result,
     }
 }

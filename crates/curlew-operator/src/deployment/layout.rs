@@ -175,7 +175,8 @@ impl Layout {
         let auditors = auditors.filter_map(|(_, auditor, _)| {
             Some(self.describe_auditor(&auditor.name, &network.get_firm_record(auditor.firm)?.name))
         });
-        let members = network.genesis().members.iter().filter(|_| is_selected(Status::Active));
+        let members =
+            network.member_records().map(|(_, it)| it).filter(|it| is_selected(it.status));
         let gateways = members.flat_map(|member| self.list_gateways(&member.name));
         ledgers.chain(auditors).chain(gateways).collect()
     }

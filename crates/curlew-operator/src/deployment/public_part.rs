@@ -80,7 +80,6 @@ pub fn assemble_genesis(parts: Vec<PublicPart>, parameters: Parameters) -> anyho
     let genesis =
         Genesis { version: GENESIS_VERSION, firms, auditors: all_auditors, members, parameters };
     genesis.validate()?;
-    genesis.create_member_directory()?;
     Ok(genesis)
 }
 

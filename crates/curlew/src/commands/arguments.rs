@@ -12,7 +12,7 @@ use curlew_formats::{
 };
 use curlew_messages::genesis::{MAX_AUDITOR_COUNT, MAX_FIRM_COUNT};
 use curlew_messages::shards::MAX_REPLICA_COUNT;
-use curlew_node::config::{ConfigFile, OperatorConfig, load_genesis};
+use curlew_node::config::{ConfigFile, OperatorConfig};
 use curlew_operator::ledger_reader::LedgerReader;
 use curlew_rules::{MAX_MEMBER_COUNT, MemberDirectory, SizeClass};
 
@@ -96,13 +96,12 @@ pub struct OperatorArguments {
 }
 
 impl OperatorArguments {
-    /// Returns the members of the network, without connecting to it.
-    pub fn load_members(&self) -> anyhow::Result<MemberDirectory> {
+    /// Returns the members of the network. For a local cluster it needs no running node.
+    pub async fn load_members(&self) -> anyhow::Result<MemberDirectory> {
         if let Some(directory) = &self.cluster {
             return Ok(LocalCluster::open(directory)?.members().clone());
         }
-        let genesis = load_genesis(&OperatorConfig::load(&self.config[0])?.genesis_file)?;
-        Ok(genesis.create_member_directory()?)
+        Ok(MemberDirectory::clone(self.connect_operators().await?.network().member_directory()))
     }
 
     /// Loads the credentials and connects to the ledger.

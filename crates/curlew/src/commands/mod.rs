@@ -15,6 +15,7 @@ mod firm;
 mod generate;
 mod holders;
 mod maintenance;
+mod member;
 mod node;
 mod payments;
 mod policy;
@@ -84,6 +85,9 @@ enum Command {
     /// Change an audit firm's membership or keys
     #[command(subcommand)]
     Firm(firm::FirmCommand),
+    /// List, add or remove members
+    #[command(subcommand)]
+    Member(member::MemberCommand),
     /// Evaluate stored transactions against the policy in force
     Reaudit(reaudit::ReauditArguments),
     /// Reshare every stored transaction, which makes all earlier shares useless
@@ -220,6 +224,7 @@ async fn run_client_command(command: Command, output: Option<Format>) -> anyhow:
         Command::Gateway(GatewayCommand::RotateKey(arguments)) => {
             rotation::run_gateway_rotation(arguments, table).await
         }
+        Command::Member(command) => member::run_member_command(command, table).await,
         Command::Firm(command) => firm::run_firm_command(command, table).await,
         Command::Reaudit(arguments) => reaudit::run_reaudit(arguments, output).await,
         Command::Refresh(arguments) => maintenance::run_refresh(arguments, table).await,

@@ -42,7 +42,7 @@ pub struct ShowArguments {
 pub async fn run_policy_command(command: PolicyCommand, format: Format) -> anyhow::Result<()> {
     match command {
         PolicyCommand::Set(SetArguments { policy, operators, dry_run: true }) => {
-            let (members, lists) = (operators.load_members()?, policy.read_lists()?);
+            let (members, lists) = (operators.load_members().await?, policy.read_lists()?);
             let update = policy.create_update(&members, &lists)?;
             let plan =
                 PolicyPlan::prepare_update(&mut operators.connect_operators().await?, &update)
@@ -55,7 +55,7 @@ pub async fn run_policy_command(command: PolicyCommand, format: Format) -> anyho
             Ok(())
         }
         PolicyCommand::Set(SetArguments { policy, operators, dry_run: false }) => {
-            let update = policy.read_update(&operators.load_members()?)?;
+            let update = policy.read_update(&operators.load_members().await?)?;
             let change = change_policy(&mut operators.connect_operators().await?, &update).await?;
             Ok(print_object(format, &change)?)
         }
@@ -74,7 +74,7 @@ async fn run_show(
                 .ledger
                 .policy()
                 .context("the firms have not approved a policy")?;
-            let members = operators.network().genesis().create_member_directory()?;
+            let members = (**operators.network().member_directory()).clone();
             (loaded.id.version, loaded.compiled.policy().clone(), members)
         }
         None => {

@@ -302,7 +302,7 @@ fn write_ready_rows(
         return Ok(());
     };
     for verdict in std::iter::from_fn(|| reader.pop_verdicts(is_last_block)).flatten() {
-        let member = network.genesis().members.get(usize::from(verdict.member.0));
+        let member = network.get_member_record(verdict.member);
         let cells = [
             verdict.position.into(),
             member.map(|member| member.name.as_str()).into(),
