@@ -29,7 +29,12 @@ pub(crate) fn check_daily_verdicts(
     for (number, checkpoint) in merge_checkpoints(facts, report) {
         while let Some((_, payment)) = unfolded.next_if(|&(&it, _)| it <= checkpoint.last_position)
         {
-            payment.iter().for_each(|payment| evaluator.add_transaction(payment));
+            let Some(payment) = payment else { continue };
+            evaluator.add_transaction(payment);
+            // A party has verdicts on the payment's date, even if it is removed before the close.
+            for member in [payment.member, payment.counterparty] {
+                evaluator.add_leaver(payment.settlement_date, member);
+            }
         }
         if let Some(group) = checkpoint.verdicts.keys().find(|it| closed_dates.contains(&it.date)) {
             let description = format!("checkpoint {number} judges {group:?} after its day close");
@@ -63,6 +68,8 @@ fn list_errors(
     evaluator: &mut DailyEvaluator,
 ) -> Vec<String> {
     let closed_date = checkpoint.closed_date;
+    // A history does not show which dates had unsettled transactions when a member was removed.
+    checkpoint.verdicts.keys().for_each(|group| evaluator.add_leaver(group.date, group.member));
     let finals = closed_date.map(|date| evaluator.close_day(policy, date)).unwrap_or_default();
     let mut errors = Vec::new();
     for (&Group { date, currency, member }, verdict) in &checkpoint.verdicts {

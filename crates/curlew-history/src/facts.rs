@@ -114,10 +114,17 @@ impl<'a> Facts<'a> {
             Event::Fault(fault) => Some((get_interval(record), fault)),
             _ => None,
         });
+        let new_members =
+            BTreeMap::from_iter(records.iter().filter_map(|record| match &record.event {
+                Event::MemberAdmission { member, name } => Some((member, name)),
+                _ => None,
+            }));
+        let names =
+            genesis.members.iter().map(|member| &member.name).chain(new_members.into_values());
         let mut facts = Self {
             genesis,
             auditors: genesis.auditors.iter().chain(joiners).collect(),
-            members: genesis.create_member_directory()?,
+            members: MemberDirectory::new(names)?,
             policies: BTreeMap::new(),
             payments: BTreeMap::new(),
             observations: BTreeMap::new(),
@@ -172,7 +179,10 @@ impl<'a> Facts<'a> {
     fn add_record(&mut self, record: &'a Record) -> Result<(), HistoryError> {
         let time = get_interval(record);
         match &record.event {
-            Event::Genesis(_) | Event::Admission(_) | Event::Fault(_) => return Ok(()),
+            Event::Genesis(_)
+            | Event::Admission(_)
+            | Event::MemberAdmission { .. }
+            | Event::Fault(_) => return Ok(()),
             &Event::Policy { version, ref content } => {
                 let policy = Policy::decode(content);
                 self.policies

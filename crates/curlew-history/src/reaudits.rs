@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_messages::certificate::FinalVerdict;
 use curlew_messages::maintenance::reaudit::{ReauditCertificate, Rule};
-use curlew_rules::{Outcome, Payment, Policy};
+use curlew_rules::{Payment, Policy};
 
 use crate::facts::{AcceptedPayments, Facts};
 use crate::{Event, PROMISED_COMMITTEE_SIZE, Promise, ReauditResult, Report};
@@ -66,10 +66,9 @@ fn evaluate_rule(rule: Rule, policy: &Policy, payment: Option<&Payment>) -> bool
         Rule::Sanctions => {
             !policy.get_screening_keys(payment).iter().any(|&key| policy.is_listed(key))
         }
-        Rule::CounterpartyLimit => matches!(
-            policy.evaluate(payment),
-            Ok(Outcome::WellFormed { counterparty_limit: true, .. })
-        ),
+        Rule::CounterpartyLimit => {
+            policy.get_payment_limit(payment).is_ok_and(|limit| payment.amount <= limit)
+        }
     })
 }
 

@@ -36,6 +36,13 @@ pub enum Event {
     Genesis(Box<Genesis>),
     /// An auditor that joined after the genesis.
     Admission(Box<Auditor>),
+    /// A member that joined after the genesis.
+    MemberAdmission {
+        /// Its index.
+        member: curlew_rules::MemberId,
+        /// Its name.
+        name: String,
+    },
     /// A policy version that was proposed to take effect.
     Policy {
         /// The version.

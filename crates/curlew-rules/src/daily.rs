@@ -67,11 +67,9 @@ impl DailyEvaluator {
         }
     }
 
-    /// Records the removal of `member`. It keeps its verdicts on the days that have transactions.
-    pub fn remove_member(&mut self, member: MemberId) {
-        for day in self.days.values_mut() {
-            day.leavers.insert(member);
-        }
+    /// Records that `date` had transactions when `member` was removed, so that it keeps its verdicts.
+    pub fn add_leaver(&mut self, date: SettlementDate, member: MemberId) {
+        self.days.entry(date).or_default().leavers.insert(member);
     }
 
     /// Evaluates `daily_exposure` on the payments added so far.

@@ -312,7 +312,8 @@ impl Policy {
         })
     }
 
-    fn get_payment_limit(&self, payment: &Payment) -> Result<u64, PaymentError> {
+    /// Returns the counterparty limit of `payment`, whether or not its members are still eligible.
+    pub fn get_payment_limit(&self, payment: &Payment) -> Result<u64, PaymentError> {
         for (field, id) in [("member", payment.member), ("counterparty", payment.counterparty)] {
             if usize::from(id.0) >= self.member_count {
                 return Err(PaymentError::new(field, PaymentFault::UnknownMember));

@@ -78,7 +78,7 @@ fn restricted_members_have_one_encoding() {
 fn member_has_daily_verdicts_exactly_on_the_dates_on_which_it_could_receive() {
     let ([_, policy], mut evaluator) = (create_policies(), DailyEvaluator::default());
     evaluator.add_transaction(&create_payment(MemberId(0), MemberId(1), FIRST_DATE.0 - 1));
-    evaluator.remove_member(LEAVER);
+    evaluator.add_leaver(SettlementDate(FIRST_DATE.0 - 1), LEAVER);
     evaluator.add_transaction(&create_payment(MemberId(0), MemberId(1), FIRST_DATE.0));
     for (date, expected) in [(FIRST_DATE.0 - 1, [0, 1, LEAVER.0]), (FIRST_DATE.0, [0, 1, JOINER.0])]
     {

@@ -121,8 +121,10 @@ impl Simulation {
     }
 
     pub(crate) fn start_auditor(&mut self, id: AuditorId) {
-        let (network, keystore) =
-            (self.get_initial_network(id), self.fixture.get_keystore(NodeId::Auditor(id)));
+        let (network, keystore) = (
+            self.get_initial_network(NodeId::Auditor(id)),
+            self.fixture.get_keystore(NodeId::Auditor(id)),
+        );
         let behaviour = match self.config.planted_bug {
             Some(PlantedBug::CorruptedAnswers) => Some(AuditorBehaviour::WrongAnswers),
             Some(PlantedBug::FalseVotes) => Some(AuditorBehaviour::WrongVotes),

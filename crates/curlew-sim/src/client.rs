@@ -87,7 +87,7 @@ impl Simulation {
     ) -> Vec<usize> {
         let indices = (self.client.payments.len()..).take(payment_count);
         for index in indices.clone() {
-            let (members, random) = (&self.fixture.members, &mut self.scheduler.random);
+            let (members, random) = (&self.list_known_members(member), &mut self.scheduler.random);
             let record = workload::create_payment(
                 members,
                 member,
@@ -149,7 +149,7 @@ impl Simulation {
         // A member's processes count as one gateway, as they do behind a load balancer.
         let replica = self.choose_replica(gateway)?;
         let page = self.read_page(replica, from)?;
-        let gateway = self.fixture.network.get_name(NodeId::Gateway(gateway));
+        let gateway = self.network().get_name(NodeId::Gateway(gateway));
         self.record_event(HistoryEvent::Listing { gateway, from, page: page.clone() });
         Some(page)
     }
@@ -158,7 +158,7 @@ impl Simulation {
     pub fn request_certificate(&mut self, gateway: MemberId, position: u64) -> Option<Certificate> {
         let replica = self.choose_replica(gateway)?;
         let assembled = self.assemble_certificate(replica, position)?;
-        let gateway = self.fixture.network.get_name(NodeId::Gateway(gateway));
+        let gateway = self.network().get_name(NodeId::Gateway(gateway));
         let certificate = Box::new(assembled.clone());
         self.record_event(HistoryEvent::Certificate { gateway, position, certificate });
         Some(assembled)
@@ -196,8 +196,8 @@ impl Simulation {
         for member in self.list_members() {
             self.submit_due_payments(member);
         }
-        let random = &mut self.scheduler.random;
-        let gateway = MemberId(random.random_range(0..self.config.member_count as u8));
+        let (member_count, random) = (self.network().member_count(), &mut self.scheduler.random);
+        let gateway = MemberId(random.random_range(0..member_count as u8));
         let position = random.random_range(0..=self.truth.get_next_position());
         let needs_certificate = random.random_ratio(1, 25);
         if !self.client.payments.is_empty() {

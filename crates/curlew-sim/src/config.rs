@@ -20,10 +20,15 @@ pub struct Config {
     pub auditor_counts: Vec<usize>,
     /// The firm of each auditor that may join later, in the order of admission.
     pub spare_auditor_firms: Vec<FirmId>,
-    /// The number of members.
+    /// The number of members in the genesis.
     pub member_count: usize,
     /// The number of gateway processes of the first member. The others have one.
     pub replica_count: usize,
+    /// The number of members that may join later.
+    pub spare_member_count: usize,
+    /// A member that submits nothing in a random run, since its gateway may be gone before the run's
+    /// last lookups.
+    pub receive_only_member: Option<MemberId>,
     /// The greatest usual delay of a frame. One frame in 100 takes up to 20 times as long.
     pub max_link_delay_ms: u64,
     /// The greatest usual duration of a disk sync or a gateway job, with the same outliers.
@@ -57,6 +62,8 @@ impl Config {
             spare_auditor_firms: Vec::new(),
             member_count: 3,
             replica_count: 1,
+            spare_member_count: 0,
+            receive_only_member: None,
             max_link_delay_ms: 5,
             max_work_delay_ms: 5,
             block_interval_ms: 50,

@@ -32,7 +32,7 @@ impl Simulation {
             admitted.revisions[0],
             &admitted.states,
         );
-        let name = self.fixture.network.get_name(NodeId::Gateway(member));
+        let name = self.network().get_name(NodeId::Gateway(member));
         let balances = [statement.opening_balance, statement.closing_balance];
         self.record_event(HistoryEvent::Statement {
             record: Box::new(StatementRecord::new(&name, currency, settlement_date, balances)),
@@ -77,8 +77,7 @@ impl Simulation {
 
     /// Whether every running gateway knows that the totals of `date` are fixed.
     pub fn has_fixed_totals(&self, date: SettlementDate) -> bool {
-        let members = (0..=u8::MAX).map(MemberId).take(self.config.member_count);
-        let mut running = members.filter(|&member| self.get_gateway(member).is_some());
+        let mut running = self.list_members().filter(|&member| self.get_gateway(member).is_some());
         running.all(|member| self.get_day_status(member, date) > DayStatus::CutOff)
     }
 
@@ -94,7 +93,7 @@ impl Simulation {
         self.client.ended_date_count += 1;
         self.attest_time(WallTime::from_date(self.client.get_date(), 0));
         self.approve_motion(&Motion::CutOffDay(date));
-        for member in self.list_honest_members() {
+        for member in self.list_honest_senders() {
             let files_statement = self.scheduler.random.random_ratio(5, 6);
             unfiled_groups.extend(files_statement.then_some(Group { date, currency, member }));
         }
@@ -138,7 +137,7 @@ impl Simulation {
     pub(crate) fn submit_late_payment(&mut self, member: MemberId) {
         let payment_id = format!("p{}", self.client.payments.len());
         let date = SettlementDate(self.client.get_date().0 - 1);
-        let (members, random) = (&self.fixture.members, &mut self.scheduler.random);
+        let (members, random) = (&self.list_known_members(member), &mut self.scheduler.random);
         let record = workload::create_payment(members, member, payment_id, date, random);
         self.submit_record(record);
     }

@@ -13,7 +13,7 @@ use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::{AuditorId, FirmId, GENESIS_VERSION, Genesis, Parameters};
 use curlew_messages::roster::RosterChange;
 use curlew_messages::{Network, NodeId, codec, genesis};
-use curlew_rules::{MemberDirectory, MemberId, Policy};
+use curlew_rules::{MemberDirectory, MemberId, Policy, SettlementDate};
 
 use crate::Config;
 
@@ -21,9 +21,9 @@ use crate::Config;
 pub struct Fixture {
     /// The membership at the genesis.
     pub network: Arc<Network>,
-    /// The same with every spare auditor added.
+    /// The same with every spare auditor and member added.
     pub extended_network: Network,
-    /// The names of the members.
+    /// The names of the members, spare ones included.
     pub members: MemberDirectory,
     /// The signer of blocks.
     pub beacon: SimulatedBeacon,
@@ -60,24 +60,29 @@ impl Fixture {
                 consensus_address: String::new(),
             });
         }
-        let members: Vec<_> = (0..config.member_count as u8)
+        let mut members: Vec<_> = (0..(config.member_count + config.spare_member_count) as u8)
             .map(|index| genesis::Member {
                 name: format!("m{:02}", index + 1),
                 public_key: add_identity(NodeId::Gateway(MemberId(index))),
             })
             .collect();
-        let additions: Vec<_> = (auditors.len() as u16..)
-            .zip(&config.spare_auditor_firms)
-            .map(|(index, &firm)| {
-                RosterChange::AddAuditor(genesis::Auditor {
-                    name: format!("f{:02}-s{index}", firm.0 + 1),
-                    firm,
-                    public_key: add_identity(NodeId::Auditor(AuditorId(index))),
-                    address: "simulated:1".into(),
+        let spare_members = members.split_off(config.member_count).into_iter();
+        let additions: Vec<_> =
+            (auditors.len() as u16..)
+                .zip(&config.spare_auditor_firms)
+                .map(|(index, &firm)| {
+                    RosterChange::AddAuditor(genesis::Auditor {
+                        name: format!("f{:02}-s{index}", firm.0 + 1),
+                        firm,
+                        public_key: add_identity(NodeId::Auditor(AuditorId(index))),
+                        address: "simulated:1".into(),
+                    })
                 })
-            })
-            .collect();
-        let directory = MemberDirectory::new(members.iter().map(|member| &member.name));
+                .chain(spare_members.map(|member| RosterChange::AddMember {
+                    member,
+                    first_date: SettlementDate(0),
+                }))
+                .collect();
         let Config { schedule, day_windows, .. } = *config;
         let parameters = Parameters { schedule, day_windows, ..Parameters::default() };
         let genesis = Genesis { version: GENESIS_VERSION, firms, auditors, members, parameters };
@@ -88,8 +93,8 @@ impl Fixture {
         let extended_network = network.apply_changes(&additions).expect("the firms exist");
         Self {
             network,
+            members: MemberDirectory::clone(extended_network.member_directory()),
             extended_network,
-            members: directory.expect("the names are distinct"),
             beacon,
             keystores,
         }

@@ -132,12 +132,13 @@ impl Simulation {
     pub(crate) fn start_gateway(&mut self, gateway: NodeId) {
         let (member, own) = gateway.as_replica().expect("the node is a gateway");
         let replicas = ReplicaConfig { own, count: self.config.list_replicas(member).len() };
+        let network = self.get_initial_network(NodeId::Gateway(member));
         let node = self.gateways.get_mut(&gateway).expect("the node is a gateway");
         if node.cheater.is_none() {
             node.cheater = self.config.faulty_members.get(&member).copied().map(FaultyMember::new);
         }
         let keys = self.fixture.get_member_keys(member);
-        let (network, nonce) = (self.fixture.network.clone(), Tag(self.scheduler.random.random()));
+        let nonce = Tag(self.scheduler.random.random());
         let machine = Gateway::new(network, member, replicas, keys, node.get_index(), nonce);
         node.machine = Some(machine.expect("a prefix of the writes is a valid index"));
     }
@@ -230,7 +231,7 @@ impl Simulation {
         let listed = page.transactions.into_iter().filter(|it| !it.is_pending() || !omits_pending);
         let transactions = listed.map(|listed @ ListedTransaction { member, outcome, .. }| {
             let outcome = if lists_passes { outcome.and(Some(Outcome::PASS)) } else { outcome };
-            let name = self.fixture.network.get_name(NodeId::Gateway(member));
+            let name = self.network().get_name(NodeId::Gateway(member));
             ListedTransaction { outcome, ..listed }.to_transaction(name)
         });
         Some(VerdictPage { transactions: transactions.collect(), next: page.next })

@@ -25,6 +25,7 @@ mod ledger_host;
 mod ledger_node;
 mod links;
 mod maintenance;
+mod members;
 mod membership;
 mod mempool;
 mod privacy;

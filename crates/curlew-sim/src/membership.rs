@@ -34,15 +34,16 @@ impl Simulation {
         self.approve_motion(&Motion::ChangeAuditors(change));
     }
 
-    /// Returns the roster that the process of `auditor` starts with: the genesis, or for an auditor
+    /// Returns the roster that the process of `node` starts with: the genesis, or for a node
     /// that joined later, the latest one.
-    pub(crate) fn get_initial_network(&self, auditor: AuditorId) -> Arc<Network> {
-        let is_founder = self.fixture.network.is_current(NodeId::Auditor(auditor));
+    pub(crate) fn get_initial_network(&self, node: NodeId) -> Arc<Network> {
+        let is_founder = self.fixture.network.is_current(node);
         if is_founder { &self.fixture.network } else { self.network() }.clone()
     }
 
-    /// Starts the auditors that the last block admitted, and stops those that it retired.
+    /// Starts the nodes that the last block admitted, and stops those that it retired.
     pub(crate) fn apply_roster(&mut self, previous: &Network) {
+        self.record_derived_policy();
         let network = self.network().clone();
         if network.roster_id() == previous.roster_id() {
             return;
@@ -51,16 +52,22 @@ impl Simulation {
             let node = NodeId::Auditor(id);
             if previous.get_status(node).is_none() {
                 self.record_event(HistoryEvent::Admission(Box::new(auditor.clone())));
-                self.get_process(node).crash_count -= 1;
-                if self.get_process(node).crash_count == 0 {
-                    self.start_node(node);
-                }
+                self.start_admitted_node(node);
             }
             if status == Status::Retired && previous.get_status(node) != Some(Status::Retired) {
                 self.stop_retired_auditor(id);
             }
         }
+        self.update_gateways(previous, &network);
+        self.repeat_first_policy();
         self.update_connections();
+    }
+
+    pub(crate) fn start_admitted_node(&mut self, node: NodeId) {
+        self.get_process(node).crash_count -= 1;
+        if self.get_process(node).crash_count == 0 {
+            self.start_node(node);
+        }
     }
 
     /// Records each declared loss as a fault that lasts until now.

@@ -73,7 +73,8 @@ impl Simulation {
             patterns.add_bytes(payment.record.amount.as_bytes());
             // The keys of listed parties are public.
             let keys = payment.tagged.payment.screening_keys.iter();
-            for key in keys.filter(|&&key| !self.policies.iter().any(|it| it.is_listed(key))) {
+            let policies = || self.policies.iter().chain(&self.discarded_policies);
+            for key in keys.filter(|&&key| !policies().any(|it| it.is_listed(key))) {
                 patterns.add_number(key.fingerprint);
             }
             payment

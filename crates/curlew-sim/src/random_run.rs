@@ -16,6 +16,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::acceptance_faults::{add_evidence_losses, configure_acceptance_faults};
+use crate::members::add_member_changes;
 use crate::random_jobs::{add_job_liars, add_jobs};
 use crate::random_replicas::add_replica_faults;
 use crate::{Config, DiskState, Fault, FeedBehaviour, PlantedBug, RunResult, Simulation};
@@ -42,6 +43,8 @@ pub(crate) enum Action {
         leavers: Vec<AuditorId>,
         departure: Departure,
     },
+    AddMember(MemberId),
+    RemoveMember(MemberId),
     /// Changes a ledger node's address, which starts an epoch.
     MoveLedgerNode(FirmId),
     /// Submits a payment for the date that has ended last.
@@ -83,7 +86,10 @@ fn run_random_schedule(
     }
     let mut churn_random = ChaCha8Rng::seed_from_u64(seed);
     churn_random.set_stream(2);
-    let churn = draw_churn(&mut config, &mut churn_random);
+    let mut churn = draw_churn(&mut config, &mut churn_random);
+    if churn_random.random_ratio(1, 5) {
+        add_member_changes(&mut config, &mut churn, &mut churn_random);
+    }
     let mut job_random = ChaCha8Rng::seed_from_u64(seed);
     job_random.set_stream(3);
     let has_jobs = job_random.random_ratio(2, 3);
@@ -126,6 +132,10 @@ fn run_random_schedule(
             Action::ChangeAuditors { joiner_count, leavers, departure } => {
                 simulation.change_auditors(joiner_count, &leavers, departure);
             }
+            Action::AddMember(member) => simulation.add_member(member),
+            Action::RemoveMember(member) => {
+                simulation.approve_motion(&Motion::RemoveMember(member))
+            }
             Action::MoveLedgerNode(firm) => {
                 let [ledger_address, consensus_address] =
                     [1, 2].map(|port| format!("host-{time_ms}:{port}"));
@@ -148,7 +158,7 @@ fn run_random_schedule(
     let mut find_withholder = || liars.any(|&it| it == AuditorBehaviour::WithheldAcknowledgements);
     if !(find_withholder() && find_withholder()) {
         let member =
-            *simulation.list_honest_members().choose(&mut random).expect("1 member cheats");
+            *simulation.list_honest_senders().choose(&mut random).expect("1 member cheats");
         simulation.submit_payments(member, 1, usize::MAX);
     }
     simulation.wait_for_quiescence();

@@ -56,6 +56,8 @@ pub struct Simulation {
     pub(crate) declared_losses: Vec<(AuditorId, u64)>,
     /// By version, from 1.
     pub(crate) policies: Vec<Policy>,
+    /// Those that were uploaded, and voided by a change of members.
+    pub(crate) discarded_policies: Vec<Policy>,
     pub(crate) truth: Truth,
     pub(crate) monitor: Monitor,
     pub(crate) generations: Generations,
@@ -109,6 +111,7 @@ impl Simulation {
             faults: Vec::new(),
             declared_losses: Vec::new(),
             policies: Vec::new(),
+            discarded_policies: Vec::new(),
             truth: Truth::default(),
             monitor: Monitor::default(),
             generations: Generations::default(),
@@ -174,8 +177,9 @@ impl Simulation {
         if self.policies.len() as u64 == version {
             return;
         }
-        let policy = create_policy(self.config.member_count, &mut self.scheduler.random);
-        self.set_policy(policy);
+        let eligibilities = self.network().list_eligibilities();
+        let policy = create_policy(eligibilities.len(), &mut self.scheduler.random);
+        self.set_policy(policy.replace_members(&eligibilities).expect("the member count is equal"));
     }
 
     /// Has a quorum of firms approve `policy`. The previous one must be in force.
@@ -293,7 +297,9 @@ impl Simulation {
     }
 
     pub(crate) fn list_members(&self) -> impl Iterator<Item = MemberId> + use<> {
-        (0..self.config.member_count as u8).map(MemberId)
+        let members = self.network().member_records().map(|(member, _)| member);
+        Vec::from_iter(members.filter(|&it| self.network().is_current(NodeId::Gateway(it))))
+            .into_iter()
     }
 
     pub(crate) fn list_honest_members(&self) -> Vec<MemberId> {

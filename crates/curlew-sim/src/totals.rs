@@ -35,7 +35,9 @@ impl Simulation {
 
     pub(crate) fn check_totals(&mut self) {
         for fixed in self.list_held_totals() {
-            for member in self.list_honest_members() {
+            // A date that was fixed before a member joined has no vector for it.
+            let members = self.list_honest_members().into_iter();
+            for member in members.filter(|member| usize::from(member.0) < fixed.member_count) {
                 let is_available = self.generations.is_within_bounds;
                 if is_available {
                     self.run_until(FETCH_TIMEOUT_MS, |it| {

@@ -7,8 +7,8 @@ use super::files::update_toml;
 use super::{LocalCluster, PortReservation};
 
 impl LocalCluster {
-    /// Creates the files of a member under the next free name. The key of an attempt that was not
-    /// admitted is reused.
+    /// Creates the files of a member with one gateway process, under the next free name. The key of an
+    /// attempt that was not admitted is reused.
     pub fn provision_member(&self) -> anyhow::Result<(PublicPart, PortReservation)> {
         let mut names = (self.network.member_count() + 1..).map(|number| format!("m{number:02}"));
         let name =
@@ -17,8 +17,10 @@ impl LocalCluster {
         let addresses = Vec::from_iter(reservation.list_addresses());
         let &[monitoring, web, api] = addresses.first_chunk().expect("there are 3 addresses");
         let config_file = self.layout.describe_gateway(&name).config_file();
-        let gateway = [api, monitoring].map(Endpoint::from_listen_address);
-        let part = provision_member(&self.layout, &MemberPlan { name, gateway, data_root: None })?;
+        // A sole gateway process does not use its replica endpoint.
+        let gateways = vec![[api, monitoring, web].map(Endpoint::from_listen_address)];
+        let plan = MemberPlan { name, gateways, tls_names: Vec::new(), data_root: None };
+        let part = provision_member(&self.layout, &plan)?;
         update_toml(&config_file, |config: &mut GatewayConfig| {
             config.web_listen_address = Some(web)
         })?;

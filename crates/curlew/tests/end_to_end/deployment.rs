@@ -38,7 +38,7 @@ fn format_assemble_arguments<'a>(parties: impl Iterator<Item = &'a str>) -> Stri
 #[test]
 fn separately_initialized_parties_audit_payments_and_change_the_roster() {
     let workspace = Workspace::create();
-    let reservation = PortReservation::allocate(5 * FIRMS.len() + 2 * MEMBERS.len() + 7).unwrap();
+    let reservation = PortReservation::allocate(5 * FIRMS.len() + 2 * MEMBERS.len() + 9).unwrap();
     initialize_parties(&workspace, reservation.list_addresses().next().unwrap().port());
     for party in list_parties() {
         let arguments = format!("genesis install genesis.json --directory {party}");
@@ -132,6 +132,30 @@ fn separately_initialized_parties_audit_payments_and_change_the_roster() {
     let arguments = "status --config f02/operators/f02.toml --output json";
     let status = workspace.run_offline(arguments).expect_json();
     assert_eq!(status["pending_motions"], serde_json::json!([]));
+
+    let arguments = "init member bank-d --directory bank-d --listen-ip 127.0.0.1";
+    workspace
+        .run_offline(&format!("{arguments} --gateway 127.0.0.1:{}", port - 7))
+        .expect_success();
+    workspace
+        .run_offline("genesis install genesis.json --directory bank-d --join")
+        .expect_success();
+    nodes.push(spawn("gateway run --config bank-d/nodes/bank-d/config.toml".into()));
+    for command in
+        ["member add --part bank-d/public.json --first-date 2027-01-08", "member remove m03"]
+    {
+        approve(quorum, command);
+        approve(late_firms, command);
+    }
+    let payments = ["m01", "m03"].map(|it| format!("{it},bank-d,{it},D,C,1.00,EUR,2027-01-08"));
+    workspace.write_payments("joiner.csv", &payments);
+    let arguments = "submit joiner.csv --wait --config bank-d/clients/bank-d.toml --output json";
+    let rows = wait_until("the new gateway has learned of its admission", || {
+        let execution = workspace.run_offline(arguments);
+        (execution.exit_code == Some(0)).then(|| execution.expect_rows())
+    });
+    assert_eq!(select_columns(&rows, &["status"]), [["accepted"], ["refused"]]);
+
     let addresses = format!("--ledger 127.0.0.1:{} --auditor 127.0.0.1:{}", port - 5, port - 2);
     workspace
         .run_offline(&format!("init firm f08 --directory f08 --listen-ip 127.0.0.1 {addresses}"))

@@ -15,6 +15,7 @@ mod gateway_files;
 mod harness;
 mod idempotency;
 mod interruption;
+mod members;
 mod membership;
 mod offline;
 mod operator_reads;

@@ -6,4 +6,5 @@ mod harness;
 mod history;
 mod interruptions;
 mod lost_payments;
+mod members;
 mod stuck_reaudits;

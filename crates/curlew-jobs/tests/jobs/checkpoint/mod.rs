@@ -8,6 +8,7 @@ mod faults;
 mod forged_totals;
 mod harness;
 mod liars;
+mod members;
 mod moved_inputs;
 mod omissions;
 mod owed_statements;

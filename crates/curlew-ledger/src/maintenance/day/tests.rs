@@ -263,3 +263,31 @@ fn owed_statement_counts_toward_the_group_limit_only_with_its_correction() {
     (3..6).for_each(|position| _ = settle(&mut days, position, None));
     assert_eq!(days.group_counts[&MEMBER], 0);
 }
+
+#[test]
+fn sender_is_barred_before_its_first_date_and_after_its_removal() {
+    let mut days = Days::default();
+    let barred = Some(BarReason::MemberNotEligible);
+    days.add_member(MEMBER, PAYMENT.settlement_date);
+    assert_eq!(find_bar_reason(&mut days, 1, create_terms(8)), barred);
+    assert_eq!(find_bar_reason(&mut days, 2, PAYMENT), None);
+    days.remove_member(MEMBER);
+    assert_eq!(find_bar_reason(&mut days, 3, PAYMENT), barred);
+    admit_statements(&mut days);
+    assert_eq!(find_bar_reason(&mut days, 4, STATEMENT), None);
+    let settlement_date = SettlementDate(10);
+    days.calendar.apply_event(&DayEvent::TotalsFixed(settlement_date, FILING));
+    assert_eq!(find_bar_reason(&mut days, 5, PublicTerms { settlement_date, ..STATEMENT }), barred);
+}
+
+#[test]
+fn joiner_starts_after_a_date_whose_sums_could_wrap_with_it() {
+    let mut days = Days::default();
+    order(&mut days, MEMBER, 1, PAYMENT);
+    let select = |days: &Days| days.select_first_date(MEMBER_COUNT + 1, Some(SettlementDate(5))).0;
+    assert_eq!(select(&days), 5);
+    days.groups
+        .values_mut()
+        .for_each(|state| state.payment_count = get_payment_limit(MEMBER_COUNT));
+    assert_eq!(select(&days), PAYMENT.settlement_date.0 + 1);
+}

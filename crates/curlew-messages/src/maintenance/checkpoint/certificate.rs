@@ -122,8 +122,9 @@ impl DailyCertificate {
     pub fn verify(&self, genesis: &Genesis) -> Result<&DailyClaims, CertificateError> {
         verify_claims(self.version, &self.claims, genesis, |network| {
             let DailyClaims { ref member, currency, settlement_date: date, .. } = self.claims;
-            let member = network.find_member(member).ok_or(CertificateError::NoDailyVerdict)?;
-            self.proof.derive_claims(network, Group { date, currency, member })
+            self.proof.derive_group_claims(network, |network| {
+                Some(Group { date, currency, member: network.find_member(member)? })
+            })
         })
     }
 }
@@ -134,6 +135,15 @@ impl DailyProof {
         &self,
         network: &Network,
         group: Group,
+    ) -> Result<DailyClaims, CertificateError> {
+        self.derive_group_claims(network, |_| Some(group))
+    }
+
+    /// `find_group` gets the roster of the draw, which has the members that joined after the genesis.
+    fn derive_group_claims(
+        &self,
+        network: &Network,
+        find_group: impl FnOnce(&Network) -> Option<Group>,
     ) -> Result<DailyClaims, CertificateError> {
         let verifier = network.verify_beacon_key(&self.beacon_key)?;
         self.selection.verify(&verifier)?;
@@ -146,6 +156,7 @@ impl DailyProof {
         let committee = selection.draw_committee(network, self.selection.signature.to_beacon());
         verify_votes(network, committee, completion)?;
         let report = &completion.report;
+        let group = find_group(network).ok_or(CertificateError::NoDailyVerdict)?;
         let verdict = (report.verdicts.iter().find(|verdict| verdict.group == group))
             .ok_or(CertificateError::NoDailyVerdict)?;
         let get_name = |auditor| network.get_name(NodeId::Auditor(auditor));
