@@ -14,7 +14,7 @@ fn each_batch_is_dealt_by_its_own_process_which_gets_its_votes_and_notices() {
         use Message::{Announcement, Deal, LateSeats, Votes};
         matches!(message, Announcement(_) | Deal(_) | LateSeats(..) | Votes(_))
     });
-    crash_auditor(&mut simulation, AuditorId(0));
+    simulation.begin_fault(Fault::Pause(NodeId::Auditor(AuditorId(0))));
     // The first submissions of all three sessions have the same sequence number.
     for payment in simulation.submit_payments(MEMBER, 30, 0) {
         assert!(wait_for_state(&mut simulation, payment, Wait::Verdict).get_outcome().is_some());
