@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use curlew_follower::LoadedPolicy;
-use curlew_follower::pacing::{Now, Timeout, get_next_entry_time};
+use curlew_follower::pacing::{Now, Timeout};
 use curlew_follower::stages::{Stage, StageTimes};
 use curlew_indexer::SessionId;
 use curlew_messages::block::Batch;
@@ -30,7 +30,9 @@ const MAX_ATTEMPT_COUNT: u8 = 3;
 const RESUBMISSION_INTERVAL_MS: u64 = 500;
 /// A payment waits for its submission and then for a block. More submissions shorten the first wait,
 /// and each costs every ledger node a message and a signature check.
-const SUBMISSIONS_PER_BLOCK: u64 = 2;
+const MAX_SUBMISSIONS_PER_BLOCK: u64 = 3;
+/// Applies when blocks arrive in a burst.
+const MIN_SUBMISSION_INTERVAL_MS: u64 = 10;
 /// Longer intervals are those of an idle or stalled ledger.
 const MAX_BLOCK_INTERVAL_MS: u64 = 300;
 
@@ -150,8 +152,10 @@ impl Pipeline {
         (!self.queue.is_empty() && self.count_in_flight() < self.window.size()).then(|| {
             let (sent_ms, interval_ms) = (self.last_submission_ms, self.get_block_interval_ms());
             // Submissions slow down only once the next block is late.
-            let paced_ms = get_next_entry_time(block_time_ms + interval_ms, sent_ms);
-            if is_full { 0 } else { paced_ms.max(sent_ms + interval_ms / SUBMISSIONS_PER_BLOCK) }
+            let lateness_ms = sent_ms.saturating_sub(block_time_ms + interval_ms);
+            let delay_ms = (lateness_ms.max(interval_ms / MAX_SUBMISSIONS_PER_BLOCK))
+                .clamp(MIN_SUBMISSION_INTERVAL_MS, RESUBMISSION_INTERVAL_MS);
+            if is_full { 0 } else { sent_ms + delay_ms }
         })
     }
 

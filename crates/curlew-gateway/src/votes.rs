@@ -16,13 +16,19 @@ const VOTE_LINGER_MS: u64 = 30;
 /// A full queue is counted at once, which bounds the signature checks that one forger can waste.
 const MAX_QUEUED_VOTE_COUNT: usize = 1024;
 
+/// The unchecked votes on one batch.
+struct QueuedVotes {
+    votes: Vec<SignedVote>,
+    /// The count that the batch reaches if every signature is valid.
+    unverified_count: VoteCount,
+    /// The end of the linger, or 0 once `unverified_count` decides the batch.
+    due_ms: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct VoteQueue {
-    votes: Vec<SignedVote>,
-    /// The counts that the batches of `votes` reach if every signature is valid.
-    unverified_counts: BTreeMap<u64, VoteCount>,
-    /// When the oldest of `votes` arrived.
-    first_arrival_ms: u64,
+    batches: BTreeMap<u64, QueuedVotes>,
+    vote_count: usize,
     /// Auditors named by a vote with an invalid signature. Each of their votes is checked alone.
     forgers: BTreeSet<AuditorId>,
 }
@@ -49,33 +55,36 @@ impl Gateway {
                 continue;
             };
             self.late_auditors.remove(&sender);
-            let count = queue.unverified_counts.entry(signed.vote.batch);
-            batch.tally_vote(&signed, count.or_insert_with(|| batch.count.clone()));
-            if queue.votes.is_empty() {
-                queue.first_arrival_ms = now_ms;
+            let queued = queue.batches.entry(signed.vote.batch).or_insert_with(|| QueuedVotes {
+                votes: Vec::new(),
+                unverified_count: batch.count.clone(),
+                due_ms: now_ms + VOTE_LINGER_MS,
+            });
+            batch.tally_vote(&signed, &mut queued.unverified_count);
+            if batch.is_decided_by(&queued.unverified_count) {
+                queued.due_ms = 0;
             }
-            queue.votes.push(signed);
-            if queue.votes.len() >= MAX_QUEUED_VOTE_COUNT {
+            queued.votes.push(signed);
+            queue.vote_count += 1;
+            if queue.vote_count >= MAX_QUEUED_VOTE_COUNT {
+                queue.batches.values_mut().for_each(|queued| queued.due_ms = 0);
                 self.count_queued_votes(now_ms);
             }
         }
     }
 
-    /// Returns when to call [`Self::count_queued_votes`]. Votes that decide all their batches wait
-    /// only until the verdicts could be published.
+    /// Returns when to call [`Self::count_queued_votes`]. Votes that decide their batch wait only
+    /// until the verdicts could be published.
     pub(crate) fn get_vote_due_time(&self) -> Option<u64> {
-        let VoteQueue { votes, unverified_counts, first_arrival_ms, .. } = &self.vote_queue;
-        let is_complete = unverified_counts.iter().all(|(batch, count)| {
-            self.own_batches.get(batch).is_none_or(|batch| batch.is_decided_by(count))
-        });
-        let due_ms =
-            if is_complete { self.publication_due_ms } else { first_arrival_ms + VOTE_LINGER_MS };
-        (!votes.is_empty()).then_some(due_ms)
+        let due_ms = self.vote_queue.batches.values().map(|queued| queued.due_ms).min()?;
+        Some(due_ms.max(self.publication_due_ms))
     }
 
+    /// Counts the votes of the batches that are due.
     pub(crate) fn count_queued_votes(&mut self, now_ms: u64) {
-        self.vote_queue.unverified_counts.clear();
-        let mut votes = std::mem::take(&mut self.vote_queue.votes);
+        let due = self.vote_queue.batches.extract_if(.., |_, queued| now_ms >= queued.due_ms);
+        let mut votes: Vec<_> = due.flat_map(|(_, queued)| queued.votes).collect();
+        self.vote_queue.vote_count -= votes.len();
         // Large votes leave more of the others redundant.
         votes.sort_by_cached_key(|signed| Reverse(signed.vote.outcomes.indices().len()));
         self.count_votes(now_ms, votes);
