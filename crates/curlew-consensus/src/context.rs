@@ -18,9 +18,11 @@ use commonware_runtime::{
     BlobVersion, Clock, Error, Handle, Metrics, Name, Network, Resolver, SinkOf, Spawner, Storage,
     StreamOf, Supervisor,
 };
-use rand_core::{TryCryptoRng, TryRng};
+use commonware_utils::sys_rng;
+use rand_core::{Rng, TryCryptoRng, TryRng};
 use tokio::sync::watch;
 
+use crate::network::DialBackoff;
 use crate::ordering::JournalStorage;
 
 #[derive(Clone, Copy)]
@@ -75,11 +77,14 @@ pub struct MonotonicContext<S> {
 pub type SimplexContext = MonotonicContext<JournalStorage>;
 
 /// The context of the network, whose clock never pauses.
-pub type NetworkContext = MonotonicContext<AddedDelay>;
+pub type NetworkContext = MonotonicContext<Dialer>;
 
-/// [`Config::added_delay`](crate::Config::added_delay).
 #[derive(Clone)]
-pub struct AddedDelay(pub Duration);
+pub struct Dialer {
+    /// [`Config::added_delay`](crate::Config::added_delay).
+    pub added_delay: Duration,
+    pub backoff: DialBackoff,
+}
 
 /// The bounds that the runtime's traits put on [`MonotonicContext::extension`].
 pub trait Shared: Clone + Send + Sync + 'static {}
@@ -218,12 +223,19 @@ impl Network for NetworkContext {
     }
 
     async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
-        let AddedDelay(delay) = self.extension;
-        if delay.is_zero() {
-            return self.inner.dial(socket).await;
+        let (Dialer { added_delay, backoff }, start) = (&self.extension, Instant::now());
+        if !backoff.is_due(socket, start) {
+            return Err(Error::ConnectionFailed);
         }
-        let proxy_address = curlew_transport::start_delay_proxy(socket, delay).await;
-        self.inner.dial(proxy_address.map_err(|_| Error::ConnectionFailed)?).await
+        let address = match added_delay.is_zero() {
+            true => socket,
+            false => (curlew_transport::start_delay_proxy(socket, *added_delay).await)
+                .map_err(|_| Error::ConnectionFailed)?,
+        };
+        let connection = self.inner.dial(address).await?;
+        let round_trip = start.elapsed() + 2 * *added_delay;
+        backoff.record_connection(socket, Instant::now(), round_trip, sys_rng().next_u32());
+        Ok(connection)
     }
 }
 

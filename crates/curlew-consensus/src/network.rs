@@ -2,6 +2,7 @@
 
 mod budget;
 mod channel;
+mod dialing;
 mod ingress;
 #[cfg(test)]
 mod tests;
@@ -27,10 +28,11 @@ use serde::de::DeserializeOwned;
 
 use self::budget::Budgets;
 use self::channel::{Channel, MAX_CONTROL_MESSAGE_BYTES, MAX_MESSAGE_BYTES};
+pub use self::dialing::DialBackoff;
 use self::ingress::{ChargingUpgrader, CopyingReceiver};
 use crate::committee::derive_private_key;
 use crate::connections::{Connections, MAX_TRACKED_NODE_COUNT};
-use crate::context::{AddedDelay, NetworkContext, PacedClock};
+use crate::context::{Dialer, NetworkContext, PacedClock};
 use crate::execution::{Approval, SignatureShare};
 use crate::ordering::Forward;
 use crate::ordering::Proposal;
@@ -174,7 +176,7 @@ pub fn start_network(
     let network_config =
         configure_network(config, ChargingUpgrader { inner, budgets: inbound_budgets });
     let mux_context = context.child("mux");
-    let extension = AddedDelay(config.added_delay);
+    let extension = Dialer { added_delay: config.added_delay, backoff: DialBackoff::default() };
     let context = NetworkContext { inner: context, clock: PacedClock::new(), extension };
     let (mut network, oracle) = lookup::Network::new(context, network_config);
 
