@@ -49,6 +49,8 @@ pub struct Driver {
     pub timeout: Duration,
     /// The plaintext evaluation.
     pub checker: Checker,
+    /// The only member whose verdicts are compared with the listing, if there is one.
+    pub listed_member: Option<MemberId>,
     /// The origin of the schedule.
     pub start: Instant,
     /// The results so far.
@@ -112,7 +114,9 @@ impl Driver {
 
     /// Records the verdict listing of `client` from position `from` until the future is dropped.
     pub async fn follow_listing(self: Arc<Self>, client: Client, from: u64) -> anyhow::Result<()> {
-        let mut batches = client.stream_verdicts(VerdictStreamQuery { from, member: None });
+        let member = self.listed_member.map(|member| self.gateways.get_client(member)).transpose()?;
+        let member = member.map(|client| client.get_member().to_owned());
+        let mut batches = client.stream_verdicts(VerdictStreamQuery { from, member });
         while let Some(events) = batches.try_next().await.context("cannot follow the verdicts")? {
             let (time, mut tally) = (self.start.elapsed(), self.lock_tally());
             for transaction in events.into_iter().filter_map(|event| event.transaction) {
@@ -198,6 +202,7 @@ impl Driver {
     ) {
         let mut tally = self.lock_tally();
         let now = self.start.elapsed();
+        let is_listed = self.listed_member.is_none_or(|it| it == self.workload.get_sender(indices[0]));
         for PaymentUpdate { index, state } in updates {
             let previous = std::mem::replace(&mut states[index], state);
             let PaymentState::Accepted { position, policy_version, outcome } = state else {
@@ -208,7 +213,11 @@ impl Driver {
                 tally.record_acceptance(now.saturating_sub(time));
             }
             if let Some(outcome) = outcome {
-                tally.record_verdict(position, Observation { time, policy_version, outcome }, now);
+                let submitted = Observation { time, policy_version, outcome };
+                match is_listed {
+                    true => tally.record_verdict(position, submitted, now),
+                    false => tally.count_verdict(submitted, now),
+                }
             }
         }
     }

@@ -6,12 +6,14 @@
 mod checker;
 mod driver;
 mod latency;
+mod part;
 mod resources;
 mod tally;
 
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
+use anyhow::Context;
 use curlew_client::Client;
 use curlew_client::api::{DayQuery, DayStatus, VerdictQuery};
 use curlew_operator::progress;
@@ -22,6 +24,7 @@ use tokio::task::JoinSet;
 use self::checker::Checker;
 use self::driver::Driver;
 use self::latency::TimelineEntry;
+pub use self::part::LoadPart;
 use self::resources::{ResourceMonitor, ResourceReport};
 use self::tally::{Counts, Tally};
 use crate::Gateways;
@@ -43,6 +46,10 @@ pub struct BenchOptions {
     pub size_class: SizeClass,
     /// The only sending member, if there is one.
     pub sender: Option<MemberId>,
+    /// The part of a larger load that `schedule` is.
+    pub part: LoadPart,
+    /// The origin of the schedule, if it is not the end of the set-up.
+    pub start_time: Option<SystemTime>,
     /// Whether the report has an entry for each second.
     pub has_timeline: bool,
 }
@@ -95,6 +102,14 @@ pub async fn run_bench(gateways: Gateways, options: BenchOptions) -> anyhow::Res
     };
     let workload = Workload::new(members.clone(), policy.clone(), workload_options)?;
     let first_position = find_listing_end(&reader).await?;
+    let listed_member = options.part.select_listed_member(&match options.sender {
+        Some(sender) => vec![sender],
+        None => (0..=u8::MAX).map(MemberId).filter(|&id| gateways.get_client(id).is_ok()).collect(),
+    });
+    if let Some(start_time) = options.start_time {
+        let delay = start_time.duration_since(SystemTime::now()).ok();
+        tokio::time::sleep(delay.context("--start-at passed before the generator was ready")?).await;
+    }
     let mut monitor = match gateways.cluster() {
         Some(cluster) => Some(ResourceMonitor::start(cluster).await?),
         None => None,
@@ -106,6 +121,7 @@ pub async fn run_bench(gateways: Gateways, options: BenchOptions) -> anyhow::Res
         payment_count: options.schedule.count_due_before(options.duration),
         timeout: options.timeout,
         checker: Checker::new(members, policy_version, policy),
+        listed_member,
         start: Instant::now(),
         tally: Mutex::default(),
     });

@@ -89,14 +89,19 @@ impl Tally {
         self.accept_latencies.record(latency);
     }
 
-    /// Records a verdict that a submission reported at `now`.
-    pub fn record_verdict(&mut self, position: u64, submitted: Observation, now: Duration) {
+    /// Counts a verdict that a submission reported at `now`.
+    pub fn count_verdict(&mut self, submitted: Observation, now: Duration) {
         let [_, counterparty_limit, sanctions] = submitted.outcome.to_bits();
         self.counts.audited += 1;
         self.counts.limit_failures += u64::from(!counterparty_limit);
         self.counts.sanctions_failures += u64::from(!sanctions);
         self.verdict_latencies.record(now.saturating_sub(submitted.time));
         self.timeline.record_verdict(submitted.time, now);
+    }
+
+    /// Like [`Self::count_verdict`], for a verdict that the listing must show too.
+    pub fn record_verdict(&mut self, position: u64, submitted: Observation, now: Duration) {
+        self.count_verdict(submitted, now);
         match (self.awaiting_submission.remove(&position), self.awaiting_listing.entry(position)) {
             (Some(listed), _) => self.match_observations(submitted, listed),
             (None, Entry::Vacant(entry)) => drop(entry.insert(submitted)),

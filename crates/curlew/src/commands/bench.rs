@@ -7,7 +7,7 @@ use clap::Args;
 use curlew_rules::SizeClass;
 
 use super::arguments::{TargetArguments, parse_rate, parse_seconds, parse_size_class};
-use crate::bench::{BenchOptions, run_bench};
+use crate::bench::{BenchOptions, LoadPart, run_bench};
 use crate::output::{Format, print_object};
 use crate::schedule::Schedule;
 
@@ -39,6 +39,12 @@ pub struct BenchArguments {
     /// The longest wait to send a payment, and the longest wait for its verdict after that
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_seconds)]
     timeout: Duration,
+    /// Send only this part of the load; other generators send the rest
+    #[arg(long, value_name = "NUMBER/COUNT", default_value = "1/1")]
+    part: LoadPart,
+    /// Begin the schedule at this time, such as 2027-01-08T12:00:00Z
+    #[arg(long, value_name = "TIME")]
+    start_at: Option<jiff::Timestamp>,
     /// Also report latency and gaps between verdicts for each second
     #[arg(long)]
     timeline: bool,
@@ -49,13 +55,15 @@ pub async fn run_bench_command(arguments: BenchArguments, format: Format) -> any
     let sender = arguments.member.map(|name| gateways.find_member(&name)).transpose()?;
     let options = BenchOptions {
         schedule: Schedule::with_step(
-            arguments.rate,
+arguments.part.divide_rate(arguments.rate),
             arguments.step_at.unwrap_or(arguments.duration / 2),
-            arguments.step_rate.unwrap_or(arguments.rate),
+            arguments.part.divide_rate(arguments.step_rate.unwrap_or(arguments.rate)),
         ),
         duration: arguments.duration,
         timeout: arguments.timeout,
-        seed: arguments.seed,
+        seed: arguments.part.derive_seed(arguments.seed),
+part: arguments.part,
+start_time: arguments.start_at.map(Into::into),
         size_class: arguments.screening_keys,
         sender: sender.or(gateways.get_only_member()),
         has_timeline: arguments.timeline,

@@ -1,0 +1,95 @@
+//! Holders read each other's encrypted answers only once a quorum has receipted the whole batch.
+
+use curlew_api::Wait;
+use curlew_crypto::Digest;
+use curlew_messages::answer_key::{KeyDeposit, KeyShare};
+use curlew_messages::genesis::FirmId;
+use curlew_messages::message::Message;
+use curlew_messages::{NodeId, codec};
+use curlew_sim::{Config, Fault, Simulation};
+
+use crate::support::*;
+use crate::witnesses::order_and_stall;
+
+fn count_evaluations(simulation: &Simulation) -> u64 {
+    let auditors = simulation.network().auditors().filter_map(|id| simulation.get_auditor(id));
+    auditors.map(|auditor| auditor.statistics().evaluated_count).sum()
+}
+
+#[test]
+fn nine_releases_give_the_verdict_without_a_plain_answer_and_eight_give_no_outcome() {
+    for (witness_count, expected_count) in [(9, 7), (8, 0)] {
+        let mut simulation = start_simulation(Config { max_link_delay_ms: 1, ..Config::new(0, 12) });
+        simulation.set_frame_filter(move |sender, _, frame| match codec::decode(frame) {
+            Ok(Message::KeyReleases(_)) => sender < NodeId::Ledger(FirmId(witness_count)),
+            message => !matches!(message, Ok(Message::Answers(_))),
+        });
+        let (payment, _) = order_and_stall(&mut simulation, 1);
+        simulation.run_for(500);
+        assert_eq!(count_evaluations(&simulation), expected_count);
+        let outcome = simulation.get_state(payment).unwrap().get_outcome();
+        assert_eq!(outcome.is_some(), expected_count > 0);
+        deliver_all_frames(&mut simulation);
+        assert_clean(simulation);
+    }
+}
+
+#[test]
+fn receipt_for_a_part_of_a_batch_releases_no_key() {
+    let mut simulation = start_simulation(Config::new(0, 12));
+    order_and_stall(&mut simulation, 250);
+    let absent = simulation.batches()[&1].list_holders(0).into_iter().take(2);
+    simulation.begin_fault(Fault::Isolation(absent.map(NodeId::Auditor).collect()));
+    let frames = capture_frames(&mut simulation, true, |message| {
+        matches!(message, Message::Receipts(_) | Message::KeyReleases(_))
+    });
+    simulation.run_for(5000);
+    let frames = frames.take();
+    assert!(!frames.is_empty());
+    assert!(frames.iter().all(|it| matches!(codec::decode(&it.2), Ok(Message::Receipts(_)))));
+    assert_clean(simulation);
+}
+
+#[test]
+fn deposit_under_another_root_is_not_released() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    let held = capture_frames(&mut simulation, false, |it| matches!(it, Message::Deal(_)));
+    order_and_stall(&mut simulation, 1);
+    simulation.run_for(200);
+    let holder = NodeId::Auditor(simulation.batches()[&1].list_holders(0)[0]);
+    let deposit = KeyDeposit { batch: 1, proof_root: Digest([7; 32]), share: KeyShare([0; 16]) };
+    let frame = Message::KeyDeposits(vec![deposit]).to_frame();
+    simulation.send_frame(holder, NodeId::Ledger(FirmId(0)), frame);
+    let frames = capture_frames(&mut simulation, false, |message| {
+        matches!(message, Message::KeyDeposits(_) | Message::KeyReleases(_))
+    });
+    held.take().into_iter().for_each(|(from, to, frame)| simulation.send_frame(from, to, frame));
+    simulation.run_for(500);
+    let frames = frames.take();
+    let (.., frame) = frames.iter().find(|it| it.0 == NodeId::Ledger(FirmId(0))).unwrap();
+    assert!(matches!(codec::decode(frame), Ok(Message::KeyReleases(it)) if it[0].shares.is_empty()));
+    assert_clean(simulation);
+}
+
+#[test]
+fn false_key_shares_blame_no_holder_and_leave_the_verdict_to_plain_answers() {
+    let mut simulation = start_simulation(Config::new(0, 12));
+    let held = capture_frames(&mut simulation, false, |message| {
+        matches!(message, Message::Receipts(_) | Message::KeyReleases(_))
+    });
+    let (payment, _) = order_and_stall(&mut simulation, 1);
+    simulation.run_for(300);
+    capture_frames(&mut simulation, false, |message| matches!(message, Message::GetAnswers(_)));
+    for (witness, holder, mut frame) in held.take() {
+        if let Ok(Message::KeyReleases(mut releases)) = codec::decode(&frame) {
+            releases[0].shares.iter_mut().for_each(|(_, share)| share.0[0] ^= 1);
+            frame = Message::KeyReleases(releases).to_frame();
+        }
+        simulation.send_frame(witness, holder, frame);
+    }
+    assert!(wait_for_state(&mut simulation, payment, Wait::Verdict).get_outcome().is_some());
+    for id in simulation.network().auditors() {
+        assert!(simulation.get_auditor(id).unwrap().statistics().invalid_answer_counts.is_empty());
+    }
+    assert_clean(simulation);
+}
