@@ -7,7 +7,7 @@ use curlew_follower::pacing::Now;
 use curlew_follower::stages::Stage;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::message::{Answer, MAX_REQUESTED_BATCH_COUNT, Message};
-use curlew_messages::{IndexSet, Network, NodeId};
+use curlew_messages::{Committee, IndexSet, Network, NodeId};
 use curlew_proof::AnswerError;
 use tracing::warn;
 
@@ -16,6 +16,20 @@ use crate::{Auditor, AuditorStatistics};
 
 /// The number of seats, cyclically after its own, that a holder sends its answer to.
 const RECIPIENT_COUNT: usize = 5;
+
+/// Returns the other holders of `committee`, in the cyclic order of seats after that of `holder`.
+pub(crate) fn list_following_holders(
+    committee: Committee,
+    holder: AuditorId,
+) -> impl Iterator<Item = AuditorId> {
+    let holders = committee.auditors();
+    holders
+        .into_iter()
+        .chain(holders)
+        .skip_while(move |&id| id != holder)
+        .skip(1)
+        .take(holders.len() - 1)
+}
 
 impl Auditor {
     /// Adds the `answers` of `holder`. One batch's answers are usually consecutive.
@@ -31,6 +45,11 @@ impl Auditor {
             let others = from_fn(|| answers.next_if(|next| positions.contains(&next.position)));
             for answer in once(first).chain(others) {
                 let Ok(index) = usize::try_from(answer.position - batch) else { continue };
+                // Most answers arrive after the outcome. The first is checked even then, so that a
+                // faulty holder is noticed.
+                if shares.outcomes.indices().contains(index) && !std::ptr::eq(answer, first) {
+                    continue;
+                }
                 match shares.add_answer(index, holder, &answer.bytes) {
                     Ok(true) => {
                         self.statistics.evaluated_count += 1;
@@ -70,9 +89,9 @@ impl Auditor {
                 self.schedule.voted.insert(batch);
             }
             for share in shares.select(indices) {
-                let (answer, holders) = (share.to_answer(batch), share.committee.auditors());
-                let following = holders.into_iter().chain(holders).skip_while(|&id| id != self.id);
-                for holder in following.skip(1).take(RECIPIENT_COUNT) {
+                let answer = share.to_answer(batch);
+                for holder in list_following_holders(share.committee, self.id).take(RECIPIENT_COUNT)
+                {
                     answers.entry(holder).or_default().push(answer);
                 }
             }

@@ -10,6 +10,7 @@ use curlew_messages::substitution::Attestation;
 use curlew_messages::witness::get_witness_quorum;
 use curlew_messages::{IndexSet, NodeId, Outcomes};
 
+use crate::encrypted_answers::EncryptedAnswers;
 use crate::shares::{Ordering, ShareSet};
 use crate::substitute::Substitution;
 
@@ -30,6 +31,7 @@ pub(crate) struct TrackedBatch {
     pub(crate) is_durable: bool,
     /// Each witness's latest receipt.
     pub(crate) receipts: BTreeMap<FirmId, Acceptance>,
+    pub(crate) encrypted_answers: EncryptedAnswers,
     /// What the ledger has accepted, or is certain to accept by a quorum of receipts.
     pub(crate) acceptance: Option<Acceptance>,
     pub(crate) is_closed: bool,

@@ -52,7 +52,8 @@ impl Auditor {
             // A receipt for the whole batch leaves out its barred transactions.
             for share in shares.select(indices - ordering.batch.barred) {
                 let answer = key.apply_keystream(share.to_answer(batch));
-                for holder in list_following_holders(share.committee, self.id).take(RECIPIENT_COUNT) {
+                for holder in list_following_holders(share.committee, self.id).take(RECIPIENT_COUNT)
+                {
                     answers.entry(holder).or_default().push(answer);
                 }
             }
@@ -70,12 +71,15 @@ impl Auditor {
     /// Keeps the `answers` of a lane's `holder`, at most as many as their batch has transactions.
     pub(crate) fn handle_encrypted_answers(&mut self, holder: AuditorId, mut answers: &[Answer]) {
         while let Some(first) = answers.first() {
-            let tracked = self.batches.range_mut(..=first.position).next_back().map(|it| &mut **it.1);
-            let Some(TrackedBatch { ordering: Some(ordering), encrypted_answers, .. }) = tracked else {
+            let tracked =
+                self.batches.range_mut(..=first.position).next_back().map(|it| &mut **it.1);
+            let Some(TrackedBatch { ordering: Some(ordering), encrypted_answers, .. }) = tracked
+            else {
                 answers = &answers[1..];
                 continue;
             };
-            let is_in_batch = |answer: &&Answer| ordering.batch.find_index(answer.position).is_some();
+            let is_in_batch =
+                |answer: &&Answer| ordering.batch.find_index(answer.position).is_some();
             let count = answers.iter().take_while(is_in_batch).count();
             if count > 0 && ordering.assignment.lane_auditors.contains(&holder) {
                 let kept = &answers[..count.min(ordering.batch.size())];
@@ -90,7 +94,10 @@ impl Auditor {
     pub(crate) fn handle_key_releases(&mut self, witness: FirmId, releases: Vec<KeyRelease>) {
         for release @ KeyRelease { batch, .. } in releases {
             let Some(TrackedBatch {
-                ordering: Some(ordering), shares: Some(shares), encrypted_answers, ..
+                ordering: Some(ordering),
+                shares: Some(shares),
+                encrypted_answers,
+                ..
             }) = self.batches.get_mut(&batch).map(Box::as_mut)
             else {
                 continue;

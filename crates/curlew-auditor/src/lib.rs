@@ -20,6 +20,7 @@ mod batch;
 pub mod byzantine;
 mod deals;
 mod disk;
+mod encrypted_answers;
 mod job_queue;
 mod ledger_events;
 mod maintenance;
@@ -189,6 +190,9 @@ impl Auditor {
             (NodeId::Gateway(_), Message::GetTotals) => {
                 self.maintenance.inputs.push(MaintenanceInput::TotalsRequest(sender));
             }
+            (NodeId::Ledger(firm), Message::KeyReleases(releases)) => {
+                self.handle_key_releases(firm, releases);
+            }
             (NodeId::Ledger(firm), Message::Receipts(receipts)) => {
                 self.handle_receipts(firm, receipts);
             }
@@ -219,6 +223,9 @@ impl Auditor {
             }
             (NodeId::Auditor(sender), Message::Answers(answers)) => {
                 self.handle_answers(sender, &answers);
+            }
+            (NodeId::Auditor(sender), Message::EncryptedAnswers(answers)) => {
+                self.handle_encrypted_answers(sender, &answers);
             }
             (NodeId::Auditor(sender), Message::GetAnswers(batches)) => {
                 self.repeat_answers(sender, &batches);

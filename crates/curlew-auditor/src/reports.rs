@@ -32,6 +32,9 @@ impl Auditor {
             .filter(|_| self.disk.may_acknowledge())
             .filter_map(|&batch| self.batches.get(&batch)?.create_acknowledgement(batch))
             .collect();
+        if !due.acknowledged.is_empty() {
+            self.send_encrypted_answers(&acknowledgements);
+        }
         let mut votes: Vec<_> = (due.voted.union(&due.retried))
             .filter_map(|&batch| {
                 let tracked = self.batches.get_mut(&batch)?;

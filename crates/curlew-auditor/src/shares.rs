@@ -240,15 +240,13 @@ impl ShareSet {
         holder: AuditorId,
         answer: &[u8],
     ) -> Result<bool, AnswerError> {
-        if self.outcomes.indices().contains(index) {
-            return Ok(false);
-        }
         // The shares are those of the header's indices, in order.
         let Some(share_index) = self.header.indices.find_rank(index) else { return Ok(false) };
         let share = &mut self.shares[share_index];
         let Some(seat) = share.committee.find_seat(holder) else { return Ok(false) };
         let Some(outcome) = share.evaluation.add_answer(seat, answer)? else { return Ok(false) };
+        let is_new = !self.outcomes.indices().contains(index);
         self.outcomes.insert(index, outcome);
-        Ok(true)
+        Ok(is_new)
     }
 }

@@ -34,8 +34,7 @@ use crate::committee::derive_private_key;
 use crate::connections::{Connections, MAX_TRACKED_NODE_COUNT};
 use crate::context::{Dialer, NetworkContext, PacedClock};
 use crate::execution::{Approval, SignatureShare};
-use crate::ordering::Forward;
-use crate::ordering::Proposal;
+use crate::ordering::{Forward, Proposal};
 use crate::sync::{Envelope, Request, Response};
 use crate::{Config, ConsensusError, MAX_NODE_COUNT, codec};
 

@@ -6,8 +6,7 @@
 //! See journal/encrypted-answers.md.
 
 use curlew_crypto::bounded::deserialize_bounded;
-use curlew_crypto::prg::expand_key;
-use curlew_crypto::{Digest, Element, Extension, Hasher, Secret};
+use curlew_crypto::{Digest, Element, Extension, Hasher, Secret, expand_key};
 use serde::{Deserialize, Serialize};
 
 use crate::genesis::{AuditorId, MAX_FIRM_COUNT};
@@ -51,7 +50,8 @@ impl AnswerKey {
         let evaluate = |point: Element| {
             coefficients.iter().rev().fold(Extension::ZERO, |sum, &term| sum * point + term)
         };
-        let shares = (0..witness_count).map(|index| KeyShare(evaluate(get_point(index)).to_bytes()));
+        let shares =
+            (0..witness_count).map(|index| KeyShare(evaluate(get_point(index)).to_bytes()));
         (Self(evaluate(Element::ZERO)), shares.collect())
     }
 
@@ -73,7 +73,12 @@ impl AnswerKey {
             });
             Some((holder, Self(terms.sum::<Option<Extension>>()? * product)))
         };
-        releases.iter().take(1).flat_map(|(_, first)| &first.shares).filter_map(interpolate).collect()
+        releases
+            .iter()
+            .take(1)
+            .flat_map(|(_, first)| &first.shares)
+            .filter_map(interpolate)
+            .collect()
     }
 
     /// Encrypts or decrypts `answer`. The proof authenticates the plaintext.
@@ -98,8 +103,9 @@ mod tests {
     #[test]
     fn any_nine_of_twelve_shares_give_the_key_and_no_eight_do() {
         let (key, shares) = AnswerKey::derive_with_shares(&Secret::from([7; 32]), 12);
-        let release =
-            |index: usize| (index, KeyRelease { batch: 1, shares: vec![(AuditorId(3), shares[index])] });
+        let release = |index: usize| {
+            (index, KeyRelease { batch: 1, shares: vec![(AuditorId(3), shares[index])] })
+        };
         for indices in (0..12).combinations(8).chain((0..12).combinations(9)) {
             let releases: Vec<_> = indices.into_iter().map(release).collect();
             let has_key = AnswerKey::combine_releases(&releases) == [(AuditorId(3), key)];

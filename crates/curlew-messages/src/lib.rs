@@ -4,6 +4,7 @@
 //! Nothing here depends on a role's state machine, performs I/O or reads a clock.
 
 pub mod announcement;
+pub mod answer_key;
 mod answer_list;
 pub mod block;
 #[cfg(feature = "byzantine")]

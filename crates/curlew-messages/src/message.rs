@@ -9,6 +9,7 @@ use curlew_rules::{PublicTerms, SettlementDate};
 use serde::{Deserialize, Serialize};
 
 use crate::announcement::Announcement;
+use crate::answer_key::{KeyDeposit, KeyRelease};
 use crate::block::{Acceptance, CertifiedEvent, MAX_RESULT_ITEM_COUNT, SignedResult};
 use crate::certificate::advice::BlockLeaves;
 use crate::confirmation::Confirmation;
@@ -79,6 +80,19 @@ pub enum Message<'a> {
     Acceptance(Box<CertifiedEvent>),
     /// Between auditors: the sender's answers for accepted transactions of the recipient.
     Answers(#[serde(with = "crate::answer_list")] Vec<Answer>),
+    /// Between auditors: answers for acknowledged transactions, under the sender's
+    /// [keys](crate::answer_key).
+    EncryptedAnswers(#[serde(with = "crate::answer_list")] Vec<Answer>),
+    /// From a holder to a witness: shares of those keys.
+    KeyDeposits(
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_REQUESTED_BATCH_COUNT, _, _>")]
+        Vec<KeyDeposit>,
+    ),
+    /// From a witness to the holders, before its receipts: the shares for wholly receipted batches.
+    KeyReleases(
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_REQUESTED_BATCH_COUNT, _, _>")]
+        Vec<KeyRelease>,
+    ),
     /// From a holder that lacks answers to another holder: asks for its answers, by batch.
     GetAnswers(
         #[serde(deserialize_with = "deserialize_bounded::<MAX_REQUESTED_BATCH_COUNT, _, _>")]

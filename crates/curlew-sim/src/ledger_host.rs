@@ -9,8 +9,8 @@ use bytes::Bytes;
 use curlew_beacon::BeaconKeyCertificate;
 use curlew_ledger::Ledger;
 use curlew_ledger::server::{Archive, EntrySource, Host};
+use curlew_ledger::witness::WitnessInput;
 use curlew_messages::block::SignedResult;
-use curlew_messages::entry::Entry;
 use curlew_messages::maintenance::Status;
 use curlew_messages::{Network, NodeId};
 use futures::future::BoxFuture;
@@ -47,7 +47,7 @@ impl Chain {
 pub(crate) struct HostOutput {
     pub frames: Vec<(NodeId, Bytes)>,
     pub entries: Vec<(Bytes, EntrySource)>,
-    pub witness_entries: Vec<(Entry, Bytes)>,
+    pub witness_entries: Vec<WitnessInput>,
     tasks: Vec<BoxFuture<'static, ()>>,
 }
 
@@ -147,8 +147,8 @@ impl Host for SimulatedHost {
         true
     }
 
-    fn send_to_witness(&self, entry: Entry, bytes: Bytes) {
-        self.output.lock().witness_entries.push((entry, bytes));
+    fn send_to_witness(&self, input: WitnessInput) {
+        self.output.lock().witness_entries.push(input);
     }
 
     fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use curlew_crypto::Seat;
-use curlew_ledger::witness::{LogWrite, Witness};
+use curlew_ledger::witness::{LogWrite, Witness, WitnessInput};
 use curlew_messages::block::Acceptance;
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::genesis::FirmId;
@@ -70,7 +70,7 @@ impl Simulation {
         &mut self,
         firm: FirmId,
         input: &Input,
-        mut entries: Vec<(Entry, Bytes)>,
+        mut entries: Vec<WitnessInput>,
     ) {
         let sender = NodeId::Ledger(firm);
         let has_adversary = self.config.has_double_signers() || self.config.is_byzantine(sender);
@@ -99,9 +99,7 @@ impl Simulation {
                 node.is_replaying = node.height < height;
                 machine.handle_view(now_ms, self.consensus.ledger_views[node.height].clone());
             }
-            _ => entries
-                .into_iter()
-                .for_each(|(entry, bytes)| machine.handle_entry(now_ms, entry, bytes)),
+            _ => entries.into_iter().for_each(|input| machine.handle_input(now_ms, input)),
         }
         machine.handle_timeout(now_ms);
         let (write, frames) = (machine.poll_write(), machine.poll_frames());

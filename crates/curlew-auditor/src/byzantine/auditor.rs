@@ -83,10 +83,17 @@ impl FaultyAuditor {
         };
         match (self.behaviour, codec::decode(&frame).ok()?) {
             (SelectiveSilence, _) if has_odd_index => None,
-            (DiscardedShares, Message::Answers(_) | Message::Votes(_)) => None,
+            (
+                DiscardedShares,
+                Message::Answers(_) | Message::EncryptedAnswers(_) | Message::Votes(_),
+            ) => None,
             (WrongAnswers, Message::Answers(mut answers)) => {
                 answers.iter_mut().for_each(falsify_answer);
                 Some(Message::Answers(answers).to_frame())
+            }
+            (WrongAnswers, Message::EncryptedAnswers(mut answers)) => {
+                answers.iter_mut().for_each(falsify_answer);
+                Some(Message::EncryptedAnswers(answers).to_frame())
             }
             (WrongVotes | EquivocatingVotes, Message::Votes(votes)) => {
                 Some(Message::Votes(self.rewrite_direct_votes(&votes)?).to_frame())

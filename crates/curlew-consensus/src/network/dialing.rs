@@ -28,7 +28,13 @@ impl DialBackoff {
     }
 
     /// Records a connection that took `round_trip`. `random` is uniform.
-    pub fn record_connection(&self, address: SocketAddr, now: Instant, round_trip: Duration, random: u32) {
+    pub fn record_connection(
+        &self,
+        address: SocketAddr,
+        now: Instant,
+        round_trip: Duration,
+        random: u32,
+    ) {
         let factor = MAX_PAUSE_ROUND_TRIPS * f64::from(random) / f64::from(u32::MAX);
         self.0.lock().insert(address, now + round_trip.min(MAX_ROUND_TRIP).mul_f64(factor));
     }
@@ -44,7 +50,12 @@ mod tests {
         for (round_trip_ms, expected_ms) in [(1, 5), (200, 1000), (3000, 2000)] {
             let (backoff, start) = (DialBackoff::default(), Instant::now());
             let get_time = |offset_ms| start + Duration::from_millis(offset_ms);
-            backoff.record_connection(address, start, Duration::from_millis(round_trip_ms), 1 << 31);
+            backoff.record_connection(
+                address,
+                start,
+                Duration::from_millis(round_trip_ms),
+                1 << 31,
+            );
             assert!(backoff.is_due(other, start));
             assert!(!backoff.is_due(address, get_time(expected_ms - 1)));
             assert!(backoff.is_due(address, get_time(expected_ms + 1)));

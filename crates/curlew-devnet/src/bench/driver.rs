@@ -114,7 +114,8 @@ impl Driver {
 
     /// Records the verdict listing of `client` from position `from` until the future is dropped.
     pub async fn follow_listing(self: Arc<Self>, client: Client, from: u64) -> anyhow::Result<()> {
-        let member = self.listed_member.map(|member| self.gateways.get_client(member)).transpose()?;
+        let member =
+            self.listed_member.map(|member| self.gateways.get_client(member)).transpose()?;
         let member = member.map(|client| client.get_member().to_owned());
         let mut batches = client.stream_verdicts(VerdictStreamQuery { from, member });
         while let Some(events) = batches.try_next().await.context("cannot follow the verdicts")? {
@@ -202,7 +203,8 @@ impl Driver {
     ) {
         let mut tally = self.lock_tally();
         let now = self.start.elapsed();
-        let is_listed = self.listed_member.is_none_or(|it| it == self.workload.get_sender(indices[0]));
+        let is_listed =
+            self.listed_member.is_none_or(|it| it == self.workload.get_sender(indices[0]));
         for PaymentUpdate { index, state } in updates {
             let previous = std::mem::replace(&mut states[index], state);
             let PaymentState::Accepted { position, policy_version, outcome } = state else {

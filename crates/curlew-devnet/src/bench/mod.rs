@@ -104,11 +104,13 @@ pub async fn run_bench(gateways: Gateways, options: BenchOptions) -> anyhow::Res
     let first_position = find_listing_end(&reader).await?;
     let listed_member = options.part.select_listed_member(&match options.sender {
         Some(sender) => vec![sender],
-        None => (0..=u8::MAX).map(MemberId).filter(|&id| gateways.get_client(id).is_ok()).collect(),
+        None => (gateways.iter_clients().map(|client| gateways.find_member(client.get_member())))
+            .collect::<Result<_, _>>()?,
     });
     if let Some(start_time) = options.start_time {
         let delay = start_time.duration_since(SystemTime::now()).ok();
-        tokio::time::sleep(delay.context("--start-at passed before the generator was ready")?).await;
+        tokio::time::sleep(delay.context("--start-at passed before the generator was ready")?)
+            .await;
     }
     let mut monitor = match gateways.cluster() {
         Some(cluster) => Some(ResourceMonitor::start(cluster).await?),

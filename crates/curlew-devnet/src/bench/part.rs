@@ -34,10 +34,15 @@ impl FromStr for LoadPart {
 
     fn from_str(text: &str) -> Result<Self, String> {
         let parse_part = |(number, count): (&str, &str)| {
-            Some(Self { index: number.parse::<u16>().ok()?.checked_sub(1)?, count: count.parse().ok()? })
+            Some(Self {
+                index: number.parse::<u16>().ok()?.checked_sub(1)?,
+                count: count.parse().ok()?,
+            })
         };
         (text.split_once('/').and_then(parse_part).filter(|part| part.index < part.count))
-            .ok_or_else(|| "expected NUMBER/COUNT with NUMBER from 1 to COUNT, such as 2/8".to_owned())
+            .ok_or_else(|| {
+                "expected NUMBER/COUNT with NUMBER from 1 to COUNT, such as 2/8".to_owned()
+            })
     }
 }
 
@@ -48,7 +53,8 @@ mod tests {
     #[test]
     fn parts_share_the_rate_and_differ_in_seed_and_listed_member() {
         let members = [0, 1, 2].map(MemberId);
-        let [whole, first, second] = ["1/1", "1/4", "2/4"].map(|text| LoadPart::from_str(text).unwrap());
+        let [whole, first, second] =
+            ["1/1", "1/4", "2/4"].map(|text| LoadPart::from_str(text).unwrap());
         assert_eq!([whole, second].map(|part| part.divide_rate(1000.0)), [1000.0, 250.0]);
         assert_eq!(whole.derive_seed(7), 7);
         assert_ne!(first.derive_seed(7), second.derive_seed(7));

@@ -6,11 +6,11 @@ use bytes::Bytes;
 use curlew_beacon::BeaconKeyCertificate;
 use curlew_messages::block::{BlockResult, SignedResult};
 use curlew_messages::codec::Stored;
-use curlew_messages::entry::Entry;
 use curlew_messages::maintenance::Status;
 use curlew_messages::{Network, NodeId};
 
 use super::EntrySource;
+use crate::witness::WitnessInput;
 
 /// Read access to what a ledger node has executed and stored.
 pub trait Archive: Send + Sync {
@@ -61,9 +61,8 @@ pub trait Host: Archive + 'static {
     /// Submits `entry` to consensus, and returns whether the mempool has admitted it.
     fn submit_entry(&self, entry: Bytes, source: EntrySource) -> bool;
 
-    /// Queues the arguments of [`Witness::handle_entry`](crate::witness::Witness::handle_entry), or
-    /// drops them if the queue is full.
-    fn send_to_witness(&self, entry: Entry, bytes: Bytes);
+    /// Queues `input` for the node's witness, or drops it if the queue is full.
+    fn send_to_witness(&self, input: WitnessInput);
 
     /// Polls `task` until it ends, concurrently with the server.
     fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static);

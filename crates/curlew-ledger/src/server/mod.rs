@@ -19,6 +19,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use curlew_crypto::Keystore;
 use curlew_messages::announcement::AnnouncementFrames;
+use curlew_messages::answer_key::KeyDeposit;
 use curlew_messages::entry::Entry;
 use curlew_messages::genesis::FirmId;
 use curlew_messages::maintenance::Status;
@@ -36,6 +37,7 @@ use self::maintenance_blocks::MaintenanceBlocks;
 pub use self::policy_history::{PolicyHistory, RecoveryError};
 pub use self::replies::collect_evidence;
 use crate::Audiences;
+use crate::witness::WitnessInput;
 
 /// The most requests of one peer in progress; further ones are dropped.
 const MAX_REQUEST_COUNT: usize = 32;
@@ -105,6 +107,9 @@ impl<H: Host> Server<H> {
         let Ok(message) = codec::decode(frame) else { return };
         match message {
             Message::Entry(entry) => self.submit_entry(now_ms, peer, entry),
+            Message::KeyDeposits(deposits) => {
+                self.submit_deposits(now_ms, peer, deposits, frame.len())
+            }
             Message::Subscribe(subscription) => self.replace_subscription(peer, subscription),
             Message::Heartbeat { height } => {
                 let NodeId::Auditor(auditor) = peer else { return };
@@ -145,7 +150,22 @@ impl<H: Host> Server<H> {
         let is_admitted = self.host.submit_entry(bytes.clone(), describe_source(peer, &entry));
         // A witness that counted a dropped entry would not report its seat as late.
         if is_admitted && entry.body.is_evidence() {
-            self.host.send_to_witness(entry, bytes);
+            self.host.send_to_witness(WitnessInput::Entry(entry.into(), bytes));
+        }
+    }
+
+    /// Deposits share the witness's queue with entries, and so their quota.
+    fn submit_deposits(
+        &mut self,
+        now_ms: u64,
+        peer: NodeId,
+        deposits: Vec<KeyDeposit>,
+        byte_count: usize,
+    ) {
+        if let NodeId::Auditor(holder) = peer
+            && self.quotas.entry(peer).or_default().charge_entry(peer, now_ms, byte_count)
+        {
+            self.host.send_to_witness(WitnessInput::Deposits(holder, deposits));
         }
     }
 

@@ -7,6 +7,7 @@
 //! nodes, so a refused transaction never had enough receipts, even if f nodes lie and, of 12, 2 more
 //! lose their disks. See journal/witnessed-acceptance.md.
 
+mod escrow;
 mod log;
 mod view;
 
@@ -15,6 +16,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_crypto::Keystore;
+use curlew_messages::answer_key::{KeyDeposit, KeyRelease};
 use curlew_messages::block::Acceptance;
 use curlew_messages::codec::DecodeError;
 use curlew_messages::entry::{Entry, EntryBody};
@@ -51,6 +53,15 @@ struct WitnessedBatch {
     /// Whether a seat has been late, so that complete transactions no longer wait for the others.
     has_late_seat: bool,
     submission_due_ms: u64,
+    deposits: BTreeMap<AuditorId, KeyDeposit>,
+}
+
+/// What an auditor sends a witness.
+pub enum WitnessInput {
+    /// A report, with its encoding.
+    Entry(Box<Entry>, Bytes),
+    /// Shares of the auditor's answer keys.
+    Deposits(AuditorId, Vec<KeyDeposit>),
 }
 
 /// Batches with equal keys are of one block and wait for the same kind of report: the holders' or,
@@ -67,6 +78,7 @@ impl WitnessedBatch {
 #[derive(Default)]
 struct UnsyncedOutput {
     receipts: BTreeMap<AuditorId, Vec<(u64, Acceptance)>>,
+    releases: BTreeMap<AuditorId, Vec<KeyRelease>>,
     sealed_batches: Vec<u64>,
     /// For each group in `receipts`, when its wait for further batches ends.
     due_times: BTreeMap<GroupKey, u64>,
@@ -81,6 +93,7 @@ pub struct Witness {
     /// The batches of `view`.
     batches: BTreeMap<u64, WitnessedBatch>,
     early_entries: BTreeMap<NodeId, VecDeque<(Entry, Bytes)>>,
+    early_deposits: BTreeMap<AuditorId, Vec<KeyDeposit>>,
     obligations: Obligations,
     unwritten: UnsyncedOutput,
     /// The output of the log write in progress.
@@ -103,6 +116,7 @@ impl Witness {
             view: Arc::new(LedgerView { network, next_position: 0, batches: BTreeMap::new() }),
             batches: BTreeMap::new(),
             early_entries: BTreeMap::new(),
+            early_deposits: BTreeMap::new(),
             obligations: Obligations::load(records)?,
             unwritten: UnsyncedOutput::default(),
             writing: None,
@@ -121,15 +135,27 @@ impl Witness {
                 late_ms: None,
                 has_late_seat: false,
                 submission_due_ms: 0,
+                deposits: BTreeMap::new(),
             });
         }
         self.obligations.retain_batches(|batch| !view.is_decided(batch));
         self.view = view;
+        for (holder, deposits) in std::mem::take(&mut self.early_deposits) {
+            self.handle_deposits(holder, deposits);
+        }
         for (entry, bytes) in std::mem::take(&mut self.early_entries).into_values().flatten() {
             self.handle_entry(now_ms, entry, bytes);
         }
         self.seal_expiring_batches(now_ms);
         self.release_receipts(now_ms);
+    }
+
+    /// Handles what the server passed on.
+    pub fn handle_input(&mut self, now_ms: u64, input: WitnessInput) {
+        match input {
+            WitnessInput::Entry(entry, bytes) => self.handle_entry(now_ms, *entry, bytes),
+            WitnessInput::Deposits(holder, deposits) => self.handle_deposits(holder, deposits),
+        }
     }
 
     /// Handles an `entry` that its author sent. `bytes` is its encoding.
@@ -200,7 +226,9 @@ impl Witness {
         {
             let due_ms = now_ms + (now_ms - *start_ms) / RECEIPT_WAIT_DIVISOR;
             self.unwritten.due_times.entry(group_key).or_insert(due_ms);
+            let release = witnessed.create_release(batch, receipt);
             for &holder in &undecided.assignment.lane_auditors {
+                self.unwritten.releases.entry(holder).or_default().extend(release.clone());
                 self.unwritten.receipts.entry(holder).or_default().push((batch, receipt));
             }
         }
@@ -269,8 +297,13 @@ impl Witness {
 
     /// Handles the completion of the last [`Self::poll_write`].
     pub fn handle_synced(&mut self) {
-        let UnsyncedOutput { receipts, sealed_batches, .. } =
+        let UnsyncedOutput { receipts, releases, sealed_batches, .. } =
             self.writing.take().unwrap_or_default();
+        for (holder, releases) in releases {
+            for releases in releases.chunks(MAX_REQUESTED_BATCH_COUNT) {
+                self.outbox.send(NodeId::Auditor(holder), &Message::KeyReleases(releases.to_vec()));
+            }
+        }
         for (holder, receipts) in receipts {
             for receipts in receipts.chunks(MAX_REQUESTED_BATCH_COUNT) {
                 self.outbox.send(NodeId::Auditor(holder), &Message::Receipts(receipts.to_vec()));

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use curlew_beacon::BeaconKeyCertificate;
 use curlew_consensus::Handle;
 use curlew_ledger::server::{Archive, EntrySource, Host, Server};
+use curlew_ledger::witness::WitnessInput;
 use curlew_messages::announcement::AnnouncementFrames;
 use curlew_messages::block::SignedResult;
-use curlew_messages::entry::Entry;
 use curlew_messages::maintenance::Status;
 use curlew_messages::{Network, NodeId};
 use curlew_transport::{Endpoint, Event, Events};
@@ -23,7 +23,7 @@ pub(super) struct ProcessHost {
     pub(super) policies: PolicyFiles,
     pub(super) network: watch::Receiver<Arc<Network>>,
     pub(super) status: watch::Receiver<Status>,
-    pub(super) witness_entries: mpsc::Sender<(Entry, Bytes)>,
+    pub(super) witness_entries: mpsc::Sender<WitnessInput>,
 }
 
 pub(super) async fn run_server(
@@ -100,8 +100,8 @@ impl Host for ProcessHost {
         self.consensus.submit_from(entry, source).is_ok()
     }
 
-    fn send_to_witness(&self, entry: Entry, bytes: Bytes) {
-        let _ = self.witness_entries.try_send((entry, bytes));
+    fn send_to_witness(&self, input: WitnessInput) {
+        let _ = self.witness_entries.try_send(input);
     }
 
     fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {

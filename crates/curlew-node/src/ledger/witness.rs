@@ -4,11 +4,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
-use bytes::Bytes;
 use curlew_consensus::{ApplicationLog, Handle};
-use curlew_ledger::witness::{LedgerView, LogWrite, Witness};
+use curlew_ledger::witness::{LedgerView, LogWrite, Witness, WitnessInput};
 use curlew_messages::NodeId;
-use curlew_messages::entry::Entry;
 use curlew_messages::genesis::FirmId;
 use curlew_transport::Endpoint;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -23,7 +21,7 @@ const MAX_ENTRIES_PER_ROUND: usize = 64;
 
 pub(super) struct WitnessDriver {
     pub(super) views: watch::Receiver<Arc<LedgerView>>,
-    pub(super) entries: mpsc::Receiver<(Entry, Bytes)>,
+    pub(super) entries: mpsc::Receiver<WitnessInput>,
     pub(super) endpoint: Endpoint<NodeId>,
     pub(super) consensus: Handle,
 }
@@ -69,8 +67,8 @@ impl WitnessDriver {
                     witness.handle_view(clock.now_ms(), view);
                 }
                 1.. = self.entries.recv_many(&mut entries, MAX_ENTRIES_PER_ROUND) => {
-                    for (entry, bytes) in entries.drain(..) {
-                        witness.handle_entry(clock.now_ms(), entry, bytes);
+                    for input in entries.drain(..) {
+                        witness.handle_input(clock.now_ms(), input);
                     }
                 }
                 () = clock.sleep_until(timeout_ms.unwrap_or_default()), if timeout_ms.is_some() => {}

@@ -73,7 +73,9 @@ fn every_holder_evaluates_without_a_request_when_two_send_no_answers() {
     let mut simulation = start_simulation(config);
     simulation.set_frame_filter(|sender, _, frame| match codec::decode(frame) {
         Ok(Message::GetAnswers(_)) => false,
-        Ok(Message::Answers(_)) => !matches!(sender, NodeId::Auditor(AuditorId(0 | 1))),
+        Ok(Message::Answers(_) | Message::EncryptedAnswers(_)) => {
+            !matches!(sender, NodeId::Auditor(AuditorId(0 | 1)))
+        }
         _ => true,
     });
     // The two have other seats in each committee.

@@ -20,6 +20,10 @@ fn start_with_many_members(config: Config) -> Simulation {
     for _ in 0..3 {
         complete_payment(&mut simulation, MEMBER);
     }
+    // The seventh holder's acknowledgement can follow the verdict.
+    assert!(
+        simulation.run_until(TIMEOUT_MS, |it| it.batches().values().all(|batch| batch.is_closed))
+    );
     simulation
 }
 

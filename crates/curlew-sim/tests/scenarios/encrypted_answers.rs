@@ -19,7 +19,8 @@ fn count_evaluations(simulation: &Simulation) -> u64 {
 #[test]
 fn nine_releases_give_the_verdict_without_a_plain_answer_and_eight_give_no_outcome() {
     for (witness_count, expected_count) in [(9, 7), (8, 0)] {
-        let mut simulation = start_simulation(Config { max_link_delay_ms: 1, ..Config::new(0, 12) });
+        let mut simulation =
+            start_simulation(Config { max_link_delay_ms: 1, ..Config::new(0, 12) });
         simulation.set_frame_filter(move |sender, _, frame| match codec::decode(frame) {
             Ok(Message::KeyReleases(_)) => sender < NodeId::Ledger(FirmId(witness_count)),
             message => !matches!(message, Ok(Message::Answers(_))),
@@ -67,7 +68,9 @@ fn deposit_under_another_root_is_not_released() {
     simulation.run_for(500);
     let frames = frames.take();
     let (.., frame) = frames.iter().find(|it| it.0 == NodeId::Ledger(FirmId(0))).unwrap();
-    assert!(matches!(codec::decode(frame), Ok(Message::KeyReleases(it)) if it[0].shares.is_empty()));
+    assert!(
+        matches!(codec::decode(frame), Ok(Message::KeyReleases(it)) if it[0].shares.is_empty())
+    );
     assert_clean(simulation);
 }
 

@@ -8,6 +8,7 @@ mod cheating;
 mod deal_groups;
 mod draw;
 mod early_substitutes;
+mod encrypted_answers;
 mod feeds;
 mod firms;
 mod gateway_recovery;

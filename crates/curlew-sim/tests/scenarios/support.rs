@@ -61,7 +61,9 @@ pub fn complete_payment(simulation: &mut Simulation, member: MemberId) -> Paymen
 /// Returns the index and position of a payment that is alone in its batch and on 7 disks. It has no
 /// verdict, because answers are dropped until [`deliver_all_frames`].
 pub fn accept_without_verdict(simulation: &mut Simulation) -> (usize, u64) {
-    capture_frames(simulation, false, |message| matches!(message, Message::Answers(_)));
+    capture_frames(simulation, false, |message| {
+        matches!(message, Message::Answers(_) | Message::EncryptedAnswers(_))
+    });
     let payment = submit_payment(simulation, MEMBER);
     let position = wait_for_state(simulation, payment, Wait::Accepted).get_position().unwrap();
     simulation.run_for(500);

@@ -21,7 +21,7 @@ fn list_firm_nodes(firms: Range<u8>) -> Vec<NodeId> {
 }
 
 /// Submits `count` payments, and stalls the ledger once it has ordered them as batch 1.
-fn order_and_stall(simulation: &mut Simulation, count: usize) -> (usize, FaultId) {
+pub fn order_and_stall(simulation: &mut Simulation, count: usize) -> (usize, FaultId) {
     let payment = simulation.submit_payments(MEMBER, count, 0)[0];
     assert!(simulation.run_until(TIMEOUT_MS, |simulation| !simulation.batches().is_empty()));
     (payment, simulation.begin_fault(Fault::LedgerStall))

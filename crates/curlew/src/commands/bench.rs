@@ -55,15 +55,15 @@ pub async fn run_bench_command(arguments: BenchArguments, format: Format) -> any
     let sender = arguments.member.map(|name| gateways.find_member(&name)).transpose()?;
     let options = BenchOptions {
         schedule: Schedule::with_step(
-arguments.part.divide_rate(arguments.rate),
+            arguments.part.divide_rate(arguments.rate),
             arguments.step_at.unwrap_or(arguments.duration / 2),
             arguments.part.divide_rate(arguments.step_rate.unwrap_or(arguments.rate)),
         ),
         duration: arguments.duration,
         timeout: arguments.timeout,
         seed: arguments.part.derive_seed(arguments.seed),
-part: arguments.part,
-start_time: arguments.start_at.map(Into::into),
+        part: arguments.part,
+        start_time: arguments.start_at.map(Into::into),
         size_class: arguments.screening_keys,
         sender: sender.or(gateways.get_only_member()),
         has_timeline: arguments.timeline,

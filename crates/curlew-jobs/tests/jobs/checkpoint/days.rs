@@ -78,9 +78,9 @@ fn close_waits_for_pending_transactions_and_refuses_later_ones() {
     let mut harness = Harness::start(create_config(4, 7));
     harness.pay([(GROUP, 1, DAILY_LIMIT)]);
     // Without answers, an accepted payment gets no verdict.
-    harness
-        .simulation
-        .set_frame_filter(|_, _, frame| !matches!(codec::decode(frame), Ok(Message::Answers(_))));
+    harness.simulation.set_frame_filter(|_, _, frame| {
+        !matches!(codec::decode(frame), Ok(Message::Answers(_) | Message::EncryptedAnswers(_)))
+    });
     let pending = harness.submit_payment(GROUP, 1, 1);
     harness.run_for(500);
     harness.simulation.approve_motion(&Motion::CloseDay(DATE));

@@ -33,7 +33,9 @@ fn batch_without_verdicts_stays_and_the_jobs_after_it_keep_their_size() {
     let config = Config { member_count: 255, auditor_counts: vec![1; 7], ..create_config(1) };
     let mut network = Network::from_config(config, 0);
     network.simulation.set_frame_filter(|_, _, frame| {
-        let Ok(Message::Answers(answers)) = codec::decode(frame) else {
+        let Ok(Message::Answers(answers) | Message::EncryptedAnswers(answers)) =
+            codec::decode(frame)
+        else {
             return true;
         };
         answers.iter().all(|answer| answer.position != 1)
