@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
+use curlew_crypto::parallel::map_in_parallel;
 use curlew_formats::{PaymentOptions, PaymentReader, read_payments};
 use curlew_rules::{PaymentRecord, ValidatedFields};
 use tokio::sync::mpsc;
@@ -26,6 +27,8 @@ const MAX_ROW_COUNT: usize = 100_000_000;
 const MAX_PIPE_BYTES: u64 = 4 << 30;
 
 const CHUNK_ROW_COUNT: usize = 1024;
+/// The fewest rows whose check repays the wake-up of another thread.
+const MIN_ROWS_PER_THREAD: usize = 128;
 
 /// The number of chunks that the parser may be ahead of its consumer.
 const QUEUE_CHUNK_COUNT: usize = 4;
@@ -98,7 +101,7 @@ impl PaymentFile {
     /// one content. The error lists the first [`MAX_ERROR_COUNT`] problems.
     pub async fn check_rows(
         &self,
-        check_record: impl Fn(&PaymentRecord, &ValidatedFields) -> anyhow::Result<()>,
+        check_record: impl Fn(&PaymentRecord, &ValidatedFields) -> anyhow::Result<()> + Sync,
     ) -> anyhow::Result<FileSummary> {
         let spinner = progress::create_spinner("checking the file");
         let hashers = [(); 3].map(|()| RandomState::new());
@@ -108,14 +111,18 @@ impl PaymentFile {
             && let Some(chunk) = chunks.recv().await
         {
             let rows = chunk.map_err(|error| errors.push(format!("{error:#}"))).unwrap_or_default();
-            for (line, record) in rows {
+            let rows = rows.into_iter().zip(fingerprints.len()..).collect();
+            let check_row = |((line, record), index): (Row, usize)| {
                 let result = record.validate().map_err(anyhow::Error::new).and_then(|fields| {
                     check_record(&record, &fields)?;
-                    Ok(Fingerprint::compute(&hashers, fingerprints.len(), line, &record, &fields))
+                    Ok(Fingerprint::compute(&hashers, index, line, &record, &fields))
                 });
+                result.map_err(|error| self.locate_error(line, format_args!("{error:#}")))
+            };
+            for result in map_in_parallel(rows, MIN_ROWS_PER_THREAD, check_row) {
                 match result {
                     Ok(fingerprint) => fingerprints.push(fingerprint),
-                    Err(error) => errors.push(self.locate_error(line, format_args!("{error:#}"))),
+                    Err(error) => errors.push(error),
                 }
             }
             let path = self.path.display();

@@ -15,7 +15,7 @@ use crate::gateways::Gateways;
 use crate::payment_file::{MAX_ERROR_COUNT, Row};
 
 /// Below the number of unfinished payments at which a gateway responds with 429.
-const MAX_MEMBER_PAYMENT_COUNT: usize = 12_288;
+const MAX_MEMBER_PAYMENT_COUNT: usize = 45_056;
 
 /// What is known about one submitted payment.
 #[derive(Clone, Debug)]

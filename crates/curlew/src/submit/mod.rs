@@ -117,7 +117,7 @@ pub async fn submit_file(
                 handle_reports(&reports)?;
                 failure = failure.or(error);
             }
-            rows = source.take_due_rows(), if is_sending && window.has_capacity() => match rows {
+            rows = source.take_due_rows(window.get_chunk_size()), if is_sending && window.has_capacity() => match rows {
                 Ok(Some(rows)) => {
                     window.record_start(rows.len());
                     in_flight.push_back(tokio::spawn(sender.clone().send_chunk(rows)));
@@ -154,10 +154,10 @@ struct RowSource<'a> {
 }
 
 impl RowSource<'_> {
-    /// Returns at least one row, or `None` at the end. Cancelling it loses no row.
-    async fn take_due_rows(&mut self) -> anyhow::Result<Option<Vec<Row>>> {
-        while self.buffer.is_empty() {
-            let Some(rows) = self.chunks.recv().await.transpose()? else { return Ok(None) };
+    /// Returns 1 to `max_count` rows, or `None` at the end. Cancelling it loses no row.
+    async fn take_due_rows(&mut self, max_count: usize) -> anyhow::Result<Option<Vec<Row>>> {
+        while self.buffer.len() < max_count {
+            let Some(rows) = self.chunks.recv().await.transpose()? else { break };
             self.file.ensure_unchanged()?;
             for row in rows {
                 if self.duplicate_indices.next_if_eq(&self.next_index).is_none() {
@@ -166,7 +166,10 @@ impl RowSource<'_> {
                 self.next_index += 1;
             }
         }
-        let mut row_count = self.buffer.len();
+        let mut row_count = self.buffer.len().min(max_count);
+        if row_count == 0 {
+            return Ok(None);
+        }
         if let Some((schedule, start)) = self.pacing {
             // Waiting one tick beyond the first row's time gathers a tick's rows in one request.
             let send_time =
