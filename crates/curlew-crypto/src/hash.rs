@@ -10,6 +10,7 @@ crate::byte_array!(
 
 impl Digest {
     /// Hashes `message` in `domain`.
+    #[inline]
     pub fn compute(domain: &'static str, message: impl AsRef<[u8]>) -> Self {
         Hasher::new(domain).chain(message).finish()
     }
@@ -21,24 +22,28 @@ pub struct Hasher(Sha256);
 
 impl Hasher {
     /// Starts a hash in `domain`, a name of at most 255 bytes that no other use shares.
+    #[inline]
     pub fn new(domain: &'static str) -> Self {
         let domain_length = u8::try_from(domain.len()).expect("domain exceeds 255 bytes");
         Self(Sha256::new()).chain([domain_length]).chain(domain)
     }
 
     /// Appends `bytes`.
+    #[inline]
     pub fn update(&mut self, bytes: impl AsRef<[u8]>) {
         self.0.update(bytes);
     }
 
     /// Appends `bytes` and returns the hasher.
     #[must_use]
+    #[inline]
     pub fn chain(mut self, bytes: impl AsRef<[u8]>) -> Self {
         self.update(bytes);
         self
     }
 
     /// Returns the digest of everything appended.
+    #[inline]
     pub fn finish(self) -> Digest {
         Digest(self.0.finalize().into())
     }

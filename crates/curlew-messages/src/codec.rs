@@ -3,6 +3,9 @@
 use curlew_crypto::Digest;
 use serde::{Deserialize, Serialize};
 
+/// Bounds the encodings that are made for every transaction, such as its leaf and its index row.
+const SHORT_LENGTH: usize = 64;
+
 /// Bytes that are not the encoding of the expected type.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
@@ -27,7 +30,7 @@ pub enum DecodeError {
 
 /// Encodes `value`.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    append(value, Vec::new())
+    append(value, Vec::with_capacity(SHORT_LENGTH))
 }
 
 /// Returns the length of the encoding of `value`, without allocating it.
@@ -77,7 +80,10 @@ pub fn decode_idle<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeE
 
 /// Hashes the encoding of `value` in `domain`.
 pub fn hash<T: Serialize + ?Sized>(domain: &'static str, value: &T) -> Digest {
-    Digest::compute(domain, append(value, Vec::with_capacity(256)))
+    match postcard::to_slice(value, &mut [0; SHORT_LENGTH]) {
+        Ok(bytes) => Digest::compute(domain, bytes),
+        Err(_) => Digest::compute(domain, append(value, Vec::with_capacity(4 * SHORT_LENGTH))),
+    }
 }
 
 /// A record that is written to disk behind a one-byte format version.
