@@ -8,7 +8,7 @@ mod combination;
 mod ifma;
 mod portable;
 
-pub use self::combination::combine_rows;
+pub use self::combination::Combination;
 use crate::field::MODULUS_BITS;
 use crate::{Element, Extension};
 

@@ -148,12 +148,14 @@ impl SentProof<'_> {
 
         let words = &mut payment.words[..];
         let mut values = [weights.compute_values(words); THRESHOLD];
-        let plaintext_sum = weights.combine_values(words, &values[0], &summary);
+        let plaintext_sum =
+            weights.combine_values(layout.list_last_digits(words), &values[0], &summary);
         let mut answers = [plaintext_sum - weights.combine_claims(claims); THRESHOLD];
         for (key, point) in payment.generator_keys.iter().zip(1..) {
             SeatRandomness::new(key).expand_share(layout, words);
             values[point] = weights.compute_values(words);
-            answers[point] = weights.combine_values(words, &values[point], &summary);
+            answers[point] =
+                weights.combine_values(layout.list_last_digits(words), &values[point], &summary);
         }
         alterations.alter_answers(index, &mut values, &mut answers);
         let value_cubics @ [consistency_values, ..]: [_; 3] =

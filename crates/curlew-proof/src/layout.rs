@@ -25,6 +25,7 @@ pub(crate) const RADIX: usize = 1 << DIGIT_BITS;
 const _: () = assert!(RADIX.pow(DIGIT_COUNT as u32) == BUCKET_COUNT);
 /// A digit is shared as a one-hot vector without entry 0, which the other entries imply.
 pub(crate) const ONE_HOT_LENGTH: usize = RADIX - 1;
+pub(crate) type OneHot = [Element; ONE_HOT_LENGTH];
 
 /// The sumcheck runs over every digit but the last, which the hint covers.
 pub(crate) const ROUND_COUNT: usize = CLAIMED_DIGIT_COUNT * DIGIT_BITS;
@@ -212,6 +213,12 @@ impl Layout {
     pub fn get_one_hot(&self, key_index: usize, digit_index: usize) -> Range<usize> {
         let vector_index = key_index * DIGIT_COUNT + digit_index;
         Cursor(self.one_hots.start + vector_index * ONE_HOT_LENGTH).take(ONE_HOT_LENGTH)
+    }
+
+    /// Returns the last digit of each screening key in `words`.
+    pub fn list_last_digits<'a>(&self, words: &'a [Element]) -> impl Iterator<Item = &'a OneHot> {
+        let keys = words[self.one_hots.clone()].as_chunks().0.as_chunks::<DIGIT_COUNT>().0;
+        keys.iter().map(|[.., last_digit]| last_digit)
     }
 
     /// Returns the bucket and the fingerprint of each screening key in `words`.

@@ -39,6 +39,7 @@ mod share_tree;
 #[cfg(test)]
 mod tests;
 mod transcript;
+mod value_check;
 mod verifier;
 mod witness;
 

@@ -8,7 +8,7 @@ use curlew_crypto::{Digest, Element, Extension};
 
 use crate::circuit::{Circuit, KeyValues};
 use crate::layout::{
-    BIT_COUNT, CLAIMED_DIGIT_COUNT, ONE_HOT_LENGTH, RADIX, ROUND_COUNT, get_claim_count,
+    BIT_COUNT, CLAIMED_DIGIT_COUNT, ONE_HOT_LENGTH, OneHot, RADIX, ROUND_COUNT, get_claim_count,
 };
 use crate::point::Basis;
 
@@ -159,18 +159,17 @@ impl<'a> AnswerWeights<'a> {
         [compute_consistency_value(circuit, words), plain_terms, right_weight * right_value]
     }
 
-    /// Adds up the terms of the answer of `words`, which have the `values`.
-    pub fn combine_values(
+    /// Adds up the terms of the answer of a share with these values and `last_digits`.
+    pub fn combine_values<'b>(
         &self,
-        words: &[Element],
+        last_digits: impl Iterator<Item = &'b OneHot>,
         &[_, plain_terms, first_term]: &ShareValues,
         ProofSummary { multipliers, .. }: &ProofSummary,
     ) -> Extension {
         let mut sum = plain_terms + multipliers[0] * first_term;
-        for (key_index, [constant, weights @ ..]) in self.last_digit_weights.iter().enumerate() {
-            let one_hot = &words[self.circuit.layout.get_one_hot(key_index, CLAIMED_DIGIT_COUNT)];
-            let one_hot = one_hot.as_array().expect("a weight for each word");
-            sum += multipliers[1 + key_index] * (*constant + dot_short(one_hot, weights));
+        let keys = last_digits.zip(&self.last_digit_weights).zip(&multipliers[1..]);
+        for ((one_hot, [constant, weights @ ..]), &multiplier) in keys {
+            sum += multiplier * (*constant + dot_short(one_hot, weights));
         }
         sum
     }

@@ -3,23 +3,25 @@
 use std::ops::Range;
 
 use curlew_crypto::sharing::get_secret_weight;
-use curlew_crypto::vector::{add_scaled, combine_rows};
+use curlew_crypto::vector::add_scaled;
 use curlew_crypto::{Digest, Element, Extension, Seat, Secret};
 use curlew_rules::{Currency, MemberId, PublicTerms, SizeClass};
 
 use crate::answer::{Answer, AnswerCheck, ShortHash};
-use crate::bundle::{CircuitSet, VALUE_WORD_COUNT, get_message_length};
+use crate::bundle::{CircuitSet, get_message_length};
 use crate::challenge::RowChallenges;
+use crate::circuit::Circuit;
 use crate::codec::{
     DecodeError, read_array, read_extension_list, read_extensions, read_slice, read_words,
 };
 use crate::hidden::{SeatRandomness, hash_hidden_share};
-use crate::layout::{Layout, RADIX, get_message_count, is_seeded};
+use crate::layout::{Layout, OneHot, RADIX, get_message_count, is_seeded};
 use crate::opening::SeatOpening;
 use crate::point::Basis;
 use crate::query::{AnswerWeights, ProofSummary, Query, ShareValues};
 use crate::share_tree::{compute_commitment, hash_share, read_root};
 use crate::transcript::{BundleTranscript, LeafHasher, LeafPrefix, StepHashes, Transcript};
+use crate::value_check::ValueCheck;
 use crate::{BUNDLE_SIZE, HolderChallenge, Holding, RetainedShare};
 
 /// What the ledger says about a bundle, and the holder's seats in it.
@@ -116,8 +118,9 @@ pub fn verify_bundle(
 
     let mut hint = [Extension::ZERO; RADIX];
     read_extensions(input, &mut hint)?;
-    let mut matrices = Vec::from_iter(set.circuits.iter().enumerate().map(|(index, circuit)| {
-        ShareMatrix::new(circuit.layout, circuit_indices.iter().filter(|&&it| it == index).count())
+    let mut checks = Vec::from_iter(set.circuits.iter().enumerate().map(|(index, circuit)| {
+        let share_count = circuit_indices.iter().filter(|&&other| other == index).count();
+        ValueCheck::new(challenge, circuit.layout, share_count)
     }));
     let mut step_hashes = vec![StepHashes::default(); size];
     let mut shares = Vec::with_capacity(seats.len());
@@ -130,15 +133,16 @@ pub fn verify_bundle(
                 .copy_from_slice(read_slice(input, size_of::<StepHashes>())?);
         }
         if let Some((held, &index)) = next {
-            let matrix = &mut matrices[index];
-            shares.push(ReadShare::read(
-                input,
-                &challenge.rows,
-                *member,
-                held,
-                matrix,
-                step_hashes,
-            )?);
+            shares.push(checks[index].add_share(|words, values| {
+                ReadShare::read(
+                    input,
+                    &set.circuits[index],
+                    *member,
+                    held,
+                    [words, values],
+                    step_hashes,
+                )
+            })?);
         }
     }
 
@@ -149,17 +153,14 @@ pub fn verify_bundle(
         return Err(ShareError::WrongHint);
     }
     let mut weights = Vec::from_iter(set.circuits.iter().map(|it| AnswerWeights::new(it, &query)));
-    if !matrices
-        .iter()
-        .zip(&mut weights)
-        .all(|(it, weights)| it.has_true_values(challenge, weights))
+    if !checks.into_iter().zip(&mut weights).all(|(check, weights)| check.has_true_values(weights))
     {
         return Err(ShareError::Inconsistent);
     }
     let leaf_prefix = transcript.finish();
     let mut verified = Vec::with_capacity(seats.len());
     for (share, index) in shares.into_iter().zip(circuit_indices) {
-        verified.push(share.check_answer(&matrices[index], &weights[index], leaf_prefix)?);
+        verified.push(share.check_answer(&weights[index], leaf_prefix)?);
     }
     Ok(verified)
 }
@@ -188,61 +189,11 @@ fn find_circuits<'a>(
     Ok((set, indices))
 }
 
-/// The shares that have one circuit. A row has a share's words, in which the messages have replaced
-/// their masks, and then the values that the dealer claims for them.
-struct ShareMatrix<'a> {
-    layout: &'a Layout,
-    row_length: usize,
-    rows: Vec<Element>,
-}
-
-impl<'a> ShareMatrix<'a> {
-    fn new(layout: &'a Layout, row_count: usize) -> Self {
-        let row_length = layout.word_count() + VALUE_WORD_COUNT;
-        Self { layout, row_length, rows: Vec::with_capacity(row_count * row_length) }
-    }
-
-    /// Appends a row of zeros. Returns its start, its words and its values.
-    fn push_row(&mut self) -> (usize, &mut [Element], &mut [Element]) {
-        let start = self.rows.len();
-        self.rows.resize(start + self.row_length, Element::ZERO);
-        let (words, values) = self.rows[start..].split_at_mut(self.layout.word_count());
-        (start, words, values)
-    }
-
-    fn split_row<'b>(&self, row: &'b [Element]) -> (&'b [Element], &'b ShareValues) {
-        let (words, others) = row.split_at(self.layout.word_count());
-        (words, Extension::from_words(others).first_chunk().expect("a row has the values"))
-    }
-
-    /// Whether each row has the values of its words.
-    ///
-    /// The values are affine in the words, so a combination of true rows whose weights sum to 1 is true.
-    /// The dealer does not know the weights, and a false row passes each combination with a
-    /// probability of at most 2^-61.
-    fn has_true_values(&self, challenge: &HolderChallenge, weights: &mut AnswerWeights) -> bool {
-        let mut is_true = |row: &[Element]| {
-            let (words, values) = self.split_row(row);
-            weights.compute_values(words) == *values
-        };
-        let mut rows = self.rows.chunks_exact(self.row_length);
-        if rows.len() <= challenge.share_weights.len() {
-            return rows.all(is_true);
-        }
-        let mut combination = vec![Element::ZERO; self.row_length];
-        challenge.share_weights.into_iter().all(|mut share_weights| {
-            share_weights[0] = Element::ONE - share_weights[1..rows.len()].iter().copied().sum();
-            combine_rows(&self.rows, &share_weights[..rows.len()], &mut combination);
-            is_true(&combination)
-        })
-    }
-}
-
 /// A share before the bundle's challenges are known.
 struct ReadShare {
     position: u64,
-    /// The start of its row in the [`ShareMatrix`].
-    row_start: usize,
+    values: ShareValues,
+    last_digits: Vec<OneHot>,
     commitment: Digest,
     summary: ProofSummary,
     /// Empty for the seats 1 to 3.
@@ -253,17 +204,16 @@ struct ReadShare {
 }
 
 impl ReadShare {
-    /// Reads a share into a new row of `matrix`. One of the seats 4 to 7 also derives `step_hashes`.
+    /// Reads a share into `words` and `values`. One of the seats 4 to 7 also derives `step_hashes`.
     fn read(
         input: &mut &[u8],
-        challenges: &RowChallenges,
+        circuit: &Circuit,
         member: MemberId,
         &HeldSeat { position, terms, seat }: &HeldSeat,
-        matrix: &mut ShareMatrix,
+        [words, values]: [&mut [Element]; 2],
         step_hashes: &mut StepHashes,
     ) -> Result<Self, DecodeError> {
-        let layout = matrix.layout;
-        let (row_start, words, values) = matrix.push_row();
+        let Circuit { challenges, layout, .. } = circuit;
         let key = Secret::from(read_array(input)?);
         let (share_hash, salt) = read_share(input, layout, seat, &key, words)?;
         let share_root = read_root(input, seat, share_hash)?;
@@ -289,21 +239,31 @@ impl ReadShare {
         read_words(input, values)?;
         let answer_check = AnswerCheck::read_for_seat(seat, input)?;
         let retained = RetainedShare::new(seat, terms.size_class, layout, &key, words);
-        Ok(Self { position, row_start, commitment, summary, claims, salt, answer_check, retained })
+        let values = *Extension::from_words(values).as_array().expect("the length of the values");
+        let last_digits = layout.list_last_digits(words).copied().collect();
+        Ok(Self {
+            position,
+            values,
+            last_digits,
+            commitment,
+            summary,
+            claims,
+            salt,
+            answer_check,
+            retained,
+        })
     }
 
-    /// Computes the answer from the share's true values in `matrix`, and checks it against the cubic.
+    /// Computes the answer from the share's values, once those are checked, and checks it against the cubic.
     fn check_answer(
         self,
-        matrix: &ShareMatrix,
         weights: &AnswerWeights,
         leaf_prefix: LeafPrefix,
     ) -> Result<VerifiedShare, ShareError> {
         let Self { position, commitment, summary, salt, mut answer_check, retained, .. } = self;
         let seat = retained.seat();
-        let (words, values @ &[consistency_value, ..]) =
-            matrix.split_row(&matrix.rows[self.row_start..]);
-        let value = weights.combine_values(words, values, &summary)
+        let values @ [consistency_value, ..] = self.values;
+        let value = weights.combine_values(self.last_digits.iter(), &values, &summary)
             - weights.combine_claims(&self.claims) * get_secret_weight(seat);
         let answer = Answer { value, salt };
         answer_check.hashes[seat.index()] = answer.hash(consistency_value);
