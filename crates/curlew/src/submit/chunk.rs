@@ -1,4 +1,4 @@
-//! Sends consecutive rows of a file, as one request to each sending member's gateway.
+//! Sends consecutive rows of a file, as requests to each sending member's gateway.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,6 +16,8 @@ use crate::payment_file::{MAX_ERROR_COUNT, Row};
 
 /// Below the number of unfinished payments at which a gateway responds with 429.
 const MAX_MEMBER_PAYMENT_COUNT: usize = 45_056;
+/// Keeps a request of large payments below the gateway's limit on a body.
+const MAX_REQUEST_PAYMENT_COUNT: usize = 1024;
 
 /// What is known about one submitted payment.
 #[derive(Clone, Debug)]
@@ -55,7 +57,7 @@ pub struct ChunkSender {
     timeout: Duration,
 }
 
-/// The payments of one member in one chunk.
+/// Payments of one member in one chunk.
 #[derive(Default)]
 struct Request {
     /// For each record, its index in the chunk.
@@ -75,10 +77,14 @@ impl ChunkSender {
     /// Submits `rows` and returns when all of their requests have ended.
     pub async fn send_chunk(self: Arc<Self>, rows: Vec<Row>) -> anyhow::Result<ChunkResult> {
         let start = Instant::now();
-        let mut requests: BTreeMap<MemberId, Request> = BTreeMap::new();
+        let mut requests: BTreeMap<(MemberId, usize), Request> = BTreeMap::new();
+        let mut row_counts = vec![0; self.permits.len()];
         for (index, (line, record)) in rows.into_iter().enumerate() {
             let member = self.gateways.find_member(&record.member)?;
-            let request = requests.entry(member).or_default();
+            let row_count = &mut row_counts[usize::from(member.0)];
+            let request =
+                requests.entry((member, *row_count / MAX_REQUEST_PAYMENT_COUNT)).or_default();
+            *row_count += 1;
             request.reports.push(PaymentReport {
                 line,
                 member,
@@ -91,8 +97,9 @@ impl ChunkSender {
             request.indices.push(index);
             request.records.push(record);
         }
-        let sends =
-            requests.iter_mut().map(|(&member, request)| self.send_request(member, request, start));
+        let sends = requests
+            .iter_mut()
+            .map(|(&(member, _), request)| self.send_request(member, request, start));
         let error = join_all(sends).await.into_iter().find_map(Result::err);
         let mut reports: Vec<_> = (requests.into_values())
             .flat_map(|request| request.indices.into_iter().zip(request.reports))

@@ -6,14 +6,13 @@
 
 use std::time::Duration;
 
-use curlew_client::api::MAX_PAYMENT_COUNT;
-
 const MIN_SIZE: usize = 2048;
 const MAX_SIZE: usize = 200_000;
-/// A chunk makes one request for each member, and a request costs as much as several payments. Chunks
+/// A chunk makes a request for each member, and a request costs as much as several payments. Chunks
 /// therefore grow with the window, which holds this many of them.
 const CHUNK_COUNT: usize = 16;
 const MIN_CHUNK_SIZE: usize = 1024;
+const MAX_CHUNK_SIZE: usize = 8192;
 
 /// Well above the latency of an idle network, and well below the default acceptance timeout.
 const TARGET_LATENCY: Duration = Duration::from_millis(1000);
@@ -40,7 +39,7 @@ impl Window {
 
     /// The most payments to send together.
     pub fn get_chunk_size(&self) -> usize {
-        (self.size / CHUNK_COUNT).clamp(MIN_CHUNK_SIZE, MAX_PAYMENT_COUNT)
+        (self.size / CHUNK_COUNT).clamp(MIN_CHUNK_SIZE, MAX_CHUNK_SIZE)
     }
 
     /// Records that `payment_count` payments were sent.
@@ -79,10 +78,10 @@ mod tests {
     }
 
     #[test]
-    fn chunk_grows_with_the_window_up_to_one_request() {
+    fn chunk_grows_with_the_window_within_its_bounds() {
         let sizes =
             [None, Some(32_000.0), Some(1e6)].map(|rate| Window::new(rate).get_chunk_size());
-        assert_eq!(sizes, [MIN_CHUNK_SIZE, 2000, MAX_PAYMENT_COUNT]);
+        assert_eq!(sizes, [MIN_CHUNK_SIZE, 2000, MAX_CHUNK_SIZE]);
     }
 
     #[test]
