@@ -45,24 +45,50 @@ pub(crate) fn get_message_length<'a>(
     get_packed_length(2 * RADIX) + size * size_of::<StepHashes>() + share_length
 }
 
-/// The distinct circuits of a bundle.
+/// The distinct circuits of a bundle. Those of one *class* differ only in their limits, and so have the
+/// same rows and weights.
 pub(crate) struct CircuitSet<'a> {
     challenges: &'a RowChallenges,
-    keys: Vec<(MemberId, PublicTerms)>,
-    pub circuits: Vec<Circuit<'a>>,
+    keys: Vec<(MemberId, PublicTerms, CircuitId)>,
+    circuits: Vec<Circuit<'a>>,
+    /// The index of the first circuit of each class.
+    class_starts: Vec<usize>,
+}
+
+/// Identifies a circuit in a [`CircuitSet`].
+#[derive(Clone, Copy)]
+pub(crate) struct CircuitId {
+    index: usize,
+    pub class_index: usize,
 }
 
 impl<'a> CircuitSet<'a> {
     pub fn new(challenges: &'a RowChallenges) -> Self {
-        Self { challenges, keys: Vec::new(), circuits: Vec::new() }
+        Self { challenges, keys: Vec::new(), circuits: Vec::new(), class_starts: Vec::new() }
     }
 
-    /// Returns the index of the circuit of `member` and `terms`, or `None` as [`Circuit::new`] does.
-    pub fn find_or_insert(&mut self, member: MemberId, terms: PublicTerms) -> Option<usize> {
-        self.keys.iter().position(|&key| key == (member, terms)).or_else(|| {
-            self.circuits.push(Circuit::new(self.challenges, member, &terms)?);
-            self.keys.push((member, terms));
-            Some(self.keys.len() - 1)
-        })
+    /// Returns the id of the circuit of `member` and `terms`, or `None` as [`Circuit::new`] does.
+    pub fn find_or_insert(&mut self, member: MemberId, terms: PublicTerms) -> Option<CircuitId> {
+        if let Some(&(.., id)) = self.keys.iter().find(|key| (key.0, key.1) == (member, terms)) {
+            return Some(id);
+        }
+        let index = self.circuits.len();
+        self.circuits.push(Circuit::new(self.challenges, member, &terms)?);
+        let similar =
+            self.keys.iter().find(|key| PublicTerms { currency: terms.currency, ..key.1 } == terms);
+        let class_index = similar.map_or(self.class_starts.len(), |key| key.2.class_index);
+        self.class_starts.extend(similar.is_none().then_some(index));
+        let id = CircuitId { index, class_index };
+        self.keys.push((member, terms, id));
+        Some(id)
+    }
+
+    pub fn get_circuit(&self, id: CircuitId) -> &Circuit<'a> {
+        &self.circuits[id.index]
+    }
+
+    /// Returns one circuit of each class.
+    pub fn list_classes(&self) -> impl Iterator<Item = &Circuit<'a>> {
+        self.class_starts.iter().map(|&index| &self.circuits[index])
     }
 }

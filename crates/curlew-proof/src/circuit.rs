@@ -125,6 +125,16 @@ impl<'a> Circuit<'a> {
         &self.challenges.row_weights[BIT_COUNT..]
     }
 
+    /// The index, after the bit rows, of the row that selects the counterparty's limit.
+    pub fn get_limit_row(&self) -> usize {
+        get_rule_row_count(self.layout.key_count) - BIT_COUNT - 4
+    }
+
+    /// Returns the output of that row: the sum of each entry of the flow times its limit.
+    pub fn compute_limit_product(&self, words: &[Element]) -> Extension {
+        dot(Extension::from_words(&words[self.layout.retained.flow.clone()]), &self.limits)
+    }
+
     /// Returns the powers of lambda that scale the lookups. The dealer sends the quotients' values
     /// after it knows the row weights, so those cannot separate the lookups.
     pub fn get_lookup_scales(&self, lookup_scale: Extension) -> KeyValues {
@@ -135,7 +145,8 @@ impl<'a> Circuit<'a> {
     /// rows to `columns`. In `words`, the messages have replaced their masks.
     ///
     /// Row q below the key count is the lookup of key q. It holds once `lookup_scales[q]` times the
-    /// value of that key's bucket is added to its product.
+    /// value of that key's bucket is added to its product. The output of [`Self::get_limit_row`] lacks
+    /// [`Self::compute_limit_product`], so these rows depend on neither the sender nor the currency.
     pub fn write_rows(
         &self,
         words: &[Element],
@@ -246,7 +257,7 @@ impl<'a> Circuit<'a> {
 
     #[inline(always)]
     fn write_amount_rows(&self, words: &[Element], rows: &mut Rows) {
-        let Self { challenges, layout, limits, .. } = self;
+        let Self { challenges, layout, .. } = self;
         let retained = &layout.retained;
         let [amount, counterparty] = [0, 1].map(|index| words[retained.record.start + index]);
         let bits = words[layout.bits.clone()].as_chunks();
@@ -266,7 +277,8 @@ impl<'a> Circuit<'a> {
         );
 
         let limit = Extension::from_words(&words[layout.limit.clone()])[0];
-        rows.push(limbs, limit, dot(flow, limits));
+        debug_assert_eq!(rows.row_count, self.get_limit_row());
+        rows.push(limbs, limit, Extension::ZERO);
         // The signed distance is the difference of the high limbs or, if that is zero, the
         // difference of the low limbs plus the outcome. It is positive exactly within the limit.
         let difference = limit - limbs;

@@ -8,10 +8,11 @@ use curlew_rules::SizeClass;
 
 use crate::answer::{Answer, AnswerCheck};
 use crate::bundle::{CircuitSet, get_message_length};
+use crate::circuit::Circuit;
 use crate::codec::write_extensions;
 use crate::commitment::SeatShare;
 use crate::hidden::SeatRandomness;
-use crate::layout::{Layout, RADIX, get_message_count, is_seeded};
+use crate::layout::{RADIX, get_message_count, is_seeded};
 use crate::prover::{MessageWriter, send_messages};
 use crate::query::{AnswerWeights, ProofSummary, Query, ShareValues};
 use crate::share_tree::ShareTree;
@@ -86,19 +87,17 @@ pub(crate) fn prove_altered(
     let (rows, table) = (&challenge.rows, &challenge.bucket_values);
     let positions = first_position..first_position + payments.len() as u64;
     let mut set = CircuitSet::new(rows);
-    let circuit_indices = Vec::from_iter(payments.iter().map(|payment| {
+    let circuit_ids = Vec::from_iter(payments.iter().map(|payment| {
         let policy_digest = rows.policy.policy().digest();
         assert_eq!(policy_digest, payment.policy_digest, "challenge belongs to another policy");
         set.find_or_insert(payment.member, payment.terms).expect("commit found limits")
     }));
 
     let mut writers = Vec::with_capacity(payments.len());
-    for ((payment, &index), position) in
-        payments.iter_mut().zip(&circuit_indices).zip(first_position..)
-    {
+    for ((payment, &id), position) in payments.iter_mut().zip(&circuit_ids).zip(first_position..) {
         let transcript = Transcript::new(rows, &payment.commitment, position);
         let mut writer =
-            MessageWriter::new(&set.circuits[index], table, transcript, &mut payment.words);
+            MessageWriter::new(set.get_circuit(id), table, transcript, &mut payment.words);
         alterations.alter_quotient_values(&mut writer.quotient_values);
         writers.push(writer);
     }
@@ -109,22 +108,25 @@ pub(crate) fn prove_altered(
     alterations.alter_query(&mut query);
     let proofs = Vec::from_iter(writers.into_iter().map(|it| (it.transcript, it.messages)));
 
-    let mut weights = Vec::from_iter(set.circuits.iter().map(|it| AnswerWeights::new(it, &query)));
+    let mut weights = Vec::from_iter(set.list_classes().map(|it| AnswerWeights::new(it, &query)));
     let leaf_prefix = transcript.finish();
     let mut proved = Vec::with_capacity(payments.len());
     for (index, (payment, (transcript, messages))) in payments.into_iter().zip(proofs).enumerate() {
-        let circuit_index = circuit_indices[index];
-        let (layout, position) =
-            (set.circuits[circuit_index].layout, first_position + index as u64);
-        let proof = SentProof { layout, index, position, leaf_prefix, transcript, messages };
-        proved.push(proof.publish_answers(payment, &mut weights[circuit_index], alterations));
+        let (circuit, position) =
+            (set.get_circuit(circuit_ids[index]), first_position + index as u64);
+        let proof = SentProof { circuit, index, position, leaf_prefix, transcript, messages };
+        proved.push(proof.publish_answers(
+            payment,
+            &mut weights[circuit_ids[index].class_index],
+            alterations,
+        ));
     }
     Dealing { policy: rows.policy.clone(), hint: query.hint, payments: proved }
 }
 
 /// A proof after its last step.
 struct SentProof<'a> {
-    layout: &'a Layout,
+    circuit: &'a Circuit<'a>,
     /// The payment's index in its bundle.
     index: usize,
     position: u64,
@@ -141,22 +143,26 @@ impl SentProof<'_> {
         weights: &mut AnswerWeights,
         alterations: &impl Alterations,
     ) -> ProvedPayment {
-        let Self { layout, index, position, leaf_prefix, transcript, messages } = self;
+        let Self { circuit, index, position, leaf_prefix, transcript, messages } = self;
+        let layout = circuit.layout;
         let claims = &messages[get_message_count(layout.key_count)..];
         let mut summary = ProofSummary::new(transcript.digest(), claims);
         alterations.alter_summary(&mut summary);
 
         let words = &mut payment.words[..];
-        let mut values = [weights.compute_values(words); THRESHOLD];
-        let plaintext_sum =
-            weights.combine_values(layout.list_last_digits(words), &values[0], &summary);
-        let mut answers = [plaintext_sum - weights.combine_claims(claims); THRESHOLD];
-        for (key, point) in payment.generator_keys.iter().zip(1..) {
-            SeatRandomness::new(key).expand_share(layout, words);
+        let (mut values, mut answers) =
+            ([ShareValues::default(); THRESHOLD], [Extension::ZERO; THRESHOLD]);
+        for point in 0..THRESHOLD {
+            if let Some(key_index) = point.checked_sub(1) {
+                SeatRandomness::new(&payment.generator_keys[key_index]).expand_share(layout, words);
+            }
+            let (limit_product, digits) =
+                (circuit.compute_limit_product(words), layout.list_last_digits(words));
             values[point] = weights.compute_values(words);
             answers[point] =
-                weights.combine_values(layout.list_last_digits(words), &values[point], &summary);
+                weights.combine_values(limit_product, digits, &values[point], &summary);
         }
+        answers[0] += -weights.combine_claims(claims);
         alterations.alter_answers(index, &mut values, &mut answers);
         let value_cubics @ [consistency_values, ..]: [_; 3] =
             std::array::from_fn(|index| std::array::from_fn(|point| values[point][index]));

@@ -52,10 +52,10 @@ impl ProofSummary {
 }
 
 /// The long affine functions of a share: its consistency value, the terms of its answer that have no
-/// multiplier, and the term of the first multiplier.
+/// multiplier and no limit, and the term of the first multiplier.
 pub(crate) type ShareValues = [Extension; 3];
 
-/// The weights of the answers of a bundle's transactions that have one circuit.
+/// The weights of the answers of a bundle's transactions whose circuits are of one class.
 ///
 /// On the plaintext vector, the answer is the outcome plus a random combination of errors that are
 /// all zero for an honest dealer: each claim's, and that of the sumcheck's final equation.
@@ -68,6 +68,7 @@ pub(crate) struct AnswerWeights<'a> {
     right_constant: Extension,
     /// The weights of the sums of the left factors, of the right factors and of the outputs.
     column_weights: [Extension; 3],
+    limit_weight: Extension,
     /// Scratch space for the 3 columns of the rows.
     rows: Vec<Extension>,
     /// The weight of each word of the one-hot vectors. That of a key's last digit is zero.
@@ -125,6 +126,7 @@ impl<'a> AnswerWeights<'a> {
             right_constant: -right_weights[..BIT_COUNT].iter().copied().sum::<Extension>(),
             factor_weights: [left_weights, right_weights],
             column_weights: [claim_weights[0], -check_weight, sum_weight],
+            limit_weight: sum_weight * circuit.get_row_weights()[circuit.get_limit_row()],
             rows: vec![Extension::ZERO; 3 * (layout.row_count - BIT_COUNT)],
             one_hot_weights,
             one_hot_constant,
@@ -159,14 +161,15 @@ impl<'a> AnswerWeights<'a> {
         [compute_consistency_value(circuit, words), plain_terms, right_weight * right_value]
     }
 
-    /// Adds up the terms of the answer of a share with these values and `last_digits`.
+    /// Adds up the terms of the answer of a share with these values, `limit_product` and `last_digits`.
     pub fn combine_values<'b>(
         &self,
+        limit_product: Extension,
         last_digits: impl Iterator<Item = &'b OneHot>,
         &[_, plain_terms, first_term]: &ShareValues,
         ProofSummary { multipliers, .. }: &ProofSummary,
     ) -> Extension {
-        let mut sum = plain_terms + multipliers[0] * first_term;
+        let mut sum = plain_terms + self.limit_weight * limit_product + multipliers[0] * first_term;
         let keys = last_digits.zip(&self.last_digit_weights).zip(&multipliers[1..]);
         for ((one_hot, [constant, weights @ ..]), &multiplier) in keys {
             sum += multiplier * (*constant + dot_short(one_hot, weights));

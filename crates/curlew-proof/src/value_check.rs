@@ -12,7 +12,7 @@ use crate::layout::Layout;
 use crate::query::AnswerWeights;
 use crate::{BUNDLE_SIZE, HolderChallenge};
 
-/// The combinations of a holder's shares of one bundle that have one circuit.
+/// The combinations of a holder's shares of one bundle whose circuits are of one class.
 pub(crate) struct ValueCheck {
     /// A share's words, in which the messages have replaced their masks, and then its values.
     row: Vec<Element>,

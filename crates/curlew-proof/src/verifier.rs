@@ -8,7 +8,7 @@ use curlew_crypto::{Digest, Element, Extension, Seat, Secret};
 use curlew_rules::{Currency, MemberId, PublicTerms, SizeClass};
 
 use crate::answer::{Answer, AnswerCheck, ShortHash};
-use crate::bundle::{CircuitSet, get_message_length};
+use crate::bundle::{CircuitId, CircuitSet, get_message_length};
 use crate::challenge::RowChallenges;
 use crate::circuit::Circuit;
 use crate::codec::{
@@ -107,8 +107,8 @@ pub fn verify_bundle(
     mut bytes: &[u8],
 ) -> Result<Vec<VerifiedShare>, ShareError> {
     let Statement { positions, member, seats } = statement;
-    let (set, circuit_indices) = find_circuits(&challenge.rows, statement)?;
-    let layouts = circuit_indices.iter().map(|&index| set.circuits[index].layout);
+    let (set, circuit_ids) = find_circuits(&challenge.rows, statement)?;
+    let layouts = circuit_ids.iter().map(|&id| set.get_circuit(id).layout);
     let size = positions.clone().count();
     let expected = get_message_length(size, layouts.zip(seats.iter().map(|held| held.seat)));
     if bytes.len() != expected {
@@ -118,13 +118,13 @@ pub fn verify_bundle(
 
     let mut hint = [Extension::ZERO; RADIX];
     read_extensions(input, &mut hint)?;
-    let mut checks = Vec::from_iter(set.circuits.iter().enumerate().map(|(index, circuit)| {
-        let share_count = circuit_indices.iter().filter(|&&other| other == index).count();
+    let mut checks = Vec::from_iter(set.list_classes().enumerate().map(|(index, circuit)| {
+        let share_count = circuit_ids.iter().filter(|id| id.class_index == index).count();
         ValueCheck::new(challenge, circuit.layout, share_count)
     }));
     let mut step_hashes = vec![StepHashes::default(); size];
     let mut shares = Vec::with_capacity(seats.len());
-    let mut unread = seats.iter().zip(&circuit_indices).peekable();
+    let mut unread = seats.iter().zip(&circuit_ids).peekable();
     for (position, step_hashes) in positions.clone().zip(&mut step_hashes) {
         let next = unread.next_if(|(held, _)| held.position == position);
         if next.is_none_or(|(held, _)| is_seeded(held.seat)) {
@@ -132,11 +132,11 @@ pub fn verify_bundle(
                 .as_flattened_mut()
                 .copy_from_slice(read_slice(input, size_of::<StepHashes>())?);
         }
-        if let Some((held, &index)) = next {
-            shares.push(checks[index].add_share(|words, values| {
+        if let Some((held, &id)) = next {
+            shares.push(checks[id.class_index].add_share(|words, values| {
                 ReadShare::read(
                     input,
-                    &set.circuits[index],
+                    set.get_circuit(id),
                     *member,
                     held,
                     [words, values],
@@ -152,24 +152,24 @@ pub fn verify_bundle(
     if !challenge.is_hint_valid(&hint, &query.basis) {
         return Err(ShareError::WrongHint);
     }
-    let mut weights = Vec::from_iter(set.circuits.iter().map(|it| AnswerWeights::new(it, &query)));
+    let mut weights = Vec::from_iter(set.list_classes().map(|it| AnswerWeights::new(it, &query)));
     if !checks.into_iter().zip(&mut weights).all(|(check, weights)| check.has_true_values(weights))
     {
         return Err(ShareError::Inconsistent);
     }
     let leaf_prefix = transcript.finish();
     let mut verified = Vec::with_capacity(seats.len());
-    for (share, index) in shares.into_iter().zip(circuit_indices) {
-        verified.push(share.check_answer(&weights[index], leaf_prefix)?);
+    for (share, id) in shares.into_iter().zip(circuit_ids) {
+        verified.push(share.check_answer(&weights[id.class_index], leaf_prefix)?);
     }
     Ok(verified)
 }
 
-/// Checks `statement`, and returns its circuits with the index of each seat's.
+/// Checks `statement`, and returns its circuits with the id of each seat's.
 fn find_circuits<'a>(
     challenges: &'a RowChallenges,
     &Statement { ref positions, member, ref seats }: &Statement,
-) -> Result<(CircuitSet<'a>, Vec<usize>), ShareError> {
+) -> Result<(CircuitSet<'a>, Vec<CircuitId>), ShareError> {
     if positions.end.saturating_sub(positions.start) > BUNDLE_SIZE as u64
         || !seats.is_sorted_by(|left, right| left.position < right.position)
         || !seats.iter().all(|held| positions.contains(&held.position))
@@ -185,14 +185,15 @@ fn find_circuits<'a>(
         let error = ShareError::MissingLimits { member, currency: terms.currency };
         set.find_or_insert(member, terms).ok_or(error)
     };
-    let indices = seats.iter().map(find_circuit).collect::<Result<_, _>>()?;
-    Ok((set, indices))
+    let ids = seats.iter().map(find_circuit).collect::<Result<_, _>>()?;
+    Ok((set, ids))
 }
 
 /// A share before the bundle's challenges are known.
 struct ReadShare {
     position: u64,
     values: ShareValues,
+    limit_product: Extension,
     last_digits: Vec<OneHot>,
     commitment: Digest,
     summary: ProofSummary,
@@ -244,6 +245,7 @@ impl ReadShare {
         Ok(Self {
             position,
             values,
+            limit_product: circuit.compute_limit_product(words),
             last_digits,
             commitment,
             summary,
@@ -263,8 +265,9 @@ impl ReadShare {
         let Self { position, commitment, summary, salt, mut answer_check, retained, .. } = self;
         let seat = retained.seat();
         let values @ [consistency_value, ..] = self.values;
-        let value = weights.combine_values(self.last_digits.iter(), &values, &summary)
-            - weights.combine_claims(&self.claims) * get_secret_weight(seat);
+        let value =
+            weights.combine_values(self.limit_product, self.last_digits.iter(), &values, &summary)
+                - weights.combine_claims(&self.claims) * get_secret_weight(seat);
         let answer = Answer { value, salt };
         answer_check.hashes[seat.index()] = answer.hash(consistency_value);
         let leaf_hasher =

@@ -89,7 +89,7 @@ fn commitment_leaf_and_shares_are_stable() {
         [
             "c55aa0209a928a47e3498869c5e917e3df621eaa1fcd61fa668c44adc7811b3f",
             "362cdef94d4c8ff9c6593fe5e4b7feb99caca385f96578d3b06ee079871a268a",
-            "6ddd23c12980ae67d67a941b9aaa894efb0b9ade4236045e3365eb40c3b065cd"
+            "fabee26007d881aee696fc5889938ae050c889b4f3b4b6d4ca25b12ff2c331b2"
         ]
     );
 }

@@ -1,7 +1,9 @@
 //! Bundles of several proofs: their shared challenges, and a holder's check of combined shares.
 
 use curlew_crypto::{Digest, Element, Extension, THRESHOLD};
-use curlew_rules::{MemberId, Outcome, Payment, SettlementDate};
+use curlew_rules::{
+    Currency, LimitRow, MemberId, Outcome, Payment, Policy, SettlementDate, SizeClass,
+};
 
 use super::common::{Network, POSITION, create_group_key, decide_in_every_quorum, write_message};
 use crate::byzantine::{Fault, commit_with_fault};
@@ -29,7 +31,11 @@ fn verify_message(
 
 #[test]
 fn each_payment_of_a_mixed_bundle_has_its_own_outcome() {
-    let mut network = Network::new(5, 5_000);
+    let (policy, currency) = (Network::new(5, 5_000).policy.policy().clone(), Currency(*b"USD"));
+    let rows = policy.limit_rows().iter();
+    let rows = rows.flat_map(|&row| [row, LimitRow { currency, transaction_limit: 7, ..row }]);
+    let policy = Policy::new(5, rows, policy.sanctions_keys().to_vec(), SizeClass::Two);
+    let mut network = Network::from_policy(policy.unwrap());
     for size in [2, 3, 7, BUNDLE_SIZE] {
         let (mut payments, mut committed, mut expected) =
             (draw_payments(&mut network, size), Vec::new(), Vec::new());
@@ -38,6 +44,7 @@ fn each_payment_of_a_mixed_bundle_has_its_own_outcome() {
                 1 => payment.screening_keys = network.draw_payment(6).screening_keys,
                 2 => payment.screening_keys[0] = network.draw_listed_key(),
                 3 => payment.settlement_date = SettlementDate(20_001),
+                5 | 6 => payment.currency = currency,
                 _ => {}
             }
             if index % 5 == 4 {

@@ -66,6 +66,7 @@ fn count_violated_rows(
     let scales = vec![Extension::ONE; layout.key_count];
     circuit.write_rows(words, &scales, columns.each_mut().map(|column| &mut column[..]));
     let [left, right, mut outputs] = columns;
+    outputs[circuit.get_limit_row()] += circuit.compute_limit_product(words);
     for (output, [bucket, _]) in outputs.iter_mut().zip(layout.get_keys(words)) {
         *output = *output - table[bucket.value() as usize % table.len()];
     }
