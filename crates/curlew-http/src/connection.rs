@@ -33,8 +33,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const PING_INTERVAL: Duration = Duration::from_secs(30);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
-/// While the server drains, the time for a request that is on its way, and for a response to leave.
+/// While the server drains, how long a used and a new connection wait for a request that is on its way.
 const DRAIN_DELAY: Duration = Duration::from_millis(100);
+const FIRST_REQUEST_DRAIN_DELAY: Duration = Duration::from_secs(1);
 const MAX_HEAD_BYTES: u32 = 64 << 10;
 /// A submission occupies a stream until its verdicts arrive, so thousands are open at once.
 const MAX_STREAMS_PER_CONNECTION: u32 = 32_768;
@@ -70,7 +71,7 @@ impl Server {
         // A client need not confirm the end of an idle connection.
         let wait_for_requests = async {
             if let Some(requests) = &self.requests {
-                requests.wait_until_unused(2 * DRAIN_DELAY).await;
+                requests.wait_until_unused(FIRST_REQUEST_DRAIN_DELAY).await;
             }
         };
         tokio::select! {
@@ -180,7 +181,8 @@ impl Endpoint {
         let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
         let wait_for_drain = async {
             self.drain_signal.wait().await;
-            sleep(DRAIN_DELAY).await;
+            let is_used = trust.0.load(Ordering::Relaxed);
+            sleep(if is_used { DRAIN_DELAY } else { FIRST_REQUEST_DRAIN_DELAY }).await;
         };
         let wait_for_distrust = async {
             sleep(self.limits.authentication_timeout).await;

@@ -25,6 +25,7 @@ mod reaudit;
 mod reaudit_listing;
 mod reaudit_stall;
 mod refusals;
+mod replicas;
 mod screening;
 mod statements;
 mod totals;
