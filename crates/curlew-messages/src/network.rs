@@ -212,6 +212,16 @@ impl Network {
         self.get_auditor_record(auditor).map(|auditor| auditor.firm)
     }
 
+    /// Whether one firm or one member runs both `first` and `second`.
+    pub fn is_same_party(&self, first: NodeId, second: NodeId) -> bool {
+        let get_party = |node: NodeId| match node {
+            NodeId::Ledger(firm) => Some(NodeId::Operator(firm)),
+            NodeId::Auditor(auditor) => self.get_firm(auditor).map(NodeId::Operator),
+            _ => Some(node.to_identity()),
+        };
+        get_party(first) == get_party(second)
+    }
+
     /// Returns the status of `node`, or `None` if it was never admitted.
     pub fn get_status(&self, node: NodeId) -> Option<Status> {
         let Roster { firms, auditors, members, .. } = &self.roster;

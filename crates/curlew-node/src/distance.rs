@@ -24,10 +24,5 @@ pub(crate) static ONE_WAY_DELAY: LazyLock<Duration> = LazyLock::new(|| {
 
 /// Returns the delay of each direction between `own` and `peer`.
 pub(crate) fn get_link_delay(network: &Network, own: NodeId, peer: NodeId) -> Duration {
-    let get_party = |node| match node {
-        NodeId::Ledger(firm) => Some(NodeId::Operator(firm)),
-        NodeId::Auditor(auditor) => network.get_firm(auditor).map(NodeId::Operator),
-        _ => Some(node),
-    };
-    if get_party(own) == get_party(peer) { Duration::ZERO } else { *ONE_WAY_DELAY }
+    if network.is_same_party(own, peer) { Duration::ZERO } else { *ONE_WAY_DELAY }
 }

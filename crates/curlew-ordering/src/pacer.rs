@@ -139,7 +139,7 @@ impl Pacer {
     }
 
     /// Records that a node wants a block in `view`. Returns false if the view is past or too distant.
-    pub(crate) fn handle_demand(&mut self, view: u64) -> bool {
+    pub fn handle_demand(&mut self, view: u64) -> bool {
         let next_view = self.get_next_view();
         let is_upcoming = (next_view..next_view + self.node_count).contains(&view);
         if is_upcoming {

@@ -14,15 +14,11 @@ use curlew_rules::MemberId;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
-use crate::mempool::Origin;
 use crate::random_run::{Action, TimedActions, add_fault, choose};
 use crate::{Config, DiskState, Fault, Simulation};
 
-/// After this many blocks, consensus forwards a broadcast entry like any other.
-const BROADCAST_BLOCK_COUNT: usize = 8;
-
-/// With this, each ledger node also has a mempool of its own, which a crash loses, and a restarted
-/// witness sees earlier blocks again. Crashes lose only as many witness logs as the quorums tolerate.
+/// With this, a restarted witness also sees earlier blocks again. Crashes lose only as many witness
+/// logs as the quorums tolerate.
 #[derive(Clone, Copy, Debug)]
 pub struct AcceptanceFaults {
     /// The lying auditors acknowledge and attest every proof root that an honest one does, and one
@@ -98,18 +94,8 @@ impl Simulation {
             self.list_active_faults().any(|fault| matches!(fault, Fault::EvidenceLoss(_)))
                 && codec::decode::<Entry>(&entry).is_ok_and(|entry| entry.body.is_evidence());
         if !is_lost {
-            self.submit_entry(
-                firm,
-                entry,
-                if source.is_broadcast { BROADCAST_BLOCK_COUNT } else { 0 },
-            );
+            self.submit_entry(firm, entry, Some(source));
         }
-    }
-
-    /// Queues `entry` at the ledger node of `firm`, which forwards it after `block_count` blocks.
-    pub(crate) fn submit_entry(&mut self, firm: FirmId, entry: Bytes, block_count: usize) {
-        let origin = Origin { firm, forward_height: self.blocks().len() + block_count };
-        self.consensus.mempool.add_entry(entry, self.config.acceptance_faults.map(|_| origin));
     }
 
     /// Returns what a crash with `disk_state` does to the witness log of `firm`. The quorums of

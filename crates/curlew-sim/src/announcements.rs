@@ -9,10 +9,14 @@ use crate::scheduler::Input;
 use crate::{FeedBehaviour, Simulation};
 
 impl Simulation {
-    /// Sends the announcements of the block that was just finalized.
-    pub(crate) fn announce_latest_block(&mut self, firm: FirmId) {
+    /// Has the node of `firm` announce the latest block at `time_ms`.
+    pub(crate) fn announce_latest_block(&mut self, firm: FirmId, time_ms: u64) {
         if let Some(frames) = self.encode_announcements(firm) {
-            self.deliver_input(NodeId::Ledger(firm), Input::BlockExecuted(Box::new(frames)));
+            self.schedule_input(
+                NodeId::Ledger(firm),
+                time_ms,
+                Input::BlockExecuted(Box::new(frames)),
+            );
         }
     }
 

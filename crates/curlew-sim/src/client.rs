@@ -24,6 +24,8 @@ pub(crate) struct ClientPayment {
     pub tagged: TaggedPayment,
     /// The last state that the gateway reported.
     pub state: Option<PaymentState>,
+    /// When the gateway first reported its verdict.
+    pub verdict_ms: Option<u64>,
     /// Whether the client submits it at its next tick.
     pub is_due: bool,
     /// Its latest submission, and whether the gateway has admitted that.
@@ -46,6 +48,8 @@ pub(crate) struct Client {
     /// The statements of the dates that have ended.
     pub statements: Vec<BalanceStatement>,
     pub ended_date_count: u16,
+    /// Set under load, where recording each listing would dominate the cost.
+    pub skips_reads: bool,
 }
 
 impl Client {
@@ -85,6 +89,17 @@ impl Simulation {
         payment_count: usize,
         resubmission_count: usize,
     ) -> Vec<usize> {
+        let indices = self.add_random_payments(member, payment_count, resubmission_count);
+        self.submit_due_payments(member, 0);
+        indices
+    }
+
+    pub(crate) fn add_random_payments(
+        &mut self,
+        member: MemberId,
+        payment_count: usize,
+        resubmission_count: usize,
+    ) -> Vec<usize> {
         let indices = (self.client.payments.len()..).take(payment_count);
         for index in indices.clone() {
             let (members, random) = (&self.list_known_members(member), &mut self.scheduler.random);
@@ -97,7 +112,6 @@ impl Simulation {
             );
             self.add_payment(record, resubmission_count);
         }
-        self.submit_due_payments(member);
         indices.collect()
     }
 
@@ -105,14 +119,14 @@ impl Simulation {
     /// submitted again.
     pub fn submit_record(&mut self, record: PaymentRecord) -> usize {
         let member = self.add_payment(record, 0);
-        self.submit_due_payments(member);
+        self.submit_due_payments(member, 0);
         self.client.payments.len() - 1
     }
 
     /// Submits the payment at `index` again, once its gateway admits it.
     pub fn resubmit_payment(&mut self, index: usize) {
         self.client.payments[index].is_due = true;
-        self.submit_due_payments(self.get_payment(index).payment.member);
+        self.submit_due_payments(self.get_payment(index).payment.member, 0);
     }
 
     /// Returns the sender.
@@ -129,6 +143,7 @@ impl Simulation {
             is_due,
             request: None,
             is_admitted: false,
+            verdict_ms: None,
             resubmission_count,
         });
         member
@@ -194,8 +209,15 @@ impl Simulation {
                 && !state.is_some_and(|state| state.satisfies(Wait::Verdict));
         }
         for member in self.list_members() {
-            self.submit_due_payments(member);
+            self.submit_due_payments(member, 0);
         }
+        if !self.client.skips_reads {
+            self.request_random_reads();
+        }
+        self.scheduler.schedule_event(self.scheduler.now_ms + TICK_INTERVAL_MS, Event::ClientTick);
+    }
+
+    fn request_random_reads(&mut self) {
         let (member_count, random) = (self.network().member_count(), &mut self.scheduler.random);
         let gateway = MemberId(random.random_range(0..member_count as u8));
         let position = random.random_range(0..=self.truth.get_next_position());
@@ -211,12 +233,12 @@ impl Simulation {
         if self.scheduler.random.random_ratio(1, 5) {
             self.request_day_report(gateway);
         }
-        self.scheduler.schedule_event(self.scheduler.now_ms + TICK_INTERVAL_MS, Event::ClientTick);
     }
 
-    fn submit_due_payments(&mut self, member: MemberId) {
+    /// Submits the due payments of `member` from `first_index` on.
+    pub(crate) fn submit_due_payments(&mut self, member: MemberId, first_index: usize) {
         let node = NodeId::Gateway(member);
-        let due = self.client.payments.iter_mut().enumerate();
+        let due = self.client.payments.iter_mut().enumerate().skip(first_index);
         let due =
             due.filter(|(_, payment)| payment.is_due && payment.tagged.payment.member == member);
         let (indices, payments): (Vec<_>, Vec<_>) = due

@@ -9,7 +9,7 @@ use curlew_messages::maintenance::{DayWindows, Schedule};
 use curlew_messages::shards::ReplicaId;
 use curlew_rules::MemberId;
 
-use crate::{AcceptanceFaults, FeedBehaviour, JobLiar};
+use crate::{AcceptanceFaults, FeedBehaviour, JobLiar, LinkConditions};
 
 /// The network, its timing and its adversary.
 #[derive(Clone, Debug)]
@@ -29,12 +29,19 @@ pub struct Config {
     /// A member that submits nothing in a random run, since its gateway may be gone before the run's
     /// last lookups.
     pub receive_only_member: Option<MemberId>,
-    /// The greatest usual delay of a frame. One frame in 100 takes up to 20 times as long.
+    /// The conditions of each link between two parties.
+    pub link_conditions: LinkConditions,
+    /// The greatest usual random delay of a frame, on top of `link_conditions`. One frame in 100 takes
+    /// up to 20 times as long.
     pub max_link_delay_ms: u64,
     /// The greatest usual duration of a disk sync or a gateway job, with the same outliers.
     pub max_work_delay_ms: u64,
-    /// The time between blocks while there is work.
+    /// The time that a ledger node takes to sync a vote, and to execute a block.
+    pub ledger_work_delay_ms: u64,
+    /// The least time between blocks.
     pub block_interval_ms: u64,
+    /// The block interval for each 1,000 transactions per second.
+    pub block_interval_growth_ms: u32,
     /// The lying auditors.
     pub faulty_auditors: BTreeMap<AuditorId, AuditorBehaviour>,
     /// The auditors that lie in resharing, checkpoints and re-audits.
@@ -66,7 +73,10 @@ impl Config {
             receive_only_member: None,
             max_link_delay_ms: 5,
             max_work_delay_ms: 5,
+            link_conditions: LinkConditions::default(),
+            ledger_work_delay_ms: 0,
             block_interval_ms: 50,
+            block_interval_growth_ms: 2,
             faulty_auditors: BTreeMap::new(),
             job_liars: BTreeMap::new(),
             faulty_members: BTreeMap::new(),

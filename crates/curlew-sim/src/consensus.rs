@@ -1,4 +1,4 @@
-//! Consensus, modelled as a correct ordering service whose proposers take turns.
+//! Executes and certifies each finalized block once, on behalf of all ledger nodes.
 
 use std::sync::Arc;
 
@@ -8,22 +8,13 @@ use curlew_ledger::witness::LedgerView;
 use curlew_ledger::{BlockInput, Execution, Ledger, Replica};
 use curlew_messages::NodeId;
 use curlew_messages::block::{CertifiedBlock, SignedResult};
-use curlew_messages::genesis::FirmId;
 use parking_lot::RwLock;
 use rand::Rng;
-use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::ledger_host::Chain;
-use crate::mempool::Mempool;
-use crate::scheduler::{Event, Input};
+use crate::scheduler::Input;
 use crate::{Fixture, Invariant, Simulation};
 
-/// The longest time between blocks, and the most that one block can advance ledger time.
-const HEARTBEAT_INTERVAL_MS: u64 = 1000;
-/// How much more time than has passed the validators let a proposer claim.
-const ELAPSED_TOLERANCE_MS: u64 = 250;
-/// How long the turn of an absent proposer takes.
-const PROPOSER_TIMEOUT_MS: u64 = 300;
 /// The blocks between the request for an epoch and its start.
 const EPOCH_CHANGE_BLOCK_COUNT: u64 = 6;
 
@@ -48,98 +39,46 @@ pub(crate) struct Consensus {
     pub chain: Arc<RwLock<Chain>>,
     /// The number of stall faults in effect.
     pub stall_count: usize,
-    pub mempool: Mempool,
     /// What the witnesses see, by height from 0.
     pub ledger_views: Vec<Arc<LedgerView>>,
     /// The first height of each epoch after the genesis.
     epoch_heights: Vec<u64>,
-    view: usize,
-    last_block_ms: u64,
 }
 
 impl Consensus {
-    pub fn new(fixture: &Fixture) -> Self {
+    pub fn new(fixture: &Fixture, interval_growth_ms: u32) -> Self {
         let network = &fixture.network;
-        let replica = Replica::new(network.clone(), 0);
+        let replica = Replica::new(network.clone(), interval_growth_ms);
         Self {
             chain: Arc::new(Chain::new(&replica.ledger, fixture.beacon.certificate()).into()),
             replica,
-            restarting_replica: Replica::new(network.clone(), 0),
+            restarting_replica: Replica::new(network.clone(), interval_growth_ms),
             blocks: Vec::new(),
             stall_count: 0,
-            mempool: Mempool::default(),
             ledger_views: vec![Arc::new(Ledger::new(network.clone()).create_view())],
             epoch_heights: Vec::new(),
-            view: 0,
-            last_block_ms: 0,
         }
-    }
-
-    /// Returns what a Byzantine proposer orders. It censors some or all entries, which stay in the
-    /// mempool, replays and corrupts old ones, and shuffles the result.
-    fn take_hostile_entries(&mut self, random: &mut impl Rng) -> Vec<Bytes> {
-        let inclusion_probability = *[0.0, 0.5, 1.0].choose(random).expect("3 choices");
-        let mut entries = self.mempool.take_entries(|_| random.random_bool(inclusion_probability));
-        for _ in 0..3 {
-            let old = self.blocks.choose(random).and_then(|block| block.entries.choose(random));
-            let Some(mut entry) = old.map(|entry| entry.to_vec()) else { continue };
-            if random.random() {
-                let index = random.random_range(0..entry.len());
-                entry[index] ^= random.random_range(1..=u8::MAX);
-            }
-            entries.push(entry.into());
-        }
-        entries.shuffle(random);
-        entries
     }
 }
 
 impl Simulation {
-    /// Drops the entries that wait for a block, as a power loss of every ledger node does.
-    pub fn clear_mempool(&mut self) {
-        self.consensus.mempool = Mempool::default();
-    }
-
-    /// Gives the next proposer its turn if there is work, and schedules the following turn.
-    pub(crate) fn handle_proposal(&mut self) {
-        let (consensus, now_ms) = (&mut self.consensus, self.scheduler.now_ms);
-        let elapsed_ms = now_ms - consensus.last_block_ms;
-        let has_work = !consensus.mempool.is_empty()
-            || consensus.replica.ledger.has_pending_deadline()
-            || elapsed_ms >= HEARTBEAT_INTERVAL_MS;
-        let mut delay_ms = self.config.block_interval_ms;
-        if has_work && consensus.stall_count == 0 {
-            consensus.view += 1;
-            let proposer = FirmId((consensus.view % self.config.auditor_counts.len()) as u8);
-            if !self.processes[&NodeId::Ledger(proposer)].is_running() {
-                delay_ms = PROPOSER_TIMEOUT_MS;
-            } else if self.config.is_byzantine(NodeId::Ledger(proposer)) {
-                let entries = consensus.take_hostile_entries(&mut self.scheduler.random);
-                self.finalize_block(proposer, elapsed_ms + ELAPSED_TOLERANCE_MS, entries);
-            } else {
-                let height = consensus.blocks.len();
-                let entries = consensus.mempool.take_entries(|it| it.is_known_to(proposer, height));
-                self.finalize_block(proposer, elapsed_ms, entries);
-            }
-        }
-        self.scheduler.schedule_event(now_ms + delay_ms, Event::Proposal);
-    }
-
-    fn finalize_block(&mut self, proposer: FirmId, elapsed_ms: u64, entries: Vec<Bytes>) {
+    /// Executes the oldest proposed block, and tells each ledger node at the time that it would have.
+    pub(crate) fn finalize_block(&mut self) {
+        let proposed =
+            self.ordering.unexecuted_blocks.pop_front().expect("each block has one event");
+        let (proposer, elapsed_ms, entries) =
+            (proposed.proposer, proposed.elapsed_ms, proposed.entries.clone());
         let previous_network = self.network().clone();
         let Consensus {
             replica,
             restarting_replica,
             blocks,
             chain,
-            last_block_ms,
             epoch_heights,
             ledger_views,
             ..
         } = &mut self.consensus;
-        *last_block_ms = self.scheduler.now_ms;
         let height = blocks.len() as u64 + 1;
-        let elapsed_ms = elapsed_ms.min(HEARTBEAT_INTERVAL_MS) as u32;
         let input =
             BlockInput { height, proposer: proposer.0.into(), elapsed_ms, entries: &entries };
         let epoch = epoch_heights.iter().filter(|&&first| first <= height).count() as u64;
@@ -174,8 +113,11 @@ impl Simulation {
         self.check_maintenance_events();
         self.apply_roster(&previous_network);
         for firm in self.fixture.network.firms() {
-            self.announce_latest_block(firm);
-            let time_ms = self.scheduler.draw_time(self.config.max_link_delay_ms);
+            let times = proposed.node_times[usize::from(firm.0)];
+            self.announce_latest_block(firm, times.executed_ms);
+            self.schedule_certification(firm, times);
+            let time_ms = times.certified_ms
+                + self.scheduler.random.random_range(0..=self.config.max_link_delay_ms);
             self.schedule_input(NodeId::Ledger(firm), time_ms, Input::BlockCertified(height));
         }
     }

@@ -131,6 +131,7 @@ impl Simulation {
             Fault::EvidenceLoss(_) => {}
         }
         self.update_connections();
+        self.wake_schedulers();
     }
 
     fn set_blocked(&mut self, senders: &[NodeId], recipients: &[NodeId], is_blocked: bool) {
@@ -159,7 +160,7 @@ impl Simulation {
             }
             NodeId::Ledger(firm) => {
                 self.servers.remove(&firm);
-                self.consensus.mempool.handle_crash(firm);
+                self.ordering.nodes.remove(&firm);
                 let disk_state = self.bound_log_loss(firm, disk_state);
                 self.witnesses[usize::from(firm.0)].crash(disk_state, &mut self.scheduler.random);
             }

@@ -25,6 +25,7 @@ impl Simulation {
         let server = Server::new(firm, keystore, self.consensus.replica.audiences().clone(), host);
         let node = ServerNode { server, executor: Executor::default() };
         self.servers.insert(firm, node);
+        self.start_scheduler(firm);
         self.start_witness(firm);
     }
 
@@ -41,6 +42,9 @@ impl Simulation {
     }
 
     pub(crate) fn handle_ledger_input(&mut self, firm: FirmId, input: Input) {
+        if let Input::Ordering(input) = input {
+            return self.handle_ordering_input(firm, input);
+        }
         let behaviour = self.config.faulty_ledger_nodes.get(&firm).copied();
         if behaviour == Some(FeedBehaviour::Silent) {
             return;

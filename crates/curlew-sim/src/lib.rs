@@ -1,8 +1,8 @@
 //! A seeded simulator that runs the protocol's state machines under faults.
 //!
-//! Auditors, gateways and the ledger's state machine are the production code, with real proofs and
-//! signatures. Links, disks, clocks, consensus and clients are models in virtual time, and one seed
-//! fixes all of them. [`run_seed`] draws a network and a fault schedule; a test scripts its own with
+//! Auditors, gateways and ledger nodes are the production code, with real proofs and
+//! signatures. Links, disks, clocks, Simplex's votes and clients are models in virtual time, and one
+//! seed fixes all of them. [`run_seed`] draws a network and a fault schedule; a test scripts its own with
 //! [`Simulation`]. `docs/simulation.md` describes the models and the checks.
 
 #![cfg(feature = "byzantine")]
@@ -21,13 +21,15 @@ mod gateway;
 mod generations;
 mod invariants;
 mod job_liars;
+mod latency;
 mod ledger_host;
 mod ledger_node;
 mod links;
 mod maintenance;
 mod members;
 mod membership;
-mod mempool;
+mod ordering;
+mod paths;
 mod privacy;
 mod random_jobs;
 mod random_replicas;
@@ -41,6 +43,7 @@ mod store;
 mod totals;
 mod truth;
 mod vault;
+mod voting;
 mod witness;
 mod workload;
 
@@ -52,7 +55,9 @@ pub use faulty_feeds::FeedBehaviour;
 pub use fixture::Fixture;
 pub use invariants::{Invariant, Violation};
 pub use job_liars::{JobBehaviour, JobLiar};
+pub use latency::{LatencyReport, Load};
 pub use maintenance::reconstruct;
+pub use paths::LinkConditions;
 pub use random_run::{run_replicated_seed, run_seed};
 pub use requests::RequestHandle;
 pub use simulation::{RunResult, Simulation};

@@ -1,4 +1,6 @@
-//! Runs a range of seeds in parallel.
+//! Runs a range of seeds in parallel, or measures latency.
+
+mod latency_command;
 
 use std::fs::File;
 use std::io::{self, BufWriter};
@@ -9,16 +11,21 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 use std::{panic, thread};
 
-use clap::Parser;
+use clap::{Parser, Subcommand};
 use curlew_sim::{RunResult, run_replicated_seed, run_seed};
 use tracing::level_filters::LevelFilter;
+
+use self::latency_command::{LatencyArguments, print_latency};
 
 /// The most violations printed for one seed.
 const MAX_PRINTED_COUNT: usize = 3;
 
 /// Runs Curlew's state machines under the random faults of each seed, and checks every invariant.
 #[derive(Parser)]
+#[command(args_conflicts_with_subcommands = true)]
 struct Arguments {
+    #[command(subcommand)]
+    command: Option<Command>,
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     first_seed: u64,
@@ -38,6 +45,12 @@ struct Arguments {
     /// virtual time in ms. `trace` adds the auditors' posts.
     #[arg(long, default_value_t = LevelFilter::OFF)]
     log_level: LevelFilter,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Applies open-loop load to a network without faults, and prints the latency in virtual time.
+    Latency(LatencyArguments),
 }
 
 #[derive(Default)]
@@ -106,6 +119,9 @@ fn main() -> io::Result<ExitCode> {
     let (arguments, start) = (Arguments::parse(), Instant::now());
     let subscriber = tracing_subscriber::fmt().with_max_level(arguments.log_level);
     subscriber.without_time().with_level(false).with_target(false).with_ansi(false).init();
+    if let Some(Command::Latency(arguments)) = &arguments.command {
+        return Ok(if print_latency(arguments) { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+    }
     panic::set_hook(Box::new(|info| eprintln!("seed {}: {info}", CURRENT_SEED.get())));
     let (next_index, totals) = Default::default();
     thread::scope(|scope| {

@@ -168,6 +168,8 @@ impl Simulation {
         }
         let payment = &mut self.client.payments[index];
         payment.state = Some(state);
+        payment.verdict_ms =
+            payment.verdict_ms.or(state.get_outcome().map(|_| self.scheduler.now_ms));
         if state.is_transient_refusal() && payment.resubmission_count > 0 {
             payment.resubmission_count -= 1;
             payment.is_due = true;

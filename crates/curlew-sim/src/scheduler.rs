@@ -9,6 +9,8 @@ use curlew_messages::announcement::AnnouncementFrames;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::ordering::OrderingInput;
+
 /// What wakes a node.
 pub(crate) enum Input {
     Connection(NodeId, bool),
@@ -16,6 +18,7 @@ pub(crate) enum Input {
     Timer,
     DiskSynced,
     JobFinished(JobOutput),
+    Ordering(OrderingInput),
     /// A ledger node has executed a block that it announces to gateways.
     BlockExecuted(Box<AnnouncementFrames>),
     /// A ledger node has the signature of the block at this height.
@@ -36,7 +39,8 @@ pub(crate) enum Event {
         epoch: u32,
         input: Input,
     },
-    Proposal,
+    /// The first ledger node has executed the oldest block that is proposed.
+    Finalization,
     ClientTick,
 }
 

@@ -21,6 +21,8 @@ use crate::invariants::Monitor;
 use crate::ledger_node::ServerNode;
 use crate::links::Links;
 use crate::maintenance::{FragmentFilter, PostFilter};
+use crate::ordering::Ordering;
+use crate::paths::{LinkConditions, Paths};
 use crate::scheduler::{Event, Input, Process, Scheduler};
 use crate::truth::Truth;
 use crate::witness::WitnessNode;
@@ -42,6 +44,8 @@ pub struct Simulation {
     pub(crate) scheduler: Scheduler,
     pub(crate) links: Links,
     pub(crate) processes: BTreeMap<NodeId, Process>,
+    pub(crate) paths: Paths,
+    pub(crate) ordering: Ordering,
     pub(crate) consensus: Consensus,
     /// The servers of the ledger nodes that are not down.
     pub(crate) servers: BTreeMap<FirmId, ServerNode>,
@@ -101,7 +105,9 @@ impl Simulation {
             scheduler: Scheduler::new(config.seed),
             links: Links::new(&nodes, config.max_link_delay_ms),
             processes: nodes.iter().map(|&node| (node, Process::default())).collect(),
-            consensus: Consensus::new(&fixture),
+            paths: Paths::new(extended, config.link_conditions),
+            ordering: Ordering::new(config.auditor_counts.len()),
+            consensus: Consensus::new(&fixture, config.block_interval_growth_ms),
             servers: BTreeMap::new(),
             witnesses: network.firms().map(|_| WitnessNode::default()).collect(),
             double_signed_roots: BTreeSet::new(),
@@ -131,7 +137,6 @@ impl Simulation {
         }
         simulation.update_connections();
         simulation.change_policy();
-        simulation.scheduler.schedule_event(0, Event::Proposal);
         simulation.scheduler.schedule_event(0, Event::ClientTick);
         simulation
     }
@@ -193,17 +198,25 @@ impl Simulation {
         self.policies.push(policy);
     }
 
-    /// Puts an encoded entry into the mempool.
-    pub fn add_entry(&mut self, entry: Bytes) {
-        self.consensus.mempool.add_entry(entry, None);
-    }
-
     /// Sends `frame` over the link from `sender` to `recipient`.
     pub fn send_frame(&mut self, sender: NodeId, recipient: NodeId, frame: Bytes) {
         if self.frame_filter.as_mut().is_none_or(|filter| filter(sender, recipient, &frame)) {
             let delay_ms = self.frame_delay.as_mut().map_or(0, |it| it(sender, recipient, &frame));
-            self.links.send_frame(&mut self.scheduler, (sender, recipient), frame, delay_ms);
+            let (pair, Scheduler { now_ms, random, .. }) =
+                ((sender, recipient), &mut self.scheduler);
+            let path_delay_ms = self.paths.transmit_bytes(pair, *now_ms, frame.len(), random);
+            self.links.send_frame(&mut self.scheduler, pair, frame, delay_ms + path_delay_ms);
         }
+    }
+
+    /// Sets the `conditions` of the link from `sender` to `recipient`.
+    pub fn set_link_conditions(
+        &mut self,
+        sender: NodeId,
+        recipient: NodeId,
+        conditions: LinkConditions,
+    ) {
+        self.paths.set_conditions((sender, recipient), conditions);
     }
 
     /// Shows every later frame to `filter`, and drops those for which it returns `false`.
@@ -402,7 +415,7 @@ impl Simulation {
                     self.deliver_input(recipient, input);
                 }
             }
-            Event::Proposal => self.handle_proposal(),
+            Event::Finalization => self.finalize_block(),
             Event::ClientTick => self.handle_client_tick(),
         }
     }

@@ -20,7 +20,7 @@ fn start_with_three_faulty_nodes(behaviour: FeedBehaviour) -> Simulation {
 fn capture_first_frames() -> (Simulation, [Bytes; 2]) {
     let mut simulation = Simulation::new(Config::new(0, 7));
     let frames = capture_frames(&mut simulation, true, |_| true);
-    simulation.run_for(1000);
+    simulation.run_for(3000);
     let find_frame = |predicate: fn(&Message<'_>) -> bool| {
         let frames = frames.borrow();
         let mut matching =

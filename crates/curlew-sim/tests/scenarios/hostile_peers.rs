@@ -142,7 +142,8 @@ fn forged_votes_do_not_displace_the_valid_ones_that_arrive_with_them() {
     let mut simulation = start_simulation(Config::new(0, 7));
     let votes = capture_frames(&mut simulation, false, |it| matches!(it, Message::Votes(_)));
     let payment = submit_payment(&mut simulation, MEMBER);
-    assert!(simulation.run_until(TIMEOUT_MS, |simulation| count_accepted(simulation) == 1));
+    assert!(simulation.run_until(TIMEOUT_MS, |simulation| !simulation.batches().is_empty()));
+    // Otherwise the ledger can settle the batch before the last holders vote.
     simulation.begin_fault(Fault::LedgerStall);
     assert!(simulation.run_until(TIMEOUT_MS, |_| votes.borrow().len() == 7));
     deliver_all_frames(&mut simulation);

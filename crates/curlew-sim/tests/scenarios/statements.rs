@@ -72,6 +72,8 @@ fn correction_after_a_crash_skips_a_revision_that_was_never_ordered() {
     simulation.end_fault(crash);
     deliver_all_frames(&mut simulation);
     assert_eq!([2, 1].map(|balance| complete_statement(&mut simulation, balance)), [1, 2]);
+    // The gateway has a verdict before a block records the acceptance.
+    simulation.run_for(1000);
     assert_eq!(count_accepted(&simulation), 8);
     assert_clean(simulation);
 }
