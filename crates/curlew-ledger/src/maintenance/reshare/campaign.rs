@@ -78,6 +78,8 @@ pub(super) struct Campaign {
     has_full_jobs: bool,
     pub(super) running_job_count: usize,
     pub(super) last_start_height: u64,
+    /// The confirmed time at that height.
+    pub(super) last_start_ms: u64,
 }
 
 impl Campaign {
@@ -135,6 +137,7 @@ impl Campaign {
             has_full_jobs: false,
             running_job_count: 0,
             last_start_height: 0,
+            last_start_ms: context.now.confirmed_ms,
         }
     }
 

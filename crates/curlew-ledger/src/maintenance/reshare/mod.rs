@@ -38,9 +38,8 @@ use super::round::count_firms;
 const MAX_RUNNING_JOB_COUNT: usize = 4;
 /// Missing seats are collected for this long, so that an outage starts few campaigns.
 const MISSING_SEAT_DELAY_MS: u64 = 5000;
-/// A campaign that has had no job for this many blocks is starved, and goes first whatever its
-/// priority.
-const MAX_STARVED_BLOCK_COUNT: u64 = 600;
+/// A campaign that has had no job for this long is starved, and goes first whatever its priority.
+const STARVATION_TIMEOUT_MS: u64 = 30_000;
 /// The number of finished campaigns that the status shows.
 const MAX_FINISHED_COUNT: usize = 32;
 /// A row with a lost or avoided holder has at most this many others.
@@ -276,10 +275,10 @@ impl Resharing {
     }
 
     fn start_campaign_jobs(&mut self, context: &mut Context<'_>, has_priority: bool) {
-        let height = context.now.height;
-        let get_rank = |campaign: &Campaign| match campaign.last_start_height {
+        let (height, now_ms) = (context.now.height, context.now.confirmed_ms);
+        let get_rank = |campaign: &Campaign| match campaign.last_start_ms {
             _ if campaign.has_deadline() => 0,
-            last_height if height - last_height > MAX_STARVED_BLOCK_COUNT => {
+            last_start_ms if now_ms - last_start_ms > STARVATION_TIMEOUT_MS => {
                 campaign.get_queue_height()
             }
             _ => u64::MAX,
@@ -298,8 +297,8 @@ impl Resharing {
                         context.start_job(Access::Write, vec![task.range.clone()])
                     })
             {
-                (campaign.running_job_count, campaign.last_start_height) =
-                    (campaign.running_job_count + 1, height);
+                campaign.running_job_count += 1;
+                (campaign.last_start_height, campaign.last_start_ms) = (height, now_ms);
                 let start = campaign.create_start(&task, &self.losses, self.flow_start);
                 let attempt = Attempt::start(context, job, campaign, task, start, &self.suspects);
                 self.attempts.add_job(context, job, attempt);

@@ -65,6 +65,7 @@ impl From<Campaign> for super::Campaign {
             window: Window::default(),
             has_full_jobs: old.has_full_jobs,
             running_job_count: old.running_job_count,
+            last_start_ms: 0,
             last_start_height: old.last_start_height,
         }
     }
