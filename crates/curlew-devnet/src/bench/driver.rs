@@ -98,7 +98,8 @@ impl Driver {
             }
             for (&member, queue) in &mut queues {
                 finished_count += self.expire_backlog(&mut queue.backlog, now);
-                while let Some(indices) = queue.take_request(in_flight_count) {
+                let gateway_count = self.gateways.get_client(member)?.count_gateways();
+                while let Some(indices) = queue.take_request(in_flight_count, gateway_count) {
                     in_flight_count += indices.len();
                     requests.spawn(self.clone().run_request(member, indices));
                 }
@@ -255,12 +256,17 @@ impl Driver {
 
 impl MemberQueue {
     /// Removes the payments of the next request from the backlog, if the bounds allow one.
-    fn take_request(&mut self, total_in_flight_count: usize) -> Option<Vec<u64>> {
+    fn take_request(
+        &mut self,
+        total_in_flight_count: usize,
+        gateway_count: usize,
+    ) -> Option<Vec<u64>> {
         let payment_count = self.backlog.len().min(MAX_REQUEST_PAYMENT_COUNT);
         // A member with nothing in flight always sends, so that the busy ones cannot starve it.
         let has_capacity = self.in_flight_request_count == 0
-            || (self.in_flight_request_count < MAX_MEMBER_REQUEST_COUNT
-                && self.in_flight_payment_count + payment_count <= MAX_MEMBER_PAYMENT_COUNT
+            || (self.in_flight_request_count < gateway_count * MAX_MEMBER_REQUEST_COUNT
+                && self.in_flight_payment_count + payment_count
+                    <= gateway_count * MAX_MEMBER_PAYMENT_COUNT
                 && total_in_flight_count + payment_count <= MAX_TOTAL_PAYMENT_COUNT);
         (payment_count > 0 && has_capacity).then(|| {
             self.in_flight_payment_count += payment_count;
