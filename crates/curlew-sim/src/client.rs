@@ -31,6 +31,8 @@ pub(crate) struct ClientPayment {
     /// Its latest submission, and whether the gateway has admitted that.
     pub request: Option<RequestHandle>,
     pub is_admitted: bool,
+    /// When each of its submissions started.
+    pub submission_times_ms: Vec<u64>,
     /// How many more refusals the client answers by submitting the payment again.
     pub resubmission_count: usize,
 }
@@ -144,6 +146,7 @@ impl Simulation {
             request: None,
             is_admitted: false,
             verdict_ms: None,
+            submission_times_ms: Vec::new(),
             resubmission_count,
         });
         member

@@ -80,6 +80,7 @@ impl Simulation {
         if let Purpose::Submission(indices) = &purpose {
             for &index in indices {
                 let payment = &mut self.client.payments[index];
+                payment.submission_times_ms.push(handle.start_ms);
                 (payment.is_due, payment.request, payment.is_admitted) =
                     (false, Some(handle), false);
             }
@@ -195,7 +196,10 @@ impl Simulation {
             }
             _ => return,
         };
-        self.record_state(handle, index, state);
+        // The checker takes a state with the start time of a submission for that submission's response.
+        let times_ms = &self.client.payments[index].submission_times_ms;
+        let start_ms = (0..=handle.start_ms).rfind(|it| !times_ms.contains(it)).unwrap_or(0);
+        self.record_state(RequestHandle { start_ms, ..handle }, index, state);
     }
 
     fn record_state(&mut self, handle: RequestHandle, index: usize, state: Option<PaymentState>) {

@@ -260,6 +260,8 @@ impl Simulation {
         self.record_daily_certificates();
         self.list_members().for_each(|member| self.request_states(member));
         self.wait_for_responses();
+        // Replicas take time to answer, in which a cheating member may have caused further work.
+        self.wait_for_quiescence();
         for member in self.list_honest_members() {
             self.request_listing(member, 0);
             self.check_random_certificate(member);
