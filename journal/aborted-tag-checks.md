@@ -27,6 +27,8 @@ That 1113 now passes shows little, since any change alters the run. The evidence
 
 ## Remaining failures
 
+[fault-table.md](fault-table.md) has the causes that were found later.
+
 Eleven of seeds 0 to 9999 fail, and each also fails without the change. The build had the sources of 1ed041c except for
 the default interval, which every random run overrides. Only the last column is inferred.
 

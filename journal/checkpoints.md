@@ -183,3 +183,18 @@ Checked multiplication and full-field masks belong to `curlew-mpc`; its tests
 `last_sender_cannot_force_a_zero` and `comparison_masks_cover_the_whole_field` cover them, and I did
 not remove those defences. Totals beyond 2^64 are tested by adding a constant to every share of a
 flow, since 65,537 payments would take too long in the simulator.
+
+## Ranges by time
+
+A window was sealed at 2^21 positions, and a paced checkpoint takes about 13 s whatever its size. Daily verdicts therefore
+fell behind without bound from 160,000 payments a second.
+
+| option | why it was or was not chosen |
+| --- | --- |
+| a larger constant, or one for each auditor | It is a cap again, and after an outage a small network would get a range that it cannot scan within a timeout. |
+| several checkpoints at once | Each starts from the totals of the previous one. |
+| everything since the last checkpoint, and a backlog in parts of 60 s | Chosen. A network that accepted the payments in 60 s can scan them in a fraction of that. |
+
+The 2^21 also bounded the skipped positions in the start event, the claims, and the memory for counting them. The first
+keeps that bound, the second has one of 2^25 positions, and the count now goes slice by slice. In a model with checkpoints of
+13 s, no payment waits over 29 s at up to 1,000,000 a second. That is not a measurement on processes.
