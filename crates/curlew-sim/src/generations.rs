@@ -8,7 +8,7 @@ use curlew_messages::NodeId;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::checkpoint::Completion;
 use curlew_messages::maintenance::day::DayEvent;
-use curlew_messages::maintenance::reshare::{Commit, Placement, ReshareEvent, Urgency};
+use curlew_messages::maintenance::reshare::{Commit, Placement, RepairMode, ReshareEvent};
 use curlew_messages::maintenance::{JobId, MaintenanceEvent, TOTALS_START};
 use curlew_rules::Outcome;
 use curlew_store::vault::{Row, read_settled_rows};
@@ -30,8 +30,8 @@ pub(crate) struct Generations {
     moved: BTreeMap<u64, Generation>,
     /// The honest shares of the first generation of each row, as its record and then its flow.
     first_shares: BTreeMap<u64, BTreeMap<Seat, Vec<Extension>>>,
-    /// By generation, the highest urgency of its plans.
-    urgencies: BTreeMap<u64, Urgency>,
+    /// By generation, the highest repair mode of its plans.
+    repair_modes: BTreeMap<u64, RepairMode>,
     /// The rows that have moved from fewer than 4 honest holders. A liar could strand them until then.
     pub rescued: BTreeSet<u64>,
     /// The flows below this position are erased.
@@ -101,8 +101,8 @@ impl Simulation {
                 }
                 MaintenanceEvent::Reshare(_, ReshareEvent::Planned(plan)) => {
                     self.generations.omitted.extend(&plan.ambiguous);
-                    let urgency = self.generations.urgencies.entry(height).or_default();
-                    *urgency = plan.urgency.max(*urgency);
+                    let repair_mode = self.generations.repair_modes.entry(height).or_default();
+                    *repair_mode = plan.repair_mode.max(*repair_mode);
                 }
                 MaintenanceEvent::Reshare(_, ReshareEvent::Committed(commit)) => {
                     self.check_commit(commit)
@@ -274,10 +274,10 @@ impl Simulation {
                 let outcome = it.batch.find_index(position).map(|index| it.verdicts.get(index));
                 outcome.is_some_and(|outcome| outcome != Some(Outcome::IllFormed))
             });
-        let urgency = self.generations.urgencies[&height];
+        let repair_mode = self.generations.repair_modes[&height];
         let has_valid_tags =
             (is_well_formed || position >= TOTALS_START) && !previous.is_unverified;
-        let needs_tags = has_valid_tags && urgency < Urgency::AssumeLoss;
+        let needs_tags = has_valid_tags && repair_mode < RepairMode::AssumeLoss;
         if holder_count > PROMISED_THRESHOLD + usize::from(has_eviction) || needs_tags {
             let description = format!(
                 "position {position} is unverified with {holder_count} holders; needs its tags: {needs_tags}"

@@ -2,7 +2,7 @@
 
 use curlew_crypto::{Element, Extension};
 use curlew_messages::genesis::{AuditorId, FirmId};
-use curlew_messages::maintenance::checkpoint::{CheckpointPost, Failure, Shortfall};
+use curlew_messages::maintenance::checkpoint::{CheckpointPost, Failure, MissingHolders};
 use curlew_messages::maintenance::reaudit::ReauditPost;
 use curlew_messages::maintenance::reshare::{Blame, ResharePost, TagResults};
 use curlew_messages::maintenance::{PositionSet, Post, PostBody};
@@ -150,8 +150,9 @@ impl Simulation {
                 };
             }
             PostBody::Checkpoint(CheckpointPost::Ready) => {}
-            PostBody::Checkpoint(CheckpointPost::Dealt(shortfall)) => {
-                *shortfall = Shortfall { in_totals: random.random(), in_flows: random.random() };
+            PostBody::Checkpoint(CheckpointPost::Dealt(missing_holders)) => {
+                *missing_holders =
+                    MissingHolders { in_totals: random.random(), in_flows: random.random() };
             }
             PostBody::Checkpoint(post) => {
                 *post = CheckpointPost::Abort(match random.random_range(0..4) {

@@ -4,7 +4,7 @@ use std::io;
 
 use curlew_crypto::vector::{add_scaled, dot};
 use curlew_crypto::{Digest, Element, Extension};
-use curlew_messages::maintenance::checkpoint::{Shortfall, Start};
+use curlew_messages::maintenance::checkpoint::{MissingHolders, Start};
 use curlew_messages::maintenance::{PositionSet, TOTALS_START};
 use curlew_rules::Outcome;
 
@@ -20,7 +20,7 @@ pub(super) struct Sums {
     pub(super) words: Words,
     /// By slot, whether some row was added.
     pub(super) is_used: Vec<bool>,
-    pub(super) shortfall: Shortfall,
+    pub(super) missing_holders: MissingHolders,
 }
 
 /// Returns the weight of each element of the vector in a run, from the `beacon` after the freeze.
@@ -45,7 +45,7 @@ impl Accumulator<'_> {
         is_used[ROW_COUNT_SLOT] = true;
         let sums = Extension::from_words_mut(&mut words);
         let get_weight = |holders: &Holders| self.quorums.get_weight(holders, MAIN_RUN);
-        let shortfall = self
+        let missing_holders = self
             .scan_rows(
                 |holders, _| get_weight(holders) != Element::ZERO,
                 |holders, row| {
@@ -57,7 +57,7 @@ impl Accumulator<'_> {
                 },
             )
             .await?;
-        Ok(Sums { words, is_used, shortfall })
+        Ok(Sums { words, is_used, missing_holders })
     }
 
     /// Returns this auditor's term of each run: the inner product of `challenges` with its sums
@@ -90,7 +90,7 @@ impl Accumulator<'_> {
         &self,
         mut is_needed: impl FnMut(&Holders, u64) -> bool,
         mut visit: impl FnMut(&Holders, &Row),
-    ) -> io::Result<Shortfall> {
+    ) -> io::Result<MissingHolders> {
         let inputs = &self.start.inputs;
         let skipped = Vec::from_iter(inputs.skipped.iter());
         let mut scan = |range, is_short: &mut bool| {
@@ -104,10 +104,10 @@ impl Accumulator<'_> {
             let mut visit_row = |row: Row| visit(&self.quorums.find_holders(&row.info), &row);
             self.vault.scan(range, Columns::Flow, &mut select, &mut visit_row)
         };
-        let mut shortfall = Shortfall::default();
-        let scan_flows = |slice| scan(slice, &mut shortfall.in_flows);
+        let mut missing_holders = MissingHolders::default();
+        let scan_flows = |slice| scan(slice, &mut missing_holders.in_flows);
         self.pacer.scan_slices(inputs.flows.clone(), scan_flows).await?;
-        scan(inputs.totals.clone(), &mut shortfall.in_totals)?;
-        Ok(shortfall)
+        scan(inputs.totals.clone(), &mut missing_holders.in_totals)?;
+        Ok(missing_holders)
     }
 }

@@ -118,7 +118,7 @@ async fn send_sums(
     let messages =
         deal_sums(accumulator.layout, Extension::from_words(&sums.words), &sums.is_used, seeds);
     send_messages(job, committee, SUM_ROUND, messages);
-    Ok(CheckpointPost::Dealt(sums.shortfall))
+    Ok(CheckpointPost::Dealt(sums.missing_holders))
 }
 
 async fn send_runs(

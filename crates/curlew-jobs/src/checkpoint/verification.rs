@@ -98,7 +98,7 @@ pub(super) async fn check_runs<E: Exchange>(
         .collect();
     let sum: Extension = contributions.values().map(|contribution| contribution.sum).sum();
     let mut tests = vec![runs.iter().map(|&run| run - sum).collect(), vec![missing_counts]];
-    // The remaining tests only give hints: a dealer whose sums contradict its own term of the main
+    // The remaining tests only locate the fault: a dealer whose sums contradict its own term of the main
     // run, and the firms without which the runs agree.
     tests.extend(contributions.iter().map(|entry| vec![entry.1.sum - get_term(entry, MAIN_RUN)]));
     tests.extend((0..quorums.firms.len()).map(|firm_index| {
@@ -111,16 +111,16 @@ pub(super) async fn check_runs<E: Exchange>(
     let lengths = Lanes::from_single(tests.iter().map(|test| 2 * test.len()).collect());
     let shares = session.authenticate(&words).await;
     let results = session.test_zero(&shares, &lengths).await;
-    let (&[do_runs_agree, has_all_rows], hints) =
+    let (&[do_runs_agree, has_all_rows], diagnostics) =
         results.get_lane(0)?.split_first_chunk().expect("each test has a result");
     if do_runs_agree {
         return if has_all_rows { Ok(()) } else { Err(Fault::Failed(Failure::MissingRows)) };
     }
-    let (dealer_hints, firm_hints) = hints.split_at(contributions.len());
+    let (dealer_diagnostics, firm_diagnostics) = diagnostics.split_at(contributions.len());
     let dealers =
-        contributions.keys().zip(dealer_hints).filter(|(_, is_consistent)| !**is_consistent);
+        contributions.keys().zip(dealer_diagnostics).filter(|(_, is_consistent)| !**is_consistent);
     let dealers: Vec<_> = dealers.map(|(&dealer, _)| dealer).collect();
-    let firms = quorums.firms.iter().zip(firm_hints).filter(|(_, explains)| **explains);
+    let firms = quorums.firms.iter().zip(firm_diagnostics).filter(|(_, explains)| **explains);
     let firms: Vec<_> = firms.map(|(&firm, _)| firm).collect();
     Err(Fault::Failed(match (dealers.is_empty(), firms.is_empty()) {
         (false, _) => Failure::Suspects(dealers),

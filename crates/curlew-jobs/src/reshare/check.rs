@@ -4,7 +4,7 @@ use arrayvec::ArrayVec;
 use curlew_crypto::parallel::map_in_parallel;
 use curlew_crypto::{COMMITTEE_SIZE, Extension, Seat, THRESHOLD};
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::maintenance::reshare::{Stored, Urgency};
+use curlew_messages::maintenance::reshare::{RepairMode, Stored};
 use curlew_messages::maintenance::{PositionSet, TOTALS_START};
 use curlew_messages::{ACCEPTANCE_QUORUM, Committee};
 use curlew_rules::Outcome;
@@ -187,7 +187,7 @@ impl Checker<'_> {
     }
 
     fn get_assurance(&self, row: &NewRow, old_holder_count: usize) -> Option<Assurance> {
-        let (info, urgency) = (&row.description.info, self.assignment.plan.urgency);
+        let (info, repair_mode) = (&row.description.info, self.assignment.plan.repair_mode);
         if old_holder_count >= ACCEPTANCE_QUORUM
             || old_holder_count > THRESHOLD && !self.assignment.has_ambiguous_eviction(info)
         {
@@ -199,8 +199,8 @@ impl Checker<'_> {
         let has_valid_tags = has_tags && info.outcome != Outcome::IllFormed && !info.is_unverified;
         let awaits_holder =
             old_holder_count == THRESHOLD && !self.assignment.has_only_four_holders(info);
-        let is_forced = urgency == Urgency::AssumeLoss || !has_valid_tags && !awaits_holder;
-        let needs_tags = has_tags && (!awaits_holder || urgency >= Urgency::CheckTags);
+        let is_forced = repair_mode == RepairMode::AssumeLoss || !has_valid_tags && !awaits_holder;
+        let needs_tags = has_tags && (!awaits_holder || repair_mode >= RepairMode::CheckTags);
         (needs_tags || is_forced).then_some(Assurance { needs_tags, is_forced })
     }
 

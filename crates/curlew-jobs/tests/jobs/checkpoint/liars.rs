@@ -7,7 +7,7 @@ use std::rc::Rc;
 use curlew_crypto::{Element, Extension, Seat, packing};
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::checkpoint::{
-    CheckpointPost, DailyOutcomes, Failure, RuleOutcome, Shortfall, SubjectOutcome,
+    CheckpointPost, DailyOutcomes, Failure, MissingHolders, RuleOutcome, SubjectOutcome,
 };
 use curlew_messages::maintenance::{Motion, PostBody};
 use curlew_messages::message::JobFragment;
@@ -203,14 +203,14 @@ fn false_and_withheld_posts_are_bypassed() {
 }
 
 #[test]
-fn false_vote_and_false_shortfall_cost_no_attempt() {
+fn false_vote_and_false_missing_holders_cost_no_attempt() {
     let has_voted = Rc::new(Cell::new(false));
     for seed in (0..8).take_while(|_| !has_voted.get()) {
         let has_voted = has_voted.clone();
         let edit = move |post: &mut CheckpointPost| {
             match post {
-                CheckpointPost::Dealt(shortfall) => {
-                    *shortfall = Shortfall { in_totals: true, in_flows: true }
+                CheckpointPost::Dealt(missing_holders) => {
+                    *missing_holders = MissingHolders { in_totals: true, in_flows: true }
                 }
                 CheckpointPost::Vote { outcomes, .. } => {
                     let exposure = RuleOutcome { is_pass: true, ..RuleOutcome::default() };
@@ -253,7 +253,7 @@ fn challenge_waits_for_the_freeze_of_every_member() {
 }
 
 #[test]
-fn mismatch_that_frames_honest_firms_is_only_a_hint() {
+fn mismatch_that_frames_honest_firms_costs_only_attempts() {
     let run_checkpoints = |seed| {
         let mut config = create_config(seed, 10);
         // A liar's message to itself passes no filter, so a seat would expose it. It rarely gets one.

@@ -6,8 +6,8 @@ use curlew_crypto::{COMMITTEE_SIZE, Digest, THRESHOLD};
 use curlew_messages::ACCEPTANCE_QUORUM;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::checkpoint::{
-    CheckpointEvent, CheckpointPost, DailyOutcomes, DailyReport, DailyVote, Failure, Plan,
-    Selection, Shortfall, Start,
+    CheckpointEvent, CheckpointPost, DailyOutcomes, DailyReport, DailyVote, Failure,
+    MissingHolders, Plan, Selection, Start,
 };
 use curlew_messages::maintenance::{JobId, MaintenanceEvent};
 use serde::{Deserialize, Serialize};
@@ -30,7 +30,7 @@ pub(super) const ROW_COUNT_PER_MS: u64 = 100;
 #[derive(Serialize, Deserialize)]
 enum Step {
     AwaitingReadiness(Round<()>),
-    Dealing(Round<Shortfall>),
+    Dealing(Round<MissingHolders>),
     /// A member that aborts posts `None`, in this step and the next.
     Freezing(Round<Option<()>>),
     Voting(Round<Option<(DailyOutcomes, DailyVote)>>),
@@ -52,7 +52,7 @@ pub(super) enum Outcome {
     /// At least 6 members stored the totals and signed the report.
     Stored { report: DailyReport, votes: Vec<DailyVote>, missing: Option<AuditorId> },
     /// Some rows have too few participating holders.
-    Shortfall(Shortfall),
+    MissingHolders(MissingHolders),
     /// Some rows have so few participating holders that too few firms noticed.
     MissingRows,
     /// A member or a dealer is at fault, or too few firms take part.
@@ -99,13 +99,13 @@ impl JobProtocol for Attempt {
             (Step::AwaitingReadiness(round), CheckpointPost::Ready) => {
                 return round.add_post(now, auditor, ());
             }
-            (Step::Dealing(round), CheckpointPost::Dealt(shortfall)) => {
+            (Step::Dealing(round), CheckpointPost::Dealt(missing_holders)) => {
                 if round.is_awaited(auditor)
                     && round.get_straggler_delay_ms(now) >= LAST_POST_TIMEOUT_MS
                 {
                     self.late_dealers.push(auditor);
                 }
-                return round.add_post(now, auditor, shortfall);
+                return round.add_post(now, auditor, missing_holders);
             }
             (Step::Freezing(round), CheckpointPost::Frozen) => {
                 return round.add_post(now, auditor, Some(()));
@@ -175,9 +175,9 @@ impl JobProtocol for Attempt {
                     record_faulty_auditors(context, Role::Dealer, &self.step.list_absent());
                     return Some(Transition::End(Outcome::Failed));
                 }
-                let shortfall = confirm_shortfall(context, &round.posts);
-                if shortfall != Shortfall::default() {
-                    return Some(Transition::End(Outcome::Shortfall(shortfall)));
+                let missing_holders = confirm_missing_holders(context, &round.posts);
+                if missing_holders != MissingHolders::default() {
+                    return Some(Transition::End(Outcome::MissingHolders(missing_holders)));
                 }
                 (
                     CheckpointEvent::Dealt,
@@ -324,13 +324,16 @@ impl Attempt {
     }
 }
 
-/// Returns the shortfalls that more firms report than can lie.
-fn confirm_shortfall(context: &Context<'_>, posts: &BTreeMap<AuditorId, Shortfall>) -> Shortfall {
-    let is_confirmed = |is_reported: fn(&Shortfall) -> bool| {
+/// Returns the missing holders that more firms report than can lie.
+fn confirm_missing_holders(
+    context: &Context<'_>,
+    posts: &BTreeMap<AuditorId, MissingHolders>,
+) -> MissingHolders {
+    let is_confirmed = |is_reported: fn(&MissingHolders) -> bool| {
         let reporters = posts.iter().filter(|(_, post)| is_reported(post)).map(|(&id, _)| id);
         count_firms(context.network, reporters) > MAX_LYING_FIRM_COUNT
     };
-    Shortfall {
+    MissingHolders {
         in_totals: is_confirmed(|post| post.in_totals),
         in_flows: is_confirmed(|post| post.in_flows),
     }

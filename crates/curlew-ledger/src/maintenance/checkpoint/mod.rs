@@ -16,7 +16,7 @@ use curlew_crypto::{COMMITTEE_SIZE, Digest};
 use curlew_messages::block::PolicyId;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::checkpoint::{
-    CheckpointPost, CheckpointStatus, Completion, Plan, Selection, Shortfall, Start,
+    CheckpointPost, CheckpointStatus, Completion, MissingHolders, Plan, Selection, Start,
 };
 use curlew_messages::maintenance::{JobId, MaintenanceEvent, TOTALS_START};
 use serde::{Deserialize, Serialize};
@@ -288,7 +288,7 @@ impl Checkpoints {
         let mut task = self.task.take().expect("a running attempt has a task");
         task.late_attempt_count += u32::from(attempt.has_late_member());
         let Attempt { draw_height, selection, excluded_dealers, .. } = attempt;
-        let shortfall = match outcome {
+        let missing_holders = match outcome {
             Outcome::Stored { report, votes, missing } => {
                 let totals = self.store_totals(context, &task, resharing);
                 let has_other_dates = self.held_totals.finish_plan(&mut task.plan, &report);
@@ -317,12 +317,14 @@ impl Checkpoints {
                 }
                 return;
             }
-            Outcome::Shortfall(shortfall) => Some(shortfall),
-            Outcome::MissingRows => Some(Shortfall { in_totals: true, in_flows: true }),
+            Outcome::MissingHolders(missing_holders) => Some(missing_holders),
+            Outcome::MissingRows => Some(MissingHolders { in_totals: true, in_flows: true }),
             Outcome::Failed => None,
         };
-        if let Some((shortfall, Selection { participants, .. })) = shortfall.zip(selection) {
-            self.recover_rows(context, &mut task, shortfall, &participants, resharing);
+        if let Some((missing_holders, Selection { participants, .. })) =
+            missing_holders.zip(selection)
+        {
+            self.recover_rows(context, &mut task, missing_holders, &participants, resharing);
         }
         task.retry.record_attempt(context.now.time_ms, false, &BACKOFF);
         // The delay of 1 ms releases the lock for one block.

@@ -2,8 +2,8 @@
 
 use curlew_messages::ACCEPTANCE_QUORUM;
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::maintenance::checkpoint::{Inputs, Shortfall};
-use curlew_messages::maintenance::reshare::Urgency;
+use curlew_messages::maintenance::checkpoint::{Inputs, MissingHolders};
+use curlew_messages::maintenance::reshare::RepairMode;
 
 use super::{Checkpoints, IMMEDIATE_ATTEMPT_COUNT, Task};
 use crate::maintenance::Context;
@@ -20,7 +20,7 @@ impl Checkpoints {
         &mut self,
         context: &Context<'_>,
         task: &mut Task,
-        shortfall: Shortfall,
+        missing_holders: MissingHolders,
         participants: &[AuditorId],
         resharing: &mut Resharing,
     ) {
@@ -28,23 +28,26 @@ impl Checkpoints {
         // Computing totals again is faster than waiting for their repair. Later attempts alternate,
         // since either base can be beyond repair.
         let switches_base =
-            (shortfall.in_totals || task.uses_fallback) && task.recovery_count % 2 == 1;
+            (missing_holders.in_totals || task.uses_fallback) && task.recovery_count % 2 == 1;
         task.uses_fallback ^= switches_base;
         let Inputs { totals, flows, .. } = self.get_inputs(task.uses_fallback);
-        let ranges = [(shortfall.in_totals && !switches_base, totals), (shortfall.in_flows, flows)];
+        let ranges = [
+            (missing_holders.in_totals && !switches_base, totals),
+            (missing_holders.in_flows, flows),
+        ];
         let ranges: Vec<_> = ranges.into_iter().filter(|pair| pair.0).map(|pair| pair.1).collect();
         if !ranges.is_empty() {
             let is_absent = |auditor: &AuditorId| participants.binary_search(auditor).is_err();
-            let urgency = match task.retry.repair_timeout_count {
-                ..MAX_EXPIRED_REPAIR_COUNT => Urgency::CheckTags,
-                _ => Urgency::AssumeLoss,
+            let repair_mode = match task.retry.repair_timeout_count {
+                ..MAX_EXPIRED_REPAIR_COUNT => RepairMode::CheckTags,
+                _ => RepairMode::AssumeLoss,
             };
             let scope = Scope {
                 ranges,
                 max_holder_count: ACCEPTANCE_QUORUM as u8 - 1,
                 avoided: context.network.auditors().filter(is_absent).collect(),
                 positions: None,
-                deadline: Some((context.now.time_ms + REPAIR_TIMEOUT_MS / 2, urgency)),
+                deadline: Some((context.now.time_ms + REPAIR_TIMEOUT_MS / 2, repair_mode)),
             };
             task.retry.request_repair(context, resharing, scope, REPAIR_TIMEOUT_MS);
         }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::reshare::{
-    CampaignId, CampaignStatus, Purpose, Selector, Start, Urgency,
+    CampaignId, CampaignStatus, Purpose, RepairMode, Selector, Start,
 };
 use curlew_messages::maintenance::{Losses, PositionSet, TOTALS_START};
 use serde::{Deserialize, Serialize};
@@ -33,8 +33,8 @@ pub(crate) struct Scope {
     pub(crate) avoided: Vec<AuditorId>,
     /// If present, only these rows move.
     pub(crate) positions: Option<PositionSet>,
-    /// For a checkpoint's repair, a ledger time and the urgency of the jobs that start after it.
-    pub(crate) deadline: Option<(u64, Urgency)>,
+    /// For a checkpoint's repair, a ledger time and the repair mode of the jobs that start after it.
+    pub(crate) deadline: Option<(u64, RepairMode)>,
 }
 
 /// What one job achieved.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use curlew_crypto::{COMMITTEE_SIZE, Digest, THRESHOLD};
 use curlew_messages::NodeId;
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::maintenance::reshare::{Plan, Selector, Start, Urgency};
+use curlew_messages::maintenance::reshare::{Plan, RepairMode, Selector, Start};
 use curlew_messages::maintenance::{PositionSet, count_firms_by_position};
 use curlew_messages::roster::Status;
 use serde::{Deserialize, Serialize};
@@ -53,7 +53,7 @@ pub(super) struct Planner {
     /// The auditors that can hold a share and count as absent.
     evicted: Vec<AuditorId>,
     ambiguous: Vec<AuditorId>,
-    urgency: Urgency,
+    repair_mode: RepairMode,
     max_row_count: usize,
 }
 
@@ -90,8 +90,8 @@ impl Planner {
             lost: selector.losses.iter().map(|(auditor, _)| auditor).collect(),
             ambiguous: evicted.iter().copied().filter(|&id| suspects.is_ambiguous(id)).collect(),
             evicted,
-            urgency: (scope.deadline.filter(|&(time_ms, _)| context.now.time_ms >= time_ms))
-                .map_or(Urgency::Normal, |(_, urgency)| urgency),
+            repair_mode: (scope.deadline.filter(|&(time_ms, _)| context.now.time_ms >= time_ms))
+                .map_or(RepairMode::Normal, |(_, repair_mode)| repair_mode),
             max_row_count: window.get_row_count(network, start.has_flows) as usize * 3 / 2,
         }
     }
@@ -143,7 +143,11 @@ impl Planner {
             suspects: if strategy == Strategy::IncludeAll { Vec::new() } else { suspects },
             evicted: self.evicted.clone(),
             ambiguous: [&self.ambiguous[..], &excluded_holders].concat(),
-            urgency: if excluded_holders.is_empty() { self.urgency } else { Urgency::Normal },
+            repair_mode: if excluded_holders.is_empty() {
+                self.repair_mode
+            } else {
+                RepairMode::Normal
+            },
             receive_timeout_ms: task.get_receive_timeout(),
         };
         assignment.seed = (!plan.is_redrawn(&self.selector)).then(|| network.id());

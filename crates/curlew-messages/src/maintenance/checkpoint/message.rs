@@ -98,7 +98,7 @@ pub enum CheckpointEvent {
 
 /// Whether an auditor holds rows that have fewer than 6 participating holders.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shortfall {
+pub struct MissingHolders {
     /// Among [`Inputs::totals`].
     pub in_totals: bool,
     /// Among [`Inputs::flows`].
@@ -129,7 +129,7 @@ pub enum CheckpointPost {
     /// The auditor can take part.
     Ready,
     /// The auditor has sent its dealing.
-    Dealt(Shortfall),
+    Dealt(MissingHolders),
     /// The committee member has every dealing and accepts no other.
     Frozen,
     /// The committee member has stored the new totals.

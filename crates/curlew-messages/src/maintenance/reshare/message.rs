@@ -62,7 +62,8 @@ pub struct Plan {
     /// evicted ones (see [`Blame::ambiguous`]), and those that only this attempt excludes.
     pub ambiguous: Vec<AuditorId>,
     /// What happens to a row with 4 running holders and a fifth that is only away.
-    pub urgency: Urgency,
+    #[serde(rename = "urgency")]
+    pub repair_mode: RepairMode,
     /// How long an auditor waits for the messages of one round.
     pub receive_timeout_ms: u64,
 }
@@ -82,7 +83,7 @@ impl Plan {
 /// How far a job goes to move a row whose fifth holder is only away.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Urgency {
+pub enum RepairMode {
     /// The row waits.
     #[default]
     Normal,

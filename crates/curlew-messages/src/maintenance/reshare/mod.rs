@@ -6,6 +6,6 @@ mod placement;
 
 pub use self::campaign::{CampaignId, CampaignStatus, Purpose};
 pub use self::message::{
-    Blame, Commit, Plan, ReshareEvent, ResharePost, Selector, Start, Stored, TagResults, Urgency,
+    Blame, Commit, Plan, RepairMode, ReshareEvent, ResharePost, Selector, Start, Stored, TagResults,
 };
 pub use self::placement::Placement;
