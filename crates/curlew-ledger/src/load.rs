@@ -10,10 +10,9 @@ use curlew_messages::block::Event;
 
 /// The time constant of the rate's moving average.
 const SMOOTHING_MS: f64 = 500.0;
-/// The rate above which the interval grows twice as fast. See journal/lane-cost.md.
-const HIGH_RATE: f64 = 25.0;
-/// Beyond this, a longer interval saves little CPU.
-const MAX_RATE_INTERVAL_MS: f64 = 200.0;
+/// A longer block saves little CPU, and makes each gateway send its shares in bursts that overflow
+/// the path's buffers. See journal/throughput.md.
+const MAX_RATE_INTERVAL_MS: f64 = 80.0;
 
 #[derive(Default)]
 pub(super) struct LoadEstimate {
@@ -37,8 +36,7 @@ impl LoadEstimate {
     }
 
     pub(super) fn get_block_interval(&self) -> Duration {
-        let weighted_rate = self.rate + (self.rate - HIGH_RATE).max(0.0);
-        Duration::from_secs_f64((weighted_rate * self.growth_ms).min(MAX_RATE_INTERVAL_MS) / 1000.0)
+        Duration::from_secs_f64((self.rate * self.growth_ms).min(MAX_RATE_INTERVAL_MS) / 1000.0)
     }
 }
 
@@ -66,7 +64,7 @@ mod tests {
     #[test]
     fn interval_grows_with_the_rate_up_to_a_bound() {
         let mut load = LoadEstimate::new(4);
-        for (size, expected_ms) in [(2000, 80), (3000, 140), (50_000, 200), (0, 0)] {
+        for (size, expected_ms) in [(1000, 40), (1500, 60), (50_000, 80), (0, 0)] {
             (0..200).for_each(|_| load.record_block(100, &[create_ordering(0, size)]));
             assert!(load.get_block_interval().as_millis().abs_diff(expected_ms) <= 1);
         }
