@@ -86,8 +86,7 @@ impl ShareCombiner {
             if mismatches.len() > max_mismatch_count {
                 return None;
             }
-            let (sum, denominator) = interpolate_points(basis, 0);
-            let signature = divide_point(sum, &denominator)?;
+            let signature = recover_constant_term(basis)?;
             for &(index, _) in mismatches {
                 *self.mismatch_counts.entry(index).or_default() += 1;
             }
@@ -104,6 +103,18 @@ impl ShareCombiner {
             (self.mismatch_counts.get(&index).copied(), tie_breaker.0)
         });
     }
+}
+
+/// Returns the value at 0 of the polynomial through `shares`, by node index. It is unverified.
+pub fn interpolate_signature(shares: &[(usize, BeaconSignature)]) -> Option<BeaconSignature> {
+    let points =
+        shares.iter().map(|(index, share)| Some((*index, SharePoint::decompress(share)?.0)));
+    recover_constant_term(&points.collect::<Option<Vec<_>>>()?)
+}
+
+fn recover_constant_term(basis: &[(usize, Point)]) -> Option<BeaconSignature> {
+    let (sum, denominator) = interpolate_points(basis, 0);
+    divide_point(sum, &denominator)
 }
 
 /// Returns the value at `x` of the polynomial through `basis`, as a point and its denominator. Over

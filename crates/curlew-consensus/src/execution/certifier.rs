@@ -8,17 +8,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_beacon::{
-    BeaconShare, BeaconSignature, BeaconVerifier, ShareSigner, compute_signed_message,
+    BeaconShare, BeaconSignature, BeaconVerifier, ShareCombiner, SharePoint, ShareSigner,
+    compute_signed_message, get_fault_tolerance, interpolate_signature,
 };
 use curlew_crypto::Digest;
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
 use super::BeaconSetup;
 use super::membership::Membership;
-use super::threshold::interpolate_signature;
 use crate::ConsensusError;
 use crate::handover::{EpochStart, HANDOVER_HEIGHT, Handover};
-use crate::network::Receiver;
+use crate::network::{PeerKey, Receiver};
 use crate::node::Node;
 use crate::sync::{Request, Response};
 
@@ -156,7 +157,15 @@ impl Certifier {
 
         let mut retry = std::pin::pin!(tokio::time::sleep(RETRY_INTERVAL));
         loop {
-            if let Some(signature) = self.recover_signature(subject, &message, is_valid) {
+            let queued = std::iter::from_fn(|| receiver.receive().now_or_never());
+            for received in queued.take(self.membership.peer_keys.len()) {
+                self.add_share(subject, received?);
+            }
+            let signature =
+                own_index.and_then(|index| self.combine_without_pairing(subject, index));
+            if let Some(signature) =
+                signature.or_else(|| self.recover_signature(subject, &message, is_valid))
+            {
                 return Ok(signature);
             }
             tokio::select! {
@@ -165,18 +174,36 @@ impl Certifier {
                     broadcast_share();
                     retry.set(tokio::time::sleep(RETRY_INTERVAL));
                 }
-                received = receiver.receive() => {
-                    let (peer, received) = received?;
-                    let heights = subject.height..subject.height + MAX_HEIGHTS_AHEAD;
-                    if received.epoch == epoch
-                        && heights.contains(&received.subject.height)
-                        && let Some(sender) = self.membership.peer_keys.iter().position(|key| *key == peer)
-                    {
-                        self.shares.entry(received.subject).or_default().entry(sender).or_insert(Some(received.share));
-                    }
-                }
+                received = receiver.receive() => self.add_share(subject, received?),
             }
         }
+    }
+
+    fn add_share(&mut self, current: Subject, (peer, received): (PeerKey, SignatureShare)) {
+        let SignatureShare { epoch, subject, share } = received;
+        if epoch == self.membership.epoch
+            && (current.height..current.height + MAX_HEIGHTS_AHEAD).contains(&subject.height)
+            && let Some(sender) = self.membership.peer_keys.iter().position(|key| *key == peer)
+        {
+            self.shares.entry(subject).or_default().entry(sender).or_insert(Some(share));
+        }
+    }
+
+    /// Succeeds if this node's share and 2f others lie on one polynomial. Its own share shows that the
+    /// others signed this node's result. A node that is later than most has them all at once.
+    fn combine_without_pairing(
+        &self,
+        subject: Subject,
+        own_index: usize,
+    ) -> Option<BeaconSignature> {
+        let (shares, node_count) = (self.shares.get(&subject)?, self.membership.peer_keys.len());
+        let others =
+            shares.keys().filter(|&index| *index != own_index && !self.suspects.contains(index));
+        let indices = Vec::from_iter([&own_index].into_iter().chain(others));
+        let selected = indices.get(..=2 * get_fault_tolerance(node_count))?.iter();
+        let points =
+            selected.map(|&&index| Some((index, SharePoint::decompress(&shares[&index]?)?)));
+        ShareCombiner::default().combine_shares(node_count, &points.collect::<Option<_>>()?)
     }
 
     /// Interpolates first and verifies once. Shares are verified singly only after a failure.

@@ -107,10 +107,9 @@ impl KeyGeneration {
 
 #[cfg(test)]
 mod tests {
-    use curlew_beacon::compute_signed_message;
+    use curlew_beacon::{compute_signed_message, interpolate_signature};
     use curlew_crypto::Digest;
 
-    use super::super::threshold::interpolate_signature;
     use super::*;
     use crate::config::create_test_configs;
 

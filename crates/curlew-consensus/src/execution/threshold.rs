@@ -193,13 +193,6 @@ impl ThresholdKey {
     }
 }
 
-/// Interpolates signature shares, each with its signer's index. The result needs verification.
-pub fn interpolate_signature(shares: &[(usize, BeaconSignature)]) -> Option<BeaconSignature> {
-    let points =
-        shares.iter().map(|(index, share)| Some((*index, G1::decode(share.0.to_vec()).ok()?)));
-    Some(BeaconSignature(encode_array(&interpolate(points.collect::<Option<_>>()?)?)))
-}
-
 #[cfg(any(test, feature = "byzantine"))]
 impl Dealing {
     pub fn corrupt_share(&mut self, node_index: usize) {

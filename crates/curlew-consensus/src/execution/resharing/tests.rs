@@ -1,8 +1,7 @@
 use std::ops::Range;
 
-use curlew_beacon::{BeaconVerifier, compute_signed_message};
+use curlew_beacon::{BeaconVerifier, compute_signed_message, interpolate_signature};
 
-use super::super::threshold::interpolate_signature;
 use super::*;
 use crate::block::Block;
 use crate::config::create_test_configs;
