@@ -1,14 +1,57 @@
 //! Deals and batches that do not belong where they arrive.
 
 use curlew_crypto::Digest;
+use curlew_messages::block::Event;
 use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::message::Message;
+use curlew_messages::message::{FeedItem, Message};
 use curlew_messages::report::Vote;
 use curlew_messages::{NodeId, Outcomes};
-use curlew_sim::{Config, Fault};
+use curlew_sim::{Block, Config, Fault, Simulation};
 
 use crate::support::*;
+
+/// A liar's empty vote makes the ledger repeat the `Settled` event of batch 1.
+fn repeat_settlement(simulation: &mut Simulation) {
+    let (proof_root, outcomes) = (Digest([0; 32]), Outcomes::default());
+    let vote = Vote { batch: 1, proof_root, policy_version: 1, outcomes };
+    let (entry, _) = sign_vote(simulation, &simulation.fixture().network, AuditorId(0), vote);
+    simulation.add_entry(entry);
+    simulation.run_for(2000);
+}
+
+#[test]
+fn holder_that_missed_the_closing_archives_nothing() {
+    let (mut simulation, holder) = (start_simulation(Config::new(0, 7)), AuditorId(6));
+    let node = NodeId::Auditor(holder);
+    let others = (0..6).map(|id| NodeId::Auditor(AuditorId(id))).collect();
+    simulation.begin_fault(Fault::OneWayPartition(vec![GATEWAY], others));
+    submit_payment(&mut simulation, MEMBER);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| !it.batches().is_empty()));
+    assert!(simulation.run_until(TIMEOUT_MS, |it| it.list_storing_auditors(1, 0) == [holder]));
+    simulation.set_frame_filter(move |_, recipient, _| recipient != node);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| it.batches()[&1].is_closed));
+    repeat_settlement(&mut simulation);
+
+    // More ledger nodes than may lie omit every block up to the repeated event.
+    let is_settlement =
+        |it: &&Block| it.certified.result.events.contains(&Event::Settled { batch: 1 });
+    let block = simulation.blocks().iter().rfind(is_settlement).unwrap();
+    let (height, result, signature) =
+        (block.certified.result.header.height, &block.stored_result[..], block.signature);
+    let (omitted_count, latest_height) = (height - 1, height);
+    let item =
+        FeedItem { height, omitted_count, latest_height, result, signature, records: vec![] };
+    let frame = Message::Block(item).to_frame();
+    deliver_all_frames(&mut simulation);
+    for sender in list_ledger_nodes(&simulation) {
+        simulation.send_frame(sender, node, frame.clone());
+    }
+    simulation.run_for(1000);
+    assert!(simulation.get_auditor(holder).unwrap().height() >= height);
+    assert_eq!(simulation.list_storing_auditors(1, 0), []);
+    assert!(!simulation.list_rows().contains_key(&1));
+}
 
 #[test]
 fn refused_transaction_dealt_during_a_gap_is_never_stored() {
@@ -35,12 +78,7 @@ fn refused_transaction_dealt_during_a_gap_is_never_stored() {
     simulation.run_for(2000);
     assert_eq!(simulation.list_storing_auditors(1, 0), []);
 
-    // A liar's empty vote makes the ledger repeat `Settled`.
-    let (proof_root, outcomes) = (Digest([0; 32]), Outcomes::default());
-    let vote = Vote { batch: 1, proof_root, policy_version: 1, outcomes };
-    let (entry, _) = sign_vote(&simulation, &simulation.fixture().network, AuditorId(0), vote);
-    simulation.add_entry(entry);
-    simulation.run_for(2000);
+    repeat_settlement(&mut simulation);
     assert!(simulation.batches()[&1].acceptance.is_none());
     assert_eq!(simulation.list_storing_auditors(1, 0), []);
     assert!(!simulation.list_rows().contains_key(&1));
