@@ -205,3 +205,6 @@ pub fn log_corruption(corruption: &[Corruption]) {
         error!(%corruption, "stored shares are corrupt; this auditor no longer holds them");
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -9,13 +9,13 @@ use std::time::Instant;
 
 use curlew_beacon::{BeaconKeyCertificate, BeaconSignature};
 use curlew_crypto::Digest;
+use curlew_disk::{Register, SystemDisk};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, deserialize_bounded};
 use crate::committee::{ValidatorSet, validate_peers};
 use crate::node::Node;
-use crate::storage::Register;
 use crate::{Config, MAX_NODE_COUNT, Peer};
 
 /// A handover is signed like the result of this height, which no block has.
@@ -63,7 +63,8 @@ pub struct HandoverStore(Mutex<Register>);
 
 impl HandoverStore {
     pub fn open(config: &Config) -> io::Result<(Self, Option<Handover>)> {
-        let (register, saved) = Register::open(&config.data_directory.join("handover"))?;
+        let (register, saved) =
+            Register::open(&SystemDisk, &config.data_directory.join("handover"))?;
         Ok((Self(Mutex::new(register)), saved.and_then(|bytes| codec::decode(&bytes))))
     }
 }

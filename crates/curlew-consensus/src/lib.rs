@@ -45,4 +45,3 @@ pub use handle::{CertifiedResult, Handle, Status};
 pub use inspection::{StoredBlock, StoredOutcome, StoredState};
 pub use startup::run;
 pub use state_machine::{Execution, MAX_RESULT_BYTES, OrderedBlock, RestoreError, StateMachine};
-pub use storage::ApplicationLog;

@@ -18,4 +18,3 @@ pub use auditor::run_auditor;
 pub use curlew_consensus::derive_consensus_key;
 pub use gateway::{restore_advices, run_gateway};
 pub use ledger::run_ledger;
-pub use process::write_durably;

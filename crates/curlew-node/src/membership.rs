@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_crypto::Keystore;
+use curlew_disk::write_durably;
 use curlew_ledger_client::LedgerSession;
 use curlew_messages::codec::Stored;
 use curlew_messages::roster::{RosterChanges, RosterId};
@@ -20,7 +21,7 @@ use tracing::{info, warn};
 
 use crate::config::load_genesis;
 use crate::links::list_peers;
-use crate::process::{Identity, write_durably};
+use crate::process::Identity;
 
 const ROSTER_FILE_NAME: &str = "roster";
 const GRACE_PERIOD: Duration = Duration::from_secs(3);

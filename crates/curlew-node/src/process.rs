@@ -1,14 +1,14 @@
 //! What the three processes share: their identity, data directory, clock and shutdown.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
 use anyhow::{Context, bail, ensure};
 use curlew_crypto::marker::{decode_marker, encode_marker};
 use curlew_crypto::{Keystore, SoftwareKeystore};
+use curlew_disk::write_durably;
 use curlew_messages::genesis::Auditor;
 use curlew_messages::{Network, NodeId};
 use tokio::signal::unix::{SignalKind, signal};
@@ -115,20 +115,6 @@ impl Identity {
         };
         claim().with_context(|| format!("cannot use data_directory {}", directory.display()))
     }
-}
-
-/// Replaces the file at `path` atomically with one that only its owner can read, creating its
-/// directory, and waits for the disk.
-pub fn write_durably(path: &Path, content: &[u8]) -> io::Result<()> {
-    let directory = path.parent().ok_or(io::ErrorKind::InvalidInput)?;
-    fs::create_dir_all(directory)?;
-    let mut file = tempfile::NamedTempFile::new_in(directory)?;
-    file.write_all(content)?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    // The directory itself may be new.
-    let directory = std::path::absolute(directory)?;
-    directory.ancestors().take(2).try_for_each(|ancestor| File::open(ancestor)?.sync_all())
 }
 
 /// The monotonic time that the state machines run on.

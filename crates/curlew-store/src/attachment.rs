@@ -7,13 +7,13 @@
 use std::collections::hash_map::Entry;
 use std::ops::Range;
 
+use curlew_disk::ReadableFile;
 use curlew_messages::codec::Stored;
 use curlew_proof::Holding;
 use foldhash::HashMap;
 
 use crate::StoredShares;
 use crate::directory::{Directory, INTAKE};
-use crate::disk::ReadableFile;
 use crate::error::ReadError;
 use crate::maintenance::FileNumber;
 use crate::secret_bytes::SecretBytes;

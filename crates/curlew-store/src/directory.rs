@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use aws_lc_rs::aead::LessSafeKey;
 use curlew_crypto::Keystore;
+use curlew_disk::Disk;
 
-use crate::disk::Disk;
 use crate::error::{IoContext, Result, StoreError};
 use crate::segment::{Label, SegmentReader, SegmentWriter, create_cipher};
 

@@ -8,7 +8,6 @@
 mod attachment;
 mod counter;
 mod directory;
-mod disk;
 mod erased_files;
 mod error;
 mod intake;

@@ -5,11 +5,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use curlew_crypto::Keystore;
+use curlew_disk::SystemDisk;
 use curlew_messages::MAX_BATCH_SIZE;
 
 use crate::counter::COUNTER_KEY;
 use crate::directory::{Directory, INTAKE};
-use crate::disk::SystemDisk;
 use crate::error::{Corruption, CorruptionKind, Result};
 use crate::intake::{Intake, ItemAddress};
 use crate::maintenance::{Maintainer, Plan, Victim};

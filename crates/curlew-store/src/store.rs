@@ -7,6 +7,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use curlew_crypto::Keystore;
+use curlew_disk::{Disk, SystemDisk};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::DiskCounter;
 use foldhash::HashMap;
@@ -14,7 +15,6 @@ use foldhash::HashMap;
 use crate::attachment::{Attachments, BatchReferences};
 use crate::counter::{COUNTER_KEY, Counter};
 use crate::directory::{Directory, INTAKE};
-use crate::disk::{Disk, SystemDisk};
 use crate::error::{Corruption, IoContext, Result, StoreError};
 use crate::intake::Intake;
 use crate::maintenance::{Maintainer, Outcome, Plan};

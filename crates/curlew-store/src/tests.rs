@@ -3,7 +3,6 @@
 mod attachments;
 mod corruption;
 mod crash;
-mod simulated_disk;
 mod vault;
 mod vault_model;
 
@@ -12,9 +11,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use curlew_crypto::SoftwareKeystore;
+pub(crate) use curlew_disk::SimulatedDisk;
 use rand::Rng;
 use rand::rngs::StdRng;
-pub(crate) use simulated_disk::SimulatedDisk;
 
 use crate::directory::Directory;
 use crate::error::Result;

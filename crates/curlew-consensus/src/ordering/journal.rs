@@ -25,13 +25,14 @@ use commonware_runtime::{
     Blob, BlobVersion, Error, Handle, IoBufs, IoBufsMut, ReadOptions, Storage, Supervisor as _,
     WriteOptions,
 };
-use commonware_storage::journal::{self, segmented::variable};
+use commonware_storage::journal::segmented::variable;
+use commonware_storage::journal::{self};
 use commonware_utils::NZUsize;
+use curlew_disk::{Register, SystemDisk};
 use parking_lot::Mutex;
 
 use self::memory::{BlobKey, MemoryBlob, MemoryStorage};
 use crate::context::{MonotonicContext, PacedClock};
-use crate::storage::Register;
 use crate::{MAX_NODE_COUNT, codec};
 
 pub const JOURNAL_BUFFER_BYTES: std::num::NonZeroUsize = NZUsize!(16 << 10);
@@ -61,7 +62,7 @@ pub struct JournalBlob {
 
 impl JournalStorage {
     pub fn open(context: Context, directory: &Path) -> io::Result<Self> {
-        let (register, image) = Register::open(directory)?;
+        let (register, image) = Register::open(&SystemDisk, directory)?;
         let image = image.unwrap_or_default();
         let memory = MemoryStorage::from_contents(codec::decode(&image).unwrap_or_default());
         Ok(Self(Arc::new(Shared { context, memory, disk: Mutex::new((register, image)) })))

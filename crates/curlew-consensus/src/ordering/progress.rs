@@ -10,6 +10,7 @@ use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::simplex::types::Attributable;
 use commonware_consensus::{Epochable, Viewable};
 use curlew_crypto::Digest;
+use curlew_disk::{Register, SystemDisk};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +20,7 @@ use crate::chain::Tip;
 use crate::committee::ValidatorSet;
 use crate::network::PeerKey;
 use crate::node::Node;
-use crate::storage::{Register, run_blocking};
+use crate::storage::run_blocking;
 use crate::{Config, ConsensusError, codec};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -46,7 +47,8 @@ pub struct Progress {
 impl Progress {
     /// Loads the saved votes. If they are lost, other peers still hold the same evidence.
     pub fn open(config: &Config) -> io::Result<Self> {
-        let (register, saved) = Register::open(&config.data_directory.join("peer-votes"))?;
+        let (register, saved) =
+            Register::open(&SystemDisk, &config.data_directory.join("peer-votes"))?;
         let saved: Option<Vec<(usize, Bytes)>> = saved.and_then(|bytes| codec::decode(&bytes));
         let votes =
             saved.into_iter().flatten().filter_map(|(i, vote)| Some((i, Vote::decode(vote).ok()?)));

@@ -9,17 +9,17 @@ use std::io::{self, Cursor, Read};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_beacon::BeaconSignature;
 use curlew_crypto::{Digest, Hasher};
+use curlew_disk::{Disk, Location, Log, SystemDisk, ignore_missing};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use zstd::bulk::Compressor;
 
-use super::log::{Location, Log};
-use super::{ignore_missing, open_or_create, sync_parent};
 use crate::block::{Block, HashedBlock};
 use crate::codec;
 
@@ -89,13 +89,19 @@ impl Archive {
         scan_start: Location,
         mut visit: impl FnMut(Location, Block),
     ) -> io::Result<Self> {
-        let log = Log::open(directory.into(), scan_start, |location, payload| {
-            if let Some(block) = decode_block(payload) {
-                visit(location, block);
-            }
-        })?;
-        let index = open_or_create(&directory.join("index"))?;
-        sync_parent(&directory.join("index"))?;
+        let log =
+            Log::open(Arc::new(SystemDisk), directory.into(), scan_start, |location, payload| {
+                if let Some(block) = decode_block(payload) {
+                    visit(location, block);
+                }
+            })?;
+        let index = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(directory.join("index"))?;
+        SystemDisk.sync_directory(directory)?;
         let compression = Mutex::new((Compressor::new(COMPRESSION_LEVEL)?, Vec::new(), Vec::new()));
         Ok(Self { log, index, compression, insertion: Mutex::default() })
     }
@@ -106,7 +112,7 @@ impl Archive {
         start: Location,
         mut visit: impl FnMut(Option<Block>, Option<Commit>) -> Result<(), E>,
     ) -> Result<(), E> {
-        Log::scan(directory, start, |_, payload| {
+        Log::scan(&SystemDisk, directory, start, |_, payload| {
             visit(decode_block(payload), decode_commit(payload))
         })
         .map(drop)
@@ -321,7 +327,7 @@ mod tests {
             archive.prune(1, Location::default()).unwrap();
         }
         archive.prune(25, unexecuted[3]).unwrap();
-        let files = super::super::list_numbered_files(directory.path()).unwrap();
+        let files = curlew_disk::list_numbered_files(&SystemDisk, directory.path()).unwrap();
         assert_eq!(files, [1, 3, 4, 5, 6]);
         assert_eq!(archive.find_missing_height(25..40).unwrap(), None);
         assert!((25..40).all(|height| archive.read_commit(height).unwrap().is_some()));

@@ -9,13 +9,13 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use curlew_crypto::{Digest, Hasher};
+use curlew_disk::{
+    Disk, Location, SystemDisk, get_numbered_path, ignore_missing, list_numbered_files,
+};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Location, create_directory, get_numbered_path, ignore_missing, list_numbered_files,
-    write_file_durably,
-};
+use super::write_file_durably;
 
 /// A download can finish while newer snapshots are written.
 const RETAINED_SNAPSHOT_COUNT: usize = 3;
@@ -54,9 +54,9 @@ pub struct SnapshotStore {
 impl SnapshotStore {
     /// Opens the store, removes corrupt files and returns the latest intact snapshot.
     pub fn open(directory: PathBuf) -> io::Result<(Self, Option<StoredSnapshot>)> {
-        create_directory(&directory)?;
+        SystemDisk.create_directory(&directory)?;
         let (mut snapshots, mut latest) = (Vec::new(), None);
-        for height in list_numbered_files(&directory)? {
+        for height in list_numbered_files(&SystemDisk, &directory)? {
             match read_snapshot(&directory, height)? {
                 Some((info, snapshot)) => {
                     snapshots.push(info);
@@ -73,7 +73,7 @@ impl SnapshotStore {
 
     /// Returns the intact snapshots in `directory`, oldest first, without a write.
     pub fn read_all(directory: &Path) -> io::Result<Vec<StoredSnapshot>> {
-        let heights = list_numbered_files(directory)?.into_iter();
+        let heights = list_numbered_files(&SystemDisk, directory)?.into_iter();
         let files = heights.filter_map(|height| read_snapshot(directory, height).transpose());
         files.map(|file| Ok(file?.1)).collect()
     }
@@ -142,7 +142,7 @@ mod tests {
         for height in 1..=5 {
             store.write(height, Location::default(), &[height as u8; 100]).unwrap();
         }
-        assert_eq!(list_numbered_files(directory.path()).unwrap(), [3, 4, 5]);
+        assert_eq!(list_numbered_files(&SystemDisk, directory.path()).unwrap(), [3, 4, 5]);
         assert_eq!(store.read_chunk(5, 98, 10).unwrap(), Some(vec![5, 5]));
         assert_eq!(store.read_chunk(5, 100, 10).unwrap(), None);
 

@@ -60,3 +60,21 @@ pub(super) fn is_author(peer: NodeId, entry: &Entry) -> bool {
         (author, peer) => author == peer,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use curlew_messages::genesis::AuditorId;
+
+    use super::*;
+
+    #[test]
+    fn quota_counts_small_entries_and_restarts_each_second() {
+        let (mut quota, peer) = (EntryQuota::default(), NodeId::Auditor(AuditorId(0)));
+        for (now_ms, entry_length, expected_count) in
+            [(0, 1, 1024), (999, 1, 0), (1000, 1 << 20, 8)]
+        {
+            let admitted = (0..2000).filter(|_| quota.charge_entry(peer, now_ms, entry_length));
+            assert_eq!(admitted.count(), expected_count);
+        }
+    }
+}

@@ -13,6 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use curlew_crypto::Digest;
+use curlew_disk::write_durably;
 use curlew_http::BackendError;
 use curlew_indexer::index::{BatchRecord, Index};
 use curlew_messages::codec;
@@ -23,7 +24,6 @@ use tracing::warn;
 
 use super::advices::ADVICE_TIMEOUT;
 use super::backend::{Backend, create_unavailable_error, run_blocking};
-use crate::process::write_durably;
 
 /// The start of the first slot, before the last height. The digit is the format version.
 const HEADER: &[u8; 24] = b"curlew-commitments-1\n\0\0\0";

@@ -10,6 +10,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use bytes::Bytes;
+use curlew_disk::write_durably;
 use curlew_http::BackendError;
 use curlew_indexer::index::{BatchRecord, Index};
 use curlew_messages::block::PolicyId;
@@ -24,7 +25,6 @@ use tracing::warn;
 
 use super::advices::ADVICE_TIMEOUT;
 use super::backend::{Backend, create_unavailable_error, run_blocking};
-use crate::process::write_durably;
 
 /// Around a change of the policy, advices alternate between two versions.
 const CACHE_CAPACITY: usize = 2;

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_crypto::Digest;
+use curlew_disk::write_durably;
 use curlew_ledger::server::{Archive, PolicyHistory, RecoveryError};
 use curlew_messages::block::PolicyId;
 use curlew_rules::Policy;
@@ -20,8 +21,6 @@ use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 use tracing::{error, info, warn};
-
-use crate::process::write_durably;
 
 const REPAIR_INTERVAL: Duration = Duration::from_millis(100);
 /// Every file is checked this often, besides at the start and whenever it is served.

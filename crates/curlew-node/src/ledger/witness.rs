@@ -4,7 +4,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
-use curlew_consensus::{ApplicationLog, Handle};
+use curlew_consensus::Handle;
+use curlew_disk::{ApplicationLog, SystemDisk};
 use curlew_ledger::witness::{LedgerView, LogWrite, Witness, WitnessInput};
 use curlew_messages::NodeId;
 use curlew_messages::genesis::FirmId;
@@ -49,7 +50,7 @@ impl WitnessDriver {
         firm: FirmId,
         directory: PathBuf,
     ) -> anyhow::Result<()> {
-        let (mut log, records) = ApplicationLog::open(directory)?;
+        let (mut log, records) = ApplicationLog::open(Arc::new(SystemDisk), directory)?;
         let mut witness = Witness::new(
             firm,
             identity.keystore,

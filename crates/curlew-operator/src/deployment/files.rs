@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 
 /// Replaces `path` atomically and durably with a file that only its owner can read.
 pub fn write_file(path: &Path, content: &str) -> anyhow::Result<()> {
-    curlew_node::write_durably(path, content.as_bytes())
+    curlew_disk::write_durably(path, content.as_bytes())
         .with_context(|| format!("cannot write {}", path.display()))
 }
 

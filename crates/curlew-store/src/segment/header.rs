@@ -3,10 +3,10 @@
 
 use aws_lc_rs::aead::{Aad, LessSafeKey, Nonce};
 use curlew_crypto::Secret;
+use curlew_disk::BLOCK_BYTES;
 use zeroize::Zeroizing;
 
 use super::{FORMAT_VERSION, TAG_BYTES, create_cipher, generate_random_bytes, get_field};
-use crate::disk::BLOCK_BYTES;
 
 /// Each copy has its own block.
 pub(super) const FIRST_RECORD_OFFSET: usize = 2 * BLOCK_BYTES;

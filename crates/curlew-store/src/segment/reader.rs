@@ -2,11 +2,12 @@
 
 use std::path::PathBuf;
 
+use curlew_disk::{BLOCK_BYTES, ReadableFile};
+
 use super::header::{ERASED_EPOCH, FIRST_RECORD_OFFSET, Header, HeaderError, Label, decode_header};
 use super::item::{Item, decode_item};
 use super::record::{DESCRIPTOR_BYTES, Descriptor, Location, RecordKind};
 use crate::directory::Directory;
-use crate::disk::{BLOCK_BYTES, ReadableFile};
 use crate::error::{Corruption, CorruptionKind, IoContext, Result, StoreError};
 
 /// More than the intake log writes to one segment.

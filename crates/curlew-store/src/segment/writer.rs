@@ -4,12 +4,12 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use aws_lc_rs::aead::LessSafeKey;
+use curlew_disk::{BLOCK_BYTES, WritableFile};
 
 use super::header::{ERASED_EPOCH, FIRST_RECORD_OFFSET, Label, generate_header};
 use super::item::{AttachmentAddress, encode_item};
 use super::record::{DESCRIPTOR_BYTES, Descriptor, Location, RecordKind};
 use crate::directory::Directory;
-use crate::disk::{BLOCK_BYTES, WritableFile};
 use crate::error::{IoContext, Result};
 
 /// Buffered records are written once they reach this size, which bounds memory and the time for

@@ -2,11 +2,11 @@
 
 use std::path::PathBuf;
 
+use curlew_disk::BLOCK_BYTES;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::{Items, SimulatedDisk, TestStore, generate_item};
-use crate::disk::BLOCK_BYTES;
 use crate::{CorruptionKind, StoreError};
 
 const ITEM_COUNT: u64 = 40;

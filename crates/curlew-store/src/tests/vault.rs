@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::PathBuf;
 
+use curlew_disk::Disk;
 use curlew_messages::maintenance::{JobId, PositionSet};
 use curlew_rules::SizeClass;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::{SimulatedDisk, TEST_LAYOUT, create_directory, inspect_disk, open_vault};
-use crate::disk::Disk;
 use crate::testing::{OWNER, PlainRow, generate_archive_record, scan_rows};
 use crate::vault::{Change, Columns, Layout, Vault};
 use crate::{CorruptionKind, DiskVault};

@@ -6,12 +6,12 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use curlew_disk::{BLOCK_BYTES, ReadableFile, WritableFile};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::Layout;
 use crate::directory::Directory;
-use crate::disk::{BLOCK_BYTES, ReadableFile, WritableFile};
 use crate::error::{IoContext, ReadError, Result};
 use crate::segment::{
     TAG_BYTES, create_cipher, create_constant_nonce, generate_random_bytes, open_bytes, seal_suffix,

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use curlew_crypto::Keystore;
+use curlew_disk::SystemDisk;
 use curlew_messages::maintenance::JobId;
 
 use super::Layout;
@@ -13,7 +14,6 @@ use super::chunk::{Chunk, ChunkReader};
 use super::partition::Partition;
 use super::root::Root;
 use crate::directory::Directory;
-use crate::disk::SystemDisk;
 use crate::error::{Corruption, CorruptionKind, ReadError, Result};
 use crate::vault::{Columns, Row};
 

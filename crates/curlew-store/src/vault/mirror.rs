@@ -9,11 +9,11 @@ use std::io;
 use std::path::PathBuf;
 
 use aws_lc_rs::aead::{Aad, Nonce};
+use curlew_disk::BLOCK_BYTES;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::directory::Directory;
-use crate::disk::BLOCK_BYTES;
 use crate::error::{IoContext, ReadError, Result, StoreError};
 use crate::secret_bytes::SecretBytes;
 use crate::segment::{
@@ -81,7 +81,7 @@ impl Mirror {
                 .expect("the value is within AES-GCM's length limit");
             bytes.extend_from_slice(tag.as_ref());
             bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
-            let mut file = directory.disk.open_for_writing(path).context("open", path)?;
+            let file = directory.disk.open_for_writing(path).context("open", path)?;
             file.write_blocks(0, &bytes).context("write", path)?;
             file.sync_data().context("sync", path)?;
             if std::mem::take(&mut self.has_invalid_copy) {

@@ -188,7 +188,7 @@ fn copy_of_the_directories_is_complete_only_if_the_session_was_closed() {
         for (path, content) in original.read_files() {
             let relative_path = path.strip_prefix(original.directory.path()).unwrap();
             let path = restored.directory.path().join(relative_path);
-            crate::process::write_durably(&path, &content).unwrap();
+            curlew_disk::write_durably(&path, &content).unwrap();
         }
         restored.sessions = original.sessions;
         assert_eq!(restored.run_session([1, 2]), [Repeated, expected]);

@@ -1,45 +1,23 @@
-//! The file operations that the store uses. Tests substitute a disk that loses unsynced writes.
+//! The operating system's file system.
 
 use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::Path;
 
-/// The unit of writes. Data is never written to a block that holds durable records.
-pub(crate) const BLOCK_BYTES: usize = 4096;
+use crate::{Disk, ReadableFile, WritableFile};
 
 /// A longer read first asks for the file's length, to bound its buffer.
 const MAX_UNCHECKED_READ_BYTES: usize = 1 << 20;
 
-pub(crate) trait Disk: Send + Sync {
-    /// Creates the file if it does not exist, and keeps its content if it does.
-    fn open_for_writing(&self, path: &Path) -> io::Result<Box<dyn WritableFile>>;
-    fn open_for_reading(&self, path: &Path) -> io::Result<Box<dyn ReadableFile>>;
-    fn list_file_names(&self, directory: &Path) -> io::Result<Vec<String>>;
-    fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()>;
-    fn remove_file(&self, path: &Path) -> io::Result<()>;
-    fn remove_directory(&self, directory: &Path) -> io::Result<()>;
-    /// Creates a directory and its missing ancestors, durably.
-    fn create_directory(&self, directory: &Path) -> io::Result<()>;
-    fn sync_directory(&self, directory: &Path) -> io::Result<()>;
-}
-
-pub(crate) trait WritableFile: Send {
-    /// `offset` and the length of `blocks` are multiples of [`BLOCK_BYTES`].
-    fn write_blocks(&mut self, offset: u64, blocks: &[u8]) -> io::Result<()>;
-    fn sync_data(&mut self) -> io::Result<()>;
-    /// A hint that the file's content is dead.
-    fn evict_cached_pages(&mut self) {}
-}
-
-pub(crate) trait ReadableFile: Send {
-    /// Returns fewer than `max_length` bytes only at the end of the file.
-    fn read_range(&self, offset: u64, max_length: usize) -> io::Result<Vec<u8>>;
-}
-
-pub(crate) struct SystemDisk;
+/// The operating system's file system.
+pub struct SystemDisk;
 
 impl Disk for SystemDisk {
+    fn create_file(&self, path: &Path) -> io::Result<Box<dyn WritableFile>> {
+        Ok(Box::new(OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?))
+    }
+
     fn open_for_writing(&self, path: &Path) -> io::Result<Box<dyn WritableFile>> {
         // Not direct I/O: checkpoints read the flows from the page cache within a minute.
         Ok(Box::new(
@@ -49,6 +27,14 @@ impl Disk for SystemDisk {
 
     fn open_for_reading(&self, path: &Path) -> io::Result<Box<dyn ReadableFile>> {
         Ok(Box::new(File::open(path)?))
+    }
+
+    fn get_file_length(&self, path: &Path) -> io::Result<u64> {
+        Ok(path.metadata()?.len())
+    }
+
+    fn sync_file(&self, path: &Path) -> io::Result<()> {
+        File::open(path)?.sync_data()
     }
 
     fn list_file_names(&self, directory: &Path) -> io::Result<Vec<String>> {
@@ -73,7 +59,8 @@ impl Disk for SystemDisk {
         let directory = std::path::absolute(directory)?;
         let missing_count = directory.ancestors().take_while(|path| !path.exists()).count();
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
-        let mut parents = directory.ancestors().skip(1).take(missing_count);
+        // An earlier process may have created `directory` and stopped before the sync.
+        let mut parents = directory.ancestors().skip(1).take(missing_count.max(1));
         parents.try_for_each(|parent| self.sync_directory(parent))
     }
 
@@ -83,16 +70,16 @@ impl Disk for SystemDisk {
 }
 
 impl WritableFile for File {
-    fn write_blocks(&mut self, offset: u64, blocks: &[u8]) -> io::Result<()> {
-        self.write_all_at(blocks, offset)
+    fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
     }
 
-    fn sync_data(&mut self) -> io::Result<()> {
+    fn sync_data(&self) -> io::Result<()> {
         File::sync_data(self)
     }
 
     #[cfg(target_os = "linux")]
-    fn evict_cached_pages(&mut self) {
+    fn evict_cached_pages(&self) {
         _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::DontNeed);
     }
 }

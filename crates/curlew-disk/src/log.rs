@@ -4,33 +4,32 @@
 //! location never refers to two different records.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use super::frame::{FRAME_HEADER_BYTES, encode_frame, read_frame};
-use super::{
-    create_directory, get_numbered_path, ignore_missing, list_numbered_files, sync_parent,
-};
+use crate::frame::{FRAME_HEADER_BYTES, encode_frame, read_frame};
+use crate::{Disk, WritableFile, get_numbered_path, ignore_missing, list_numbered_files};
 
 const SEGMENT_BYTES: u32 = 1 << 30;
 
 /// Where a record starts. The default value precedes every record.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Location {
+    /// The number of the segment file.
     pub segment: u32,
     offset: u32,
 }
 
 impl Location {
+    /// Encodes the location.
     pub fn to_bytes(self) -> [u8; 8] {
         (u64::from(self.segment) << 32 | u64::from(self.offset)).to_le_bytes()
     }
 
+    /// Decodes the output of [`Self::to_bytes`].
     pub fn from_bytes(bytes: [u8; 8]) -> Self {
         let value = u64::from_le_bytes(bytes);
         Self { segment: (value >> 32) as u32, offset: value as u32 }
@@ -41,6 +40,7 @@ impl Location {
 pub struct Extent(BTreeMap<u64, u64>);
 
 impl Extent {
+    /// Whether the segment of `location` exists and extends beyond it.
     pub fn contains(&self, location: Location) -> bool {
         let length = self.0.get(&location.segment.into());
         length.is_some_and(|&length| u64::from(location.offset) < length)
@@ -48,19 +48,21 @@ impl Extent {
 }
 
 struct Writer {
-    file: Arc<File>,
+    file: Arc<dyn WritableFile>,
     end: Location,
 }
 
 impl Writer {
-    fn start_next_segment(&mut self, directory: &std::path::Path) -> io::Result<()> {
+    fn start_next_segment(&mut self, disk: &dyn Disk, directory: &Path) -> io::Result<()> {
         self.file.sync_data()?;
-        *self = create_segment(directory, self.end.segment + 1)?;
+        *self = create_segment(disk, directory, self.end.segment + 1)?;
         Ok(())
     }
 }
 
+/// An append-only log. Any thread may append, sync and read.
 pub struct Log {
+    disk: Arc<dyn Disk>,
     directory: PathBuf,
     writer: Mutex<Writer>,
     /// Every record before this location is durable. The lock makes concurrent syncs share one.
@@ -70,36 +72,39 @@ pub struct Log {
 impl Log {
     /// Opens the log and passes every intact record from `scan_start` on to `visit`.
     pub fn open(
+        disk: Arc<dyn Disk>,
         directory: PathBuf,
         scan_start: Location,
         mut visit: impl FnMut(Location, &[u8]),
     ) -> io::Result<Self> {
-        create_directory(&directory)?;
-        let last_segment = Self::scan(&directory, scan_start, |location, payload| {
+        disk.create_directory(&directory)?;
+        let last_segment = Self::scan(&*disk, &directory, scan_start, |location, payload| {
             visit(location, payload);
             io::Result::Ok(())
         })?;
-        let writer = create_segment(&directory, last_segment + 1)?;
-        Ok(Self { directory, synced_end: Mutex::new(writer.end), writer: Mutex::new(writer) })
+        let writer = create_segment(&*disk, &directory, last_segment + 1)?;
+        Ok(Self { disk, directory, synced_end: Mutex::new(writer.end), writer: Mutex::new(writer) })
     }
 
     /// Passes every intact record from `start` on to `visit`, and returns the last segment.
     pub fn scan<E: From<io::Error>>(
-        directory: &std::path::Path,
+        disk: &dyn Disk,
+        directory: &Path,
         start: Location,
         mut visit: impl FnMut(Location, &[u8]) -> Result<(), E>,
     ) -> Result<u32, E> {
         let mut last_segment = start.segment;
-        for number in list_numbered_files(directory)? {
+        for number in list_numbered_files(disk, directory)? {
             let Some(segment) = u32::try_from(number).ok().filter(|&s| s >= start.segment) else {
                 continue;
             };
             last_segment = segment;
-            let file = File::open(get_numbered_path(directory, number))?;
+            let path = get_numbered_path(directory, number);
             // The previous process may have been killed before it synced these records.
-            file.sync_data()?;
+            disk.sync_file(&path)?;
+            let file = disk.open_for_reading(&path)?;
             let mut location = Location { segment, offset: 0 }.max(start);
-            while let Some(payload) = read_frame(&file, location.offset)? {
+            while let Some(payload) = read_frame(&*file, location.offset)? {
                 visit(location, &payload)?;
                 location.offset += FRAME_HEADER_BYTES + payload.len() as u32;
             }
@@ -107,28 +112,32 @@ impl Log {
         Ok(last_segment)
     }
 
+    /// Returns the end of the last record.
     pub fn get_end(&self) -> Location {
         self.writer.lock().end
     }
 
+    /// Returns the current length of each segment.
     pub fn read_extent(&self) -> io::Result<Extent> {
         // Pruning may remove a file after it was listed.
         let read_length = |number| {
-            let metadata = ignore_missing(get_numbered_path(&self.directory, number).metadata())?;
-            Ok((number, metadata.map_or(0, |metadata| metadata.len())))
+            let length = self.disk.get_file_length(&get_numbered_path(&self.directory, number));
+            Ok((number, ignore_missing(length)?.unwrap_or(0)))
         };
-        let lengths = list_numbered_files(&self.directory)?.into_iter().map(read_length);
+        let lengths =
+            list_numbered_files(&*self.disk, &self.directory)?.into_iter().map(read_length);
         lengths.collect::<io::Result<_>>().map(Extent)
     }
 
+    /// Appends a record, which is durable after [`Self::sync_through`].
     pub fn append(&self, payload: &[u8]) -> io::Result<Location> {
         let frame = encode_frame(payload)?;
         let mut writer = self.writer.lock();
         if writer.end.offset >= SEGMENT_BYTES {
-            writer.start_next_segment(&self.directory)?;
+            writer.start_next_segment(&*self.disk, &self.directory)?;
         }
         let location = writer.end;
-        writer.file.write_all_at(&frame, location.offset.into())?;
+        writer.file.write_bytes(location.offset.into(), &frame)?;
         writer.end.offset += frame.len() as u32;
         Ok(location)
     }
@@ -136,23 +145,24 @@ impl Log {
     /// Makes `payload` durable as the first record of a new segment, and deletes the earlier segments.
     pub fn replace_records(&self, payload: &[u8]) -> io::Result<()> {
         let segment = self.get_end().segment + 1;
-        *self.writer.lock() = create_segment(&self.directory, segment)?;
+        *self.writer.lock() = create_segment(&*self.disk, &self.directory, segment)?;
         self.sync_through(self.append(payload)?)?;
-        let numbers = list_numbered_files(&self.directory)?.into_iter();
+        let numbers = list_numbered_files(&*self.disk, &self.directory)?.into_iter();
         let mut earlier = numbers.filter(|&number| number < u64::from(segment));
-        earlier
-            .try_for_each(|number| std::fs::remove_file(get_numbered_path(&self.directory, number)))
+        earlier.try_for_each(|number| {
+            self.disk.remove_file(&get_numbered_path(&self.directory, number))
+        })
     }
 
     /// Deletes the segments before that of `start` that are not `retained`, and starts a new segment
     /// so that a later call can delete the current one.
     pub fn remove_segments(&self, start: Location, retained: &BTreeSet<u32>) -> io::Result<()> {
-        for number in list_numbered_files(&self.directory)? {
+        for number in list_numbered_files(&*self.disk, &self.directory)? {
             if u32::try_from(number).is_ok_and(|it| it < start.segment && !retained.contains(&it)) {
-                std::fs::remove_file(get_numbered_path(&self.directory, number))?;
+                self.disk.remove_file(&get_numbered_path(&self.directory, number))?;
             }
         }
-        self.writer.lock().start_next_segment(&self.directory)
+        self.writer.lock().start_next_segment(&*self.disk, &self.directory)
     }
 
     /// Makes the record at `location` and every earlier one durable.
@@ -175,29 +185,30 @@ impl Log {
             return Ok(None);
         }
         let path = get_numbered_path(&self.directory, location.segment.into());
-        match ignore_missing(File::open(path))? {
-            Some(file) => read_frame(&file, location.offset),
+        match ignore_missing(self.disk.open_for_reading(&path))? {
+            Some(file) => read_frame(&*file, location.offset),
             None => Ok(None),
         }
     }
 }
 
-fn create_segment(directory: &std::path::Path, segment: u32) -> io::Result<Writer> {
+fn create_segment(disk: &dyn Disk, directory: &Path, segment: u32) -> io::Result<Writer> {
     let path = get_numbered_path(directory, segment.into());
-    let file = Arc::new(File::create_new(&path)?);
-    sync_parent(&path)?;
+    let file = disk.create_file(&path)?.into();
+    disk.sync_directory(directory)?;
     Ok(Writer { file, end: Location { segment, offset: 0 } })
 }
 
 #[cfg(test)]
 mod tests {
-    use std::path::Path;
-
     use super::*;
+    use crate::SystemDisk;
 
     fn open_log(directory: &Path, scan_start: Location) -> (Log, Vec<Vec<u8>>) {
         let mut payloads = Vec::new();
-        let log = Log::open(directory.into(), scan_start, |_, p| payloads.push(p.to_vec()));
+        let log = Log::open(Arc::new(SystemDisk), directory.into(), scan_start, |_, p| {
+            payloads.push(p.to_vec())
+        });
         (log.unwrap(), payloads)
     }
 
@@ -207,7 +218,9 @@ mod tests {
             let directory = tempfile::tempdir().unwrap();
             let (log, _) = open_log(directory.path(), Location::default());
             let second_location = log.append(b"one").and_then(|_| log.append(b"two")).unwrap();
-            log.writer.lock().file.set_len(length).unwrap();
+            let segment =
+                std::fs::File::options().write(true).open(get_numbered_path(directory.path(), 1));
+            segment.unwrap().set_len(length).unwrap();
 
             let (log, _) = open_log(directory.path(), Location::default());
             log.append(b"new").unwrap();
@@ -223,7 +236,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let (log, _) = open_log(directory.path(), Location::default());
         let (first, second) = (log.append(b"one").unwrap(), log.append(b"two").unwrap());
-        log.writer.lock().file.write_all_at(b"x", 9).unwrap();
+        log.writer.lock().file.write_bytes(9, b"x").unwrap();
         assert_eq!(log.read(first).unwrap(), None);
         assert_eq!(open_log(directory.path(), second).1, [b"two"]);
     }

@@ -1,19 +1,21 @@
-//! A small durable log for the application's own state.
+//! A small log that is read whole when it is opened, such as a witness's.
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 
-use super::log::{Location, Log};
+use crate::{Disk, Location, Log};
 
 /// Checksummed records. A torn or corrupt one ends the records of its segment.
 pub struct ApplicationLog(Log);
 
 impl ApplicationLog {
     /// Opens the log in `directory`, and returns it with its records.
-    pub fn open(directory: PathBuf) -> io::Result<(Self, Vec<Vec<u8>>)> {
+    pub fn open(disk: Arc<dyn Disk>, directory: PathBuf) -> io::Result<(Self, Vec<Vec<u8>>)> {
         let mut records = Vec::new();
-        let log =
-            Log::open(directory, Location::default(), |_, record| records.push(record.to_vec()))?;
+        let log = Log::open(disk, directory, Location::default(), |_, record| {
+            records.push(record.to_vec())
+        })?;
         Ok((Self(log), records))
     }
 
@@ -35,7 +37,9 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let mut expected = Vec::new();
         for (byte, replaces_log) in (1..).zip([false, false, true, false, false]) {
-            let (mut log, records) = ApplicationLog::open(directory.path().join("log")).unwrap();
+            let (mut log, records) =
+                ApplicationLog::open(Arc::new(crate::SystemDisk), directory.path().join("log"))
+                    .unwrap();
             assert_eq!(records, expected);
             log.write_record(&[byte], replaces_log).unwrap();
             expected.retain(|_| !replaces_log);

@@ -8,12 +8,13 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use rand::Rng;
 use rand::rngs::StdRng;
 
-use crate::disk::{BLOCK_BYTES, Disk, ReadableFile, WritableFile};
+use crate::{Disk, ReadableFile, WritableFile};
 
 const SECTOR_BYTES: usize = 512;
 
+/// A [`Disk`] in memory. Its clones share the same files.
 #[derive(Clone, Default)]
-pub(crate) struct SimulatedDisk(Arc<Mutex<State>>);
+pub struct SimulatedDisk(Arc<Mutex<State>>);
 
 #[derive(Clone, Default)]
 struct State {
@@ -82,16 +83,18 @@ impl SimulatedDisk {
         self.0.lock().unwrap()
     }
 
-    pub(crate) fn copy_disk(&self) -> Self {
+    /// Returns an independent disk with the same durable and unsynced state.
+    pub fn copy_disk(&self) -> Self {
         Self(Arc::new(Mutex::new(self.lock_state().clone())))
     }
 
-    pub(crate) fn set_remaining_operations(&self, count: Option<u32>) {
+    /// Lets `count` further changes succeed and fails the later ones; `None` lets all succeed.
+    pub fn set_remaining_operations(&self, count: Option<u32>) {
         self.lock_state().remaining_operations = count;
     }
 
     /// Keeps a random subset of the unsynced sectors and directory changes.
-    pub(crate) fn lose_power(&self, rng: &mut StdRng) {
+    pub fn lose_power(&self, rng: &mut StdRng) {
         let state = &mut *self.lock_state();
         let probability = [0.0, 0.5, 0.98, 1.0][rng.random_range(0..4)];
         for change in state.unsynced_name_changes.drain(..) {
@@ -117,12 +120,13 @@ impl SimulatedDisk {
         }
     }
 
-    pub(crate) fn list_paths(&self) -> Vec<PathBuf> {
+    /// Returns the path of every file.
+    pub fn list_paths(&self) -> Vec<PathBuf> {
         self.lock_state().names.keys().cloned().collect()
     }
 
     /// Changes what reads of a file return.
-    pub(crate) fn edit_file<T>(&self, path: &Path, edit: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+    pub fn edit_file<T>(&self, path: &Path, edit: impl FnOnce(&mut Vec<u8>) -> T) -> T {
         let mut state = self.lock_state();
         let inode = state.find_inode(path).unwrap();
         edit(&mut state.inodes[inode].content)
@@ -130,6 +134,11 @@ impl SimulatedDisk {
 }
 
 impl Disk for SimulatedDisk {
+    fn create_file(&self, path: &Path) -> io::Result<Box<dyn WritableFile>> {
+        let exists = self.lock_state().names.contains_key(path);
+        if exists { Err(io::ErrorKind::AlreadyExists.into()) } else { self.open_for_writing(path) }
+    }
+
     fn open_for_writing(&self, path: &Path) -> io::Result<Box<dyn WritableFile>> {
         let mut state = self.lock_state();
         if !state.names.contains_key(path) {
@@ -143,6 +152,16 @@ impl Disk for SimulatedDisk {
     fn open_for_reading(&self, path: &Path) -> io::Result<Box<dyn ReadableFile>> {
         let inode = self.lock_state().find_inode(path)?;
         Ok(Box::new(SimulatedFile { disk: self.clone(), inode }))
+    }
+
+    fn get_file_length(&self, path: &Path) -> io::Result<u64> {
+        let state = self.lock_state();
+        Ok(state.inodes[state.find_inode(path)?].content.len() as u64)
+    }
+
+    fn sync_file(&self, path: &Path) -> io::Result<()> {
+        let inode = self.lock_state().find_inode(path)?;
+        SimulatedFile { disk: self.clone(), inode }.sync_data()
     }
 
     fn list_file_names(&self, directory: &Path) -> io::Result<Vec<String>> {
@@ -189,20 +208,19 @@ struct SimulatedFile {
 }
 
 impl WritableFile for SimulatedFile {
-    fn write_blocks(&mut self, offset: u64, blocks: &[u8]) -> io::Result<()> {
+    fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let offset = offset as usize;
-        assert!(offset.is_multiple_of(BLOCK_BYTES) && blocks.len().is_multiple_of(BLOCK_BYTES));
         let mut state = self.disk.lock_state();
         state.count_operation()?;
         let inode = &mut state.inodes[self.inode];
-        write_range(&mut inode.content, offset, blocks);
-        inode.unsynced_writes.push((offset, blocks.to_vec()));
+        write_range(&mut inode.content, offset, bytes);
+        inode.unsynced_writes.push((offset, bytes.to_vec()));
         Ok(())
     }
 
     /// As on Linux, the writes of a failed sync stay readable, and no later sync stores them.
     /// Every other failure stores their first sectors.
-    fn sync_data(&mut self) -> io::Result<()> {
+    fn sync_data(&self) -> io::Result<()> {
         let mut state = self.disk.lock_state();
         let writes = std::mem::take(&mut state.inodes[self.inode].unsynced_writes);
         let result = state.count_operation();
