@@ -22,7 +22,7 @@ use crate::keys::GroupKeys;
 use crate::tags::TaggedPayment;
 
 /// The fewest payments that repay the wake-up of another thread.
-const MIN_PAYMENTS_PER_THREAD: usize = 48;
+const MIN_PAYMENTS_PER_THREAD: usize = BUNDLE_SIZE;
 
 /// CPU-bound work for [`Job::run`].
 pub enum Job {
@@ -156,7 +156,9 @@ impl DealJob {
     pub(crate) fn run(mut self) -> Dealt {
         let challenge = BlockChallenge::new(self.policy.clone(), &self.beacon);
         let prove = |(position, payments)| prove_bundle(payments, &challenge, position);
-        let dealings = map_in_parallel(self.take_bundles(), 1, prove);
+        // A second bundle that is not full does not count.
+        let chunk_length = if self.payments.len() < 2 * MIN_PAYMENTS_PER_THREAD { 2 } else { 1 };
+        let dealings = map_in_parallel(self.take_bundles(), chunk_length, prove);
         self.encode_deals(dealings)
     }
 
@@ -176,8 +178,8 @@ impl DealJob {
         let holders = group_seats_by_holder(&assignment.committees).into_iter().collect();
         let encode_frame =
             |(holder, seats): (AuditorId, Vec<_>)| (holder, dealer.encode_holder_deal(&seats));
-        // One holder's deal takes about a sixteenth of the time of the batch's proofs.
-        let min_holder_count = (16 * MIN_PAYMENTS_PER_THREAD).div_ceil(self.records.len());
+        // One holder's deal takes about 1/40 of the time of the batch's proofs.
+        let min_holder_count = (40 * MIN_PAYMENTS_PER_THREAD).div_ceil(self.records.len());
         let frames = map_in_parallel(holders, min_holder_count, encode_frame);
         Dealt { batch: self.batch, frames, dealer, assignment }
     }

@@ -1,9 +1,9 @@
 //! Spreads the pure computations of a large block over the processors.
 
-use rayon::prelude::*;
+use curlew_crypto::parallel::map_in_parallel;
 
-/// Below this many transactions, waking other threads costs more than it saves.
-const MIN_PARALLEL_TRANSACTION_COUNT: usize = 4096;
+/// The fewest transactions that repay the wake-up of another thread.
+const MIN_TRANSACTIONS_PER_THREAD: usize = 2048;
 
 /// Applies `function` to each of `items`, in parallel if their `transaction_count` is large.
 pub(crate) fn map_items<T: Sync, U: Send>(
@@ -11,8 +11,6 @@ pub(crate) fn map_items<T: Sync, U: Send>(
     transaction_count: usize,
     function: impl Fn(&T) -> U + Send + Sync,
 ) -> Vec<U> {
-    match transaction_count < MIN_PARALLEL_TRANSACTION_COUNT {
-        true => items.iter().map(function).collect(),
-        false => items.par_iter().map(function).collect(),
-    }
+    let chunk_length = (items.len() * MIN_TRANSACTIONS_PER_THREAD) / transaction_count.max(1);
+    map_in_parallel(items.iter().collect(), chunk_length.max(1), function)
 }

@@ -28,7 +28,7 @@ const MAX_PIPE_BYTES: u64 = 4 << 30;
 
 const CHUNK_ROW_COUNT: usize = 1024;
 /// The fewest rows whose check repays the wake-up of another thread.
-const MIN_ROWS_PER_THREAD: usize = 128;
+const MIN_ROWS_PER_THREAD: usize = 256;
 
 /// The number of chunks that the parser may be ahead of its consumer.
 const QUEUE_CHUNK_COUNT: usize = 4;

@@ -4,6 +4,7 @@ use std::io::{Read, Seek, SeekFrom};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail};
+use curlew_crypto::parallel::THREAD_COUNT_VARIABLE;
 use curlew_node::distance::ROUND_TRIP_VARIABLE;
 use curlew_operator::policy::{PolicyUpdate, change_policy};
 use curlew_operator::progress;
@@ -21,8 +22,6 @@ use crate::Operators;
 
 /// The longest wait for each stage of starting a cluster.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(180);
-/// Sets the number of threads on which a node commits and proves.
-const THREAD_COUNT_VARIABLE: &str = "RAYON_NUM_THREADS";
 
 /// The longest wait for a restarted node to catch up. It continues afterwards.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
