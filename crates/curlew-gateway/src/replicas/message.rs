@@ -24,6 +24,11 @@ impl ReplicaFrame {
         curlew_messages::codec::decode(frame).ok().map(Self)
     }
 
+    /// Whether the frame is a heartbeat, which may be handled before earlier frames.
+    pub fn is_heartbeat(&self) -> bool {
+        matches!(self.0, ReplicaMessage::Heartbeat(_))
+    }
+
     /// Returns the id tags that handling the frame looks up in the index.
     pub fn list_id_tags(&self) -> Vec<Tag> {
         match &self.0 {

@@ -8,15 +8,17 @@ use curlew_messages::shards::ReplicaId;
 use curlew_rules::MemberId;
 use curlew_transport::{Endpoint, Event, Events, MAX_FRAME_BYTES, Peer};
 use prometheus_client::registry::Registry;
+use tokio::sync::mpsc;
 
 use super::backend::Backend;
-use super::driver::Driver;
+use super::driver::{Driver, DriverHandle};
 use crate::config::ReplicaAddresses;
 use crate::links::start_endpoint_with_peers;
 use crate::process::Identity;
 
-/// The most events that share one read of the index and one call of the driver.
-const MAX_EVENTS_PER_ROUND: usize = 64;
+/// The most inputs that wait for the index, and the most that share one read of it.
+const INPUT_QUEUE_CAPACITY: usize = 16_384;
+const MAX_INPUTS_PER_ROUND: usize = 64;
 
 enum Input {
     Connection(NodeId, bool),
@@ -48,12 +50,26 @@ pub(super) async fn start_replica_endpoint(
         .await
 }
 
-/// Passes `events` to the driver in order, once the index has read what they need from the disk.
+/// Passes `events` to the driver. Heartbeats skip the wait for the index, or a process with a slow disk
+/// would find all others failed and take their shards.
 pub(super) async fn receive_events(backend: Backend, mut events: Events<NodeId>) -> Option<()> {
+    let (sender, receiver) = mpsc::channel(INPUT_QUEUE_CAPACITY);
+    tokio::spawn(prefetch_inputs(backend.clone(), receiver));
     loop {
-        let first = events.recv().await?;
-        let waiting = std::iter::from_fn(|| events.try_recv()).take(MAX_EVENTS_PER_ROUND);
-        let inputs = Vec::from_iter([first].into_iter().chain(waiting).filter_map(decode_event));
+        match decode_event(events.recv().await?) {
+            Some(Input::Frame(replica, frame)) if frame.is_heartbeat() => {
+                send_inputs(&backend.driver, vec![Input::Frame(replica, frame)]).await;
+            }
+            Some(input) => sender.send(input).await.ok()?,
+            None => {}
+        }
+    }
+}
+
+/// Passes the inputs to the driver in order, once the index has read what they need from the disk.
+async fn prefetch_inputs(backend: Backend, mut receiver: mpsc::Receiver<Input>) {
+    let mut inputs = Vec::new();
+    while receiver.recv_many(&mut inputs, MAX_INPUTS_PER_ROUND).await > 0 {
         let id_tags = Vec::from_iter(inputs.iter().flat_map(|input| match input {
             Input::Frame(_, frame) => frame.list_id_tags(),
             Input::Connection(..) => Vec::new(),
@@ -62,21 +78,25 @@ pub(super) async fn receive_events(backend: Backend, mut events: Events<NodeId>)
             // The driver's own read reports a failure.
             let _ = backend.read_index(move |index| index.prefetch_payments(&id_tags)).await;
         }
-        let handle_inputs = |Driver { gateway, clock, .. }: &mut Driver| {
-            for input in inputs {
-                match input {
-                    Input::Connection(peer, is_connected) => {
-                        gateway.handle_connection(peer, is_connected);
-                    }
-                    Input::Frame(sender, frame) => {
-                        gateway.handle_replica_frame(clock.now_ms(), sender, frame)?;
-                    }
+        send_inputs(&backend.driver, std::mem::take(&mut inputs)).await;
+    }
+}
+
+async fn send_inputs(driver: &DriverHandle, inputs: Vec<Input>) {
+    let handle_inputs = |Driver { gateway, clock, .. }: &mut Driver| {
+        for input in inputs {
+            match input {
+                Input::Connection(peer, is_connected) => {
+                    gateway.handle_connection(peer, is_connected)
+                }
+                Input::Frame(sender, frame) => {
+                    gateway.handle_replica_frame(clock.now_ms(), sender, frame)?;
                 }
             }
-            Ok(())
-        };
-        backend.driver.call(handle_inputs).await?;
-    }
+        }
+        Ok(())
+    };
+    driver.send_call(Box::new(handle_inputs)).await;
 }
 
 fn decode_event(event: Event<NodeId>) -> Option<Input> {
