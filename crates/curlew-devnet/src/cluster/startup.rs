@@ -144,8 +144,6 @@ impl LocalCluster {
         });
         command.args([node.role.as_str(), "run", "--config"]).arg(node.config_file());
         command.current_dir(&node.directory);
-        // Memory that the allocator returns to the kernel between bursts is soon faulted in again.
-        command.env("MIMALLOC_PURGE_DELAY", "10000");
         if std::env::var_os(THREAD_COUNT_VARIABLE).is_none() {
             // The busiest gateway needs at most an eighth of a machine that all nodes share.
             let processor_count = std::thread::available_parallelism()?.get();
