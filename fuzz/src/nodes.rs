@@ -116,7 +116,7 @@ pub(crate) fn run_gateway(store: Arc<MemoryStore>, frames: Frames) -> Gateway {
 pub fn check_gateway(input: &[u8]) -> Option<()> {
     let gateway = run_gateway(Arc::default(), insert_frame(NodeId::Gateway(MEMBER), input)?);
     RECORDING.payments.iter().try_for_each(|tagged| {
-        let (_, state) = gateway.find_payment(tagged.id_tag).unwrap()?;
+        let state = gateway.find_payment(tagged.id_tag).unwrap()?.state;
         let PaymentState::Accepted { outcome, .. } = state else { return None };
         assert_eq!(Ok(outcome?), RECORDING.policy.evaluate(&tagged.payment));
         Some(())
