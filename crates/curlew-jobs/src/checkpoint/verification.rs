@@ -98,8 +98,8 @@ pub(super) async fn check_runs<E: Exchange>(
         .collect();
     let sum: Extension = contributions.values().map(|contribution| contribution.sum).sum();
     let mut tests = vec![runs.iter().map(|&run| run - sum).collect(), vec![missing_counts]];
-    // The remaining tests only locate the fault: a dealer whose sums contradict its own term of the main
-    // run, and the firms without which the runs agree.
+    // The remaining tests only locate the fault: a dealer whose sums contradict its own term of the
+    // main run, and the firms without which the runs agree.
     tests.extend(contributions.iter().map(|entry| vec![entry.1.sum - get_term(entry, MAIN_RUN)]));
     tests.extend((0..quorums.firms.len()).map(|firm_index| {
         let avoiding =

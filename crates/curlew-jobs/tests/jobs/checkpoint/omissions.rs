@@ -71,7 +71,7 @@ fn observe_close(honest_holder_count: usize) -> Vec<CheckpointPost> {
 
 #[test]
 fn three_firms_that_forge_the_row_count_get_no_verdict_without_the_row() {
-    // The ledger ignores a missing holders that fewer than 3 firms report.
+    // The ledger ignores missing holders that fewer than 3 firms report.
     for honest_holder_count in [2, 0] {
         let expected = vec![CheckpointPost::Abort(Failure::MissingRows); 7];
         assert_eq!(observe_close(honest_holder_count), expected, "{honest_holder_count} holders");
