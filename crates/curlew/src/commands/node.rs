@@ -1,5 +1,7 @@
 //! `curlew auditor run`, `curlew ledger run` and `curlew gateway run`.
 
+mod allocator;
+
 use std::path::PathBuf;
 
 use clap::Subcommand;
@@ -17,5 +19,6 @@ pub enum NodeCommand {
 }
 
 pub fn run_node(role: Role, NodeCommand::Run { config }: NodeCommand) -> anyhow::Result<()> {
+    allocator::configure_allocator();
     curlew_operator::process::run_node(role, &config)
 }
