@@ -12,14 +12,18 @@ pub use self::combination::Combination;
 use crate::field::MODULUS_BITS;
 use crate::{Element, Extension};
 
-/// Calls the best form of `$function` that the processor supports.
+/// Calls the best form of `$function` that the processor supports. Unless the caller names another, the
+/// form for AVX2 is the portable one.
 macro_rules! dispatch {
-    ($function:ident($($argument:expr),*)) => {{
+    ($function:ident($($argument:expr),*)) => {
+        dispatch!($function($($argument),*), |avx2| avx2.run(#[inline(always)] move || portable::$function($($argument),*)))
+    };
+    ($function:ident($($argument:expr),*), |$avx2:ident| $avx2_call:expr) => {{
         #[cfg(target_arch = "x86_64")]
         if let Some(ifma) = ifma::Ifma::detect() {
             return ifma.$function($($argument),*);
-        } else if let Some(avx2) = avx2::Avx2::detect() {
-            return avx2.run(#[inline(always)] move || portable::$function($($argument),*));
+        } else if let Some($avx2) = avx2::Avx2::detect() {
+            return $avx2_call;
         }
         portable::$function($($argument),*)
     }};
@@ -78,13 +82,13 @@ const GROUP_BYTE_COUNT: usize = MODULUS_BITS;
 
 /// Packs `words` into `bytes`, which has their packed length.
 pub(crate) fn pack_words(words: &[Element], bytes: &mut [u8]) {
-    dispatch!(pack_words(words, bytes))
+    dispatch!(pack_words(words, bytes), |avx2| avx2.pack_words(words, bytes))
 }
 
 /// The inverse of [`pack_words`], ignoring the padding. Returns whether all words are below the
 /// modulus.
 pub(crate) fn unpack_words(bytes: &[u8], words: &mut [Element]) -> bool {
-    dispatch!(unpack_words(bytes, words))
+    dispatch!(unpack_words(bytes, words), |avx2| avx2.unpack_words(bytes, words))
 }
 
 /// Runs `operation`, with BMI2's multiplication for the scalar arithmetic that is inlined into it.
@@ -137,6 +141,21 @@ mod tests {
             assert!(unpack_words(&bytes, &mut actual));
             assert_eq!(actual, words);
             assert_eq!(unpack_words(&vec![0xff; bytes.len()], &mut actual), words.is_empty());
+        }
+        #[cfg(target_arch = "x86_64")]
+        if let Some(avx2) = avx2::Avx2::detect() {
+            bytes.fill(0xff);
+            avx2.pack_words(&words, &mut bytes);
+            assert_eq!(bytes, portable_bytes);
+            let mut actual = vec![Element::ONE; words.len()];
+            assert!(avx2.unpack_words(&bytes, &mut actual));
+            assert_eq!(actual, words);
+            for index in 0..words.len().min(20) {
+                actual[index] = Element(MODULUS);
+                portable::pack_words(&actual, &mut bytes);
+                assert!(!avx2.unpack_words(&bytes, &mut actual), "word {index}");
+                actual[index] = words[index];
+            }
         }
 
         for multiply in [multiply, portable::multiply] {
