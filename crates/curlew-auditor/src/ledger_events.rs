@@ -176,7 +176,7 @@ impl Auditor {
 
     /// Archives the shares of the transactions that the auditor saw accepted at the batch's closing,
     /// and whose verdicts it saw. The skip limit ensures that it holds no others.
-    fn settle_batch(&mut self, batch: u64) {
+    pub(crate) fn settle_batch(&mut self, batch: u64) {
         if let Some(TrackedBatch {
             shares: Some(mut shares), is_closed, missing, verdicts, ..
         }) = self.batches.remove(&batch).map(|tracked| *tracked)

@@ -24,6 +24,7 @@ mod encrypted_answers;
 mod job_queue;
 mod ledger_events;
 mod maintenance;
+mod pruning;
 mod reports;
 mod schedule;
 mod shares;
@@ -40,6 +41,7 @@ use curlew_follower::stages::StageTimes;
 use curlew_follower::{FIRST_HEIGHT, Follower};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::message::{Message, Outbox};
+use curlew_messages::segment::SegmentReply;
 use curlew_messages::{Network, NodeId, codec};
 use curlew_rules::MemberId;
 
@@ -98,6 +100,7 @@ pub struct Auditor {
     store_commands: Vec<(u64, StoreCommand)>,
     maintenance: MaintenanceLink,
     disk: DiskReporter,
+    batch_lookup: pruning::BatchLookup,
     statistics: AuditorStatistics,
 }
 
@@ -130,6 +133,7 @@ impl Auditor {
             store_commands: Vec::new(),
             maintenance: MaintenanceLink::default(),
             disk: DiskReporter::default(),
+            batch_lookup: pruning::BatchLookup::default(),
             statistics: AuditorStatistics::default(),
         };
         auditor.update_skip_limit();
@@ -186,6 +190,20 @@ impl Auditor {
         match (sender.to_identity(), message) {
             (NodeId::Ledger(_), Message::MaintenanceBlocks(results)) => {
                 self.maintenance.inputs.push(MaintenanceInput::FetchedBlocks(results));
+            }
+            (NodeId::Ledger(firm), Message::Pruned(claim)) => {
+                self.handle_pruned(now_ms, firm, &claim)
+            }
+            (
+                NodeId::Ledger(firm),
+                Message::SegmentReply { reply: SegmentReply::Batches(proofs), .. },
+            ) => {
+                self.handle_batch_proofs(firm, proofs);
+            }
+            (NodeId::Ledger(firm), Message::GetEndorsement(..)) => {
+                self.maintenance
+                    .inputs
+                    .push(MaintenanceInput::EndorsementRequest(firm, frame.clone()));
             }
             (NodeId::Gateway(_), Message::GetTotals) => {
                 self.maintenance.inputs.push(MaintenanceInput::TotalsRequest(sender));

@@ -23,6 +23,9 @@ pub struct MaintenanceBlock {
     pub network: Arc<Network>,
     /// The policy in force at the block.
     pub policy: Option<(PolicyId, Arc<Policy>)>,
+    /// The events from this height on must apply to rows that were archived since the previous block. It
+    /// is below the block's own height if a segment has settled them.
+    pub replay_height: u64,
     /// Verifies the blocks that were skipped.
     pub verifier: Box<BeaconVerifier>,
     /// Whether the auditor takes part in the jobs that start here. The ledger must have checked its
@@ -36,6 +39,8 @@ pub enum MaintenanceInput {
     Block(MaintenanceBlock),
     /// Unverified blocks from a ledger node.
     FetchedBlocks(Vec<SignedResult>),
+    /// A ledger node's encoded request for an endorsement.
+    EndorsementRequest(curlew_messages::FirmId, Bytes),
     /// An unverified policy from a ledger node.
     Policy {
         /// The version.
@@ -72,6 +77,8 @@ pub(crate) struct MaintenanceLink {
     pub(crate) inputs: Vec<MaintenanceInput>,
     /// These two reach the job runner through the store writer.
     pub(crate) blocks: Vec<MaintenanceBlock>,
+    /// [`MaintenanceBlock::replay_height`] of the next block, unless it is that block's height.
+    pub(crate) replay_height: Option<u64>,
     pub(crate) staged_jobs: Vec<JobId>,
     disconnected: BTreeSet<AuditorId>,
 }
@@ -121,6 +128,7 @@ impl Auditor {
                 self.disk.handle_event(report);
             }
         }
+        let height = block.result.header.height;
         let has_event = block.result.list_maintenance_events().next().is_some();
         if let Some((_, verifier)) = self.follower.beacon_key().filter(|_| has_event || follows_gap)
         {
@@ -131,6 +139,11 @@ impl Auditor {
                     .follower
                     .policy()
                     .map(|loaded| (loaded.id, loaded.compiled.policy().clone())),
+                replay_height: self
+                    .maintenance
+                    .replay_height
+                    .take()
+                    .map_or(height, |it| it.min(height)),
                 verifier: Box::new(verifier.clone()),
                 may_start_jobs: self.follower.is_last_block_recent() && self.disk.is_checked(),
             });

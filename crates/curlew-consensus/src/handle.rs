@@ -8,7 +8,7 @@ use curlew_beacon::{BeaconKeyCertificate, BeaconSignature};
 use tokio::sync::watch;
 
 use crate::node::Node;
-use crate::storage::run_blocking;
+use crate::storage::{Certification, Commit, run_blocking};
 use crate::sync::{Request, Response};
 use crate::{EntrySource, OrderedBlock, SubmitError};
 
@@ -21,6 +21,13 @@ pub struct CertifiedResult {
     pub result: Bytes,
     /// The certificate, and the source of the block's beacon.
     pub signature: BeaconSignature,
+}
+
+impl CertifiedResult {
+    fn from_commit(height: u64, commit: Commit) -> Option<Self> {
+        let Certification { result, signature, .. } = commit.certification?;
+        Some(Self { height, result, signature })
+    }
 }
 
 /// The condition of one node.
@@ -83,12 +90,19 @@ impl Handle {
                 .node
                 .check_storage(run_blocking(move || node.read_commit(chain_height)).await)??,
         };
-        let certification = commit.certification?;
-        Some(CertifiedResult {
-            height,
-            result: certification.result,
-            signature: certification.signature,
-        })
+        CertifiedResult::from_commit(height, commit)
+    }
+
+    /// Like [`Self::get_result`], and blocks instead of using the runtime.
+    pub fn read_result(&self, height: u64) -> Option<CertifiedResult> {
+        let commit = self.node.read_commit(self.to_chain_height(height)?);
+        CertifiedResult::from_commit(height, self.node.check_storage(commit)??)
+    }
+
+    /// Like [`Self::get_block`], and blocks instead of using the runtime.
+    pub fn read_block(&self, height: u64) -> Option<OrderedBlock> {
+        let block = self.node.read_block(self.to_chain_height(height)?);
+        Some(self.node.check_storage(block)??.to_ordered(height))
     }
 
     /// Returns `None` for a height that is not certified, or that this node has yet to backfill.

@@ -95,7 +95,7 @@ pub fn check_holders(cluster: &LocalCluster, records: &[Record]) -> anyhow::Resu
             Some(&(committee, generation)) => {
                 (committee.seats().map(get_name).collect(), generation)
             }
-            None => (certificate.claims.committee.to_vec(), 0),
+            None => (certificate.claims().committee.to_vec(), 0),
         };
         let is_stored = |shares: &BTreeSet<_>| {
             shares.range((position, min_generation)..=(position, u64::MAX)).next().is_some()

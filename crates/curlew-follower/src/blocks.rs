@@ -27,6 +27,13 @@ pub struct FollowedBlock {
 }
 
 impl Follower {
+    /// Discards the queued blocks, and continues with the block at `height`.
+    pub fn restart_at(&mut self, height: u64, outbox: &mut Outbox) {
+        self.queue.clear();
+        (self.next_height, self.backlog_count, self.last_caught_up_ms) = (height, u64::MAX, None);
+        self.resubscribe(outbox);
+    }
+
     /// Returns `false` if the block is the next one and fails verification.
     pub(crate) fn handle_block(
         &mut self,

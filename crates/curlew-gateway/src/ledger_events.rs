@@ -84,7 +84,7 @@ impl Gateway {
             self.payments.pipeline.void_outdated_submissions(policy.version);
         }
         self.suspended.clone_from(&header.suspended);
-        self.index_writer.cursor.height = header.height;
+        self.index_writer.finish_block(&block);
         // Only verdicts from votes wait. A delayed acceptance or refusal could reach a client after
         // a lookup has shown it a later state.
         self.publication_due_ms = 0;

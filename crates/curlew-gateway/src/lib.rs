@@ -7,6 +7,7 @@
 
 #[cfg(feature = "byzantine")]
 pub mod byzantine;
+mod catch_up;
 mod deal_frame;
 pub(crate) mod dealer;
 pub(crate) mod jobs;
@@ -88,6 +89,12 @@ pub enum GatewayError {
         /// The height of the index's cursor.
         height: u64,
     },
+    /// The gateway has been cut off for longer than the block retention. A restart recovers.
+    #[error("the ledger has pruned block {height}, which the gateway's session needs")]
+    Pruned {
+        /// The first block that the gateway needs.
+        height: u64,
+    },
     /// An earlier session ordered transactions under a key that the gateway was not given.
     #[error(
         "earlier payments need the former key {0}; add its file to former_key_files or, if it no \
@@ -128,6 +135,7 @@ pub struct Gateway {
     replicas: Replicas,
     recording_wait: Option<recovery::RecordingWait>,
     follower: Follower,
+    catch_up: catch_up::CatchUp,
     index_writer: IndexWriter,
     activity: Activity,
     vote_queue: VoteQueue,
@@ -179,6 +187,7 @@ impl Gateway {
             replicas: Replicas::new(replicas, node_index),
             recording_wait: None,
             follower,
+            catch_up: catch_up::CatchUp::new(&index_writer, node_index)?,
             index_writer,
             activity: Activity::default(),
             vote_queue: VoteQueue::default(),
@@ -226,6 +235,11 @@ impl Gateway {
     /// The height of the last block processed.
     pub fn height(&self) -> u64 {
         self.index_writer.cursor.height
+    }
+
+    /// The first position after the last block processed.
+    pub fn next_position(&self) -> u64 {
+        self.index_writer.cursor.next_position
     }
 
     /// Returns the smallest part of `positions` that covers those in batches that are not closed.
@@ -284,6 +298,7 @@ impl Gateway {
         match peer {
             NodeId::Ledger(firm) => {
                 self.replicas.handle_ledger_connection(firm, is_connected);
+                self.handle_catch_up_connection(firm, is_connected);
                 self.follower.handle_connection(firm, is_connected, &mut self.outbox)
             }
             NodeId::Auditor(auditor) if is_connected => {
@@ -317,7 +332,13 @@ impl Gateway {
             (NodeId::Ledger(firm), Message::Height { request_id, height }) => {
                 self.replicas.handle_height(firm, request_id, height);
             }
-            (NodeId::Ledger(_), Message::Entries { height, entries }) => {
+            (NodeId::Ledger(firm), Message::Pruned(event)) => self.catch_up.add_offer(firm, event),
+            (NodeId::Ledger(firm), Message::SegmentReply { request_id, reply }) => {
+                self.handle_segment_reply(now_ms, firm, request_id, reply)?;
+            }
+            (NodeId::Ledger(_), Message::Entries { height, entries })
+                if !self.catch_up.is_importing() =>
+            {
                 self.handle_entries(height, entries)?;
             }
             (NodeId::Ledger(firm), message) => {
@@ -386,6 +407,7 @@ impl Gateway {
             for batch in self.own_batches.values_mut() {
                 batch.relay_acceptance(now_ms, &mut self.outbox);
             }
+            self.handle_catch_up_tick(now_ms)?;
             self.handle_replica_tick(now_ms)?;
             self.send_claim(now_ms);
         }

@@ -181,6 +181,7 @@ impl Gateway {
     pub(crate) fn apply_blocks(&mut self, now_ms: u64) -> Result<(), GatewayError> {
         while !self.index_writer.index().is_buffer_full()
             && !self.is_awaiting_records()
+            && !self.catch_up.is_importing()
             && let Some(followed) = self.follower.poll_block()
         {
             let block = followed.block.clone();
@@ -188,7 +189,6 @@ impl Gateway {
                 self.verify_cursor(&block)?;
                 continue;
             }
-            self.index_writer.cursor.beacon = Some(block.beacon());
             self.apply_block(now_ms, followed)?;
             if let super::Session::Open(_) = self.session {
                 let first_position = block.result.header.next_position;

@@ -62,7 +62,10 @@ impl Gateway {
 
     /// Sends a claim if the process has no session or lacks shards, and the last one is overdue.
     pub(crate) fn send_claim(&mut self, now_ms: u64) {
-        if now_ms < self.ownership.claim_due_ms || !self.follower.is_synchronized(now_ms) {
+        if now_ms < self.ownership.claim_due_ms
+            || !self.follower.is_synchronized(now_ms)
+            || self.catch_up.is_importing()
+        {
             return;
         }
         let own = self.replicas.config.own;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_api::{PaymentState, PaymentStatus, Transaction, VerdictPage, Verdicts};
-use curlew_messages::certificate::{Certificate, Claims, FinalVerdict};
+use curlew_messages::certificate::{Claims, FinalVerdict, TransactionCertificate};
 use curlew_messages::genesis::{Auditor, Genesis};
 use curlew_rules::{
     DirectoryError, MemberDirectory, Outcome, Payment, PaymentRecord, Policy, PolicyError,
@@ -89,7 +89,7 @@ pub(crate) struct Facts<'a> {
     pub observations: BTreeMap<u64, Vec<Observation<'a>>>,
     pub listings: Vec<Listing<'a>>,
     /// With the gateway and the requested position.
-    pub certificates: Vec<(&'a str, u64, &'a Certificate)>,
+    pub certificates: Vec<(&'a str, u64, &'a TransactionCertificate)>,
     /// With the revision.
     pub accepted_statements: Vec<(&'a StatementRecord, u16)>,
     /// The records of days, re-audits and repairs.
@@ -232,7 +232,7 @@ impl<'a> Facts<'a> {
             Event::Certificate { gateway, position, certificate } => {
                 self.certificates.push((gateway, *position, certificate));
                 let claims @ &Claims { position, policy_version, ref member, .. } =
-                    &certificate.claims;
+                    certificate.claims();
                 let outcome = Some(get_claimed_outcome(claims));
                 // A certificate counts whoever serves it, and says nothing about a listing.
                 let observation = Observation {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use curlew_api::{
     DailyVerdicts, DayReport, HolderCounts, PaymentState, PaymentStatus, Transaction, VerdictPage,
 };
-use curlew_messages::certificate::Certificate;
+use curlew_messages::certificate::TransactionCertificate;
 use curlew_messages::genesis::{Auditor, Genesis};
 use curlew_messages::maintenance::checkpoint::DailyCertificate;
 use curlew_messages::maintenance::reaudit::{ReauditCertificate, Rule};
@@ -85,7 +85,7 @@ pub enum Event {
         /// The requested position.
         position: u64,
         /// The response.
-        certificate: Box<Certificate>,
+        certificate: TransactionCertificate,
     },
     /// A balance statement sent to its member's gateway, with the response.
     Statement {

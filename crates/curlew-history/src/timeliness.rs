@@ -35,7 +35,7 @@ pub(crate) fn check_deadlines(facts: &Facts<'_>, report: &mut Report) {
     let claims: BTreeMap<_, _> = facts
         .certificates
         .iter()
-        .map(|&(_, position, issued)| (position, &issued.claims))
+        .map(|&(_, position, issued)| (position, issued.claims()))
         .collect();
     let mut submission_times = BTreeMap::new();
     for history in facts.payments.values() {

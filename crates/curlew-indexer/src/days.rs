@@ -46,6 +46,12 @@ impl Key {
     }
 }
 
+/// Whether `key` is that of a row of one checkpoint, which never changes.
+pub(crate) fn is_checkpoint_key(key: &[u8]) -> bool {
+    let keys = [Key::Selection(0), Key::Completion(0), Key::Intraday(SettlementDate(0), 0)];
+    keys.iter().any(|other| other.to_bytes().first() == key.first())
+}
+
 /// A daily verdict with the checkpoint that gave it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct IndexedVerdict {

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use curlew_messages::codec;
 use curlew_messages::codec::Stored;
-use curlew_messages::entry::TransactionRecord;
 use curlew_messages::maintenance::day::Group;
 use curlew_rules::MemberId;
+use curlew_segments::TaggedTransaction;
 use serde::{Deserialize, Serialize};
 
 use crate::SessionId;
@@ -26,13 +26,13 @@ impl Stored<'_> for GroupRow {
 }
 
 impl GroupRow {
-    /// Returns the rows of `records`. The rows of one group are ordered by session.
+    /// Returns the rows of `transactions`. The rows of one group are ordered by session.
     pub(crate) fn build_rows(
         member: MemberId,
         session: SessionId,
-        records: &[TransactionRecord],
+        transactions: &[TaggedTransaction],
     ) -> impl Iterator<Item = Row> {
-        let groups = records.iter().map(|TransactionRecord { terms, .. }| Group {
+        let groups = transactions.iter().map(|TaggedTransaction { terms, .. }| Group {
             date: terms.settlement_date,
             currency: terms.currency,
             member,

@@ -8,8 +8,10 @@ use std::time::Duration;
 use curlew_api::TransactionHolders;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::{Network, NodeId};
+use curlew_segments::History;
 
-use crate::holders::{HolderReader, Holders};
+use crate::holder_counts::{combine_histograms, read_holder_counts};
+use crate::holders::{HolderHistogram, HolderReader, Holders, RANGE_LENGTH};
 use crate::index::Index;
 
 const MAX_COUNTING_THREAD_COUNT: usize = 8;
@@ -18,33 +20,37 @@ const MAX_COUNTING_THREAD_COUNT: usize = 8;
 /// holders are unknown until then, which takes up to the acceptance deadline and the seals.
 pub const CLOSING_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Adds the payments at `positions` to `counts`, by their live holders outside `lost`. Repeating the
-/// draws dominates the time, so several threads share the positions.
+/// Counts the retained payments by their live holders outside `lost`. It scans only the positions that
+/// the certified counts of `history` leave out; `index` must have every block after `history`.
 pub fn count_holders(
     index: &Index,
+    history: Option<&History>,
     network: &Network,
     lost: &BTreeSet<AuditorId>,
-    positions: Range<u64>,
-    counts: &mut BTreeMap<u8, u64>,
-) -> io::Result<()> {
+) -> io::Result<BTreeMap<u8, u64>> {
+    let every_position = 0..u64::MAX;
+    let (mut counts, ranges) = match history.filter(|it| it.header.next_position >= RANGE_LENGTH) {
+        Some(history) => read_holder_counts(&HolderReader::new(index, network, lost)?, history)?,
+        None => (HolderHistogram::default(), vec![every_position]),
+    };
+    // Repeating the draws dominates the time, so several threads share the positions.
     let thread_count = std::thread::available_parallelism()?.get().min(MAX_COUNTING_THREAD_COUNT);
-    let count_part = |offset| {
-        HolderReader::new(index, network, lost)?.count_holders(
-            positions.clone(),
-            offset,
-            thread_count,
-        )
+    let count_part = |thread_index: usize| -> io::Result<Vec<_>> {
+        let mut reader = HolderReader::new(index, network, lost)?;
+        let count_range = |(offset, range): (usize, &Range<u64>)| {
+            reader.count_holders(range.clone(), offset % thread_count, thread_count)
+        };
+        (thread_index..).zip(&ranges).map(count_range).collect()
     };
     std::thread::scope(|scope| {
         let threads: Vec<_> =
-            (0..thread_count).map(|offset| scope.spawn(move || count_part(offset))).collect();
+            (0..thread_count).map(|index| scope.spawn(move || count_part(index))).collect();
         for thread in threads {
-            let histogram = thread.join().expect("counting does not panic")?;
-            for (holder_count, count) in (0..).zip(histogram).filter(|&(_, count)| count > 0) {
-                *counts.entry(holder_count).or_default() += count;
+            for histogram in thread.join().expect("counting does not panic")? {
+                combine_histograms(&mut counts, histogram, u64::strict_add);
             }
         }
-        Ok(())
+        Ok((0..).zip(counts).filter(|&(_, count)| count > 0).collect())
     })
 }
 

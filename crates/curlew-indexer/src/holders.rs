@@ -1,6 +1,6 @@
 //! Who holds each transaction now: the draw of its batch, then the maintenance events that moved it.
 //!
-//! The index stores a commit's compressed positions, split by *segment*, and no committee. A reader
+//! The index stores a commit's compressed positions, split into aligned *ranges*, and no committee. A reader
 //! repeats a draw only if one of its candidates has since lost shares.
 
 use std::collections::btree_map::Entry;
@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::index::{Index, Row, Table};
 
 /// The number of consecutive positions that are read together.
-const SEGMENT_LENGTH: u64 = 1 << 16;
+pub(crate) const RANGE_LENGTH: u64 = 1 << 16;
 const RETAINED_START_KEY: &[u8] = b"retained-start";
 
 /// Transaction counts, indexed by the number of live holders.
@@ -40,10 +40,10 @@ struct DrawInput {
     lane: Option<u64>,
 }
 
-/// The part of a [`Commit`] in one segment.
+/// The part of a [`Commit`] in one range.
 #[derive(Serialize, Deserialize)]
 struct MoveRecord {
-    segment: u64,
+    range_index: u64,
     draw: DrawInput,
     positions: PositionSet,
     missing: Vec<(AuditorId, PositionSet)>,
@@ -54,12 +54,20 @@ impl Stored<'_> for MoveRecord {
     const FORMAT_VERSION: u8 = 1;
 }
 
+/// The indices of the ranges in which one [`Commit`] has moved a position.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct MovedRanges(pub(crate) Vec<u64>);
+
+impl Stored<'_> for MovedRanges {
+    const FORMAT_VERSION: u8 = 2;
+}
+
 /// The auditor's shares at `positions` are gone if their generation is below `height`.
 #[derive(Serialize, Deserialize)]
-struct LossRecord {
-    auditor: AuditorId,
-    height: u64,
-    positions: Range<u64>,
+pub(crate) struct LossRecord {
+    pub(crate) auditor: AuditorId,
+    pub(crate) height: u64,
+    pub(crate) positions: Range<u64>,
 }
 
 impl Stored<'_> for LossRecord {
@@ -91,15 +99,17 @@ pub(crate) fn build_rows(
     let order = [header.height, event_index as u64].map(u64::to_be_bytes).concat();
     let loss = match *event {
         MaintenanceEvent::Reshare(_, ReshareEvent::Committed(ref commit)) => {
-            let records = split_commit(commit, header.roster.version).into_iter();
+            let records = split_commit(commit, header.roster.version);
+            let moved = MovedRanges(records.iter().map(|record| record.range_index).collect());
             let build_row = |record: MoveRecord| {
                 (
                     Table::Moves,
-                    [&record.segment.to_be_bytes()[..], &order].concat(),
+                    [&record.range_index.to_be_bytes()[..], &order].concat(),
                     record.to_stored(),
                 )
             };
-            return records.map(build_row).collect();
+            let moved_row = (Table::MovedRanges, order.clone(), moved.to_stored());
+            return records.into_iter().map(build_row).chain([moved_row]).collect();
         }
         MaintenanceEvent::Expired(position) => {
             return vec![(
@@ -124,9 +134,8 @@ pub(crate) fn build_rows(
 fn split_commit(commit: &Commit, roster_version: u32) -> Vec<MoveRecord> {
     let split = |positions: &PositionSet| -> BTreeMap<u64, PositionSet> {
         let positions: Vec<_> = positions.iter_range(0..TOTALS_START).collect();
-        let parts =
-            positions.chunk_by(|left, right| left / SEGMENT_LENGTH == right / SEGMENT_LENGTH);
-        parts.map(|part| (part[0] / SEGMENT_LENGTH, PositionSet::from_ascending(part))).collect()
+        let parts = positions.chunk_by(|left, right| left / RANGE_LENGTH == right / RANGE_LENGTH);
+        parts.map(|part| (part[0] / RANGE_LENGTH, PositionSet::from_ascending(part))).collect()
     };
     let Commit { generation, seed, .. } = *commit;
     let draw = DrawInput {
@@ -138,15 +147,15 @@ fn split_commit(commit: &Commit, roster_version: u32) -> Vec<MoveRecord> {
     };
     let mut missing: Vec<_> = commit.missing.iter().map(|(id, at)| (*id, split(at))).collect();
     let mut unverified = split(&commit.unverified);
-    let build_record = |(segment, positions)| MoveRecord {
-        segment,
+    let build_record = |(range_index, positions)| MoveRecord {
+        range_index,
         draw: draw.clone(),
         positions,
         missing: missing
             .iter_mut()
-            .filter_map(|(id, at)| Some((*id, at.remove(&segment)?)))
+            .filter_map(|(id, at)| Some((*id, at.remove(&range_index)?)))
             .collect(),
-        unverified: unverified.remove(&segment).unwrap_or_default(),
+        unverified: unverified.remove(&range_index).unwrap_or_default(),
     };
     split(&commit.positions).into_iter().map(build_record).collect()
 }
@@ -190,12 +199,13 @@ impl PreparedDraw {
     }
 }
 
-/// Reads holders from the index. Several readers can count different segments in parallel.
+/// Reads holders from the index. Several readers can count different ranges in parallel.
 pub struct HolderReader<'a> {
-    index: &'a Index,
-    network: &'a Network,
-    losses: Vec<LossRecord>,
-    retained_start: u64,
+    pub(crate) index: &'a Index,
+    pub(crate) network: &'a Network,
+    /// The recorded losses, and one at the greatest height for each auditor that holds nothing.
+    pub(crate) losses: Vec<LossRecord>,
+    pub(crate) retained_start: u64,
     rosters: BTreeMap<u32, Network>,
 }
 
@@ -218,7 +228,7 @@ impl<'a> HolderReader<'a> {
         Ok(Self { index, network, losses, retained_start, rosters: BTreeMap::new() })
     }
 
-    /// Counts the retained payments of closed batches in every `stride`-th segment of `range`,
+    /// Counts the retained payments of closed batches in every `stride`-th range of `range`,
     /// starting with the `offset`-th.
     pub fn count_holders(
         &mut self,
@@ -228,9 +238,9 @@ impl<'a> HolderReader<'a> {
     ) -> io::Result<HolderHistogram> {
         let mut histogram = HolderHistogram::default();
         let range = range.start.max(self.retained_start)..range.end.min(TOTALS_START);
-        let segments = range.start / SEGMENT_LENGTH..range.end.div_ceil(SEGMENT_LENGTH);
-        for start in segments.skip(offset).step_by(stride).map(|index| index * SEGMENT_LENGTH) {
-            let positions = start.max(range.start)..range.end.min(start + SEGMENT_LENGTH);
+        let range_indices = range.start / RANGE_LENGTH..range.end.div_ceil(RANGE_LENGTH);
+        for start in range_indices.skip(offset).step_by(stride).map(|index| index * RANGE_LENGTH) {
+            let positions = start.max(range.start)..range.end.min(start + RANGE_LENGTH);
             let mut count = |draw: &PreparedDraw, position, missing| {
                 histogram[draw.count_live(position, missing)] += 1;
             };
@@ -239,6 +249,24 @@ impl<'a> HolderReader<'a> {
             }
         }
         Ok(histogram)
+    }
+
+    /// Calls `visit` with the live holders of each retained payment of the range with `range_index`.
+    pub(crate) fn visit_holders(
+        &mut self,
+        range_index: u64,
+        mut visit: impl FnMut(&[AuditorId]),
+    ) -> io::Result<()> {
+        let (start, mut live) = (range_index * RANGE_LENGTH, Vec::new());
+        let positions = start.max(self.retained_start)..start + RANGE_LENGTH;
+        if !positions.is_empty() {
+            self.visit_payments(positions, &mut |draw, position, missing| {
+                live.clear();
+                live.extend(draw.list_live(position, missing));
+                visit(&live);
+            })?;
+        }
+        Ok(())
     }
 
     /// Returns the holders of the payment at `position`, if it is retained and its batch is closed.
@@ -256,17 +284,17 @@ impl<'a> HolderReader<'a> {
         Ok(holders)
     }
 
-    /// Returns the moves in the segment of `position`, oldest first.
+    /// Returns the moves in the range of `position`, oldest first.
     fn read_moves(&self, position: u64) -> io::Result<Vec<MoveRecord>> {
-        let segment = position / SEGMENT_LENGTH;
-        let records = self.index.scan_rows::<MoveRecord>(Table::Moves, &segment.to_be_bytes());
+        let range_index = position / RANGE_LENGTH;
+        let records = self.index.scan_rows::<MoveRecord>(Table::Moves, &range_index.to_be_bytes());
         records
-            .take_while(|record| !record.as_ref().is_ok_and(|it| it.segment != segment))
+            .take_while(|record| !record.as_ref().is_ok_and(|it| it.range_index != range_index))
             .collect()
     }
 
     /// Calls `visit` with the latest draw and the missing holder of each payment at `positions`,
-    /// which are in one segment. Returns whether the index has a batch at or after them.
+    /// which are in one range. Returns whether the index has a batch at or after them.
     fn visit_payments(
         &mut self,
         positions: Range<u64>,

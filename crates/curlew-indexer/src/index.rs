@@ -9,19 +9,20 @@ use std::sync::Arc;
 
 use curlew_api::{PaymentState, RefusalReason};
 use curlew_crypto::Digest;
-use curlew_messages::block::Batch;
+use curlew_messages::block::{Batch, PolicyId};
 use curlew_messages::codec::Stored;
 use curlew_messages::entry::{SessionOpening, Tag};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::shards::SessionTable;
 use curlew_messages::{IndexSet, Outcomes};
-use curlew_rules::{Currency, MemberId, PublicTerms, SettlementDate, TransactionKind};
+use curlew_rules::{BarReason, Currency, MemberId, PublicTerms, SettlementDate, TransactionKind};
+use curlew_segments::parse_value;
 use serde::{Deserialize, Serialize};
 
 use crate::SessionId;
 use crate::summary::Summary;
 
-/// A key space of the index.
+/// A key space of the index. Segments name a table by the index of its variant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Table {
     /// The cursor, under [`CURSOR_KEY`], and the first retained position.
@@ -44,12 +45,19 @@ pub enum Table {
     Sessions,
     /// The sessions that each of the member's groups has transactions of, by group and session.
     Groups,
+    /// The id of each policy that a block names, by version.
+    Policies,
+    /// The ranges of positions that each commit of resharing has changed, in ledger order.
+    MovedRanges,
 }
 
-const CURSOR_KEY: &[u8] = b"cursor";
+pub(crate) const CURSOR_KEY: &[u8] = b"cursor";
 
 /// An insertion: the table, the key and the value.
 pub type Row = (Table, Vec<u8>, Vec<u8>);
+
+/// Keys with their values.
+pub type Scan<'a> = Box<dyn Iterator<Item = io::Result<(Vec<u8>, Vec<u8>)>> + 'a>;
 
 /// An ordered key-value store.
 pub trait KeyValueStore: Send + Sync {
@@ -61,12 +69,8 @@ pub trait KeyValueStore: Send + Sync {
         Ok(())
     }
 
-    /// Returns the values of the keys from `first_key` on, in ascending order of key.
-    fn scan(
-        &self,
-        table: Table,
-        first_key: &[u8],
-    ) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_>;
+    /// Returns the keys from `first_key` on with their values, in ascending order.
+    fn scan(&self, table: Table, first_key: &[u8]) -> Scan<'_>;
 
     /// Inserts `rows` atomically, without I/O. A crash or corruption may lose the latest calls, but
     /// none before one that it keeps, and a read never misses a row of a call that is kept.
@@ -85,6 +89,10 @@ pub struct Cursor {
     pub height: u64,
     /// The beacon of the block at `height`.
     pub beacon: Option<Digest>,
+    /// The first position after that block.
+    pub next_position: u64,
+    /// The version of the policy of that block, or 0.
+    pub policy_version: u64,
     /// The member's current sessions, with their nonces.
     pub sessions: SessionTable<Tag>,
     /// The batches of the member's other replicas whose records the index lacks, in ledger order.
@@ -207,10 +215,12 @@ pub struct BatchRecord {
     pub suspended: Vec<AuditorId>,
     /// The blocks that hold parts of the certificates, starting with the ordering block.
     pub heights: Vec<u64>,
+    /// Whether the record is from a segment, so that `heights` lacks those blocks.
+    pub is_from_segment: bool,
     /// The parts of balance statements, which no listing shows.
     pub statements: IndexSet,
     /// The transactions that the ledger never accepts. The last reason that has one applies to it.
-    pub barred: Vec<(RefusalReason, IndexSet)>,
+    pub barred: Vec<(BarReason, IndexSet)>,
     /// The accepted transactions.
     pub accepted: IndexSet,
     /// Whether the others are refused.
@@ -243,7 +253,9 @@ impl BatchRecord {
             PaymentState::Accepted { position, policy_version, outcome }
         } else if self.is_closed {
             let barred = self.barred.iter().rfind(|(_, indices)| indices.contains(index));
-            PaymentState::Refused(barred.map_or(RefusalReason::TooFewAuditors, |barred| barred.0))
+            PaymentState::Refused(
+                barred.map_or(RefusalReason::TooFewAuditors, |barred| barred.0.into()),
+            )
         } else {
             PaymentState::Pending
         }
@@ -261,6 +273,11 @@ impl BatchRecord {
 }
 
 impl Cursor {
+    /// Returns the last block up to which the index has every record of the member.
+    pub fn get_indexed_height(&self) -> u64 {
+        self.unindexed_batches.front().map_or(self.height, |oldest| oldest.height - 1)
+    }
+
     pub(crate) fn to_row(&self) -> Row {
         (Table::Progress, CURSOR_KEY.to_vec(), self.to_stored())
     }
@@ -274,7 +291,7 @@ impl PaymentRow {
 
 /// Typed access to the store. Any thread can read while the gateway writes.
 #[derive(Clone)]
-pub struct Index(Arc<dyn KeyValueStore>);
+pub struct Index(pub(crate) Arc<dyn KeyValueStore>);
 
 impl Index {
     /// Wraps `store`.
@@ -338,6 +355,12 @@ impl Index {
         Ok(row.filter(|row| row.subject == highest.subject).map(|row| row.revision))
     }
 
+    /// Returns the policy with the lowest version that is at least `version`. A version that was
+    /// replaced within its first block is in no index.
+    pub fn find_policy(&self, version: u64) -> io::Result<Option<PolicyId>> {
+        self.scan_rows(Table::Policies, &version.to_be_bytes()).next().transpose()
+    }
+
     pub(crate) fn get_cursor(&self) -> io::Result<Cursor> {
         Ok(self.get_row(Table::Progress, CURSOR_KEY)?.unwrap_or_default())
     }
@@ -348,7 +371,7 @@ impl Index {
         table: Table,
         key: &[u8],
     ) -> io::Result<Option<T>> {
-        self.0.get(table, key)?.map(parse_value).transpose()
+        self.0.get(table, key)?.as_deref().map(parse_value).transpose()
     }
 
     /// Reads and decodes consecutive rows.
@@ -357,7 +380,7 @@ impl Index {
         table: Table,
         first_key: &[u8],
     ) -> impl Iterator<Item = io::Result<T>> + use<'s, T> {
-        self.0.scan(table, first_key).map(|value| parse_value(value?))
+        self.0.scan(table, first_key).map(|entry| parse_value(&entry?.1))
     }
 
     /// Whether the store must be flushed before further writes.
@@ -368,8 +391,4 @@ impl Index {
     pub(crate) fn write(&self, rows: Vec<Row>) -> io::Result<()> {
         self.0.write(rows)
     }
-}
-
-fn parse_value<T: for<'a> Stored<'a>>(value: Vec<u8>) -> io::Result<T> {
-    T::from_stored(&value).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }

@@ -5,17 +5,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 
-use curlew_api::{PaymentState, RefusalReason};
+use curlew_api::PaymentState;
 use curlew_messages::block::{Batch, CertifiedBlock, Event};
+use curlew_messages::codec::Stored;
 use curlew_messages::entry::TransactionRecord;
 use curlew_messages::maintenance::MaintenanceEvent;
 use curlew_messages::maintenance::day::Calendar;
+use curlew_messages::segment::SegmentEvent;
 use curlew_messages::shards::{ReplicaId, ShardClaim};
 use curlew_messages::{IndexSet, Outcomes};
+use curlew_rules::{BarReason, MemberId};
+use curlew_segments::TaggedTransaction;
 
 use crate::groups::GroupRow;
 use crate::index::{
-    BatchRecord, Cursor, Index, PaymentRow, RevisionRow, Row, SessionRow, UnindexedBatch,
+    BatchRecord, Cursor, Index, PaymentRow, RevisionRow, Row, SessionRow, Table, UnindexedBatch,
 };
 use crate::{SessionId, days, holders, reaudits};
 
@@ -109,17 +113,9 @@ impl IndexWriter {
         batch: &Batch,
         records: &[TransactionRecord],
     ) {
-        let sequences = batch
-            .parts
-            .iter()
-            .flat_map(|part| std::iter::repeat_n(part.sequence, part.size.into()));
-        for ((position, record), sequence) in (batch.first_position..).zip(records).zip(sequences) {
-            let (content_tag, settlement_date) = (record.content_tag, record.terms.settlement_date);
-            let row = PaymentRow { content_tag, position, settlement_date, session, sequence };
-            self.unwritten_rows.push(row.to_row(record.id_tag));
-            self.unwritten_rows.extend(RevisionRow::build_row(record.terms));
-        }
-        self.unwritten_rows.extend(GroupRow::build_rows(batch.member, session, records));
+        let transactions = Vec::from_iter(TaggedTransaction::list_batch(batch, records));
+        let rows = build_own_rows(batch.member, session, batch.first_position, &transactions);
+        self.unwritten_rows.extend(rows);
     }
 
     /// Applies one event of the next block.
@@ -158,7 +154,12 @@ impl IndexWriter {
                 self.unwritten_rows.extend(event.get_claim().map(build_row));
                 return Ok(None);
             }
-            Event::Maintenance(_) | Event::Segment(_) => {
+            Event::Segment(SegmentEvent::Certified(ref segment)) => {
+                let coverage = self.index.get_coverage()?.add_segment(**segment);
+                self.unwritten_rows.push(coverage.to_row());
+                return Ok(None);
+            }
+            Event::Maintenance(_) | Event::Segment(SegmentEvent::Ended) => {
                 return Ok(None);
             }
         };
@@ -174,7 +175,7 @@ impl IndexWriter {
                 (record.is_closed, record.missing) = (true, missing.clone());
                 indices |= (0..record.size).collect::<IndexSet>() - record.accepted;
             }
-            &Event::Barred { reason, indices, .. } => record.barred.push((reason.into(), indices)),
+            &Event::Barred { reason, indices, .. } => record.barred.push((reason, indices)),
             Event::Voted { verdicts, .. } => indices = record.verdicts.merge(verdicts),
             &Event::WrittenOff { indices: lost, .. } => {
                 // A verdict that the gateway has served stays final.
@@ -235,20 +236,31 @@ impl IndexWriter {
         Ok(())
     }
 
-    /// Whether an event since the opening has changed `batch`, and none has settled it.
-    pub(crate) fn is_unsettled(&self, batch: u64) -> bool {
-        self.cache.contains_key(&batch)
+    /// Moves the cursor to `block`, whose events are applied.
+    pub fn finish_block(&mut self, block: &CertifiedBlock) {
+        let header = &block.result.header;
+        (self.cursor.height, self.cursor.beacon) = (header.height, Some(block.beacon()));
+        self.cursor.next_position = header.next_position;
+        if let Some(policy) = header.policy.filter(|it| it.version != self.cursor.policy_version) {
+            self.cursor.policy_version = policy.version;
+            let key = policy.version.to_be_bytes().to_vec();
+            self.unwritten_rows.push((Table::Policies, key, policy.to_stored()));
+        }
     }
 
-    /// Returns the first batch for which [`Self::is_unsettled`] holds.
-    pub(crate) fn get_first_unsettled_batch(&self) -> Option<u64> {
-        self.cache.keys().next().copied()
+    /// Caches the written records of unsettled `batches`.
+    pub(crate) fn load_batches(&mut self, batches: Vec<BatchRecord>) {
+        self.cache.extend(batches.into_iter().map(|batch| (batch.first_position, batch)));
+    }
+
+    /// Returns the batches that were loaded or changed since the opening, and are not closed.
+    pub(crate) fn list_unclosed_batches(&self) -> impl Iterator<Item = &BatchRecord> {
+        self.cache.values().filter(|record| !record.is_closed)
     }
 
     /// Returns the smallest part of `positions` that covers those in batches that are not closed.
     pub fn find_open_positions(&self, positions: Range<u64>) -> Option<Range<u64>> {
-        let open_batches = self.cache.values().filter(|record| !record.is_closed);
-        (open_batches.map(BatchRecord::positions))
+        (self.list_unclosed_batches().map(BatchRecord::positions))
             .map(|open| open.start.max(positions.start)..open.end.min(positions.end))
             .filter(|open| !open.is_empty())
             .reduce(|first, last| first.start..last.end)
@@ -278,7 +290,7 @@ impl IndexWriter {
     }
 
     /// Returns the record of `batch`, and marks it as changed.
-    fn modify_batch(&mut self, batch: u64) -> io::Result<&mut BatchRecord> {
+    pub(crate) fn modify_batch(&mut self, batch: u64) -> io::Result<&mut BatchRecord> {
         let record = match self.cache.entry(batch) {
             Entry::Occupied(cached) => cached.into_mut(),
             Entry::Vacant(vacant) => vacant.insert(load_batch(&self.index, batch)?),
@@ -286,6 +298,22 @@ impl IndexWriter {
         self.changed_batches.insert(batch);
         Ok(record)
     }
+}
+
+/// Returns the rows of the `transactions` of `member` from `first_position` on.
+pub(crate) fn build_own_rows(
+    member: MemberId,
+    session: SessionId,
+    first_position: u64,
+    transactions: &[TaggedTransaction],
+) -> impl Iterator<Item = Row> {
+    let rows = (first_position..).zip(transactions).flat_map(move |(position, transaction)| {
+        let TaggedTransaction { id_tag, content_tag, terms, sequence } = *transaction;
+        let settlement_date = terms.settlement_date;
+        let row = PaymentRow { content_tag, position, settlement_date, session, sequence };
+        std::iter::once(row.to_row(id_tag)).chain(RevisionRow::build_row(terms))
+    });
+    rows.chain(GroupRow::build_rows(member, session, transactions))
 }
 
 fn create_record(block: &CertifiedBlock, batch: &Batch) -> BatchRecord {
@@ -302,9 +330,10 @@ fn create_record(block: &CertifiedBlock, batch: &Batch) -> BatchRecord {
         lane: curlew_messages::get_lane(batch.first_position, header.next_position),
         suspended: header.suspended.clone(),
         heights: Vec::new(),
+        is_from_segment: false,
         statements: batch.statements,
         barred: Vec::from_iter(
-            (!batch.barred.is_empty()).then_some((RefusalReason::DayClosed, batch.barred)),
+            (!batch.barred.is_empty()).then_some((BarReason::DayClosed, batch.barred)),
         ),
         accepted: IndexSet::default(),
         is_closed: false,

@@ -3,24 +3,31 @@
 //! All of it follows from certified blocks. It holds no plaintext, seed or share.
 
 pub mod activity;
+mod coverage;
 pub mod day_reports;
 mod days;
 mod groups;
+mod holder_counts;
 pub mod holder_reports;
 pub mod holders;
+mod import;
 pub mod index;
 mod index_writer;
 pub mod job_summaries;
+mod layered_store;
 pub mod listing;
 pub mod memory_store;
 mod reaudits;
 pub mod replay;
 mod session;
+mod settled;
 pub mod summary;
 mod totals;
 
+pub use self::coverage::Coverage;
 pub use self::days::IndexedVerdict;
 pub use self::groups::GroupRow;
+pub use self::import::Import;
 pub use self::index_writer::{Change, IndexWriter};
 pub use self::session::SessionId;
 pub use self::totals::{HELD_DATES_KEY, HeldDates};

@@ -42,6 +42,10 @@ fn read_first_audits(index: &Index, from: u64, limit: usize) -> io::Result<Page>
     let mut page = Page { transactions: Vec::new(), next: from, reaudit_verdict_count: 0 };
     for batch in index.scan_batches(from).take(MAX_PAGE_BATCH_COUNT) {
         let batch = batch?;
+        // An import writes the unsettled batches last.
+        if batch.first_position > page.next.max(1) {
+            break;
+        }
         let member = batch.member;
         for position in batch.positions().filter(|&position| position >= from) {
             match batch.get_state(position) {

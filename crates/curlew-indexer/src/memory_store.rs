@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Bound;
 use std::sync::{Mutex, MutexGuard};
 
-use crate::index::{KeyValueStore, Row, Table};
+use crate::index::{KeyValueStore, Row, Scan, Table};
 
 type Rows = BTreeMap<(Table, Vec<u8>), Vec<u8>>;
 
@@ -25,17 +25,13 @@ impl KeyValueStore for MemoryStore {
         Ok(self.lock_rows().get(&(table, key.to_vec())).cloned())
     }
 
-    fn scan(
-        &self,
-        table: Table,
-        first_key: &[u8],
-    ) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
+    fn scan(&self, table: Table, first_key: &[u8]) -> Scan<'_> {
         let mut start = Bound::Included((table, first_key.to_vec()));
         Box::new(std::iter::from_fn(move || {
             let rows = self.lock_rows();
             let (key, value) = rows.range((start.as_ref(), Bound::Unbounded)).next()?;
             start = Bound::Excluded(key.clone());
-            (key.0 == table).then(|| Ok(value.clone()))
+            (key.0 == table).then(|| Ok((key.1.clone(), value.clone())))
         }))
     }
 

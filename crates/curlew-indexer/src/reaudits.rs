@@ -26,7 +26,7 @@ impl Stored<'_> for Value {
     const FORMAT_VERSION: u8 = 1;
 }
 
-const STATUS_PREFIX: u8 = 0;
+pub(crate) const STATUS_PREFIX: u8 = 0;
 const RECORDING_PREFIX: u8 = 1;
 
 fn build_key(prefix: u8, rule: Rule, numbers: &[u64]) -> Vec<u8> {

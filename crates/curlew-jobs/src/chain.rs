@@ -27,7 +27,7 @@ impl Chain {
     pub(crate) fn add_block(&mut self, block: MaintenanceBlock) {
         // The auditor replays from its oldest open batch, whose rows it then inserts again, so the
         // events since then apply again.
-        let previous_height = block.block.result.header.height - 1;
+        let previous_height = block.replay_height - 1;
         self.height =
             Some(self.height.map_or(previous_height, |height| height.min(previous_height)));
         if self.waiting.len() == MAX_WAITING_BLOCK_COUNT {

@@ -23,6 +23,7 @@ use curlew_messages::{Network, NodeId};
 use curlew_rules::Policy;
 
 use crate::chain::Chain;
+use crate::endorser::Endorser;
 use crate::job::{Job, JobEvent, Shared};
 use crate::send_window::{SendWindows, create_acknowledgement};
 use crate::vault::{Change, Vault};
@@ -53,6 +54,7 @@ pub struct JobRunner {
     request_count: usize,
     output_sink: Option<OutputSink>,
     totals_server: checkpoint::TotalsServer,
+    endorser: Endorser,
 }
 
 /// Returns the task that `event` starts, if it starts one.
@@ -121,6 +123,7 @@ impl JobRunner {
             policy_wait_timer: WaitTimer::default(),
             request_count: auditor.0.into(),
             output_sink: None,
+            endorser: Endorser::default(),
             totals_server: checkpoint::TotalsServer::default(),
             auditor,
             network,
@@ -157,6 +160,14 @@ impl JobRunner {
                 let counters = &mut self.shared.borrow_mut().disk_counters;
                 counters.insert(job, counter);
                 counters.retain(|job, _| self.tasks.contains_key(job));
+            }
+            MaintenanceInput::EndorsementRequest(firm, frame) => {
+                let signer = (&*self.network, self.auditor, &*self.keystore);
+                let reply = self.endorser.handle_request(now_ms, signer, firm, &frame);
+                let output =
+                    reply.map(|it| JobRunnerOutput::Frame(NodeId::Ledger(firm), it.to_frame()));
+                self.shared.borrow_mut().outputs.extend(output);
+                return Ok(());
             }
             MaintenanceInput::TotalsRequest(gateway) => {
                 let reply = self.totals_server.handle_request(now_ms, &*self.vault, gateway)?;

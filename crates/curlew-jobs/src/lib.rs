@@ -9,6 +9,7 @@ mod census;
 mod chain;
 mod checkpoint;
 mod cubic;
+mod endorser;
 mod exchange;
 mod job;
 mod job_runner;

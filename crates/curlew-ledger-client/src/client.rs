@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use curlew_messages::maintenance::reaudit::VoteRequest;
 use curlew_messages::message::{EvidenceRequest, Message};
+use curlew_messages::segment::SegmentRequest;
 use curlew_messages::{Network, NodeId, codec};
 use curlew_transport::Endpoint;
 use parking_lot::Mutex;
@@ -28,6 +29,8 @@ impl ReplyKey {
         Some(match *message {
             Message::GetEvidence(EvidenceRequest { request_id, .. })
             | Message::Evidence { request_id, .. }
+            | Message::SegmentRequest { request_id, .. }
+            | Message::SegmentReply { request_id, .. }
             | Message::GetLeaves { request_id, .. }
             | Message::Leaves { request_id, .. }
             | Message::GetReauditVotes(VoteRequest { request_id, .. })
@@ -62,8 +65,8 @@ pub struct LedgerClient {
     endpoint: Endpoint<NodeId>,
     network: watch::Receiver<Arc<Network>>,
     selection: NodeSelection,
-    /// The index, among the roster's ledger nodes, of the one to ask first.
-    first_node_index: AtomicUsize,
+    /// The index, among the roster's ledger nodes, of the one to ask first, by [`NodeSelection`].
+    first_node_indices: [AtomicUsize; 2],
     next_request_id: AtomicU64,
     waiters: Mutex<HashMap<(NodeId, ReplyKey), Vec<ReplySender>>>,
 }
@@ -76,8 +79,8 @@ impl LedgerClient {
         network: watch::Receiver<Arc<Network>>,
         selection: NodeSelection,
     ) -> Self {
-        let (first_node_index, next_request_id, waiters) = Default::default();
-        Self { endpoint, network, selection, first_node_index, next_request_id, waiters }
+        let (first_node_indices, next_request_id, waiters) = Default::default();
+        Self { endpoint, network, selection, first_node_indices, next_request_id, waiters }
     }
 
     /// Passes `frame`, which decodes to `message`, to the queries that await it from `sender`.
@@ -98,8 +101,16 @@ impl LedgerClient {
     pub fn start_query(&self, requests: &[Message<'_>], timeout: Duration) -> Query<'_> {
         let mut nodes: VecDeque<_> =
             self.network.borrow().firms().map(NodeId::Ledger).enumerate().collect();
-        let step = usize::from(self.selection == NodeSelection::RoundRobin);
-        nodes.rotate_left(self.first_node_index.fetch_add(step, Ordering::Relaxed) % nodes.len());
+        // One read of the segments is a series of queries.
+        let selection = match requests {
+            [Message::SegmentRequest { request: SegmentRequest::Blobs(_), .. }] => {
+                NodeSelection::Sticky
+            }
+            _ => self.selection,
+        };
+        let first_node_index = &self.first_node_indices[selection as usize];
+        let step = usize::from(selection == NodeSelection::RoundRobin);
+        nodes.rotate_left(first_node_index.fetch_add(step, Ordering::Relaxed) % nodes.len());
         let encode = |request: &Message<'_>| {
             (ReplyKey::from_message(request).expect("the message is a request"), request.to_frame())
         };
@@ -158,9 +169,8 @@ impl Query<'_> {
                 let Some((index, mut frames)) = self.replies.remove(&node) else { continue };
                 frames.push(frame);
                 if frames.len() == self.requests.len() {
-                    if self.client.selection == NodeSelection::Sticky {
-                        self.client.first_node_index.store(index, Ordering::Relaxed);
-                    }
+                    self.client.first_node_indices[NodeSelection::Sticky as usize]
+                        .store(index, Ordering::Relaxed);
                     return Some((node, frames));
                 }
                 self.send_next_request(node, index, frames);

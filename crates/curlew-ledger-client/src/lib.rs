@@ -6,6 +6,7 @@
 
 mod client;
 mod queries;
+mod segments;
 mod session;
 
 use curlew_messages::genesis::FirmId;
@@ -13,6 +14,7 @@ use curlew_messages::{Network, NodeId};
 use curlew_transport::{MAX_FRAME_BYTES, Peer};
 
 pub use self::client::{LedgerClient, NodeSelection, Query};
+pub use self::segments::RemoteBlobs;
 pub use self::session::{LedgerSession, QueryContext, wait_for_response};
 
 /// Returns the ledger node of `firm` as the peer of a process that dials it.

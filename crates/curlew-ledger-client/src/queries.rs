@@ -16,7 +16,7 @@ use curlew_messages::{NodeId, codec};
 use crate::LedgerClient;
 
 /// How long a ledger node may take before the next is asked too.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same for a reply that is always large.
 const BULK_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -73,7 +73,7 @@ impl LedgerClient {
         version: u64,
         verify: impl Fn(&[u8]) -> Option<T> + Clone + Send + 'static,
     ) -> Option<T> {
-        self.fetch_bulk(Message::GetPolicy { version }, move |reply| {
+        self.fetch_bulk(Message::GetPolicy { version }, BULK_TIMEOUT, move |reply| {
             let Message::Policy { content, .. } = reply else { return None };
             verify(content)
         })
@@ -91,7 +91,7 @@ impl LedgerClient {
             request_id: self.allocate_request_id(),
             heights: heights.to_vec(),
         };
-        self.fetch_bulk(request, move |reply| {
+        self.fetch_bulk(request, BULK_TIMEOUT, move |reply| {
             let Message::Leaves { blocks, .. } = reply else { return None };
             let mut leaves = Vec::new();
             for block in blocks {
@@ -120,11 +120,9 @@ impl LedgerClient {
     ) -> Option<Vec<CertifiedBlock>> {
         self.fetch_reply(Message::GetBlocks { first_height, count }, REPLY_TIMEOUT, |_, reply| {
             let Message::Blocks(results) = reply else { return None };
-            let verify = |(signed, height): (&SignedResult, u64)| {
-                signed.verify(verifier).filter(|block| block.result.header.height == height)
-            };
-            let blocks: Vec<_> = results.iter().zip(first_height..).map_while(verify).collect();
-            (!blocks.is_empty()).then_some(blocks)
+            let blocks = SignedResult::verify_all(&results, verifier)?;
+            let heights = blocks.iter().map(|block| block.result.header.height);
+            heights.eq((first_height..).take(blocks.len().max(1))).then_some(blocks)
         })
         .await
     }
@@ -149,12 +147,13 @@ impl LedgerClient {
     }
 
     /// Like [`Self::fetch_reply`], and calls `verify` on a blocking thread.
-    async fn fetch_bulk<T: Send + 'static>(
+    pub(crate) async fn fetch_bulk<T: Send + 'static>(
         &self,
         request: Message<'_>,
+        timeout: Duration,
         verify: impl Fn(Message<'_>) -> Option<T> + Clone + Send + 'static,
     ) -> Option<T> {
-        let mut query = self.start_query(&[request], BULK_TIMEOUT);
+        let mut query = self.start_query(&[request], timeout);
         loop {
             let ((_, frames), verify) = (query.receive_replies().await?, verify.clone());
             let verify_reply = move || verify(codec::decode(&frames[0]).ok()?);

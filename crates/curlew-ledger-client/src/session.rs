@@ -9,7 +9,6 @@ use curlew_crypto::Keystore;
 use curlew_follower::{FIRST_HEIGHT, FollowedBlock, Follower, LoadedPolicy};
 use curlew_indexer::index::BatchRecord;
 use curlew_messages::block::{CertifiedBlock, CertifiedEvent, Header};
-use curlew_messages::certificate::Certificate;
 use curlew_messages::evidence::Evidence;
 use curlew_messages::maintenance::Status;
 use curlew_messages::maintenance::reaudit::{ReauditCertificate, Recorded, VoteRequest};
@@ -17,7 +16,7 @@ use curlew_messages::message::Outbox;
 use curlew_messages::{Network, NodeId, codec};
 use curlew_rules::PublicTerms;
 use curlew_transport::{Config, Endpoint, Event, Events};
-use futures::FutureExt;
+use futures::future::{Either, select};
 use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -175,46 +174,6 @@ impl LedgerSession {
         .await
     }
 
-    /// Calls `visit` with each block with maintenance events after `after_height`, up to the latest.
-    pub async fn visit_maintenance_blocks(
-        &mut self,
-        mut after_height: u64,
-        mut visit: impl FnMut(CertifiedBlock) -> anyhow::Result<()>,
-    ) -> anyhow::Result<()> {
-        let end_height = self.header().height;
-        while after_height < end_height {
-            let blocks = wait_for_response(self.get_maintenance_blocks(after_height)).await?;
-            after_height = blocks.last().map_or(end_height, |block| block.result.header.height);
-            blocks.into_iter().try_for_each(&mut visit)?;
-        }
-        Ok(())
-    }
-
-    /// Returns 1 to `count` consecutive verified blocks, starting at `first_height`.
-    pub async fn get_blocks(&mut self, first_height: u64, count: usize) -> Vec<CertifiedBlock> {
-        self.retry_query(|context| async move {
-            context.client.fetch_blocks(&context.verifier, first_height, count).await
-        })
-        .await
-    }
-
-    /// Returns the final certificate of `position` in `batch`, whose verdict is on the ledger.
-    pub async fn get_certificate(&mut self, batch: &BatchRecord, position: u64) -> Certificate {
-        let index = (position - batch.first_position) as usize;
-        self.retry_query(|context| async move {
-            let assemble = |evidence: Evidence| {
-                let certificate =
-                    evidence.assemble(&context.network, &context.beacon_key, position);
-                certificate.filter(|certificate| !certificate.claims.provisional)
-            };
-            context
-                .client
-                .fetch_evidence(batch.first_position, index, &batch.heights, assemble)
-                .await
-        })
-        .await
-    }
-
     /// Returns the verified terms of `position` in `batch`.
     pub async fn get_terms(&mut self, batch: &BatchRecord, position: u64) -> PublicTerms {
         let index = (position - batch.first_position) as usize;
@@ -263,34 +222,57 @@ impl LedgerSession {
         query: impl Fn(QueryContext) -> F,
     ) -> T {
         loop {
-            let (beacon_key, verifier) =
-                self.follower.beacon_key().expect("the session is synchronized");
-            let mut attempt = std::pin::pin!(query(QueryContext {
-                client: self.client.clone(),
-                network: self.network().clone(),
-                beacon_key: beacon_key.clone(),
-                verifier: verifier.clone(),
-            }));
-            // `poll` routes the replies and is not cancel-safe, so the two futures alternate.
-            loop {
-                match attempt.as_mut().now_or_never() {
-                    Some(Some(reply)) => return reply,
-                    Some(None) => break,
-                    None => {}
-                }
-                self.poll().await;
+            if let Some(reply) = self.run_query(&query).await {
+                return reply;
             }
             self.follow_ledger(TICK_INTERVAL).await;
         }
     }
 
+    /// Awaits `query`, and follows the ledger and routes replies meanwhile.
+    ///
+    /// # Panics
+    /// Before [`Self::synchronize`] has returned.
+    pub async fn run_query<F: Future>(
+        &mut self,
+        query: impl FnOnce(QueryContext) -> F,
+    ) -> F::Output {
+        let (beacon_key, verifier) =
+            self.follower.beacon_key().expect("the session is synchronized");
+        let mut attempt = std::pin::pin!(query(QueryContext {
+            client: self.client.clone(),
+            network: self.network().clone(),
+            beacon_key: beacon_key.clone(),
+            verifier: verifier.clone(),
+        }));
+        loop {
+            if let Some(output) = self.poll_until(attempt.as_mut()).await {
+                return output;
+            }
+        }
+    }
+
+    /// The client, whose replies are routed only while the session is polled.
+    pub fn client(&self) -> &Arc<LedgerClient> {
+        &self.client
+    }
+
     /// Sends the queued frames, and handles one event or tick.
     pub async fn poll(&mut self) {
+        self.poll_until(std::future::pending::<()>()).await;
+    }
+
+    /// Like [`Self::poll`], and returns the output of `task` if that precedes the event.
+    async fn poll_until<F: Future + Unpin>(&mut self, task: F) -> Option<F::Output> {
         for (recipient, frame) in self.outbox.take() {
             let sending = self.endpoint.send_with_backpressure(recipient, frame);
             let _ = tokio::time::timeout(10 * TICK_INTERVAL, sending).await;
         }
-        let event = tokio::time::timeout(TICK_INTERVAL, self.events.recv()).await.ok().flatten();
+        let receipt = tokio::time::timeout(TICK_INTERVAL, self.events.recv());
+        let event = match select(task, std::pin::pin!(receipt)).await {
+            Either::Left((output, _)) => return Some(output),
+            Either::Right((event, _)) => event.ok().flatten(),
+        };
         let (now_ms, roster) = (self.now_ms(), self.network().roster_id());
         let Self { follower, outbox, client, .. } = self;
         match event {
@@ -318,5 +300,6 @@ impl LedgerSession {
             let _ = self.endpoint.set_peers(list_ledger_peers(self.network()));
             self.network_sender.send_replace(self.network().clone());
         }
+        None
     }
 }

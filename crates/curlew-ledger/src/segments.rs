@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use curlew_messages::block::Event;
 use curlew_messages::maintenance::BlockRetention;
+use curlew_messages::message::Subscription;
 use curlew_messages::segment::{
     CertifiedSegment, Floor, MAX_UNCERTIFIED_COUNT, SegmentEvent, SegmentHeader, SegmentReport,
 };
@@ -18,6 +19,9 @@ use crate::{Instant, Ledger};
 const FLOOR_STEP_COUNT: u64 = 64;
 /// The least number of segments in one block retention.
 const MIN_SEGMENT_COUNT: u64 = 4;
+/// A subscriber replays a short backlog even where it may skip it, so the floor stays further than that
+/// from the first block and from the latest one.
+const MIN_FLOOR_DISTANCE: u64 = Subscription::MAX_REPLAY_COUNT + 1;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Segments {
@@ -56,7 +60,7 @@ impl Segments {
         let mut events = Vec::new();
         while let Some(header) = self.find_stored_header(network) {
             self.reports.remove(&header.index);
-            let floor = self.advance_floor(now.time_ms, retention, header.max_floor);
+            let floor = self.advance_floor(now, retention, header.max_floor);
             let segment = CertifiedSegment { header, floor };
             self.latest = Some((now.height, segment));
             events.push(SegmentEvent::Certified(Box::new(segment)));
@@ -87,14 +91,22 @@ impl Segments {
     }
 
     /// Records that `max_floor` is permitted from now on, and returns the floor in force.
-    fn advance_floor(&mut self, now_ms: u64, retention: BlockRetention, max_floor: Floor) -> Floor {
+    fn advance_floor(
+        &mut self,
+        now: Instant,
+        retention: BlockRetention,
+        max_floor: Floor,
+    ) -> Floor {
+        let now_ms = now.time_ms;
         let floor = self.latest.map(|(_, segment)| segment.floor).unwrap_or_default();
         let Some(retention_ms) = retention.0 else { return floor };
         let is_due = |&(time_ms, _): &(u64, _)| now_ms - time_ms >= retention_ms / FLOOR_STEP_COUNT;
-        if self.pending_floors.back().is_none_or(is_due) {
+        if max_floor.height > MIN_FLOOR_DISTANCE && self.pending_floors.back().is_none_or(is_due) {
             self.pending_floors.push_back((now_ms, max_floor));
         }
-        let is_expired = |&mut (time_ms, _): &mut (u64, _)| now_ms - time_ms >= retention_ms;
+        let is_expired = |&mut (time_ms, floor): &mut (u64, Floor)| {
+            now_ms - time_ms >= retention_ms && now.height - floor.height > MIN_FLOOR_DISTANCE
+        };
         let expired = std::iter::from_fn(|| self.pending_floors.pop_front_if(is_expired));
         expired.last().map_or(floor, |(_, floor)| floor)
     }

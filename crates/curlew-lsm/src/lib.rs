@@ -23,7 +23,7 @@ mod store;
 mod writer;
 
 pub use self::error::is_corruption;
-pub use self::store::Store;
+pub use self::store::{MergeFilter, RowPredicate, Store};
 
 /// A key, which starts with its table, and a value.
 type Entry = (bytes::Bytes, bytes::Bytes);

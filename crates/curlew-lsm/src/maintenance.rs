@@ -104,6 +104,11 @@ impl Store {
             let is_cancelled = self.is_stopping.load(Ordering::Relaxed);
             if is_cancelled { Err(io::ErrorKind::Interrupted.into()) } else { entry }
         });
+        let is_needed = self.create_merge_predicate(inputs)?;
+        let entries = entries.filter(|entry| match (entry, &is_needed) {
+            (Ok((key, value)), Some(is_needed)) => is_needed(key[0], value),
+            _ => true,
+        });
         let (start, end) = (inputs[0].footer.start, inputs[inputs.len() - 1].footer.end);
         let merged = Arc::new(write_run(&self.directories, start, Some(end), entries)?);
         let mut state = self.state.lock();

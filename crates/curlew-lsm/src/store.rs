@@ -58,6 +58,18 @@ impl State {
     }
 }
 
+/// Whether the row of a table with a value is still needed.
+pub type RowPredicate = Box<dyn Fn(u8, &[u8]) -> bool>;
+
+/// Lets merges drop rows. An older value of a dropped row can reappear until its run is merged too.
+pub struct MergeFilter {
+    /// The table and the key of the row that says what is no longer needed. A merge reads it from its
+    /// own inputs, so each prefix of the runs has all the rows that its own value of it needs.
+    pub marker: (u8, &'static [u8]),
+    /// Returns the predicate for a value of that row.
+    pub create_predicate: Box<dyn Fn(Bytes) -> RowPredicate + Send + Sync>,
+}
+
 /// Up to 256 tables of ordered keys, which any thread can read and write.
 pub struct Store {
     pub(crate) directories: Vec<PathBuf>,
@@ -70,6 +82,7 @@ pub struct Store {
     pages: PageCache,
     /// The value or absence of a key in the runs, with the flush count at which it was read.
     prefetched: Cache<Key, (u64, Option<Bytes>)>,
+    pub(crate) merge_filter: Option<MergeFilter>,
     _directory_locks: Vec<DirectoryLock>,
 }
 
@@ -102,9 +115,26 @@ impl Store {
             version: Mutex::new(Ok(version)),
             pages: Cache::with_weighter(1 << 14, PAGE_CACHE_BYTES, PageWeighter),
             prefetched: Cache::with_options(prefetch_options, weighter, hasher, lifecycle),
+            merge_filter: None,
             _directory_locks,
         };
         Ok((store, unusable_paths))
+    }
+
+    /// Sets the filter of later merges.
+    pub fn set_merge_filter(&mut self, filter: MergeFilter) {
+        self.merge_filter = Some(filter);
+    }
+
+    /// Returns the predicate of the rows that a merge of `inputs` keeps, unless it keeps all.
+    pub(crate) fn create_merge_predicate(
+        &self,
+        inputs: &[Arc<Run>],
+    ) -> io::Result<Option<RowPredicate>> {
+        let Some(filter) = &self.merge_filter else { return Ok(None) };
+        let value =
+            self.search_runs(inputs, &build_key(filter.marker.0, filter.marker.1), (0, None))?;
+        Ok(value.map(&filter.create_predicate))
     }
 
     /// Returns the value of `key` in `table`.
@@ -136,6 +166,15 @@ impl Store {
         table: u8,
         first_key: &[u8],
     ) -> impl Iterator<Item = io::Result<Bytes>> + use<'a> {
+        self.scan_entries(table, first_key).map(|entry| Ok(entry?.1))
+    }
+
+    /// Like [`Self::scan`], with the key of each value.
+    pub fn scan_entries<'a>(
+        &'a self,
+        table: u8,
+        first_key: &[u8],
+    ) -> impl Iterator<Item = io::Result<(Bytes, Bytes)>> + use<'a> {
         type Source<'a> = Box<dyn Iterator<Item = io::Result<Entry>> + 'a>;
         let first_key = build_key(table, first_key);
         let state = self.state.lock();
@@ -146,7 +185,7 @@ impl Store {
             .map(|buffer| -> Source { Box::new(scan_buffer(buffer.clone(), first_key.clone())) });
         let sources: Vec<_> = runs.chain(buffers).collect();
         merge_entries(sources.into_iter()).map_while(move |entry| match entry {
-            Ok((key, value)) => (key[0] == table).then_some(Ok(value)),
+            Ok((key, value)) => (key[0] == table).then(|| Ok((key.slice(1..), value))),
             Err(error) => Some(Err(self.report_corruption(error))),
         })
     }

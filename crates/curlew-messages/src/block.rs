@@ -36,6 +36,10 @@ pub struct PolicyId {
     pub digest: Digest,
 }
 
+impl Stored<'_> for PolicyId {
+    const FORMAT_VERSION: u8 = 1;
+}
+
 /// The state that a follower needs to start at this block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

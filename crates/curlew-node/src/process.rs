@@ -117,6 +117,13 @@ impl Identity {
     }
 }
 
+/// Leaves the calling thread about a quarter of a processor that the main path competes for.
+pub(crate) fn lower_thread_priority() {
+    // Linux keeps a nice value for each thread.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::nice(5);
+}
+
 /// The monotonic time that the state machines run on.
 #[derive(Clone, Copy)]
 pub(crate) struct Clock(Instant);

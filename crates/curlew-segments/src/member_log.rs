@@ -6,8 +6,9 @@
 
 use std::io;
 
+use curlew_messages::block::Batch;
 use curlew_messages::codec::Stored;
-use curlew_messages::entry::Tag;
+use curlew_messages::entry::{Tag, TransactionRecord};
 use curlew_messages::segment::{BatchResult, BlobId};
 use curlew_rules::PublicTerms;
 use itertools::izip;
@@ -26,10 +27,18 @@ pub struct TaggedTransaction {
     pub content_tag: Tag,
     /// The public part of the payment.
     pub terms: PublicTerms,
-    /// The session of the submission.
-    pub session: u64,
     /// The sequence number of the submission.
     pub sequence: u64,
+}
+
+impl TaggedTransaction {
+    /// Returns the transactions of `batch`, given its `records`.
+    pub fn list_batch(batch: &Batch, records: &[TransactionRecord]) -> impl Iterator<Item = Self> {
+        records.iter().zip(batch.list_sequences()).map(|(record, sequence)| {
+            let TransactionRecord { id_tag, content_tag, terms, .. } = *record;
+            Self { id_tag, content_tag, terms, sequence }
+        })
+    }
 }
 
 /// A batch of the member that the blocks of one segment ordered, settled, or both.
@@ -41,6 +50,11 @@ pub struct MemberBatch {
     pub size: u16,
     /// The policy that they are audited under.
     pub policy_version: u64,
+    /// The number of the submitting session.
+    pub session: u64,
+    /// Whether another gateway process of the member reported the failure of that session's process
+    /// before the batch closed.
+    pub is_orphaned: bool,
     /// The transactions, or none if an earlier segment has them.
     pub transactions: Vec<TaggedTransaction>,
     /// `None` if the batch is not settled.
@@ -53,12 +67,20 @@ pub struct MemberBatch {
 pub struct MemberChunk {
     position_deltas: Vec<u64>,
     sizes: Vec<u16>,
-    /// The policy version, whether the transactions follow, and the result.
-    states: Vec<(u64, bool, Option<CompactResult>)>,
-    /// The session, and the difference of the sequence number.
-    submissions: Vec<(u64, i64)>,
+    states: Vec<BatchState>,
+    sequence_deltas: Vec<i64>,
     terms: Vec<PublicTerms>,
     tags: Vec<[Tag; 2]>,
+}
+
+/// The fields of a [`MemberBatch`] that seldom differ from the previous one's.
+#[derive(Serialize, Deserialize)]
+struct BatchState {
+    policy_version: u64,
+    session: u64,
+    is_orphaned: bool,
+    has_transactions: bool,
+    result: Option<CompactResult>,
 }
 
 impl Stored<'_> for MemberChunk {
@@ -74,11 +96,19 @@ impl MemberChunk {
             position = batch.first_position;
             chunk.sizes.push(batch.size);
             let result = batch.result.as_ref().map(|it| CompactResult::new(it, batch.size));
-            chunk.states.push((batch.policy_version, !batch.transactions.is_empty(), result));
+            let MemberBatch { policy_version, session, is_orphaned, .. } = *batch;
+            let has_transactions = !batch.transactions.is_empty();
+            chunk.states.push(BatchState {
+                policy_version,
+                session,
+                is_orphaned,
+                has_transactions,
+                result,
+            });
             for transaction in &batch.transactions {
                 let delta = transaction.sequence.wrapping_sub(sequence).cast_signed();
                 sequence = transaction.sequence;
-                chunk.submissions.push((transaction.session, delta));
+                chunk.sequence_deltas.push(delta);
                 chunk.terms.push(transaction.terms);
                 chunk.tags.push([transaction.id_tag, transaction.content_tag]);
             }
@@ -89,21 +119,29 @@ impl MemberChunk {
     /// Decodes the batches.
     pub fn into_batches(self) -> impl Iterator<Item = MemberBatch> {
         let (mut first_position, mut sequence) = (0, 0u64);
-        let mut transactions = izip!(self.submissions, self.terms, self.tags).map(
-            move |((session, delta), terms, [id_tag, content_tag])| {
+        let mut transactions = izip!(self.sequence_deltas, self.terms, self.tags).map(
+            move |(delta, terms, [id_tag, content_tag])| {
                 sequence = sequence.wrapping_add_signed(delta);
-                TaggedTransaction { id_tag, content_tag, terms, session, sequence }
+                TaggedTransaction { id_tag, content_tag, terms, sequence }
             },
         );
-        izip!(self.position_deltas, self.sizes, self.states).map(
-            move |(delta, size, (policy_version, has_transactions, result))| {
-                first_position += delta;
-                let count = if has_transactions { size.into() } else { 0 };
-                let transactions = transactions.by_ref().take(count).collect();
-                let result = result.map(|result| result.into_result(size));
-                MemberBatch { first_position, size, policy_version, transactions, result }
-            },
-        )
+        izip!(self.position_deltas, self.sizes, self.states).map(move |(delta, size, state)| {
+            let BatchState { policy_version, session, is_orphaned, has_transactions, result } =
+                state;
+            first_position += delta;
+            let count = if has_transactions { size.into() } else { 0 };
+            let transactions = transactions.by_ref().take(count).collect();
+            let result = result.map(|result| result.into_result(size));
+            MemberBatch {
+                first_position,
+                size,
+                policy_version,
+                session,
+                is_orphaned,
+                transactions,
+                result,
+            }
+        })
     }
 }
 

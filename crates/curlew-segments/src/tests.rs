@@ -115,6 +115,8 @@ fn member_log_returns_the_chunks_after_any_height() {
             first_position: height,
             size: 1,
             policy_version: 1,
+            session: 2,
+            is_orphaned: false,
             transactions: Vec::new(),
             result: [None, Some(BatchResult::default()), Some(BatchResult::create_passed(1))]
                 [height as usize % 3]

@@ -177,7 +177,7 @@ impl Simulation {
         let replica = self.choose_replica(gateway)?;
         let assembled = self.assemble_certificate(replica, position)?;
         let gateway = self.network().get_name(NodeId::Gateway(gateway));
-        let certificate = Box::new(assembled.clone());
+        let certificate = assembled.clone().into();
         self.record_event(HistoryEvent::Certificate { gateway, position, certificate });
         Some(assembled)
     }

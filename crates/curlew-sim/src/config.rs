@@ -56,6 +56,8 @@ pub struct Config {
     pub schedule: Schedule,
     /// The ledger's first windows of days; `None` founds it with a version 1 genesis.
     pub day_windows: Option<DayWindows>,
+    /// The ledger's first block retention. With `None`, the ledger nodes build no segment.
+    pub block_retention_ms: Option<u64>,
     /// Set only to show that a check can fail.
     pub planted_bug: Option<PlantedBug>,
 }
@@ -84,6 +86,7 @@ impl Config {
             acceptance_faults: None,
             schedule: Schedule::default(),
             day_windows: None,
+            block_retention_ms: None,
             planted_bug: None,
         }
     }

@@ -162,6 +162,7 @@ impl Simulation {
                 self.servers.remove(&firm);
                 self.ordering.nodes.remove(&firm);
                 let disk_state = self.bound_log_loss(firm, disk_state);
+                self.lose_segment_files(firm, disk_state);
                 self.witnesses[usize::from(firm.0)].crash(disk_state, &mut self.scheduler.random);
             }
             NodeId::Operator(_) => {}

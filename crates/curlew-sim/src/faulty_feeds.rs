@@ -6,6 +6,7 @@ use curlew_messages::codec::{self, Stored};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::message::{FeedItem, Message, Subscription};
 use curlew_messages::roster::RosterChange;
+use curlew_messages::segment::SegmentReply;
 use rand::Rng;
 
 use crate::{Block, Simulation};
@@ -66,6 +67,18 @@ impl Simulation {
             (FeedBehaviour::Forged, Message::Roster { known_version, mut changes }) => {
                 changes.0.fill(RosterChange::DrainAuditor(AuditorId(0)));
                 Message::Roster { known_version, changes }.to_frame()
+            }
+            (FeedBehaviour::Forged, Message::SegmentReply { request_id, mut reply }) => {
+                match &mut reply {
+                    SegmentReply::Blobs(blobs) => {
+                        blobs.fill(curlew_segments::compress_blob(&[1, 0]))
+                    }
+                    SegmentReply::Batches(proofs) => {
+                        proofs.iter_mut().for_each(|proof| proof.batch.result = Default::default());
+                    }
+                    _ => {}
+                }
+                Message::SegmentReply { request_id, reply }.to_frame()
             }
             _ => frame.clone(),
         }

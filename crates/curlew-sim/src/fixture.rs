@@ -84,7 +84,9 @@ impl Fixture {
                 }))
                 .collect();
         let Config { schedule, day_windows, .. } = *config;
-        let parameters = Parameters { schedule, day_windows, ..Parameters::default() };
+        let mut parameters = Parameters { schedule, day_windows, ..Parameters::default() };
+        let retention_ms = &mut parameters.block_retention_ms.0;
+        *retention_ms = config.block_retention_ms.or(*retention_ms);
         let genesis = Genesis { version: GENESIS_VERSION, firms, auditors, members, parameters };
         let network = Arc::new(Network::new(genesis).expect("config describes a valid network"));
         let attesters = network.firms().take(network.max_faulty_firm_count() + 1);

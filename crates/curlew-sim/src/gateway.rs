@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use curlew_api::{ListedTransaction, VerdictPage};
 use curlew_gateway::byzantine::FaultyMember;
 use curlew_gateway::{AdviceCommand, Gateway, Presentation, ReplicaConfig, ReplicaFrame};
-use curlew_indexer::index::{Index, KeyValueStore, Row, Table};
+use curlew_indexer::index::{Index, KeyValueStore, Row, Scan, Table};
 use curlew_indexer::listing::read_page;
 use curlew_indexer::memory_store::MemoryStore;
 use curlew_ledger::server::collect_evidence;
@@ -46,11 +46,7 @@ impl KeyValueStore for RecordingStore {
         self.rows.get(table, key)
     }
 
-    fn scan(
-        &self,
-        table: Table,
-        first_key: &[u8],
-    ) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
+    fn scan(&self, table: Table, first_key: &[u8]) -> Scan<'_> {
         self.rows.scan(table, first_key)
     }
 
@@ -163,7 +159,14 @@ impl Simulation {
             Input::DiskSynced => node.advice_log.apply_commands(machine),
             _ => {}
         }
-        machine.handle_timeout(now_ms).expect("the gateway stopped");
+        match machine.handle_timeout(now_ms) {
+            // The process restarts its state machine.
+            Err(curlew_gateway::GatewayError::Pruned { .. }) => {
+                let crash = self.begin_fault(crate::Fault::Crash(vec![sender], DiskState::Current));
+                return self.end_fault(crash);
+            }
+            result => result.expect("the gateway stopped"),
+        }
         let (network, keystore) =
             (&self.fixture.network, self.fixture.get_keystore(sender.to_identity()));
         let outputs = machine.poll_jobs().into_iter().map(|job| match &node.cheater {
@@ -205,7 +208,7 @@ impl Simulation {
 
     /// Returns the index of `member`'s first gateway.
     pub fn get_index(&self, member: MemberId) -> Index {
-        self.gateways[&NodeId::Gateway(member)].get_index()
+        self.add_segments(&self.gateways[&NodeId::Gateway(member)].get_index())
     }
 
     /// Whether every gateway process of `member` admits payments.
@@ -223,7 +226,8 @@ impl Simulation {
     pub(crate) fn read_page(&self, gateway: NodeId, from: u64) -> Option<VerdictPage> {
         let (recovery, index) =
             (self.get_replica(gateway)?.get_recovery(), self.gateways[&gateway].get_index());
-        let page = read_page(&index, from, usize::MAX).expect("the index is valid");
+        let page =
+            read_page(&self.add_segments(&index), from, usize::MAX).expect("the index is valid");
         let page = recovery.truncate_page(page, from).ok()?;
         let omits_pending = self.config.has_bug(PlantedBug::OmittedPending);
         let lists_passes = gateway == NodeId::Gateway(MemberId(0))

@@ -6,12 +6,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
+use curlew_archiver::{MemoryFiles, SegmentStore};
 use curlew_beacon::BeaconKeyCertificate;
 use curlew_ledger::Ledger;
 use curlew_ledger::server::{Archive, EntrySource, Host};
 use curlew_ledger::witness::WitnessInput;
 use curlew_messages::block::SignedResult;
 use curlew_messages::maintenance::Status;
+use curlew_messages::segment::CertifiedSegment;
 use curlew_messages::{Network, NodeId};
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
@@ -20,6 +22,8 @@ use parking_lot::{Mutex, RwLock};
 pub(crate) struct Chain {
     /// The result and the entries, by height from 1.
     blocks: Vec<(SignedResult, Vec<Bytes>)>,
+    /// The latest segment after each block that certified one, by height.
+    segments: BTreeMap<u64, CertifiedSegment>,
     pub policies: BTreeMap<u64, Bytes>,
     network: Arc<Network>,
     status: Status,
@@ -29,12 +33,20 @@ pub(crate) struct Chain {
 impl Chain {
     pub fn new(ledger: &Ledger, beacon_key: BeaconKeyCertificate) -> Self {
         let (network, status) = (ledger.network().clone(), ledger.get_status());
-        Self { blocks: Vec::new(), policies: BTreeMap::new(), network, status, beacon_key }
+        Self {
+            blocks: Vec::new(),
+            segments: BTreeMap::new(),
+            policies: BTreeMap::new(),
+            network,
+            status,
+            beacon_key,
+        }
     }
 
     /// Appends the block that `ledger` has just executed.
     pub fn append_block(&mut self, ledger: &Ledger, result: SignedResult, entries: Vec<Bytes>) {
         self.blocks.push((result, entries));
+        self.segments.extend(ledger.get_latest_segment());
         (self.network, self.status) = (ledger.network().clone(), ledger.get_status());
         if let Some((policy, content)) = ledger.policy() {
             self.policies.entry(policy.version).or_insert_with(|| content.clone());
@@ -54,6 +66,7 @@ pub(crate) struct HostOutput {
 pub(crate) struct SimulatedHost {
     chain: Arc<RwLock<Chain>>,
     height: AtomicU64,
+    segments: Arc<SegmentStore>,
     output: Mutex<HostOutput>,
 }
 
@@ -82,16 +95,38 @@ impl Executor {
 
 impl SimulatedHost {
     pub fn new(chain: Arc<RwLock<Chain>>, height: u64) -> Self {
-        Self { chain, height: height.into(), output: Mutex::default() }
+        Self {
+            chain,
+            height: height.into(),
+            segments: SegmentStore::new(Arc::<MemoryFiles>::default()),
+            output: Mutex::default(),
+        }
     }
 
     /// Raises the certified height to `height`, and returns whether it was lower.
     pub fn raise_height(&self, height: u64) -> bool {
-        self.height.fetch_max(height, Ordering::Relaxed) < height
+        let is_higher = self.height.fetch_max(height, Ordering::Relaxed) < height;
+        self.publish_latest_segment();
+        is_higher
+    }
+
+    /// Gives the host a node's `segments`. Until then, it serves the blocks below the floor too.
+    pub fn with_segments(self, segments: Arc<SegmentStore>) -> Self {
+        let host = Self { segments, ..self };
+        host.publish_latest_segment();
+        host
+    }
+
+    fn publish_latest_segment(&self) {
+        let chain = self.chain.read();
+        let latest = chain.segments.range(..=self.get_height()).next_back();
+        self.segments.set_latest_segment(latest.map(|(&height, &segment)| (height, segment)));
     }
 
     fn find_index(&self, height: u64) -> Option<usize> {
-        (1..=self.get_height()).contains(&height).then(|| height as usize - 1)
+        (1..=self.get_height())
+            .contains(&self.segments.check_floor(height)?)
+            .then(|| height as usize - 1)
     }
 }
 
@@ -125,6 +160,10 @@ impl Archive for SimulatedHost {
 
     async fn read_entries(&self, height: u64) -> Option<Vec<Bytes>> {
         Some(self.chain.read().blocks[self.find_index(height)?].1.clone())
+    }
+
+    fn segments(&self) -> &Arc<SegmentStore> {
+        &self.segments
     }
 
     fn read_policy(&self, version: u64) -> Option<Bytes> {

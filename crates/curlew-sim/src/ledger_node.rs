@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use curlew_archiver::{Archiver, SegmentStore};
 use curlew_ledger::server::{Archive, Server};
 use curlew_messages::NodeId;
 use curlew_messages::genesis::FirmId;
@@ -14,16 +15,23 @@ use crate::{FeedBehaviour, Simulation};
 /// The server of a running ledger node.
 pub(crate) struct ServerNode {
     pub server: Server<SimulatedHost>,
+    pub archiver: Archiver,
     executor: Executor,
 }
 
 impl Simulation {
     pub(crate) fn start_ledger_node(&mut self, firm: FirmId) {
         let height = self.get_served_height(firm, self.blocks().len() as u64);
-        let host = Arc::new(SimulatedHost::new(self.consensus.chain.clone(), height));
+        let segments = SegmentStore::new(self.get_segment_files(firm));
+        let host = SimulatedHost::new(self.consensus.chain.clone(), height);
+        let host = Arc::new(host.with_segments(segments.clone()));
         let keystore = self.fixture.get_keystore(NodeId::Ledger(firm));
         let server = Server::new(firm, keystore, self.consensus.replica.audiences().clone(), host);
-        let node = ServerNode { server, executor: Executor::default() };
+        let node = ServerNode {
+            server,
+            archiver: Archiver::new(firm, segments),
+            executor: Executor::default(),
+        };
         self.servers.insert(firm, node);
         self.start_scheduler(firm);
         self.start_witness(firm);
@@ -50,6 +58,9 @@ impl Simulation {
             return;
         }
         self.handle_server_input(firm, behaviour, &input);
+        if matches!(input, Input::BlockCertified(_)) {
+            self.advance_archiver(firm);
+        }
         let node = self.servers.get_mut(&firm).expect("only a running process gets input");
         let HostOutput { frames, entries, witness_entries, .. } =
             node.executor.run_tasks(node.server.host());

@@ -9,6 +9,7 @@
 
 mod acceptance_faults;
 mod announcements;
+mod archiver;
 mod auditor;
 mod client;
 mod config;
@@ -58,7 +59,7 @@ pub use job_liars::{JobBehaviour, JobLiar};
 pub use latency::{LatencyReport, Load};
 pub use maintenance::reconstruct;
 pub use paths::LinkConditions;
-pub use random_run::{run_replicated_seed, run_seed};
+pub use random_run::{run_pruned_seed, run_replicated_seed, run_seed};
 pub use requests::RequestHandle;
 pub use simulation::{RunResult, Simulation};
 pub use truth::BatchTruth;

@@ -12,7 +12,7 @@ use std::time::Instant;
 use std::{panic, thread};
 
 use clap::{Parser, Subcommand};
-use curlew_sim::{RunResult, run_replicated_seed, run_seed};
+use curlew_sim::{RunResult, run_pruned_seed, run_replicated_seed, run_seed};
 use tracing::level_filters::LevelFilter;
 
 use self::latency_command::{LatencyArguments, print_latency};
@@ -35,6 +35,9 @@ struct Arguments {
     /// Gives the first member 2 to 4 gateway processes, and adds faults of those.
     #[arg(long)]
     replicas: bool,
+    /// Prune blocks after 1 s
+    #[arg(long, conflicts_with = "replicas")]
+    pruning: bool,
     /// The number of threads.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
     thread_count: u16,
@@ -100,8 +103,13 @@ fn run_seeds(
         }
         let seed = arguments.first_seed.wrapping_add(index);
         CURRENT_SEED.set(seed);
-        let result =
-            if arguments.replicas { run_replicated_seed(seed) } else { run_seed(seed, None) };
+        let result = if arguments.pruning {
+            run_pruned_seed(seed)
+        } else if arguments.replicas {
+            run_replicated_seed(seed)
+        } else {
+            run_seed(seed, None)
+        };
         totals.lock().expect("no thread panics with the lock").add_result(&result);
         for violation in result.violations.iter().take(MAX_PRINTED_COUNT) {
             println!("seed {seed}: {violation}");

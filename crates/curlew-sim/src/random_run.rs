@@ -62,23 +62,30 @@ pub(crate) enum Action {
 
 /// Runs the simulation that `seed` determines. `planted_bug` is `None` except in tests of the checks.
 pub fn run_seed(seed: u64, planted_bug: Option<PlantedBug>) -> RunResult {
-    run_random_schedule(seed, planted_bug, 1)
+    run_random_schedule(seed, planted_bug, 1, None)
 }
 
 /// Like [`run_seed`], with 2 to 4 gateway processes for the first member, and further faults of those.
 pub fn run_replicated_seed(seed: u64) -> RunResult {
-    run_random_schedule(seed, None, 2 + (seed % 3) as usize)
+    run_random_schedule(seed, None, 2 + (seed % 3) as usize, None)
+}
+
+/// Like [`run_seed`], with a block retention of 1 s, and for every fourth seed 3 gateway processes.
+pub fn run_pruned_seed(seed: u64) -> RunResult {
+    run_random_schedule(seed, None, if seed % 4 == 3 { 3 } else { 1 }, Some(1000))
 }
 
 fn run_random_schedule(
     seed: u64,
     planted_bug: Option<PlantedBug>,
     replica_count: usize,
+    block_retention_ms: Option<u64>,
 ) -> RunResult {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     // The simulation draws its delays from stream 0.
     random.set_stream(1);
-    let mut config = Config { planted_bug, replica_count, ..draw_config(seed, &mut random) };
+    let mut config =
+        Config { planted_bug, replica_count, block_retention_ms, ..draw_config(seed, &mut random) };
     let mut acceptance_random = ChaCha8Rng::seed_from_u64(seed);
     acceptance_random.set_stream(4);
     if acceptance_random.random() {

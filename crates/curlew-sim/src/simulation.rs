@@ -49,6 +49,7 @@ pub struct Simulation {
     pub(crate) consensus: Consensus,
     /// The servers of the ledger nodes that are not down.
     pub(crate) servers: BTreeMap<FirmId, ServerNode>,
+    pub(crate) segment_files: BTreeMap<FirmId, std::sync::Arc<curlew_archiver::MemoryFiles>>,
     pub(crate) witnesses: Vec<WitnessNode>,
     /// The batches and proof roots that the double signers have signed.
     pub(crate) double_signed_roots: BTreeSet<(u64, Digest)>,
@@ -109,6 +110,7 @@ impl Simulation {
             ordering: Ordering::new(config.auditor_counts.len()),
             consensus: Consensus::new(&fixture, config.block_interval_growth_ms),
             servers: BTreeMap::new(),
+            segment_files: BTreeMap::new(),
             witnesses: network.firms().map(|_| WitnessNode::default()).collect(),
             double_signed_roots: BTreeSet::new(),
             auditors: extended.auditors().map(AuditorNode::new).collect(),
@@ -266,6 +268,7 @@ impl Simulation {
             self.request_listing(member, 0);
             self.check_random_certificate(member);
         }
+        self.check_segment_certificates();
         self.check_final_disks();
         self.check_privacy();
         self.check_totals();
@@ -434,7 +437,13 @@ impl Simulation {
             return;
         }
         let position = positions[self.scheduler.random.random_range(0..positions.len())];
-        if self.request_certificate(gateway, position).is_none() {
+        // A gateway that has started from a segment has no blocks to name for the earlier positions.
+        let coverage = self.get_index(gateway).get_coverage().expect("the index is valid");
+        let has_certificate = match position < coverage.get_first_position() {
+            true => self.create_segment_certificate(position).is_some(),
+            false => self.request_certificate(gateway, position).is_some(),
+        };
+        if !has_certificate {
             let description = format!("{gateway:?} has no certificate of position {position}");
             self.report_violation(Invariant::Quiescence, description);
         }

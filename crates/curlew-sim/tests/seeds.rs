@@ -119,3 +119,10 @@ test_planted_bugs! {
     dropped_fragments_are_detected: DroppedFragments => JustifiedBlame;
     ignored_reaudits_are_detected: IgnoredReaudits => JobsFinish;
 }
+
+#[test]
+fn seeds_with_pruning_keep_every_invariant() {
+    for seed in 0..8 {
+        assert_eq!(curlew_sim::run_pruned_seed(seed).violations, [], "seed {seed}");
+    }
+}

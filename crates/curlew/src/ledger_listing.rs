@@ -31,7 +31,7 @@ impl LedgerListing {
         (1..self.end_position).next_back()
     }
 
-    /// Returns the page at `from`, which is at least that of the previous call.
+    /// Returns the page at `from`.
     pub async fn read_page(&mut self, from: u64) -> anyhow::Result<VerdictPage> {
         let page = self.list_transactions(from, self.end_position).await?;
         let is_undecided = page.next == from && from < self.end_position;
@@ -46,10 +46,12 @@ impl LedgerListing {
         let VerdictPage { transactions: new, next } =
             self.list_transactions(from, u64::MAX).await?;
         let mut transactions = Vec::new();
-        for position in std::mem::take(&mut self.pending_positions) {
-            match self.reader.get_transaction(position)?.filter(|listed| !listed.is_pending()) {
-                Some(listed) => transactions.push(self.describe_transaction(listed)),
-                None => self.pending_positions.push(position),
+        for listed in
+            self.reader.get_transactions(std::mem::take(&mut self.pending_positions)).await?
+        {
+            match listed.is_pending() {
+                true => self.pending_positions.push(listed.position),
+                false => transactions.push(self.describe_transaction(listed)),
             }
         }
         let pending = new.iter().filter(|transaction| transaction.is_pending());
@@ -63,8 +65,7 @@ impl LedgerListing {
 
     async fn list_transactions(&mut self, from: u64, end: u64) -> anyhow::Result<VerdictPage> {
         let positions = from..from.saturating_add(MAX_PAGE_LENGTH as u64).min(end).max(from);
-        let retained_position = self.pending_positions.first().copied().unwrap_or(from);
-        let page = self.reader.list_transactions(positions, retained_position).await?;
+        let page = self.reader.list_transactions(positions).await?;
         let transactions = (page.transactions.into_iter())
             .filter(|listed| self.member.is_none_or(|member| member == listed.member))
             .map(|listed| self.describe_transaction(listed));

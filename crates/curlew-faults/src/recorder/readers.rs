@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use curlew_client::api::{VerdictPage, VerdictQuery, VerdictStreamQuery};
 use curlew_client::{Client, ClientError};
 use curlew_history::Event;
-use curlew_messages::certificate::{Certificate, Claims};
+use curlew_messages::certificate::{Claims, TransactionCertificate};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use rand::rngs::StdRng;
@@ -106,9 +106,9 @@ impl Recorder {
         position: u64,
     ) -> anyhow::Result<Claims> {
         let (start_ms, gateway) = (self.now_ms(), client.get_member().to_owned());
-        let certificate: Box<Certificate> = (client.get_certificate(position).await)
+        let certificate: TransactionCertificate = (client.get_certificate(position).await)
             .with_context(|| format!("{gateway} serves no certificate for position {position}"))?;
-        let claims = certificate.claims.clone();
+        let claims = certificate.claims().clone();
         self.add_record(start_ms, Event::Certificate { gateway, position, certificate });
         Ok(claims)
     }

@@ -17,9 +17,9 @@ fn create_header(index: u64, variant: u8) -> SegmentHeader {
     SegmentHeader {
         index,
         previous: None,
-        last_height: index + 1,
+        last_height: 200 * (index + 1),
         next_position: 1,
-        max_floor: Floor { height: index + 1, position: 1 },
+        max_floor: Floor { height: 200 * (index + 1), position: 1 },
         content_digest: digest,
         tree_root: BlobId { segment: index, index: 0, digest },
         accumulator_root: digest,
@@ -63,10 +63,12 @@ fn segments_are_certified_in_order_by_a_quorum_of_equal_reports() {
 fn floor_follows_certification_by_the_block_retention() {
     let mut harness = Harness::new();
     for index in 0..1000 {
-        harness.now.time_ms = 250 * index;
+        (harness.now.time_ms, harness.now.height) = (250 * index, 200 * (index + 1));
         let floor = harness.report(0..7, create_header(index, 0))[0].floor;
         let permitted_height = (index + 1).saturating_sub(256);
-        assert!((permitted_height.saturating_sub(3)..=permitted_height).contains(&floor.height));
+        assert!(
+            (permitted_height.saturating_sub(3)..=permitted_height).contains(&(floor.height / 200))
+        );
         assert!(harness.segments.pending_floors.len() as u64 <= FLOOR_STEP_COUNT);
     }
 }

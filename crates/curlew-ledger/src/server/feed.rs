@@ -9,6 +9,7 @@ use curlew_messages::evidence::extract_member_records;
 use curlew_messages::message::{FeedItem, Message, Subscription};
 
 use super::Host;
+use super::segments::create_pruned_reply;
 use crate::Audiences;
 
 /// Ends when `peer` disconnects or this node lacks a block; the peer then tries another node.
@@ -23,6 +24,10 @@ pub(super) async fn stream_blocks(
         .await?;
     for height in subscription.get_start_height(latest_height)..u64::MAX {
         let latest_height = host.wait_for_height(height).await?;
+        if height < host.segments().get_floor().height {
+            host.send_frame(peer, create_pruned_reply(&*host).await?);
+            return None;
+        }
         let omitted_count = match (peer, audiences.get_audience(height)) {
             (NodeId::Auditor(auditor), Some(audience)) => audience.count_omitted_blocks(auditor),
             _ => Some(0),

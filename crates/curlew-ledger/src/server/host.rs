@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use curlew_archiver::SegmentStore;
 use curlew_beacon::BeaconKeyCertificate;
 use curlew_messages::block::{BlockResult, SignedResult};
 use curlew_messages::codec::Stored;
@@ -30,7 +31,7 @@ pub trait Archive: Send + Sync {
     /// Returns `None` until key generation has finished, which precedes height 1.
     fn get_beacon_key(&self) -> Option<BeaconKeyCertificate>;
 
-    /// Returns `None` for a `height` that is not certified, or that this node lacks.
+    /// Returns `None` for a `height` that is not certified, is below the floor, or that this node lacks.
     fn read_signed_result(&self, height: u64) -> impl Future<Output = Option<SignedResult>> + Send;
 
     /// Like [`Self::read_signed_result`], and decodes the result.
@@ -38,8 +39,11 @@ pub trait Archive: Send + Sync {
         async move { BlockResult::from_stored(&self.read_signed_result(height).await?.result).ok() }
     }
 
-    /// Returns `None` for a `height` that is not certified, or that this node lacks.
+    /// Returns `None` for a `height` that is not certified, is below the floor, or that this node lacks.
     fn read_entries(&self, height: u64) -> impl Future<Output = Option<Vec<Bytes>>> + Send;
+
+    /// The node's segments.
+    fn segments(&self) -> &Arc<SegmentStore>;
 
     /// Returns the verified content of the policy `version`, if this node has it. Blocking.
     fn read_policy(&self, version: u64) -> Option<Bytes>;

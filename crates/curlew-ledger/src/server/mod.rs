@@ -12,6 +12,7 @@ mod host;
 mod maintenance_blocks;
 mod policy_history;
 mod replies;
+mod segments;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -58,6 +59,7 @@ pub struct Server<H> {
     /// By identity, so that a member gains nothing by running more processes.
     quotas: BTreeMap<NodeId, EntryQuota>,
     maintenance_blocks: MaintenanceBlocks,
+    proof_lock: segments::ProofLock,
     audiences: Audiences,
     heartbeats: HeartbeatMonitor,
     confirmed_height: u64,
@@ -84,6 +86,7 @@ impl<H: Host> Server<H> {
             peers,
             quotas,
             maintenance_blocks,
+            proof_lock: Arc::default(),
             announcements,
         }
     }
@@ -115,6 +118,10 @@ impl<H: Host> Server<H> {
                 let NodeId::Auditor(auditor) = peer else { return };
                 self.heartbeats.handle_heartbeat(now_ms, auditor, height);
                 self.report_liveness(now_ms);
+            }
+            Message::Endorsement(index, endorsement) => {
+                let NodeId::Auditor(auditor) = peer else { return };
+                self.host.segments().add_endorsement(auditor, index, endorsement);
             }
             request => self.handle_request(peer, request),
         }
@@ -212,8 +219,7 @@ impl<H: Host> Server<H> {
             Message::GetMaintenanceBlocks { after_height } => {
                 let blocks = self.maintenance_blocks.clone();
                 self.spawn_reply(peer, async move {
-                    let heights = blocks.list_heights(&*host, after_height).await?;
-                    let results = replies::read_signed_results(&*host, heights).await;
+                    let results = blocks.read_blocks(&*host, after_height).await?;
                     Some(Message::MaintenanceBlocks(results).to_frame())
                 });
             }
@@ -224,6 +230,13 @@ impl<H: Host> Server<H> {
             }),
             Message::GetReauditVotes(request) => {
                 self.spawn_reply(peer, replies::collect_reaudit_votes(host, request));
+            }
+            Message::SegmentRequest { request_id, request } => {
+                let proof_lock = self.proof_lock.clone();
+                self.spawn_reply(
+                    peer,
+                    segments::answer_request(host, proof_lock, request_id, request),
+                );
             }
             Message::GetLeaves { request_id, heights } => {
                 self.spawn_reply(peer, replies::collect_leaves(host, request_id, heights));

@@ -1,4 +1,4 @@
-//! Reads past policies out of the archive's headers and entries.
+//! Reads past policies out of segments, or out of the archive's headers and entries.
 
 use bytes::Bytes;
 use curlew_messages::Network;
@@ -6,7 +6,7 @@ use curlew_messages::block::{Header, PolicyId};
 use curlew_messages::policy_upload::{ChunkLocation, UploadSearch, decode_chunk};
 use curlew_rules::Policy;
 
-use super::Archive;
+use super::Host;
 
 /// The reason that a policy cannot be read from the archive.
 #[derive(Debug, thiserror::Error)]
@@ -27,14 +27,22 @@ pub enum RecoveryError {
 /// Reads past policies from an archive.
 pub struct PolicyHistory<'a, A>(pub &'a A);
 
-impl<A: Archive> PolicyHistory<'_, A> {
-    /// Returns the first height whose header names `version`, and the policy's id. Returns `None`
-    /// for a version that was replaced within its first block: nothing refers to it.
+impl<A: Host> PolicyHistory<'_, A> {
+    /// Returns the first height whose header names `version`, and the policy's id. The height is 0 if
+    /// a segment has the policy. Returns `None` for a version that was replaced within its first block.
     pub async fn find_activation(
         &self,
         version: u64,
     ) -> Result<Option<(u64, PolicyId)>, RecoveryError> {
+        let segments = self.0.segments().clone();
+        let stored = A::run_blocking(move || segments.find_policy(version)).await;
+        if let Some(policy) = stored.and_then(Result::ok).ok_or(RecoveryError::BlockUnavailable)? {
+            return Ok((policy.version == version).then_some((0, policy)));
+        }
         let height = self.find_first_height(version).await?;
+        if height <= self.0.segments().get_floor().height {
+            return Err(RecoveryError::BlockUnavailable);
+        }
         let policy = self.read_header(height).await?.policy;
         Ok(policy.filter(|policy| policy.version == version).map(|policy| (height, policy)))
     }
@@ -66,6 +74,11 @@ impl<A: Archive> PolicyHistory<'_, A> {
     }
 
     async fn find_upload(&self, height: u64, policy: PolicyId) -> Result<Vec<u8>, RecoveryError> {
+        if height == 0 {
+            let segments = self.0.segments().clone();
+            let content = A::run_blocking(move || segments.read_policy(policy.version)).await;
+            return content.flatten().map(Vec::from).ok_or(RecoveryError::BlockUnavailable);
+        }
         // The ledger takes uploads only for the version after the one in force.
         let lowest_height = self.find_first_height(policy.version - 1).await?;
         let mut search = UploadSearch::new(policy);
@@ -87,7 +100,7 @@ impl<A: Archive> PolicyHistory<'_, A> {
 
     /// Bisects the headers for the first that has at least `version`. Versions never decrease.
     async fn find_first_height(&self, version: u64) -> Result<u64, RecoveryError> {
-        let mut heights = 1..self.0.get_height() + 1;
+        let mut heights = self.0.segments().get_floor().height.max(1)..self.0.get_height() + 1;
         while !heights.is_empty() {
             let middle = heights.start.midpoint(heights.end);
             match self.read_header(middle).await?.policy.map_or(0, |it| it.version) >= version {

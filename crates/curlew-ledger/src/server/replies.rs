@@ -60,13 +60,18 @@ async fn load_block(archive: &impl Archive, height: u64) -> Option<(CertifiedBlo
     Some((CertifiedBlock::new(result, signed.signature), archive.read_entries(height).await?))
 }
 
-pub(super) async fn collect_reaudit_votes(
-    archive: Arc<impl Archive>,
+pub(super) async fn collect_reaudit_votes<H: Host>(
+    host: Arc<H>,
     request: VoteRequest,
 ) -> Option<Bytes> {
     let mut votes = Vec::new();
     for &height in request.heights.iter().take(VoteRequest::MAX_VOTE_COUNT) {
-        votes.extend(request.extract_votes(&archive.read_entries(height).await?));
+        let segments = host.segments().clone();
+        let entries = match host.read_entries(height).await {
+            Some(entries) => entries,
+            None => H::run_blocking(move || segments.read_reaudit_votes(height)).await??,
+        };
+        votes.extend(request.extract_votes(&entries));
         votes.truncate(VoteRequest::MAX_VOTE_COUNT);
     }
     Some(Message::ReauditVotes { request_id: request.request_id, votes }.to_frame())

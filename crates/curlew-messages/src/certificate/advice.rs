@@ -8,7 +8,7 @@ use curlew_proof::{CompiledPolicy, Opening};
 use curlew_rules::{MemberId, Outcome, Payment};
 use serde::{Deserialize, Serialize};
 
-use super::Certificate;
+use super::{Claims, TransactionCertificate};
 use crate::block::{Batch, BlockResult, Event, SignedResult};
 use crate::codec::Stored;
 use crate::entry::hash_leaf;
@@ -54,17 +54,10 @@ pub struct AdvisedTransaction {
 
 impl AdvisedTransaction {
     /// Returns the transaction of `certificate`, which the caller has verified.
-    pub fn from_certificate(certificate: &Certificate) -> Self {
-        let Certificate { claims, proof, .. } = certificate;
-        let Event::Ordered(batch) = &proof.inclusion.ordering.event else {
-            unreachable!("a verified certificate has an `Ordered` event");
-        };
-        Self {
-            position: claims.position,
-            member: batch.member,
-            policy_version: claims.policy_version,
-            leaf: hash_leaf(proof.inclusion.terms, proof.inclusion.commitment),
-        }
+    pub fn from_certificate(certificate: &TransactionCertificate) -> Self {
+        let Claims { position, policy_version, .. } = *certificate.claims();
+        let (member, terms, commitment) = certificate.get_commitment();
+        Self { position, member, policy_version, leaf: hash_leaf(terms, commitment) }
     }
 
     /// Checks that `payment` and `opening` give the commitment under its `policy`. All 7 share hashes

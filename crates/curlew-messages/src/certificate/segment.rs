@@ -141,19 +141,19 @@ impl From<Certificate> for TransactionCertificate {
     }
 }
 
-impl TransactionCertificate {
-    /// Decodes `document` in the format that its version names. It reads the document twice.
-    pub fn decode<'de, D: serde::Deserializer<'de> + Copy>(document: D) -> Result<Self, D::Error> {
-        #[derive(Deserialize)]
-        struct Format {
-            version: u32,
+/// The version selects the format, so an error names the field that is wrong.
+impl<'de> Deserialize<'de> for TransactionCertificate {
+    fn deserialize<D: serde::Deserializer<'de>>(source: D) -> Result<Self, D::Error> {
+        let document = serde_json::Value::deserialize(source)?;
+        match document["version"] == SEGMENT_CERTIFICATE_VERSION {
+            true => serde_json::from_value(document).map(Self::FromSegment),
+            false => serde_json::from_value(document).map(Self::FromBlocks),
         }
-        match Format::deserialize(document)?.version {
-            SEGMENT_CERTIFICATE_VERSION => Box::deserialize(document).map(Self::FromSegment),
-            _ => Box::deserialize(document).map(Self::FromBlocks),
-        }
+        .map_err(serde::de::Error::custom)
     }
+}
 
+impl TransactionCertificate {
     /// Checks that the proof shows exactly the claims, as [`Certificate::verify`] does.
     pub fn verify(&self, genesis: &Genesis) -> Result<&Claims, CertificateError> {
         match self {

@@ -18,8 +18,6 @@ use crate::process::{Clock, Identity};
 /// The most inputs handled before the tasks are polled. It exceeds the fragments of a round of jobs,
 /// so that no timeout expires while the awaited fragment is queued.
 const MAX_INPUTS_PER_ROUND: usize = 1 << 16;
-/// The thread's nice value. It leaves a job about a quarter of a processor that the main path wants.
-const NICE_VALUE: i32 = 5;
 
 type Outputs = io::Result<Vec<JobRunnerOutput>>;
 
@@ -54,9 +52,7 @@ impl JobThread {
         let inputs = JobInputSender { queue: Arc::default(), wakeups: wakeup_sender };
         let (queue, Identity { network, keystore, .. }) = (inputs.queue.clone(), identity.clone());
         thread::Builder::new().name("maintenance".into()).spawn(move || {
-            // Linux keeps a nice value for each thread.
-            #[cfg(target_os = "linux")]
-            let _ = rustix::process::nice(NICE_VALUE);
+            crate::process::lower_thread_priority();
             let job_runner = JobRunner::new(network, id, keystore, vault, Secret::generate());
             if let Err(error) = run_job_runner(job_runner, &queue, &wakeups, &output_sender) {
                 let _ = output_sender.send(Err(error));

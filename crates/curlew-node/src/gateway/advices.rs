@@ -10,8 +10,8 @@ use std::time::Duration;
 use curlew_api::PaymentState;
 use curlew_gateway::{AdviceCommand, Presentation, Request, Response};
 use curlew_http::{AdviceProof, BackendError, GatewayBackend, NewPayment, VerifiedAdvice};
-use curlew_indexer::index::BatchRecord;
-use curlew_messages::certificate::Certificate;
+use curlew_indexer::index::Index;
+use curlew_messages::certificate::TransactionCertificate;
 use curlew_messages::certificate::advice::{AdviceError, AdvisedTransaction};
 use curlew_proof::Opening;
 use curlew_rules::{Outcome, Payment};
@@ -53,8 +53,12 @@ pub(super) async fn create_advice(
         .ok_or(BackendError::Conflict { index: 0 })?;
     wait_for_verdict(backend, position).await?;
     let certificate = get_certificate(backend, position).await?;
-    let policy = backend.policies.load_policy(certificate.claims.policy_version).await?;
-    let commitment = certificate.proof.inclusion.commitment;
+    // Once the verdict has left the receiver's index, only the certificate shows that it is recorded.
+    if certificate.claims().provisional {
+        return Err(BackendError::VerdictPending);
+    }
+    let policy = backend.policies.load_policy(certificate.claims().policy_version).await?;
+    let (.., commitment) = certificate.get_commitment();
     let opening = (tagged.create_opening(
         &backend.identity.network,
         &backend.keys,
@@ -80,17 +84,7 @@ pub(super) async fn verify_advice(
         Some(certificate) => Some(verify_certificate(backend, position, certificate).await?),
         None => None,
     };
-    // The verdict is the one in the gateway's own copy of the ledger, so it is final even if the
-    // certificate is provisional.
-    let (batch, outcome) = wait_for_verdict(backend, position).await?;
-    let transaction = match certified {
-        Some(transaction) => transaction,
-        None => {
-            let leaf = backend.commitments.read_leaf(&batch, position).await?;
-            let BatchRecord { member, policy_version, .. } = batch;
-            AdvisedTransaction { position, member, policy_version, leaf }
-        }
-    };
+    let (transaction, outcome) = find_transaction(backend, position, certified).await?;
     let policy = backend.policies.load_policy(transaction.policy_version).await?;
     (Opening::from_bytes(&opening).ok_or(AdviceError::NotOpened(position)))
         .and_then(|opening| transaction.check_opening(&policy, &payment, &opening))
@@ -132,44 +126,61 @@ pub(super) async fn write_advice_log(
     }
 }
 
+/// Returns what the ledger ordered at `position`, and the verdict that it recorded.
+async fn find_transaction(
+    backend: &Backend,
+    position: u64,
+    certificate: Option<TransactionCertificate>,
+) -> Result<(AdvisedTransaction, Outcome), BackendError> {
+    let is_indexed =
+        position >= backend.read_index(Index::get_coverage).await?.get_first_position();
+    // The verdict in the gateway's own copy of the ledger is final even if the certificate is not.
+    let indexed = if is_indexed { Some(wait_for_verdict(backend, position).await?) } else { None };
+    let final_claims = certificate.as_ref().map(|it| it.claims()).filter(|it| !it.provisional);
+    match (&certificate, indexed.or(final_claims.map(|claims| claims.get_outcome()))) {
+        (Some(certificate), Some(outcome)) => {
+            Ok((AdvisedTransaction::from_certificate(certificate), outcome))
+        }
+        _ => backend.commitments.read_transaction(position).await,
+    }
+}
+
 async fn verify_certificate(
     backend: &Backend,
     position: u64,
     document: serde_json::Value,
-) -> Result<AdvisedTransaction, BackendError> {
+) -> Result<TransactionCertificate, BackendError> {
     let (network, beacon_key) = backend.get_beacon_key().await?;
     let verify = move || {
         // The parser's message could repeat a value of the request.
-        let certificate: Certificate = serde_json::from_value(document)
+        let certificate: TransactionCertificate = serde_json::from_value(document)
             .map_err(|_| "it is not the certificate of a transaction".to_owned())?;
         // Retired ledger keys of the genesis can attest another beacon key.
-        if certificate.proof.beacon_key.key != beacon_key.key {
+        if certificate.beacon_key().key != beacon_key.key {
             return Err("its beacon key is not the ledger's".to_owned());
         }
         let actual = certificate.verify(network.genesis()).map_err(|it| it.to_string())?.position;
         if actual != position {
             return Err(format!("its position is {actual}, expected {position}"));
         }
-        Ok(AdvisedTransaction::from_certificate(&certificate))
+        Ok(certificate)
     };
     run_blocking(move || Ok(verify())).await?.map_err(|reason| {
         BackendError::Mismatch(format!("the advice's certificate is invalid: {reason}"))
     })
 }
 
-/// Returns the batch and the verdict of `position` once the index has them.
-async fn wait_for_verdict(
-    backend: &Backend,
-    position: u64,
-) -> Result<(BatchRecord, Outcome), BackendError> {
+/// Returns the verdict of `position` once the index has them.
+async fn wait_for_verdict(backend: &Backend, position: u64) -> Result<Outcome, BackendError> {
     let (mut changes, deadline) = (backend.watch_changes(), Instant::now() + ADVICE_TIMEOUT);
+    let read_batch = || backend.read_index(move |index| index.get_batch(position));
     loop {
-        let batch = backend.read_index(move |index| index.get_batch(position)).await?;
+        let batch = read_batch().await?;
         let is_undecided =
             batch.is_some_and(|batch| batch.get_state(position) == PaymentState::Pending);
-        let error = match backend.find_accepted(position).await? {
+        let error = match backend.find_accepted(position, read_batch()).await? {
             Some((batch, index)) => match batch.verdicts.get(index) {
-                Some(outcome) => return Ok((batch, outcome)),
+                Some(outcome) => return Ok(outcome),
                 None if batch.written_off.contains(index) => return Err(BackendError::WrittenOff),
                 None => BackendError::VerdictPending,
             },

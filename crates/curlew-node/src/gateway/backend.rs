@@ -16,7 +16,7 @@ use curlew_http::{
     VerifiedAdvice,
 };
 use curlew_indexer::day_reports;
-use curlew_indexer::holder_reports::{count_holders, get_holders};
+use curlew_indexer::holder_reports::get_holders;
 use curlew_indexer::index::{BatchRecord, Index};
 use curlew_indexer::listing::read_page;
 use curlew_ledger_client::LedgerClient;
@@ -47,6 +47,7 @@ pub(super) struct Backend {
     pub(super) driver: DriverHandle,
     pub(super) index: Index,
     pub(super) ledger: Arc<LedgerClient>,
+    pub(super) segments: Arc<super::history::Segments>,
     pub(super) overview_caches: OverviewCaches,
     pub(super) policies: Arc<PolicyArchive>,
     pub(super) commitments: Arc<CommitmentCopy>,
@@ -63,6 +64,9 @@ pub(super) async fn run_blocking<T: Send + 'static>(
     result.map_err(|error| {
         if curlew_lsm::is_corruption(&error) {
             return create_unavailable_error("the gateway has found a corrupt file and restarts");
+        }
+        if error.kind() == curlew_ledger_client::RemoteBlobs::UNAVAILABLE {
+            return BackendError::Unavailable(error.to_string());
         }
         BackendError::Internal(format!("cannot access the gateway's disk: {error}"))
     })
@@ -90,11 +94,14 @@ impl Backend {
     async fn read_day<T: Send + 'static>(
         &self,
         date: SettlementDate,
-        function: impl FnOnce(&Index) -> io::Result<T> + Send + 'static,
+        function: impl Fn(&Index) -> io::Result<T> + Send + 'static,
     ) -> Result<T, BackendError> {
         let has_complete_index = *self.driver.has_complete_index.borrow();
-        let value = self.read_index(move |index| {
-            let is_current = has_complete_index || index.get_day(date)?.0 == DayStatus::Closed;
+        let value = self.read_history(move |index, _| {
+            // An import writes the calendar before the verdicts.
+            let is_current = has_complete_index
+                || index.get_day(date)?.0 == DayStatus::Closed
+                    && !index.get_coverage()?.is_importing;
             is_current.then(|| function(index)).transpose()
         });
         value.await?.ok_or_else(|| create_unavailable_error(INCOMPLETE_INDEX_REASON))
@@ -122,13 +129,14 @@ impl Backend {
         TaggedPayment::new(&self.identity.network, &self.keys, &payment_id, payment)
     }
 
-    /// Returns the batch of an accepted payment and its index there.
+    /// Returns the batch of an accepted payment, which `read_batch` reads, and its index there.
     pub(super) async fn find_accepted(
         &self,
         position: u64,
+        read_batch: impl Future<Output = Result<Option<BatchRecord>, BackendError>>,
     ) -> Result<Option<(BatchRecord, usize)>, BackendError> {
         let (recovery, readiness) = (self.driver.get_recovery(), self.get_policy());
-        let batch = self.read_index(move |index| index.get_batch(position)).await?;
+        let batch = read_batch.await?;
         let located = batch.map(|batch| ((position - batch.first_position) as usize, batch));
         match located.filter(|(index, batch)| (batch.accepted - batch.statements).contains(*index))
         {
@@ -198,7 +206,7 @@ impl GatewayBackend for Backend {
 
     async fn list_transactions(&self, from: u64, limit: usize) -> Result<Page, BackendError> {
         let recovery = self.driver.get_recovery();
-        let page = self.read_index(move |index| read_page(index, from, limit)).await?;
+        let page = self.read_history(move |index, _| read_page(index, from, limit)).await?;
         // While the gateway catches up, its index can be ahead of the roster that it has published.
         let member_count = self.driver.get_network().member_count();
         if page.transactions.iter().any(|it| usize::from(it.member.0) >= member_count) {
@@ -328,11 +336,7 @@ impl GatewayBackend for Backend {
             auditor.ok_or_else(|| BackendError::Mismatch(format!("no auditor is named {name}")))
         });
         let lost = lost.collect::<Result<BTreeSet<_>, _>>()?;
-        let mut counts = BTreeMap::new();
-        self.read_index(move |index| {
-            count_holders(index, &network, &lost, 0..u64::MAX, &mut counts).map(|()| counts)
-        })
-        .await
+        self.read_holder_counts(network, lost).await
     }
 
     async fn get_holders(&self, position: u64) -> Result<TransactionHolders, BackendError> {
@@ -341,7 +345,7 @@ impl GatewayBackend for Backend {
             return Err(create_unavailable_error("the ledger has not recorded the holders yet"));
         }
         let network = self.driver.get_network();
-        let holders = self.read_index(move |index| get_holders(index, &network, position));
+        let holders = self.read_history(move |index, _| get_holders(index, &network, position));
         holders.await?.ok_or(BackendError::NotFound)
     }
 }

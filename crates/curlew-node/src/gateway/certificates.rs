@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use curlew_api::{PaymentState, Wait};
 use curlew_http::{BackendError, GatewayBackend};
-use curlew_messages::certificate::Certificate;
+use curlew_indexer::index::Index;
+use curlew_messages::certificate::TransactionCertificate;
 use curlew_messages::evidence::Evidence;
 
 use super::backend::{Backend, create_unavailable_error};
@@ -18,22 +19,25 @@ const RECORDING_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) async fn get_certificate(
     backend: &Backend,
     position: u64,
-) -> Result<Certificate, BackendError> {
+) -> Result<TransactionCertificate, BackendError> {
     // The client may have the position from another of the member's processes.
-    if backend.read_index(move |index| index.get_batch(position)).await?.is_none() {
+    if backend.find_batch(position).await?.is_none() {
         backend.synchronize_states().await?;
     }
     let mut wait = IndexWait::start(&backend.driver.change_time, RECORDING_TIMEOUT);
     loop {
         // The sender's gateway has a verdict before the ledger, and so before this one.
-        let batch = backend.read_index(move |index| index.get_batch(position)).await?;
+        let batch = backend.find_batch(position).await?;
         let state = batch.map(|batch| batch.get_state(position));
         let is_open = state.is_some_and(|state| !state.satisfies(Wait::Verdict));
         if is_open && wait.wait_for_change().await {
             continue;
         }
         let (local, beacon_key) = backend.collect_local_evidence(position).await?;
-        let (batch, index) = backend.find_accepted(position).await?.ok_or(match state {
+        let (batch, index) = backend
+            .find_accepted(position, backend.find_batch(position))
+            .await?
+            .ok_or(match state {
             Some(PaymentState::Pending) => BackendError::VerdictPending,
             _ => BackendError::NotFound,
         })?;
@@ -53,10 +57,19 @@ pub(super) async fn get_certificate(
                 .filter(|certificate| is_unrecorded || !certificate.claims.provisional)
         };
         if let Some(certificate) = assemble(Evidence::default()) {
-            return Ok(certificate);
+            return Ok(certificate.into());
         }
-        let fetched =
-            backend.ledger.fetch_evidence(batch.first_position, index, &batch.heights, assemble);
+        let (network, floor) = (
+            backend.driver.get_network(),
+            backend.read_index(Index::get_coverage).await?.get_floor(),
+        );
+        let fetched = backend.ledger.fetch_certificate(
+            &network,
+            &beacon_key,
+            (&batch, position),
+            floor,
+            assemble,
+        );
         return (fetched.await)
             .ok_or_else(|| create_unavailable_error("no ledger node supplied the signatures"));
     }

@@ -7,21 +7,31 @@ use std::path::Path;
 use std::{fs, io};
 
 use curlew_crypto::Digest;
-use curlew_indexer::index::{KeyValueStore, Row, Table};
-use curlew_lsm::Store;
+use curlew_indexer::Coverage;
+use curlew_indexer::index::{KeyValueStore, Row, Scan, Table};
+use curlew_lsm::{MergeFilter, Store};
+use curlew_messages::codec::Stored;
+use curlew_rules::MemberId;
 use tracing::warn;
 
 pub(super) struct IndexStore(pub(super) Store);
 
 impl IndexStore {
-    /// Opens the index, without the files from the first missing or corrupt one on.
-    pub(super) fn open(directory: &Path, origin: Digest) -> io::Result<Self> {
-        let (store, unusable_paths) = Store::open(vec![directory.into()], origin)?;
+    /// Opens the index of `member`, without the files from the first missing or corrupt one on.
+    pub(super) fn open(directory: &Path, origin: Digest, member: MemberId) -> io::Result<Self> {
+        let (mut store, unusable_paths) = Store::open(vec![directory.into()], origin)?;
         for path in unusable_paths {
             warn!(?path, "the file is corrupt or follows a gap; rebuilding it from the ledger");
             fs::remove_file(path)?;
         }
         remove_version_1_index(directory)?;
+        store.set_merge_filter(MergeFilter {
+            marker: (Table::Progress as u8, Coverage::KEY),
+            create_predicate: Box::new(move |value| {
+                let coverage = Coverage::from_stored(&value).unwrap_or_default();
+                Box::new(move |table, value| coverage.needs_row(member, table, value))
+            }),
+        });
         Ok(Self(store))
     }
 }
@@ -35,12 +45,12 @@ impl KeyValueStore for IndexStore {
         self.0.prefetch(table as u8, key)
     }
 
-    fn scan(
-        &self,
-        table: Table,
-        first_key: &[u8],
-    ) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
-        Box::new(self.0.scan(table as u8, first_key).map(|value| value.map(Vec::from)))
+    fn scan(&self, table: Table, first_key: &[u8]) -> Scan<'_> {
+        Box::new(
+            self.0
+                .scan_entries(table as u8, first_key)
+                .map(|entry| entry.map(|(key, value)| (key.into(), value.into()))),
+        )
     }
 
     fn write(&self, rows: Vec<Row>) -> io::Result<()> {

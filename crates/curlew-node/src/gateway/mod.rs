@@ -7,6 +7,7 @@ mod background_cache;
 mod certificates;
 mod commitment_copy;
 mod driver;
+mod history;
 pub(crate) mod holders;
 mod index_store;
 mod index_wait;
@@ -142,6 +143,7 @@ async fn serve_gateway(
     let has_complete_index = handle.has_complete_index.clone();
     let backend = Backend {
         ledger: driver.ledger.clone(),
+        segments: history::Segments::new(driver.ledger.clone()),
         overview_caches: Default::default(),
         policies: Arc::new(PolicyArchive::new(config.node.data_directory.join("policies"))),
         commitments: Arc::default(),

@@ -58,7 +58,7 @@ pub(super) async fn get_overview(
     });
     let (overview, network, summary) = overview.await?;
     let (violations, reaudit_failures) =
-        backend.read_index(move |index| read_violations(index, &network, &summary)).await?;
+        backend.read_history(move |index, _| read_violations(index, &network, &summary)).await?;
     Ok(Overview {
         violations,
         reaudit_failures,

@@ -4,18 +4,16 @@
 //! download, so no request shows when a received payment was ordered.
 
 use std::collections::VecDeque;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
 
 use bytes::Bytes;
 use curlew_disk::write_durably;
 use curlew_http::BackendError;
-use curlew_indexer::index::{BatchRecord, Index};
 use curlew_messages::block::PolicyId;
 use curlew_messages::codec::Stored;
-use curlew_messages::evidence::Evidence;
 use curlew_proof::CompiledPolicy;
 use curlew_rules::Policy;
 use serde::{Deserialize, Serialize};
@@ -115,8 +113,7 @@ pub(super) async fn maintain_archive(backend: Backend) -> Option<()> {
     let (mut unchecked_versions, mut next_version) = (Vec::new(), 1);
     let (mut scrub_time, mut retry_delay) = (Instant::now() + SCRUB_INTERVAL, MIN_RETRY_DELAY);
     loop {
-        let (version, policy) = readiness.wait_for(Result::is_ok).await.ok()?.clone().ok()?;
-        let current = PolicyId { version, digest: policy.digest() };
+        let (version, _) = readiness.wait_for(Result::is_ok).await.ok()?.clone().ok()?;
         if Instant::now() >= scrub_time {
             scrub_time = Instant::now() + SCRUB_INTERVAL;
             unchecked_versions = (1..next_version).collect();
@@ -126,7 +123,7 @@ pub(super) async fn maintain_archive(backend: Backend) -> Option<()> {
             (next_version, retry_delay) = (version + 1, MIN_RETRY_DELAY);
         }
         for version in std::mem::take(&mut unchecked_versions).into_iter().rev() {
-            if let Err(error) = archive_policy(&backend, version, current).await {
+            if let Err(error) = archive_policy(&backend, version).await {
                 warn!(version, %error, "cannot archive a policy");
                 unchecked_versions.insert(0, version);
             }
@@ -141,22 +138,13 @@ pub(super) async fn maintain_archive(backend: Backend) -> Option<()> {
 }
 
 /// Downloads policy `version`, unless its file is intact or no transaction can have it.
-async fn archive_policy(
-    backend: &Backend,
-    version: u64,
-    current: PolicyId,
-) -> Result<(), BackendError> {
+async fn archive_policy(backend: &Backend, version: u64) -> Result<(), BackendError> {
     let path = backend.policies.get_path(version);
     if run_blocking(move || Ok(read_policy(&path, version).is_some())).await? {
         return Ok(());
     }
-    let id = if version == current.version {
-        current
-    } else {
-        let batch = backend.read_index(move |index| find_batch(index, version)).await?;
-        let Some(batch) = batch else { return Ok(()) };
-        fetch_policy_id(backend, &batch).await?
-    };
+    let id = backend.read_index(move |index| index.find_policy(version)).await?;
+    let Some(id) = id.filter(|id| id.version == version) else { return Ok(()) };
     let verify = move |content: &[u8]| {
         let archived = ArchivedPolicy { id, content: Bytes::copy_from_slice(content) };
         archived.decode_policy().map(|_| archived)
@@ -167,32 +155,4 @@ async fn archive_policy(
     run_blocking(move || write_durably(&path, &archived.to_stored())).await?;
     backend.policies.writes.send_replace(());
     Ok(())
-}
-
-/// Returns a batch that was ordered with policy `version`. Versions ascend with positions.
-fn find_batch(index: &Index, version: u64) -> io::Result<Option<BatchRecord>> {
-    let mut positions = 0..u64::MAX;
-    while !positions.is_empty() {
-        let middle = positions.start.midpoint(positions.end);
-        match index.scan_batches(middle).next().transpose()? {
-            Some(batch) if batch.policy_version == version => return Ok(Some(batch)),
-            Some(batch) if batch.policy_version < version => {
-                positions.start = batch.positions().end
-            }
-            _ => positions.end = middle,
-        }
-    }
-    Ok(None)
-}
-
-/// Returns the certified digest of the policy that `batch` was ordered with.
-async fn fetch_policy_id(backend: &Backend, batch: &BatchRecord) -> Result<PolicyId, BackendError> {
-    let verifier = backend.get_beacon_verifier().await?;
-    let verify = |evidence: Evidence| {
-        let ordering = evidence.inclusion?.ordering;
-        ordering.verify(&verifier).ok()?;
-        ordering.header.policy.filter(|policy| policy.version == batch.policy_version)
-    };
-    (backend.ledger.fetch_evidence(batch.first_position, 0, &batch.heights[..1], verify).await)
-        .ok_or_else(|| create_unavailable_error("no ledger node supplied the policy's digest"))
 }

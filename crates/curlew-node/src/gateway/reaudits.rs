@@ -18,12 +18,12 @@ use super::backend::{Backend, INCOMPLETE_INDEX_REASON, create_unavailable_error}
 /// An incomplete index may lack verdicts that the gateway has served before.
 async fn read_complete_index<T: Send + 'static>(
     backend: &Backend,
-    function: impl FnOnce(&Index) -> io::Result<T> + Send + 'static,
+    function: impl Fn(&Index) -> io::Result<T> + Send + 'static,
 ) -> Result<T, BackendError> {
     if !*backend.driver.has_complete_index.borrow() {
         return Err(create_unavailable_error(INCOMPLETE_INDEX_REASON));
     }
-    backend.read_index(function).await
+    backend.read_history(move |index, _| function(index)).await
 }
 
 pub(super) async fn list_reaudits(backend: &Backend) -> Result<Vec<ReauditSummary>, BackendError> {

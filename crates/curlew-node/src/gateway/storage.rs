@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use curlew_crypto::Digest;
-use curlew_gateway::count_rotations;
+use curlew_gateway::{GatewayError, count_rotations};
 use curlew_indexer::index::Index;
 use curlew_messages::codec;
 use curlew_messages::entry::Tag;
@@ -77,6 +77,9 @@ pub(super) fn run_with_storage(
             Err(error) if !is_shut_down && is_corruption(&error) => {
                 warn!(error = format!("{error:#}"), "restarting without the corrupt file");
             }
+            Err(error) if matches!(error.downcast_ref(), Some(GatewayError::Pruned { .. })) => {
+                warn!(%error, "restarting from a segment");
+            }
             result => return result,
         }
     }
@@ -103,7 +106,7 @@ fn run_session(
 ) -> anyhow::Result<()> {
     let rotation_count = count_rotations(&identity.network, member, identity.keystore.public_key());
     let origin = derive_origin("gateway/index", identity);
-    let index_store = IndexStore::open(&config.node.data_directory.join("index"), origin);
+    let index_store = IndexStore::open(&config.node.data_directory.join("index"), origin, member);
     let index_store = Arc::new(index_store.context("cannot open the index")?);
     let advices = Arc::new(open_advice_log(config, identity, member)?);
     let storage = Storage {

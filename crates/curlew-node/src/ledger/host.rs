@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use curlew_archiver::SegmentStore;
 use curlew_beacon::BeaconKeyCertificate;
 use curlew_consensus::Handle;
 use curlew_ledger::server::{Archive, EntrySource, Host, Server};
@@ -21,6 +22,7 @@ pub(super) struct ProcessHost {
     pub(super) consensus: Handle,
     pub(super) endpoint: Endpoint<NodeId>,
     pub(super) policies: PolicyFiles,
+    pub(super) segments: Arc<SegmentStore>,
     pub(super) network: watch::Receiver<Arc<Network>>,
     pub(super) status: watch::Receiver<Status>,
     pub(super) witness_entries: mpsc::Sender<WitnessInput>,
@@ -74,12 +76,16 @@ impl Archive for ProcessHost {
     }
 
     async fn read_signed_result(&self, height: u64) -> Option<SignedResult> {
-        let certified = self.consensus.get_result(height).await?;
+        let certified = self.consensus.get_result(self.segments.check_floor(height)?).await?;
         Some(SignedResult { result: certified.result, signature: certified.signature })
     }
 
     async fn read_entries(&self, height: u64) -> Option<Vec<Bytes>> {
-        Some(self.consensus.get_block(height).await?.entries)
+        Some(self.consensus.get_block(self.segments.check_floor(height)?).await?.entries)
+    }
+
+    fn segments(&self) -> &Arc<SegmentStore> {
+        &self.segments
     }
 
     fn read_policy(&self, version: u64) -> Option<Bytes> {

@@ -3,6 +3,7 @@
 mod host;
 mod peers;
 mod policies;
+mod segments;
 mod upgrade;
 mod wall_clock;
 mod witness;
@@ -10,7 +11,9 @@ mod witness;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use bytes::Bytes;
+use curlew_archiver::SegmentStore;
 use curlew_beacon::BeaconShare;
 use curlew_consensus::{Execution, Handle, OrderedBlock, RestoreError, StateMachine};
 use curlew_crypto::Digest;
@@ -28,6 +31,7 @@ use tracing::info;
 use self::host::{ProcessHost, run_server};
 use self::peers::{configure_consensus, describe_peer};
 use self::policies::PolicyFiles;
+use self::segments::{SegmentDirectory, run_backfill, run_pruning, serve_peer, start_archiver};
 use self::wall_clock::attest_time;
 use self::witness::WitnessDriver;
 use crate::behaviour::Hooks;
@@ -56,8 +60,11 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
     consensus_config.min_block_interval = Duration::from_millis(config.block_interval_ms);
     Hooks::start(&identity, directory)?.configure_consensus(&mut consensus_config);
     let policies = PolicyFiles::new(directory.join("policies"));
-    let derived_data = policies.clone();
-    consensus_config.has_derived_data = Arc::new(move || derived_data.is_complete());
+    let segments = SegmentStore::new(Arc::new(SegmentDirectory(directory.join("segments"))));
+    let (derived, served) = ((policies.clone(), segments.clone()), segments.clone());
+    consensus_config.has_derived_data =
+        Arc::new(move || derived.0.is_complete() && derived.1.is_complete());
+    consensus_config.serve_peer = Arc::new(move |request| serve_peer(&served, &request));
     let replica = Replica::new(identity.network.clone(), config.block_interval_growth_ms);
     let (ledger, audiences) = (&replica.ledger, replica.audiences().clone());
     let (network_sender, network) = watch::channel(ledger.network().clone());
@@ -71,6 +78,7 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
         status: status_sender,
         network: network_sender,
         policies: policies.clone(),
+        segments: segments.clone(),
     };
     curlew_consensus::run(consensus_config, state_machine, |consensus| async move {
         let mut registry = Registry::default();
@@ -80,7 +88,7 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
         let encode_remainder = move || metrics_source.encode_metrics();
         let monitor =
             Monitor::start_with(config.node.monitoring_address, registry, encode_remainder).await?;
-        tokio::spawn(report_status(consensus.clone(), monitor));
+        tokio::spawn(report_status(consensus.clone(), segments.clone(), monitor));
         let roster = RosterUpdater::start(&identity, endpoint.clone(), &config.node.data_directory);
         tokio::spawn(roster.follow_ledger(network.clone()));
         let (witness_entries, entries) = mpsc::channel(witness::MAX_QUEUED_ENTRY_COUNT);
@@ -104,12 +112,16 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
             consensus,
             endpoint,
             policies: policies.clone(),
+            segments,
             network,
             status,
             witness_entries,
         };
         let host = Arc::new(host);
         tokio::spawn(policies.run_repair(host.clone()));
+        start_archiver(firm, keystore.clone(), host.clone())?;
+        tokio::spawn(run_pruning(host.clone()));
+        let backfill = run_backfill(host.clone());
         tokio::spawn(run_server(
             Server::new(firm, keystore, audiences, host),
             events,
@@ -117,12 +129,13 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
         ));
         tokio::select! {
             Err(error) = witness => Err(error),
+            Err(error) = backfill => Err(error).context("cannot store a segment"),
             result = wait_for_shutdown() => result,
         }
     })?
 }
 
-async fn report_status(consensus: Handle, mut monitor: Monitor) {
+async fn report_status(consensus: Handle, segments: Arc<SegmentStore>, mut monitor: Monitor) {
     let clock = Clock::start();
     loop {
         let status = consensus.get_status();
@@ -134,11 +147,28 @@ async fn report_status(consensus: Handle, mut monitor: Monitor) {
                 Err("the node is behind the other ledger nodes, or cannot reach them")
             }
             _ if !status.is_archive_complete => {
-                Err("the node has yet to restore past blocks or policies")
+                Err("the node has yet to restore past blocks, segments or policies")
             }
             _ => Ok(()),
         };
-        let samples = vec![Sample::from_height(status.height)];
+        let samples = vec![
+            Sample::from_height(status.height),
+            Sample::gauge(
+                "floor_height",
+                "First block that is not pruned",
+                segments.get_floor().height,
+            ),
+            Sample::gauge(
+                "segment_height",
+                "Last block of the certified segments",
+                segments.get_latest_segment().map_or(0, |(_, it)| it.header.last_height),
+            ),
+            Sample::gauge(
+                "missing_segments",
+                "Segments that the node has yet to download",
+                segments.count_missing_segments() as u64,
+            ),
+        ];
         monitor.refresh(clock.now_ms(), || NodeStatus { readiness, samples });
         tokio::time::sleep(STATUS_INTERVAL).await;
     }
@@ -151,16 +181,18 @@ struct ReplicaAdapter {
     views: watch::Sender<Arc<LedgerView>>,
     network: watch::Sender<Arc<Network>>,
     policies: PolicyFiles,
+    segments: Arc<SegmentStore>,
     announcements: watch::Sender<AnnouncementFrames>,
 }
 
 impl ReplicaAdapter {
-    /// Makes the roster and the policy in force available to the server.
+    /// Makes the roster, the policy in force and the latest segment available to the server.
     fn publish_state(&self) {
         // The file precedes the block's certificate, so a follower that sees the block finds it.
         if let Some((policy, content)) = self.replica.ledger.policy() {
             self.policies.set_latest_policy(policy, content);
         }
+        self.segments.set_latest_segment(self.replica.ledger.get_latest_segment());
         if self.network.borrow().roster_id() != self.replica.ledger.network().roster_id() {
             self.network.send_replace(self.replica.ledger.network().clone());
         }
@@ -208,6 +240,10 @@ impl StateMachine for ReplicaAdapter {
 
     fn get_min_block_interval(&self) -> Duration {
         self.replica.get_block_interval()
+    }
+
+    fn get_floor_height(&self) -> u64 {
+        self.segments.get_floor().height
     }
 
     fn snapshot(&self) -> Vec<u8> {

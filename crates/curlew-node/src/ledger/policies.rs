@@ -1,8 +1,8 @@
 //! The content of every policy version, one file each.
 //!
-//! The files are derived data. The archive has each policy's digest in the headers, and its
-//! content in the entries that uploaded it. A file that is missing or fails that digest is
-//! rebuilt from those entries, so whatever restores the archive restores the policies too.
+//! The files are derived data. A segment has each policy with its digest; until then, the archive has
+//! the digest in the headers and the content in the entries that uploaded it. A file that is missing
+//! or fails that digest is rebuilt from those, so whatever restores them restores the policies too.
 //!
 //! A file holds `Policy::encode`, which has its own format version.
 
@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use curlew_crypto::Digest;
 use curlew_disk::write_durably;
-use curlew_ledger::server::{Archive, PolicyHistory, RecoveryError};
+use curlew_ledger::server::{Host, PolicyHistory, RecoveryError};
 use curlew_messages::block::PolicyId;
 use curlew_rules::Policy;
 use parking_lot::Mutex;
@@ -73,7 +73,7 @@ impl PolicyFiles {
     }
 
     /// Keeps the files complete, without end.
-    pub(super) async fn run_repair(self, archive: Arc<impl Archive>) {
+    pub(super) async fn run_repair(self, archive: Arc<impl Host>) {
         loop {
             let scrub_at = Instant::now() + SCRUB_INTERVAL;
             // Another attempt before the next scrub would fail in the same way.
@@ -102,7 +102,7 @@ impl PolicyFiles {
         (1..=state.latest_version).filter(|version| !state.digests.contains_key(version)).collect()
     }
 
-    async fn repair_policy(&self, archive: &impl Archive, version: u64) -> anyhow::Result<()> {
+    async fn repair_policy(&self, archive: &impl Host, version: u64) -> anyhow::Result<()> {
         let history = PolicyHistory(archive);
         let Some((height, policy)) = history.find_activation(version).await? else {
             self.state.lock().digests.insert(version, None);

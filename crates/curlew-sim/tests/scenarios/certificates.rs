@@ -169,7 +169,7 @@ impl ReceivedAdvice {
 fn prepare_advice(simulation: &mut Simulation, payment: usize) -> ReceivedAdvice {
     let position = wait_for_state(simulation, payment, Wait::Verdict).get_position().unwrap();
     let certificate = simulation.request_certificate(MEMBER, position).unwrap();
-    let transaction = AdvisedTransaction::from_certificate(&certificate);
+    let transaction = AdvisedTransaction::from_certificate(&certificate.clone().into());
     let policy = CompiledPolicy::new(Arc::new(simulation.policies()[0].clone()));
     let (batch, tagged) = (&simulation.batches()[&position].batch, simulation.get_payment(payment));
     let keys = simulation.fixture().get_member_keys(MEMBER);
@@ -256,7 +256,7 @@ fn leaves_of_a_block_verify_only_unaltered_and_at_their_positions() {
     let signed = SignedResult { result, signature: ordering.signature };
     let genuine = BlockLeaves::extract(signed, &block.entries).unwrap();
     let AdvisedTransaction { position, leaf, .. } =
-        AdvisedTransaction::from_certificate(&certificate);
+        AdvisedTransaction::from_certificate(&certificate.clone().into());
     assert_eq!(genuine.verify(&verifier, position).unwrap()[0], leaf);
     assert_eq!(
         [0, ordering.header.next_position].map(|at| genuine.verify(&verifier, at)),

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use curlew_api::{Verdicts, Wait};
 use curlew_gateway::{Gateway, GatewayError};
-use curlew_indexer::index::{Index, KeyValueStore, Row, Table};
+use curlew_indexer::index::{Index, KeyValueStore, Row, Scan, Table};
 use curlew_indexer::memory_store::MemoryStore;
 use curlew_messages::entry::{Entry, EntryBody, Tag};
 use curlew_messages::genesis::AuditorId;
@@ -116,7 +116,7 @@ impl KeyValueStore for StalledStore {
         self.rows.get(table, key)
     }
 
-    fn scan(&self, table: Table, key: &[u8]) -> Box<dyn Iterator<Item = io::Result<Vec<u8>>> + '_> {
+    fn scan(&self, table: Table, key: &[u8]) -> Scan<'_> {
         self.rows.scan(table, key)
     }
 

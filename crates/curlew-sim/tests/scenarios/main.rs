@@ -22,6 +22,7 @@ mod liveness;
 mod membership;
 mod policy_approvals;
 mod policy_recovery;
+mod pruning;
 mod replicas;
 mod restarts;
 mod roster;

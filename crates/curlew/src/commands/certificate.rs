@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use clap::Args;
 use curlew_client::api::{ProblemKind, ReauditCertificateQuery, ReauditRule, VerdictQuery};
-use curlew_messages::certificate::{Certificate, CertificateError, Claims};
+use curlew_messages::certificate::{CertificateError, Claims, TransactionCertificate};
 use curlew_messages::maintenance::checkpoint::DailyCertificate;
 use curlew_messages::maintenance::reaudit::ReauditCertificate;
 use curlew_node::config::load_genesis;
@@ -65,7 +65,7 @@ pub async fn run_export(arguments: ExportArguments, format: Format) -> anyhow::R
             Source::Gateways(gateways) => fetch_certificate(&gateways, position).await?,
             Source::Ledger(reader) => assemble_certificate(*reader, position).await?,
         };
-        warn_if_provisional(&certificate.claims);
+        warn_if_provisional(certificate.claims());
         return Ok(print_object(format, &certificate)?);
     };
     let query = ReauditCertificateQuery { rule, policy_version, position };
@@ -81,7 +81,10 @@ pub async fn run_export(arguments: ExportArguments, format: Format) -> anyhow::R
 }
 
 /// Returns the certificate of the transaction at `position`, without verifying it.
-pub async fn fetch_certificate(gateways: &Gateways, position: u64) -> anyhow::Result<Certificate> {
+pub async fn fetch_certificate(
+    gateways: &Gateways,
+    position: u64,
+) -> anyhow::Result<TransactionCertificate> {
     let reader = gateways.select_reader().await?;
     // The sender's gateway has the votes even while the ledger is stalled.
     let query = VerdictQuery { from: position, limit: Some(1), member: None };
@@ -116,11 +119,11 @@ pub async fn fetch_certificate(gateways: &Gateways, position: u64) -> anyhow::Re
     }
 }
 
-/// Returns the verified certificate of the transaction at `position`, from the ledger's blocks.
+/// Returns the verified certificate of the transaction at `position`, from the ledger nodes.
 async fn assemble_certificate(
     mut reader: LedgerReader,
     position: u64,
-) -> anyhow::Result<Certificate> {
+) -> anyhow::Result<TransactionCertificate> {
     let deadline = Instant::now() + PENDING_TIMEOUT;
     loop {
         if let Some(certificate) = reader.get_certificate(position).await? {
@@ -143,7 +146,7 @@ pub fn run_verify(arguments: &VerifyArguments, format: Format) -> anyhow::Result
         let certificate: ReauditCertificate = parse_document(&text, path, "certificate")?;
         return print_verification(path, format, certificate.verify(&genesis));
     }
-    let certificate: Certificate = parse_document(&text, path, "certificate")?;
+    let certificate: TransactionCertificate = parse_document(&text, path, "certificate")?;
     let result = certificate.verify(&genesis);
     if let Ok(claims) = result {
         ensure!(!(claims.provisional && arguments.require_final), describe_provisional(claims));

@@ -8,7 +8,6 @@ use curlew_operator::ledger_reader::LedgerReader;
 use super::arguments::{Source, TargetArguments};
 use crate::cluster::Role;
 use crate::output::{Format, print_object};
-use crate::progress;
 
 #[derive(Args)]
 pub struct HolderArguments {
@@ -64,10 +63,5 @@ async fn count_holders(
         reader.network().find_auditor(name).with_context(|| format!("no auditor is named {name}"))
     };
     let lost = unavailable.iter().map(find_auditor).collect::<anyhow::Result<_>>()?;
-    let bar = progress::create_estimating_bar("reading the ledger");
-    let counts = reader.count_holders(&lost, |read_count, position_count| {
-        bar.set_length(position_count);
-        bar.set_position(read_count);
-    });
-    Ok(HolderCounts { transactions_by_live_holder_count: counts.await? })
+    Ok(HolderCounts { transactions_by_live_holder_count: reader.count_holders(lost).await? })
 }

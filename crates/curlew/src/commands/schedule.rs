@@ -14,7 +14,7 @@ const DAY_MS: u64 = 24 * 60 * MINUTE_MS;
 
 #[derive(Subcommand)]
 pub enum ScheduleCommand {
-    /// Change the intervals of periodic work, the retention period, or the windows of days
+    /// Change the intervals of periodic work, the retention periods, or the windows of days
     Set(ScheduleArguments),
     /// Show the schedule in force
     Show(OperatorArguments),
@@ -41,6 +41,9 @@ pub struct ScheduleOptions {
     /// The age at which a transaction's shares are erased for good, such as 10y, or never
     #[arg(long, value_name = "DURATION", value_parser = parse_optional_duration)]
     retention: Option<OptionalDuration<u64>>,
+    /// How long ledger nodes keep blocks that a certified segment replaces, such as 7d, or unlimited
+    #[arg(long, value_name = "DURATION", value_parser = parse_optional_duration)]
+    block_retention: Option<OptionalDuration<u64>>,
     /// The time after a date's 00:00 UTC at which it is cut off and starts to close, such as 26h,
     /// or never
     #[arg(long, value_name = "DURATION", value_parser = parse_minutes)]
@@ -94,6 +97,7 @@ fn parse_units<T: TryFrom<u64>>(
 pub fn describe_schedule(status: &Status) -> serde_json::Value {
     let windows = status.days.windows.unwrap_or_default();
     let settings = status.schedule.list_settings().into_iter().chain([
+        Setting::BlockRetention(status.block_retention.0),
         Setting::StatementWindow(windows.statement_window_ms),
         Setting::PastDays(windows.past_day_count),
         Setting::FutureDays(windows.future_day_count),
@@ -156,6 +160,7 @@ impl ScheduleOptions {
             self.checkpoint_interval.map(Setting::CheckpointInterval),
             self.refresh_interval.map(|it| Setting::RefreshInterval(it.0)),
             self.retention.map(|it| Setting::Retention(it.0)),
+            self.block_retention.map(|it| Setting::BlockRetention(it.0)),
             self.day_cut_off.map(|it| Setting::DayCutOff(it.0)),
             self.statement_window.map(Setting::StatementWindow),
             self.date_window_back.map(|it| Setting::PastDays(it.0)),

@@ -3,36 +3,14 @@
 use std::fs;
 use std::path::PathBuf;
 
-use curlew::cluster::monitoring::{fetch_metrics, sum_metric};
 use curlew::cluster::{Node, Role};
 use serde_json::Value;
 
-use crate::harness::{TestCluster, select_columns, wait_until};
+use crate::harness::disks::{list_nodes, read_metric, renew_disk, wait_for_complete_history};
+use crate::harness::{TestCluster, select_columns};
 use crate::membership::{
     PAYMENT_COUNT, submit_payments, verify_certificate, wait_for_seven_holders,
 };
-
-fn list_nodes(cluster: &TestCluster, role: Role) -> Vec<Node> {
-    cluster.open_cluster().nodes().iter().filter(|node| node.role == role).cloned().collect()
-}
-
-fn read_metric(node: &Node, name: &str) -> Option<u64> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    let metrics = runtime.block_on(fetch_metrics(node.read_monitoring_address().unwrap())).ok()?;
-    sum_metric(&metrics, name).map(|value| value as u64)
-}
-
-fn wait_for_complete_history(node: &Node) {
-    wait_until(&format!("{} reports complete history", node.name), || {
-        read_metric(node, "curlew_consensus_archive_complete").filter(|&value| value == 1)
-    });
-}
-
-fn renew_disk(cluster: &TestCluster, node: &Node) {
-    cluster.run_command(&format!("cluster stop {}", node.name)).expect_success();
-    fs::remove_dir_all(node.data_directory()).unwrap();
-    cluster.run_command(&format!("cluster start {}", node.name)).expect_success();
-}
 
 fn get_policy_path(node: &Node, version: u64) -> PathBuf {
     node.data_directory().join(format!("policies/{version}"))

@@ -21,6 +21,7 @@ mod offline;
 mod operator_reads;
 mod policy;
 mod privacy;
+mod pruning;
 mod reaudit;
 mod reaudit_listing;
 mod reaudit_stall;

@@ -2,6 +2,8 @@
 
 #![allow(dead_code, reason = "each test target uses a part of the harness")]
 
+pub mod disks;
+
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};

@@ -67,8 +67,14 @@ pub fn check_answer(name: &str, actual: &Value) {
     assert!(is_compatible(actual, &expected), "{name} is {actual}, expected {expected}");
 }
 
-/// Checks that every payment has its earlier result, and that resubmitting it takes no position.
+/// Like [`check_resubmissions`], and checks the listing.
 pub fn check_payments(cluster: &TestCluster) {
+    check_resubmissions(cluster);
+    check_answer("verdicts", &cluster.run_command("verdicts").expect_json());
+}
+
+/// Checks that every payment has its earlier result, and that resubmitting it takes no position.
+pub fn check_resubmissions(cluster: &TestCluster) {
     let get_positions = || cluster.run_command("status").expect_json()["stored_positions"].take();
     let positions = get_positions();
     for name in PAYMENT_FILES.into_iter().chain(["late"]) {
@@ -76,7 +82,6 @@ pub fn check_payments(cluster: &TestCluster) {
         check_answer(&format!("submit-{name}"), &cluster.run_command(&arguments).expect_json());
     }
     assert_eq!(get_positions(), positions);
-    check_answer("verdicts", &cluster.run_command("verdicts").expect_json());
 }
 
 /// Checks that the advice that its receiver accepted before the upgrade is still a replay.

@@ -8,8 +8,9 @@ use serde_json::{Value, json};
 
 use crate::fixture::{
     CLOSED_DATE, OPEN_DATE, PAYMENT_FILES, check_accepted_advice, check_answer, check_payments,
-    extract_cluster, read_answer, wait_for_holders,
+    check_resubmissions, extract_cluster, read_answer, wait_for_holders,
 };
+use crate::harness::disks::{list_nodes, prune_blocks};
 use crate::harness::{TestCluster, select_columns, wait_until};
 
 const FIXTURE_SNAPSHOT_COUNT: usize = 2;
@@ -22,7 +23,7 @@ fn upgraded_cluster_keeps_and_extends_its_history() {
     cluster.run_command("cluster up").expect_success();
     check_payments(&cluster);
     check_reports(&cluster);
-    check_certificates(&cluster);
+    check_certificates(&cluster, false);
     check_accepted_advice(&cluster);
     cluster.run_command("advice verify fixture/advices/missing-seat.json").expect_success();
 
@@ -42,6 +43,28 @@ fn upgraded_cluster_keeps_and_extends_its_history() {
     cluster.run_command("policy set --sanctions fixture/inputs/sanctions-1.txt").expect_success();
     check_reaudit(&cluster, &[5]);
     check_next_snapshots(&cluster);
+}
+
+#[test]
+fn pruning_loses_nothing_that_release_0_1_0_wrote() {
+    let (cluster, _) = extract_cluster("idle");
+    cluster.run_command("cluster up").expect_success();
+    let filler_count = prune_blocks(&cluster);
+    for node in list_nodes(&cluster, Role::Gateway) {
+        cluster.run_command(&format!("cluster stop {}", node.name)).expect_success();
+        for name in ["index", "policies"] {
+            fs::remove_dir_all(node.data_directory().join(name)).unwrap();
+        }
+        cluster.run_command(&format!("cluster start {}", node.name)).expect_success();
+    }
+    check_resubmissions(&cluster);
+    let mut listing = cluster.run_command("verdicts").expect_rows();
+    listing.truncate(listing.len() - filler_count);
+    check_answer("verdicts", &listing.into());
+    check_past_reports(&cluster);
+    check_certificates(&cluster, true);
+    check_accepted_advice(&cluster);
+    cluster.run_command("advice verify fixture/advices/missing-seat.json").expect_success();
 }
 
 /// Checks that a snapshot after the upgrade has the same payload on every ledger node.
@@ -68,9 +91,8 @@ fn check_next_snapshots(cluster: &TestCluster) {
     assert_eq!(payloads.len(), 1);
 }
 
-fn check_reports(cluster: &TestCluster) {
+fn check_past_reports(cluster: &TestCluster) {
     for (name, arguments) in [
-        ("holders", "holders"),
         ("policy", "policy show"),
         ("reaudit", "reaudit --rule sanctions --policy-version 2"),
         ("report-closed-day", &format!("day report {CLOSED_DATE}")),
@@ -79,6 +101,11 @@ fn check_reports(cluster: &TestCluster) {
     ] {
         check_answer(name, &cluster.run_command(arguments).expect_json());
     }
+}
+
+fn check_reports(cluster: &TestCluster) {
+    check_answer("holders", &cluster.run_command("holders").expect_json());
+    check_past_reports(cluster);
     // Moving the cluster to free ports takes a motion.
     let (mut status, expected) =
         (cluster.run_command("status").expect_json(), read_answer("status"));
@@ -89,7 +116,7 @@ fn check_reports(cluster: &TestCluster) {
 }
 
 /// Checks that each old certificate, and a new export of it, proves what it did before.
-fn check_certificates(cluster: &TestCluster) {
+fn check_certificates(cluster: &TestCluster, is_pruned: bool) {
     let get_position = |name| read_answer(&format!("verify-{name}"))["position"].take();
     for (name, arguments) in [
         ("first-epoch", format!("certificate {}", get_position("first-epoch"))),
@@ -102,7 +129,18 @@ fn check_certificates(cluster: &TestCluster) {
         cluster.write_file("new.json", cluster.run_command(&arguments).expect_success());
         for file in [&format!("fixture/certificates/{name}.json"), "new.json"] {
             let arguments = format!("verify {file} --genesis fixture/genesis.json --output json");
-            check_answer(&format!("verify-{name}"), &cluster.run_offline(&arguments).expect_json());
+            let (name, mut claims) =
+                (format!("verify-{name}"), cluster.run_offline(&arguments).expect_json());
+            // A segment has the same signers, and lists them by auditor.
+            if is_pruned && file == "new.json" {
+                let expected = read_answer(&name)["signers"].take();
+                let to_set = |list: &Value| {
+                    BTreeSet::from_iter(list.as_array().unwrap().iter().map(Value::to_string))
+                };
+                assert_eq!(to_set(&claims["signers"]), to_set(&expected));
+                claims["signers"] = expected;
+            }
+            check_answer(&name, &claims);
         }
     }
 }

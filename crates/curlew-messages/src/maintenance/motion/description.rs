@@ -197,6 +197,7 @@ impl Setting {
                 ("day_cut_off", format_duration(minutes.map(|it| u64::from(it) * MINUTE_MS)))
             }
             Self::StatementWindow(it) => ("statement_window", format_duration(Some(it))),
+            Self::BlockRetention(None) => ("block_retention", "unlimited".into()),
             Self::BlockRetention(it) => ("block_retention", format_duration(it)),
             Self::PastDays(count) => ("date_window_back", format_days(count)),
             Self::FutureDays(count) => ("date_window_ahead", format_days(count)),

@@ -104,14 +104,20 @@ impl VoteRequest {
 
     /// Returns the unverified votes for the verdict among a block's `entries`.
     pub fn extract_votes(&self, entries: &[Bytes]) -> impl Iterator<Item = SignedVerdicts> {
-        entries.iter().filter_map(|bytes| match codec::decode::<Entry>(bytes).ok()?.body {
+        let votes = entries.iter().filter_map(|entry| Self::decode_vote(entry));
+        votes.filter_map(|(auditor, vote)| vote.detach_segment(auditor, self.verdict))
+    }
+
+    /// Returns the unverified vote of a re-audit that `entry` holds, with its author.
+    pub fn decode_vote(entry: &[u8]) -> Option<(crate::AuditorId, super::Vote)> {
+        match codec::decode::<Entry>(entry).ok()?.body {
             EntryBody::Post(Post {
                 auditor,
                 body: PostBody::Reaudit(ReauditPost::Vote { vote, .. }),
                 ..
-            }) => vote.detach_segment(auditor, self.verdict),
+            }) => Some((auditor, vote)),
             _ => None,
-        })
+        }
     }
 }
 

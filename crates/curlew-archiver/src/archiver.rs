@@ -1,0 +1,219 @@
+//! The state machine that builds and reports segments, and scrubs the stored ones.
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use curlew_messages::entry::EntryBody;
+use curlew_messages::message::Outbox;
+use curlew_messages::segment::{MAX_UNCERTIFIED_COUNT, SegmentHeader, SegmentReport};
+use curlew_messages::{FirmId, NodeId};
+use tracing::{error, warn};
+
+use crate::builder::SegmentBuilder;
+use crate::consolidation::Consolidation;
+use crate::store::is_valid_file;
+use crate::{BlockSource, SegmentStore};
+
+/// How often a report is repeated until its segment is certified.
+const REPORT_INTERVAL_MS: u64 = 2000;
+/// The delay after a failure. Most failures end when a backfill does.
+const RETRY_DELAY_MS: u64 = 1000;
+/// A failure that lasts so long is logged, and again after each such time.
+const WARNING_INTERVAL_MS: u64 = 60_000;
+/// The scrub's rate, which is 16 MB/s.
+const SCRUB_BYTES_PER_MS: usize = 16_000;
+const SCRUB_PASS_INTERVAL_MS: u64 = 600_000;
+
+/// The state machine. Its methods block on files and compute for long, so it needs its own thread.
+pub struct Archiver {
+    firm: FirmId,
+    store: Arc<SegmentStore>,
+    /// Whether `latest` has been compared with the ledger's state.
+    has_started: bool,
+    /// The segment on which the next one is built.
+    latest: Option<SegmentHeader>,
+    builder: Option<SegmentBuilder>,
+    /// The built segments that the store does not serve yet, each with when to report it.
+    unconfirmed: VecDeque<(SegmentHeader, u64)>,
+    retry_ms: u64,
+    /// When the lasting failure to build is logged.
+    warning_ms: Option<u64>,
+    consolidation: Consolidation,
+    /// The segments that the scrub's pass has yet to check, modulo `scrubbed_count`.
+    unscrubbed: Range<u64>,
+    /// The number of segments at the start of that pass.
+    scrubbed_count: u64,
+    scrub_ms: u64,
+    outbox: Outbox,
+}
+
+impl Archiver {
+    /// Creates the archiver of the ledger node of `firm`.
+    pub fn new(firm: FirmId, store: Arc<SegmentStore>) -> Self {
+        Self {
+            firm,
+            store,
+            has_started: false,
+            latest: None,
+            builder: None,
+            unconfirmed: VecDeque::new(),
+            retry_ms: 0,
+            warning_ms: None,
+            consolidation: Consolidation::default(),
+            unscrubbed: 0..0,
+            scrubbed_count: 0,
+            scrub_ms: 0,
+            outbox: Outbox::default(),
+        }
+    }
+
+    /// Does the work of at most one segment, and returns whether more work is ready.
+    pub fn advance(&mut self, now_ms: u64, source: &dyn BlockSource) -> bool {
+        // The ledger's state is not restored before the first height.
+        if source.get_height() == 0 {
+            return false;
+        }
+        let upkeep = (self.apply_certifications())
+            .and_then(|()| self.scrub_segment(now_ms, source.get_height()))
+            .and_then(|()| {
+                let network = source.get_network();
+                self.consolidation.advance(now_ms, &self.store, &network, &mut self.outbox)
+            });
+        if now_ms < self.retry_ms {
+            return false;
+        }
+        let error = match upkeep.and_then(|()| self.build_segment(source)) {
+            Ok(has_built) => {
+                self.warning_ms = None;
+                return has_built;
+            }
+            Err(error) => error,
+        };
+        // A file that is not certified has no repair, so the builder returns to the served segment.
+        self.latest = self.store.get_served_segment().map(|(_, segment)| segment.header);
+        (self.builder, self.retry_ms) = (None, now_ms + RETRY_DELAY_MS);
+        if now_ms >= *self.warning_ms.get_or_insert(now_ms + WARNING_INTERVAL_MS) {
+            warn!(%error, index = self.get_next_index(), "cannot build the next segment");
+            self.warning_ms = None;
+        }
+        false
+    }
+
+    /// Returns the reports to sign and to submit.
+    pub fn poll_entries(&mut self, now_ms: u64) -> Vec<EntryBody> {
+        let certified_index = self.store.get_latest_segment().map(|(_, it)| it.header.index);
+        let due = (self.unconfirmed.iter_mut())
+            .filter(|(header, due_ms)| now_ms >= *due_ms && Some(header.index) > certified_index);
+        let create_report = |(header, due_ms): &mut (SegmentHeader, u64)| {
+            *due_ms = now_ms + REPORT_INTERVAL_MS;
+            EntryBody::SegmentReport(Box::new(SegmentReport { firm: self.firm, header: *header }))
+        };
+        due.map(create_report).collect()
+    }
+
+    /// Removes and returns the frames to send.
+    pub fn poll_frames(&mut self) -> Vec<(NodeId, Bytes)> {
+        self.outbox.take()
+    }
+
+    fn get_next_index(&self) -> u64 {
+        self.latest.map_or(0, |header| header.index + 1)
+    }
+
+    /// Serves the built segments that are certified. Where the node cannot or need not build the
+    /// certified ones, it continues after the latest, and the backfill supplies the files.
+    fn apply_certifications(&mut self) -> io::Result<()> {
+        let certifications = self.store.list_certifications();
+        for &certification in &certifications {
+            let certified = certification.1.header;
+            match self.unconfirmed.iter().find(|(built, _)| built.index == certified.index) {
+                Some((built, _)) if *built == certified => {
+                    self.store.set_served(certification);
+                    while let Some((built, _)) =
+                        self.unconfirmed.pop_front_if(|(built, _)| built.index <= certified.index)
+                    {
+                        self.consolidation.add_segment(built.index);
+                    }
+                    if self.get_next_index() <= certified.index {
+                        (self.latest, self.builder) = (Some(certified), None);
+                    }
+                }
+                Some(_) => {
+                    error!(
+                        index = certified.index,
+                        "the certified segment differs from this node's"
+                    );
+                    self.has_started = false;
+                }
+                None => {}
+            }
+        }
+        if let Some(&certification @ (_, segment)) = certifications.last()
+            && (!self.has_started
+                || self.get_next_index() + MAX_UNCERTIFIED_COUNT <= segment.header.index
+                || self.latest.map_or(1, |it| it.max_floor.height) < segment.floor.height)
+        {
+            self.store.adopt_segment(certification)?;
+            (self.latest, self.builder) = (Some(segment.header), None);
+            self.unconfirmed.clear();
+        }
+        self.has_started = true;
+        self.store.finish_check();
+        Ok(())
+    }
+
+    /// Adds the available blocks to the next segment, and returns whether they have completed it.
+    fn build_segment(&mut self, source: &dyn BlockSource) -> io::Result<bool> {
+        let index = self.get_next_index();
+        let certified_count = self.store.get_latest_segment().map_or(0, |it| it.1.header.index + 1);
+        if index >= certified_count + MAX_UNCERTIFIED_COUNT {
+            return Ok(false);
+        }
+        let mut builder = match self.builder.take() {
+            Some(builder) => builder,
+            None => SegmentBuilder::open(self.latest, self.store.clone())?,
+        };
+        while builder.get_next_height() <= source.get_height() {
+            let Some(last) = builder.add_block(source)? else { continue };
+            let file = builder.finish(source, &last)?;
+            debug_assert!(is_valid_file(file.clone(), &source.get_network()));
+            // A file from before a restart may already have endorsements.
+            if self.store.read_file(index)?.is_none_or(|stored| stored.header != file.header) {
+                self.store.files.write_file(index, file.encode()?)?;
+            }
+            self.latest = Some(file.header);
+            self.unconfirmed.retain(|(header, _)| header.index < index);
+            self.unconfirmed.push_back((file.header, 0));
+            return Ok(true);
+        }
+        self.builder = Some(builder);
+        Ok(false)
+    }
+
+    /// Checks the next file. A pass starts at a segment that depends on `height`, so a node that
+    /// restarts often still covers all of them.
+    fn scrub_segment(&mut self, now_ms: u64, height: u64) -> io::Result<()> {
+        let served = self.store.get_served_segment().filter(|_| now_ms >= self.scrub_ms);
+        let Some(count) = served.map(|(_, segment)| segment.header.index + 1) else {
+            return Ok(());
+        };
+        if self.unscrubbed.is_empty() {
+            (self.unscrubbed, self.scrubbed_count) = (height..height + count, count);
+        }
+        let index = self.unscrubbed.next().expect("a pass has a segment") % self.scrubbed_count;
+        let pause_ms = if self.unscrubbed.is_empty() { SCRUB_PASS_INTERVAL_MS } else { 0 };
+        self.scrub_ms = now_ms + pause_ms;
+        if let Some(file) = self.store.check_file(index, None)? {
+            let byte_count = file.votes.len() + file.blobs.iter().map(Bytes::len).sum::<usize>();
+            self.scrub_ms += (byte_count / SCRUB_BYTES_PER_MS) as u64;
+            // Each position has 64 random bytes, so a smaller share of votes needs no second look.
+            if 6 * file.votes.len() > byte_count {
+                self.consolidation.add_segment(index);
+            }
+        }
+        Ok(())
+    }
+}

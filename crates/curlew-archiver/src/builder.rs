@@ -1,0 +1,191 @@
+//! Builds one segment. Every honest ledger node gets the same header, so nothing here may depend on
+//! time, on the node's progress, or on how its files are compressed.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use curlew_indexer::replay::Replay;
+use curlew_messages::Network;
+use curlew_messages::block::{CertifiedBlock, Event, Header, SignedResult};
+use curlew_messages::codec::Stored;
+use curlew_messages::maintenance::reaudit::{Recorded, VoteRequest};
+use curlew_messages::segment::{
+    Floor, MAX_SEGMENT_BLOCK_COUNT, SegmentEvent, SegmentHeader, hash_accumulator_leaf,
+};
+use curlew_segments::{
+    BlobSource, History, Key, SegmentContent, TreeWriter, compress_blob, parse_value,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::accumulator::{Accumulator, SegmentManifest, read_subtrees};
+use crate::file::{SegmentFile, hash_content};
+use crate::settlement::Settlement;
+
+/// A segment ends with the block in which it reaches so many positions. It bounds the work for one
+/// certificate.
+const FULL_POSITION_COUNT: u64 = 1 << 17;
+/// Or so many bytes of maintenance blocks and re-audit votes.
+const FULL_RETAINED_BYTES: usize = 8 << 20;
+
+/// Blocking access to what a ledger node has executed.
+pub trait BlockSource {
+    /// Returns the highest certified height, or 0.
+    fn get_height(&self) -> u64;
+
+    /// Returns the network at the roster of the last executed block.
+    fn get_network(&self) -> Arc<Network>;
+
+    /// Returns the result of a block, if the archive has it.
+    fn read_signed_result(&self, height: u64) -> Option<SignedResult>;
+
+    /// Returns the entries of a block, if the archive has it.
+    fn read_entries(&self, height: u64) -> Option<Vec<Bytes>>;
+
+    /// Returns the verified content of a policy, if the node has it.
+    fn read_policy(&self, version: u64) -> Option<Bytes>;
+}
+
+/// The value of [`Key::ReauditVotes`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RetainedEntries(pub(crate) Vec<Bytes>);
+
+impl Stored<'_> for RetainedEntries {
+    const FORMAT_VERSION: u8 = 1;
+}
+
+fn create_absence_error(subject: String) -> io::Error {
+    io::Error::new(io::ErrorKind::NotFound, format!("the node has yet to restore {subject}"))
+}
+
+pub(crate) fn read_block(
+    source: &dyn BlockSource,
+    height: u64,
+) -> io::Result<(SignedResult, CertifiedBlock)> {
+    let signed = source.read_signed_result(height);
+    let signed = signed.ok_or_else(|| create_absence_error(format!("block {height}")))?;
+    let block = CertifiedBlock::new(parse_value(&signed.result)?, signed.signature);
+    Ok((signed, block))
+}
+
+pub(crate) fn read_entries(source: &dyn BlockSource, height: u64) -> io::Result<Vec<Bytes>> {
+    source.read_entries(height).ok_or_else(|| create_absence_error(format!("block {height}")))
+}
+
+/// A segment that is not finished. An error leaves it unusable.
+pub(crate) struct SegmentBuilder {
+    index: u64,
+    previous: Option<History>,
+    replay: Replay,
+    writer: TreeWriter,
+    retained_bytes: usize,
+}
+
+impl SegmentBuilder {
+    /// Starts the segment after `previous`, whose blobs are in `blobs`.
+    pub(crate) fn open(
+        previous: Option<SegmentHeader>,
+        blobs: Arc<dyn BlobSource>,
+    ) -> io::Result<Self> {
+        let index = previous.map_or(0, |header| header.index + 1);
+        let previous = previous.map(|header| History { header, source: blobs.clone() });
+        let replay = Replay::open(previous.clone())?;
+        Ok(Self {
+            index,
+            previous,
+            replay,
+            writer: TreeWriter::new(index, blobs),
+            retained_bytes: 0,
+        })
+    }
+
+    /// The height of the next block.
+    pub(crate) fn get_next_height(&self) -> u64 {
+        self.replay.height() + 1
+    }
+
+    /// Adds the next block, and returns its header if it is the last of the segment.
+    pub(crate) fn add_block(&mut self, source: &dyn BlockSource) -> io::Result<Option<Header>> {
+        let height = self.get_next_height();
+        let (signed, block) = read_block(source, height)?;
+        let header = &block.result.header;
+        let new_policy = header.policy.filter(|it| it.version != self.replay.policy_version());
+        self.replay.apply_block(&block)?;
+        if let Some(version) = new_policy.map(|policy| policy.version) {
+            let content = source.read_policy(version);
+            let content =
+                content.ok_or_else(|| create_absence_error(format!("policy {version}")))?;
+            self.writer.insert(Key::Policy(version), content);
+        }
+        if block.result.get_maintenance_height() == height {
+            self.retain_value(Key::MaintenanceBlock(height), signed.to_stored());
+        }
+        let vote_heights = Recorded::list_in_block(&block).flat_map(|(_, it)| &it.vote_heights);
+        for &height in BTreeSet::from_iter(vote_heights) {
+            if !self.writer.contains_key(Key::ReauditVotes(height)) {
+                let mut entries = read_entries(source, height)?;
+                entries.retain(|entry| VoteRequest::decode_vote(entry).is_some());
+                self.retain_value(Key::ReauditVotes(height), RetainedEntries(entries).to_stored());
+            }
+        }
+        let (start_height, first_position) = self.get_start();
+        let is_last = new_policy.is_some()
+            || height - start_height >= MAX_SEGMENT_BLOCK_COUNT
+            || header.next_position - first_position >= FULL_POSITION_COUNT
+            || self.retained_bytes >= FULL_RETAINED_BYTES
+            || block.result.events.contains(&Event::Segment(SegmentEvent::Ended));
+        Ok(is_last.then_some(block.result.header))
+    }
+
+    /// Returns the file of the segment that ends with the block of `last`.
+    pub(crate) fn finish(
+        mut self,
+        source: &dyn BlockSource,
+        last: &Header,
+    ) -> io::Result<SegmentFile> {
+        let network = source.get_network().to_version(last.roster.version);
+        let network = network.ok_or_else(|| create_absence_error("the roster".into()))?;
+        let (index, (_, first_position)) = (self.index, self.get_start());
+        let mut batches = self.replay.export(&network, last.next_position, &mut self.writer)?;
+        // A gateway that starts from the segment fetches the last block again.
+        let max_floor = match batches.iter().find(|batch| !batch.is_settled()) {
+            Some(batch) => Floor { height: batch.heights[0], position: batch.first_position },
+            None => Floor { height: last.height, position: last.next_position },
+        };
+        batches.retain(|batch| batch.is_settled() || batch.first_position >= first_position);
+        let settlement = Settlement::collect(source, &network, batches, first_position)?;
+        let (previous, writer) = (self.previous.as_ref(), &mut self.writer);
+        settlement.write_member_logs(writer, previous, last.height)?;
+        let chunks = settlement.write_chunks(writer, index);
+        let read_subtrees = |at| read_subtrees(previous.expect("segment 0 has no sibling"), at);
+        let (subtrees, accumulator_root) = Accumulator { leaf_count: index, read_subtrees }
+            .append_leaf(hash_accumulator_leaf(settlement.compute_batch_root()))?;
+        writer.insert(Key::Segment(index), SegmentManifest { subtrees, chunks }.to_stored());
+        let SegmentContent { blobs, tree_root } =
+            self.writer.finish(previous.map(|history| history.header.tree_root))?;
+        let header = SegmentHeader {
+            index,
+            previous: previous.map(|history| history.header.compute_digest()),
+            last_height: last.height,
+            next_position: last.next_position,
+            max_floor,
+            content_digest: hash_content(blobs.iter().map(|(id, _)| id.digest)),
+            tree_root,
+            accumulator_root,
+        };
+        let blobs = blobs.iter().map(|(_, content)| compress_blob(content)).collect();
+        Ok(SegmentFile { header, votes: settlement.votes.compress()?, blobs })
+    }
+
+    /// Returns the last height before the segment, and its first position.
+    fn get_start(&self) -> (u64, u64) {
+        let header = self.previous.as_ref().map(|history| &history.header);
+        header.map_or((0, 0), |header| (header.last_height, header.next_position))
+    }
+
+    fn retain_value(&mut self, key: Key<'_>, value: Vec<u8>) {
+        self.retained_bytes += value.len();
+        self.writer.insert(key, value);
+    }
+}

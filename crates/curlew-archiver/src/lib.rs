@@ -1,0 +1,19 @@
+//! The part of a ledger node that builds, stores, repairs and serves segments.
+//!
+//! It runs apart from consensus and execution, which never wait for it. It reads no clock, and reaches
+//! blocks and files only through [`BlockSource`] and [`SegmentFiles`].
+
+mod accumulator;
+mod archiver;
+mod builder;
+mod consolidation;
+mod file;
+mod proofs;
+mod settlement;
+mod store;
+mod votes;
+
+pub use self::archiver::Archiver;
+pub use self::builder::BlockSource;
+pub use self::file::{MAX_FILE_BYTES, MemoryFiles, SegmentFiles};
+pub use self::store::{Download, SegmentStore};

@@ -1,0 +1,196 @@
+//! Starts a gateway that is far behind the ledger from the latest certified segment.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use curlew_follower::FIRST_HEIGHT;
+use curlew_indexer::{Import, IndexWriter};
+use curlew_messages::block::CertifiedEvent;
+use curlew_messages::message::Message;
+use curlew_messages::segment::{BlobId, CertifiedSegment, SegmentReply, SegmentRequest};
+use curlew_messages::{FirmId, NodeId};
+use curlew_segments::verify_blobs;
+use tracing::info;
+
+use crate::sessions::Session;
+use crate::totals::TotalsFetcher;
+use crate::{Gateway, GatewayError};
+
+/// The most blocks of segments that an empty gateway replays.
+const MAX_EMPTY_REPLAY_COUNT: u64 = 256;
+/// The same for any other gateway. After an import, the index no longer answers for the earlier batches
+/// of other members, so a short absence causes none.
+const MAX_REPLAY_COUNT: u64 = 2048;
+/// After this long, the next ledger node is asked too. A late reply still counts.
+const REQUEST_TIMEOUT_MS: u64 = 1000;
+/// The process's other queries count their request ids from 0.
+const FIRST_REQUEST_ID: u64 = 1 << 63;
+
+pub(crate) struct CatchUp {
+    max_replay_count: u64,
+    /// Whether the index has rows of an unfinished import, so that it takes no block.
+    is_required: bool,
+    import: Option<Import>,
+    connected_firms: BTreeSet<FirmId>,
+    /// The unverified certification that each ledger node has shown since the last tick.
+    offers: BTreeMap<FirmId, Box<CertifiedEvent>>,
+    /// Selects the ledger node that is asked for blobs.
+    source_index: usize,
+    request_id: u64,
+    /// The blobs of that request and its deadline, if it was sent.
+    request: Option<(Vec<BlobId>, u64)>,
+}
+
+impl CatchUp {
+    pub(crate) fn new(writer: &IndexWriter, source_index: usize) -> Result<Self, GatewayError> {
+        Ok(Self {
+            max_replay_count: match writer.cursor.height {
+                0 => MAX_EMPTY_REPLAY_COUNT,
+                _ => MAX_REPLAY_COUNT,
+            },
+            is_required: writer.index().get_coverage()?.is_importing,
+            import: None,
+            connected_firms: BTreeSet::new(),
+            offers: BTreeMap::new(),
+            source_index,
+            request_id: FIRST_REQUEST_ID,
+            request: None,
+        })
+    }
+
+    /// Whether the gateway must apply no block and open no session.
+    pub(crate) fn is_importing(&self) -> bool {
+        self.is_required
+    }
+
+    /// Takes the claim of the ledger node of `firm` about its latest segment.
+    pub(crate) fn add_offer(&mut self, firm: FirmId, certification: Box<CertifiedEvent>) {
+        self.offers.insert(firm, certification);
+    }
+}
+
+impl Gateway {
+    pub(crate) fn handle_catch_up_connection(&mut self, firm: FirmId, is_connected: bool) {
+        if !is_connected {
+            self.catch_up.connected_firms.remove(&firm);
+        } else if self.catch_up.connected_firms.insert(firm) && self.session == Session::Opening {
+            self.send_segment_request(firm, SegmentRequest::Latest);
+        }
+    }
+
+    pub(crate) fn handle_segment_reply(
+        &mut self,
+        now_ms: u64,
+        firm: FirmId,
+        request_id: u64,
+        reply: SegmentReply,
+    ) -> Result<(), GatewayError> {
+        match reply {
+            SegmentReply::Latest(Some(event)) => self.catch_up.add_offer(firm, event),
+            SegmentReply::Blobs(blobs) if request_id == self.catch_up.request_id => {
+                self.add_blobs(&blobs)?;
+                self.request_blobs(now_ms);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Starts an import if an offer calls for one, and repeats an overdue request.
+    pub(crate) fn handle_catch_up_tick(&mut self, now_ms: u64) -> Result<(), GatewayError> {
+        let (cursor, index) = (&self.index_writer.cursor, self.index_writer.index());
+        if let Some(oldest) = cursor.unindexed_batches.front()
+            && self.session != Session::Opening
+            && oldest.height < index.get_coverage()?.get_floor().height
+        {
+            return Err(GatewayError::Pruned { height: oldest.height });
+        }
+        if self.catch_up.import.is_none()
+            && let Some(segment) = self.select_offer()?
+        {
+            let height = self.index_writer.cursor.get_indexed_height();
+            if self.session != Session::Opening {
+                return Err(GatewayError::Pruned { height });
+            }
+            info!(height, last_height = segment.header.last_height, "starting from a segment");
+            let import = Import::start(self.index_writer.index().clone(), self.member, segment)?;
+            (self.catch_up.import, self.catch_up.is_required) = (Some(import), true);
+            self.catch_up.request = None;
+        }
+        self.request_blobs(now_ms);
+        Ok(())
+    }
+
+    /// Returns the latest offered segment that is certified, and far ahead or past the index's blocks.
+    fn select_offer(&mut self) -> Result<Option<CertifiedSegment>, GatewayError> {
+        let CatchUp { offers, max_replay_count, is_required, .. } = &mut self.catch_up;
+        let Some((_, verifier)) = self.follower.beacon_key().filter(|_| !offers.is_empty()) else {
+            return Ok(None);
+        };
+        let height = self.index_writer.cursor.get_indexed_height();
+        // The rows of an interrupted import are consistent only with that segment or a later one.
+        let interrupted =
+            self.index_writer.index().get_coverage()?.imported.filter(|_| *is_required);
+        let is_needed = |it: &CertifiedSegment| match interrupted {
+            Some(header) => it.header.index >= header.index,
+            None => {
+                it.header.last_height > height + *max_replay_count
+                    || it.floor.height > height.max(FIRST_HEIGHT)
+            }
+        };
+        let needed = (std::mem::take(offers).into_values())
+            .filter(|offer| CertifiedSegment::from_event(&offer.event).is_some_and(is_needed));
+        let verified = needed.filter_map(|offer| CertifiedSegment::verify(&offer, verifier));
+        Ok(verified.max_by_key(|segment| segment.header.index))
+    }
+
+    fn request_blobs(&mut self, now_ms: u64) {
+        let CatchUp { import, request, source_index, connected_firms, is_required, .. } =
+            &mut self.catch_up;
+        let is_awaited = request.as_ref().is_some_and(|&(_, deadline_ms)| now_ms < deadline_ms);
+        if !*is_required || is_awaited || self.index_writer.index().is_buffer_full() {
+            return;
+        }
+        *source_index += usize::from(request.is_some());
+        let index = source_index.checked_rem(connected_firms.len());
+        let Some(&firm) = index.and_then(|index| connected_firms.iter().nth(index)) else { return };
+        let ids = import.as_ref().map(Import::list_missing_blobs);
+        *request = Some((ids.clone().unwrap_or_default(), now_ms + REQUEST_TIMEOUT_MS));
+        self.send_segment_request(firm, ids.map_or(SegmentRequest::Latest, SegmentRequest::Blobs));
+    }
+
+    fn add_blobs(&mut self, blobs: &[Bytes]) -> Result<(), GatewayError> {
+        let CatchUp { import: Some(import), request, request_id, source_index, .. } =
+            &mut self.catch_up
+        else {
+            return Ok(());
+        };
+        let Some(contents) = request.as_ref().and_then(|(ids, _)| verify_blobs(ids, blobs)) else {
+            return Ok(());
+        };
+        // A node that sends one blob at a time must not set the pace.
+        let is_partial = request.take().is_some_and(|(ids, _)| contents.len() < ids.len());
+        *source_index += usize::from(is_partial);
+        *request_id += 1;
+        import.add_blobs(contents)?;
+        if import.is_foreign() {
+            return Err(GatewayError::ForeignIndex { height: self.height() });
+        }
+        if import.is_finished() {
+            (self.catch_up.import, self.catch_up.is_required) = (None, false);
+            self.catch_up.max_replay_count = MAX_REPLAY_COUNT;
+            let index = self.index_writer.index().clone();
+            self.payments.calendar = index.get_calendar()?;
+            self.totals = TotalsFetcher::open(self.member, &index)?;
+            self.index_writer = IndexWriter::open(index)?;
+            self.follower.restart_at(self.height(), &mut self.outbox);
+            info!(height = self.height(), "the index has reached the end of the segment");
+        }
+        Ok(())
+    }
+
+    fn send_segment_request(&mut self, firm: FirmId, request: SegmentRequest) {
+        let message = Message::SegmentRequest { request_id: self.catch_up.request_id, request };
+        self.outbox.send(NodeId::Ledger(firm), &message);
+    }
+}

@@ -1,0 +1,186 @@
+//! Certified holder counts, so that a query scans only what has changed since the latest segment.
+//!
+//! Segments keep a tally for each full range of positions, and their sum. A tally also counts each
+//! auditor's payments. No payment has two holders in one firm, so that gives the exact counts after the
+//! loss of any auditors of one firm. Only ranges with holders lost in several firms need a scan.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+
+use curlew_messages::codec::Stored;
+use curlew_messages::maintenance::TOTALS_START;
+use curlew_messages::{AuditorId, Network};
+use curlew_segments::{History, Key, TreeWriter};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use crate::holders::{HolderHistogram, HolderReader, LossRecord, MovedRanges, RANGE_LENGTH};
+use crate::index::{Index, Table};
+
+/// The value of [`Key::RangeHolders`].
+#[derive(Default, Serialize, Deserialize)]
+struct Tally {
+    payments: HolderHistogram,
+    /// The payments of each live holder, by the holder and the height of its last loss before the count.
+    by_holder: BTreeMap<(AuditorId, u64), HolderHistogram>,
+}
+
+impl Stored<'_> for Tally {
+    const FORMAT_VERSION: u8 = 1;
+}
+
+/// The value of [`Key::TotalHolders`].
+#[derive(Default, Serialize, Deserialize)]
+struct TotalTally {
+    /// The sum of the first `range_count` ranges.
+    sum: Tally,
+    range_count: u64,
+    /// The first position that had not expired.
+    retained_start: u64,
+}
+
+impl Stored<'_> for TotalTally {
+    const FORMAT_VERSION: u8 = 1;
+}
+
+pub(crate) fn combine_histograms(
+    target: &mut HolderHistogram,
+    other: HolderHistogram,
+    operation: fn(u64, u64) -> u64,
+) {
+    *target = std::array::from_fn(|index| operation(target[index], other[index]));
+}
+
+impl Tally {
+    fn combine(&mut self, other: &Self, operation: fn(u64, u64) -> u64) {
+        combine_histograms(&mut self.payments, other.payments, operation);
+        for (&holder, &histogram) in &other.by_holder {
+            combine_histograms(self.by_holder.entry(holder).or_default(), histogram, operation);
+        }
+        self.by_holder.retain(|_, histogram| *histogram != HolderHistogram::default());
+    }
+
+    /// Returns the counts after the losses since the tally, unless those are in several firms.
+    fn apply_losses(&self, network: &Network, loss_heights: &[u64]) -> Option<HolderHistogram> {
+        let lost = (self.by_holder.iter()).filter(|((auditor, height), _)| {
+            loss_heights.get(usize::from(auditor.0)) > Some(height)
+        });
+        let mut payments = self.payments;
+        lost.clone().map(|((auditor, _), _)| network.get_firm(*auditor)).all_equal().then(|| {
+            for (holder_count, &count) in lost.flat_map(|(_, it)| it.iter().enumerate().skip(1)) {
+                payments[holder_count] -= count;
+                payments[holder_count - 1] += count;
+            }
+            payments
+        })
+    }
+}
+
+impl LossRecord {
+    fn is_total(&self) -> bool {
+        self.positions == (0..TOTALS_START)
+    }
+}
+
+impl HolderReader<'_> {
+    /// Returns, for each auditor, the height of its last loss of all shares, or 0.
+    fn list_loss_heights(&self) -> Vec<u64> {
+        let total_losses = self.losses.iter().filter(|loss| loss.is_total());
+        let heights =
+            total_losses.map(|loss| (loss.auditor, loss.height)).into_grouping_map().max();
+        let auditors = self.network.auditor_records();
+        auditors.map(|(auditor, ..)| heights.get(&auditor).copied().unwrap_or(0)).collect()
+    }
+
+    fn tally_range(&mut self, range_index: u64) -> io::Result<Tally> {
+        let (loss_heights, mut payments) = (self.list_loss_heights(), HolderHistogram::default());
+        let mut histograms = vec![HolderHistogram::default(); loss_heights.len()];
+        self.visit_holders(range_index, |live| {
+            payments[live.len()] += 1;
+            live.iter().for_each(|auditor| histograms[usize::from(auditor.0)][live.len()] += 1);
+        })?;
+        let by_holder = (0..).map(AuditorId).zip(loss_heights).zip(histograms);
+        let by_holder = by_holder.filter(|(_, it)| *it != HolderHistogram::default()).collect();
+        Ok(Tally { payments, by_holder })
+    }
+
+    /// Returns the total of `history` without the ranges that later blocks have changed, and those.
+    fn read_unchanged_total(&self, history: &History) -> io::Result<(TotalTally, BTreeSet<u64>)> {
+        let mut total: TotalTally = history.get_value(Key::TotalHolders)?.unwrap_or_default();
+        let later_heights = history.header.last_height + 1..u64::MAX;
+        let corrupt = (self.losses.iter())
+            .filter(|loss| !loss.is_total() && later_heights.contains(&loss.height))
+            .map(|loss| loss.positions.clone());
+        let expired = total.retained_start..self.retained_start;
+        let list_ranges = |positions: Range<u64>| {
+            positions.start / RANGE_LENGTH
+                ..positions.end.div_ceil(RANGE_LENGTH).min(total.range_count)
+        };
+        let mut changed: BTreeSet<_> =
+            corrupt.chain([expired]).filter(|it| !it.is_empty()).flat_map(list_ranges).collect();
+        for moved in self.index.scan_rows(Table::MovedRanges, &later_heights.start.to_be_bytes()) {
+            let MovedRanges(moved) = moved?;
+            changed.extend(moved.into_iter().filter(|&index| index < total.range_count));
+        }
+        for &index in &changed {
+            total.sum.combine(&history.require_value(Key::RangeHolders(index))?, u64::strict_sub);
+        }
+        Ok((total, changed))
+    }
+}
+
+/// Updates the tallies of `base` to the state of `index`, whose batches below `closed_end` are closed.
+pub(crate) fn write_holder_counts(
+    index: &Index,
+    base: Option<&History>,
+    network: &Network,
+    closed_end: u64,
+    writer: &mut TreeWriter,
+) -> io::Result<()> {
+    let mut reader = HolderReader::new(index, network, &BTreeSet::new())?;
+    let unchanged = base.map(|history| reader.read_unchanged_total(history)).transpose()?;
+    let (mut total, mut changed) = unchanged.unwrap_or_default();
+    changed.extend(total.range_count..closed_end / RANGE_LENGTH);
+    for &range_index in &changed {
+        let tally = reader.tally_range(range_index)?;
+        total.sum.combine(&tally, u64::strict_add);
+        writer.insert(Key::RangeHolders(range_index), tally.to_stored());
+    }
+    if !changed.is_empty() {
+        (total.range_count, total.retained_start) =
+            (closed_end / RANGE_LENGTH, reader.retained_start);
+        writer.insert(Key::TotalHolders, total.to_stored());
+    }
+    Ok(())
+}
+
+/// Returns the counts that follow from the tallies of `history`, and the positions that they leave out.
+/// The reader's index has every block after `history`.
+pub(crate) fn read_holder_counts(
+    reader: &HolderReader<'_>,
+    history: &History,
+) -> io::Result<(HolderHistogram, Vec<Range<u64>>)> {
+    let (total, mut uncounted) = reader.read_unchanged_total(history)?;
+    let loss_heights = reader.list_loss_heights();
+    let mut counts = HolderHistogram::default();
+    if let Some(payments) = total.sum.apply_losses(reader.network, &loss_heights) {
+        counts = payments;
+    } else {
+        for (index, tally) in (0..).zip(history.scan_values::<Tally>(Key::RangeHolders(0))) {
+            match tally?.apply_losses(reader.network, &loss_heights) {
+                Some(payments) if !uncounted.contains(&index) => {
+                    combine_histograms(&mut counts, payments, u64::strict_add);
+                }
+                _ => drop(uncounted.insert(index)),
+            }
+        }
+    }
+    let ranges =
+        uncounted.into_iter().map(|index| index * RANGE_LENGTH..(index + 1) * RANGE_LENGTH);
+    let tail = total.range_count * RANGE_LENGTH..u64::MAX;
+    Ok((counts, ranges.chain([tail]).collect()))
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,187 @@
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use curlew_beacon::BeaconSignature;
+use curlew_crypto::Digest;
+use curlew_messages::block::{
+    Acceptance, Batch, BatchPart, BlockResult, CertifiedBlock, Event, Header,
+};
+use curlew_messages::maintenance::reshare::{Commit, ReshareEvent};
+use curlew_messages::maintenance::{DiskFinding, DiskReport, JobId, MaintenanceEvent};
+use curlew_messages::segment::{BatchResult, BlobId, Floor, SegmentHeader};
+use curlew_rules::MemberId;
+use curlew_segments::{BatchChunk, BlobSource};
+
+use super::*;
+use crate::holder_reports::count_holders;
+use crate::index::BatchRecord;
+use crate::replay::Replay;
+
+const BATCH_SIZE: u16 = 500;
+const DIGEST: Digest = Digest([0; 32]);
+
+#[derive(Default)]
+struct Blobs {
+    contents: Mutex<BTreeMap<Digest, Bytes>>,
+    read_count: AtomicUsize,
+}
+
+impl BlobSource for Blobs {
+    fn read_blobs(&self, ids: &[BlobId]) -> io::Result<Vec<Bytes>> {
+        self.read_count.fetch_add(1, Ordering::Relaxed);
+        Ok(vec![self.contents.lock().unwrap()[&ids[0].digest].clone()])
+    }
+}
+
+/// One ledger, applied to an index with segments and to one without.
+struct Harness {
+    network: Network,
+    blobs: Arc<Blobs>,
+    segmented: Replay,
+    reference: Replay,
+    next_position: u64,
+}
+
+impl Harness {
+    fn new() -> Self {
+        let genesis = serde_json::from_str(include_str!("../../../../fixtures/0.1.0/genesis.json"));
+        let [segmented, reference] = [(); 2].map(|()| Replay::open(None).unwrap());
+        let network = Network::new(genesis.unwrap()).unwrap();
+        Self { network, blobs: Arc::default(), segmented, reference, next_position: 1 }
+    }
+
+    fn apply_events(&mut self, events: Vec<Event>) {
+        let header = Header {
+            height: self.reference.height() + 1,
+            policy: None,
+            roster: self.network.roster_id(),
+            suspended: Vec::new(),
+            previous_maintenance_height: 0,
+            next_position: self.next_position,
+        };
+        let signature = BeaconSignature([header.height as u8; _]);
+        let block = CertifiedBlock::new(BlockResult { header, events }, signature);
+        self.segmented.apply_block(&block).unwrap();
+        self.reference.apply_block(&block).unwrap();
+    }
+
+    fn add_batches(&mut self, batch_count: usize) {
+        for _ in 0..batch_count {
+            let (batch, result) = (self.next_position, BatchResult::create_passed(BATCH_SIZE));
+            self.next_position += u64::from(BATCH_SIZE);
+            let ordered = Batch {
+                first_position: batch,
+                member: MemberId(0),
+                session: 1,
+                parts: vec![BatchPart { sequence: batch, size: BATCH_SIZE, entry_index: 0 }],
+                statements: Default::default(),
+                barred: Default::default(),
+                commitment_root: DIGEST,
+                tags_digest: DIGEST,
+            };
+            let acceptance = Some(Acceptance { proof_root: DIGEST, indices: result.accepted });
+            self.apply_events(vec![
+                Event::Ordered(ordered),
+                Event::Closed { batch, acceptance, missing: Vec::new() },
+                Event::Voted { batch, verdicts: result.verdicts.into() },
+                Event::Settled { batch },
+            ]);
+        }
+    }
+
+    fn finish_segment(&mut self) {
+        let replay = std::mem::replace(&mut self.segmented, Replay::open(None).unwrap());
+        let (previous, last_height) = (replay.base().map(|it| it.header), replay.height());
+        let index = previous.map_or(0, |header| header.index + 1);
+        let mut writer = TreeWriter::new(index, self.blobs.clone());
+        let batches = replay.export(&self.network, self.next_position, &mut writer).unwrap();
+        let settled = batches.iter().filter_map(BatchRecord::to_settled).collect_vec();
+        for chunk in BatchChunk::split_batches(&settled).map(|it| BatchChunk::new(index, it)) {
+            writer.insert(Key::Batches(chunk.positions().end - 1), chunk.to_stored());
+        }
+        let content = writer.finish(previous.map(|header| header.tree_root)).unwrap();
+        let blobs = content.blobs.into_iter().map(|(id, blob)| (id.digest, blob));
+        self.blobs.contents.lock().unwrap().extend(blobs);
+        let header = SegmentHeader {
+            index,
+            previous: None,
+            last_height,
+            next_position: self.next_position,
+            max_floor: Floor::default(),
+            content_digest: DIGEST,
+            tree_root: content.tree_root,
+            accumulator_root: DIGEST,
+        };
+        self.segmented =
+            Replay::open(Some(History { header, source: self.blobs.clone() })).unwrap();
+    }
+
+    /// Compares the counts without the auditors `lost` with a scan, and returns the blobs read for them.
+    fn check_counts(&self, lost: &[u16]) -> usize {
+        let lost = lost.iter().copied().map(AuditorId).collect();
+        self.blobs.read_count.store(0, Ordering::Relaxed);
+        let [actual, expected] = [&self.segmented, &self.reference]
+            .map(|it| count_holders(it.index(), it.base(), &self.network, &lost).unwrap());
+        assert_eq!(actual, expected, "height {}, without {lost:?}", self.reference.height());
+        self.blobs.read_count.load(Ordering::Relaxed)
+    }
+}
+
+fn create_move(generation: u64, positions: Range<u64>) -> MaintenanceEvent {
+    let commit = Commit {
+        generation,
+        seed: Digest([generation as u8; 32]),
+        excluded: Vec::new(),
+        positions: positions.step_by(3).collect(),
+        missing: Vec::new(),
+        unverified: Default::default(),
+        failed_tags: Default::default(),
+    };
+    MaintenanceEvent::Reshare(JobId(generation), ReshareEvent::Committed(commit.into()))
+}
+
+#[test]
+fn certified_counts_equal_a_scan_after_losses_moves_and_expiry() {
+    let mut harness = Harness::new();
+    harness.add_batches(300);
+    harness.finish_segment();
+    let changes: [fn(u64) -> MaintenanceEvent; 7] = [
+        |height| MaintenanceEvent::Lost(AuditorId(1), height),
+        |height| create_move(height, 60_000..70_000),
+        |height| {
+            let finding = DiskFinding::Corruption(100..66_000);
+            MaintenanceEvent::DiskRecorded(DiskReport {
+                auditor: AuditorId(2),
+                nonce: Default::default(),
+                height,
+                finding,
+            })
+        },
+        |height| MaintenanceEvent::Lost(AuditorId(1), height),
+        |height| MaintenanceEvent::Lost(AuditorId(3), height),
+        |_| MaintenanceEvent::Expired(1000),
+        |_| MaintenanceEvent::Expired(80_000),
+    ];
+    for create_event in changes {
+        let event = create_event(harness.reference.height() + 1);
+        harness.apply_events(vec![Event::Maintenance(event.into())]);
+        harness.add_batches(20);
+        harness.check_counts(&[]);
+        harness.finish_segment();
+        for lost in [&[][..], &[1], &[4, 5]] {
+            harness.check_counts(lost);
+        }
+    }
+}
+
+#[test]
+fn count_reads_no_further_blobs_for_a_longer_history() {
+    let mut harness = Harness::new();
+    let [short, long] = [263, 4 * 262].map(|batch_count| {
+        harness.add_batches(batch_count);
+        harness.finish_segment();
+        harness.check_counts(&[3])
+    });
+    assert!(long <= short, "{long} reads, expected at most {short}");
+}

@@ -1,0 +1,181 @@
+//! Advances a gateway's index to the end of a certified segment, without the blocks in between.
+//!
+//! It downloads the state rows, the summary and the member's own log. Each blob is checked against a
+//! digest under the certified header, so no ledger node can change or leave out a payment.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::Bytes;
+use curlew_crypto::Digest;
+use curlew_messages::entry::Tag;
+use curlew_messages::segment::{
+    BlobId, CertifiedSegment, MAX_BLOB_COUNT, OrderingBlock, SettledBatch,
+};
+use curlew_rules::MemberId;
+use curlew_segments::{
+    Key, MemberBatch, MemberChunk, MemberLog, TreeCursor, create_data_error, parse_value,
+};
+use itertools::Itertools;
+
+use crate::coverage::RowKind;
+use crate::index::{BatchRecord, Cursor, Index, Row};
+use crate::index_writer::build_own_rows;
+use crate::replay::{CurrentSessions, IndexSummary};
+use crate::{Coverage, SessionId};
+
+/// What the cursor reads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    StateRows,
+    Summary,
+    LogHead,
+    Log,
+    Finished,
+    /// The index has a session that the ledger has not, so it is of another ledger.
+    Foreign,
+}
+
+/// One download. Its rows are ahead of the index's cursor until it is finished, so a start that finds
+/// [`Coverage::is_importing`] needs another one.
+pub struct Import {
+    index: Index,
+    member: MemberId,
+    segment: CertifiedSegment,
+    /// The index's cursor before the import.
+    start: Cursor,
+    phase: Phase,
+    cursor: TreeCursor,
+    summary: Option<IndexSummary>,
+    log: MemberLog,
+    /// The nonce of each of the member's sessions.
+    nonces: BTreeMap<u64, Tag>,
+}
+
+impl Import {
+    /// Starts to import `segment` into the `index` of `member`.
+    pub fn start(index: Index, member: MemberId, segment: CertifiedSegment) -> io::Result<Self> {
+        let coverage = index.get_coverage()?.add_segment(segment);
+        let coverage = Coverage { imported: Some(segment.header), is_importing: true, ..coverage };
+        index.write(vec![coverage.to_row()])?;
+        Ok(Self {
+            start: index.get_cursor()?,
+            index,
+            member,
+            segment,
+            phase: Phase::StateRows,
+            cursor: TreeCursor::new(segment.header.tree_root, Key::get_state_range()),
+            summary: None,
+            log: MemberLog::default(),
+            nonces: BTreeMap::new(),
+        })
+    }
+
+    /// Whether the index is at the segment's last block.
+    pub fn is_finished(&self) -> bool {
+        self.phase == Phase::Finished
+    }
+
+    /// Whether the index has turned out to be of another ledger.
+    pub fn is_foreign(&self) -> bool {
+        self.phase == Phase::Foreign
+    }
+
+    /// Returns the next blobs to download.
+    pub fn list_missing_blobs(&self) -> Vec<BlobId> {
+        self.cursor.list_missing_blobs(MAX_BLOB_COUNT)
+    }
+
+    /// Takes the verified `contents` of a prefix of [`Self::list_missing_blobs`].
+    pub fn add_blobs(&mut self, contents: Vec<Bytes>) -> io::Result<()> {
+        self.cursor.add_blobs(contents)?;
+        while let Some((key, value)) = self.cursor.poll_value() {
+            match self.phase {
+                Phase::StateRows => self.index.write(vec![decode_state_row(&key, value)?])?,
+                Phase::Summary => self.summary = Some(parse_value(&value)?),
+                Phase::LogHead => self.log = parse_value(&value)?,
+                _ => self.write_batches(parse_value(&value)?)?,
+            }
+        }
+        if self.cursor.is_finished() { self.start_next_phase() } else { Ok(()) }
+    }
+
+    fn start_next_phase(&mut self) -> io::Result<()> {
+        let root = self.segment.header.tree_root;
+        let create_lookup = |key: Key<'_>| TreeCursor::new(root, key.to_exact_range());
+        let log_cursor = self.log.create_cursor(self.start.get_indexed_height());
+        match (self.phase, log_cursor) {
+            (Phase::StateRows, _) if !self.load_sessions()? => self.phase = Phase::Foreign,
+            (Phase::StateRows, _) => {
+                (self.phase, self.cursor) = (Phase::Summary, create_lookup(Key::Summary))
+            }
+            (Phase::Summary, _) => {
+                (self.phase, self.cursor) =
+                    (Phase::LogHead, create_lookup(Key::MemberLog(self.member)));
+            }
+            (Phase::LogHead, Some(cursor)) => (self.phase, self.cursor) = (Phase::Log, cursor),
+            _ => {
+                self.write_cursor()?;
+                self.phase = Phase::Finished;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the imported sessions, and returns whether they include those that the index had.
+    fn load_sessions(&mut self) -> io::Result<bool> {
+        let rows = self.index.scan_sessions(self.member, 0);
+        self.nonces = rows.map_ok(|row| (row.id.number, row.id.nonce)).try_collect()?;
+        let CurrentSessions(current) = CurrentSessions::read(&self.index, self.member)?;
+        let is_on_ledger = |number: u64, nonce| {
+            let latest =
+                current.get_session(curlew_messages::shards::ReplicaId::from_session(number));
+            latest.is_some_and(|it| it.number >= number) && self.nonces.get(&number) == Some(&nonce)
+        };
+        Ok(self.start.height > self.segment.header.last_height
+            || self.start.sessions.iter().all(|it| is_on_ledger(it.number, it.state)))
+    }
+
+    fn write_batches(&self, chunk: MemberChunk) -> io::Result<()> {
+        let mut rows = Vec::new();
+        for batch in chunk.into_batches() {
+            let MemberBatch { first_position, size, policy_version, session, is_orphaned, .. } =
+                batch;
+            let nonce = *(self.nonces.get(&session))
+                .ok_or_else(|| create_data_error(format!("no segment has session {session}")))?;
+            let (member, id) = (self.member, SessionId { number: session, nonce });
+            rows.extend(build_own_rows(member, id, first_position, &batch.transactions));
+            // The log has no draw. A query that needs one reads the batch from its segment.
+            let (suspended, beacon) = (Vec::new(), Digest([0; _]));
+            let block =
+                OrderingBlock { height: 0, policy_version, roster_version: 0, suspended, beacon };
+            let (is_closed, result) = (batch.result.is_some(), batch.result.unwrap_or_default());
+            let settled = SettledBatch { first_position, size, member, block, lane: 0, result };
+            rows.push(BatchRecord { session, is_orphaned, is_closed, ..settled.into() }.to_row());
+        }
+        self.index.write(rows)
+    }
+
+    fn write_cursor(&mut self) -> io::Result<()> {
+        let summary =
+            self.summary.take().ok_or_else(|| create_data_error("the segment has no summary"))?;
+        let unclosed = (summary.unsettled_batches.iter())
+            .filter(|batch| batch.member == self.member && !batch.is_closed);
+        let cursor = Cursor {
+            sessions: CurrentSessions::read(&self.index, self.member)?.0,
+            unclosed_batches: unclosed.map(|batch| (batch.first_position, batch.session)).collect(),
+            ..summary.to_cursor(&self.segment.header)
+        };
+        let coverage = Coverage { is_importing: false, ..self.index.get_coverage()? };
+        let rows = summary.unsettled_batches.iter().map(BatchRecord::to_row);
+        self.index.write(rows.chain([cursor.to_row(), coverage.to_row()]).collect())
+    }
+}
+
+fn decode_state_row(key: &[u8], value: Bytes) -> io::Result<Row> {
+    let row = Key::split_row_key(key).and_then(|(index, key)| {
+        let table = RowKind::STATE_TABLES.into_iter().find(|&table| table as u8 == index)?;
+        Some((table, key.to_vec(), value.into()))
+    });
+    row.ok_or_else(|| create_data_error("a segment has a state row of an unknown table"))
+}

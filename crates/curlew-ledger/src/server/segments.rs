@@ -1,0 +1,68 @@
+//! The replies that read segments.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use curlew_messages::block::{BlockResult, CertifiedBlock, CertifiedEvent};
+use curlew_messages::codec::Stored;
+use curlew_messages::message::Message;
+use curlew_messages::segment::{CertifiedSegment, SegmentReply, SegmentRequest};
+use futures::lock::Mutex;
+
+use super::{Archive, Host};
+
+/// A proof hashes a whole segment, so the requests for one take turns without occupying a thread.
+pub(super) type ProofLock = Arc<Mutex<()>>;
+
+/// Returns the event of the block at `height` that certified `segment`.
+async fn read_certification(
+    archive: &impl Archive,
+    (height, segment): (u64, CertifiedSegment),
+) -> Option<Box<CertifiedEvent>> {
+    archive.wait_for_height(height).await?;
+    let signed = archive.read_signed_result(height).await?;
+    let block =
+        CertifiedBlock::new(BlockResult::from_stored(&signed.result).ok()?, signed.signature);
+    let mut events = block.result.events.iter();
+    let index = events.position(|event| CertifiedSegment::from_event(event) == Some(&segment))?;
+    Some(Box::new(block.prove_event(index)))
+}
+
+/// Returns the reply to a subscriber whose next block is below the floor.
+pub(super) async fn create_pruned_reply(archive: &impl Archive) -> Option<Bytes> {
+    let certification =
+        read_certification(archive, archive.segments().get_latest_segment()?).await?;
+    Some(Message::Pruned(certification).to_frame())
+}
+
+pub(super) async fn answer_request<H: Host>(
+    host: Arc<H>,
+    proof_lock: ProofLock,
+    request_id: u64,
+    request: SegmentRequest,
+) -> Option<Bytes> {
+    let segments = host.segments().clone();
+    let certification = match (&request, segments.get_served_segment()) {
+        (SegmentRequest::Blobs(_), _) | (_, None) => None,
+        (_, Some(served)) => read_certification(&*host, served).await,
+    };
+    let reply = match request {
+        SegmentRequest::Latest => SegmentReply::Latest(certification),
+        SegmentRequest::Blobs(ids) => SegmentReply::Blobs(
+            H::run_blocking(move || segments.read_compressed_blobs(&ids)).await?,
+        ),
+        SegmentRequest::Batches(positions) => {
+            let _guard = proof_lock.lock().await;
+            let prove = move || certification.map(|it| segments.prove_batches(&it, &positions));
+            SegmentReply::Batches(H::run_blocking(prove).await?.unwrap_or_default())
+        }
+        SegmentRequest::Proof(position) => {
+            let _guard = proof_lock.lock().await;
+            let (network, beacon_key) = (host.get_network(), host.get_beacon_key()?);
+            let prove =
+                move || segments.prove_verdict(&*certification?, position, &network, beacon_key);
+            SegmentReply::Proof(H::run_blocking(prove).await?.map(Box::new))
+        }
+    };
+    Some(Message::SegmentReply { request_id, reply }.to_frame())
+}

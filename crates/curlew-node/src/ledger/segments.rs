@@ -1,0 +1,184 @@
+//! The files of a ledger node's segments, the thread of its archiver, and the backfill from its peers.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use curlew_archiver::{Archiver, BlockSource, MAX_FILE_BYTES, SegmentFiles, SegmentStore};
+use curlew_consensus::Handle;
+use curlew_crypto::Keystore;
+use curlew_disk::write_durably;
+use curlew_ledger::server::{Archive, Host};
+use curlew_messages::block::SignedResult;
+use curlew_messages::{FirmId, Network, codec};
+use futures::future::join_all;
+
+use super::host::ProcessHost;
+use crate::process::{Clock, lower_thread_priority};
+
+const FILES_PER_DIRECTORY: u64 = 10_000;
+/// How often the archiver, the backfill and the pruning look for work.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The number of files that are downloaded together, each from another peer.
+const DOWNLOAD_COUNT: usize = 6;
+/// The bytes of a file in one response.
+const CHUNK_BYTES: usize = 1 << 20;
+
+/// Segment `n` is the file `<n / 10000>/<n>`.
+pub(super) struct SegmentDirectory(pub(super) PathBuf);
+
+impl SegmentDirectory {
+    fn get_path(&self, index: u64) -> PathBuf {
+        self.0.join((index / FILES_PER_DIRECTORY).to_string()).join(index.to_string())
+    }
+}
+
+impl SegmentFiles for SegmentDirectory {
+    fn list_files(&self) -> io::Result<Vec<u64>> {
+        fs::create_dir_all(&self.0)?;
+        let mut indices = Vec::new();
+        for entry in walkdir::WalkDir::new(&self.0).min_depth(2).max_depth(2) {
+            indices.extend(entry?.file_name().to_str().and_then(|name| name.parse::<u64>().ok()));
+        }
+        Ok(indices)
+    }
+
+    fn read_range(&self, index: u64, offset: usize, max_length: usize) -> io::Result<Bytes> {
+        let mut file = match File::open(self.get_path(index)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Bytes::new()),
+            result => result?,
+        };
+        let length = max_length.min((file.metadata()?.len() as usize).saturating_sub(offset));
+        let mut bytes = Vec::with_capacity(length);
+        file.seek(SeekFrom::Start(offset as u64))?;
+        file.take(length as u64).read_to_end(&mut bytes)?;
+        Ok(bytes.into())
+    }
+
+    fn write_file(&self, index: u64, content: Bytes) -> io::Result<()> {
+        write_durably(&self.get_path(index), &content)
+    }
+}
+
+/// The archiver's access to the node. It does not need the runtime, which may stop first.
+struct BlockingSource(Arc<ProcessHost>);
+
+impl BlockSource for BlockingSource {
+    fn get_height(&self) -> u64 {
+        self.0.get_height()
+    }
+
+    fn get_network(&self) -> Arc<Network> {
+        self.0.get_network()
+    }
+
+    fn read_signed_result(&self, height: u64) -> Option<SignedResult> {
+        let certified = self.0.consensus.read_result(height)?;
+        Some(SignedResult { result: certified.result, signature: certified.signature })
+    }
+
+    fn read_entries(&self, height: u64) -> Option<Vec<Bytes>> {
+        Some(self.0.consensus.read_block(height)?.entries)
+    }
+
+    fn read_policy(&self, version: u64) -> Option<Bytes> {
+        self.0.read_policy(version)
+    }
+}
+
+/// Runs the archiver of `firm` until the process ends, at a lower priority than consensus.
+pub(super) fn start_archiver(
+    firm: FirmId,
+    keystore: Arc<dyn Keystore>,
+    host: Arc<ProcessHost>,
+) -> io::Result<()> {
+    let run = move || {
+        lower_thread_priority();
+        let (clock, source) = (Clock::start(), BlockingSource(host.clone()));
+        let mut archiver = Archiver::new(firm, host.segments.clone());
+        loop {
+            let has_work = archiver.advance(clock.now_ms(), &source);
+            for body in archiver.poll_entries(clock.now_ms()) {
+                let entry = body.sign(&host.get_network(), &*keystore);
+                let _ = host.consensus.submit(codec::encode(&entry).into());
+            }
+            archiver
+                .poll_frames()
+                .into_iter()
+                .for_each(|(peer, frame)| host.send_frame(peer, frame));
+            if !has_work {
+                std::thread::sleep(POLL_INTERVAL);
+            }
+        }
+    };
+    std::thread::Builder::new().name("archiver".into()).spawn(run).map(drop)
+}
+
+/// Deletes the blocks that the node's segments replace, without end.
+pub(super) async fn run_pruning(host: Arc<ProcessHost>) {
+    let mut pruned_height = 0;
+    loop {
+        if let Some(height) = host.segments.get_prunable_height().filter(|&it| it > pruned_height) {
+            host.consensus.prune(height).await;
+            pruned_height = height;
+        }
+        tokio::time::sleep(10 * POLL_INTERVAL).await;
+    }
+}
+
+/// Answers a request of a peer's [`run_backfill`].
+pub(super) fn serve_peer(segments: &SegmentStore, request: &[u8]) -> Bytes {
+    let read_chunk =
+        |(index, offset): (u64, u32)| segments.read_file_range(index, offset as usize, CHUNK_BYTES);
+    codec::decode(request).map(read_chunk).unwrap_or_default()
+}
+
+/// Downloads the missing segments, newest first. It returns only if a file cannot be written.
+pub(super) async fn run_backfill(host: Arc<ProcessHost>) -> io::Result<std::convert::Infallible> {
+    // Each download keeps its peer until that fails.
+    let mut peer_indices: [usize; DOWNLOAD_COUNT] = std::array::from_fn(|index| index);
+    loop {
+        let indices = host.segments.list_missing_segments(DOWNLOAD_COUNT);
+        let download = |(index, peer_index)| download_file(&host.consensus, peer_index, index);
+        let files = join_all(indices.into_iter().zip(peer_indices).map(download)).await;
+        let outcomes =
+            if files.is_empty() { Vec::new() } else { insert_files(&host, files).await? };
+        // The later files may have failed only because this one authenticates their headers.
+        if let Some(first_failure) = outcomes.iter().position(|is_stored| !is_stored) {
+            peer_indices[first_failure] += 1;
+        }
+        if !outcomes.contains(&true) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+/// Returns `index` with what the peer sends of that segment's file.
+async fn download_file(consensus: &Handle, peer_index: usize, index: u64) -> (u64, Bytes) {
+    let mut content = Vec::new();
+    while content.len() < MAX_FILE_BYTES {
+        let request = codec::encode(&(index, content.len() as u32));
+        let chunk = consensus.request_peer(peer_index, request.into()).await.unwrap_or_default();
+        content.extend_from_slice(&chunk);
+        if chunk.len() != CHUNK_BYTES {
+            break;
+        }
+    }
+    (index, content.into())
+}
+
+/// Verifies and stores `files` in parallel, and returns whether each was valid.
+async fn insert_files(host: &ProcessHost, files: Vec<(u64, Bytes)>) -> io::Result<Vec<bool>> {
+    let segments = host.segments.clone();
+    let downloads = tokio::task::spawn_blocking(move || segments.check_headers(files)).await?;
+    let insertions = downloads.into_iter().map(|download| {
+        let (segments, network) = (host.segments.clone(), host.get_network());
+        tokio::task::spawn_blocking(move || {
+            download.map_or(Ok(false), |download| segments.insert_download(download, &network))
+        })
+    });
+    join_all(insertions).await.into_iter().map(|result| result?).collect()
+}

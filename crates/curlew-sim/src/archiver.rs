@@ -1,0 +1,173 @@
+//! Drives the ledger nodes' archivers and their backfill in virtual time.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use curlew_archiver::{BlockSource, MAX_FILE_BYTES, MemoryFiles, SegmentStore};
+use curlew_history::{Event, Promise};
+use curlew_indexer::index::Index;
+use curlew_ledger::server::{Archive, EntrySource, Host};
+use curlew_messages::block::SignedResult;
+use curlew_messages::certificate::TransactionCertificate;
+use curlew_messages::segment::{BlobId, CertifiedSegment, Floor};
+use curlew_messages::{FirmId, Network, NodeId};
+use curlew_segments::BlobSource;
+use futures::FutureExt;
+use rand::seq::IteratorRandom;
+
+use crate::ledger_host::SimulatedHost;
+use crate::{DiskState, Invariant, Simulation};
+
+struct ArchiverSource<'a>(&'a SimulatedHost);
+
+impl BlockSource for ArchiverSource<'_> {
+    fn get_height(&self) -> u64 {
+        self.0.get_height()
+    }
+
+    fn get_network(&self) -> Arc<Network> {
+        self.0.get_network()
+    }
+
+    fn read_signed_result(&self, height: u64) -> Option<SignedResult> {
+        self.0.read_signed_result(height).now_or_never()?
+    }
+
+    fn read_entries(&self, height: u64) -> Option<Vec<Bytes>> {
+        self.0.read_entries(height).now_or_never()?
+    }
+
+    fn read_policy(&self, version: u64) -> Option<Bytes> {
+        self.0.read_policy(version)
+    }
+}
+
+/// The files of all ledger nodes, which a reader reaches without delay.
+struct AllSegments(Vec<Arc<SegmentStore>>);
+
+impl BlobSource for AllSegments {
+    fn read_blobs(&self, ids: &[BlobId]) -> io::Result<Vec<Bytes>> {
+        let contents = self.0.iter().find_map(|store| store.read_blobs(ids).ok());
+        contents.ok_or_else(|| io::Error::other(format!("segment {} is lost", ids[0].segment)))
+    }
+}
+
+impl Simulation {
+    /// Returns the certificate of `position` from the segments of any running ledger node.
+    pub fn create_segment_certificate(&self, position: u64) -> Option<TransactionCertificate> {
+        self.servers.values().find_map(|node| {
+            let segments = node.server.host().segments();
+            let (height, segment) = segments.get_served_segment()?;
+            let block = &self.blocks()[height as usize - 1].certified;
+            let mut events = block.result.events.iter();
+            let event = block.prove_event(
+                events.position(|it| CertifiedSegment::from_event(it) == Some(&segment))?,
+            );
+            let proof = segments.prove_verdict(
+                &event,
+                position,
+                self.network(),
+                self.fixture.beacon.certificate(),
+            )?;
+            Some(proof.into_certificate(self.network(), position).expect("the proof is valid"))
+        })
+    }
+
+    /// Gives the history checker a certificate of each pruned batch that has a verdict.
+    pub(crate) fn check_segment_certificates(&mut self) {
+        let pruned = self.batches().range(..self.get_floor().position);
+        let positions = Vec::from_iter(pruned.filter_map(|(&first_position, truth)| {
+            let index = (truth.verdicts.indices() - truth.batch.statements).iter().last()?;
+            Some((truth.batch.member, first_position + index as u64))
+        }));
+        for (member, position) in positions {
+            let gateway = self.network().get_name(NodeId::Gateway(member));
+            match self.create_segment_certificate(position) {
+                Some(certificate) => {
+                    self.record_event(Event::Certificate { gateway, position, certificate })
+                }
+                None => self.report_violation(
+                    Invariant::History(Promise::ValidCertificates),
+                    format!("no segment has the certificate of pruned position {position}"),
+                ),
+            }
+        }
+    }
+
+    /// Returns a view of a gateway's `index` that has all history.
+    pub(crate) fn add_segments(&self, index: &Index) -> Index {
+        let stores = self.segment_files.values().map(|files| SegmentStore::new(files.clone()));
+        index.with_segments(Arc::new(AllSegments(stores.collect())))
+    }
+
+    /// Removes the later half of a crashed node's files, or all of them.
+    pub(crate) fn lose_segment_files(&mut self, firm: FirmId, disk_state: DiskState) {
+        let files = self.get_segment_files(firm);
+        let mut files = files.0.lock();
+        let end = match disk_state {
+            DiskState::Current => u64::MAX,
+            DiskState::Old => files.len() as u64 / 2,
+            DiskState::Empty => 0,
+        };
+        files.retain(|&index, _| index < end);
+    }
+
+    /// Returns the floor in force.
+    pub fn get_floor(&self) -> Floor {
+        self.consensus
+            .replica
+            .ledger
+            .get_latest_segment()
+            .map(|(_, segment)| segment.floor)
+            .unwrap_or_default()
+    }
+
+    /// Returns the segment files of the ledger node of `firm`, which outlive its process.
+    pub fn get_segment_files(&mut self, firm: FirmId) -> Arc<MemoryFiles> {
+        self.segment_files.entry(firm).or_default().clone()
+    }
+
+    /// Returns the segment store of the running ledger node of `firm`.
+    pub fn get_segment_store(&self, firm: FirmId) -> Arc<SegmentStore> {
+        self.servers[&firm].server.host().segments().clone()
+    }
+
+    /// Lets the running ledger node of `firm` build, report and download segments.
+    pub(crate) fn advance_archiver(&mut self, firm: FirmId) {
+        if self.config.block_retention_ms.is_none() {
+            return;
+        }
+        let now_ms = self.get_local_time(NodeId::Ledger(firm));
+        let node = self.servers.get_mut(&firm).expect("only a running process gets input");
+        let host = node.server.host();
+        while node.archiver.advance(now_ms, &ArchiverSource(host)) {}
+        for body in node.archiver.poll_entries(now_ms) {
+            let source =
+                EntrySource { client: 0, max_waiting_bytes: usize::MAX, is_broadcast: false };
+            host.submit_entry(self.fixture.sign_entry(body), source);
+        }
+        node.archiver.poll_frames().into_iter().for_each(|(peer, it)| host.send_frame(peer, it));
+        self.download_segments(firm);
+    }
+
+    /// Fetches the next missing files from a random peer. A Byzantine one sends those of other segments.
+    fn download_segments(&mut self, firm: FirmId) {
+        let store = self.get_segment_store(firm);
+        let indices = store.list_missing_segments(4);
+        if indices.is_empty() {
+            return;
+        }
+        let peer =
+            *self.servers.keys().choose(&mut self.scheduler.random).expect("`firm` is running");
+        let (source, offset) =
+            (self.get_segment_store(peer), self.config.is_byzantine(NodeId::Ledger(peer)));
+        let read =
+            |index| (index, source.read_file_range(index + u64::from(offset), 0, MAX_FILE_BYTES));
+        for download in
+            store.check_headers(indices.into_iter().map(read).collect()).into_iter().flatten()
+        {
+            store.insert_download(download, self.network()).expect("files in memory never fail");
+        }
+    }
+}

@@ -1,0 +1,244 @@
+//! Pruning loses nothing, whoever is away and whatever ledger nodes send.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use curlew_api::Wait;
+use curlew_messages::certificate::{
+    Certificate, HolderSignature, SegmentProof, TransactionCertificate,
+};
+use curlew_messages::message::Message;
+use curlew_messages::segment::{SegmentReply, SegmentRequest};
+use curlew_messages::{AuditorId, FirmId, NodeId, codec};
+use curlew_rules::Outcome;
+use curlew_sim::{Config, DiskState, Fault, FeedBehaviour, Simulation};
+
+use crate::support::*;
+
+/// Two of the 7 ledger nodes forge their replies.
+fn start_pruning_simulation() -> Simulation {
+    let faulty_ledger_nodes = [0, 1].map(|firm| (FirmId(firm), FeedBehaviour::Forged)).into();
+    let block_retention_ms = Some(2000);
+    start_simulation(Config { block_retention_ms, faulty_ledger_nodes, ..Config::new(0, 7) })
+}
+
+/// Submits payments of another member until every block so far is below the floor.
+fn prune_blocks(simulation: &mut Simulation) {
+    let height = simulation.blocks().len() as u64;
+    for _ in 0..2000 {
+        if simulation.get_floor().height > height + 1 {
+            return;
+        }
+        submit_payment(simulation, OTHER_MEMBER);
+        simulation.run_for(100);
+    }
+    panic!("the floor has not passed height {height}");
+}
+
+/// Returns 40 payments of [`MEMBER`] in 20 batches, once they have their verdicts.
+fn complete_payments(simulation: &mut Simulation) -> Vec<usize> {
+    let payments = Vec::from_iter((0..20).flat_map(|_| {
+        simulation.run_for(60);
+        simulation.submit_payments(MEMBER, 2, 0)
+    }));
+    payments.iter().for_each(|&payment| _ = wait_for_state(simulation, payment, Wait::Verdict));
+    payments
+}
+
+fn get_certificate(simulation: &Simulation, position: u64) -> Box<Certificate<SegmentProof>> {
+    match simulation.create_segment_certificate(position) {
+        Some(TransactionCertificate::FromSegment(certificate)) => certificate,
+        other => panic!("position {position} has the certificate {other:?}"),
+    }
+}
+
+/// Checks that resubmitting `payments` returns their states and takes no position.
+fn assert_recognized(simulation: &mut Simulation, payments: &[usize]) {
+    assert!(simulation.run_until(TIMEOUT_MS, |it| it.is_gateway_ready(MEMBER)));
+    assert!(simulation.get_index(MEMBER).get_coverage().unwrap().imported.is_some());
+    let count_batches =
+        |it: &Simulation| it.batches().values().filter(|it| it.batch.member == MEMBER).count();
+    let list_states = |it: &Simulation| Vec::from_iter(payments.iter().map(|&at| it.get_state(at)));
+    let expected = (count_batches(simulation), list_states(simulation));
+    payments.iter().for_each(|&payment| simulation.resubmit_payment(payment));
+    simulation.run_for(3000);
+    assert_eq!((count_batches(simulation), list_states(simulation)), expected);
+    assert!(complete_payment(simulation, MEMBER).get_outcome().is_some());
+}
+
+#[test]
+fn certificate_has_endorsements_and_the_votes_of_an_auditor_that_gave_none() {
+    // A segment lasts longer than the wait for the absent auditor's endorsement.
+    let config = Config { block_retention_ms: Some(12_000), ..Config::new(0, 7) };
+    let (mut simulation, absent) = (start_simulation(config), AuditorId(3));
+    simulation.set_frame_filter(move |sender, _, frame| {
+        sender != NodeId::Auditor(absent)
+            || !matches!(codec::decode(frame), Ok(Message::Endorsement(..)))
+    });
+    complete_payments(&mut simulation);
+    prune_blocks(&mut simulation);
+    let signatures =
+        Vec::from_iter((1..=40).flat_map(|it| get_certificate(&simulation, it).proof.signatures));
+    let is_vote = |signature: &&HolderSignature| matches!(signature, HolderSignature::Vote(_));
+    let (votes, endorsements): (Vec<_>, Vec<_>) = signatures.iter().partition(is_vote);
+    assert!(votes.iter().any(|it| it.auditor() == absent) && endorsements.len() > votes.len());
+    assert!(endorsements.iter().all(|it| it.auditor() != absent));
+    assert_clean(simulation);
+}
+
+#[test]
+fn altered_segment_certificate_is_rejected() {
+    let mut simulation = start_pruning_simulation();
+    complete_payments(&mut simulation);
+    simulation.run_for(5000);
+    let [original, other] = [10, 40].map(|position| get_certificate(&simulation, position));
+    let is_valid = |alter: fn(&mut SegmentProof, &SegmentProof)| {
+        let mut proof = original.proof.clone();
+        alter(&mut proof, &other.proof);
+        proof.into_certificate(simulation.network(), 10).is_ok()
+    };
+    assert!(is_valid(|_, _| ()));
+    assert!(!is_valid(|proof, _| drop(proof.signatures.pop())));
+    assert!(!is_valid(|proof, _| proof.signatures[0] = proof.signatures[1].clone()));
+    assert!(!is_valid(|proof, other| proof.signatures = other.signatures.clone()));
+    assert!(!is_valid(|proof, other| proof.commitment = other.commitment));
+    assert!(!is_valid(|proof, _| proof.settlement.batch.member = OTHER_MEMBER));
+    assert!(!is_valid(|proof, _| proof.settlement.batch.block.beacon.0[0] ^= 1));
+    assert!(!is_valid(|proof, _| proof.settlement.certification.header.height += 1));
+    assert!(!is_valid(|proof, _| proof.settlement.segment_index ^= 1));
+}
+
+#[test]
+fn auditor_endorses_only_what_it_has_signed() {
+    let (mut simulation, auditor) = (start_pruning_simulation(), AuditorId(2));
+    let captured = Rc::new(Cell::new(None));
+    let sink = captured.clone();
+    simulation.set_frame_filter(move |_, recipient, frame| {
+        if let Ok(Message::GetEndorsement(_, request)) = codec::decode(frame)
+            && recipient == NodeId::Auditor(auditor)
+        {
+            sink.set(Some(request));
+        }
+        true
+    });
+    complete_payments(&mut simulation);
+    simulation.run_for(5000);
+    let (request, network) = (captured.take().unwrap(), simulation.network());
+    assert!(request.is_valid(network, auditor) && !request.is_valid(network, AuditorId(1)));
+    let mut altered = [(); 4].map(|()| request.clone());
+    altered[0].verdicts[0].outcome = Outcome::IllFormed;
+    altered[1].verdicts[0].policy_version += 1;
+    altered[2].verdicts.last_mut().unwrap().position += 1000;
+    altered[3].reports.pop();
+    assert!(altered.iter().all(|request| !request.is_valid(network, auditor)));
+}
+
+#[test]
+fn auditor_that_returns_after_the_block_retention_loses_no_share() {
+    let (mut simulation, auditor) = (start_pruning_simulation(), AuditorId(0));
+    complete_payments(&mut simulation);
+    // The auditor stops after its acknowledgement, and before it has seen the batch close.
+    submit_payment(&mut simulation, MEMBER);
+    assert!(
+        simulation.run_until(TIMEOUT_MS, |it| it.batches().get(&41).is_some_and(|it| it.is_closed))
+    );
+    let crash = crash_auditor(&mut simulation, auditor);
+    let count_rows = move |it: &Simulation| {
+        let rows = it.list_rows();
+        (1..=41)
+            .filter(|at| rows.get(at).is_some_and(|it| it.iter().any(|it| it.0 == auditor)))
+            .count()
+    };
+    assert!(count_rows(&simulation) < 41);
+    prune_blocks(&mut simulation);
+    simulation.end_fault(crash);
+    simulation.run_for(20_000);
+    assert_eq!(count_rows(&simulation), 41);
+    assert_eq!(simulation.get_auditor(auditor).unwrap().open_batch_count(), 0);
+    assert_clean(simulation);
+}
+
+#[test]
+fn floor_waits_for_a_batch_without_a_verdict_and_segments_do_not() {
+    let mut simulation = start_pruning_simulation();
+    let (payment, position) = accept_without_verdict(&mut simulation);
+    let count_segments = |it: &mut Simulation| it.get_segment_files(FirmId(2)).0.lock().len();
+    let segment_count = count_segments(&mut simulation);
+    assert!(simulation.run_until(10 * TIMEOUT_MS, |it| it.blocks().len() > 400));
+    assert!(count_segments(&mut simulation) > segment_count + 10);
+    assert!(simulation.get_floor().height <= simulation.batches()[&position].height);
+    deliver_all_frames(&mut simulation);
+    let outcome = wait_for_state(&mut simulation, payment, Wait::Verdict).get_outcome();
+    prune_blocks(&mut simulation);
+    assert_eq!(Some(get_certificate(&simulation, position).claims.get_outcome()), outcome);
+}
+
+#[test]
+fn gateway_behind_the_floor_recognizes_every_earlier_payment() {
+    let crash = |disk_state| Fault::Crash(vec![GATEWAY], disk_state);
+    for fault in [crash(DiskState::Empty), crash(DiskState::Old), Fault::Isolation(vec![GATEWAY])] {
+        let mut simulation = start_pruning_simulation();
+        let payments = complete_payments(&mut simulation);
+        let fault = simulation.begin_fault(fault);
+        prune_blocks(&mut simulation);
+        simulation.end_fault(fault);
+        assert_recognized(&mut simulation, &payments);
+        assert_clean(simulation);
+    }
+}
+
+#[test]
+fn import_that_is_interrupted_after_any_reply_loses_no_payment() {
+    let mut simulation = start_pruning_simulation();
+    let payments = complete_payments(&mut simulation);
+    prune_blocks(&mut simulation);
+    for reply_limit in 1.. {
+        let is_cut = Rc::new(Cell::new(false));
+        let (sink, mut reply_count) = (is_cut.clone(), 0);
+        simulation.set_frame_filter(move |sender, _, frame| match codec::decode(frame) {
+            Ok(Message::SegmentReply { reply: SegmentReply::Blobs(_), .. }) => {
+                reply_count += usize::from(sender > NodeId::Ledger(FirmId(1)));
+                true
+            }
+            Ok(Message::SegmentRequest { request: SegmentRequest::Blobs(_), .. }) => {
+                sink.set(reply_count >= reply_limit);
+                !sink.get()
+            }
+            _ => true,
+        });
+        for disk_state in [DiskState::Empty, DiskState::Current] {
+            let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], disk_state));
+            simulation.end_fault(crash);
+            assert!(
+                simulation.run_until(TIMEOUT_MS, |it| is_cut.get() || it.is_gateway_ready(MEMBER))
+            );
+        }
+        deliver_all_frames(&mut simulation);
+        assert_recognized(&mut simulation, &payments);
+        if !is_cut.get() {
+            break;
+        }
+    }
+    assert_clean(simulation);
+}
+
+#[test]
+fn ledger_node_restores_missing_and_corrupt_segments() {
+    let (mut simulation, firm) = (start_pruning_simulation(), FirmId(4));
+    complete_payments(&mut simulation);
+    prune_blocks(&mut simulation);
+    let crash =
+        simulation.begin_fault(Fault::Crash(vec![NodeId::Ledger(firm)], DiskState::Current));
+    let files = simulation.get_segment_files(firm);
+    let mut corrupt = files.0.lock()[&2].to_vec();
+    corrupt[300] ^= 1;
+    files.0.lock().retain(|index, _| index % 2 == 0);
+    files.0.lock().insert(2, corrupt.clone().into());
+    prune_blocks(&mut simulation);
+    simulation.end_fault(crash);
+    assert!(simulation.run_until(10 * TIMEOUT_MS, |it| {
+        it.get_segment_store(firm).is_complete() && files.0.lock()[&2] != corrupt
+    }));
+    assert!(files.0.lock().keys().zip(0..).all(|(&actual, expected)| actual == expected));
+    assert_clean(simulation);
+}
