@@ -44,21 +44,47 @@ pub struct StageTotal {
     pub duration_ms: u64,
 }
 
+/// The distribution of a latency.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LatencyHistogram {
+    /// The count of each bucket. The last one has no upper bound.
+    pub counts: [u64; Self::BOUNDS_MS.len() + 1],
+    /// The sum of the latencies.
+    pub sum_ms: u64,
+}
+
+impl LatencyHistogram {
+    /// The inclusive upper bounds of the buckets.
+    pub const BOUNDS_MS: [u64; 16] =
+        [10, 25, 50, 75, 100, 150, 200, 300, 500, 750, 1000, 2000, 5000, 10_000, 30_000, 60_000];
+
+    /// Counts one latency.
+    pub fn record_latency(&mut self, latency_ms: u64) {
+        self.counts[Self::BOUNDS_MS.partition_point(|&bound_ms| bound_ms < latency_ms)] += 1;
+        self.sum_ms += latency_ms;
+    }
+}
+
 /// One node's totals since its start.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct StageTimes([StageTotal; Stage::ALL.len()]);
+pub struct StageTimes {
+    totals: [StageTotal; Stage::ALL.len()],
+    /// At a gateway, the times from the admission until the verdict, over all attempts.
+    pub verdict_latencies: LatencyHistogram,
+}
 
 impl StageTimes {
     /// Records that `transaction_count` transactions each spent `duration_ms` in `stage`.
     pub fn record(&mut self, stage: Stage, transaction_count: usize, duration_ms: u64) {
-        let total = &mut self.0[stage as usize];
+        let total = &mut self.totals[stage as usize];
         total.transaction_count += transaction_count as u64;
         total.duration_ms += transaction_count as u64 * duration_ms;
     }
 
     /// The name and total of each stage that a transaction has finished.
     pub fn iter(&self) -> impl Iterator<Item = (&'static str, StageTotal)> {
-        let totals = Stage::ALL.into_iter().map(|(stage, name)| (name, self.0[stage as usize]));
+        let totals =
+            Stage::ALL.into_iter().map(|(stage, name)| (name, self.totals[stage as usize]));
         totals.filter(|(_, total)| total.transaction_count > 0)
     }
 }

@@ -75,7 +75,7 @@ impl Gateway {
                     own_batch.discard_deals();
                 }
             }
-            self.payments.apply_change(change, own_batch.as_deref());
+            self.payments.apply_change(now.time_ms, change, own_batch.as_deref());
             self.apply_counted_verdicts(now, first_position);
         }
         self.payments.pipeline.record_block(now_ms);
@@ -112,7 +112,9 @@ impl Gateway {
         // numbers. Dealing its batch would report other payments as accepted.
         let commitment_tree = batch.verify_records(&records).ok_or(GatewayError::Superseded)?;
         self.index_writer.add_own_batch(now.height, batch, Some(&records));
-        let own_batch = OwnBatch::new(records.clone(), policy.id.version, ordering, now);
+        let admission_times_ms = self.payments.pipeline.list_admission_times_ms(&records);
+        let own_batch =
+            OwnBatch::new(records.clone(), admission_times_ms, policy.id.version, ordering, now);
         self.own_batches.insert(batch.first_position, own_batch);
         let (header, beacon) = (&block.result.header, block.beacon());
         self.jobs.push(Job::Deal(DealJob {
@@ -136,7 +138,7 @@ impl Gateway {
             own_batch.discard_deals_if_complete(change.record.accepted);
             self.payments.pipeline.record_delay(change.indices.len(), own_batch.ordered_at, now);
             self.activity.record_change(&change);
-            self.payments.apply_change(change, Some(own_batch));
+            self.payments.apply_change(now.time_ms, change, Some(own_batch));
         }
         if let Some(change) = self.index_writer.add_verdicts(batch, &own_batch.count.verdicts) {
             let duration_ms = now.time_ms - own_batch.dealt_ms;
@@ -146,7 +148,7 @@ impl Gateway {
                 duration_ms,
             );
             self.activity.record_change(&change);
-            self.payments.apply_change(change, Some(own_batch));
+            self.payments.apply_change(now.time_ms, change, Some(own_batch));
         }
     }
 }

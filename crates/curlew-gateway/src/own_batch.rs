@@ -57,6 +57,8 @@ impl VoteCount {
 
 pub(crate) struct OwnBatch {
     pub(crate) records: Vec<TransactionRecord>,
+    /// By index.
+    pub(crate) admission_times_ms: Vec<u64>,
     pub(crate) ordered_at: Now,
     pub(crate) dealt_ms: u64,
     policy_version: u64,
@@ -79,6 +81,7 @@ pub(crate) struct OwnBatch {
 impl OwnBatch {
     pub(crate) fn new(
         records: Vec<TransactionRecord>,
+        admission_times_ms: Vec<u64>,
         policy_version: u64,
         ordering: EventReference,
         ordered_at: Now,
@@ -86,6 +89,7 @@ impl OwnBatch {
         let tallies = vec![Tally::default(); records.len()];
         Self {
             records,
+            admission_times_ms,
             ordered_at,
             dealt_ms: ordered_at.time_ms,
             policy_version,

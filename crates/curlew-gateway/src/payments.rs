@@ -44,6 +44,7 @@ impl Payments {
     /// Handles changed transactions; `own_batch` is present if this process dealt them.
     pub(crate) fn apply_change(
         &mut self,
+        now_ms: u64,
         Change { record, indices }: Change<'_>,
         own_batch: Option<&OwnBatch>,
     ) {
@@ -64,7 +65,11 @@ impl Payments {
                     self.statistics.accepted_count += 1;
                     self.pipeline.remove_payment(id_tag);
                 }
-                PaymentState::Accepted { .. } => self.statistics.verdict_count += 1,
+                PaymentState::Accepted { .. } => {
+                    self.statistics.verdict_count += 1;
+                    let latency_ms = now_ms - own_batch.admission_times_ms[index];
+                    self.pipeline.stage_times.verdict_latencies.record_latency(latency_ms);
+                }
                 PaymentState::WrittenOff { .. } | PaymentState::VerdictUnknown { .. } => {}
                 PaymentState::Refused(reason) if !reason.is_transient() => {
                     self.statistics.refused_count += 1;

@@ -77,6 +77,10 @@ impl Pipeline {
         self.payments.get(&id_tag).map(|pending| pending.tagged.content_tag)
     }
 
+    pub(crate) fn list_admission_times_ms(&self, records: &[TransactionRecord]) -> Vec<u64> {
+        records.iter().map(|record| self.payments[&record.id_tag].admitted_ms).collect()
+    }
+
     pub(crate) fn add_payment(&mut self, now_ms: u64, tagged: TaggedPayment) {
         self.queue.push_back(tagged.id_tag);
         self.payments.insert(

@@ -266,11 +266,12 @@ impl Ledger {
 
     /// Summarizes the work on stored shares.
     pub fn get_status(&self) -> Status {
-        let State { governance, maintenance, now, .. } = &self.state;
+        let State { governance, maintenance, members, now, .. } = &self.state;
         maintenance.get_status(
             &self.state.describe_main_path(&self.network),
             governance.get_daily_limit_delay_ms(*now),
             governance.list_pending(&self.network, *now),
+            members.iter().map(|member| member.abandoned_count).collect(),
         )
     }
 

@@ -41,6 +41,8 @@ pub(crate) struct MemberState {
     /// A refusal takes the whole acceptance timeout, so a small window limits how many committees a
     /// member can discard per second.
     window: usize,
+    /// The draws that the member has discarded.
+    pub(crate) abandoned_count: u64,
 }
 
 impl Default for MemberState {
@@ -50,6 +52,7 @@ impl Default for MemberState {
             undecided_count: 0,
             early_refusal_counts: BTreeMap::new(),
             window: INITIAL_WINDOW,
+            abandoned_count: 0,
         }
     }
 }
@@ -112,6 +115,7 @@ impl MemberState {
 
     /// An ill-formed transaction counts too: it discards a draw as well as withheld shares do.
     pub(crate) fn record_abandonments(&mut self, abandoned_count: usize) {
+        self.abandoned_count += abandoned_count as u64;
         self.window =
             self.window.saturating_sub(ABANDONMENT_COST * abandoned_count).max(MIN_WINDOW);
     }

@@ -4,11 +4,13 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use curlew_follower::stages::{StageTimes, StageTotal};
+use curlew_follower::stages::{LatencyHistogram, StageTimes, StageTotal};
 use curlew_http::{Server, serve_monitoring};
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 
@@ -22,6 +24,8 @@ enum Value {
     Counter(u64),
     /// The name of a label, and the count for each of its values.
     LabelledCounter(&'static str, Vec<(String, u64)>),
+    LabelledGauge(&'static str, Vec<(String, u64)>),
+    Histogram(LatencyHistogram),
 }
 
 /// The current value of one metric. Its name gets the prefix `curlew_`.
@@ -41,12 +45,38 @@ impl Sample {
         Self { name, help, value: Value::Counter(value) }
     }
 
+    pub(crate) fn histogram(
+        name: &'static str,
+        help: &'static str,
+        value: LatencyHistogram,
+    ) -> Self {
+        Self { name, help, value: Value::Histogram(value) }
+    }
+
+    pub(crate) fn gauge_by_label(
+        name: &'static str,
+        help: &'static str,
+        label: &'static str,
+        values: impl Iterator<Item = (String, u64)>,
+    ) -> Self {
+        Self { name, help, value: Value::LabelledGauge(label, values.collect()) }
+    }
+
+    pub(crate) fn counter_by_label(
+        name: &'static str,
+        help: &'static str,
+        label: &'static str,
+        values: impl Iterator<Item = (String, u64)>,
+    ) -> Self {
+        Self { name, help, value: Value::LabelledCounter(label, values.collect()) }
+    }
+
     pub(crate) fn counter_by_node(
         name: &'static str,
         help: &'static str,
         values: impl Iterator<Item = (String, u64)>,
     ) -> Self {
-        Self { name, help, value: Value::LabelledCounter("node", values.collect()) }
+        Self::counter_by_label(name, help, "node", values)
     }
 
     pub(crate) fn from_stage_times(times: &StageTimes) -> [Self; 2] {
@@ -65,6 +95,40 @@ impl Sample {
     pub(crate) fn from_height(height: u64) -> Self {
         Self::gauge("ledger_height", "The last block that this node has processed", height)
     }
+
+    pub(crate) fn encode(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let metric_type = match self.value {
+            Value::Gauge(_) | Value::LabelledGauge(..) => MetricType::Gauge,
+            Value::Counter(_) | Value::LabelledCounter(..) => MetricType::Counter,
+            Value::Histogram(_) => MetricType::Histogram,
+        };
+        let encode_value = |mut metric: MetricEncoder, value: &u64| match metric_type {
+            MetricType::Gauge => metric.encode_gauge(&(*value as i64)),
+            _ => metric.encode_counter::<NoLabelSet, _, u64>(value, None),
+        };
+        let mut metric = encoder.encode_descriptor(self.name, self.help, None, metric_type)?;
+        match &self.value {
+            Value::Gauge(value) | Value::Counter(value) => encode_value(metric, value),
+            Value::LabelledGauge(label, values) | Value::LabelledCounter(label, values) => {
+                values.iter().try_for_each(|(label_value, value)| {
+                    encode_value(metric.encode_family(&[(*label, label_value.as_str())])?, value)
+                })
+            }
+            &Value::Histogram(LatencyHistogram { counts, sum_ms }) => {
+                let to_seconds = |duration_ms| duration_ms as f64 / 1000.0;
+                // The library writes `f64::MAX` as `+Inf`.
+                let bounds =
+                    LatencyHistogram::BOUNDS_MS.map(to_seconds).into_iter().chain([f64::MAX]);
+                let buckets = Vec::from_iter(bounds.zip(counts));
+                metric.encode_histogram::<NoLabelSet>(
+                    to_seconds(sum_ms),
+                    counts.iter().sum(),
+                    &buckets,
+                    None,
+                )
+            }
+        }
+    }
 }
 
 /// What a node reports about itself.
@@ -79,27 +143,9 @@ struct StatusCollector(watch::Receiver<NodeStatus>);
 
 impl Collector for StatusCollector {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        for Sample { name, help, value } in &self.0.borrow().samples {
-            let metric_type = if matches!(value, Value::Gauge(_)) {
-                MetricType::Gauge
-            } else {
-                MetricType::Counter
-            };
-            let mut metric = encoder.encode_descriptor(name, help, None, metric_type)?;
-            match value {
-                Value::Gauge(value) => metric.encode_gauge(&(*value as i64))?,
-                Value::Counter(value) => {
-                    metric.encode_counter::<NoLabelSet, _, u64>(value, None)?
-                }
-                Value::LabelledCounter(label, values) => {
-                    for (label_value, value) in values {
-                        (metric.encode_family(&[(*label, label_value.as_str())])?)
-                            .encode_counter::<NoLabelSet, _, u64>(value, None)?;
-                    }
-                }
-            }
-        }
-        Ok(())
+        let NodeStatus { readiness, samples } = &*self.0.borrow();
+        let ready = Sample::gauge("ready", "1 while /ready succeeds", readiness.is_ok().into());
+        samples.iter().chain([&ready]).try_for_each(|sample| sample.encode(&mut encoder))
     }
 }
 
@@ -127,6 +173,7 @@ impl Monitor {
         let (status, snapshot) = watch::channel(starting);
         let collector = Box::new(StatusCollector(snapshot.clone()));
         registry.sub_registry_with_prefix("curlew").register_collector(collector);
+        register_build_info(&mut registry);
         let encoder: Encoder = Arc::new(move || {
             let mut metrics = String::new();
             text::encode_registry(&mut metrics, &registry).expect("a string accepts any write");
@@ -149,6 +196,16 @@ impl Monitor {
             self.status.send_replace(describe_status());
         }
     }
+}
+
+fn register_build_info(registry: &mut Registry) {
+    let info = Family::<_, Gauge>::default();
+    let labels = [
+        ("version", env!("CARGO_PKG_VERSION").to_owned()),
+        ("protocol_version", curlew_transport::PROTOCOL_VERSION.to_string()),
+    ];
+    info.get_or_create(&labels).set(1);
+    registry.register("curlew_build_info", "The release and its protocol version", info);
 }
 
 fn share_encoder(encoder: &Encoder) -> impl Fn() -> String + use<> {

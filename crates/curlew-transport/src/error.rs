@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use curlew_crypto::PublicKey;
 
-use crate::MAX_FRAME_BYTES;
+use crate::{MAX_FRAME_BYTES, PROTOCOL_VERSION};
 
 /// A message that was not queued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,8 +42,14 @@ pub(crate) enum ConnectionError {
     Replaced,
     #[error("{operation} timed out after {timeout:?}")]
     Timeout { operation: &'static str, timeout: Duration },
-    #[error("peer has another network id or wire version")]
-    ProtocolMismatch,
+    #[error(
+        "peer has protocol version {actual}, expected {expected}; upgrade the older of the two"
+    )]
+    VersionMismatch { expected: u32, actual: u32 },
+    #[error("peer reports no protocol version, like release 0.1.0, expected {PROTOCOL_VERSION}")]
+    UnreportedVersion,
+    #[error("peer has the same protocol version, but another genesis")]
+    NetworkMismatch,
     #[error("public key {0} is not in the peer list")]
     UnknownKey(PublicKey),
     #[error("peer has public key {actual}, expected {expected}")]
@@ -56,6 +62,15 @@ pub(crate) enum ConnectionError {
     FrameTooLarge { length: usize, limit: usize },
     #[error("oldest of {limit} concurrent handshakes")]
     HandshakeEvicted { limit: usize },
+}
+
+impl ConnectionError {
+    pub(crate) fn is_protocol_mismatch(&self) -> bool {
+        matches!(
+            self,
+            Self::VersionMismatch { .. } | Self::UnreportedVersion | Self::NetworkMismatch
+        )
+    }
 }
 
 /// Runs `future`, and fails with an error that names `operation` after `timeout`.

@@ -41,6 +41,7 @@ use curlew_crypto::{Digest, Keystore, PublicKey};
 pub use delay::start_delay_proxy;
 pub use endpoint::{Endpoint, Events};
 pub use error::SendError;
+pub use tls::PROTOCOL_VERSION;
 
 /// The largest message that can be sent, and the ceiling of [`Peer::max_frame_bytes`].
 pub const MAX_FRAME_BYTES: usize = 32 << 20;

@@ -76,7 +76,7 @@ pub(crate) async fn run_listener<F>(
 }
 
 fn report_refusal(services: &Services, address: SocketAddr, error: ConnectionError) {
-    services.metrics.handshake_failures.inc();
+    services.metrics.record_handshake_failure(&error);
     services.accept_log.warn(format_args!("refused a connection from {address}: {error}"));
 }
 

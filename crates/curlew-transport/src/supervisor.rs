@@ -18,7 +18,7 @@ use crate::link::Link;
 use crate::liveness::TickSchedule;
 use crate::socket::{Socket, get_keepalive_time};
 use crate::telemetry::{Metrics, RateLimitedLog};
-use crate::tls::{Handshaker, Session};
+use crate::tls::{Handshaker, PROTOCOL_VERSION, Session};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
@@ -43,7 +43,7 @@ impl Services {
         network_id: Digest,
     ) -> std::io::Result<Self> {
         Ok(Self {
-            handshaker: Handshaker::new(keystore, instance, network_id)
+            handshaker: Handshaker::new(keystore, instance, network_id, PROTOCOL_VERSION)
                 .map_err(std::io::Error::other)?,
             metrics: Arc::default(),
             peer_count: AtomicUsize::new(0),
@@ -125,11 +125,12 @@ async fn dial_until_connected<P: PeerId>(
             let socket = services.create_socket(stream)?;
             services.handshaker.connect(socket, link.peer.public_key, link.peer.instance).await
         };
-        let failure = match attempt.await {
+        let error = match attempt.await {
             Ok(session) => return Box::new(session),
-            Err(error) => error.to_string(),
+            Err(error) => error,
         };
-        services.metrics.handshake_failures.inc();
+        services.metrics.record_handshake_failure(&error);
+        let failure = error.to_string();
         // Nodes start in any order, so only a failure that persists is logged, and only once.
         if *backoff == MAX_BACKOFF && failure != last_failure {
             let name = &link.peer.name;

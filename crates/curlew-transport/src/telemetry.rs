@@ -8,6 +8,8 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
+use crate::error::ConnectionError;
+
 const LOG_WINDOW: Duration = Duration::from_secs(10);
 const LOG_LINES_PER_WINDOW: u64 = 10;
 
@@ -19,6 +21,7 @@ pub(crate) struct Metrics {
     pub(crate) received_messages: Counter,
     pub(crate) queue_overflows: Counter,
     pub(crate) handshake_failures: Counter,
+    protocol_mismatches: Counter,
     pub(crate) disconnects: Counter,
     pub(crate) connected_peers: Gauge,
     /// Also enforces the bound on the sum of all send queues.
@@ -26,6 +29,11 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
+    pub(crate) fn record_handshake_failure(&self, error: &ConnectionError) {
+        self.handshake_failures.inc();
+        self.protocol_mismatches.inc_by(error.is_protocol_mismatch().into());
+    }
+
     pub(crate) fn register(&self, registry: &mut Registry) {
         let registry = registry.sub_registry_with_prefix("curlew_transport");
         for (name, help, counter) in [
@@ -35,6 +43,11 @@ impl Metrics {
             ("received_messages", "Messages received from peers", &self.received_messages),
             ("queue_overflows", "Messages refused by a full send queue", &self.queue_overflows),
             ("handshake_failures", "Failed dials and handshakes", &self.handshake_failures),
+            (
+                "protocol_mismatches",
+                "Handshakes with another version or genesis",
+                &self.protocol_mismatches,
+            ),
             ("disconnects", "Authenticated connections that closed", &self.disconnects),
         ] {
             registry.register(name, help, counter.clone());

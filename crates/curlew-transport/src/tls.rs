@@ -20,14 +20,18 @@ use rustls::{
     AlertDescription, CertificateError, ClientConfig, CommonState, DigitallySignedStruct,
     DistinguishedName, Error, PeerIncompatible, ServerConfig, SignatureAlgorithm, SignatureScheme,
 };
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::error::{ConnectionError, run_with_timeout};
 use crate::frame::HEARTBEAT;
 use crate::socket::Socket;
 
-const WIRE_VERSION: u32 = 2;
+/// The version of the messages between nodes. Peers with different versions do not connect.
+pub const PROTOCOL_VERSION: u32 = 2;
+/// The ALPN protocol of peers that share no other. Each sends its [`PROTOCOL_VERSION`] as 4 big-endian
+/// bytes, and closes. No later version may change this.
+const VERSION_EXCHANGE_PROTOCOL: &[u8] = b"curlew/version";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The DER encoding of an Ed25519 SubjectPublicKeyInfo up to the key (RFC 8410, section 4).
@@ -43,6 +47,7 @@ pub(crate) struct Handshaker {
     connector: TlsConnector,
     acceptor: TlsAcceptor,
     instance: u8,
+    version: u32,
 }
 
 impl Handshaker {
@@ -50,6 +55,7 @@ impl Handshaker {
         keystore: Arc<dyn Keystore>,
         instance: u8,
         network_id: Digest,
+        version: u32,
     ) -> Result<Self, Error> {
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
@@ -61,7 +67,10 @@ impl Handshaker {
         let key_info = [&KEY_INFO_PREFIX[..], &keystore.public_key().0].concat();
         let identity =
             Arc::new(CertifiedKey::new(vec![key_info.into()], Arc::new(KeystoreSigner(keystore))));
-        let protocols = vec![format!("curlew/{WIRE_VERSION}/{network_id}").into_bytes()];
+        let protocols = vec![
+            format!("curlew/{version}/{network_id}").into_bytes(),
+            VERSION_EXCHANGE_PROTOCOL.into(),
+        ];
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -82,7 +91,12 @@ impl Handshaker {
         server.send_tls13_tickets = 0;
         server.session_storage = Arc::new(NoServerSessionStorage {});
 
-        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into(), instance })
+        Ok(Self {
+            connector: Arc::new(client).into(),
+            acceptor: Arc::new(server).into(),
+            instance,
+            version,
+        })
     }
 
     /// Runs the dialer's side with a peer that must hold the key `expected`.
@@ -98,6 +112,9 @@ impl Handshaker {
             let actual = get_peer_key(stream.get_ref().1)?;
             if actual != expected {
                 return Err(ConnectionError::KeyMismatch { expected, actual });
+            }
+            if stream.get_ref().1.alpn_protocol() == Some(VERSION_EXCHANGE_PROTOCOL) {
+                return Err(self.exchange_versions(stream).await?);
             }
             stream.write_all(&[self.instance, expected_instance]).await?;
             stream.flush().await?;
@@ -122,6 +139,9 @@ impl Handshaker {
         run_with_timeout("handshake", HANDSHAKE_TIMEOUT, async {
             let mut stream = self.acceptor.accept(socket).await.map_err(convert_error)?;
             let key = get_peer_key(stream.get_ref().1)?;
+            if stream.get_ref().1.alpn_protocol() == Some(VERSION_EXCHANGE_PROTOCOL) {
+                return Err(self.exchange_versions(stream).await?);
+            }
             let mut instances = [0; 2];
             stream.read_exact(&mut instances).await?;
             let [dialer_instance, actual] = instances;
@@ -136,6 +156,19 @@ impl Handshaker {
         })
         .await
     }
+
+    /// Returns the reason that the peer shares no other protocol.
+    async fn exchange_versions(
+        &self,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    ) -> std::io::Result<ConnectionError> {
+        stream.write_u32(self.version).await?;
+        stream.flush().await?;
+        Ok(match stream.read_u32().await? {
+            actual if actual == self.version => ConnectionError::NetworkMismatch,
+            actual => ConnectionError::VersionMismatch { expected: self.version, actual },
+        })
+    }
 }
 
 fn convert_error(error: std::io::Error) -> ConnectionError {
@@ -143,7 +176,7 @@ fn convert_error(error: std::io::Error) -> ConnectionError {
         Ok(
             Error::NoApplicationProtocol
             | Error::AlertReceived(AlertDescription::NoApplicationProtocol),
-        ) => ConnectionError::ProtocolMismatch,
+        ) => ConnectionError::UnreportedVersion,
         Ok(error) => error.into(),
         Err(error) => error.into(),
     }
@@ -152,7 +185,7 @@ fn convert_error(error: std::io::Error) -> ConnectionError {
 fn get_peer_key(state: &CommonState) -> Result<PublicKey, ConnectionError> {
     // rustls completes a handshake with a peer that sends no ALPN extension.
     if state.alpn_protocol().is_none() {
-        return Err(ConnectionError::ProtocolMismatch);
+        return Err(ConnectionError::UnreportedVersion);
     }
     let key_info = state.peer_certificates().and_then(<[_]>::first);
     Ok(parse_key_info(key_info.ok_or(Error::NoCertificatesPresented)?)?)
@@ -261,5 +294,44 @@ impl ClientCertVerifier for RawKeyVerifier {
         _now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         parse_key_info(key_info).map(|_| ClientCertVerified::assertion())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_crypto::SoftwareKeystore;
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn both_peers_name_the_mismatched_version_or_network() {
+        let keystore = Arc::new(SoftwareKeystore::from_seed(&[0; 32].into()));
+        let create_handshaker = |network_id, version| {
+            Handshaker::new(keystore.clone(), 0, Digest([network_id; 32]), version).unwrap()
+        };
+        let create_socket =
+            |stream| Socket::new(stream, HANDSHAKE_TIMEOUT, Arc::default()).unwrap();
+        let (acceptor, listener) =
+            (create_handshaker(0, 2), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        for (dialer, expected) in [
+            (create_handshaker(0, 3), ["version 2, expected 3", "version 3, expected 2"]),
+            (create_handshaker(1, 2), ["another genesis"; 2]),
+        ] {
+            let outbound = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let inbound = listener.accept().await.unwrap().0;
+            let (dialed, accepted) = tokio::join!(
+                dialer.connect(create_socket(outbound), keystore.public_key(), 0),
+                acceptor.accept(create_socket(inbound), |_, _| Some(())),
+            );
+            for (error, expected) in
+                [dialed.err(), accepted.err()].map(Option::unwrap).iter().zip(expected)
+            {
+                assert!(
+                    error.is_protocol_mismatch() && error.to_string().contains(expected),
+                    "{error}"
+                );
+            }
+        }
     }
 }

@@ -198,6 +198,7 @@ impl Maintenance {
         main_path: &MainPath<'_>,
         daily_limit_delay_ms: u64,
         pending_policy_changes: Vec<(PolicyDifference, Vec<FirmId>)>,
+        abandoned_draw_counts: Vec<u64>,
     ) -> Status {
         let Services { motions, resharing, .. } = &self.services;
         Status {
@@ -217,6 +218,7 @@ impl Maintenance {
             daily_limit_delay_ms,
             pending_policy_changes,
             motion_descriptions: motions.describe_motions(main_path.network),
+            abandoned_draw_counts,
         }
     }
 }

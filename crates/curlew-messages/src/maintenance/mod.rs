@@ -164,4 +164,6 @@ pub struct Status {
     pub pending_policy_changes: Vec<(PolicyDifference, Vec<FirmId>)>,
     /// The motions of `pending_motions` and `decisions` in words, except those that version 1 recorded.
     pub motion_descriptions: BTreeMap<Digest, String>,
+    /// By member, the transactions that were ill-formed, or refused although their holders were available.
+    pub abandoned_draw_counts: Vec<u64>,
 }

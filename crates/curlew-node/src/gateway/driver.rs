@@ -294,6 +294,11 @@ fn describe_status(gateway: &Gateway, now_ms: u64) -> NodeStatus {
             "Transactions that got their verdicts",
             statistics.verdict_count,
         ),
+        Sample::histogram(
+            "verdict_latency_seconds",
+            "Time from the admission of a payment until its verdict",
+            gateway.stage_times().verdict_latencies,
+        ),
     ];
     samples.extend(Sample::from_stage_times(gateway.stage_times()));
     let readiness = match gateway.is_draining() {

@@ -8,6 +8,7 @@ mod certificates;
 mod commitment_copy;
 mod driver;
 mod history;
+mod holder_metrics;
 pub(crate) mod holders;
 mod index_store;
 mod index_wait;
@@ -129,6 +130,7 @@ async fn serve_gateway(
     }
     .unzip();
     let http_metrics = HttpMetrics::register(&mut registry);
+    let holder_metrics = holder_metrics::HolderMetrics::register(&mut registry);
     let monitor = Monitor::start(config.node.monitoring_address, registry).await?;
     let hooks = Hooks::start(&identity, &config.node.data_directory)?;
     let roster = RosterUpdater::start(&identity, endpoint.clone(), &config.node.data_directory);
@@ -155,6 +157,7 @@ async fn serve_gateway(
     let commitments_path = config.node.data_directory.join("commitments");
     tokio::spawn(commitment_copy::maintain_copy(backend.clone(), commitments_path));
     tokio::spawn(policy_archive::maintain_archive(backend.clone()));
+    tokio::spawn(holder_metrics.refresh_counts(backend.clone()));
     if let Some(events) = replica_events {
         tokio::spawn(replica_links::receive_events(backend.clone(), events));
     }

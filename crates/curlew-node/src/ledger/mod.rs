@@ -1,6 +1,7 @@
 //! The ledger process.
 
 mod host;
+mod metrics;
 mod peers;
 mod policies;
 mod segments;
@@ -82,6 +83,7 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
     };
     curlew_consensus::run(consensus_config, state_machine, |consensus| async move {
         let mut registry = Registry::default();
+        metrics::LedgerMetrics::register(&mut registry, status.clone(), network.clone());
         let (endpoint, events) =
             start_endpoint(&identity, Some(config.listen_address), &mut registry).await?;
         let metrics_source = consensus.clone();

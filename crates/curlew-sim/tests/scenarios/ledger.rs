@@ -177,6 +177,9 @@ fn member_that_abandons_draws_is_throttled_alone() {
     let mut chain = Chain::with_sessions();
     assert_eq!(chain.submit_batches(MEMBER, 0..16), 16);
     assert!(!chain.advance_time(&[500; 8]));
+    let status = chain.ledger.get_status();
+    let actual = [MEMBER, OTHER_MEMBER].map(|it| status.abandoned_draw_counts[usize::from(it.0)]);
+    assert_eq!(actual, [status.positions.end - 1, 0]);
     assert_eq!(chain.submit_batches(MEMBER, 16..32), 1);
     assert_eq!(chain.submit_batches(OTHER_MEMBER, 0..16), 16);
     assert_eq!(chain.submit_batches(MEMBER, 17..32), 0);

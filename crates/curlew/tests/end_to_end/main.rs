@@ -17,6 +17,7 @@ mod idempotency;
 mod interruption;
 mod members;
 mod membership;
+mod monitoring;
 mod offline;
 mod operator_reads;
 mod policy;
