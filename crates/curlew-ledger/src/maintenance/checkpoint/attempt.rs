@@ -87,6 +87,8 @@ impl JobProtocol for Attempt {
     type Outcome = Outcome;
     type Environment<'a> = ();
 
+    const USES_ROSTER: bool = true;
+
     fn apply_post(
         &mut self,
         context: &Context<'_>,

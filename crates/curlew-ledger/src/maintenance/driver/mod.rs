@@ -26,6 +26,9 @@ pub(super) trait JobProtocol {
     /// The state outside the job that a step reads or changes.
     type Environment<'a>;
 
+    /// Whether the auditors compute committees, so that [`JobHeader::has_stale_roster`] applies.
+    const USES_ROSTER: bool = false;
+
     /// Records `post` if the current step expects it from `auditor`.
     fn apply_post(
         &mut self,
@@ -60,17 +63,17 @@ pub(super) struct JobHeader {
     pub(super) id: JobId,
     pub(super) started_at: Instant,
     pub(super) step_start_ms: u64,
-    roster_version: u32,
+    roster_version: Option<u32>,
 }
 
 impl JobHeader {
-    pub(super) fn new(id: JobId, started_at: Instant, roster_version: u32) -> Self {
-        Self { id, started_at, step_start_ms: started_at.time_ms, roster_version }
+    pub(super) fn new(id: JobId, started_at: Instant) -> Self {
+        Self { id, started_at, step_start_ms: started_at.time_ms, roster_version: None }
     }
 
     /// Whether the roster differs from the one with which the auditors compute this job's committees.
     pub(super) fn has_stale_roster(&self, context: &Context<'_>) -> bool {
-        context.network.roster_id().version != self.roster_version
+        self.roster_version.is_some_and(|version| version != context.network.roster_id().version)
     }
 }
 
@@ -110,7 +113,8 @@ impl<P: JobProtocol> JobDriver<P> {
         job: JobId,
         (attempt, event): (P, MaintenanceEvent),
     ) {
-        let header = JobHeader::new(job, context.now, context.network.roster_id().version);
+        let roster_version = P::USES_ROSTER.then(|| context.network.roster_id().version);
+        let header = JobHeader { roster_version, ..JobHeader::new(job, context.now) };
         self.0.insert(job, (header, attempt));
         context.emit(event);
     }

@@ -221,8 +221,8 @@ impl Reaudit {
             let lost =
                 start.losses.iter().map(|(auditor, _)| auditor).chain(resharing.list_corrupt());
             let round = Round::open_for_all(context, job, &start.losses);
-            let non_receivers =
-                (!resharing.has_missing_seats()).then(|| resharing.latest_non_receivers.clone());
+            let non_receivers = (!self.has_fixed_rank && !resharing.has_missing_seats())
+                .then(|| resharing.latest_non_receivers.clone());
             let attempt =
                 Attempt::new(start.rule_version, task, lost.collect(), non_receivers, round);
             let event = MaintenanceEvent::Reaudit(job, ReauditEvent::Started(Box::new(start)));

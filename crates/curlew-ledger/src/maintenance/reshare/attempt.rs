@@ -58,6 +58,8 @@ impl JobProtocol for Attempt {
     type Outcome = Progress;
     type Environment<'a> = Environment<'a>;
 
+    const USES_ROSTER: bool = true;
+
     fn apply_post(
         &mut self,
         context: &Context<'_>,

@@ -55,7 +55,12 @@ impl From<Task> for ReauditTask {
     fn from(Task { range, positions, due_ms, failure_count, .. }: Task) -> Self {
         Self {
             range,
-            retry: RetryState { due_ms, failure_count, ..RetryState::default() },
+            retry: RetryState {
+                attempt_count: failure_count + u32::from(positions.is_some()),
+                due_ms,
+                failure_count,
+                ..RetryState::default()
+            },
             details: positions,
         }
     }
@@ -66,8 +71,7 @@ impl super::Reaudit {
     pub(in crate::maintenance::reaudit) fn from_version_1((index, old): (u64, Reaudit)) -> Self {
         let running = old.running.into_values().map(|(task, old)| {
             let Step::Claiming(round) = old.step;
-            // A re-audit job draws no committee, so it does not read the roster version.
-            let header = JobHeader::new(old.job, round.opened_at, 0);
+            let header = JobHeader::new(old.job, round.opened_at);
             (header, attempt::Attempt::new(old.rule_version, task.into(), old.lost, None, round))
         });
         Self {
