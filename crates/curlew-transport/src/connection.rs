@@ -3,6 +3,8 @@
 //! rustls is driven directly: a `TlsStream` reads its socket 4 KiB at a time, and a read buffer
 //! per connection would dominate idle memory. All connections of a thread share one buffer.
 
+mod keep_warm;
+
 use std::cell::RefCell;
 use std::convert::Infallible;
 use std::io::{self, BufRead, IoSlice, Write};
@@ -12,8 +14,9 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::Sleep;
+use tokio::time::{Instant, Sleep};
 
+use self::keep_warm::KeepWarm;
 use crate::PeerId;
 use crate::error::ConnectionError;
 use crate::frame::{Decoder, HEARTBEAT};
@@ -45,6 +48,8 @@ struct Connection<'a, P> {
     session: Box<Session>,
     decoder: Decoder,
     liveness: Liveness,
+    /// `None` if idleness does not slow the connection.
+    keep_warm: Option<KeepWarm>,
     ticks: TickSchedule,
     is_timer_armed: bool,
     /// Whether the last batch emptied the queue, and so ended at a frame boundary.
@@ -62,6 +67,7 @@ pub(crate) async fn run_connection<P: PeerId>(
     let decoder = Decoder::new(link.peer.max_frame_bytes);
     let mut connection = Connection {
         link,
+        keep_warm: session.socket.is_slow_after_idle().then(KeepWarm::default),
         session,
         decoder,
         liveness: Liveness::default(),
@@ -72,8 +78,10 @@ pub(crate) async fn run_connection<P: PeerId>(
     // The handshake's last read may have included frames.
     BUFFERS.with_borrow_mut(|buffers| connection.receive_ciphertext(&[], &mut buffers.messages))?;
     let mut timer = pin!(tokio::time::sleep_until(ticks.get_next_tick()));
+    let mut warm_timer = pin!(tokio::time::sleep_until(Instant::now()));
     std::future::poll_fn(|context| {
         BUFFERS.with_borrow_mut(|buffers| connection.advance(context, timer.as_mut(), buffers))?;
+        connection.keep_window_open(context, warm_timer.as_mut())?;
         Poll::Pending
     })
     .await
@@ -89,10 +97,8 @@ impl<P: PeerId> Connection<'_, P> {
         let is_reading = self.read_frames(context, buffers)?;
         if self.is_timer_armed && timer.is_elapsed() {
             self.is_timer_armed = false;
-            // A heartbeat between two fragments of a frame would become part of its body.
-            let is_idle = self.has_sent_whole_queue && !self.session.tls.wants_write();
-            if self.liveness.handle_tick(is_reading)? && is_idle {
-                self.session.tls.writer().write_all(&HEARTBEAT)?;
+            if self.liveness.handle_tick(is_reading)? {
+                self.queue_heartbeat()?;
             }
         }
         self.write_frames(context, &mut buffers.fragments)?;
@@ -102,6 +108,35 @@ impl<P: PeerId> Connection<'_, P> {
             // The task's waker never changes, so one poll per tick registers it.
             if pin!(tokio::task::coop::unconstrained(timer)).poll(context).is_ready() {
                 context.waker().wake_by_ref();
+            }
+        }
+        Ok(())
+    }
+
+    fn queue_heartbeat(&mut self) -> io::Result<()> {
+        // A heartbeat between two fragments of a frame would become part of its body.
+        if self.has_sent_whole_queue && !self.session.tls.wants_write() {
+            self.session.tls.writer().write_all(&HEARTBEAT)?;
+        }
+        Ok(())
+    }
+
+    fn keep_window_open(
+        &mut self,
+        context: &mut Context<'_>,
+        mut timer: Pin<&mut Sleep>,
+    ) -> io::Result<()> {
+        while let Some(keep_warm) = &mut self.keep_warm
+            && let Some(due_time) = keep_warm.due_time
+            && timer.as_mut().poll(context).is_ready()
+        {
+            if timer.deadline() < due_time {
+                timer.as_mut().reset(due_time);
+            } else {
+                keep_warm.record_write(Instant::now(), 0);
+                self.queue_heartbeat()?;
+                // A full socket wakes the task when it has space.
+                let _ = self.flush_ciphertext(context)?;
             }
         }
         Ok(())
@@ -194,7 +229,10 @@ impl<P: PeerId> Connection<'_, P> {
         // Without a buffer limit, rustls takes all slices.
         let result = self.session.tls.writer().write_vectored(&slices);
         fragments.clear();
-        result?;
+        let byte_count = result?;
+        if let Some(keep_warm) = &mut self.keep_warm {
+            keep_warm.record_write(Instant::now(), byte_count);
+        }
         self.liveness.handle_sent();
         if self.flush_ciphertext(context)?.is_ready() && !self.has_sent_whole_queue {
             context.waker().wake_by_ref();

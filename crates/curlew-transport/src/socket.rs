@@ -69,6 +69,16 @@ impl Socket {
         Ok(Self { stream: Stream::Direct(stream), metrics })
     }
 
+    /// Whether the kernel shrinks the congestion window of an idle connection, and round trips count.
+    pub(crate) fn is_slow_after_idle(&self) -> bool {
+        let Stream::Direct(stream) = &self.stream else { return false };
+        #[cfg(target_os = "linux")]
+        if SockRef::from(stream).tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr")) {
+            return false;
+        }
+        stream.peer_addr().is_ok_and(|address| !address.ip().to_canonical().is_loopback())
+    }
+
     /// Delays all further bytes by `delay` in each direction.
     pub(crate) fn add_delay(self, delay: Duration) -> io::Result<Self> {
         let stream = match self.stream {
