@@ -5,10 +5,13 @@
 
 use std::collections::BTreeSet;
 
-use curlew_follower::pacing::{Now, get_next_entry_time};
+use curlew_follower::pacing::Now;
+
+/// The longest that a batch waits for the others of its lane.
+const GROUP_LINGER_MS: u64 = 20;
 
 /// Batches that wait for the other batches of their lane. They leave as soon as nothing more is
-/// expected, and at the latest after the least time between two ledger entries.
+/// expected, and at the latest after [`GROUP_LINGER_MS`].
 #[derive(Default)]
 pub(crate) struct BatchGroup {
     batches: BTreeSet<u64>,
@@ -29,8 +32,7 @@ impl BatchGroup {
         if self.batches.is_empty() {
             return BTreeSet::new();
         }
-        let due_ms =
-            *self.due_ms.get_or_insert(get_next_entry_time(now.block_time_ms, now.time_ms));
+        let due_ms = *self.due_ms.get_or_insert(now.time_ms + GROUP_LINGER_MS);
         if now.time_ms < due_ms && !is_complete(&self.batches) {
             return BTreeSet::new();
         }

@@ -1,12 +1,8 @@
 //! Timers that slow down when the ledger does.
 //!
-//! With fixed timers, a congested ledger receives more entries per block and more retransmissions,
-//! which congests it further. See journal/congestion.md.
+//! With fixed timers, a congested ledger receives more retransmissions, which congest it further.
+//! See journal/congestion.md.
 
-/// The least time between two entries of one kind.
-const MIN_ENTRY_INTERVAL_MS: u64 = 20;
-/// The most, which applies while the ledger is stalled.
-const MAX_ENTRY_INTERVAL_MS: u64 = 500;
 /// The blocks that a timeout waits for, beyond its time.
 const TIMEOUT_BLOCK_COUNT: u64 = 8;
 /// The longest that a timeout waits for those blocks.
@@ -21,13 +17,6 @@ pub struct Now {
     pub height: u64,
     /// When the block at `height` arrived.
     pub block_time_ms: u64,
-}
-
-/// Returns when the entry that follows one sent at `sent_ms` is due, if the last block arrived at
-/// `block_time_ms`. The interval doubles with each entry until the next block arrives.
-pub fn get_next_entry_time(block_time_ms: u64, sent_ms: u64) -> u64 {
-    let block_age_ms = sent_ms.saturating_sub(block_time_ms);
-    sent_ms + block_age_ms.clamp(MIN_ENTRY_INTERVAL_MS, MAX_ENTRY_INTERVAL_MS)
 }
 
 /// The time at which to conclude that a message was lost.
@@ -53,14 +42,6 @@ impl Timeout {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn entries_per_block_grow_with_the_logarithm_of_the_block_interval() {
-        let times =
-            std::iter::successors(Some(1000), |&sent| Some(get_next_entry_time(1000, sent)));
-        assert!(times.take(8).eq([1000, 1020, 1040, 1080, 1160, 1320, 1640, 2140]));
-        assert_eq!(get_next_entry_time(1500, 1480), 1500);
-    }
 
     #[test]
     fn timeout_waits_for_blocks_but_not_forever() {
