@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use curlew_messages::answer_key::{AnswerKey, KeyDeposit, KeyRelease};
+use curlew_messages::answer_key::{AnswerKey, KeyDeposit, KeyRelease, KeyShare, hash_proof_roots};
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::message::{Answer, MAX_REQUESTED_BATCH_COUNT, Message};
 use curlew_messages::report::Acknowledgement;
@@ -24,8 +24,9 @@ const RECIPIENT_COUNT: usize = 4;
 #[derive(Default)]
 pub(crate) struct EncryptedAnswers {
     ciphertexts: BTreeMap<AuditorId, Vec<Answer>>,
-    /// In order of arrival, with the witness's index.
-    releases: Vec<(usize, KeyRelease)>,
+    /// The shares of each holder's key that starts at this batch, in order of arrival and with the
+    /// witness's index.
+    key_shares: BTreeMap<AuditorId, Vec<(usize, KeyShare)>>,
 }
 
 impl Auditor {
@@ -33,28 +34,39 @@ impl Auditor {
     pub(crate) fn send_encrypted_answers(&mut self, acknowledgements: &[Acknowledgement]) {
         let mut answers = BTreeMap::<_, Vec<_>>::new();
         let mut deposits = BTreeMap::<_, Vec<_>>::new();
-        for &Acknowledgement { batch, proof_root, indices } in acknowledgements {
-            let tracked = &self.batches[&batch];
-            let Some((ordering, shares)) = tracked.ordering.as_ref().zip(tracked.shares.as_ref())
-            else {
-                continue;
-            };
-            let witnesses = &ordering.context.witnesses;
-            if witnesses.is_empty() {
-                continue;
-            }
-            let input = codec::encode(&(batch, proof_root));
+        let held = acknowledgements.iter().filter_map(|Acknowledgement { batch, .. }| {
+            let tracked = &self.batches[batch];
+            let ordering = tracked.ordering.as_ref().filter(|it| !it.context.witnesses.is_empty());
+            ordering.zip(tracked.shares.as_ref())
+        });
+        let held = Vec::from_iter(held);
+        let lanes = held.chunk_by(|(left, _), (right, _)| {
+            left.context.height == right.context.height
+                && left.assignment.lane_auditors == right.assignment.lane_auditors
+        });
+        for lane in lanes.flat_map(|lane| lane.chunks(MAX_REQUESTED_BATCH_COUNT)) {
+            let witnesses = &lane[0].0.context.witnesses;
+            let (batches, proof_roots): (Vec<_>, Vec<_>) = (lane.iter())
+                .map(|(ordering, shares)| (ordering.batch.first_position, shares.header.proof_root))
+                .unzip();
+            let roots_digest = hash_proof_roots(&proof_roots);
+            let input = codec::encode(&(&batches, roots_digest));
             let seed = self.keystore.derive_secret("auditor/answer-key", &input);
             let (key, key_shares) = AnswerKey::derive_with_shares(&seed, witnesses.len());
             for (&witness, share) in witnesses.iter().zip(key_shares) {
-                deposits.entry(witness).or_default().push(KeyDeposit { batch, proof_root, share });
+                let deposit = KeyDeposit { batches: batches.clone(), roots_digest, share };
+                deposits.entry(witness).or_default().push(deposit);
             }
-            // A receipt for the whole batch leaves out its barred transactions.
-            for share in shares.select(indices - ordering.batch.barred) {
-                let answer = key.apply_keystream(share.to_answer(batch));
-                for holder in list_following_holders(share.committee, self.id).take(RECIPIENT_COUNT)
-                {
-                    answers.entry(holder).or_default().push(answer);
+            for (ordering, shares) in lane {
+                // A receipt for the whole batch leaves out its barred transactions.
+                for share in shares.select(shares.header.indices - ordering.batch.barred) {
+                    let answer =
+                        key.apply_keystream(share.to_answer(ordering.batch.first_position));
+                    for holder in
+                        list_following_holders(share.committee, self.id).take(RECIPIENT_COUNT)
+                    {
+                        answers.entry(holder).or_default().push(answer);
+                    }
                 }
             }
         }
@@ -89,47 +101,57 @@ impl Auditor {
         }
     }
 
-    /// Decrypts with the latest quorum of each batch's releases. The receipts that follow them cause
-    /// the vote.
+    /// Decrypts with each key that `releases` complete. The receipts that follow them cause the vote.
     pub(crate) fn handle_key_releases(&mut self, witness: FirmId, releases: Vec<KeyRelease>) {
-        for release @ KeyRelease { batch, .. } in releases {
-            let Some(TrackedBatch {
-                ordering: Some(ordering),
-                shares: Some(shares),
-                encrypted_answers,
-                ..
-            }) = self.batches.get_mut(&batch).map(Box::as_mut)
-            else {
+        for release @ KeyRelease { holder, first_batch, last_batch, .. } in releases {
+            let tracked = self.batches.get_mut(&first_batch);
+            let Some(key) = tracked.and_then(|it| it.add_key_share(witness, &release)) else {
                 continue;
             };
-            let EncryptedAnswers { ciphertexts, releases } = encrypted_answers;
-            let witnesses = &ordering.context.witnesses;
-            let index = witnesses.iter().position(|&other| other == witness);
-            let Some(index) = index.filter(|&index| releases.iter().all(|it| it.0 != index)) else {
-                continue;
-            };
-            releases.push((index, release));
-            let quorum = get_witness_quorum(witnesses.len());
-            if releases.len() < quorum || shares.outcomes.indices() == shares.header.indices {
-                continue;
-            }
-            for (holder, key) in AnswerKey::combine_releases(&releases[releases.len() - quorum..]) {
-                for &ciphertext in ciphertexts.get(&holder).into_iter().flatten() {
-                    let index = (ciphertext.position - batch) as usize;
-                    if shares.outcomes.indices().contains(index) {
-                        continue;
-                    }
-                    // The holder is not blamed for an error, since a witness can falsify its key.
-                    match shares.add_answer(index, holder, &key.apply_keystream(ciphertext).bytes) {
-                        Ok(true) => {
-                            self.statistics.evaluated_count += 1;
-                            self.schedule.voted.insert(batch);
-                        }
-                        Ok(false) => {}
-                        Err(_) => break,
-                    }
+            let batches = self.batches.range_mut(first_batch..);
+            for (&batch, tracked) in batches.take_while(|(batch, _)| **batch <= last_batch) {
+                let evaluated_count = tracked.decrypt_answers(batch, holder, key);
+                self.statistics.evaluated_count += evaluated_count;
+                if evaluated_count > 0 {
+                    self.schedule.voted.insert(batch);
                 }
             }
         }
+    }
+}
+
+impl TrackedBatch {
+    /// Returns the key that the latest quorum of shares gives, if the share of `witness` is new.
+    fn add_key_share(&mut self, witness: FirmId, release: &KeyRelease) -> Option<AnswerKey> {
+        let ordering = self
+            .ordering
+            .as_ref()
+            .filter(|it| it.assignment.lane_auditors.contains(&release.holder))?;
+        let witnesses = &ordering.context.witnesses;
+        let shares = self.encrypted_answers.key_shares.entry(release.holder).or_default();
+        let index = witnesses.iter().position(|&other| other == witness);
+        shares.push((index.filter(|&index| shares.iter().all(|it| it.0 != index))?, release.share));
+        let start_index = shares.len().checked_sub(get_witness_quorum(witnesses.len()))?;
+        AnswerKey::combine_shares(&shares[start_index..])
+    }
+
+    /// Adds the answers of `holder`, and returns the number of evaluations that they complete.
+    fn decrypt_answers(&mut self, batch: u64, holder: AuditorId, key: AnswerKey) -> u64 {
+        let ciphertexts = self.encrypted_answers.ciphertexts.get_mut(&holder);
+        let Some((shares, ciphertexts)) = self.shares.as_mut().zip(ciphertexts) else { return 0 };
+        let mut evaluated_count = 0;
+        while let Some(&ciphertext) = ciphertexts.last() {
+            let index = (ciphertext.position - batch) as usize;
+            if !shares.outcomes.indices().contains(index) {
+                // The holder is not blamed for an error, since a witness can falsify its key.
+                let answer = key.apply_keystream(ciphertext);
+                let Ok(is_evaluated) = shares.add_answer(index, holder, &answer.bytes) else {
+                    break;
+                };
+                evaluated_count += u64::from(is_evaluated);
+            }
+            ciphertexts.pop();
+        }
+        evaluated_count
     }
 }

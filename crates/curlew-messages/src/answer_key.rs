@@ -1,44 +1,54 @@
 //! The keys that let holders exchange their answers while the witnesses decide the acceptance.
 //!
-//! A holder sends its answers to a batch with its acknowledgement, encrypted, and gives each witness a
-//! Shamir share of the key. A witness releases its share when it has receipted the whole batch. The
-//! threshold is the quorum of receipts, so nobody reads an answer before the acceptance is certain.
-//! See journal/encrypted-answers.md.
+//! A holder sends its answers with its acknowledgements, encrypted under one key for each lane, and
+//! gives each witness a Shamir share of the key. A witness releases its share when it has receipted
+//! every transaction of those batches. The threshold is the quorum of receipts, so nobody reads an
+//! answer before the acceptance is certain. See journal/encrypted-answers.md.
 
 use curlew_crypto::bounded::deserialize_bounded;
 use curlew_crypto::{Digest, Element, Extension, Hasher, Secret, expand_key};
 use serde::{Deserialize, Serialize};
 
-use crate::genesis::{AuditorId, MAX_FIRM_COUNT};
-use crate::message::Answer;
+use crate::codec;
+use crate::genesis::AuditorId;
+use crate::message::{Answer, MAX_REQUESTED_BATCH_COUNT};
 use crate::witness::get_witness_quorum;
 
 /// One witness's share of an [`AnswerKey`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct KeyShare(pub [u8; 16]);
 
-/// What a holder entrusts to one witness for one batch.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// What a holder entrusts to one witness.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct KeyDeposit {
-    /// The first position of the batch.
-    pub batch: u64,
-    /// The share is released only with a receipt for this root.
-    pub proof_root: Digest,
+    /// The batches whose answers the key encrypts, in ascending order.
+    #[serde(deserialize_with = "deserialize_bounded::<MAX_REQUESTED_BATCH_COUNT, _, _>")]
+    pub batches: Vec<u64>,
+    /// The [digest](hash_proof_roots) of the roots that the witness must have receipted for them.
+    pub roots_digest: Digest,
     /// The share.
     pub share: KeyShare,
 }
 
-/// The shares that one witness releases for one batch.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct KeyRelease {
-    /// The first position of the batch.
-    pub batch: u64,
-    /// The share of each holder's key.
-    #[serde(deserialize_with = "deserialize_bounded::<MAX_FIRM_COUNT, _, _>")]
-    pub shares: Vec<(AuditorId, KeyShare)>,
+/// Hashes the proof roots of a deposit's batches.
+pub fn hash_proof_roots(proof_roots: &[Digest]) -> Digest {
+    codec::hash("answer/roots", proof_roots)
 }
 
-/// The key of one holder's answers to one batch.
+/// A share that a witness releases.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct KeyRelease {
+    /// The owner of the key.
+    pub holder: AuditorId,
+    /// The first batch of the deposit, which identifies the key.
+    pub first_batch: u64,
+    /// Its last batch.
+    pub last_batch: u64,
+    /// The share.
+    pub share: KeyShare,
+}
+
+/// The key of one holder's answers to some batches.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct AnswerKey(Extension);
 
@@ -55,10 +65,10 @@ impl AnswerKey {
         (Self(evaluate(Element::ZERO)), shares.collect())
     }
 
-    /// Interpolates the key of each holder that all `releases` name. Each is paired with the distinct
-    /// index of its witness. A key is right only if they are a quorum and none is false.
-    pub fn combine_releases(releases: &[(usize, KeyRelease)]) -> Vec<(AuditorId, Self)> {
-        let points = Vec::from_iter(releases.iter().map(|&(index, _)| get_point(index)));
+    /// Interpolates `shares`, each paired with the distinct index of its witness. The key is right
+    /// only if they are a quorum and none is false.
+    pub fn combine_shares(shares: &[(usize, KeyShare)]) -> Option<Self> {
+        let points = Vec::from_iter(shares.iter().map(|&(index, _)| get_point(index)));
         // The weight of x is the product of all points, over x times its distances to the others.
         let compute_divisor = |&point: &Element| -> Element {
             points.iter().map(|&other| if other == point { point } else { other - point }).product()
@@ -66,19 +76,9 @@ impl AnswerKey {
         let mut weights: Vec<_> = points.iter().map(compute_divisor).collect();
         Element::invert_all(&mut weights);
         let product: Element = points.iter().copied().product();
-        let interpolate = |&(holder, _): &(AuditorId, _)| {
-            let terms = releases.iter().zip(&weights).map(|((_, release), &weight)| {
-                let (_, share) = release.shares.iter().find(|(other, _)| *other == holder)?;
-                Some(Extension::from_bytes(share.0)? * weight)
-            });
-            Some((holder, Self(terms.sum::<Option<Extension>>()? * product)))
-        };
-        releases
-            .iter()
-            .take(1)
-            .flat_map(|(_, first)| &first.shares)
-            .filter_map(interpolate)
-            .collect()
+        let terms = (shares.iter().zip(weights))
+            .map(|((_, share), weight)| Some(Extension::from_bytes(share.0)? * weight));
+        Some(Self(terms.sum::<Option<Extension>>()? * product))
     }
 
     /// Encrypts or decrypts `answer`. The proof authenticates the plaintext.
@@ -103,13 +103,10 @@ mod tests {
     #[test]
     fn any_nine_of_twelve_shares_give_the_key_and_no_eight_do() {
         let (key, shares) = AnswerKey::derive_with_shares(&Secret::from([7; 32]), 12);
-        let release = |index: usize| {
-            (index, KeyRelease { batch: 1, shares: vec![(AuditorId(3), shares[index])] })
-        };
         for indices in (0..12).combinations(8).chain((0..12).combinations(9)) {
-            let releases: Vec<_> = indices.into_iter().map(release).collect();
-            let has_key = AnswerKey::combine_releases(&releases) == [(AuditorId(3), key)];
-            assert_eq!(has_key, releases.len() == 9);
+            let selected: Vec<_> =
+                indices.into_iter().map(|index| (index, shares[index])).collect();
+            assert_eq!(AnswerKey::combine_shares(&selected) == Some(key), selected.len() == 9);
         }
     }
 }

@@ -53,6 +53,7 @@ struct WitnessedBatch {
     /// Whether a seat has been late, so that complete transactions no longer wait for the others.
     has_late_seat: bool,
     submission_due_ms: u64,
+    /// The deposits whose first batch this is.
     deposits: BTreeMap<AuditorId, KeyDeposit>,
 }
 
@@ -226,9 +227,7 @@ impl Witness {
         {
             let due_ms = now_ms + (now_ms - *start_ms) / RECEIPT_WAIT_DIVISOR;
             self.unwritten.due_times.entry(group_key).or_insert(due_ms);
-            let release = witnessed.create_release(batch, receipt);
             for &holder in &undecided.assignment.lane_auditors {
-                self.unwritten.releases.entry(holder).or_default().extend(release.clone());
                 self.unwritten.receipts.entry(holder).or_default().push((batch, receipt));
             }
         }
@@ -291,6 +290,7 @@ impl Witness {
         if self.writing.is_some() || !self.unwritten.is_due {
             return None;
         }
+        self.release_deposits();
         self.writing = Some(std::mem::take(&mut self.unwritten));
         Some(self.obligations.take_write())
     }

@@ -58,7 +58,8 @@ fn deposit_under_another_root_is_not_released() {
     order_and_stall(&mut simulation, 1);
     simulation.run_for(200);
     let holder = NodeId::Auditor(simulation.batches()[&1].list_holders(0)[0]);
-    let deposit = KeyDeposit { batch: 1, proof_root: Digest([7; 32]), share: KeyShare([0; 16]) };
+    let deposit =
+        KeyDeposit { batches: vec![1], roots_digest: Digest([7; 32]), share: KeyShare([0; 16]) };
     let frame = Message::KeyDeposits(vec![deposit]).to_frame();
     simulation.send_frame(holder, NodeId::Ledger(FirmId(0)), frame);
     let frames = capture_frames(&mut simulation, false, |message| {
@@ -67,10 +68,8 @@ fn deposit_under_another_root_is_not_released() {
     held.take().into_iter().for_each(|(from, to, frame)| simulation.send_frame(from, to, frame));
     simulation.run_for(500);
     let frames = frames.take();
-    let (.., frame) = frames.iter().find(|it| it.0 == NodeId::Ledger(FirmId(0))).unwrap();
-    assert!(
-        matches!(codec::decode(frame), Ok(Message::KeyReleases(it)) if it[0].shares.is_empty())
-    );
+    assert_eq!(count_evaluations(&simulation), 7);
+    assert!(frames.iter().all(|(sender, ..)| matches!(sender, NodeId::Auditor(_))));
     assert_clean(simulation);
 }
 
@@ -85,7 +84,7 @@ fn false_key_shares_blame_no_holder_and_leave_the_verdict_to_plain_answers() {
     capture_frames(&mut simulation, false, |message| matches!(message, Message::GetAnswers(_)));
     for (witness, holder, mut frame) in held.take() {
         if let Ok(Message::KeyReleases(mut releases)) = codec::decode(&frame) {
-            releases[0].shares.iter_mut().for_each(|(_, share)| share.0[0] ^= 1);
+            releases.iter_mut().for_each(|release| release.share.0[0] ^= 1);
             frame = Message::KeyReleases(releases).to_frame();
         }
         simulation.send_frame(witness, holder, frame);
