@@ -74,15 +74,16 @@ concurrent conflicting requests both pass.
 
 ## What the first sketch got wrong
 
-All but the last were found while designing, and each has a test.
+Each has a test.
 
 - **A refusal was no longer final.** A coordinator that resubmits after a takeover could restart a payment that a lookup had
   shown as refused, after the client had paid under another id. Counting attempts would need a read for every foreign
   record. Instead, a resumption restarts only the refusals of orphaned batches, and no lookup shows those.
 - **A paused owner denied accepted payments.** A lease among the processes fails when one is dead, and a lease from the ledger
   adds its duration to every takeover. An answer without a verdict therefore waits for the heights of n - f ledger nodes.
-- **Listings regressed behind a load balancer.** The dealer has a verdict before the others, so no process lists an own
-  payment as pending.
+- **Listings regressed behind a load balancer.** The dealer has a verdict before the others, so at first no process listed an
+  own payment as pending. Random runs showed that a lagging process does the same with other members' verdicts, and in its
+  response to a repeated submission. Now no listing says `pending`, and such a submission waits for the heights too.
 - **A failed attempt used up an advice,** and concurrent ones could split the grants. Grants are revoked unless the
   coordinator has used them, and a position with an open grant makes other requests wait.
 - **A new process could complete a majority** for an advice that the old set had accepted. The session nonce now has the

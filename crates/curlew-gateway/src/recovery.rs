@@ -51,7 +51,7 @@ pub enum Recovery {
         /// Whether those verdicts are reported as unknown, instead of failing the request.
         has_timed_out: bool,
     },
-    /// The index is complete, but another process may have served any verdict of `member`.
+    /// The index is complete, but another process of `member` may have served any verdict.
     Replicated {
         /// The gateway's member.
         member: MemberId,
@@ -130,7 +130,7 @@ impl Recovery {
     fn is_verdict_unknown(self, sender: MemberId, position: u64) -> Result<bool, &'static str> {
         match (self.check_pending_verdict(sender, position), self) {
             (Err(_), Self::CompleteIndex { has_timed_out: true, .. }) => Ok(true),
-            (_, Self::Replicated { member, timed_out_position }) if sender == member => {
+            (_, Self::Replicated { timed_out_position, .. }) => {
                 (position < timed_out_position).then_some(true).ok_or(UNRECORDED_VERDICT_REASON)
             }
             (result, _) => result.map(|()| false),

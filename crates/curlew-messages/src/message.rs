@@ -388,15 +388,6 @@ impl Message<'_> {
         Some(Self::Roster { known_version, changes: RosterChanges(changes.to_vec()) })
     }
 
-    /// Returns the reply to [`Self::GetEntries`] from the `entries` of the block at `height`. It has
-    /// no entry twice, so it is no larger than the block.
-    pub fn create_entries_reply(height: u64, mut indices: Vec<u32>, entries: &[Bytes]) -> Self {
-        indices.sort_unstable();
-        indices.dedup();
-        let select_entry = |index| Some((index, entries.get(index as usize)?.clone()));
-        Self::Entries { height, entries: indices.into_iter().filter_map(select_entry).collect() }
-    }
-
     /// Encodes the message into a buffer of exactly its length.
     pub fn to_frame(&self) -> Bytes {
         let length = codec::compute_length(self);

@@ -128,7 +128,7 @@ impl Gateway {
                 &Request::AcceptAdvice { position } => Call::GrantAdvice { position },
                 Request::Synchronize => continue,
             };
-            self.send_call(replica, round_id, call);
+            self.send_call(replica, round_id, &open, call);
         }
         let round = Round { open, participants, is_reserving, early_updates: Vec::new() };
         self.advance_round(round_id, round);
@@ -169,9 +169,12 @@ impl Gateway {
         })
     }
 
-    fn send_call(&mut self, replica: ReplicaId, round: u64, call: Call) {
-        let min_height = self.replicas.barrier.height;
-        self.send_to_replica(replica, ReplicaMessage::Call { round, min_height, call });
+    fn send_call(&mut self, replica: ReplicaId, round: u64, open: &OpenRequest, call: Call) {
+        let (min_height, is_synchronized) = (self.replicas.barrier.height, open.barrier_id > 0);
+        self.send_to_replica(
+            replica,
+            ReplicaMessage::Call { round, min_height, is_synchronized, call },
+        );
     }
 
     pub(super) fn handle_reply(
@@ -205,7 +208,10 @@ impl Gateway {
             Denial::RevisionLimit(index) => Rejection::RevisionLimit(index),
             // That rejection states that nothing is queued.
             Denial::Overloaded if !open.is_partly_queued => Rejection::Overloaded,
-            Denial::Overloaded | Denial::Deferred => {
+            Denial::Overloaded | Denial::Deferred | Denial::Unsynchronized => {
+                if matches!(denial, Denial::Unsynchronized) {
+                    open.barrier_id = self.replicas.barrier.request_query();
+                }
                 open.is_partly_queued |= !is_reserving;
                 return drop(self.replicas.coordinator.waiting.insert(open.id, open));
             }
@@ -220,7 +226,7 @@ impl Gateway {
         }
         for (&replica, participant) in round.participants.iter_mut().filter(|_| is_complete) {
             participant.reply = None;
-            self.send_call(replica, round_id, Call::Commit);
+            self.send_call(replica, round_id, &round.open, Call::Commit);
         }
         self.replicas.coordinator.rounds.insert(round_id, round);
     }

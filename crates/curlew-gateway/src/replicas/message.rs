@@ -51,6 +51,8 @@ pub(super) enum ReplicaMessage {
     Call {
         round: u64,
         min_height: u64,
+        /// Whether `min_height` is from a read barrier that started after the request.
+        is_synchronized: bool,
         call: Call,
     },
     Reply {
@@ -97,6 +99,9 @@ pub(super) enum Reply {
 pub(super) enum Denial {
     /// The coordinator tries again.
     Deferred,
+    /// A payment is in progress, and another process may have served a later state of it. The
+    /// coordinator tries again after a read barrier.
+    Unsynchronized,
     Conflict(usize),
     RevisionLimit(usize),
     Overloaded,

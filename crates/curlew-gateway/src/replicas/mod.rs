@@ -121,8 +121,11 @@ impl Gateway {
         let replicas = &mut self.replicas;
         match message {
             ReplicaMessage::Heartbeat(it) => replicas.failover.handle_heartbeat(sender, it),
-            ReplicaMessage::Call { round, min_height, call } => {
+            ReplicaMessage::Call { round, min_height, is_synchronized, call } => {
                 let result = match self.height() >= min_height {
+                    true if !is_synchronized && self.repeats_unfinished_payment(&call) => {
+                        Some(Err(Denial::Unsynchronized))
+                    }
                     true => self.execute_call(now_ms, (sender, round), call)?,
                     false => Some(Err(Denial::Deferred)),
                 };

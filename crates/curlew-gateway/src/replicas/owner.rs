@@ -105,6 +105,11 @@ impl Gateway {
         }))
     }
 
+    pub(super) fn repeats_unfinished_payment(&self, call: &Call) -> bool {
+        let (Call::Reserve(payments) | Call::Submit(payments)) = call else { return false };
+        payments.iter().any(|payment| self.replicas.subscriptions.contains_key(&payment.0.id_tag))
+    }
+
     /// Continues `payments`, of which the client knows that they are queued.
     ///
     /// A refusal stands unless its batch was orphaned, because a lookup may have shown it. The client

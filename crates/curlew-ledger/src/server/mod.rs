@@ -201,10 +201,9 @@ impl<H: Host> Server<H> {
                 let reply = Message::Height { request_id, height: host.get_height() };
                 host.send_frame(peer, reply.to_frame());
             }
-            Message::GetEntries { height, indices } => self.spawn_reply(peer, async move {
-                let entries = host.read_entries(height).await?;
-                Some(Message::create_entries_reply(height, indices, &entries).to_frame())
-            }),
+            Message::GetEntries { height, indices } => {
+                self.spawn_reply(peer, replies::read_own_entries(host, peer, height, indices));
+            }
             Message::GetPolicy { version } => {
                 self.spawn_reply(peer, replies::read_policy(host, version));
             }

@@ -1,14 +1,17 @@
 //! The replies that read the archive.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_messages::block::{BlockResult, CertifiedBlock, SignedResult};
 use curlew_messages::certificate::advice::BlockLeaves;
 use curlew_messages::codec::Stored;
+use curlew_messages::entry::Entry;
 use curlew_messages::evidence::Evidence;
 use curlew_messages::maintenance::reaudit::VoteRequest;
 use curlew_messages::message::{EvidenceRequest, MAX_BLOCK_COUNT, Message};
+use curlew_messages::{NodeId, codec};
 
 use super::{Archive, Host};
 
@@ -16,6 +19,24 @@ use super::{Archive, Host};
 const MAX_RESULT_BYTES: usize = 4 << 20;
 /// A reply with this many bytes of blocks and leaves gets no further block.
 const MAX_LEAF_BYTES: usize = 1 << 20;
+
+/// Returns those entries at `indices` that have the identity of `peer` as their author, each once.
+/// Another member's tags would link its refused transactions to their retries.
+pub(super) async fn read_own_entries(
+    archive: Arc<impl Archive>,
+    peer: NodeId,
+    height: u64,
+    indices: Vec<u32>,
+) -> Option<Bytes> {
+    let block_entries = archive.read_entries(height).await?;
+    let select_entry = |index: u32| {
+        let bytes = block_entries.get(index as usize)?;
+        let author = codec::decode::<Entry>(bytes).ok()?.body.author();
+        (author == peer.to_identity()).then(|| (index, bytes.clone()))
+    };
+    let entries = BTreeSet::from_iter(indices).into_iter().filter_map(select_entry).collect();
+    Some(Message::Entries { height, entries }.to_frame())
+}
 
 pub(super) async fn read_policy<H: Host>(host: Arc<H>, version: u64) -> Option<Bytes> {
     let read_reply = move || {

@@ -10,6 +10,7 @@ use curlew_api::{
 };
 use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
 pub(super) use curlew_gateway::recovery::INCOMPLETE_INDEX_REASON;
+use curlew_gateway::recovery::Recovery;
 use curlew_gateway::{GatewayError, MemberKeys, Request, Response, TaggedPayment, derive_id_tag};
 use curlew_http::{
     AdviceProof, BackendError, GatewayBackend, NewPayment, Page, PaymentState, Status, Submission,
@@ -24,6 +25,7 @@ use curlew_messages::certificate::CertificateError;
 use curlew_messages::evidence::Evidence;
 use curlew_messages::maintenance::checkpoint::DailyCertificate;
 use curlew_messages::maintenance::day::Group;
+use curlew_messages::shards::ShardSet;
 use curlew_messages::{Network, NodeId};
 use curlew_rules::{
     Account, BalanceStatement, MemberId, MemberTotals, Payment, Policy, SettlementDate,
@@ -180,7 +182,15 @@ impl GatewayBackend for Backend {
 
     async fn submit_payments(&self, payments: Vec<NewPayment>) -> Result<Submission, BackendError> {
         let payments: Vec<_> = payments.into_iter().map(|new| self.tag_payment(new)).collect();
-        let id_tags: Vec<_> = payments.iter().map(|payment| payment.id_tag).collect();
+        // The owners of the other shards prefetch for themselves.
+        let shards = match self.driver.get_recovery() {
+            Recovery::Replicated { .. } => {
+                self.call_driver(|it| Ok(it.gateway.get_owned_shards())).await?
+            }
+            _ => ShardSet::ALL,
+        };
+        let owned = payments.iter().filter(|payment| shards.contains(payment.get_shard()));
+        let id_tags: Vec<_> = owned.map(|payment| payment.id_tag).collect();
         self.read_index(move |index| index.prefetch_payments(&id_tags)).await?;
         Ok(self.execute_submission(Request::SubmitPayments(payments)).await?.1)
     }

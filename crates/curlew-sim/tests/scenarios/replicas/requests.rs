@@ -1,6 +1,7 @@
 //! Requests that reach another process than the owner of their shards.
 
 use curlew_api::{PaymentState, Wait};
+use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::message::Message;
 use curlew_messages::{AuditorId, codec};
 
@@ -148,4 +149,51 @@ fn concurrent_statements_get_separate_revisions_and_survive_a_takeover() {
     simulation.end_fault(stall);
     simulation.run_for(3000);
     assert_eq!(count_accepted(&simulation), 8);
+}
+
+#[test]
+fn lagging_process_calls_no_verdict_pending_that_another_has_served() {
+    let mut simulation = start_replicas();
+    let record = create_payment(&simulation, GATEWAY, "a");
+    capture_frames(&mut simulation, false, |message| {
+        matches!(message, Message::Answers(_) | Message::EncryptedAnswers(_))
+    });
+    simulation.prefer_replica(Some(GATEWAY));
+    simulation.submit_record(record.clone());
+    submit_payment(&mut simulation, OTHER_MEMBER);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| count_accepted(it) == 2));
+    simulation.run_for(300);
+    simulation.begin_fault(Fault::Isolation(vec![GATEWAY]));
+    let pause = simulation.begin_fault(Fault::Pause(GATEWAY));
+    deliver_all_frames(&mut simulation);
+    simulation.run_for(5000);
+    assert_eq!(simulation.request_listing(MEMBER, 0).unwrap().transactions.len(), 2);
+
+    simulation.end_fault(pause);
+    for position in [1, 2] {
+        assert_eq!(simulation.request_listing(MEMBER, position).unwrap().transactions, []);
+    }
+    let result = submit_once(&mut simulation, GATEWAY, &[&record]);
+    assert!(matches!(result, Err(Rejection::NotReady(_))), "{result:?}");
+    assert_clean(simulation);
+}
+
+#[test]
+fn ledger_node_serves_a_submission_only_to_its_member() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    complete_payment(&mut simulation, MEMBER);
+    let replies = capture_frames(&mut simulation, false, |message| {
+        matches!(message, Message::Entries { entries, .. } if entries.iter().any(|(_, bytes)| {
+            matches!(codec::decode(bytes), Ok(Entry { body: EntryBody::Submission(_), .. }))
+        }))
+    });
+    let ledger_node = list_ledger_nodes(&simulation)[0];
+    for height in 1..=simulation.blocks().len() as u64 {
+        let request = Message::GetEntries { height, indices: (0..64).collect() }.to_frame();
+        for sender in [GATEWAY, NodeId::Gateway(OTHER_MEMBER), NodeId::Auditor(AuditorId(0))] {
+            simulation.send_frame(sender, ledger_node, request.clone());
+        }
+    }
+    simulation.run_for(500);
+    assert_eq!(Vec::from_iter(replies.take().into_iter().map(|it| it.1)), [GATEWAY]);
 }
