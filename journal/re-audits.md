@@ -14,8 +14,8 @@ does not know which positions were accepted, who sent them or who holds them.
 | screen against the whole list | Always right, but 5.1 ms a transaction for 100,000 keys against 0.22 ms for 100. |
 | **keep the original verdicts in each row, and screen the difference to its own policy** | Always right and cheap. Only a payment that failed, after a key was removed, needs the whole list. |
 
-The price is that auditors fetch old policies, and that the difference grows with a row's age:
-re-audit verdicts are not written back to the rows.
+The price is that auditors fetch old policies. The difference grew with a row's age, until re-audits became
+[incremental](incremental-re-audits.md).
 
 ## Who must sign
 

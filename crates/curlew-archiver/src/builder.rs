@@ -121,7 +121,8 @@ impl SegmentBuilder {
         if block.result.get_maintenance_height() == height {
             self.retain_value(Key::MaintenanceBlock(height), signed.to_stored());
         }
-        let vote_heights = Recorded::list_in_block(&block).flat_map(|(_, it)| &it.vote_heights);
+        let recordings = block.result.events.iter().filter_map(Recorded::from_event);
+        let vote_heights = recordings.flat_map(|it| &it.vote_heights);
         for &height in BTreeSet::from_iter(vote_heights) {
             if !self.writer.contains_key(Key::ReauditVotes(height)) {
                 let mut entries = read_entries(source, height)?;

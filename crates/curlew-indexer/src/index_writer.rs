@@ -11,6 +11,7 @@ use curlew_messages::codec::Stored;
 use curlew_messages::entry::TransactionRecord;
 use curlew_messages::maintenance::MaintenanceEvent;
 use curlew_messages::maintenance::day::Calendar;
+use curlew_messages::maintenance::reaudit::Recording;
 use curlew_messages::segment::SegmentEvent;
 use curlew_messages::shards::{ReplicaId, ShardClaim};
 use curlew_messages::{IndexSet, Outcomes};
@@ -225,8 +226,8 @@ impl IndexWriter {
         event_index: usize,
         event: &MaintenanceEvent,
     ) -> io::Result<()> {
-        if let MaintenanceEvent::Reaudited(recorded) = event {
-            self.cursor.summary.record_reaudit(recorded);
+        if let Some(recording) = Recording::from_maintenance_event(event) {
+            self.cursor.summary.record_reaudit(recording);
         }
         let rows = &mut self.unwritten_rows;
         rows.extend(days::apply_event(&self.index, calendar, block, event_index, event)?);

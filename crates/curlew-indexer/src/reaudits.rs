@@ -1,21 +1,24 @@
 //! The part of the gateway's index that holds the progress and the verdicts of re-audits.
 
 use std::io;
+use std::ops::Range;
 
 use curlew_api::{LatestReaudit, ListedTransaction};
 use curlew_messages::block::{CertifiedBlock, CertifiedEvent};
 use curlew_messages::codec::Stored;
 use curlew_messages::maintenance::MaintenanceEvent;
 use curlew_messages::maintenance::reaudit::{
-    ReauditStatus, Recorded, Rule, RuleVersion, SEGMENT_LENGTH, Verdict,
+    ReauditStatus, Recording, Rule, RuleResult, RuleVersion, SEGMENT_LENGTH, Verdict,
 };
+use curlew_rules::MemberId;
 use serde::{Deserialize, Serialize};
 
 use crate::index::{Index, Row, Table};
 
 /// A value of [`Table::Reaudits`]. Its key is its variant, rule and policy version, and for a
 /// recording also its segment and height. A block has one recording per segment and job, and the
-/// event index separates those of two jobs.
+/// event index separates those of two jobs. A summary has its last position instead, since those of
+/// one rule and version do not overlap.
 #[derive(Serialize, Deserialize)]
 enum Value {
     Status(ReauditStatus),
@@ -28,6 +31,7 @@ impl Stored<'_> for Value {
 
 pub(crate) const STATUS_PREFIX: u8 = 0;
 const RECORDING_PREFIX: u8 = 1;
+const SUMMARY_PREFIX: u8 = 2;
 
 fn build_key(prefix: u8, rule: Rule, numbers: &[u64]) -> Vec<u8> {
     [prefix, rule as u8]
@@ -53,6 +57,13 @@ pub(crate) fn build_row(
             let numbers = [policy.version, segment, block.result.header.height, event_index as u64];
             (
                 build_key(RECORDING_PREFIX, rule, &numbers),
+                Value::Recording(Box::new(block.prove_event(event_index))),
+            )
+        }
+        MaintenanceEvent::ReauditSummarized(signed) => {
+            let RuleVersion { rule, policy } = signed.summary.rule_version;
+            (
+                build_key(SUMMARY_PREFIX, rule, &[policy.version, signed.summary.range.end - 1]),
                 Value::Recording(Box::new(block.prove_event(event_index))),
             )
         }
@@ -92,22 +103,55 @@ impl Index {
             status.pending.iter().find(|range| range.end > from).map(|range| range.start);
         let mut end =
             first_pending.or(status.requested.last().map(|range| range.end)).unwrap_or(0).max(from);
-        let mut verdicts = Vec::new();
-        for recording in self.scan_recordings(rule, policy_version, from) {
-            let (segment_start, recording) = recording?;
-            if segment_start >= end {
-                break;
-            }
-            let recorded = Recorded::from_event(&recording.event)
-                .into_iter()
-                .flat_map(|it| it.verdicts.iter());
-            verdicts.extend(recorded.filter(|verdict| (from..end).contains(&verdict.position)));
-            if verdicts.len() >= min_count {
-                end = end.min(segment_start + SEGMENT_LENGTH);
+        let mut results = Vec::<RuleResult>::new();
+        for prefix in [SUMMARY_PREFIX, RECORDING_PREFIX] {
+            let mut result_count = 0;
+            for recording in self.scan_recordings(prefix, rule, policy_version, from..end) {
+                let (start, recording) = recording?;
+                if start >= end {
+                    break;
+                }
+                for result in iter_results(&recording, from..end) {
+                    if result.position >= end {
+                        break;
+                    }
+                    results.push(result);
+                    result_count += 1;
+                    if result_count >= min_count {
+                        end = end.min((result.position + 1).next_multiple_of(SEGMENT_LENGTH));
+                    }
+                }
             }
         }
-        verdicts.sort();
+        results.retain(|result| result.position < end);
+        results.sort();
+        let mut verdicts = Vec::with_capacity(results.len());
+        // Requested ranges can be far apart, and the batches between them are not read.
+        for run in results.chunk_by(|left, right| right.position - left.position <= SEGMENT_LENGTH)
+        {
+            let first = run[0].position;
+            let senders = self.list_senders(first..run[run.len() - 1].position + 1)?;
+            verdicts.extend(
+                run.iter().map(|it| it.to_verdict(senders[(it.position - first) as usize])),
+            );
+        }
         Ok(Some((verdicts, end)))
+    }
+
+    /// Returns the member that submitted each of `positions`, all of which are ordered.
+    pub fn list_senders(&self, positions: Range<u64>) -> io::Result<Vec<MemberId>> {
+        let (mut senders, mut batches) = (Vec::new(), self.scan_batches(positions.start));
+        let mut next_position = positions.start;
+        while next_position < positions.end {
+            let batch = batches.next().transpose()?;
+            let batch = batch.filter(|batch| batch.first_position <= next_position);
+            let batch = batch.ok_or_else(|| {
+                io::Error::other(format!("the index has no batch at position {next_position}"))
+            })?;
+            next_position = batch.positions().end.min(positions.end);
+            senders.resize((next_position - positions.start) as usize, batch.member);
+        }
+        Ok(senders)
     }
 
     /// Sets the latest re-audit verdicts of `transactions`, whose positions ascend. `statuses` is the
@@ -143,19 +187,14 @@ impl Index {
         let Some((&(first, _), &(last, _))) = targets.first().zip(targets.last()) else {
             return Ok(());
         };
-        for recording in self.scan_recordings(rule, policy_version, first) {
-            let (segment_start, recording) = recording?;
-            if segment_start > last {
-                break;
-            }
-            let recorded = Recorded::from_event(&recording.event);
-            for verdict in recorded.into_iter().flat_map(|it| it.verdicts.iter()) {
-                if let Ok(index) = targets.binary_search_by_key(&verdict.position, |it| it.0) {
+        for recording in self.scan_all_recordings(rule, policy_version, first..last + 1) {
+            for result in iter_results(&recording?, first..last + 1) {
+                if let Ok(index) = targets.binary_search_by_key(&result.position, |it| it.0) {
                     *targets[index].1 = Some(LatestReaudit {
                         policy_version,
-                        verdict: verdict.passes.into(),
-                        unverified: verdict.is_unverified,
-                        unauthenticated: verdict.is_unauthenticated,
+                        verdict: result.passes.into(),
+                        unverified: result.is_unverified,
+                        unauthenticated: result.is_unauthenticated,
                     });
                 }
             }
@@ -170,35 +209,66 @@ impl Index {
         policy_version: u64,
         position: u64,
     ) -> io::Result<Option<CertifiedEvent>> {
-        for recording in self.scan_recordings(rule, policy_version, position) {
-            let (segment_start, recording) = recording?;
-            if segment_start > position {
-                break;
-            }
-            if Recorded::from_event(&recording.event)
-                .is_some_and(|it| it.verdicts.find_verdict(position).is_some())
-            {
+        let positions = position..position.saturating_add(1);
+        for recording in self.scan_all_recordings(rule, policy_version, positions.clone()) {
+            let recording = recording?;
+            if iter_results(&recording, positions.clone()).next().is_some() {
                 return Ok(Some(recording));
             }
         }
         Ok(None)
     }
 
-    /// Returns the recordings from the segment of `position` on, with their segments' first positions.
-    fn scan_recordings(
+    /// Returns the summaries and then the other recordings that may have verdicts at `positions`.
+    fn scan_all_recordings(
         &self,
         rule: Rule,
         policy_version: u64,
-        position: u64,
+        positions: Range<u64>,
+    ) -> impl Iterator<Item = io::Result<CertifiedEvent>> {
+        ([SUMMARY_PREFIX, RECORDING_PREFIX].into_iter())
+            .flat_map(move |prefix| {
+                self.scan_recordings(prefix, rule, policy_version, positions.clone())
+            })
+            .map(|recording| Ok(recording?.1))
+    }
+
+    /// Returns the recordings under `prefix` that may have verdicts at `positions`, each with the start
+    /// of its segment or range, in ascending order.
+    fn scan_recordings(
+        &self,
+        prefix: u8,
+        rule: Rule,
+        policy_version: u64,
+        positions: Range<u64>,
     ) -> impl Iterator<Item = io::Result<(u64, CertifiedEvent)>> {
+        let unit_length = if prefix == SUMMARY_PREFIX { 1 } else { SEGMENT_LENGTH };
+        let key = build_key(prefix, rule, &[policy_version, positions.start / unit_length]);
         let select = move |value| {
-            let Value::Recording(recording) = value else { return None };
-            let Recorded { rule_version, verdicts, .. } = Recorded::from_event(&recording.event)?;
-            let first_position = verdicts.iter().next()?.position;
-            ((rule_version.rule, rule_version.policy.version) == (rule, policy_version))
-                .then_some((first_position - first_position % SEGMENT_LENGTH, *recording))
+            let Value::Recording(event) = value else { return None };
+            let recording = Recording::from_event(&event.event)?;
+            let (actual_prefix, start) = match recording {
+                Recording::Summarized(signed) => (SUMMARY_PREFIX, signed.summary.range.start),
+                Recording::Itemized(recorded) => {
+                    let position = recorded.verdicts.iter().next()?.position;
+                    (RECORDING_PREFIX, position - position % SEGMENT_LENGTH)
+                }
+            };
+            let actual = recording.rule_version();
+            let is_selected = (actual_prefix, actual.rule, actual.policy.version)
+                == (prefix, rule, policy_version);
+            (is_selected && start < positions.end).then_some((start, *event))
         };
-        let key = build_key(RECORDING_PREFIX, rule, &[policy_version, position / SEGMENT_LENGTH]);
         self.scan_rows(Table::Reaudits, &key).map_while(move |value| value.map(select).transpose())
     }
+}
+
+fn iter_results(
+    recording: &CertifiedEvent,
+    positions: Range<u64>,
+) -> impl Iterator<Item = RuleResult> {
+    Recording::from_event(&recording.event)
+        .map(|it| it.iter_results(positions))
+        .into_iter()
+        .flatten()
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_api::TransactionCounts;
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::maintenance::reaudit::Recorded;
+use curlew_messages::maintenance::reaudit::Recording;
 use curlew_rules::{MemberId, Outcome};
 use serde::{Deserialize, Serialize};
 
@@ -74,9 +74,9 @@ impl Summary {
         }
     }
 
-    pub(crate) fn record_reaudit(&mut self, recorded: &Recorded) {
-        let tally = &mut self.reaudit_tallies[recorded.rule_version.rule as usize];
-        for verdict in recorded.verdicts.iter().filter(|verdict| !verdict.passes) {
+    pub(crate) fn record_reaudit(&mut self, recording: Recording<'_>) {
+        let tally = &mut self.reaudit_tallies[recording.rule_version().rule as usize];
+        for verdict in recording.iter_results(0..u64::MAX).filter(|verdict| !verdict.passes) {
             tally.failure_count += 1;
             tally.is_truncated |= insert_bounded(&mut tally.positions, verdict.position);
         }

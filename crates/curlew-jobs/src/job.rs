@@ -10,7 +10,7 @@ use std::task::Poll;
 
 use bytes::Bytes;
 use curlew_crypto::{Digest, Hasher, Keystore, Secret};
-use curlew_messages::block::PolicyId;
+use curlew_messages::block::{CertifiedBlock, PolicyId};
 use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reaudit::Rule;
@@ -63,6 +63,8 @@ pub(crate) struct Shared {
     pub(crate) posts: BTreeMap<JobId, PendingPost>,
     /// The policies that tasks use, by version; `None` until a ledger node has sent it.
     pub(crate) policies: BTreeMap<u64, (PolicyId, Option<Arc<Policy>>)>,
+    /// The past blocks that tasks wait for, by height; `None` until a ledger node has sent one.
+    pub(crate) past_blocks: BTreeMap<(u64, JobId), Option<Rc<CertifiedBlock>>>,
     /// The latest evaluator of each re-audited rule.
     pub(crate) evaluators: BTreeMap<Rule, Rc<Evaluator>>,
     pub(crate) outputs: Vec<JobRunnerOutput>,
@@ -216,6 +218,21 @@ impl Job {
             let event =
                 self.shared.borrow_mut().events.get_mut(&self.id).and_then(VecDeque::pop_front);
             event.map_or(Poll::Pending, Poll::Ready)
+        })
+        .await
+    }
+
+    /// Returns the blocks at `heights`, which have maintenance events, from the ledger nodes.
+    pub(crate) async fn get_blocks(&self, heights: &[u64]) -> Vec<Rc<CertifiedBlock>> {
+        poll_fn(|_| {
+            let blocks = &mut self.shared.borrow_mut().past_blocks;
+            let get_block = |&height: &u64| blocks.entry((height, self.id)).or_default().clone();
+            let received = Vec::from_iter(heights.iter().filter_map(get_block));
+            if received.len() < heights.len() {
+                return Poll::Pending;
+            }
+            blocks.retain(|&(_, job), _| job != self.id);
+            Poll::Ready(received)
         })
         .await
     }

@@ -9,13 +9,15 @@ use std::sync::Arc;
 use std::task::{Context, Waker};
 
 use curlew_auditor::{JobRunnerOutput, MaintenanceBlock, MaintenanceInput};
+use curlew_beacon::BeaconVerifier;
 use curlew_crypto::{Keystore, Secret};
 use curlew_follower::WaitTimer;
-use curlew_messages::block::CertifiedBlock;
+use curlew_messages::block::{BlockResult, CertifiedBlock, SignedResult};
+use curlew_messages::codec::Stored;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::checkpoint::CheckpointEvent;
 use curlew_messages::maintenance::day::DayEvent;
-use curlew_messages::maintenance::reaudit::ReauditEvent;
+use curlew_messages::maintenance::reaudit::{JobOptions, ReauditEvent};
 use curlew_messages::maintenance::reshare::ReshareEvent;
 use curlew_messages::maintenance::{JobId, MaintenanceEvent};
 use curlew_messages::message::{JobFragment, Message};
@@ -44,6 +46,8 @@ pub struct JobRunner {
     keystore: Arc<dyn Keystore>,
     vault: Arc<dyn Vault>,
     chain: Chain,
+    /// It is known from the first block on.
+    verifier: Option<Box<BeaconVerifier>>,
     shared: Rc<RefCell<Shared>>,
     tasks: BTreeMap<JobId, Task>,
     /// The latest job whose start was seen.
@@ -67,7 +71,10 @@ fn create_task(job: Job, event: &MaintenanceEvent) -> Option<Task> {
             Some(Box::pin(checkpoint::run_job(job, (**start).clone())))
         }
         MaintenanceEvent::Reaudit(_, ReauditEvent::Started(start)) => {
-            Some(Box::pin(reaudit::run_job(job, (**start).clone())))
+            Some(Box::pin(reaudit::run_job(job, (**start).clone(), JobOptions::default())))
+        }
+        MaintenanceEvent::Reaudit(_, ReauditEvent::StartedWith(start, options)) => {
+            Some(Box::pin(reaudit::run_job(job, (**start).clone(), options.clone())))
         }
         MaintenanceEvent::Census(_, start) => {
             Some(Box::pin(census::run_job(job, (**start).clone())))
@@ -109,12 +116,14 @@ impl JobRunner {
             disk_counters: BTreeMap::new(),
             posts,
             policies,
+            past_blocks: BTreeMap::new(),
             evaluators: BTreeMap::new(),
             outputs,
             seed,
         };
         Self {
             chain: Chain::new(Some(vault.get_height()).filter(|&height| height > 0)),
+            verifier: None,
             shared: Rc::new(RefCell::new(shared)),
             tasks: BTreeMap::new(),
             last_job: JobId(0),
@@ -148,7 +157,10 @@ impl JobRunner {
         self.shared.borrow_mut().now_ms = now_ms;
         match input {
             MaintenanceInput::Block(block) => self.chain.add_block(block),
-            MaintenanceInput::FetchedBlocks(results) => self.chain.add_fetched(&results),
+            MaintenanceInput::FetchedBlocks(results) => {
+                self.chain.add_fetched(&results);
+                self.add_past_blocks(&results);
+            }
             MaintenanceInput::Policy { version, content } => self.add_policy(version, &content),
             MaintenanceInput::Unreachable(auditors) => {
                 self.shared.borrow_mut().unreachable = auditors
@@ -244,7 +256,8 @@ impl JobRunner {
         let may_start =
             followed.as_ref().is_some_and(|block| block.may_start_jobs) && height > stored_height;
         let mut has_new_task = false;
-        if let Some(MaintenanceBlock { network, policy, .. }) = followed {
+        if let Some(MaintenanceBlock { network, policy, verifier, .. }) = followed {
+            self.verifier = Some(verifier);
             self.network = network;
             let policies = &mut self.shared.borrow_mut().policies;
             policies.retain(|_, _| !self.tasks.is_empty());
@@ -270,6 +283,7 @@ impl JobRunner {
                 shared.posts.remove(job);
                 shared.events.remove(job);
                 shared.send_windows.remove_job(*job);
+                shared.past_blocks.retain(|(_, owner), _| owner != job);
             } else if let MaintenanceEvent::Day(
                 DayEvent::PaymentsBarred(date) | DayEvent::Closing(date),
             ) = event
@@ -320,15 +334,33 @@ impl JobRunner {
             && Policy::compute_digest(content) == id.digest
         {
             *policy = Policy::decode(content).ok().map(Arc::new);
+            self.request_due_ms = 0;
+        }
+    }
+
+    fn add_past_blocks(&mut self, results: &[SignedResult]) {
+        let blocks = &mut self.shared.borrow_mut().past_blocks;
+        let Some(verifier) = self.verifier.as_ref().filter(|_| !blocks.is_empty()) else { return };
+        for signed in results {
+            let Ok(BlockResult { header, .. }) = BlockResult::from_stored(&signed.result) else {
+                return;
+            };
+            let slots =
+                blocks.range_mut((header.height, JobId(0))..=(header.height, JobId(u64::MAX)));
+            let slots = Vec::from_iter(slots.map(|(_, slot)| slot).filter(|slot| slot.is_none()));
+            if !slots.is_empty() {
+                let Some(block) = signed.verify(verifier).map(Rc::new) else { return };
+                slots.into_iter().for_each(|slot| *slot = Some(block.clone()));
+                self.request_due_ms = 0;
+            }
         }
     }
 
     fn list_requests(&self) -> Vec<Message<'static>> {
         let shared = self.shared.borrow();
         let missing = shared.policies.iter().filter(|(_, (_, policy))| policy.is_none());
-        let gap = self
-            .chain
-            .find_gap()
+        let past_block = shared.past_blocks.iter().find(|(_, block)| block.is_none());
+        let gap = (self.chain.find_gap().or(past_block.map(|(&(height, _), _)| height - 1)))
             .map(|after_height| Message::GetMaintenanceBlocks { after_height });
         missing.map(|(&version, _)| Message::GetPolicy { version }).chain(gap).collect()
     }

@@ -16,6 +16,7 @@ mod dealing;
 mod lanes;
 mod mesh;
 mod opening;
+mod partitions;
 mod session;
 mod share;
 #[cfg(feature = "testing")]
@@ -34,5 +35,6 @@ pub use comparison::MAX_MAGNITUDE_BIT_COUNT;
 pub use lanes::Lanes;
 pub use mesh::{Abort, CommitteeError, Exchange};
 pub use opening::Opened;
+pub use partitions::{PartitionExchange, run_partitions};
 pub use session::Session;
 pub use share::{Field, Product, Share};

@@ -20,12 +20,14 @@ use curlew_indexer::listing::{read_page, read_transactions};
 use curlew_indexer::replay::Replay;
 use curlew_ledger_client::{LedgerSession, QueryContext, RemoteBlobs, wait_for_response};
 use curlew_messages::Network;
+use curlew_messages::block::CertifiedEvent;
 use curlew_messages::certificate::TransactionCertificate;
 use curlew_messages::evidence::Evidence;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::LostTransaction;
 use curlew_messages::maintenance::checkpoint::DailyCertificate;
 use curlew_messages::maintenance::day::Group;
+use curlew_messages::maintenance::reaudit::{ReauditCertificate, Recording};
 use curlew_messages::message::MAX_BLOCK_COUNT;
 use curlew_messages::segment::{Floor, MAX_SEGMENT_BLOCK_COUNT};
 use curlew_rules::{MemberId, Outcome, SettlementDate};
@@ -56,6 +58,11 @@ impl LedgerReader {
             replay: None,
             opening_height: 0,
         }
+    }
+
+    /// The wrapped session.
+    pub fn session_mut(&mut self) -> &mut LedgerSession {
+        &mut self.session
     }
 
     /// Returns the wrapped session.
@@ -159,6 +166,33 @@ impl LedgerReader {
             None => wait_for_response(self.session.get_terms(&batch, position)).await?,
         };
         Ok(LostTransaction { position, member: batch.member, terms })
+    }
+
+    /// Returns the member that submitted each of `positions`, all of which are ordered.
+    pub async fn list_senders(&mut self, positions: Range<u64>) -> anyhow::Result<Vec<MemberId>> {
+        while self.get_next_position() < positions.end {
+            self.follow_ledger(POLL_INTERVAL).await;
+        }
+        self.read_index(move |index, _| index.list_senders(positions)).await
+    }
+
+    /// Returns the verified certificate of the re-audit verdict that `recording` has for `position`.
+    pub async fn get_reaudit_certificate(
+        &mut self,
+        recording: &CertifiedEvent,
+        position: u64,
+    ) -> anyhow::Result<ReauditCertificate> {
+        let certificate = match Recording::from_event(&recording.event) {
+            Some(Recording::Summarized(signed)) => {
+                let senders = self.list_senders(signed.summary.get_sender_chunk(position)).await?;
+                let (network, beacon_key) = (self.network(), self.session.beacon_key());
+                ReauditCertificate::from_summary(network, beacon_key, recording, &senders, position)
+            }
+            _ => {
+                wait_for_response(self.session.get_reaudit_certificate(recording, position)).await?
+            }
+        };
+        certificate.with_context(|| format!("the event has no verdict of position {position}"))
     }
 
     /// Counts the retained payments by their live holders outside `lost`.

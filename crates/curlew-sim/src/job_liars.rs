@@ -169,6 +169,12 @@ impl Simulation {
             PostBody::Reaudit(ReauditPost::Vote { unresponsive, .. }) => {
                 *unresponsive = vec![first, second]
             }
+            PostBody::Reaudit(ReauditPost::Endorsement(endorsement)) => {
+                match endorsement.as_mut().and_then(|it| it.summary.as_mut()) {
+                    Some(summary) => summary.failed = positions,
+                    None => *endorsement = None,
+                }
+            }
         }
     }
 }

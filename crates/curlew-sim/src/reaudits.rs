@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use curlew_history::{Event as HistoryEvent, ReauditResult};
+use curlew_messages::maintenance::Motion;
 use curlew_messages::maintenance::reaudit::{
-    ReauditCertificate, Recorded, Request, Rule, RuleVersion, Verdict, VoteRequest, list_gaps,
+    ReauditCertificate, Recording, Request, Rule, RuleVersion, Verdict, VoteRequest, list_gaps,
 };
-use curlew_messages::maintenance::{MaintenanceEvent, Motion};
+use curlew_rules::MemberId;
 
 use crate::Simulation;
 
@@ -14,11 +15,17 @@ impl Simulation {
     /// Returns the recorded verdicts of `rule_version` by ascending position, repetitions included.
     pub fn list_reaudit_verdicts(&self, rule_version: RuleVersion) -> Vec<Verdict> {
         let mut verdicts = Vec::new();
-        for event in self.list_maintenance_events() {
-            if let MaintenanceEvent::Reaudited(recorded) = event
-                && recorded.rule_version == rule_version
-            {
-                verdicts.extend(recorded.verdicts.iter());
+        for recording in
+            self.list_maintenance_events().filter_map(Recording::from_maintenance_event)
+        {
+            match recording {
+                _ if recording.rule_version() != rule_version => {}
+                Recording::Itemized(recorded) => verdicts.extend(recorded.verdicts.iter()),
+                Recording::Summarized(_) => verdicts.extend(
+                    recording
+                        .iter_results(0..u64::MAX)
+                        .map(|it| it.to_verdict(self.get_sender(it.position))),
+                ),
             }
         }
         verdicts.sort();
@@ -28,16 +35,33 @@ impl Simulation {
     /// Assembles the certificate of the latest re-audit verdict of `position` from the blocks.
     pub fn create_reaudit_certificate(&self, position: u64) -> Option<ReauditCertificate> {
         let blocks = self.blocks();
-        let (recording, request) = blocks.iter().rev().find_map(|block| {
-            Recorded::list_in_block(&block.certified).find_map(|(index, recorded)| {
-                let request = VoteRequest::new(0, recorded, position)?;
-                Some((block.certified.prove_event(index), request))
-            })
+        let recording = blocks.iter().rev().find_map(|block| {
+            let mut recordings = Recording::list_in_block(&block.certified);
+            Some(block.certified.prove_event(recordings.find(|(_, it)| it.contains(position))?.0))
         })?;
+        let (network, beacon_key) = (self.network(), self.fixture.beacon.certificate());
+        let request = match Recording::from_event(&recording.event)? {
+            Recording::Itemized(recorded) => VoteRequest::new(0, recorded, position)?,
+            Recording::Summarized(signed) => {
+                let chunk = signed.summary.get_sender_chunk(position);
+                let senders = Vec::from_iter(chunk.map(|position| self.get_sender(position)));
+                return ReauditCertificate::from_summary(
+                    network,
+                    &beacon_key,
+                    &recording,
+                    &senders,
+                    position,
+                );
+            }
+        };
         let entries = request.heights.iter().map(|&height| &blocks[height as usize - 1].entries);
         let votes = entries.flat_map(|entries| request.extract_votes(entries)).collect();
-        let beacon_key = self.fixture.beacon.certificate();
-        ReauditCertificate::assemble(self.network(), &beacon_key, &recording, votes, position)
+        ReauditCertificate::assemble(network, &beacon_key, &recording, votes, position)
+    }
+
+    fn get_sender(&self, position: u64) -> MemberId {
+        let batch = self.truth.batches.range(..=position).next_back();
+        batch.expect("the position is ordered").1.batch.member
     }
 
     /// Has a quorum approve a re-audit of `range` under the policy in force, if there is one.

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use curlew_messages::maintenance::MaintenanceEvent;
 use curlew_messages::maintenance::reaudit::{
-    ReauditStatus, Rule, RuleVersion, SEGMENT_LENGTH, Verdict, Verdicts, list_gaps,
+    ReauditStatus, Recording, Rule, RuleResult, RuleVersion, SEGMENT_LENGTH, list_gaps,
 };
 
 /// The verdicts of one rule and policy version in a range of positions. Jobs finish in any order,
@@ -22,9 +22,9 @@ pub struct VerdictReader {
     first_height: u64,
     /// The status as of the last block.
     status: Option<ReauditStatus>,
-    /// The verdicts that were not yet returned, by segment index. They stay compressed, because a
-    /// retry of one early position holds back all later ones.
-    segments: BTreeMap<u64, Vec<Verdicts>>,
+    /// The events with results that were not yet returned, by the segment of the first. They stay
+    /// compressed, because a retry of one early position holds back all later ones.
+    segments: BTreeMap<u64, Vec<MaintenanceEvent>>,
 }
 
 impl VerdictReader {
@@ -68,20 +68,10 @@ impl VerdictReader {
     ) {
         self.height = height;
         for event in events {
+            let recording = Recording::from_maintenance_event(event);
             match event {
-                MaintenanceEvent::Reaudited(recorded)
-                    if self.is_selected(recorded.rule_version) =>
-                {
-                    if let Some(verdict) = recorded
-                        .verdicts
-                        .iter()
-                        .find(|verdict| self.range.contains(&verdict.position))
-                    {
-                        self.segments
-                            .entry(verdict.position / SEGMENT_LENGTH)
-                            .or_default()
-                            .push(recorded.verdicts.clone());
-                    }
+                _ if recording.is_some_and(|it| self.is_selected(it.rule_version())) => {
+                    self.add_recording(event.clone(), self.range.start);
                 }
                 MaintenanceEvent::ReauditAdvanced(status)
                     if self.is_selected(status.rule_version) =>
@@ -108,20 +98,32 @@ impl VerdictReader {
         self.status.as_ref().map(|status| (count(&status.pending), count(&status.requested)))
     }
 
-    /// Removes and returns the verdicts of the next segment, if no earlier verdict can follow or
-    /// `is_last_block` is set.
-    pub fn pop_verdicts(&mut self, is_last_block: bool) -> Option<Vec<Verdict>> {
+    /// Removes and returns the results of the next segment, if no earlier verdict can follow or
+    /// `is_last_block` is set. They are in ascending order, and there is at least one.
+    pub fn pop_results(&mut self, is_last_block: bool) -> Option<Vec<RuleResult>> {
         let end = if is_last_block { u64::MAX } else { self.find_first_incomplete()? };
-        let segment = self
-            .segments
-            .first_entry()
-            .filter(|entry| *entry.key() < end / SEGMENT_LENGTH)?
-            .remove();
-        let verdicts = segment.iter().flat_map(Verdicts::iter);
-        let mut verdicts: Vec<_> =
-            verdicts.filter(|verdict| self.range.contains(&verdict.position)).collect();
-        verdicts.sort();
-        Some(verdicts)
+        let first = self.segments.first_entry().filter(|entry| *entry.key() < end / SEGMENT_LENGTH);
+        let (index, events) = first?.remove_entry();
+        let segment = index * SEGMENT_LENGTH..(index + 1) * SEGMENT_LENGTH;
+        let positions = segment.start.max(self.range.start)..segment.end.min(self.range.end);
+        let mut results = Vec::new();
+        for event in events {
+            let recording = Recording::from_maintenance_event(&event).expect("it has results");
+            results.extend(recording.iter_results(positions.clone()));
+            self.add_recording(event, positions.end);
+        }
+        results.sort();
+        Some(results)
+    }
+
+    /// Keeps `event` under the segment of its first result from `position` on, if it has one.
+    fn add_recording(&mut self, event: MaintenanceEvent, position: u64) {
+        let recording = Recording::from_maintenance_event(&event);
+        if let Some(next) =
+            recording.and_then(|it| it.iter_results(position..self.range.end).next())
+        {
+            self.segments.entry(next.position / SEGMENT_LENGTH).or_default().push(event);
+        }
     }
 
     fn find_first_incomplete(&self) -> Option<u64> {
@@ -148,7 +150,7 @@ impl VerdictReader {
 mod tests {
     use curlew_crypto::Digest;
     use curlew_messages::block::PolicyId;
-    use curlew_messages::maintenance::reaudit::Recorded;
+    use curlew_messages::maintenance::reaudit::{Recorded, Verdict, Verdicts};
     use curlew_rules::MemberId;
 
     use super::*;
@@ -193,7 +195,7 @@ mod tests {
             segments.into_iter().map(record).map(MaintenanceEvent::Reaudited).collect();
         events.push(MaintenanceEvent::ReauditAdvanced(Box::new(status)));
         reader.read_events(reader.height + 1, events.iter());
-        std::iter::from_fn(|| reader.pop_verdicts(false))
+        std::iter::from_fn(|| reader.pop_results(false))
             .flatten()
             .map(|verdict| verdict.position)
             .collect()

@@ -90,7 +90,7 @@ impl FaultyJobRunner {
         match &mut post.body {
             PostBody::Reshare(ResharePost::Claim(_))
             | PostBody::Checkpoint(CheckpointPost::Ready)
-            | PostBody::Reaudit(ReauditPost::Claim(_)) => {}
+            | PostBody::Reaudit(ReauditPost::Claim(_) | ReauditPost::Endorsement(_)) => {}
             _ if self.lie == JobLie::WithheldPosts => return None,
             PostBody::Reshare(ResharePost::Stored(stored)) => stored.blame.accused = others,
             PostBody::Checkpoint(body @ CheckpointPost::Frozen) => {

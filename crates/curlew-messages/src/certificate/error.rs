@@ -66,6 +66,9 @@ pub enum CertificateError {
     /// Too few firms signed a re-audit verdict.
     #[error("certificate has signatures of {0} firms, expected at least {COMMITTEE_SIZE}")]
     TooFewFirms(usize),
+    /// The signers of a summary of re-audit verdicts need not include 4 holders.
+    #[error("auditors of {THRESHOLD} or more firms have not signed the summary, expected fewer")]
+    TooManyAbsentFirms,
     /// The claims are not what the proof shows.
     #[error("the claims differ from what the signatures prove")]
     ClaimsMismatch,

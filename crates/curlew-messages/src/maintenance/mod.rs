@@ -35,7 +35,7 @@ pub use self::losses::Losses;
 pub use self::membership::{AuditorChange, Departure};
 pub use self::motion::{Approval, Decision, Motion};
 pub use self::position_set::PositionSet;
-use self::reaudit::{ReauditEvent, ReauditPost, ReauditStatus, Recorded};
+use self::reaudit::{ReauditEvent, ReauditPost, ReauditStatus, Recorded, SignedSummary};
 use self::reshare::{CampaignStatus, ReshareEvent, ResharePost};
 pub use self::round::count_firms_by_position;
 pub use self::schedule::{BlockRetention, DayWindows, Schedule, Setting};
@@ -114,6 +114,8 @@ pub enum MaintenanceEvent {
     Census(JobId, Box<CensusStart>),
     /// These transactions are in no total. Those without a verdict never get one.
     WrittenOff(PositionSet),
+    /// A range of transactions got verdicts under a later policy.
+    ReauditSummarized(Box<SignedSummary>),
 }
 
 impl MaintenanceEvent {

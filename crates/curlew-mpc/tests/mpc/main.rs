@@ -4,6 +4,7 @@ mod attacks;
 mod authenticators;
 mod daily;
 mod exposure_attacks;
+mod partitions;
 mod records;
 mod session;
 mod support;

@@ -10,7 +10,7 @@ use curlew_http::BackendError;
 use curlew_indexer::index::Index;
 use curlew_indexer::job_summaries::summarize_reaudit;
 use curlew_messages::NodeId;
-use curlew_messages::maintenance::reaudit::{ReauditCertificate, Verdict};
+use curlew_messages::maintenance::reaudit::{ReauditCertificate, Recording, Verdict};
 use curlew_rules::MemberId;
 
 use super::backend::{Backend, INCOMPLETE_INDEX_REASON, create_unavailable_error};
@@ -63,6 +63,18 @@ pub(super) async fn get_certificate(
     let find = move |index: &Index| index.find_reaudit_recording(rule, policy_version, position);
     let Some(recording) = read_complete_index(backend, find).await? else { return Ok(None) };
     let (network, beacon_key) = backend.get_beacon_key().await?;
+    if let Some(Recording::Summarized(signed)) = Recording::from_event(&recording.event) {
+        let chunk = signed.summary.get_sender_chunk(position);
+        let senders =
+            read_complete_index(backend, move |index| index.list_senders(chunk.clone())).await?;
+        let certificate =
+            ReauditCertificate::from_summary(&network, &beacon_key, &recording, &senders, position);
+        let describe =
+            || format!("the index contradicts the re-audit summary of position {position}");
+        return Ok(Some(serde_json::json!(
+            certificate.ok_or_else(|| BackendError::Internal(describe()))?
+        )));
+    }
     let assemble =
         |votes| ReauditCertificate::assemble(&network, &beacon_key, &recording, votes, position);
     let certificate = backend.ledger.fetch_reaudit_votes(&recording, position, assemble).await;

@@ -70,7 +70,7 @@ pub async fn run_export(arguments: ExportArguments, format: Format) -> anyhow::R
     };
     let query = ReauditCertificateQuery { rule, policy_version, position };
     let certificate = match target.connect_operator().await? {
-        Some(mut operator) => fetch_reaudit_certificate(&mut operator, query).await?,
+        Some(operator) => fetch_reaudit_certificate(operator, query).await?,
         None => {
             let gateways = target.open_gateways().await?;
             (gateways.select_reader().await?.get_reaudit_certificate(&query).await)

@@ -8,12 +8,14 @@ use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use curlew_client::api;
 use curlew_indexer::job_summaries::summarize_reaudit;
-use curlew_ledger_client::wait_for_response;
+use curlew_ledger_client::{LedgerSession, wait_for_response};
 use curlew_messages::maintenance::reaudit::{
-    ReauditCertificate, ReauditStatus, Recorded, Request, Rule, RuleVersion, list_gaps,
+    ReauditCertificate, ReauditStatus, Recording, Request, Rule, RuleResult, RuleVersion, list_gaps,
 };
 use curlew_messages::maintenance::{Motion, Status};
 use curlew_messages::{Network, NodeId};
+use curlew_operator::ledger_reader::LedgerReader;
+use curlew_rules::MemberId;
 
 use super::arguments::OperatorArguments;
 use crate::operators::Operators;
@@ -77,7 +79,7 @@ pub async fn run_reaudit(
     let version = policy_version.unwrap_or(policy.version);
     if let Some(position) = certificate {
         let query = api::ReauditCertificateQuery { rule, policy_version: version, position };
-        let certificate = fetch_reaudit_certificate(&mut operators, query).await?;
+        let certificate = fetch_reaudit_certificate(operators, query).await?;
         return Ok(print_object(output.unwrap_or(Format::Json), &certificate)?);
     }
     let format = output.unwrap_or(Format::Table);
@@ -90,7 +92,8 @@ pub async fn run_reaudit(
         return Ok(open_rows(format)?.finish()?);
     }
     let reader = open_reader(&mut operators, rule, version, range).await?;
-    let status = print_verdicts(&mut operators, reader, wait, format).await?;
+    let status =
+        print_verdicts(LedgerReader::new(operators.session.ledger), reader, wait, format).await?;
     let status = status.with_context(|| {
         format!("no re-audit of {} under policy version {version} was requested", rule.name())
     })?;
@@ -124,10 +127,10 @@ async fn cancel_reaudit(
 }
 
 /// Returns why the re-audit with `status` gets no verdict, and what the operators can do.
-fn explain_stall(operators: &Operators, status: &ReauditStatus) -> String {
-    let suspended = operators.session.ledger.header().suspended.iter();
+fn explain_stall(session: &LedgerSession, status: &ReauditStatus) -> String {
+    let suspended = session.header().suspended.iter();
     let names =
-        Vec::from_iter(suspended.map(|&id| operators.network().get_name(NodeId::Auditor(id))));
+        Vec::from_iter(suspended.map(|&id| session.network().get_name(NodeId::Auditor(id))));
     let cause = match (status.retry_count, names.is_empty()) {
         (_, false) => format!(
             "an evaluation needs 7 running holders, and {} are suspended. Start them, or run \
@@ -201,7 +204,7 @@ fn open_rows(format: Format) -> std::io::Result<RowWriter> {
 
 /// Returns the last status, unless the ledger has no request.
 async fn print_verdicts(
-    operators: &mut Operators,
+    mut ledger: LedgerReader,
     mut reader: VerdictReader,
     wait: bool,
     format: Format,
@@ -209,12 +212,11 @@ async fn print_verdicts(
     let (mut rows, mut marks) = (open_rows(format)?, MarkCounts::default());
     let bar = progress::create_estimating_bar("re-auditing");
     let mut notice_timer = progress::NoticeTimer::start();
-    let start_height = operators.session.ledger.header().height;
+    let start_height = ledger.session_mut().header().height;
     let (mut known_verdict_count, mut progress_time) = (0, Instant::now());
     loop {
         let blocks =
-            wait_for_response(operators.session.ledger.get_maintenance_blocks(reader.height))
-                .await?;
+            wait_for_response(ledger.session_mut().get_maintenance_blocks(reader.height)).await?;
         for block in &blocks {
             let height = block.result.header.height;
             reader.read_events(height, block.result.list_maintenance_events());
@@ -225,10 +227,16 @@ async fn print_verdicts(
         let (pending_count, position_count) = reader.count_positions().unwrap_or_default();
         let is_last_block =
             (blocks.is_empty() || reader.height >= start_height) && (!wait || pending_count == 0);
-        bar.suspend(|| {
-            let network = operators.network();
-            write_ready_rows(&mut rows, &mut marks, format, network, &mut reader, is_last_block)
-        })?;
+        while let Some(rule_version) = reader.status().map(|status| status.rule_version)
+            && let Some(results) = reader.pop_results(is_last_block)
+        {
+            let positions = results[0].position..results[results.len() - 1].position + 1;
+            let senders = ledger.list_senders(positions).await?;
+            marks.add_results(&results);
+            bar.suspend(|| {
+                write_rows(&mut rows, format, ledger.network(), rule_version, &results, &senders)
+            })?;
+        }
         if is_last_block {
             drop(bar);
             if reader.status().is_some() {
@@ -255,14 +263,14 @@ async fn print_verdicts(
                 (known_verdict_count, progress_time) = (status.verdict_count, Instant::now());
             } else if progress_time.elapsed() >= STALL_WARNING_DELAY {
                 progress_time = Instant::now();
-                let cause = explain_stall(operators, status);
+                let cause = explain_stall(ledger.session_mut(), status);
                 bar.suspend(|| {
                     print_notice!("warning: no verdict in {STALL_WARNING_DELAY:?}: {cause}")
                 });
             }
         }
         if blocks.is_empty() {
-            operators.session.ledger.follow_ledger(POLL_INTERVAL).await;
+            ledger.follow_ledger(POLL_INTERVAL).await;
         }
     }
 }
@@ -275,6 +283,13 @@ struct MarkCounts {
 }
 
 impl MarkCounts {
+    fn add_results(&mut self, results: &[RuleResult]) {
+        for result in results {
+            self.unverified += u64::from(result.is_unverified);
+            self.unauthenticated += u64::from(result.is_unauthenticated);
+        }
+    }
+
     fn print_warnings(&self) {
         if let count @ 1.. = self.unverified {
             print_notice!(
@@ -289,57 +304,50 @@ impl MarkCounts {
     }
 }
 
-fn write_ready_rows(
+/// `senders` has the member of each position from that of the first of `results` on.
+fn write_rows(
     rows: &mut RowWriter,
-    marks: &mut MarkCounts,
     format: Format,
     network: &Network,
-    reader: &mut VerdictReader,
-    is_last_block: bool,
+    RuleVersion { rule, policy }: RuleVersion,
+    results: &[RuleResult],
+    senders: &[MemberId],
 ) -> anyhow::Result<()> {
-    let Some(RuleVersion { rule, policy }) = reader.status().map(|status| status.rule_version)
-    else {
-        return Ok(());
-    };
-    for verdict in std::iter::from_fn(|| reader.pop_verdicts(is_last_block)).flatten() {
-        let member = network.get_member_record(verdict.member);
+    for result in results {
+        let member = senders[(result.position - results[0].position) as usize];
         let cells = [
-            verdict.position.into(),
-            member.map(|member| member.name.as_str()).into(),
+            result.position.into(),
+            network.member_directory().get_name(member).into(),
             rule.name().into(),
             policy.version.into(),
-            api::Verdict::from(verdict.passes).into(),
-            verdict.is_unverified.into(),
-            verdict.is_unauthenticated.into(),
+            api::Verdict::from(result.passes).into(),
+            result.is_unverified.into(),
+            result.is_unauthenticated.into(),
         ];
         rows.write_row(&cells[..count_columns(format)])?;
-        marks.unverified += u64::from(verdict.is_unverified);
-        marks.unauthenticated += u64::from(verdict.is_unauthenticated);
     }
     Ok(rows.flush_if_streaming()?)
 }
 
 /// Returns the verified certificate that `query` names, from the ledger nodes.
 pub async fn fetch_reaudit_certificate(
-    operators: &mut Operators,
+    mut operators: Operators,
     api::ReauditCertificateQuery { rule, policy_version, position }: api::ReauditCertificateQuery,
 ) -> anyhow::Result<ReauditCertificate> {
-    let reader = open_reader(operators, rule, policy_version, 0..0).await?;
+    let reader = open_reader(&mut operators, rule, policy_version, 0..0).await?;
     let (mut height, end_height) = (reader.height, operators.session.ledger.header().height);
     while height < end_height {
         let blocks =
             wait_for_response(operators.session.ledger.get_maintenance_blocks(height)).await?;
         height = blocks.last().map_or(end_height, |block| block.result.header.height);
         for block in &blocks {
-            let has_verdict = |(_, recorded): &(_, &Recorded)| {
-                reader.is_selected(recorded.rule_version)
-                    && recorded.verdicts.find_verdict(position).is_some()
-            };
-            if let Some((event_index, _)) = Recorded::list_in_block(block).find(has_verdict) {
-                let recording = block.prove_event(event_index);
-                let request =
-                    operators.session.ledger.get_reaudit_certificate(&recording, position);
-                return wait_for_response(request).await?.context("the block lacks the verdict");
+            let found = Recording::list_in_block(block)
+                .find(|(_, it)| reader.is_selected(it.rule_version()) && it.contains(position));
+            if let Some((event_index, _)) = found {
+                let mut ledger = LedgerReader::new(operators.session.ledger);
+                return ledger
+                    .get_reaudit_certificate(&block.prove_event(event_index), position)
+                    .await;
             }
         }
     }

@@ -141,6 +141,40 @@ fn reaudit_is_exact_without_gateways_after_a_replacement_and_two_losses() {
 }
 
 #[test]
+fn later_reaudits_keep_earlier_failures_until_their_keys_are_removed() {
+    let cluster = TestCluster::start(1);
+    set_policy(&cluster, "*,*,EUR,250.00,1", &["D1".into()]);
+    let payments = submit_payments(&cluster);
+    let mut certificates = Vec::new();
+    for (version, failing) in [(3, &[1, 7, 8][..]), (4, &[1, 7, 8, 25]), (5, &[1, 8, 25])] {
+        let listed = Vec::from_iter(failing.iter().map(|index| format!("D{index}")));
+        set_policy(&cluster, "*,*,EUR,250.00,1", &listed);
+        let mut expected = list_expected(&payments, "sanctions", |index| !failing.contains(&index));
+        expected.iter_mut().for_each(|row| row["policy_version"] = json!(version));
+        assert_eq!(cluster.run_command("reaudit --rule sanctions --wait").expect_rows(), expected);
+
+        let position = &payments[7]["position"];
+        let arguments = format!("reaudit --rule sanctions --certificate {position}");
+        let certificate = cluster.run_command(&arguments).expect_json();
+        assert_eq!(certificate["proof"]["votes"], json!([]));
+        let arguments =
+            format!("certificate {position} --rule sanctions --policy-version {version}");
+        cluster.write_file("c.json", certificate.to_string());
+        let verify = "verify c.json --genesis cluster/genesis.json --output json";
+        let claims = [cluster.run_offline(verify).expect_json()];
+        let verdict = if failing.contains(&7) { "fail" } else { "pass" };
+        assert_eq!(select_columns(&claims, &["member", "verdict"]), [["m02", verdict]]);
+        certificates.push((arguments, certificate));
+    }
+    // A gateway is ready only once it has caught up.
+    cluster.run_command("cluster stop m01 m02 m03").expect_success();
+    cluster.run_command("cluster start m01").expect_success();
+    for (arguments, expected) in certificates {
+        assert_eq!(cluster.run_command(&arguments).expect_json(), expected);
+    }
+}
+
+#[test]
 fn daily_limits_stop_changing_and_the_sanctions_list_does_not() {
     let cluster = TestCluster::start(1);
     for daily_limit in 1..=8 {

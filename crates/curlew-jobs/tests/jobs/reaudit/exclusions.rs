@@ -62,7 +62,7 @@ fn reaudit_excludes_auditors_that_deny_their_rows() {
             {
                 claim.positions = Default::default();
             }
-            true
+            remove_endorsement(post)
         });
         assert_reaudit_is_exact(&mut simulation, Rule::Sanctions, PAYMENT_COUNT);
     });

@@ -1,5 +1,7 @@
 //! Re-audits with lost, silent and lying auditors.
 
+use std::collections::BTreeSet;
+
 use curlew_messages::NodeId;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reaudit::{Claim, ReauditPost, Vote};
@@ -128,7 +130,7 @@ fn assert_reaudit_is_exact_despite_false_votes(seed: u64) {
             }
             _ => {}
         }
-        true
+        remove_endorsement(post)
     });
     assert_reaudit_is_exact(&mut simulation, Rule::Sanctions, PAYMENT_COUNT);
 }
@@ -147,7 +149,7 @@ fn vote_with_an_invalid_signature_does_not_count() {
         {
             *vote = forged.clone();
         }
-        true
+        remove_endorsement(post)
     });
     assert_reaudit_is_exact(&mut simulation, Rule::Sanctions, PAYMENT_COUNT);
     for position in [1, PAYMENT_COUNT as u64] {
@@ -194,9 +196,11 @@ fn reaudit_waits_while_only_six_firms_run() {
 #[test]
 fn job_in_which_everyone_is_late_is_repeated_without_a_resharing() {
     let mut simulation = start_with_new_policy(Config::new(17, 8));
-    let mut first_job = None;
+    // The first job is summarized, and the second itemized.
+    let mut jobs = BTreeSet::new();
     simulation.set_fragment_filter(move |_, _, fragment| {
-        *first_job.get_or_insert(fragment.job) != fragment.job
+        jobs.insert(fragment.job);
+        jobs.range(..fragment.job).count() >= 2
     });
     assert_reaudit_is_exact(&mut simulation, Rule::Sanctions, PAYMENT_COUNT);
     assert_eq!(simulation.get_status().campaigns, []);
@@ -213,7 +217,7 @@ fn false_claims_cannot_reopen_a_decided_position() {
         {
             claim.positions = (1..=PAYMENT_COUNT as u64).collect();
         }
-        true
+        remove_endorsement(post)
     });
     assert_reaudit_is_exact(&mut simulation, Rule::Sanctions, PAYMENT_COUNT);
 }
@@ -258,7 +262,7 @@ fn row_that_a_liar_denies_after_losses_is_reported_as_stranded() {
             PostBody::Reshare(ResharePost::Claim(claim)) => *claim = Default::default(),
             _ => {}
         }
-        true
+        remove_endorsement(post)
     });
     let crash = simulation.begin_fault(Fault::Crash(nodes, DiskState::Empty));
     simulation.end_fault(crash);

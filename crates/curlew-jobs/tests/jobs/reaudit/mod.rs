@@ -4,21 +4,27 @@ mod authenticators;
 mod certificates;
 mod exclusions;
 mod faults;
+mod incremental;
 mod requests;
 mod scheduling;
+mod summaries;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use curlew_messages::block::PolicyId;
-use curlew_messages::maintenance::reaudit::{ReauditStatus, Request, Rule, RuleVersion, Verdict};
-use curlew_messages::maintenance::{MaintenanceEvent, Motion};
+use curlew_messages::maintenance::reaudit::{
+    ReauditPost, ReauditStatus, Request, Rule, RuleVersion, Verdict,
+};
+use curlew_messages::maintenance::{MaintenanceEvent, Motion, Post, PostBody};
 use curlew_rules::{LimitRow, Outcome, Payment, Policy, ScreeningKey, SizeClass};
 use curlew_sim::{Config, Simulation};
 
 use crate::support::{TIMEOUT_MS, decide_motion, run_until, start_with_payments};
 
 const PAYMENT_COUNT: usize = 40;
+/// The round in which holders report to the talliers. All rounds of the computations precede it.
+const REPORT_ROUND: u32 = 5 * 64;
 const ALL_POSITIONS: Range<u64> = 0..u64::MAX;
 
 /// Returns a simulation with settled payments and a second policy that changes their verdicts.
@@ -77,6 +83,14 @@ fn request_reaudit(
     range: Range<u64>,
 ) -> Result<(), String> {
     decide_motion(simulation, &Motion::Reaudit(Request { rule_version, range }))
+}
+
+/// In a post filter, it makes every summary fail, so that itemized jobs give the verdicts.
+fn remove_endorsement(post: &mut Post) -> bool {
+    if let PostBody::Reaudit(ReauditPost::Endorsement(endorsement)) = &mut post.body {
+        *endorsement = None;
+    }
+    true
 }
 
 fn wait_until_finished(simulation: &mut Simulation) -> ReauditStatus {

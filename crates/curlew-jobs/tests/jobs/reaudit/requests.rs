@@ -7,17 +7,18 @@ use curlew_messages::byzantine::MemberBehaviour;
 use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::Approval;
+use curlew_messages::maintenance::reaudit::Recording;
 use curlew_rules::{BalanceStatement, MemberId};
 
 use super::*;
 use crate::support::crash_auditors;
 
-/// Counts the fragments of all jobs from now on.
+/// Counts the fragments of all computations from now on.
 fn count_fragments(simulation: &mut Simulation) -> Rc<Cell<usize>> {
     let count = Rc::new(Cell::new(0));
     let counter = count.clone();
-    simulation.set_fragment_filter(move |_, _, _| {
-        counter.update(|count| count + 1);
+    simulation.set_fragment_filter(move |_, _, fragment| {
+        counter.update(|count| count + usize::from(fragment.round < REPORT_ROUND));
         true
     });
     count
@@ -170,8 +171,8 @@ fn long_list_splits_the_range_into_jobs_within_the_budget() {
     let limit_rows = simulation.policies()[0].limit_rows().to_vec();
     put_policy_in_force(&mut simulation, limit_rows, keys.chain([listed]).collect());
     assert_reaudit_is_exact(&mut simulation, Rule::Sanctions, LARGE_PAYMENT_COUNT);
-    let is_recording = |event: &&MaintenanceEvent| matches!(event, MaintenanceEvent::Reaudited(_));
-    assert!(simulation.list_maintenance_events().filter(is_recording).count() > 1);
+    let events = simulation.list_maintenance_events();
+    assert!(events.filter_map(Recording::from_maintenance_event).count() > 1);
 }
 
 #[test]

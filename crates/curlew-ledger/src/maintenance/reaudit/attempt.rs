@@ -6,13 +6,14 @@ use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
 use curlew_messages::Network;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reaudit::{
-    Claim, Plan, ReauditEvent, ReauditPost, Recorded, RuleVersion, Tally, Verdict, Verdicts, Vote,
-    tally_votes,
+    Claim, Endorsement, Plan, ReauditEvent, ReauditPost, Recorded, RuleVersion, SummaryPlan, Tally,
+    Verdict, Verdicts, Vote, tally_votes,
 };
 use curlew_messages::maintenance::{JobId, MaintenanceEvent, PositionSet, count_firms_by_position};
 use serde::{Deserialize, Serialize};
 
 use super::conflicts::{Claims, list_committees, list_denials};
+use super::summary::{plan_summary, record_summary};
 use crate::maintenance::Context;
 use crate::maintenance::driver::{JobHeader, JobProtocol, RangeTask, TaskDetails, Transition};
 use crate::maintenance::faults::{
@@ -59,6 +60,7 @@ struct PostedVote {
 enum Step {
     Claiming(Round<Claim>),
     Voting(Round<PostedVote>, Assignment),
+    Endorsing(Round<Option<Endorsement>>, SummaryPlan),
 }
 
 /// What a job achieved. The default is a job that failed as a whole and is repeated as it was.
@@ -83,6 +85,7 @@ pub(super) struct Progress {
 pub(super) struct Attempt {
     rule_version: RuleVersion,
     pub(super) task: ReauditTask,
+    pub(super) is_summarized: bool,
     /// The auditors with unrepaired losses or corruption.
     lost: Vec<AuditorId>,
     /// The auditors that the latest resharing did not seat, unless a row is known to lack a holder.
@@ -114,6 +117,10 @@ impl JobProtocol for Attempt {
             {
                 round.add_post(now, auditor, PostedVote { vote, unresponsive, height: now.height });
             }
+            (Step::Endorsing(round, plan), ReauditPost::Endorsement(mut endorsement)) => {
+                endorsement.take_if(|it| it.summary.is_some() != (auditor == plan.talliers[0]));
+                round.add_post(now, auditor, endorsement);
+            }
             _ => {}
         }
     }
@@ -135,10 +142,16 @@ impl JobProtocol for Attempt {
                 if let Some(end) = find_budget_end(context.network, &claims) {
                     remainders.extend(self.task.split_off(end.max(self.task.range.start + 1)));
                 }
-                Some(self.plan_evaluation(context, job.id, claims, absent_firm_count))
+                Some(match self.is_summarized {
+                    true => self.plan_endorsement(context, job, claims.keys().copied()),
+                    false => self.plan_evaluation(context, job.id, claims, absent_firm_count),
+                })
             }
             Step::Voting(round, assignment) if round.is_closed(context) => Some(Transition::End(
                 record_verdicts(context, job, self.rule_version, round, assignment),
+            )),
+            Step::Endorsing(round, plan) if round.is_closed(context) => Some(Transition::End(
+                record_summary(context, job, self.rule_version, round, plan).unwrap_or_default(),
             )),
             _ => None,
         }
@@ -149,11 +162,29 @@ impl Attempt {
     pub(super) fn new(
         rule_version: RuleVersion,
         task: ReauditTask,
+        is_summarized: bool,
         lost: Vec<AuditorId>,
         non_receivers: Option<Vec<AuditorId>>,
         round: Round<Claim>,
     ) -> Self {
-        Self { rule_version, task, lost, non_receivers, step: Step::Claiming(round) }
+        Self { rule_version, task, is_summarized, lost, non_receivers, step: Step::Claiming(round) }
+    }
+
+    fn plan_endorsement(
+        &mut self,
+        context: &Context<'_>,
+        job: &JobHeader,
+        claimants: impl Iterator<Item = AuditorId> + Clone,
+    ) -> Transition<Progress> {
+        let participants = select_participants(context, claimants, |_| true);
+        let Some(plan) = plan_summary(context.network, job, self.task.range.clone(), participants)
+        else {
+            return Transition::End(Progress::default());
+        };
+        let round = Round::open(context.now, job.id, plan.participants.iter().copied());
+        self.step = Step::Endorsing(round.with_timeout(VOTE_TIMEOUT_MS), plan.clone());
+        let event = ReauditEvent::SummaryPlanned(Box::new(plan));
+        Transition::Step(MaintenanceEvent::Reaudit(job.id, event))
     }
 
     fn plan_evaluation(
@@ -163,8 +194,10 @@ impl Attempt {
         claims: BTreeMap<AuditorId, Claim>,
         absent_firm_count: usize,
     ) -> Transition<Progress> {
-        let (network, ReauditTask { range, details: remaining, .. }) =
+        let (network, ReauditTask { range, details: remaining, retry }) =
             (context.network, &self.task);
+        // What a summary leaves undecided has not been reshared yet.
+        let is_retry = remaining.is_some() && retry.attempt_count > 0;
         let restrict_claim = |claim: Claim| -> PositionSet {
             let mut is_open = remaining.as_ref().map(PositionSet::to_cursor);
             let claimed = claim.positions.iter_range(range.clone());
@@ -174,7 +207,11 @@ impl Attempt {
         };
         let claims: Claims =
             claims.into_iter().map(|(id, claim)| (id, restrict_claim(claim))).collect();
-        let excluded = list_excluded_holders(context, &claims, remaining.is_some());
+        // A suspect's rows are reshared without an evaluation, unless a resharing has just seated it.
+        let is_excludable = |auditor| !is_retry || claims[&auditor].is_empty();
+        let participants = select_participants(context, claims.keys().copied(), is_excludable);
+        let excluded =
+            Vec::from_iter(claims.keys().copied().filter(|id| !participants.contains(id)));
         let count_claims = |excluded: &[AuditorId]| {
             let sets =
                 claims.iter().filter(|(id, _)| !excluded.contains(id)).map(|(&id, set)| (id, set));
@@ -201,10 +238,8 @@ impl Attempt {
             &if excluded.is_empty() { counts } else { count_claims(&excluded) },
             COMMITTEE_SIZE,
         );
-        let participants: Vec<_> =
-            claims.keys().copied().filter(|id| !excluded.contains(id)).collect();
         let denials = match &self.non_receivers {
-            Some(non_receivers) if remaining.is_some() && missing_firm_count == 0 => {
+            Some(non_receivers) if is_retry && missing_firm_count == 0 => {
                 list_denials(network, &claims, non_receivers, &held.subtract(&planned))
             }
             _ => Vec::new(),
@@ -221,17 +256,19 @@ impl Attempt {
     }
 }
 
-/// Returns the auditors in `claims` that have recently timed out and can be spared. Their rows are
-/// reshared without an evaluation, unless the job `is_retry` and a resharing has just seated them.
-fn list_excluded_holders(context: &Context<'_>, claims: &Claims, is_retry: bool) -> Vec<AuditorId> {
-    let mut selection = Selection::new(context.network, claims.keys().copied(), 0);
-    for (&auditor, claim) in claims {
-        if context.failure_detector.is_suspected(auditor) && (!is_retry || claim.is_empty()) {
+/// Returns `claimants` without those that have recently timed out, are excludable and can be spared.
+fn select_participants(
+    context: &Context<'_>,
+    claimants: impl Iterator<Item = AuditorId> + Clone,
+    is_excludable: impl Fn(AuditorId) -> bool,
+) -> Vec<AuditorId> {
+    let mut selection = Selection::new(context.network, claimants.clone(), 0);
+    for auditor in claimants {
+        if context.failure_detector.is_suspected(auditor) && is_excludable(auditor) {
             selection.exclude_group(|other| other == auditor);
         }
     }
-    let participants = selection.list_auditors();
-    claims.keys().copied().filter(|auditor| !participants.contains(auditor)).collect()
+    selection.list_auditors().into_iter().collect()
 }
 
 /// Returns the fourth firm's [`Claim::budget_end`], which is at least that of an honest auditor.

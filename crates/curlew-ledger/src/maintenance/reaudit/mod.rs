@@ -2,8 +2,10 @@
 //! that 7 firms sign, and has the other transactions reshared and evaluated again.
 
 mod attempt;
+mod baselines;
 mod conflicts;
 mod request;
+mod summary;
 pub(super) mod version_1;
 
 use std::collections::BTreeMap;
@@ -15,6 +17,7 @@ use curlew_messages::maintenance::reaudit::{ReauditPost, ReauditStatus, Request,
 use curlew_rules::ReauditRule as Rule;
 use serde::{Deserialize, Serialize};
 
+use self::baselines::Baselines;
 use self::request::Reaudit;
 use super::Context;
 use super::reshare::Resharing;
@@ -71,6 +74,7 @@ pub(crate) struct Reaudits {
     /// Oldest first.
     reaudits: Vec<Reaudit>,
     policies: PolicyHistory,
+    baselines: BTreeMap<Rule, Baselines>,
 }
 
 impl Reaudits {
@@ -165,13 +169,18 @@ impl Reaudits {
     /// Advances the running jobs, and starts at most one, so that the jobs' steps interleave.
     pub(super) fn advance(&mut self, context: &mut Context<'_>, resharing: &mut Resharing) {
         self.policies.record_block(context);
-        self.reaudits.iter_mut().for_each(|reaudit| reaudit.advance_jobs(context, resharing));
+        self.baselines.values_mut().for_each(|it| it.remove_expired(resharing.retained_start));
+        for reaudit in &mut self.reaudits {
+            let baselines = self.baselines.entry(reaudit.rule_version().rule).or_default();
+            reaudit.advance_jobs(context, resharing, baselines);
+        }
         let max_job_count = if context.is_congested() { 1 } else { MAX_RUNNING_JOB_COUNT };
         if self.reaudits.iter().map(Reaudit::running_job_count).sum::<usize>() < max_job_count {
             let unfinished = Reaudit::rank_unfinished(&mut self.reaudits);
-            unfinished
-                .into_iter()
-                .any(|reaudit| reaudit.start_job(context, resharing, &self.policies));
+            unfinished.into_iter().any(|reaudit| {
+                let baselines = &self.baselines[&reaudit.rule_version().rule];
+                reaudit.start_job(context, resharing, &self.policies, baselines)
+            });
         }
     }
 

@@ -9,13 +9,15 @@ use std::ops::Range;
 use curlew_crypto::COMMITTEE_SIZE;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reaudit::{
-    ReauditEvent, ReauditPost, ReauditStatus, RuleVersion, Start, list_gaps, merge_ranges,
+    JobOptions, ReauditEvent, ReauditPost, ReauditStatus, RuleVersion, Start, list_gaps,
+    merge_ranges,
 };
 use curlew_messages::maintenance::{JobId, MaintenanceEvent};
 use serde::{Deserialize, Serialize};
 
 use super::PolicyHistory;
 use super::attempt::{Attempt, Progress, ReauditTask};
+use super::baselines::Baselines;
 use crate::maintenance::Context;
 use crate::maintenance::driver::{Backoff, JobDriver, Pace, SizeController};
 use crate::maintenance::jobs::Access;
@@ -44,6 +46,10 @@ const MAX_RETRY_COUNT: usize = 64;
 const MAX_REQUESTED_RANGE_COUNT: usize = 256;
 /// A resharing that takes longer is cancelled, so that the rows that it moved get their verdicts.
 const REPAIR_TIMEOUT_MS: u64 = 120_000;
+/// Only itemized jobs attribute faults, so all jobs are itemized for this long after a summary fails.
+const ITEMIZED_PERIOD_MS: u64 = 120_000;
+/// After this many failed jobs, a task no longer depends on the blocks of its baseline.
+const MAX_BASELINE_FAILURE_COUNT: u32 = 4;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Reaudit {
@@ -61,6 +67,7 @@ pub(super) struct Reaudit {
     /// Whether the re-audit is from a version 1 snapshot and has had no verdict or request since. The two
     /// fields above then stay constant, so that a replay starts the jobs that release 0.1.0 did.
     has_fixed_rank: bool,
+    itemized_until_ms: u64,
     multiplication_budget: u64,
 }
 
@@ -85,6 +92,7 @@ impl Reaudit {
             last_job: None,
             is_stalled: false,
             has_fixed_rank: false,
+            itemized_until_ms: 0,
             multiplication_budget: BUDGET.initial_size,
         }
     }
@@ -162,13 +170,22 @@ impl Reaudit {
         self.running.has_job(job)
     }
 
-    pub(super) fn advance_jobs(&mut self, context: &mut Context<'_>, resharing: &mut Resharing) {
+    pub(super) fn advance_jobs(
+        &mut self,
+        context: &mut Context<'_>,
+        resharing: &mut Resharing,
+        baselines: &mut Baselines,
+    ) {
         let (job_count, mut remainders) = (self.running.job_count(), Vec::new());
         self.running = std::mem::take(&mut self.running).advance_jobs(
             context,
             &mut remainders,
             |context, _, attempt, progress| {
-                self.record_progress(context, resharing, attempt.task, progress);
+                if progress.verdict_count > 0 {
+                    let version = self.rule_version().policy.version;
+                    baselines.add_block(&attempt.task.range, version, context.now.height);
+                }
+                self.record_progress(context, resharing, attempt, progress);
             },
         );
         remainders.into_iter().for_each(|task| self.add_task(task));
@@ -186,6 +203,7 @@ impl Reaudit {
         context: &mut Context<'_>,
         resharing: &Resharing,
         policies: &PolicyHistory,
+        baselines: &Baselines,
     ) -> bool {
         let retry_count = self.waiting.values().filter(|task| task.details.is_some()).count();
         let is_ready = |task: &&ReauditTask| {
@@ -206,6 +224,7 @@ impl Reaudit {
                 }
                 continue;
             }
+            let (options, end) = self.select_options(context, baselines, task, end);
             let range = start..end;
             let Some(job) = context.start_job(Access::Read, vec![range.clone()]) else { continue };
             self.split_task(start, end);
@@ -223,16 +242,42 @@ impl Reaudit {
             let round = Round::open_for_all(context, job, &start.losses);
             let non_receivers = (!self.has_fixed_rank && !resharing.has_missing_seats())
                 .then(|| resharing.latest_non_receivers.clone());
-            let attempt =
-                Attempt::new(start.rule_version, task, lost.collect(), non_receivers, round);
-            let event = MaintenanceEvent::Reaudit(job, ReauditEvent::Started(Box::new(start)));
-            self.running.add_job(context, job, (attempt, event));
+            let attempt = Attempt::new(
+                start.rule_version,
+                task,
+                options.is_summarized,
+                lost.collect(),
+                non_receivers,
+                round,
+            );
+            let event = match options == JobOptions::default() {
+                true => ReauditEvent::Started(Box::new(start)),
+                false => ReauditEvent::StartedWith(Box::new(start), options),
+            };
+            self.running.add_job(context, job, (attempt, MaintenanceEvent::Reaudit(job, event)));
             if !self.has_fixed_rank {
                 self.last_job = Some(job);
             }
             return true;
         }
         false
+    }
+
+    /// Returns the options of a job on `task` up to `end`, and the end of the positions that they suit.
+    fn select_options(
+        &self,
+        context: &Context<'_>,
+        baselines: &Baselines,
+        task: &ReauditTask,
+        end: u64,
+    ) -> (JobOptions, u64) {
+        if self.has_fixed_rank || task.retry.failure_count >= MAX_BASELINE_FAILURE_COUNT {
+            return (JobOptions::default(), end);
+        }
+        let is_summarized = task.details.is_none() && context.now.time_ms >= self.itemized_until_ms;
+        let version = self.rule_version().policy.version;
+        let (baseline, end) = baselines.find_baseline(&(task.range.start..end), version);
+        (JobOptions { baseline, is_summarized }, end)
     }
 
     /// Splits the waiting task that begins at `start` at `position`.
@@ -255,7 +300,7 @@ impl Reaudit {
         &mut self,
         context: &mut Context<'_>,
         resharing: &mut Resharing,
-        mut task: ReauditTask,
+        Attempt { mut task, is_summarized, .. }: Attempt,
         progress: Progress,
     ) {
         let (now_ms, has_verdicts) = (context.now.time_ms, progress.verdict_count > 0);
@@ -269,11 +314,19 @@ impl Reaudit {
         self.is_stalled = self.has_fixed_rank
             || !has_verdicts && progress.undecided.as_ref().is_none_or(|it| !it.is_empty());
         task.retry.record_attempt(now_ms, has_verdicts, &BACKOFF);
+        let is_complete = progress.undecided.as_ref().is_some_and(|it| it.is_empty());
+        let is_slow = progress.duration_ms.is_none_or(|it| it >= TARGET_DURATION_MS.start);
+        if is_summarized && !is_complete && (is_slow || !has_verdicts) {
+            self.itemized_until_ms = now_ms + ITEMIZED_PERIOD_MS;
+        }
         if let Some(undecided) = progress.undecided {
             let Some((first, last)) = undecided.iter().next().zip(undecided.iter().last()) else {
                 return;
             };
             (task.range, task.details) = (first..last + 1, Some(undecided));
+            if is_summarized {
+                return self.add_task(ReauditTask::new(task.range, task.details));
+            }
             // One Byzantine holder can abort every evaluation of a row, so the rows move to new
             // committees. That would add to an overload, which a smaller or later job resolves.
             if !(context.is_congested() || progress.is_overloaded && may_shrink) {

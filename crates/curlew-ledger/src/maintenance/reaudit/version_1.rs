@@ -14,6 +14,6 @@ pub(crate) struct Reaudits {
 impl From<Reaudits> for super::Reaudits {
     fn from(old: Reaudits) -> Self {
         let reaudits = (0..).zip(old.reaudits).map(super::Reaudit::from_version_1).collect();
-        Self { reaudits, policies: old.policies }
+        Self { reaudits, policies: old.policies, ..Self::default() }
     }
 }

@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use curlew_beacon::BeaconKeyCertificate;
 use curlew_crypto::{COMMITTEE_SIZE, Digest};
+use curlew_rules::MemberId;
 use serde::{Deserialize, Serialize};
 
-use super::{ReauditPost, Recorded, Rule, SignedVerdicts, Verdict};
-use crate::block::{CertifiedBlock, CertifiedEvent, Event};
+use super::{ReauditPost, Recorded, Recording, Rule, SignedSummary, SignedVerdicts, Verdict};
+use crate::block::{CertifiedEvent, Event};
 use crate::certificate::{
     CERTIFICATE_VERSION, CertificateError, FinalVerdict, verify_claims, verify_roster,
 };
@@ -16,7 +17,7 @@ use crate::entry::{Entry, EntryBody};
 use crate::genesis::MAX_AUDITOR_COUNT;
 use crate::maintenance::{MaintenanceEvent, Post, PostBody};
 use crate::roster::RosterChanges;
-use crate::{Genesis, Network, NodeId, codec};
+use crate::{AuditorId, Genesis, Network, NodeId, codec};
 
 /// What a re-audit certificate states.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,7 +42,7 @@ pub struct ReauditClaims {
     /// What the signers vouch for.
     #[serde(default)]
     pub scope: ReauditScope,
-    /// The names of the auditors that signed the verdict.
+    /// The names of the auditors that signed the verdict. At least 4 of them hold the transaction.
     pub signers: Vec<String>,
 }
 
@@ -64,8 +65,11 @@ pub struct ReauditProof {
     pub roster_changes: RosterChanges,
     /// The event that recorded the verdict.
     pub recording: CertifiedEvent,
-    /// The votes of auditors of 7 firms.
+    /// For an itemized recording, the votes of auditors of 7 firms.
     pub votes: Vec<SignedVerdicts>,
+    /// For a summary, the senders of the positions with verdicts in the chunk of the position.
+    #[serde(default, with = "codec::hex_bytes")]
+    pub senders: Bytes,
 }
 
 /// A re-audit verdict with its proof.
@@ -122,12 +126,6 @@ impl VoteRequest {
 }
 
 impl Recorded {
-    /// Returns the verdicts that `block` records, with the indices of their events.
-    pub fn list_in_block(block: &CertifiedBlock) -> impl Iterator<Item = (usize, &Self)> {
-        let events = block.result.events.iter().enumerate();
-        events.filter_map(|(index, event)| Some((index, Self::from_event(event)?)))
-    }
-
     /// Returns the verdicts that `event` records, if it records any.
     pub fn from_event(event: &Event) -> Option<&Self> {
         let MaintenanceEvent::Reaudited(recorded) = event.as_maintenance()? else { return None };
@@ -154,12 +152,41 @@ impl ReauditCertificate {
                 && signed.verify(&signing_network, recorded.rule_version).is_ok()
                 && firms.insert(signing_network.get_firm(signed.auditor))
         });
-        let roster_changes = RosterChanges(signing_network.roster_changes().to_vec());
+        Self::from_parts(network, beacon_key, recording, (votes, Bytes::new()), position)
+    }
+
+    /// Like [`Self::assemble`], for the `recording` of a summary. `senders` has the member of each
+    /// position in [`Summary::get_sender_chunk`](super::Summary::get_sender_chunk).
+    pub fn from_summary(
+        network: &Network,
+        beacon_key: &BeaconKeyCertificate,
+        recording: &CertifiedEvent,
+        senders: &[MemberId],
+        position: u64,
+    ) -> Option<Self> {
+        let results = Recording::from_event(&recording.event).filter(|it| it.contains(position))?;
+        let Recording::Summarized(signed) = results else { return None };
+        let chunk = signed.summary.get_sender_chunk(position);
+        let senders = (results.iter_results(chunk.clone()))
+            .map(|result| Some(senders.get((result.position - chunk.start) as usize)?.0))
+            .collect::<Option<_>>()?;
+        Self::from_parts(network, beacon_key, recording, (Vec::new(), senders), position)
+    }
+
+    fn from_parts(
+        network: &Network,
+        beacon_key: &BeaconKeyCertificate,
+        recording: &CertifiedEvent,
+        (votes, senders): (Vec<SignedVerdicts>, Bytes),
+        position: u64,
+    ) -> Option<Self> {
+        let changes = network.roster_changes().get(..recording.header.roster.version as usize)?;
         let proof = ReauditProof {
             beacon_key: beacon_key.clone(),
-            roster_changes,
+            roster_changes: RosterChanges(changes.to_vec()),
             recording: recording.clone(),
             votes,
+            senders,
         };
         let claims = proof.derive_claims(network, position).ok()?;
         Some(Self { version: CERTIFICATE_VERSION, claims, proof })
@@ -182,29 +209,13 @@ impl ReauditProof {
     ) -> Result<ReauditClaims, CertificateError> {
         self.recording.verify(&network.verify_beacon_key(&self.beacon_key)?)?;
         let network = &verify_roster(network, &self.roster_changes, self.recording.header.roster)?;
-        let (rule_version, verdict) = Recorded::from_event(&self.recording.event)
-            .and_then(|recorded| {
-                Some((recorded.rule_version, recorded.verdicts.find_verdict(position)?))
-            })
+        let recording = Recording::from_event(&self.recording.event)
             .ok_or(CertificateError::NotReaudited(position))?;
-        let (mut signers, mut firms) = (Vec::new(), BTreeSet::new());
-        for signed in &self.votes {
-            let firm = network
-                .get_firm(signed.auditor)
-                .ok_or(CertificateError::SignerOutsideCommittee(signed.auditor))?;
-            let name = network.get_name(NodeId::Auditor(signed.auditor));
-            if signed.verify(network, rule_version).is_err() {
-                return Err(CertificateError::InvalidVote(name));
-            }
-            if !signed.verdicts.contains(verdict) {
-                return Err(CertificateError::MismatchedVote(name));
-            }
-            signers.push(name);
-            firms.insert(firm);
-        }
-        if firms.len() < COMMITTEE_SIZE {
-            return Err(CertificateError::TooFewFirms(firms.len()));
-        }
+        let (verdict, signers) = match recording {
+            Recording::Itemized(recorded) => self.verify_votes(network, recorded, position)?,
+            Recording::Summarized(signed) => self.verify_summary(network, signed, position)?,
+        };
+        let rule_version = recording.rule_version();
         Ok(ReauditClaims {
             network_id: network.id(),
             position,
@@ -215,7 +226,52 @@ impl ReauditProof {
             unverified: verdict.is_unverified,
             unauthenticated: verdict.is_unauthenticated,
             scope: ReauditScope::ChangesSinceFirstVerdict,
-            signers,
+            signers: signers.into_iter().map(|id| network.get_name(NodeId::Auditor(id))).collect(),
         })
+    }
+
+    /// Returns the verdict of `position` and its signers.
+    fn verify_votes(
+        &self,
+        network: &Network,
+        recorded: &Recorded,
+        position: u64,
+    ) -> Result<(Verdict, Vec<AuditorId>), CertificateError> {
+        let verdict = recorded.verdicts.find_verdict(position).filter(|_| self.senders.is_empty());
+        let verdict = verdict.ok_or(CertificateError::NotReaudited(position))?;
+        let mut firms = BTreeSet::new();
+        for signed in &self.votes {
+            let firm = network
+                .get_firm(signed.auditor)
+                .ok_or(CertificateError::SignerOutsideCommittee(signed.auditor))?;
+            let name = network.get_name(NodeId::Auditor(signed.auditor));
+            if signed.verify(network, recorded.rule_version).is_err() {
+                return Err(CertificateError::InvalidVote(name));
+            }
+            if !signed.verdicts.contains(verdict) {
+                return Err(CertificateError::MismatchedVote(name));
+            }
+            firms.insert(firm);
+        }
+        if firms.len() < COMMITTEE_SIZE {
+            return Err(CertificateError::TooFewFirms(firms.len()));
+        }
+        Ok((verdict, self.votes.iter().map(|signed| signed.auditor).collect()))
+    }
+
+    /// Returns the verdict of `position` and its signers.
+    fn verify_summary(
+        &self,
+        network: &Network,
+        signed: &SignedSummary,
+        position: u64,
+    ) -> Result<(Verdict, Vec<AuditorId>), CertificateError> {
+        let verdict = signed.summary.find_verdict(position, &self.senders);
+        let verdict = verdict.filter(|_| self.votes.is_empty());
+        let verdict = verdict.ok_or(CertificateError::NotReaudited(position))?;
+        let SignedSummary { summary, signatures } = signed.clone();
+        let verified = SignedSummary::verify_signatures(network, summary, signatures, &[]);
+        let verified = verified.ok_or(CertificateError::TooManyAbsentFirms)?;
+        Ok((verdict, verified.signatures.into_iter().map(|(auditor, _)| auditor).collect()))
     }
 }

@@ -3,9 +3,10 @@
 use std::fmt;
 use std::ops::Range;
 
+use curlew_crypto::{Signature, THRESHOLD};
 use serde::{Deserialize, Serialize};
 
-use super::{Rule, Verdicts, Vote};
+use super::{Rule, Summary, Verdicts, Vote};
 use crate::AuditorId;
 use crate::block::PolicyId;
 use crate::maintenance::{Losses, PositionSet};
@@ -53,7 +54,39 @@ pub struct Start {
     pub multiplication_budget: u64,
 }
 
-/// What a job evaluates.
+/// An earlier re-audit of a job's range. Its verdicts take the place of the first ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Baseline {
+    /// The version that the job's rule was evaluated under.
+    pub policy_version: u64,
+    /// The blocks that recorded the verdicts, in ascending order.
+    pub heights: Vec<u64>,
+}
+
+/// How a job works. The default is an itemized job that starts from the first verdicts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct JobOptions {
+    /// The verdicts to start from.
+    pub baseline: Option<Baseline>,
+    /// Whether the auditors sign one [`Summary`], and list no position in their posts.
+    pub is_summarized: bool,
+}
+
+/// What a summarized job evaluates.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SummaryPlan {
+    /// The first part of [`Start::range`], which fits the budget.
+    pub range: Range<u64>,
+    /// The auditors that take part, in ascending order.
+    pub participants: Vec<AuditorId>,
+    /// The participants that compute the summary, of distinct firms. The first posts it.
+    pub talliers: [AuditorId; THRESHOLD],
+}
+
+/// What an itemized job evaluates.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Plan {
@@ -71,6 +104,10 @@ pub enum ReauditEvent {
     Started(Box<Start>),
     /// The participants evaluate the rule and answer with [`ReauditPost::Vote`].
     Planned(Box<Plan>),
+    /// Like [`Self::Started`].
+    StartedWith(Box<Start>, JobOptions),
+    /// The participants evaluate the rule and answer with [`ReauditPost::Endorsement`].
+    SummaryPlanned(Box<SummaryPlan>),
 }
 
 /// Verdicts that the auditors of 7 firms signed. They are final.
@@ -88,10 +125,19 @@ pub struct Recorded {
 /// The payments of a job's range that an auditor holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
-    /// Their positions.
+    /// Their positions, or none in a summarized job.
     pub positions: PositionSet,
     /// The position at which they exhaust the multiplication budget, or the end of the range.
     pub budget_end: u64,
+}
+
+/// An auditor's signature on the [`Summary`] of its job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Endorsement {
+    /// The signature.
+    pub signature: Signature,
+    /// The summary, from the first tallier only.
+    pub summary: Option<Box<Summary>>,
 }
 
 /// An auditor's answer to a [`ReauditEvent`].
@@ -106,6 +152,8 @@ pub enum ReauditPost {
         /// The peers whose message was missing or malformed, in the first round with such a failure.
         unresponsive: Vec<AuditorId>,
     },
+    /// `None` if the talliers' summaries are missing or differ, or contradict the auditor's verdicts.
+    Endorsement(Option<Endorsement>),
 }
 
 /// The progress of all requests for one [`RuleVersion`].

@@ -3,6 +3,8 @@
 mod certificate;
 mod message;
 mod ranges;
+mod recording;
+mod summary;
 mod vote;
 
 pub use curlew_rules::ReauditRule as Rule;
@@ -11,7 +13,10 @@ pub use self::certificate::{
     ReauditCertificate, ReauditClaims, ReauditProof, ReauditScope, VoteRequest,
 };
 pub use self::message::{
-    Claim, Plan, ReauditEvent, ReauditPost, ReauditStatus, Recorded, Request, RuleVersion, Start,
+    Baseline, Claim, Endorsement, JobOptions, Plan, ReauditEvent, ReauditPost, ReauditStatus,
+    Recorded, Request, RuleVersion, Start, SummaryPlan,
 };
 pub use self::ranges::{list_gaps, merge_ranges};
+pub use self::recording::{Recording, RuleResult};
+pub use self::summary::{HolderReport, SignedSummary, Summary};
 pub use self::vote::{SEGMENT_LENGTH, SignedVerdicts, Tally, Verdict, Verdicts, Vote, tally_votes};

@@ -40,35 +40,36 @@ pub struct Verdict {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Verdicts {
-    positions: PositionSet,
+    pub(super) positions: PositionSet,
     /// One member index for each position.
     #[serde(with = "codec::hex_bytes")]
     members: Bytes,
-    failed: PositionSet,
-    unverified: PositionSet,
-    unauthenticated: PositionSet,
+    pub(super) failed: PositionSet,
+    pub(super) unverified: PositionSet,
+    pub(super) unauthenticated: PositionSet,
 }
 
 impl Verdicts {
-    /// Compresses `verdicts`, which are of distinct positions in ascending order.
+    /// Compresses each segment of `verdicts`, which are of distinct positions in ascending order.
     pub fn from_ascending(verdicts: &[Verdict]) -> Vec<Self> {
-        let compress = |segment: &[Verdict]| {
-            let select = |is_included: fn(&&Verdict) -> bool| {
-                segment.iter().filter(is_included).map(|verdict| verdict.position).collect()
-            };
-            Self {
-                positions: select(|_| true),
-                members: segment.iter().map(|verdict| verdict.member.0).collect(),
-                failed: select(|verdict| !verdict.passes),
-                unverified: select(|verdict| verdict.is_unverified),
-                unauthenticated: select(|verdict| verdict.is_unauthenticated),
-            }
-        };
         let get_segment = |verdict: &Verdict| verdict.position / SEGMENT_LENGTH;
         verdicts
             .chunk_by(|left, right| get_segment(left) == get_segment(right))
-            .map(compress)
+            .map(Self::compress)
             .collect()
+    }
+
+    pub(super) fn compress(verdicts: &[Verdict]) -> Self {
+        let select = |is_included: fn(&&Verdict) -> bool| {
+            verdicts.iter().filter(is_included).map(|verdict| verdict.position).collect()
+        };
+        Self {
+            positions: select(|_| true),
+            members: verdicts.iter().map(|verdict| verdict.member.0).collect(),
+            failed: select(|verdict| !verdict.passes),
+            unverified: select(|verdict| verdict.is_unverified),
+            unauthenticated: select(|verdict| verdict.is_unauthenticated),
+        }
     }
 
     /// The verdicts, by ascending position.

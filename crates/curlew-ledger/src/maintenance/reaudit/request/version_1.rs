@@ -72,7 +72,10 @@ impl super::Reaudit {
         let running = old.running.into_values().map(|(task, old)| {
             let Step::Claiming(round) = old.step;
             let header = JobHeader::new(old.job, round.opened_at);
-            (header, attempt::Attempt::new(old.rule_version, task.into(), old.lost, None, round))
+            (
+                header,
+                attempt::Attempt::new(old.rule_version, task.into(), false, old.lost, None, round),
+            )
         });
         Self {
             status: old.status,
@@ -83,6 +86,7 @@ impl super::Reaudit {
             last_job: Some(JobId(index)),
             is_stalled: true,
             has_fixed_rank: true,
+            itemized_until_ms: 0,
             multiplication_budget: old.multiplication_budget,
         }
     }
