@@ -18,17 +18,20 @@ pub(crate) fn check_agreement(facts: &Facts<'_>, report: &mut Report) {
             let description = format!("position {position} is {reference:?} and {conflict:?}");
             report.add_violation(Promise::NoConflict, description);
         }
+        // Like an error, an unknown verdict denies nothing. It may follow a verdict only at the sender's
+        // gateway, and only if that has restarted in between.
+        let is_excused = |earlier: &Observation<'_>, later: &Observation<'_>| {
+            let interval = Interval { start_ms: earlier.time.start_ms, ..later.time };
+            later.is_unknown
+                && later.gateway == later.member
+                && facts.has_restarted(later.gateway, interval)
+        };
         let is_regression = |earlier: &Observation<'_>, later: &Observation<'_>| {
-            earlier.gateway == later.gateway && earlier.time.precedes(later.time)
+            earlier.gateway == later.gateway
+                && earlier.time.precedes(later.time)
+                && !is_excused(earlier, later)
         };
-        // Like an error, an unknown verdict denies nothing. Only a restarted sender may answer that.
-        let is_excused = |seen: &Observation<'_>| {
-            seen.is_unknown
-                && seen.gateway == seen.member
-                && facts.has_restarted(seen.gateway, Interval { start_ms: 0, ..seen.time })
-        };
-        let mut pending =
-            observations.iter().filter(|seen| seen.outcome.is_none() && !is_excused(seen));
+        let mut pending = observations.iter().filter(|seen| seen.outcome.is_none());
         if let Some(later) = pending.find(|later| decided().any(|seen| is_regression(seen, later)))
         {
             let description = format!("position {position} has a verdict, and later is {later:?}");

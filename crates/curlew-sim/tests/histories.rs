@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use curlew_api::DayStatus;
+use curlew_api::{DayStatus, PaymentState};
 use curlew_history::Promise::{self, *};
 use curlew_history::{Event, Fault, Record, check_history};
 use curlew_sim::run_seed;
@@ -113,4 +113,32 @@ fn transaction_without_seven_holders_is_detected() {
             counts.transactions_by_live_holder_count.insert(6, 1);
         }
     });
+}
+
+#[test]
+fn unknown_verdict_after_a_served_one_needs_a_restart_in_between() {
+    let find_verdict = |record: &Record| match record.event.clone() {
+        Event::State {
+            member,
+            payment_id,
+            state: Some(PaymentState::Accepted { position, policy_version, outcome: Some(_) }),
+        } => {
+            let state = Some(PaymentState::VerdictUnknown { position, policy_version });
+            let restart = Event::Fault(Fault::Crash(member.clone()));
+            Some([record.event.clone(), restart, Event::State { member, payment_id, state }])
+        }
+        _ => None,
+    };
+    let [served, restart, unknown] = &HISTORY.iter().find_map(find_verdict).unwrap();
+    let end_ms = HISTORY.iter().map(|record| record.end_ms).max().unwrap();
+    for (events, is_violation) in
+        [([served, restart, unknown], false), ([restart, served, unknown], true)]
+    {
+        let mut records = HISTORY.clone();
+        for (event, time_ms) in events.into_iter().zip((end_ms + 10..).step_by(10)) {
+            records.push(Record { start_ms: time_ms, end_ms: time_ms, event: event.clone() });
+        }
+        let violations = check_history(&records).unwrap().violations;
+        assert_eq!(violations.iter().any(|found| found.promise == NoRegression), is_violation);
+    }
 }
