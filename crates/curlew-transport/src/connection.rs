@@ -14,7 +14,9 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, Sleep};
+use tokio_util::sync::PollSemaphore;
 
 use self::keep_warm::KeepWarm;
 use crate::PeerId;
@@ -47,6 +49,9 @@ struct Connection<'a, P> {
     link: &'a Arc<Link<P>>,
     session: Box<Session>,
     decoder: Decoder,
+    long_frame_permits: PollSemaphore,
+    /// Held from the middle of a long frame until the caller has taken its message.
+    long_frame_permit: Option<OwnedSemaphorePermit>,
     liveness: Liveness,
     /// `None` if idleness does not slow the connection.
     keep_warm: Option<KeepWarm>,
@@ -70,6 +75,8 @@ pub(crate) async fn run_connection<P: PeerId>(
         keep_warm: session.socket.is_slow_after_idle().then(KeepWarm::default),
         session,
         decoder,
+        long_frame_permits: PollSemaphore::new(link.long_frame_permits.clone()),
+        long_frame_permit: None,
         liveness: Liveness::default(),
         ticks,
         is_timer_armed: false,
@@ -142,13 +149,26 @@ impl<P: PeerId> Connection<'_, P> {
         Ok(())
     }
 
-    /// Reads one batch. Returns false if the receive window prevents reading.
+    /// Acquires or releases the permit for a long frame. Returns false while it waits for one.
+    fn update_permit(&mut self, context: &mut Context<'_>) -> bool {
+        if !self.decoder.has_long_frame() {
+            self.long_frame_permit = None;
+        } else if self.long_frame_permit.is_none() {
+            let Poll::Ready(permit) = self.long_frame_permits.poll_acquire(context) else {
+                return false;
+            };
+            self.long_frame_permit = permit;
+        }
+        true
+    }
+
+    /// Reads one batch. Returns false if the receive window or a missing permit prevents reading.
     fn read_frames(
         &mut self,
         context: &mut Context<'_>,
         buffers: &mut Buffers,
     ) -> Result<bool, ConnectionError> {
-        if !self.link.check_receive_window(context.waker()) {
+        if !self.link.check_receive_window(context.waker()) || !self.update_permit(context) {
             return Ok(false);
         }
         let mut read_bytes = 0;
@@ -163,6 +183,10 @@ impl<P: PeerId> Connection<'_, P> {
             }
             read_bytes += buffer.filled().len();
             self.receive_ciphertext(buffer.filled(), &mut buffers.messages)?;
+            // The next poll releases the permit, and an idle socket would not cause one.
+            if self.long_frame_permit.is_some() && !self.decoder.has_long_frame() {
+                break;
+            }
         }
         context.waker().wake_by_ref();
         Ok(true)

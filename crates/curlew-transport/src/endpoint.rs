@@ -11,7 +11,7 @@ use curlew_crypto::PublicKey;
 use parking_lot::RwLock;
 use prometheus_client::registry::Registry;
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::AbortHandle;
 
 use crate::link::{Delivery, Link};
@@ -19,6 +19,10 @@ use crate::listener::{MAX_CONCURRENT_HANDSHAKES, bind_listener, run_listener};
 use crate::supervisor::{Services, supervise_link};
 use crate::tls::Session;
 use crate::{Config, Event, Peer, PeerId, SendError};
+
+/// The most long frames that are received at once from all instances of one key. Without it, each further
+/// instance would let the key's holder occupy another [`Peer::max_frame_bytes`].
+const MAX_LONG_FRAME_COUNT: usize = 4;
 
 /// A node's connections to its peers. Usable from any thread. Dropping the last clone closes
 /// the listener and all connections, and discards unsent messages.
@@ -130,8 +134,13 @@ impl<P: PeerId> Endpoint<P> {
         self.0.services.peer_count.store(peer_count, Ordering::Relaxed);
         table.ids_by_key = ids_by_key;
         table.by_id.retain(|id, task| new_peers.get(id) == Some(&task.link.peer));
+        let mut permits_by_key: HashMap<_, _> = (table.by_id.values())
+            .map(|task| (task.link.peer.public_key, task.link.long_frame_permits.clone()))
+            .collect();
         for (id, peer) in new_peers {
-            table.by_id.entry(id).or_insert_with(|| self.0.spawn_peer_task(peer));
+            let permits = (permits_by_key.entry(peer.public_key))
+                .or_insert_with(|| Semaphore::new(MAX_LONG_FRAME_COUNT).into());
+            table.by_id.entry(id).or_insert_with(|| self.0.spawn_peer_task(peer, permits.clone()));
         }
         Ok(())
     }
@@ -172,8 +181,9 @@ impl<P: PeerId> Endpoint<P> {
 }
 
 impl<P: PeerId> Shared<P> {
-    fn spawn_peer_task(&self, peer: Peer<P>) -> PeerTask<P> {
-        let link = Arc::new(Link::new(peer, self.events.clone(), self.services.metrics.clone()));
+    fn spawn_peer_task(&self, peer: Peer<P>, long_frame_permits: Arc<Semaphore>) -> PeerTask<P> {
+        let metrics = self.services.metrics.clone();
+        let link = Arc::new(Link::new(peer, long_frame_permits, self.events.clone(), metrics));
         let (accepted_sessions, receiver) = mpsc::channel(1);
         let task =
             self.runtime.spawn(supervise_link(link.clone(), receiver, self.services.clone()));

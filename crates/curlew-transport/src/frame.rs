@@ -10,12 +10,18 @@ pub(crate) type Header = [u8; 4];
 
 pub(crate) const HEARTBEAT: Header = [0xff; 4];
 
+/// A connection that has received this much of one frame needs a permit of its peer's key to read on.
+const LONG_FRAME_BYTES: usize = 1 << 20;
+/// The most that is allocated for a frame that has not exceeded it. It covers the read that reaches
+/// [`LONG_FRAME_BYTES`].
+const MAX_INITIAL_CAPACITY: usize = 2 * LONG_FRAME_BYTES;
+
 pub(crate) fn encode_header(length: usize) -> Header {
     assert!(length <= MAX_FRAME_BYTES);
     (length as u32).to_be_bytes()
 }
 
-/// Splits a byte stream into messages. Each message gets one allocation of its exact size, so a
+/// Splits a byte stream into messages. Each message has an allocation of its exact size, so a
 /// retained message pins no other and an idle decoder holds no buffer.
 pub(crate) struct Decoder {
     limit: usize,
@@ -28,6 +34,11 @@ impl Decoder {
     pub(crate) fn new(max_frame_bytes: usize) -> Self {
         let limit = max_frame_bytes.min(MAX_FRAME_BYTES);
         Self { limit, header: [0; 4], header_length: 0, body: Vec::new() }
+    }
+
+    /// Whether the incomplete frame has reached [`LONG_FRAME_BYTES`].
+    pub(crate) fn has_long_frame(&self) -> bool {
+        self.body.len() >= LONG_FRAME_BYTES
     }
 
     /// Appends the messages that `input` completes to `messages`. Returns whether `input` held
@@ -54,9 +65,11 @@ impl Decoder {
                 return Err(ConnectionError::FrameTooLarge { length, limit: self.limit });
             }
             has_message_bytes = true;
-            let missing_bytes = length - self.body.len();
-            self.body.reserve_exact(missing_bytes);
-            self.body.extend_from_slice(take_prefix(&mut input, missing_bytes));
+            let part = take_prefix(&mut input, length - self.body.len());
+            let is_initial = self.body.len() + part.len() <= MAX_INITIAL_CAPACITY;
+            let capacity = if is_initial { length.min(MAX_INITIAL_CAPACITY) } else { length };
+            self.body.reserve_exact(capacity - self.body.len());
+            self.body.extend_from_slice(part);
             if self.body.len() == length {
                 messages.push(std::mem::take(&mut self.body).into());
                 self.header_length = 0;

@@ -6,7 +6,7 @@ use std::task::Waker;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, Semaphore, mpsc};
 
 use crate::frame::{Header, encode_header};
 use crate::telemetry::Metrics;
@@ -35,6 +35,8 @@ pub(crate) struct Fragment {
 
 pub(crate) struct Link<P> {
     pub(crate) peer: Peer<P>,
+    /// Shared by the instances of the peer's key.
+    pub(crate) long_frame_permits: Arc<Semaphore>,
     state: Mutex<State>,
     /// Signalled when the send queue falls below its reserve or the connection closes.
     queue_space: Notify,
@@ -66,10 +68,12 @@ enum Status {
 impl<P: PeerId> Link<P> {
     pub(crate) fn new(
         peer: Peer<P>,
+        long_frame_permits: Arc<Semaphore>,
         events: mpsc::UnboundedSender<Delivery<P>>,
         metrics: Arc<Metrics>,
     ) -> Self {
-        Self { peer, state: Mutex::default(), queue_space: Notify::new(), events, metrics }
+        let (state, queue_space) = Default::default();
+        Self { peer, long_frame_permits, state, queue_space, events, metrics }
     }
 
     pub(crate) fn is_connected(&self) -> bool {

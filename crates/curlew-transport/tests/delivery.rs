@@ -3,10 +3,12 @@
 mod support;
 
 use bytes::Bytes;
-use curlew_transport::{Event, MAX_FRAME_BYTES, SendError};
+use curlew_transport::{Config, Event, MAX_FRAME_BYTES, Peer, SendError};
 use support::{
     Node, create_config, create_peer, expect_completion, start_connected_pair, wait_until,
 };
+use tokio::io::{self, AsyncReadExt};
+use tokio::net::{TcpListener, TcpStream};
 
 #[tokio::test]
 async fn messages_of_every_size_arrive_in_order_in_both_directions() {
@@ -142,5 +144,56 @@ async fn heartbeat_never_splits_a_frame() {
     let started_at = std::time::Instant::now();
     while started_at.elapsed().as_secs() < 5 {
         assert!(listener.receive_event().await == Event::Message(1, message.clone()));
+    }
+}
+
+/// Returns the address of a proxy for one connection to `address`, which forwards only the dialer's first
+/// `byte_count` bytes and then stays open.
+async fn start_stalling_proxy(address: String, byte_count: u64) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy_address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        let (mut dialer_reader, mut dialer_writer) = listener.accept().await?.0.into_split();
+        let (mut reader, mut writer) = TcpStream::connect(address).await?.into_split();
+        tokio::spawn(async move { io::copy(&mut reader, &mut dialer_writer).await });
+        io::copy(&mut (&mut dialer_reader).take(byte_count), &mut writer).await?;
+        io::copy(&mut dialer_reader, &mut io::sink()).await
+    });
+    proxy_address
+}
+
+/// Starts node 0, and 8 instances of one key that each send it `message`, cut after `byte_count` bytes.
+async fn send_from_instances(message: &Bytes, byte_count: u64) -> (Node, Vec<Node>) {
+    let peers = (0..8).map(|instance| Peer { id: instance + 1, instance, ..create_peer(1, None) });
+    let mut center = Node::start(create_config(0, peers.collect())).await;
+    let mut nodes = Vec::new();
+    for instance in 0..8 {
+        let address = start_stalling_proxy(center.get_address().unwrap(), byte_count).await;
+        let config = create_config(1, vec![create_peer(0, Some(address))]);
+        let mut node = Node::start(Config { instance, ..config }).await;
+        assert_eq!(node.receive_event().await, Event::Connected(0));
+        assert_eq!(center.receive_event().await, Event::Connected(instance + 1));
+        nodes.push(node);
+    }
+    nodes.iter().for_each(|node| node.endpoint.send(0, message.clone()).unwrap());
+    (center, nodes)
+}
+
+#[tokio::test]
+async fn instances_of_one_key_share_the_memory_for_incomplete_frames() {
+    let (center, nodes) = send_from_instances(&vec![0; 8 << 20].into(), 7 << 20).await;
+    wait_until(|| center.get_metric("received_bytes_total") >= (4 * 7 + 4) << 20).await;
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    let received_bytes = center.get_metric("received_bytes_total");
+    assert!(received_bytes <= (4 * 7 + 4 * 2) << 20, "{received_bytes} bytes are buffered");
+    drop(nodes);
+}
+
+#[tokio::test]
+async fn long_frames_of_all_instances_of_one_key_arrive() {
+    let message = Bytes::from(vec![7; 4 << 20]);
+    let (mut center, nodes) = send_from_instances(&message, u64::MAX).await;
+    for _ in &nodes {
+        assert!(matches!(center.receive_event().await, Event::Message(_, it) if it == message));
     }
 }
