@@ -39,7 +39,7 @@ A resharing deals and checks chunks of rows in parallel, and sends the same byte
 
 | operation | 1 thread | 4 threads |
 | --- | --- | --- |
-| re-audit of 300,000 rows, 100 added keys | 19.9 s | 8.3 and 16.6 s; 441 MB |
+| re-audit of 300,000 rows, 100 added keys | 19.9 and 27.0 s; 246 MB | 8.3 and 16.6 s; 441 MB |
 | the same, 1 added key | 23.8 s; 216 MB | 7.9 and 6.5 s; 348 MB |
 | replacing an auditor, about 1.05 million rows | 17.1 and 21.5 s; 189 MB | 12.4 and 23.7 s; 366 MB |
 
