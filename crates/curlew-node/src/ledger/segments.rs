@@ -1,7 +1,6 @@
 //! The files of a ledger node's segments, the thread of its archiver, and the backfill from its peers.
 
-use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +9,7 @@ use bytes::Bytes;
 use curlew_archiver::{Archiver, BlockSource, MAX_FILE_BYTES, SegmentFiles, SegmentStore};
 use curlew_consensus::Handle;
 use curlew_crypto::Keystore;
-use curlew_disk::write_durably;
+use curlew_disk::{Disk, SystemDisk, ignore_missing, write_durably};
 use curlew_ledger::server::{Archive, Host};
 use curlew_messages::block::SignedResult;
 use curlew_messages::{FirmId, Network, codec};
@@ -38,7 +37,7 @@ impl SegmentDirectory {
 
 impl SegmentFiles for SegmentDirectory {
     fn list_files(&self) -> io::Result<Vec<u64>> {
-        fs::create_dir_all(&self.0)?;
+        SystemDisk.create_directory(&self.0)?;
         let mut indices = Vec::new();
         for entry in walkdir::WalkDir::new(&self.0).min_depth(2).max_depth(2) {
             indices.extend(entry?.file_name().to_str().and_then(|name| name.parse::<u64>().ok()));
@@ -47,15 +46,10 @@ impl SegmentFiles for SegmentDirectory {
     }
 
     fn read_range(&self, index: u64, offset: usize, max_length: usize) -> io::Result<Bytes> {
-        let mut file = match File::open(self.get_path(index)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Bytes::new()),
-            result => result?,
-        };
-        let length = max_length.min((file.metadata()?.len() as usize).saturating_sub(offset));
-        let mut bytes = Vec::with_capacity(length);
-        file.seek(SeekFrom::Start(offset as u64))?;
-        file.take(length as u64).read_to_end(&mut bytes)?;
-        Ok(bytes.into())
+        let file = SystemDisk.open_for_reading(&self.get_path(index));
+        let bytes =
+            ignore_missing(file.and_then(|file| file.read_range(offset as u64, max_length)))?;
+        Ok(bytes.unwrap_or_default().into())
     }
 
     fn write_file(&self, index: u64, content: Bytes) -> io::Result<()> {
