@@ -23,19 +23,13 @@ pub(crate) enum RowKind {
 
 impl RowKind {
     /// The tables that have [`Self::State`] rows.
-    pub(crate) const STATE_TABLES: [Table; 6] = [
-        Table::Progress,
-        Table::Days,
-        Table::Reaudits,
-        Table::Losses,
-        Table::Sessions,
-        Table::Policies,
-    ];
+    pub(crate) const STATE_TABLES: [Table; 5] =
+        [Table::Progress, Table::Days, Table::Reaudits, Table::Losses, Table::Policies];
 
     pub(crate) fn from_key(table: Table, key: &[u8]) -> Self {
         match table {
             Table::Progress if [CURSOR_KEY, Coverage::KEY].contains(&key) => Self::Local,
-            Table::Batches | Table::Moves => Self::Bulk,
+            Table::Batches | Table::Moves | Table::Sessions => Self::Bulk,
             Table::Days if days::is_checkpoint_key(key) => Self::Bulk,
             Table::Reaudits if key.first() != Some(&reaudits::STATUS_PREFIX) => Self::Bulk,
             Table::Payments | Table::Statements | Table::Groups | Table::MovedRanges => Self::Local,

@@ -1,6 +1,6 @@
 //! Advances a gateway's index to the end of a certified segment, without the blocks in between.
 //!
-//! It downloads the state rows, the summary and the member's own log. Each blob is checked against a
+//! It downloads the state rows, the summary, and the member's own sessions and log. Each blob is checked against a
 //! digest under the certified header, so no ledger node can change or leave out a payment.
 
 use std::collections::BTreeMap;
@@ -19,7 +19,7 @@ use curlew_segments::{
 use itertools::Itertools;
 
 use crate::coverage::RowKind;
-use crate::index::{BatchRecord, Cursor, Index, Row};
+use crate::index::{BatchRecord, Cursor, Index, Row, Table};
 use crate::index_writer::build_own_rows;
 use crate::replay::{CurrentSessions, IndexSummary};
 use crate::{Coverage, SessionId};
@@ -28,6 +28,8 @@ use crate::{Coverage, SessionId};
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     StateRows,
+    /// Only the member's own, since another member can open any number.
+    Sessions,
     Summary,
     LogHead,
     Log,
@@ -91,7 +93,9 @@ impl Import {
         self.cursor.add_blobs(contents)?;
         while let Some((key, value)) = self.cursor.poll_value() {
             match self.phase {
-                Phase::StateRows => self.index.write(vec![decode_state_row(&key, value)?])?,
+                Phase::StateRows | Phase::Sessions => {
+                    self.index.write(vec![decode_row(&key, value)?])?
+                }
                 Phase::Summary => self.summary = Some(parse_value(&value)?),
                 Phase::LogHead => self.log = parse_value(&value)?,
                 _ => self.write_batches(parse_value(&value)?)?,
@@ -105,8 +109,15 @@ impl Import {
         let create_lookup = |key: Key<'_>| TreeCursor::new(root, key.to_exact_range());
         let log_cursor = self.log.create_cursor(self.start.get_indexed_height());
         match (self.phase, log_cursor) {
-            (Phase::StateRows, _) if !self.load_sessions()? => self.phase = Phase::Foreign,
             (Phase::StateRows, _) => {
+                let [start, end] = [&[][..], &[u8::MAX; size_of::<u64>() + 1]].map(|number| {
+                    Key::BulkRow(Table::Sessions as u8, &[&[self.member.0], number].concat())
+                        .to_bytes()
+                });
+                (self.phase, self.cursor) = (Phase::Sessions, TreeCursor::new(root, start..end));
+            }
+            (Phase::Sessions, _) if !self.load_sessions()? => self.phase = Phase::Foreign,
+            (Phase::Sessions, _) => {
                 (self.phase, self.cursor) = (Phase::Summary, create_lookup(Key::Summary))
             }
             (Phase::Summary, _) => {
@@ -172,10 +183,11 @@ impl Import {
     }
 }
 
-fn decode_state_row(key: &[u8], value: Bytes) -> io::Result<Row> {
+fn decode_row(key: &[u8], value: Bytes) -> io::Result<Row> {
     let row = Key::split_row_key(key).and_then(|(index, key)| {
-        let table = RowKind::STATE_TABLES.into_iter().find(|&table| table as u8 == index)?;
+        let mut tables = RowKind::STATE_TABLES.into_iter().chain([Table::Sessions]);
+        let table = tables.find(|&table| table as u8 == index)?;
         Some((table, key.to_vec(), value.into()))
     });
-    row.ok_or_else(|| create_data_error("a segment has a state row of an unknown table"))
+    row.ok_or_else(|| create_data_error("a segment has a row of an unknown table"))
 }

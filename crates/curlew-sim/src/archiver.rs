@@ -74,10 +74,30 @@ impl Simulation {
         })
     }
 
-    /// Gives the history checker a certificate of each pruned batch that has a verdict.
+    /// Requires a certified segment to cover every block so far, if the ledger nodes build segments.
+    pub(crate) fn wait_for_segments(&mut self) {
+        let height = self.blocks().len() as u64;
+        let is_covered =
+            |it: &Self| it.get_latest_segment().is_some_and(|it| it.header.last_height >= height);
+        if self.config.block_retention_ms.is_some() && !self.run_until(60_000, is_covered) {
+            self.report_violation(
+                Invariant::Quiescence,
+                format!("no segment covers block {height}"),
+            );
+        }
+    }
+
+    fn get_latest_segment(&self) -> Option<CertifiedSegment> {
+        self.consensus.replica.ledger.get_latest_segment().map(|(_, segment)| segment)
+    }
+
+    /// Gives the history checker a certificate of each batch with a verdict that a node's segments serve.
     pub(crate) fn check_segment_certificates(&mut self) {
-        let pruned = self.batches().range(..self.get_floor().position);
-        let positions = Vec::from_iter(pruned.filter_map(|(&first_position, truth)| {
+        let served =
+            self.servers.values().filter_map(|it| it.server.host().segments().get_served_segment());
+        let ends = served.map(|(_, segment)| segment.header.max_floor.position);
+        let settled = self.batches().range(..ends.fold(self.get_floor().position, u64::max));
+        let positions = Vec::from_iter(settled.filter_map(|(&first_position, truth)| {
             let index = (truth.verdicts.indices() - truth.batch.statements).iter().last()?;
             Some((truth.batch.member, first_position + index as u64))
         }));
@@ -89,7 +109,7 @@ impl Simulation {
                 }
                 None => self.report_violation(
                     Invariant::History(Promise::ValidCertificates),
-                    format!("no segment has the certificate of pruned position {position}"),
+                    format!("no segment has the certificate of position {position}"),
                 ),
             }
         }
@@ -115,12 +135,7 @@ impl Simulation {
 
     /// Returns the floor in force.
     pub fn get_floor(&self) -> Floor {
-        self.consensus
-            .replica
-            .ledger
-            .get_latest_segment()
-            .map(|(_, segment)| segment.floor)
-            .unwrap_or_default()
+        self.get_latest_segment().map(|segment| segment.floor).unwrap_or_default()
     }
 
     /// Returns the segment files of the ledger node of `firm`, which outlive its process.

@@ -259,6 +259,7 @@ impl Simulation {
     pub fn finish(mut self) -> RunResult {
         (self.frame_filter, self.fragment_filter, self.post_filter) = (None, None, None);
         self.wait_for_quiescence();
+        self.wait_for_segments();
         self.record_daily_certificates();
         self.list_members().for_each(|member| self.request_states(member));
         self.wait_for_responses();

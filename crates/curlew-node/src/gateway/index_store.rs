@@ -77,3 +77,67 @@ fn remove_version_1_index(directory: &Path) -> io::Result<()> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use curlew_indexer::index::BatchRecord;
+    use curlew_messages::segment::{
+        BatchResult, BlobId, CertifiedSegment, Floor, OrderingBlock, SegmentHeader, SettledBatch,
+    };
+
+    use super::*;
+
+    const DIGEST: Digest = Digest([0; 32]);
+
+    /// Returns the row of a batch of one payment. Members 0 and 1 alternate.
+    fn create_batch_row(position: u64) -> Row {
+        let (suspended, member) = (Vec::new(), MemberId(position as u8 % 2));
+        let block = OrderingBlock {
+            height: 1,
+            policy_version: 1,
+            roster_version: 0,
+            suspended,
+            beacon: DIGEST,
+        };
+        let result = BatchResult::create_passed(1);
+        let batch =
+            SettledBatch { first_position: position, size: 1, member, block, lane: 0, result };
+        (Table::Batches, position.to_be_bytes().into(), BatchRecord::from(batch).to_stored())
+    }
+
+    fn create_coverage_row(position: u64) -> Row {
+        let floor = Floor { height: 1, position };
+        let header = SegmentHeader {
+            index: 0,
+            previous: None,
+            last_height: 1,
+            next_position: position,
+            max_floor: floor,
+            content_digest: DIGEST,
+            tree_root: BlobId { segment: 0, index: 0, digest: DIGEST },
+            accumulator_root: DIGEST,
+        };
+        let coverage =
+            Coverage { latest: Some(CertifiedSegment { header, floor }), ..Coverage::default() };
+        (Table::Progress, Coverage::KEY.into(), coverage.to_stored())
+    }
+
+    #[test]
+    fn merge_drops_only_batches_of_other_members_below_a_floor_in_its_inputs() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut store = IndexStore::open(directory.path(), DIGEST, MemberId(1)).unwrap();
+        let mut merge_batches = |positions: std::ops::Range<u64>| {
+            for position in positions {
+                store.write(vec![create_batch_row(position)]).unwrap();
+                store.0.flush().unwrap();
+            }
+            store.write(vec![create_coverage_row(6)]).unwrap();
+            store.0.compact().unwrap();
+            let rows = store.scan(Table::Batches, &[]).take(5);
+            Vec::from_iter(rows.map(|row| row.unwrap().0[7]))
+        };
+        // A crash could still lose the floor.
+        assert_eq!(merge_batches(1..9), [1, 2, 3, 4, 5]);
+        assert_eq!(merge_batches(9..40), [1, 3, 5, 6, 7]);
+    }
+}
