@@ -1,10 +1,12 @@
 //! The Merkle tree over all segments' batch roots. Each segment keeps the subtrees that it completes.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use curlew_crypto::Digest;
 use curlew_crypto::merkle::{compute_root, hash_children};
 use curlew_messages::codec::Stored;
+use curlew_messages::maintenance::JobId;
 use curlew_messages::segment::SettledBatch;
 use curlew_segments::{BatchChunk, History, Key};
 use serde::{Deserialize, Serialize};
@@ -16,6 +18,8 @@ pub(crate) struct SegmentManifest {
     pub(crate) subtrees: Vec<Digest>,
     /// The last position of each of the segment's chunks.
     pub(crate) chunks: Vec<u64>,
+    /// The jobs of re-audits that run at the segment's end, with the heights of their starts.
+    pub(crate) reaudit_jobs: BTreeMap<JobId, u64>,
 }
 
 impl Stored<'_> for SegmentManifest {

@@ -1,7 +1,7 @@
 //! Builds one segment. Every honest ledger node gets the same header, so nothing here may depend on
 //! time, on the node's progress, or on how its files are compressed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -11,6 +11,7 @@ use curlew_messages::Network;
 use curlew_messages::block::{CertifiedBlock, Event, Header, SignedResult};
 use curlew_messages::codec::Stored;
 use curlew_messages::maintenance::reaudit::{Recorded, VoteRequest};
+use curlew_messages::maintenance::{JobId, MaintenanceEvent};
 use curlew_messages::segment::{
     Floor, MAX_SEGMENT_BLOCK_COUNT, SegmentEvent, SegmentHeader, hash_accumulator_leaf,
 };
@@ -28,6 +29,8 @@ use crate::settlement::Settlement;
 const FULL_POSITION_COUNT: u64 = 1 << 17;
 /// Or so many bytes of maintenance blocks and re-audit votes.
 const FULL_RETAINED_BYTES: usize = 8 << 20;
+/// Far more blocks than any job lasts. An upgrade can end a job without an event.
+const MAX_JOB_BLOCK_COUNT: u64 = 1 << 18;
 
 /// Blocking access to what a ledger node has executed.
 pub trait BlockSource {
@@ -80,6 +83,8 @@ pub(crate) struct SegmentBuilder {
     replay: Replay,
     writer: TreeWriter,
     retained_bytes: usize,
+    /// [`SegmentManifest::reaudit_jobs`].
+    reaudit_jobs: BTreeMap<JobId, u64>,
 }
 
 impl SegmentBuilder {
@@ -91,11 +96,15 @@ impl SegmentBuilder {
         let index = previous.map_or(0, |header| header.index + 1);
         let previous = previous.map(|header| History { header, source: blobs.clone() });
         let replay = Replay::open(previous.clone())?;
+        let manifest = previous.as_ref().map(|it| it.require_value(Key::Segment(index - 1)));
+        let reaudit_jobs =
+            manifest.transpose()?.map(|it: SegmentManifest| it.reaudit_jobs).unwrap_or_default();
         Ok(Self {
             index,
             previous,
             replay,
             writer: TreeWriter::new(index, blobs),
+            reaudit_jobs,
             retained_bytes: 0,
         })
     }
@@ -130,6 +139,15 @@ impl SegmentBuilder {
                 self.retain_value(Key::ReauditVotes(height), RetainedEntries(entries).to_stored());
             }
         }
+        for event in block.result.list_maintenance_events() {
+            match *event {
+                MaintenanceEvent::Reaudit(job, _) => {
+                    _ = self.reaudit_jobs.entry(job).or_insert(height)
+                }
+                MaintenanceEvent::JobEnded(job) => _ = self.reaudit_jobs.remove(&job),
+                _ => {}
+            }
+        }
         let (start_height, first_position) = self.get_start();
         let is_last = new_policy.is_some()
             || height - start_height >= MAX_SEGMENT_BLOCK_COUNT
@@ -150,10 +168,14 @@ impl SegmentBuilder {
         let (index, (_, first_position)) = (self.index, self.get_start());
         let mut batches = self.replay.export(&network, last.next_position, &mut self.writer)?;
         // A gateway that starts from the segment fetches the last block again.
-        let max_floor = match batches.iter().find(|batch| !batch.is_settled()) {
+        let mut max_floor = match batches.iter().find(|batch| !batch.is_settled()) {
             Some(batch) => Floor { height: batch.heights[0], position: batch.first_position },
             None => Floor { height: last.height, position: last.next_position },
         };
+        // A job's votes precede the event that names their blocks.
+        self.reaudit_jobs
+            .retain(|_, start_height| last.height - *start_height < MAX_JOB_BLOCK_COUNT);
+        max_floor.height = self.reaudit_jobs.values().copied().fold(max_floor.height, u64::min);
         batches.retain(|batch| batch.is_settled() || batch.first_position >= first_position);
         let settlement = Settlement::collect(source, &network, batches, first_position)?;
         let (previous, writer) = (self.previous.as_ref(), &mut self.writer);
@@ -162,7 +184,8 @@ impl SegmentBuilder {
         let read_subtrees = |at| read_subtrees(previous.expect("segment 0 has no sibling"), at);
         let (subtrees, accumulator_root) = Accumulator { leaf_count: index, read_subtrees }
             .append_leaf(hash_accumulator_leaf(settlement.compute_batch_root()))?;
-        writer.insert(Key::Segment(index), SegmentManifest { subtrees, chunks }.to_stored());
+        let manifest = SegmentManifest { subtrees, chunks, reaudit_jobs: self.reaudit_jobs };
+        writer.insert(Key::Segment(index), manifest.to_stored());
         let SegmentContent { blobs, tree_root } =
             self.writer.finish(previous.map(|history| history.header.tree_root))?;
         let header = SegmentHeader {

@@ -63,6 +63,11 @@ impl CatchUp {
         self.is_required
     }
 
+    fn get_source(&self) -> Option<FirmId> {
+        let index = self.source_index.checked_rem(self.connected_firms.len())?;
+        self.connected_firms.iter().nth(index).copied()
+    }
+
     /// Takes the claim of the ledger node of `firm` about its latest segment.
     pub(crate) fn add_offer(&mut self, firm: FirmId, certification: Box<CertifiedEvent>) {
         self.offers.insert(firm, certification);
@@ -89,6 +94,12 @@ impl Gateway {
             SegmentReply::Latest(Some(event)) => self.catch_up.add_offer(firm, event),
             SegmentReply::Blobs(blobs) if request_id == self.catch_up.request_id => {
                 self.add_blobs(&blobs)?;
+                // The node that was asked lacks the first blob, so the next tick asks another.
+                if self.catch_up.get_source() == Some(firm)
+                    && let Some((_, deadline_ms)) = &mut self.catch_up.request
+                {
+                    *deadline_ms = (now_ms + 1).min(*deadline_ms);
+                }
                 self.request_blobs(now_ms);
             }
             _ => {}
@@ -121,7 +132,8 @@ impl Gateway {
         Ok(())
     }
 
-    /// Returns the latest offered segment that is certified, and far ahead or past the index's blocks.
+    /// Returns the latest offered segment that is certified, and whose floor is past the index. Before
+    /// the session opens, one that is far ahead counts too.
     fn select_offer(&mut self) -> Result<Option<CertifiedSegment>, GatewayError> {
         let CatchUp { offers, max_replay_count, is_required, .. } = &mut self.catch_up;
         let Some((_, verifier)) = self.follower.beacon_key().filter(|_| !offers.is_empty()) else {
@@ -134,7 +146,8 @@ impl Gateway {
         let is_needed = |it: &CertifiedSegment| match interrupted {
             Some(header) => it.header.index >= header.index,
             None => {
-                it.header.last_height > height + *max_replay_count
+                self.session == Session::Opening
+                    && it.header.last_height > height + *max_replay_count
                     || it.floor.height > height.max(FIRST_HEIGHT)
             }
         };
@@ -145,17 +158,15 @@ impl Gateway {
     }
 
     fn request_blobs(&mut self, now_ms: u64) {
-        let CatchUp { import, request, source_index, connected_firms, is_required, .. } =
-            &mut self.catch_up;
+        let CatchUp { import, request, source_index, is_required, .. } = &mut self.catch_up;
         let is_awaited = request.as_ref().is_some_and(|&(_, deadline_ms)| now_ms < deadline_ms);
         if !*is_required || is_awaited || self.index_writer.index().is_buffer_full() {
             return;
         }
         *source_index += usize::from(request.is_some());
-        let index = source_index.checked_rem(connected_firms.len());
-        let Some(&firm) = index.and_then(|index| connected_firms.iter().nth(index)) else { return };
         let ids = import.as_ref().map(Import::list_missing_blobs);
         *request = Some((ids.clone().unwrap_or_default(), now_ms + REQUEST_TIMEOUT_MS));
+        let Some(firm) = self.catch_up.get_source() else { return };
         self.send_segment_request(firm, ids.map_or(SegmentRequest::Latest, SegmentRequest::Blobs));
     }
 

@@ -440,11 +440,9 @@ impl Simulation {
         let position = positions[self.scheduler.random.random_range(0..positions.len())];
         // A gateway that has started from a segment has no blocks to name for the earlier positions.
         let coverage = self.get_index(gateway).get_coverage().expect("the index is valid");
-        let has_certificate = match position < coverage.get_first_position() {
-            true => self.create_segment_certificate(position).is_some(),
-            false => self.request_certificate(gateway, position).is_some(),
-        };
-        if !has_certificate {
+        let is_in_segment = position < coverage.get_first_position()
+            && self.create_segment_certificate(position).is_some();
+        if !is_in_segment && self.request_certificate(gateway, position).is_none() {
             let description = format!("{gateway:?} has no certificate of position {position}");
             self.report_violation(Invariant::Quiescence, description);
         }

@@ -64,7 +64,7 @@ pub struct SegmentHeader {
     pub last_height: u64,
     /// The first position after that block.
     pub next_position: u64,
-    /// The highest floor that this segment permits. It is at the oldest unsettled batch, if any.
+    /// The highest floor that this segment permits. It precedes unsettled batches and running re-audits.
     pub max_floor: Floor,
     /// The digest of the digests of the segment's blobs.
     pub content_digest: Digest,
