@@ -3,7 +3,7 @@
 //! | path | content |
 //! | --- | --- |
 //! | `identity` | the format version, the network and the node |
-//! | `archive/` | every block, result and signature |
+//! | `archive/` | the blocks, results and signatures that are not pruned |
 //! | `snapshots/` | the latest states |
 //! | `handover/` | the certificate of the current epoch |
 //! | `journal/` | Simplex's journal of this node's recent votes |
