@@ -109,3 +109,29 @@ impl Simulation {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use curlew_messages::message::Message;
+    use curlew_messages::shards::{MAX_REPLICA_COUNT, ReplicaId};
+    use curlew_rules::MemberId;
+
+    use super::*;
+    use crate::Config;
+
+    #[test]
+    fn processes_of_one_member_share_the_limit_on_requests_in_progress() {
+        let mut simulation = Simulation::new(Config::new(0, 7));
+        let ServerNode { server, executor, .. } = simulation.servers.get_mut(&FirmId(0)).unwrap();
+        let (members, request) = ([0, 1].map(MemberId), Message::GetPolicy { version: 1 });
+        for member in members {
+            for replica in ReplicaId::list(MAX_REPLICA_COUNT).cycle().take(1000) {
+                server.handle_frame(0, NodeId::from_replica(member, replica), &request.to_frame());
+            }
+        }
+        let replies = executor.run_tasks(server.host()).frames;
+        for identity in members.map(NodeId::Gateway) {
+            assert_eq!(replies.iter().filter(|it| it.0.to_identity() == identity).count(), 64);
+        }
+    }
+}

@@ -40,14 +40,15 @@ pub use self::replies::collect_evidence;
 use crate::Audiences;
 use crate::witness::WitnessInput;
 
-/// The most requests of one peer in progress; further ones are dropped.
+/// The most requests of one peer in progress; further ones are dropped. A member's gateway processes
+/// together have twice as many.
 const MAX_REQUEST_COUNT: usize = 32;
 
 #[derive(Default)]
 struct PeerState {
     /// The task that streams blocks to the peer.
     subscription: Option<AbortHandle>,
-    /// Each request in progress holds a clone.
+    /// Each request in progress holds a clone. A member's processes use that of the first.
     request_guard: Arc<()>,
 }
 
@@ -249,8 +250,9 @@ impl<H: Host> Server<H> {
         peer: NodeId,
         reply: impl Future<Output = Option<Bytes>> + Send + 'static,
     ) {
-        let guard = &self.peers.entry(peer).or_default().request_guard;
-        if Arc::strong_count(guard) > MAX_REQUEST_COUNT {
+        let guard = &self.peers.entry(peer.to_identity()).or_default().request_guard;
+        let factor = if peer.as_replica().is_some() { 2 } else { 1 };
+        if Arc::strong_count(guard) > factor * MAX_REQUEST_COUNT {
             return;
         }
         let (host, guard) = (self.host.clone(), guard.clone());
