@@ -112,6 +112,6 @@ With 3 honest holders nothing in the shares determines the row, so the first cas
 honest holders take part: the outlier and 3 of the 5 that agree. One of those 10 subsets therefore gives the true row, with a valid
 tag. A lone liar cannot make any of them valid without the key, so a second valid candidate proves that the member colluded.
 Testing them needs the outlier's share under a sharing that 2 lying dealers or new holders cannot spoil selectively, which
-resharing does not provide today.
+resharing does not provide today. [scaling-review.md](scaling-review.md#a-member-that-changes-its-own-payment) reproduces both cases.
 
 The receiver's [totals](../docs/totals.md) show a changed flow, and its advice opens the commitment to the true amount.
