@@ -11,7 +11,7 @@ This was not built. Its cost was measured on real processes instead, in the dev 
 
 | | CPU |
 | --- | --- |
-| a ledger process of 12, for one nearly empty block | 14 ms (43.9 s for 261 blocks) |
+| a ledger process of 12, for one nearly empty block | 14 ms (43.9 s for 261 blocks); 11 ms in a second run |
 | a seed with its mean of 584 blocks and 9.5 nodes, at that cost | about 78 s |
 | 10,000 seeds, at that cost | over 200 hours |
 | a seed with the former sequencer (seeds 0 to 99) | 1.55 s |
@@ -65,6 +65,7 @@ build on the same loaded machine, so its rows at 30 ms mostly measure the wait f
 | 1,000/s | 100 | 556 | 607 |
 
 In the last row, the stages take 19, 319, 4 and 227 in the simulator and 20, 341, 7 and 232 in the cluster.
+A second run at 30 ms, at commit 7452dc6c and a load of 70 to 80, gave 188 and 284 in the cluster and 174 and 202 in the simulator.
 
 ## The control rules of 0.1.0
 
