@@ -97,3 +97,6 @@ Each of 17 rules was disabled in turn, and at least one test in `scenarios/repli
 time. The first 500 seeds of `curlew-sim --replicas` had 4 failures, all in the simulator: in three, the checker took a lookup
 for the response of a submission that started in the same millisecond, and in one the final check ran while a cheating
 member's batch was closing.
+
+Of 1,000 seeds under a stricter checker, 5 showed the two regressions of lagging processes. After their fix, 2 of 1,000 failed:
+a repair did not finish, and the simulated client did not repeat a statement after a 503, which it now does. No run accepted a payment twice.

@@ -17,15 +17,23 @@ use crate::{PlantedBug, Simulation, workload};
 
 /// How long the end of a run waits for closing dates. Lying or lost auditors can block them forever.
 const CLOSE_TIMEOUT_MS: u64 = 20_000;
+/// How long a statement is sent to further replicas. One that was just replaced rejects it.
+const RETRY_TIMEOUT_MS: u64 = 2000;
 
 impl Simulation {
     /// Submits `statement` once, and returns its revision and state, or `None` if its gateway does
     /// not admit it now. Submitting it again returns its later state.
     pub fn submit_statement(&mut self, statement: &BalanceStatement) -> Option<StatementResult> {
         let &BalanceStatement { member, currency, settlement_date, .. } = statement;
-        let gateway = self.choose_replica(member)?;
-        let response = self.execute_request(gateway, Request::SubmitStatements(vec![*statement]));
-        let Ok(Response::Admitted(admitted)) = response else { return None };
+        let end_ms = self.now_ms() + RETRY_TIMEOUT_MS;
+        let admitted = loop {
+            let gateway = self.choose_replica(member)?;
+            match self.execute_request(gateway, Request::SubmitStatements(vec![*statement])) {
+                Ok(Response::Admitted(admitted)) => break admitted,
+                _ if self.is_replicated(gateway) && self.now_ms() < end_ms => self.run_for(100),
+                _ => return None,
+            }
+        };
         let result = StatementResult::new(
             currency,
             settlement_date,
