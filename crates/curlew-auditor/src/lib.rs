@@ -314,8 +314,10 @@ impl Auditor {
 
     /// Returns when to call [`Self::handle_timeout`] if no input arrives.
     pub fn poll_timeout(&self) -> u64 {
+        let is_idle = self.batches.is_empty() && self.follower.is_quiescent();
+        let tick_due_ms = if is_idle { u64::MAX } else { self.tick_due_ms };
         let due_times = [self.schedule.get_due_time(), self.follower.poll_block_timeout()];
-        due_times.into_iter().flatten().fold(self.tick_due_ms.min(self.heartbeat_due_ms), u64::min)
+        due_times.into_iter().flatten().fold(tick_due_ms.min(self.heartbeat_due_ms), u64::min)
     }
 
     /// Removes and returns the frames to send.

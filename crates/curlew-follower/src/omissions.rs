@@ -39,6 +39,12 @@ impl Follower {
         self
     }
 
+    /// Whether the follower has a sparse feed and awaits nothing, so that [`Self::handle_timeout`] is
+    /// needed only once a second.
+    pub fn is_quiescent(&self) -> bool {
+        self.omissions.is_requested && self.stall_due_ms.is_none() && self.queue.is_empty()
+    }
+
     /// Keeps a block with `digest` that may follow an unconfirmed omission. Returns whether it may.
     pub(crate) fn keep_later_block(
         &mut self,

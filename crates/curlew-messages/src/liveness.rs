@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AuditorId, FirmId, Network};
 
-/// A larger network lengthens the heartbeat interval, up to a bound, to stay at this rate at one node.
-const HEARTBEATS_PER_MS: u64 = 2;
+/// Within its bounds, the heartbeat interval is this long for each auditor of the network.
+const INTERVAL_PER_AUDITOR_MS: u64 = 1;
 
 /// Why an auditor should not be drawn, by increasing severity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -64,8 +64,8 @@ pub fn list_observers(network: &Network) -> impl Iterator<Item = (FirmId, Public
 /// Returns the time between two heartbeats of an auditor.
 pub fn get_heartbeat_interval_ms(network: &Network) -> u64 {
     let timeout_ms = network.genesis().parameters.silence_timeout_ms;
-    let interval_ms = network.auditors().count() as u64 / HEARTBEATS_PER_MS;
-    interval_ms.clamp(timeout_ms / 4, timeout_ms / 2).max(1)
+    let interval_ms = network.auditors().count() as u64 * INTERVAL_PER_AUDITOR_MS;
+    interval_ms.clamp(timeout_ms / 4, timeout_ms).max(1)
 }
 
 /// Returns the time after a heartbeat at which the next one is overdue.

@@ -8,7 +8,7 @@ use super::{Host, Server};
 
 /// One in this many ledger nodes sends a drawn auditor the whole block. Every receipt waits for the
 /// slowest auditor of a lane, which must therefore not depend on its own two sources.
-const PUSH_RATIO: u16 = 4;
+const PUSH_RATIO: usize = 4;
 /// A larger block has so many lanes that those copies would delay it.
 const MAX_PUSHED_RESULT_BYTES: usize = 32 << 10;
 /// A node that is catching up confirms only this many of its latest blocks.
@@ -34,16 +34,24 @@ impl<H: Host> Server<H> {
         let (result, signature) = (&signed.result[..], signed.signature);
         let (digest, audience) =
             (hash_block(result, &signature), self.audiences.get_audience(height));
+        let network = self.host.get_network();
+        let (firms, faulty_count) =
+            (Vec::from_iter(network.firms()), network.max_faulty_firm_count());
+        let own_index = firms.iter().position(|&firm| firm == self.firm).unwrap_or(0);
         for (&peer, _) in self.peers.iter().filter(|(_, state)| state.subscription.is_none()) {
-            let (mut omitted_count, mut is_drawn, mut is_pushed) = (0, false, false);
+            let (mut omitted_count, mut is_pushed) = (0, false);
+            let mut is_confirmed = is_confirmer(self.firm, peer);
             if let (NodeId::Auditor(auditor), Some(audience)) = (peer, &audience) {
                 let Some(count) = audience.count_omitted_blocks(auditor) else { continue };
-                (omitted_count, is_drawn) = (count, audience.is_drawn(auditor));
-                is_pushed =
-                    is_drawn && auditor.0 % PUSH_RATIO == u16::from(self.firm.0) % PUSH_RATIO;
+                let rank = (own_index + usize::from(auditor.0)) % firms.len();
+                omitted_count = count;
+                if audience.is_drawn(auditor) {
+                    (is_confirmed, is_pushed) = (true, rank.is_multiple_of(PUSH_RATIO));
+                } else if omitted_count > 0 {
+                    // No signature can replace these confirmations, so f + 1 senders must be honest.
+                    is_confirmed = rank <= 2 * faulty_count;
+                }
             }
-            // No signature can replace the confirmations of an omission, so every node sends one.
-            let is_confirmed = is_drawn || omitted_count > 0 || is_confirmer(self.firm, peer);
             let message = if is_pushed && result.len() <= MAX_PUSHED_RESULT_BYTES {
                 let (latest_height, records) = (height, Vec::new());
                 Message::Block(FeedItem {

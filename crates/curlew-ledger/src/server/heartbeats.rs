@@ -7,16 +7,20 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use curlew_crypto::Keystore;
+use curlew_messages::Network;
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::liveness::{
-    Condition, Findings, LivenessReport, get_heartbeat_timeout_ms, list_observers,
+    Condition, Findings, LivenessReport, get_heartbeat_interval_ms, get_heartbeat_timeout_ms,
+    list_observers,
 };
 
 use crate::audience::Audience;
 
 /// An auditor without progress for this long is down, and not just slow.
 const SILENCE_MS: u64 = 3000;
+/// The consecutive heartbeats that a firm must miss for its other auditors to count as unreachable.
+const MIN_MISSED_HEARTBEAT_COUNT: usize = 3;
 /// The least time between two checks of all auditors.
 const CHECK_INTERVAL_MS: u64 = 20;
 /// How long a report may wait for a block before it is replaced.
@@ -132,11 +136,33 @@ impl HeartbeatMonitor {
                 progress.get_condition(now_ms, timeout_ms, recorded.get_condition(auditor));
             conditions.extend(condition.map(|condition| (auditor, condition)));
         }
+        for auditor in self.list_auditors_of_failed_firms(now_ms, network) {
+            let condition = conditions.entry(auditor).or_insert(Condition::Unreachable);
+            *condition = Condition::Unreachable.max(*condition);
+        }
         // Unless most auditors are healthy, the fault is this node's or the network's.
         if 2 * conditions.len() >= network.auditors().count() {
             conditions.retain(|&auditor, _| recorded.get_condition(auditor).is_some());
         }
         Findings { auditor_count: network.auditor_records().len() as u16, conditions }
+    }
+
+    /// A firm has failed if no heartbeat of it has arrived since several were due. That shows sooner than
+    /// each auditor's timeout, and two failed firms strand a third of the transactions that are drawn.
+    fn list_auditors_of_failed_firms(&self, now_ms: u64, network: &Network) -> Vec<AuditorId> {
+        let interval_ms = get_heartbeat_interval_ms(network);
+        let tolerance_ms = network.genesis().parameters.silence_timeout_ms / 4;
+        let mut firms = BTreeMap::<_, Vec<_>>::new();
+        network.auditors().for_each(|id| firms.entry(network.get_firm(id)).or_default().push(id));
+        let has_failed = |auditors: &Vec<AuditorId>| {
+            let states = auditors.iter().map(|auditor| &self.auditors[usize::from(auditor.0)]);
+            let times_ms = states.filter(|it| it.observed.is_some()).map(|it| it.heartbeat_ms);
+            let missed_ms =
+                times_ms.clone().max().unwrap_or(0)..now_ms.saturating_sub(tolerance_ms);
+            let missed = times_ms.filter(|time_ms| missed_ms.contains(&(time_ms + interval_ms)));
+            missed.count() >= MIN_MISSED_HEARTBEAT_COUNT
+        };
+        firms.into_values().filter(has_failed).flatten().collect()
     }
 
     fn get_progress(&mut self, now_ms: u64, auditor: AuditorId) -> &mut AuditorProgress {

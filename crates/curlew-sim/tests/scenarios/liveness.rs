@@ -125,3 +125,16 @@ fn healthy_auditors_add_no_entry_without_an_acknowledgement_or_a_vote() {
         }
     }
 }
+
+#[test]
+fn failed_firm_leaves_the_draw_as_a_whole_and_one_failed_auditor_alone() {
+    for (failed, timeout_ms) in [(0..5, 650), (0..1, 1100)] {
+        let config = Config { auditor_counts: vec![5; 8], ..Config::new(0, 8) };
+        let mut simulation = start_simulation(config);
+        simulation.run_for(2000);
+        let nodes = list_ledger_nodes(&simulation);
+        simulation.begin_fault(Fault::OneWayPartition(list_auditors(failed.clone()), nodes));
+        assert!(simulation.run_until(timeout_ms, was_anyone_suspended));
+        assert_eq!(get_suspended(&simulation), Vec::from_iter(failed.map(AuditorId)));
+    }
+}
