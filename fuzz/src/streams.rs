@@ -2,10 +2,10 @@
 
 use std::iter;
 
-use curlew_api::{Advice, PaymentUpdate, Transaction, VerdictEvent};
+use curlew_api::{Advice, ListedTransaction, PaymentUpdate, VerdictEvent};
 use curlew_client::fuzzing::decode_lines;
 use curlew_http::fuzzing::parse_body;
-use curlew_rules::Outcome;
+use curlew_rules::{MemberId, Outcome};
 use curlew_transport::fuzzing::decode_frames;
 
 use crate::files::{create_payments_file_seeds, read_records};
@@ -48,14 +48,8 @@ pub fn check_client_lines(input: &[u8]) -> Option<()> {
 
 /// A stream of verdicts.
 pub fn create_client_lines_seeds() -> Vec<Vec<u8>> {
-    let verdicts = Some(Outcome::PASS).into();
-    let transaction = Transaction {
-        position: 1,
-        member: "m01".into(),
-        policy_version: 1,
-        verdicts,
-        reaudits: Default::default(),
-    };
+    let listed = ListedTransaction::new(1, MemberId(0), 1, Some(Outcome::PASS));
+    let transaction = listed.to_transaction("m01".into());
     let event =
         VerdictEvent { transaction: Some(transaction), cursor: 2, reaudit_verdict_count: None };
     let line = serde_json::to_string(&event).unwrap() + "\n";
@@ -84,6 +78,7 @@ pub fn create_payment_json_seeds() -> Vec<Vec<u8>> {
             payment: records[0].clone(),
             opening: vec![1; 448],
             certificate: None,
+            inclusion: Vec::new(),
         };
         [serde_json::to_vec(&records), serde_json::to_vec(&records[0]), serde_json::to_vec(&advice)]
     });

@@ -1,19 +1,22 @@
 //! The document with which a receiving member checks a payment against the ledger.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::{PaymentRecord, Verdicts};
 
-/// The current format version of [`Advice`].
+/// The format version of an [`Advice`] with a certificate.
 pub const ADVICE_VERSION: u32 = 2;
+
+/// The format version of an [`Advice`] with an inclusion proof.
+pub const COMPACT_ADVICE_VERSION: u32 = 3;
 
 /// A payment, the opening of its commitment and its certificate. It reveals the payment, so only
 /// the sending and the receiving member may hold it.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Advice {
-    /// The format version, 2. Version 1 has no certificate.
+    /// The format version: 2 with `certificate`, 3 with `inclusion`, and 1 with neither.
     pub version: u32,
     /// The ledger position of the accepted transaction.
     pub position: u64,
@@ -27,6 +30,32 @@ pub struct Advice {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
     pub certificate: Option<serde_json::Value>,
+    /// The transaction's leaf in the Merkle tree of its batch and the proof of that leaf, in hexadecimal.
+    #[serde(default, with = "hex", skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = String, pattern = "^([0-9a-fA-F]{64}){1,10}$")]
+    pub inclusion: Vec<u8>,
+}
+
+/// The parameters of the creation of advices.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct AdviceQuery {
+    /// Creates version 3 where it can. That is much faster to create and to verify, but verifies only
+    /// while the receiver's gateway has the transaction in its index.
+    #[serde(default)]
+    pub compact: bool,
+}
+
+/// The parameters of the verification of advices.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct AdviceVerificationQuery {
+    /// Identifies the request. A repetition with the same key gets the receipts again, so choose a new
+    /// key for every delivery of advices.
+    #[param(min_length = 1)]
+    pub idempotency_key: Option<String>,
 }
 
 /// The confirmation that an advice opens an accepted commitment and was not presented before.

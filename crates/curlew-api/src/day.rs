@@ -41,6 +41,8 @@ pub enum DailyMark {
     Unauthenticated,
     /// The rule was not evaluated, and so does not pass, because a transaction is written off.
     WrittenOff,
+    /// The rule fails because the member filed no complete statement before the close.
+    MissingStatement,
 }
 
 /// Writes the name that the mark has in JSON.

@@ -16,16 +16,20 @@ mod verdict;
 
 use std::time::Duration;
 
-pub use advice::{ADVICE_VERSION, Advice, AdviceReceipt};
+pub use advice::{
+    ADVICE_VERSION, Advice, AdviceQuery, AdviceReceipt, AdviceVerificationQuery,
+    COMPACT_ADVICE_VERSION,
+};
 pub use curlew_rules::{DayStatus, PaymentRecord, ReauditRule, StatementRecord};
 pub use custody::{CampaignSummary, CheckpointSummary, CustodySnapshot};
 pub use day::{
     DailyCertificateQuery, DailyMark, DailyVerdicts, DayQuery, DayReport, ExposurePage,
     ExposureQuery,
 };
-pub use listing::{ListedTransaction, Page};
+pub use jiff::Timestamp;
+pub use listing::{ListedTransaction, ListingFilter, Page};
 pub use network::{
-    HolderCounts, HolderQuery, MemberList, PolicySummary, Status, TransactionHolders,
+    HolderCounts, HolderQuery, MemberList, PolicySummary, PolicyVersion, Status, TransactionHolders,
 };
 pub use overview::{
     ActivityInterval, ActivitySeries, FirmHealth, HolderSnapshot, MAX_VIEWER_TOKEN_SECONDS,
@@ -36,7 +40,7 @@ pub use payment::{
     PaymentLookup, PaymentQuery, PaymentResult, PaymentState, PaymentStatus, PaymentUpdate,
     RefusalReason, SubmitQuery, Wait,
 };
-pub use problem::{Problem, ProblemKind};
+pub use problem::{ItemOutcome, Problem, ProblemKind};
 pub use reaudit::{
     LatestReaudit, LatestReaudits, ReauditCertificateQuery, ReauditPage, ReauditQuery,
     ReauditSummary, ReauditVerdict,

@@ -1,8 +1,9 @@
 //! A page of the listing as a gateway reads it from its index, before members get their names.
 
-use curlew_rules::{MemberId, Outcome};
+use curlew_rules::{Currency, MemberId, Outcome, SettlementDate};
+use jiff::Timestamp;
 
-use crate::{LatestReaudits, Transaction, Verdicts};
+use crate::{LatestReaudits, Transaction, Verdict, Verdicts};
 
 /// An accepted transaction of any member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,9 +22,34 @@ pub struct ListedTransaction {
     pub is_verdict_unknown: bool,
     /// The latest re-audit verdicts.
     pub reaudits: LatestReaudits,
+    /// The settlement date and the currency, if they are known.
+    pub terms: Option<(SettlementDate, Currency)>,
+    /// When the ledger ordered the transaction, if that is known.
+    pub time: Option<Timestamp>,
 }
 
 impl ListedTransaction {
+    /// Creates a transaction of which nothing else is known.
+    pub fn new(
+        position: u64,
+        member: MemberId,
+        policy_version: u64,
+        outcome: Option<Outcome>,
+    ) -> Self {
+        let (is_written_off, is_verdict_unknown, reaudits, terms, time) = Default::default();
+        Self {
+            position,
+            member,
+            policy_version,
+            outcome,
+            is_written_off,
+            is_verdict_unknown,
+            reaudits,
+            terms,
+            time,
+        }
+    }
+
     /// Whether the verdicts are still to come.
     pub fn is_pending(&self) -> bool {
         self.outcome.is_none() && !self.is_written_off
@@ -31,20 +57,66 @@ impl ListedTransaction {
 
     /// Returns the transaction as the API shows it, with the name of its `member`.
     pub fn to_transaction(self, member: String) -> Transaction {
-        let Self { position, policy_version, outcome, reaudits, .. } = self;
+        let Self { position, policy_version, outcome, reaudits, time, .. } = self;
+        let (settlement_date, currency) = self.terms.unzip();
         let verdicts = match (self.is_written_off, self.is_verdict_unknown) {
             (true, _) => Verdicts::WRITTEN_OFF,
             (false, true) => Verdicts::UNKNOWN,
             (false, false) => outcome.into(),
         };
-        Transaction { position, member, policy_version, verdicts, reaudits }
+        Transaction {
+            position,
+            member,
+            policy_version,
+            verdicts,
+            reaudits,
+            settlement_date,
+            currency,
+            time,
+        }
+    }
+}
+
+/// Selects transactions of a listing. The default value selects all.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ListingFilter {
+    /// The sender.
+    pub member: Option<MemberId>,
+    /// The settlement date. An unknown date matches, so that no violation is hidden.
+    pub date: Option<SettlementDate>,
+    /// Whether to omit those that pass every rule, in the first audit and in the latest re-audits.
+    pub omits_passes: bool,
+    /// The highest position.
+    pub last_position: Option<u64>,
+}
+
+impl ListingFilter {
+    /// Whether `listed` is selected.
+    pub fn matches(&self, listed: &ListedTransaction) -> bool {
+        self.member.is_none_or(|member| member == listed.member)
+            && self.last_position.is_none_or(|last| listed.position <= last)
+            && self.matches_result(listed.terms.map(|it| it.0), listed.outcome, listed.reaudits)
+    }
+
+    /// Like [`Self::matches`], without the sender and the position.
+    pub fn matches_result(
+        &self,
+        date: Option<SettlementDate>,
+        outcome: Option<Outcome>,
+        reaudits: LatestReaudits,
+    ) -> bool {
+        let mut latest = [reaudits.counterparty_limit, reaudits.sanctions].into_iter().flatten();
+        let is_pass =
+            outcome == Some(Outcome::PASS) && latest.all(|it| it.verdict == Verdict::Pass);
+        !(self.omits_passes && is_pass)
+            && self.date.zip(date).is_none_or(|(expected, actual)| expected == actual)
     }
 }
 
 /// Consecutive accepted transactions.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Page {
-    /// Every accepted transaction in `from..next`, by ascending position.
+    /// Every selected transaction in `from..next`, by ascending position.
     pub transactions: Vec<ListedTransaction>,
     /// The first position that the page does not cover. It equals `from` exactly when the
     /// acceptance of `from` is undecided.

@@ -65,6 +65,21 @@ impl PolicySummary {
     }
 }
 
+/// A version of the policy that is or was in force.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PolicyVersion {
+    /// Counts from 1.
+    pub version: u64,
+    /// The hash of the encoded policy, in hexadecimal.
+    pub digest: String,
+    /// When it came into force. Null for a version of release 0.1.0.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub time: Option<jiff::Timestamp>,
+    /// The firms whose approvals put it in force. Empty if the ledger derived it from a change of
+    /// members, and null for a version of release 0.1.0.
+    pub approvers: Option<Vec<String>>,
+}
+
 /// The parameters of a holder count.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]

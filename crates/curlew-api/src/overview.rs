@@ -47,6 +47,9 @@ pub struct Overview {
     pub ledger_quorum: usize,
     /// Whether the gateway follows the ledger's end. If not, totals and violations may be incomplete.
     pub is_current: bool,
+    /// The first position that is not ordered yet.
+    #[serde(default)]
+    pub next_position: u64,
     /// The transactions of all members since the genesis.
     pub totals: TransactionCounts,
     /// The recent transactions of all members.
@@ -57,7 +60,7 @@ pub struct Overview {
     pub violations: Vec<Transaction>,
     /// The violations that re-audits have found, for each rule that they can evaluate.
     pub reaudit_failures: Vec<ReauditFailures>,
-    /// The audit firms and their nodes.
+    /// The audit firms and their nodes. Empty on a firm's own page, which reaches no auditor.
     pub firms: Vec<FirmHealth>,
     /// The latest holder count, or null until the first has finished.
     pub holders: Option<HolderSnapshot>,

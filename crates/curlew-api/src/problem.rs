@@ -95,6 +95,26 @@ impl Problem {
     }
 }
 
+/// The outcome of one item of an array in a request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ItemOutcome<T> {
+    /// What a request with only this item returns.
+    Result(T),
+    /// Its error, which affects no other item.
+    Problem(Problem),
+}
+
+impl<T> ItemOutcome<T> {
+    /// Converts to the standard type.
+    pub fn into_result(self) -> Result<T, Problem> {
+        match self {
+            Self::Result(value) => Ok(value),
+            Self::Problem(problem) => Err(problem),
+        }
+    }
+}
+
 impl fmt::Display for Problem {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{} (HTTP {}", self.detail, self.status)?;

@@ -1,10 +1,11 @@
 //! Verdicts and their listing in ledger order.
 
-use curlew_rules::Outcome;
+use curlew_rules::{Currency, MemberId, Outcome, SettlementDate};
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::LatestReaudits;
+use crate::{LatestReaudits, ListingFilter};
 
 /// The result of one rule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -96,6 +97,19 @@ pub struct Transaction {
     /// The latest re-audit verdicts, which can differ from `verdicts`. Absent if there is none.
     #[serde(default, skip_serializing_if = "LatestReaudits::is_empty")]
     pub reaudits: LatestReaudits,
+    /// The settlement date. Absent in an overview, and for a payment of release 0.1.0 that is in no
+    /// segment yet.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = Date)]
+    pub settlement_date: Option<SettlementDate>,
+    /// The currency. Absent exactly if the date is.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, example = "EUR")]
+    pub currency: Option<Currency>,
+    /// When the ledger ordered the transaction, to within seconds. Absent for a payment of release 0.1.0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub time: Option<Timestamp>,
 }
 
 impl Transaction {
@@ -118,6 +132,21 @@ pub struct VerdictQuery {
     pub limit: Option<usize>,
     /// Lists only the transactions that this member sent.
     pub member: Option<String>,
+    /// Lists only the transactions of this settlement date.
+    #[param(value_type = Option<String>, format = Date)]
+    pub date: Option<SettlementDate>,
+    /// Omits the transactions that pass every rule, in the first audit and in the latest re-audits.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub failed: bool,
+    /// The highest position to list.
+    pub to: Option<u64>,
+}
+
+impl VerdictQuery {
+    /// Returns the filter, given the id of [`Self::member`].
+    pub fn to_filter(&self, member: Option<MemberId>) -> ListingFilter {
+        ListingFilter { member, date: self.date, omits_passes: self.failed, last_position: self.to }
+    }
 }
 
 /// Accepted transactions in ledger order.

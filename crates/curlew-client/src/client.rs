@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_api::{
-    Advice, AdviceReceipt, HolderCounts, HolderQuery, MemberList, Overview, OverviewQuery,
-    POLICY_VERSION_HEADER, PaymentLookup, PaymentQuery, PaymentRecord, PaymentState, PolicySummary,
-    ProblemKind, Status, TimeRange, TransactionHolders, VerdictPage, VerdictQuery, ViewerToken,
-    ViewerTokenQuery,
+    HolderCounts, HolderQuery, ItemOutcome, MemberList, Overview, OverviewQuery,
+    POLICY_VERSION_HEADER, PaymentLookup, PaymentQuery, PaymentState, PolicySummary, PolicyVersion,
+    Problem, ProblemKind, Status, TimeRange, TransactionHolders, VerdictPage, VerdictQuery,
+    ViewerToken, ViewerTokenQuery,
 };
 use curlew_rules::Policy;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::failover::Routing;
@@ -78,8 +79,16 @@ impl Client {
         }
     }
 
+    /// Looks up at most 4,096 of this member's `payment_ids`. An unknown one has [`ProblemKind::NotFound`].
+    pub async fn get_payments(
+        &self,
+        payment_ids: &[&str],
+    ) -> Result<Vec<Result<PaymentLookup, Problem>>, ClientError> {
+        self.fetch_items("/v1/payments/lookup", payment_ids).await
+    }
+
     /// Returns one page of the network's accepted transactions. The listing ends when `next`
-    /// equals `query.from`; with a member filter, an earlier page can be empty.
+    /// equals `query.from`; with a filter, an earlier page can be empty.
     pub async fn list_verdicts(&self, query: &VerdictQuery) -> Result<VerdictPage, ClientError> {
         self.fetch_json(&format_target("/v1/verdicts", query), None).await
     }
@@ -92,21 +101,14 @@ impl Client {
         self.fetch_json(&format!("/v1/certificates/{position}"), None).await
     }
 
-    /// Returns the advice for this member's accepted `payment`, to send to the receiving member.
-    pub async fn create_advice(&self, payment: &PaymentRecord) -> Result<Advice, ClientError> {
-        self.fetch_json("/v1/advice", Some(encode_json(payment))).await
-    }
-
-    /// Checks an `advice` that this member received. It succeeds once for each position, and
-    /// then fails with [`ProblemKind::AdviceReplayed`].
-    pub async fn verify_advice(&self, advice: &Advice) -> Result<AdviceReceipt, ClientError> {
-        let body = Some(encode_json(advice));
-        decode_json(&self.fetch_bytes(Routing::AtMostOnce, "/v1/advice/verify", body).await?)
-    }
-
     /// Returns a summary of the policy in force.
     pub async fn get_policy_summary(&self) -> Result<PolicySummary, ClientError> {
         self.fetch_json("/v1/policy", None).await
+    }
+
+    /// Returns every version of the policy, oldest first.
+    pub async fn list_policy_versions(&self) -> Result<Vec<PolicyVersion>, ClientError> {
+        self.fetch_json("/v1/policy/versions", None).await
     }
 
     /// Downloads the policy in force, and returns it with its version.
@@ -170,17 +172,17 @@ impl Client {
 
     /// Succeeds if the gateway process responds.
     pub async fn check_health(&self) -> Result<(), ClientError> {
-        self.fetch_bytes(Routing::Sticky, "/health", None).await.map(drop)
+        self.fetch_bytes("/health", None).await.map(drop)
     }
 
     /// Succeeds if the gateway takes submissions; the error gives the reason if it does not.
     pub async fn check_readiness(&self) -> Result<(), ClientError> {
-        self.fetch_bytes(Routing::Sticky, "/ready", None).await.map(drop)
+        self.fetch_bytes("/ready", None).await.map(drop)
     }
 
     /// Returns the gateway's metrics in the OpenMetrics text format.
     pub async fn get_metrics(&self) -> Result<String, ClientError> {
-        let body = self.fetch_bytes(Routing::Sticky, "/metrics", None).await?;
+        let body = self.fetch_bytes("/metrics", None).await?;
         String::from_utf8(body.into()).map_err(ClientError::from_response)
     }
 
@@ -189,17 +191,30 @@ impl Client {
         target: &str,
         body: Option<Bytes>,
     ) -> Result<T, ClientError> {
-        decode_json(&self.fetch_bytes(Routing::Sticky, target, body).await?)
+        decode_json(&self.fetch_bytes(target, body).await?)
     }
 
-    async fn fetch_bytes(
+    /// Posts `items` as an array, and returns the outcome of each.
+    pub(crate) async fn fetch_items<T: DeserializeOwned>(
         &self,
-        routing: Routing,
         target: &str,
-        body: Option<Bytes>,
-    ) -> Result<Bytes, ClientError> {
+        items: &[impl Serialize],
+    ) -> Result<Vec<Result<T, Problem>>, ClientError> {
+        let outcomes: Vec<ItemOutcome<T>> =
+            self.fetch_json(target, Some(encode_json(&items))).await?;
+        let (actual, expected) = (outcomes.len(), items.len());
+        if actual != expected {
+            return Err(ClientError::from_response(format!(
+                "{actual} outcomes, expected {expected}"
+            )));
+        }
+        Ok(outcomes.into_iter().map(ItemOutcome::into_result).collect())
+    }
+
+    async fn fetch_bytes(&self, target: &str, body: Option<Bytes>) -> Result<Bytes, ClientError> {
         apply_timeout(async {
-            read_body(self.transport.send_request(routing, target, "*/*", body).await?).await
+            read_body(self.transport.send_request(Routing::Sticky, target, "*/*", body).await?)
+                .await
         })
         .await
     }

@@ -14,15 +14,13 @@ use crate::transport::Transport;
 /// How often a failed gateway is probed while the client is in use.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Which gateway gets a request first, and when another gets it again.
+/// Which gateway gets a request first.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Routing {
     /// Each in turn, which spreads the load.
     RoundRobin,
     /// The same one until it fails, so that a later read shows no older state.
     Sticky,
-    /// Like [`Self::Sticky`], for a request that must not be executed twice.
-    AtMostOnce,
 }
 
 /// One gateway process. Every response carries its own as an extension.
@@ -76,7 +74,7 @@ impl Endpoints {
         let sticky_index = self.sticky_index.load(Ordering::Relaxed);
         let offset = match routing {
             Routing::RoundRobin => self.request_count.fetch_add(1, Ordering::Relaxed),
-            _ => indices.partition_point(|&index| index < sticky_index),
+            Routing::Sticky => indices.partition_point(|&index| index < sticky_index),
         } % indices.len().max(1);
         indices.rotate_left(offset);
         [indices, failed_indices].concat()
@@ -100,25 +98,22 @@ impl Transport {
             if routing != Routing::RoundRobin {
                 self.endpoints.sticky_index.store(index, Ordering::Relaxed);
             }
-            let failure = match self.send_to(endpoint, target, accept, body.clone()).await {
+            let error = match self.send_to(endpoint, target, accept, body.clone()).await {
                 Ok(mut response) => {
                     response.extensions_mut().insert(endpoint.clone());
                     return Ok(response);
                 }
-                Err(failure) => failure,
+                Err(error) => error,
             };
-            let status = failure.error.get_problem().map(|problem| problem.status);
+            let status = error.get_problem().map(|problem| problem.status);
             if status != Some(StatusCode::SERVICE_UNAVAILABLE.as_u16())
-                && !matches!(failure.error, ClientError::Connection(_))
+                && !matches!(error, ClientError::Connection(_))
             {
-                return Err(failure.error);
+                return Err(error);
             }
             endpoint.mark_failed();
-            if routing == Routing::AtMostOnce && failure.is_outcome_unknown {
-                return Err(failure.error);
-            }
             // A gateway's reason says more than a failed connection to another.
-            last_error = last_error.filter(|_| status.is_none()).or(Some(failure.error));
+            last_error = last_error.filter(|_| status.is_none()).or(Some(error));
         }
         Err(last_error.expect("a configuration has a URL"))
     }

@@ -16,6 +16,7 @@
 //! }
 //! ```
 
+mod advices;
 mod client;
 mod config;
 mod days;

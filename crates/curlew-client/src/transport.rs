@@ -48,19 +48,6 @@ pub(crate) struct Transport {
     pub overload_count: AtomicU64,
 }
 
-/// The failure of a request to one gateway.
-pub(crate) struct Failure {
-    pub error: ClientError,
-    /// Whether the gateway may have executed the request.
-    pub is_outcome_unknown: bool,
-}
-
-impl From<ClientError> for Failure {
-    fn from(error: ClientError) -> Self {
-        Self { error, is_outcome_unknown: false }
-    }
-}
-
 impl Transport {
     pub fn new(config: &ClientConfig) -> Result<Self, ClientError> {
         let is_https = |url: Uri| url.scheme() == Some(&Scheme::HTTPS) && url.query().is_none();
@@ -112,7 +99,7 @@ impl Transport {
         target: &str,
         accept: &'static str,
         body: Option<Bytes>,
-    ) -> Result<Response<Incoming>, Failure> {
+    ) -> Result<Response<Incoming>, ClientError> {
         let mut builder = Request::builder()
             .uri([&endpoint.base_url, target].concat())
             .header(AUTHORIZATION, self.authorization.clone())
@@ -129,12 +116,9 @@ impl Transport {
             Ok(response) => {
                 let is_overloaded = response.status() == StatusCode::TOO_MANY_REQUESTS;
                 self.overload_count.fetch_add(is_overloaded.into(), Ordering::Relaxed);
-                Err(read_rejection(response).await.into())
+                Err(read_rejection(response).await)
             }
-            Err(error) => Err(Failure {
-                is_outcome_unknown: !error.is_connect(),
-                error: ClientError::from_transport(&error),
-            }),
+            Err(error) => Err(ClientError::from_transport(&error)),
         }
     }
 }

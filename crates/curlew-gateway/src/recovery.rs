@@ -219,15 +219,7 @@ mod tests {
     fn page_ends_before_the_first_pending_verdict_that_may_have_been_served() {
         let transactions = [(1, true), (3, false), (4, true)].map(|(position, has_verdict)| {
             let outcome = has_verdict.then_some(Outcome::PASS);
-            ListedTransaction {
-                position,
-                member: MemberId(0),
-                policy_version: 1,
-                outcome,
-                is_written_off: false,
-                is_verdict_unknown: false,
-                reaudits: Default::default(),
-            }
+            ListedTransaction::new(position, MemberId(0), 1, outcome)
         });
         let create_page = |listed: &[_], next| Page {
             transactions: listed.to_vec(),

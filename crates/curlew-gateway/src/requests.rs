@@ -28,6 +28,8 @@ pub enum Request {
     AcceptAdvice {
         /// The transaction.
         position: u64,
+        /// Depends on the position and on the idempotency key of the request, if it has one.
+        key_tag: Option<Tag>,
     },
 }
 

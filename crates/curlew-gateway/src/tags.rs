@@ -5,11 +5,11 @@ use std::sync::Arc;
 use curlew_crypto::{Digest, Keystore, Secret};
 use curlew_indexer::SessionId;
 use curlew_indexer::index::PaymentRow;
-use curlew_messages::entry::Tag;
+use curlew_messages::entry::{Tag, hash_leaf};
 use curlew_messages::maintenance::day::Group;
 use curlew_messages::shards::Shard;
 use curlew_messages::{Network, codec};
-use curlew_proof::{CompiledPolicy, Opening, find_opening};
+use curlew_proof::{CompiledPolicy, Opening, commit, find_opening};
 use curlew_rules::Payment;
 
 use crate::MemberKeys;
@@ -92,9 +92,7 @@ impl TaggedPayment {
         row: &PaymentRow,
         commitment: Digest,
     ) -> Option<Opening> {
-        let session_key = self.find_content_key(keys, row.content_tag)?;
-        let attempt = Self { content_tag: row.content_tag, ..self.clone() };
-        let seed = attempt.derive_seed(session_key, row.session, row.sequence);
+        let seed = self.find_seed(keys, row)?;
         let openings = keys.iter().filter_map(|key| {
             let group_key = derive_group_key(network, &**key, self.get_group());
             find_opening(policy, &self.payment, &seed, &group_key, &commitment).ok()
@@ -102,6 +100,30 @@ impl TaggedPayment {
         openings.max_by_key(|opening| {
             opening.compute_commitment(policy, &self.payment).is_ok_and(|it| it.1 == commitment)
         })
+    }
+
+    /// Like [`Self::create_opening`], given the attempt's `leaf`. It finds no opening of version 1.
+    pub fn open_leaf(
+        &self,
+        network: &Network,
+        keys: &MemberKeys,
+        policy: &CompiledPolicy,
+        row: &PaymentRow,
+        leaf: Digest,
+    ) -> Option<Opening> {
+        let seed = self.find_seed(keys, row)?;
+        keys.iter().find_map(|key| {
+            let group_key = derive_group_key(network, &**key, self.get_group());
+            let committed = commit(policy, &self.payment, &seed, &group_key).ok()?;
+            (hash_leaf(committed.terms(), committed.commitment()) == leaf)
+                .then(|| committed.create_opening())
+        })
+    }
+
+    fn find_seed(&self, keys: &MemberKeys, row: &PaymentRow) -> Option<Secret> {
+        let session_key = self.find_content_key(keys, row.content_tag)?;
+        let attempt = Self { content_tag: row.content_tag, ..self.clone() };
+        Some(attempt.derive_seed(session_key, row.session, row.sequence))
     }
 
     /// The shard whose owner admits the payment.

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use curlew_api::{
-    DayReport, ExposurePage, Overview, Page, PaymentState, ReauditCertificateQuery, ReauditPage,
-    ReauditRule, ReauditSummary, Status, TimeRange, TransactionHolders,
+    DayReport, ExposurePage, LatestReaudits, ListingFilter, Overview, Page, PaymentState,
+    PolicyVersion, ReauditCertificateQuery, ReauditPage, ReauditRule, ReauditSummary, Status,
+    TimeRange, TransactionHolders,
 };
 use curlew_rules::{
     Account, BalanceStatement, MemberId, MemberTotals, Outcome, Payment, PaymentError, Policy,
@@ -28,13 +29,15 @@ pub struct AdviceProof {
     pub position: u64,
     /// The opening of its commitment.
     pub opening: Vec<u8>,
-    /// Its certificate; `None` in an advice of version 1.
+    /// Its certificate; only an advice of version 2 has one.
     pub certificate: Option<serde_json::Value>,
+    /// Its leaf and the Merkle proof of that leaf; empty unless the advice is compact.
+    pub inclusion: Vec<u8>,
 }
 
 /// The result of a valid advice.
 pub struct VerifiedAdvice {
-    /// Whether this is the first valid presentation of the position.
+    /// Whether this is the first valid presentation of the position, or a retry of that one.
     pub is_new: bool,
     /// The policy that the transaction was audited under.
     pub policy_version: u64,
@@ -118,6 +121,9 @@ pub enum BackendError {
     Internal(String),
 }
 
+/// The result of each item of a request in order, or the error of the whole request.
+pub type ItemResults<T> = Result<Vec<Result<T, BackendError>>, BackendError>;
+
 /// The operations behind the gateway API. Implementations can use `async fn`. A future is dropped
 /// when its client disconnects or its request times out.
 pub trait GatewayBackend: Send + Sync + 'static {
@@ -155,19 +161,27 @@ pub trait GatewayBackend: Send + Sync + 'static {
         statements: Vec<BalanceStatement>,
     ) -> impl Future<Output = Result<(Vec<u16>, Submission), BackendError>> + Send;
 
-    /// Returns the state of this member's payment `payment_id`, or `None` if it is unknown.
-    fn get_payment(
+    /// Returns the state and the latest re-audit verdicts of each of this member's `payment_ids`.
+    ///
+    /// An item fails with `NotFound`.
+    fn get_payments(
         &self,
-        payment_id: String,
-    ) -> impl Future<Output = Result<Option<PaymentState>, BackendError>> + Send;
+        payment_ids: &[String],
+    ) -> impl Future<Output = ItemResults<(PaymentState, LatestReaudits)>> + Send;
 
-    /// Lists up to `limit` (1 to 10,000) accepted transactions from position `from`, and stops
-    /// before the first position whose acceptance is undecided.
+    /// Lists up to `limit` (1 to 10,000) accepted transactions that `filter` selects from position
+    /// `from`, and stops before the first position whose acceptance is undecided.
     fn list_transactions(
         &self,
         from: u64,
         limit: usize,
+        filter: ListingFilter,
     ) -> impl Future<Output = Result<Page, BackendError>> + Send;
+
+    /// Returns every version of the policy, oldest first.
+    fn list_policy_versions(
+        &self,
+    ) -> impl Future<Output = Result<Vec<PolicyVersion>, BackendError>> + Send;
 
     /// Returns the verdict certificate of the transaction at `position`.
     ///
@@ -228,24 +242,25 @@ pub trait GatewayBackend: Send + Sync + 'static {
         query: ReauditCertificateQuery,
     ) -> impl Future<Output = Result<Option<serde_json::Value>, BackendError>> + Send;
 
-    /// Returns what the advice of an accepted payment adds to it.
+    /// Returns what the advice of each accepted payment adds to it.
     ///
-    /// Fails with `NotFound`, `NotAccepted`, `VerdictPending`, `WrittenOff`, `Conflict` or `Unavailable`.
-    fn create_advice(
+    /// An item fails with `NotFound`, `NotAccepted`, `VerdictPending`, `WrittenOff`, `Conflict` or `Unavailable`.
+    fn create_advices(
         &self,
-        payment: NewPayment,
-    ) -> impl Future<Output = Result<AdviceProof, BackendError>> + Send;
+        payments: Vec<NewPayment>,
+        is_compact: bool,
+    ) -> impl Future<Output = ItemResults<AdviceProof>> + Send;
 
-    /// Checks that `payment`, whose counterparty is this member, is the transaction that `proof`
-    /// names, and that its verdicts are right. No other party learns the position.
+    /// Checks that each payment, whose counterparty is this member, is the transaction that its proof
+    /// names, and that its verdicts are right. No other party learns a position.
     ///
-    /// Fails with `Mismatch`, `VerdictMismatch`, `NotAccepted`, `VerdictPending`, `WrittenOff` or
-    /// `Unavailable`.
-    fn verify_advice(
+    /// An item fails with `Mismatch`, `VerdictMismatch`, `NotAccepted`, `VerdictPending`, `WrittenOff`,
+    /// `AdviceLogIncomplete`, `Overloaded` or `Unavailable`.
+    fn verify_advices(
         &self,
-        payment: Payment,
-        proof: AdviceProof,
-    ) -> impl Future<Output = Result<VerifiedAdvice, BackendError>> + Send;
+        advices: Vec<(Payment, AdviceProof)>,
+        idempotency_key: Option<String>,
+    ) -> impl Future<Output = ItemResults<VerifiedAdvice>> + Send;
 
     /// Returns the gateway's view of the network.
     fn get_status(&self) -> impl Future<Output = Result<Status, BackendError>> + Send;

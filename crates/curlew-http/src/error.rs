@@ -8,7 +8,7 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use curlew_api::{Problem, ProblemKind};
+use curlew_api::{ItemOutcome, Problem, ProblemKind};
 use curlew_rules::PaymentError;
 
 use crate::BackendError;
@@ -60,6 +60,17 @@ impl ApiError {
     pub fn from_payment_error(index: usize, error: PaymentError) -> Self {
         BackendError::Invalid { index, error }.into()
     }
+}
+
+/// Converts the result of each item of a request to its document.
+pub(crate) fn describe_outcomes<T>(
+    results: impl IntoIterator<Item = Result<T, ApiError>>,
+) -> Vec<ItemOutcome<T>> {
+    let describe = |(index, result)| match result {
+        Ok(value) => ItemOutcome::Result(value),
+        Err(ApiError(problem)) => ItemOutcome::Problem(problem.with_index(index)),
+    };
+    results.into_iter().enumerate().map(describe).collect()
 }
 
 impl From<Problem> for ApiError {

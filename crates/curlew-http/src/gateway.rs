@@ -16,12 +16,9 @@ use crate::error::ApiError;
 use crate::quota::{Quota, attach_permit};
 use crate::viewer_token::{ViewerKey, get_unix_seconds};
 use crate::{
-    ApiConfig, BackendError, GatewayBackend, HttpMetrics, Limits, Server, ServerError, monitoring,
-    openapi, routes, tls, web_page,
+    ApiConfig, BackendError, GatewayBackend, HttpMetrics, Server, ServerError, monitoring, openapi,
+    routes, tls, web_page,
 };
-
-/// The most connections to the loopback address of the web page.
-const WEB_CONNECTION_COUNT: usize = 64;
 
 /// Starts the gateway API and its web page, and returns once they listen.
 ///
@@ -56,19 +53,8 @@ pub async fn serve<B: GatewayBackend>(
     };
     let mut companion = None;
     if let Some(address) = web_listen_address {
-        if !address.ip().is_loopback() {
-            return Err(ServerError::WebAddress(address));
-        }
-        let router = web_page::add_fallbacks(build_page_router(TokenKind::Viewer));
-        let limits = Limits { connection_count: WEB_CONNECTION_COUNT, ..limits };
-        let endpoint = Endpoint {
-            router,
-            tls: None,
-            limits,
-            metrics: HttpMetrics::default(),
-            drain_signal: Arc::default(),
-        };
-        let server = endpoint.start_server(address)?;
+        let server =
+            web_page::serve_on_loopback(address, build_page_router(TokenKind::Viewer), limits)?;
         gateway.web_address.get_or_init(|| server.get_local_address());
         companion = Some(Box::new(server));
     }

@@ -9,6 +9,7 @@ mod config;
 mod connection;
 mod credentials;
 mod error;
+mod firm_page;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod gateway;
@@ -25,13 +26,14 @@ mod web_page;
 mod wire;
 
 pub use backend::{
-    AdviceProof, BackendError, GatewayBackend, NewPayment, Submission, VerifiedAdvice,
+    AdviceProof, BackendError, GatewayBackend, ItemResults, NewPayment, Submission, VerifiedAdvice,
 };
 pub use config::{ApiConfig, Limits};
 pub use connection::Server;
 pub use credentials::{generate_token, hash_token};
 pub use curlew_api::{ListedTransaction, Page, PaymentState, Status};
 pub use error::ServerError;
+pub use firm_page::{PageBackend, serve_firm_page};
 pub use gateway::serve;
 pub use metrics::HttpMetrics;
 pub use monitoring::serve_monitoring;

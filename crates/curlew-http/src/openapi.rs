@@ -2,7 +2,8 @@
 
 use axum::Json;
 use curlew_api::{
-    PaymentRecord, PaymentResult, Problem, StatementCheck, StatementRecord, StatementResult,
+    Advice, AdviceReceipt, ItemOutcome, PaymentLookup, PaymentRecord, PaymentResult, Problem,
+    StatementCheck, StatementRecord, StatementResult,
 };
 use utoipa::openapi::path::Operation;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -23,6 +24,7 @@ use crate::routes::{
     paths(
         payments::submit_payments,
         payments::get_payment,
+        payments::look_up_payments,
         verdicts::list_verdicts,
         verdicts::stream_verdicts,
         verdicts::get_certificate,
@@ -35,10 +37,11 @@ use crate::routes::{
         reaudits::list_reaudits,
         reaudits::list_reaudit_verdicts,
         reaudits::get_reaudit_certificate,
-        advice::create_advice,
-        advice::verify_advice,
+        advice::create_advices,
+        advice::verify_advices,
         network::get_policy_summary,
         network::get_encoded_policy,
+        network::list_policy_versions,
         network::list_members,
         network::get_genesis,
         network::get_status,
@@ -98,6 +101,35 @@ pub(crate) enum StatementResults {
 pub(crate) enum StatementChecks {
     One(StatementCheck),
     Many(Vec<StatementCheck>),
+}
+
+/// The outcomes in the order of the request.
+#[derive(serde::Serialize, ToSchema)]
+pub(crate) struct PaymentLookups(Vec<ItemOutcome<PaymentLookup>>);
+
+/// One advice, or an array of up to 4,096.
+#[derive(serde::Serialize, ToSchema)]
+#[serde(untagged)]
+#[expect(dead_code, reason = "only the schema is used")]
+pub(crate) enum Advices {
+    One(Box<Advice>),
+    Many(Vec<Advice>),
+}
+
+/// One advice for one payment, or the outcomes in the order of the request.
+#[derive(serde::Serialize, ToSchema)]
+#[serde(untagged)]
+pub(crate) enum CreatedAdvices {
+    One(Box<Advice>),
+    Many(Vec<ItemOutcome<Advice>>),
+}
+
+/// One receipt for one advice, or the outcomes in the order of the request.
+#[derive(serde::Serialize, ToSchema)]
+#[serde(untagged)]
+pub(crate) enum AdviceReceipts {
+    One(AdviceReceipt),
+    Many(Vec<ItemOutcome<AdviceReceipt>>),
 }
 
 /// Get this description

@@ -30,7 +30,7 @@ use crate::gateway::Gateway;
 type GatewayState<B> = State<Arc<Gateway<B>>>;
 
 /// A query whose rejection the handler converts to a problem document.
-type QueryResult<T> = Result<Query<T>, QueryRejection>;
+pub(crate) type QueryResult<T> = Result<Query<T>, QueryRejection>;
 
 /// The endpoints that the web page reads, which a viewer token opens too.
 pub(crate) fn build_viewer_router<B: GatewayBackend>() -> Router<Arc<Gateway<B>>> {
@@ -39,27 +39,29 @@ pub(crate) fn build_viewer_router<B: GatewayBackend>() -> Router<Arc<Gateway<B>>
         .route("/v1/payments", get(payments::get_payment))
         .route("/v1/verdicts", get(verdicts::list_verdicts))
         .route("/v1/certificates/{position}", get(verdicts::get_certificate))
+        .route("/v1/days/{date}", get(days::get_day_report))
 }
 
 /// The endpoints that need an API token.
 pub(crate) fn build_router<B: GatewayBackend>() -> Router<Arc<Gateway<B>>> {
     Router::new()
         .route("/v1/payments", post(payments::submit_payments))
+        .route("/v1/payments/lookup", post(payments::look_up_payments))
         .route("/v1/verdicts/stream", get(verdicts::stream_verdicts))
         .route("/v1/viewer-tokens", post(overview::create_viewer_token))
         .route("/v1/statements", post(statements::submit_statements))
         .route("/v1/statements/check", post(totals::check_statements))
         .route("/v1/days/{date}/totals", get(totals::get_day_totals))
-        .route("/v1/days/{date}", get(days::get_day_report))
         .route("/v1/days/{date}/exposure", get(days::list_exposure_verdicts))
         .route("/v1/days/{date}/certificate", get(days::get_daily_certificate))
         .route("/v1/reaudits", get(reaudits::list_reaudits))
         .route("/v1/reaudits/verdicts", get(reaudits::list_reaudit_verdicts))
         .route("/v1/reaudits/certificate", get(reaudits::get_reaudit_certificate))
-        .route("/v1/advice", post(advice::create_advice))
-        .route("/v1/advice/verify", post(advice::verify_advice))
+        .route("/v1/advice", post(advice::create_advices))
+        .route("/v1/advice/verify", post(advice::verify_advices))
         .route("/v1/policy", get(network::get_policy_summary))
         .route("/v1/policy/encoded", get(network::get_encoded_policy))
+        .route("/v1/policy/versions", get(network::list_policy_versions))
         .route("/v1/members", get(network::list_members))
         .route("/v1/genesis", get(network::get_genesis))
         .route("/v1/status", get(network::get_status))

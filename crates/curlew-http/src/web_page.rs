@@ -1,5 +1,8 @@
 //! The static files of the web page. They hold no data, so they need no token.
 
+use std::net::SocketAddr;
+use std::sync::Arc;
+
 use axum::Router;
 use axum::http::header::{
     ACCEPT, CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, REFERRER_POLICY,
@@ -9,7 +12,11 @@ use axum::http::{HeaderMap, HeaderName, Method, Uri};
 use axum::response::Redirect;
 use axum::routing::get;
 
-use crate::routes;
+use crate::connection::Endpoint;
+use crate::{HttpMetrics, Limits, Server, ServerError, routes};
+
+/// The most connections to the loopback address of the web page.
+const LOOPBACK_CONNECTION_COUNT: usize = 64;
 
 /// Only the page's own files load, and no string can become markup or script.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
@@ -41,8 +48,8 @@ const ASSETS: &[(&str, &str, &str)] = embed_assets! {
     "text/css": ["panels.css", "style.css"],
     "image/svg+xml": ["icon.svg"],
     "text/javascript": [
-        "api.js", "chart.js", "custody.js", "dom.js", "format.js", "health.js", "lookup.js",
-        "main.js", "token.js", "transactions.js", "verdicts.js", "violations.js"
+        "api.js", "chart.js", "custody.js", "day.js", "dom.js", "format.js", "health.js",
+        "lookup.js", "main.js", "token.js", "transactions.js", "verdicts.js", "violations.js"
     ],
 };
 
@@ -65,4 +72,19 @@ pub(crate) fn build_router() -> Router {
     ASSETS.iter().fold(Router::new(), |router, &(path, media_type, content)| {
         router.route(path, get(async move || (HEADERS, [(CONTENT_TYPE, media_type)], content)))
     })
+}
+
+/// Serves `router` over plain HTTP on `address`, which must be a loopback address.
+pub(crate) fn serve_on_loopback(
+    address: SocketAddr,
+    router: Router,
+    limits: Limits,
+) -> Result<Server, ServerError> {
+    if !address.ip().is_loopback() {
+        return Err(ServerError::WebAddress(address));
+    }
+    let (router, metrics) = (add_fallbacks(router), HttpMetrics::default());
+    let limits = Limits { connection_count: LOOPBACK_CONNECTION_COUNT, ..limits };
+    Endpoint { router, tls: None, limits, metrics, drain_signal: Arc::default() }
+        .start_server(address)
 }

@@ -20,7 +20,14 @@ pub fn read_report(
     member: Option<MemberId>,
 ) -> io::Result<DayReport> {
     let (status, verdicts) = index.get_day(date)?;
-    let verdicts = describe_verdicts(network, member, verdicts.into_values()).collect();
+    let missing = index.get_missing_statements(date)?;
+    let describe_account = |(account, indexed)| {
+        let mut row = describe_verdicts(network, member, [indexed]).next()?;
+        let is_missing = row.daily_conservation == Verdict::Fail && missing.contains(&account);
+        row.daily_conservation_marks.extend(is_missing.then_some(DailyMark::MissingStatement));
+        Some(row)
+    };
+    let verdicts = verdicts.into_iter().filter_map(describe_account).collect();
     let filing = index.get_calendar()?.get_filing(date).cloned();
     let statement_currencies = filing.map(|filing| filing.currencies);
     Ok(DayReport { settlement_date: date, status, statement_currencies, verdicts })

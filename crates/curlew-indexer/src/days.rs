@@ -3,7 +3,7 @@
 //! It also keeps the two certified events of every checkpoint, so a gateway serves daily
 //! certificates without a ledger node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use curlew_api::DayStatus;
@@ -25,6 +25,7 @@ enum Key {
     /// The event with a checkpoint's verdicts, by checkpoint.
     Completion(u64),
     Latest(SettlementDate),
+    MissingStatements(SettlementDate),
     /// By date and checkpoint. It sorts last, so a scan meets no row of another type.
     Intraday(SettlementDate, u64),
 }
@@ -36,6 +37,7 @@ impl Key {
             Self::Selection(height) => (1, 0, height),
             Self::Completion(checkpoint) => (2, 0, checkpoint),
             Self::Latest(date) => (3, date.0, 0),
+            Self::MissingStatements(date) => (3, date.0, 1),
             Self::Intraday(date, checkpoint) => (4, date.0, checkpoint),
         };
         [&[prefix][..], &date.to_be_bytes(), &number.to_be_bytes()].concat()
@@ -76,6 +78,14 @@ impl Stored<'_> for VerdictSet {
     const FORMAT_VERSION: u8 = 1;
 }
 
+/// The accounts that had no complete statement when their date began to close.
+#[derive(Default, Serialize, Deserialize)]
+struct MissingStatements(BTreeSet<Account>);
+
+impl Stored<'_> for MissingStatements {
+    const FORMAT_VERSION: u8 = 2;
+}
+
 /// Returns the rows that `event`, at `event_index` of `block`, changes.
 pub(crate) fn apply_event(
     index: &Index,
@@ -94,6 +104,14 @@ pub(crate) fn apply_event(
                 Key::Selection(block.result.header.height)
                     .build_row(&block.prove_event(event_index)),
             ]
+        }
+        MaintenanceEvent::Checkpoint(_, event) => {
+            let groups = event.list_missing_statements();
+            let missing =
+                MissingStatements(groups.iter().map(|it| (it.member, it.currency)).collect());
+            Vec::from_iter(
+                groups.first().map(|it| Key::MissingStatements(it.date).build_row(&missing)),
+            )
         }
         MaintenanceEvent::Checkpointed(completion) => {
             let mut rows = build_verdict_rows(index, &completion.report)?;
@@ -177,6 +195,16 @@ impl Index {
             return Ok(None);
         };
         Ok(self.get_day_row(Key::Selection(draw_height))?.map(|selection| [selection, completion]))
+    }
+
+    pub(crate) fn get_missing_statements(
+        &self,
+        date: SettlementDate,
+    ) -> io::Result<BTreeSet<Account>> {
+        Ok(self
+            .get_day_row::<MissingStatements>(Key::MissingStatements(date))?
+            .unwrap_or_default()
+            .0)
     }
 
     /// Returns the phases of all dates.

@@ -158,8 +158,14 @@ impl Import {
             rows.extend(build_own_rows(member, id, first_position, &batch.transactions));
             // The log has no draw. A query that needs one reads the batch from its segment.
             let (suspended, beacon) = (Vec::new(), Digest([0; _]));
-            let block =
-                OrderingBlock { height: 0, policy_version, roster_version: 0, suspended, beacon };
+            let block = OrderingBlock {
+                height: 0,
+                policy_version,
+                roster_version: 0,
+                suspended,
+                beacon,
+                time: None,
+            };
             let (is_closed, result) = (batch.result.is_some(), batch.result.unwrap_or_default());
             let settled = SettledBatch { first_position, size, member, block, lane: 0, result };
             rows.push(BatchRecord { session, is_orphaned, is_closed, ..settled.into() }.to_row());

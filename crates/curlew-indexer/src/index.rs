@@ -9,14 +9,15 @@ use std::sync::Arc;
 
 use curlew_api::{PaymentState, RefusalReason};
 use curlew_crypto::Digest;
-use curlew_messages::block::{Batch, PolicyId};
+use curlew_messages::block::{Batch, BatchTerms, PolicyId};
 use curlew_messages::codec::Stored;
 use curlew_messages::entry::{SessionOpening, Tag};
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::day::WallTime;
 use curlew_messages::shards::SessionTable;
 use curlew_messages::{IndexSet, Outcomes};
 use curlew_rules::{BarReason, Currency, MemberId, PublicTerms, SettlementDate, TransactionKind};
-use curlew_segments::parse_value;
+use curlew_segments::{History, parse_value};
 use serde::{Deserialize, Serialize};
 
 use crate::SessionId;
@@ -25,7 +26,8 @@ use crate::summary::Summary;
 /// A key space of the index. Segments name a table by the index of its variant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Table {
-    /// The cursor, under [`CURSOR_KEY`], and the first retained position.
+    /// The cursor, under [`CURSOR_KEY`], the first retained position, the positions of each date
+    /// and the adoption of each policy.
     Progress,
     /// Batch records by their last position, big-endian.
     Batches,
@@ -75,6 +77,11 @@ pub trait KeyValueStore: Send + Sync {
     /// Inserts `rows` atomically, without I/O. A crash or corruption may lose the latest calls, but
     /// none before one that it keeps, and a read never misses a row of a call that is kept.
     fn write(&self, rows: Vec<Row>) -> io::Result<()>;
+
+    /// Returns the latest segment's history, if this store may read from segments.
+    fn get_history(&self) -> io::Result<Option<History>> {
+        Ok(None)
+    }
 
     /// Whether so many rows wait for the disk that further writes must be deferred.
     fn is_buffer_full(&self) -> bool {
@@ -231,6 +238,12 @@ pub struct BatchRecord {
     pub verdicts: Outcomes,
     /// The accepted transactions that were written off without a verdict.
     pub written_off: IndexSet,
+    /// When the batch was ordered.
+    pub time: Option<WallTime>,
+    /// The dates and currencies. A record from a segment or of release 0.1.0 has none.
+    pub terms: BatchTerms,
+    /// The root of the commitments, unless the record is from a segment.
+    pub commitment_root: Option<Digest>,
 }
 
 impl Stored<'_> for BatchRecord {

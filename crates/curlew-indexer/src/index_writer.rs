@@ -6,11 +6,11 @@ use std::io;
 use std::ops::Range;
 
 use curlew_api::PaymentState;
-use curlew_messages::block::{Batch, CertifiedBlock, Event};
+use curlew_messages::block::{Batch, BatchTerms, CertifiedBlock, Event};
 use curlew_messages::codec::Stored;
 use curlew_messages::entry::TransactionRecord;
 use curlew_messages::maintenance::MaintenanceEvent;
-use curlew_messages::maintenance::day::Calendar;
+use curlew_messages::maintenance::day::{Calendar, WallTime};
 use curlew_messages::maintenance::reaudit::Recording;
 use curlew_messages::segment::SegmentEvent;
 use curlew_messages::shards::{ReplicaId, ShardClaim};
@@ -18,11 +18,12 @@ use curlew_messages::{IndexSet, Outcomes};
 use curlew_rules::{BarReason, MemberId};
 use curlew_segments::TaggedTransaction;
 
+use crate::date_ranges::DateRanges;
 use crate::groups::GroupRow;
 use crate::index::{
     BatchRecord, Cursor, Index, PaymentRow, RevisionRow, Row, SessionRow, Table, UnindexedBatch,
 };
-use crate::{SessionId, days, holders, reaudits};
+use crate::{SessionId, days, holders, policy_versions, reaudits};
 
 /// The transactions of one batch whose state an event or a vote changed.
 pub struct Change<'a> {
@@ -40,13 +41,24 @@ pub struct IndexWriter {
     cache: BTreeMap<u64, BatchRecord>,
     changed_batches: BTreeSet<u64>,
     unwritten_rows: Vec<Row>,
+    /// The time of the current block, and the terms of its remaining batches.
+    annotation: (Option<WallTime>, std::vec::IntoIter<BatchTerms>),
+    date_ranges: DateRanges,
 }
 
 impl IndexWriter {
     /// Resumes at the stored position of `index`.
     pub fn open(index: Index) -> io::Result<Self> {
-        let (cache, changed_batches, unwritten_rows) = Default::default();
-        Ok(Self { cursor: index.get_cursor()?, index, cache, changed_batches, unwritten_rows })
+        let (cache, changed_batches, unwritten_rows, annotation, date_ranges) = Default::default();
+        Ok(Self {
+            cursor: index.get_cursor()?,
+            index,
+            cache,
+            changed_batches,
+            unwritten_rows,
+            annotation,
+            date_ranges,
+        })
     }
 
     /// The index, without the changes that are not written.
@@ -128,8 +140,19 @@ impl IndexWriter {
         let header = &block.result.header;
         let batch = match *event {
             Event::Ordered(ref batch) => {
-                self.cache.insert(batch.first_position, create_record(block, batch));
+                let terms = self.annotation.1.next().unwrap_or_default();
+                self.date_ranges.add_batch(&self.index, batch, &terms, &mut self.unwritten_rows)?;
+                let record = create_record(block, batch, self.annotation.0, terms);
+                self.cache.insert(batch.first_position, record);
                 batch.first_position
+            }
+            Event::Annotated(ref annotation) => {
+                self.annotation = (annotation.time, annotation.batches.clone().into_iter());
+                return Ok(None);
+            }
+            Event::PolicyAdopted(ref adoption) => {
+                self.unwritten_rows.push(policy_versions::build_row(adoption));
+                return Ok(None);
             }
             Event::Closed { batch, .. } => {
                 self.cursor.unclosed_batches.remove(&batch);
@@ -317,7 +340,12 @@ pub(crate) fn build_own_rows(
     rows.chain(GroupRow::build_rows(member, session, transactions))
 }
 
-fn create_record(block: &CertifiedBlock, batch: &Batch) -> BatchRecord {
+fn create_record(
+    block: &CertifiedBlock,
+    batch: &Batch,
+    time: Option<WallTime>,
+    terms: BatchTerms,
+) -> BatchRecord {
     let header = &block.result.header;
     BatchRecord {
         first_position: batch.first_position,
@@ -341,6 +369,9 @@ fn create_record(block: &CertifiedBlock, batch: &Batch) -> BatchRecord {
         missing: Vec::new(),
         verdicts: Outcomes::default(),
         written_off: IndexSet::default(),
+        time,
+        terms,
+        commitment_root: Some(batch.commitment_root),
     }
 }
 

@@ -117,6 +117,11 @@ impl KeyValueStore for LayeredStore {
         }))
     }
 
+    fn get_history(&self) -> io::Result<Option<History>> {
+        let latest = self.local.get_coverage()?.latest.map(|segment| segment.header);
+        Ok(self.base.or(latest).map(|header| History { header, source: self.source.clone() }))
+    }
+
     fn write(&self, rows: Vec<Row>) -> io::Result<()> {
         self.local.write(rows)
     }

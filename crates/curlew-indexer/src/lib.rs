@@ -4,6 +4,7 @@
 
 pub mod activity;
 mod coverage;
+mod date_ranges;
 pub mod day_reports;
 mod days;
 mod groups;
@@ -17,6 +18,8 @@ pub mod job_summaries;
 mod layered_store;
 pub mod listing;
 pub mod memory_store;
+pub mod overview;
+pub mod policy_versions;
 mod reaudits;
 pub mod replay;
 mod session;

@@ -113,6 +113,11 @@ impl Replay {
         self.index_writer.cursor.height
     }
 
+    /// The totals up to that block.
+    pub fn summary(&self) -> &Summary {
+        &self.index_writer.cursor.summary
+    }
+
     /// The version of that block's policy, or 0.
     pub fn policy_version(&self) -> u64 {
         self.index_writer.cursor.policy_version

@@ -28,6 +28,7 @@ impl BatchRecord {
                 roster_version,
                 suspended: self.suspended.clone(),
                 beacon,
+                time: self.time,
             },
             lane: self.lane,
             result: BatchResult {
@@ -67,6 +68,9 @@ impl From<SettledBatch> for BatchRecord {
             missing: result.missing,
             verdicts: result.verdicts,
             written_off: result.written_off,
+            time: block.time,
+            terms: Default::default(),
+            commitment_root: None,
         }
     }
 }

@@ -74,6 +74,9 @@ pub(crate) struct Governance {
     change_times_ms: VecDeque<u64>,
     /// Whether the last block added or removed a member.
     pub(crate) has_outdated_members: bool,
+    /// The versions that the block in execution has put in force, with their approvers.
+    #[serde(skip)]
+    pub(crate) adoptions: Vec<(PolicyId, Vec<FirmId>)>,
 }
 
 impl Governance {
@@ -95,6 +98,7 @@ impl Governance {
             .expect("the roster has every member that a limit row names");
         let id = PolicyId { version: id.version + 1, digest: policy.digest() };
         self.in_force = Some((id, policy.encode().into()));
+        self.adoptions.push((id, Vec::new()));
         // No limit between two earlier members changes, so this reveals nothing about a total.
         self.daily_limits = Some(policy.compute_daily_limits_digest());
         self.approvals.carry_over(&PolicyDifference::default(), now.confirmed_ms);
@@ -145,10 +149,13 @@ impl Governance {
         for (&firm, proposal) in self.proposals.iter().filter(|(_, it)| it.policy == policy) {
             self.approvals.add_approval(firm, proposal.revision, &difference);
         }
-        let has_quorum = (self.list_pending(network, now).iter()).any(|(approved, firms)| {
+        let quorum = self.list_pending(network, now).into_iter().find(|(approved, firms)| {
             *approved == difference && firms.len() >= network.firm_quorum()
         });
-        if has_quorum && self.admit_daily_limits(now, daily_limits) {
+        if let Some((_, approvers)) = quorum
+            && self.admit_daily_limits(now, daily_limits)
+        {
+            self.adoptions.push((policy, approvers));
             self.in_force = Some((policy, content));
             self.proposals.clear();
             self.approvals.carry_over(&difference, now.confirmed_ms);

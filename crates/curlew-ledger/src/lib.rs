@@ -36,7 +36,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_crypto::Digest;
-use curlew_messages::block::{BlockResult, Event, Header, PolicyId};
+use curlew_messages::block::{BlockResult, Event, Header, PolicyAdoption, PolicyId};
 use curlew_messages::codec::{DecodeError, Stored};
 use curlew_messages::entry::{Entry, EntryBody, TransactionRecord};
 use curlew_messages::maintenance::Status;
@@ -208,6 +208,10 @@ impl Ledger {
                 Some(EntryBody::SegmentReport(report)) => self.state.segments.apply_report(*report),
                 Some(EntryBody::CutOffV1(..)) | None => {}
             }
+        }
+        for (policy, approvers) in self.state.governance.adoptions.drain(..) {
+            let time = self.state.maintenance.estimate_time(&self.network, self.state.now.time_ms);
+            events.push(Event::PolicyAdopted(Box::new(PolicyAdoption { policy, time, approvers })));
         }
         self.state.suspensions.advance(&self.network, liveness_reports, self.state.now);
         self.advance_batches(reported.batches, &mut events);

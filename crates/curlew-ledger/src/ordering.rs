@@ -1,7 +1,7 @@
 //! Joins submissions into batches, and gives their transactions positions.
 
 use curlew_messages::MAX_BATCH_SIZE;
-use curlew_messages::block::{Batch, BatchPart, Event, PolicyId};
+use curlew_messages::block::{Annotation, Batch, BatchPart, BatchTerms, Event, PolicyId};
 use curlew_messages::entry::{Submission, TransactionRecord};
 use curlew_rules::MemberId;
 
@@ -57,6 +57,14 @@ impl Ledger {
             (TransactionRecord::build_tree(records).root(), TransactionRecord::hash_tags(records))
         });
         let has_new_batch = !joined.is_empty();
+        if has_new_batch {
+            let encode_terms =
+                |batch: &JoinedBatch| BatchTerms::new(batch.records.iter().map(|it| it.terms));
+            events.push(Event::Annotated(Annotation {
+                time: self.state.maintenance.estimate_time(&self.network, now_ms),
+                batches: joined.iter().map(encode_terms).collect(),
+            }));
+        }
         for (batch, (commitment_root, tags_digest)) in joined.into_iter().zip(digests) {
             let JoinedBatch { member, session, parts, records } = batch;
             let State { next_position, batches, unclosed, maintenance, members, now, .. } =

@@ -3,6 +3,7 @@
 //! A result holds a bounded number of bytes for each batch that changed, whatever the number of
 //! transactions, acknowledgements and votes behind the change.
 
+mod annotation;
 mod certified;
 
 use curlew_crypto::Digest;
@@ -11,6 +12,7 @@ use curlew_crypto::merkle::MerkleTree;
 use curlew_rules::MemberId;
 use serde::{Deserialize, Deserializer, Serialize};
 
+pub use self::annotation::{Annotation, BatchTerms, PolicyAdoption};
 pub use self::certified::{CertifiedBlock, CertifiedEvent, SignedResult, UncertifiedError};
 use crate::codec::Stored;
 use crate::entry::{SessionOpening, TransactionRecord};
@@ -201,6 +203,10 @@ pub enum Event {
     ShardsClaimed(Box<ShardClaim>),
     /// A segment has ended, or is certified.
     Segment(SegmentEvent),
+    /// It precedes the first [`Self::Ordered`] of a block, except in the blocks of release 0.1.0.
+    Annotated(Annotation),
+    /// A policy version came into force. The blocks of release 0.1.0 lack this event.
+    PolicyAdopted(Box<PolicyAdoption>),
 }
 
 impl Event {
@@ -236,6 +242,7 @@ pub struct BlockResult {
 fn deserialize_events<'de, D: Deserializer<'de>>(source: D) -> Result<Vec<Event>, D::Error> {
     deserialize_nested(source, MAX_RESULT_ITEM_COUNT, |event| match event {
         Event::Closed { missing, .. } => missing.len(),
+        Event::Annotated(it) => it.batches.iter().map(|terms| 1 + terms.values().len() / 16).sum(),
         _ => 0,
     })
 }

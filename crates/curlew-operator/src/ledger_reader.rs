@@ -11,15 +11,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use curlew_api::{
-    DayReport, ExposurePage, ListedTransaction, Page, PaymentState, TransactionHolders,
+    DayReport, ExposurePage, ListedTransaction, ListingFilter, MAX_PAGE_LENGTH, PaymentState,
+    Transaction, TransactionHolders, VerdictPage, VerdictQuery,
 };
 use curlew_indexer::day_reports;
 use curlew_indexer::holder_reports::{CLOSING_TIMEOUT, count_holders, get_holders};
 use curlew_indexer::index::{BatchRecord, Index};
-use curlew_indexer::listing::{read_page, read_transactions};
+use curlew_indexer::listing::{read_filtered_page, read_transactions};
 use curlew_indexer::replay::Replay;
 use curlew_ledger_client::{LedgerSession, QueryContext, RemoteBlobs, wait_for_response};
-use curlew_messages::Network;
 use curlew_messages::block::CertifiedEvent;
 use curlew_messages::certificate::TransactionCertificate;
 use curlew_messages::evidence::Evidence;
@@ -30,6 +30,7 @@ use curlew_messages::maintenance::day::Group;
 use curlew_messages::maintenance::reaudit::{ReauditCertificate, Recording};
 use curlew_messages::message::MAX_BLOCK_COUNT;
 use curlew_messages::segment::{Floor, MAX_SEGMENT_BLOCK_COUNT};
+use curlew_messages::{Network, NodeId};
 use curlew_rules::{MemberId, Outcome, SettlementDate};
 use curlew_segments::History;
 
@@ -42,7 +43,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A session with the index that its last query read.
 pub struct LedgerReader {
-    session: LedgerSession,
+    pub(crate) session: LedgerSession,
     blobs: Arc<RemoteBlobs>,
     replay: Option<Replay>,
     /// The ledger's height when `replay` was opened.
@@ -99,15 +100,29 @@ impl LedgerReader {
         self.read_replay(|replay, network| read(replay.index(), network)).await
     }
 
-    /// Returns the payments at `positions`, up to the first undecided position.
-    pub async fn list_transactions(&mut self, positions: Range<u64>) -> anyhow::Result<Page> {
-        let Range { start, end } = positions;
-        let mut page = self
-            .read_index(move |index, _| read_page(index, start, (end - start) as usize))
-            .await?;
-        page.transactions.retain(|transaction| transaction.position < end);
-        page.next = page.next.min(end);
-        Ok(page)
+    /// Returns at most `limit` payments that `filter` selects, from `from` up to the first undecided position.
+    pub async fn list_transactions(
+        &mut self,
+        from: u64,
+        limit: usize,
+        filter: ListingFilter,
+    ) -> anyhow::Result<VerdictPage> {
+        let page =
+            self.read_index(move |index, _| read_filtered_page(index, from, limit, filter)).await?;
+        let transactions = page.transactions.into_iter().map(|it| self.describe_transaction(it));
+        Ok(VerdictPage { transactions: transactions.collect(), next: page.next })
+    }
+
+    /// Returns the page that a gateway serves for `query`.
+    pub async fn list_verdicts(&mut self, query: &VerdictQuery) -> anyhow::Result<VerdictPage> {
+        let member = query.member.as_deref().map(|name| self.find_member(name)).transpose()?;
+        let limit = query.limit.unwrap_or(MAX_PAGE_LENGTH);
+        self.list_transactions(query.from, limit, query.to_filter(member)).await
+    }
+
+    /// Returns `listed` with the name of its member.
+    pub fn describe_transaction(&self, listed: ListedTransaction) -> Transaction {
+        listed.to_transaction(self.network().get_name(NodeId::Gateway(listed.member)))
     }
 
     /// Returns the accepted payments among `positions`.
@@ -277,7 +292,7 @@ impl LedgerReader {
     }
 
     /// Applies the blocks up to the session's latest one, and calls `read`.
-    async fn read_replay<T: Send + 'static>(
+    pub(crate) async fn read_replay<T: Send + 'static>(
         &mut self,
         read: impl FnOnce(&Replay, &Network) -> io::Result<T> + Send + 'static,
     ) -> anyhow::Result<T> {

@@ -1,6 +1,6 @@
 //! A gateway's process, its index, and the requests that it answers.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -59,7 +59,7 @@ impl KeyValueStore for RecordingStore {
 /// The granted advice positions of one process.
 #[derive(Default)]
 struct AdviceLog {
-    positions: BTreeSet<u64>,
+    positions: BTreeMap<u64, Option<Tag>>,
     has_lost_disk: bool,
     /// They wait for the disk.
     commands: Vec<AdviceCommand>,
@@ -70,12 +70,16 @@ impl AdviceLog {
         for command in std::mem::take(&mut self.commands) {
             match command {
                 AdviceCommand::Revoke(position) => drop(self.positions.remove(&position)),
-                AdviceCommand::Grant(position) if self.has_lost_disk => {
+                AdviceCommand::Grant(position, _) if self.has_lost_disk => {
                     gateway.handle_advice_grant(position, Presentation::Unknown);
                 }
-                AdviceCommand::Grant(position) => {
-                    let is_new = self.positions.insert(position);
-                    let result = if is_new { Presentation::First } else { Presentation::Repeated };
+                AdviceCommand::Grant(position, key_tag) => {
+                    let result = match self.positions.get(&position) {
+                        None => Presentation::First,
+                        Some(&stored @ Some(_)) if stored == key_tag => Presentation::Retried,
+                        Some(_) => Presentation::Repeated,
+                    };
+                    self.positions.entry(position).or_insert(key_tag);
                     gateway.handle_advice_grant(position, result);
                 }
             }
@@ -226,8 +230,14 @@ impl Simulation {
     pub(crate) fn read_page(&self, gateway: NodeId, from: u64) -> Option<VerdictPage> {
         let (recovery, index) =
             (self.get_replica(gateway)?.get_recovery(), self.gateways[&gateway].get_index());
-        let page =
-            read_page(&self.add_segments(&index), from, usize::MAX).expect("the index is valid");
+        let index = self.add_segments(&index);
+        let read_from = |from| read_page(&index, from, usize::MAX).expect("the index is valid");
+        let mut page = read_from(from);
+        // A page ends after a bounded number of the segments' chunks.
+        while let Some(further) = Some(read_from(page.next)).filter(|it| it.next > page.next) {
+            page.transactions.extend(further.transactions);
+            page.next = further.next;
+        }
         let page = recovery.truncate_page(page, from).ok()?;
         let omits_pending = self.config.has_bug(PlantedBug::OmittedPending);
         let lists_passes = gateway == NodeId::Gateway(MemberId(0))

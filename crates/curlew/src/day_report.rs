@@ -29,9 +29,11 @@ pub struct VerdictWriter<W: io::Write> {
     columns: Vec<&'static str>,
 }
 
-/// Writes `report`. Tables and CSV have the columns of the marks only if a verdict has one.
+/// Writes `report`. Tables and CSV have the columns of the marks only if a verdict has one. A missing
+/// statement is routine, so it does not change the header that a script reads.
 pub fn write_report(sink: impl io::Write, format: Format, report: &DayReport) -> io::Result<()> {
-    let has_marks = report.verdicts.iter().flat_map(list_marks).any(|marks| !marks.is_empty());
+    let has_marks = (report.verdicts.iter().flat_map(list_marks).flatten())
+        .any(|&mark| format == Format::Table || mark != DailyMark::MissingStatement);
     if report
         .verdicts
         .iter()

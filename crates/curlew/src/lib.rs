@@ -5,6 +5,7 @@
 #[macro_use]
 extern crate curlew_operator;
 
+mod bulk;
 mod commands;
 mod day_report;
 mod firms;

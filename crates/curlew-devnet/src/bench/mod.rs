@@ -177,7 +177,7 @@ pub async fn find_listing_end(client: &Client) -> anyhow::Result<u64> {
     let (mut low, mut high) = (0, None);
     while high.is_none_or(|high| low < high) {
         let from = high.map_or(2 * low, |high| u64::midpoint(low, high));
-        let query = VerdictQuery { from, limit: Some(1), member: None };
+        let query = VerdictQuery { from, limit: Some(1), ..VerdictQuery::default() };
         match client.list_verdicts(&query).await?.transactions.first() {
             Some(transaction) => low = transaction.position + 1,
             None => high = Some(from),

@@ -205,7 +205,7 @@ impl Recorder {
         limit: usize,
     ) -> Result<VerdictPage, ClientError> {
         let (start_ms, gateway) = (self.now_ms(), client.get_member().to_owned());
-        let query = VerdictQuery { from, limit: Some(limit), member: None };
+        let query = VerdictQuery { from, limit: Some(limit), ..VerdictQuery::default() };
         let page = client.list_verdicts(&query).await?;
         self.add_record(start_ms, Event::Listing { gateway, from, page: page.clone() });
         Ok(page)

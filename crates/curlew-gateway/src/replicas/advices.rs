@@ -5,7 +5,9 @@
 //! record: its successor would accept the position again.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
+use curlew_messages::entry::Tag;
 use curlew_messages::shards::ReplicaId;
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +19,9 @@ use crate::Gateway;
 pub enum Presentation {
     /// It was not.
     First,
-    /// It was.
+    /// It was, by a request with the same idempotency key.
+    Retried,
+    /// It was, by another request.
     Repeated,
     /// The log has lost acceptances, and this may be one of them.
     Unknown,
@@ -26,9 +30,9 @@ pub enum Presentation {
 /// An operation on the process's log of accepted advices. They must be applied in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AdviceCommand {
-    /// Durably marks the position, unless the result is [`Presentation::Unknown`]. The result goes to
+    /// Durably marks the position with the tag of an idempotency key, unless the result is [`Presentation::Unknown`]. The result goes to
     /// [`Gateway::handle_advice_grant`].
-    Grant(u64),
+    Grant(u64, Option<Tag>),
     /// Removes the mark of a position that was granted to a request that has failed.
     Revoke(u64),
 }
@@ -41,57 +45,68 @@ enum GrantStatus {
     Written,
 }
 
+/// A coordinator and the number of one of its rounds.
+type RoundId = (ReplicaId, u64);
+
 /// The grants whose rounds have not ended.
 #[derive(Default)]
 pub(super) struct Grants {
-    /// By position, the coordinator and the round.
-    open: BTreeMap<u64, ((ReplicaId, u64), GrantStatus)>,
+    /// By position.
+    open: BTreeMap<u64, (RoundId, GrantStatus)>,
+    /// The position of each of those, unless it is abandoned.
+    positions: BTreeMap<RoundId, u64>,
     commands: Vec<AdviceCommand>,
 }
 
 impl Grants {
     /// Returns `false` if another round has an open grant of `position`.
-    pub(super) fn start_grant(&mut self, round: (ReplicaId, u64), position: u64) -> bool {
+    pub(super) fn start_grant(
+        &mut self,
+        round: RoundId,
+        position: u64,
+        key_tag: Option<Tag>,
+    ) -> bool {
         let is_free = !self.open.contains_key(&position);
         if is_free {
             self.open.insert(position, (round, GrantStatus::Writing));
-            self.commands.push(AdviceCommand::Grant(position));
+            self.positions.insert(round, position);
+            self.commands.push(AdviceCommand::Grant(position, key_tag));
         }
         is_free
     }
 
-    /// Ends the grants of the rounds that `is_selected`. One that the coordinator may have received
-    /// stays in the log, unless `is_aborted` states that the coordinator did not use it.
-    pub(super) fn end_grants(
-        &mut self,
-        is_selected: impl Fn((ReplicaId, u64)) -> bool,
-        is_aborted: bool,
-    ) {
-        self.open.retain(|&position, (round, status)| match *status {
-            _ if !is_selected(*round) => true,
-            GrantStatus::Written => {
+    /// Ends the grants of `rounds`. One that the coordinator may have received stays in the log, unless
+    /// `is_aborted` states that the coordinator did not use it.
+    pub(super) fn end_grants(&mut self, rounds: RangeInclusive<RoundId>, is_aborted: bool) {
+        for (round, position) in self.positions.extract_if(rounds, |_, _| true) {
+            if let Some((_, GrantStatus::Written)) = self.open.remove(&position) {
                 self.commands.extend(is_aborted.then_some(AdviceCommand::Revoke(position)));
-                false
+            } else {
+                self.open.insert(position, (round, GrantStatus::Abandoned));
             }
-            _ => {
-                *status = GrantStatus::Abandoned;
-                true
-            }
-        });
+        }
     }
 }
 
 /// Combines the results of `grants` among `replica_count` processes. Returns `None` if those that
 /// were not asked could complete a majority.
 pub(super) fn count_grants(grants: &[Presentation], replica_count: usize) -> Option<Presentation> {
-    let first_count = grants.iter().filter(|&&it| it == Presentation::First).count();
-    if grants.contains(&Presentation::Repeated) {
-        Some(Presentation::Repeated)
-    } else if first_count > replica_count / 2 {
-        Some(Presentation::First)
+    use Presentation::{First, Repeated, Retried, Unknown};
+
+    let granted_count = grants.iter().filter(|it| matches!(it, First | Retried)).count();
+    let (is_retried, is_repeated) = (grants.contains(&Retried), grants.contains(&Repeated));
+    // A replay can mark a minority after the acceptance, which must not make a retry fail.
+    if is_repeated && !is_retried {
+        Some(Repeated)
+    } else if granted_count > replica_count / 2 {
+        Some(if is_retried { Retried } else { First })
     } else {
-        let possible_count = first_count + replica_count - grants.len();
-        (possible_count <= replica_count / 2).then_some(Presentation::Unknown)
+        let possible_count = granted_count + replica_count - grants.len();
+        (possible_count <= replica_count / 2).then_some(if is_repeated {
+            Repeated
+        } else {
+            Unknown
+        })
     }
 }
 
@@ -103,15 +118,18 @@ impl Gateway {
 
     /// Handles the durable result of [`AdviceCommand::Grant`] of `position`.
     pub fn handle_advice_grant(&mut self, position: u64, presentation: Presentation) {
-        let Grants { open, commands } = &mut self.replicas.grants;
+        let Grants { open, positions, commands } = &mut self.replicas.grants;
         let Some(((coordinator, round), status)) = open.remove(&position) else { return };
         let is_marked = presentation == Presentation::First;
         let result = if status == GrantStatus::Abandoned {
             commands.extend(is_marked.then_some(AdviceCommand::Revoke(position)));
             Err(Denial::Deferred)
         } else {
-            let grant = ((coordinator, round), GrantStatus::Written);
-            open.extend(is_marked.then_some((position, grant)));
+            if is_marked {
+                open.insert(position, ((coordinator, round), GrantStatus::Written));
+            } else {
+                positions.remove(&(coordinator, round));
+            }
             Ok(Reply::Granted(presentation))
         };
         self.send_to_replica(coordinator, ReplicaMessage::Reply { round, result });

@@ -125,7 +125,9 @@ impl Gateway {
                     Call::SubmitStatements(statements.iter().copied().map(WireStatement).collect())
                 }
                 &Request::FindPayment(id_tag) => Call::FindPayment(id_tag),
-                &Request::AcceptAdvice { position } => Call::GrantAdvice { position },
+                &Request::AcceptAdvice { position, key_tag } => {
+                    Call::GrantAdvice { position, key_tag }
+                }
                 Request::Synchronize => continue,
             };
             self.send_call(replica, round_id, &open, call);

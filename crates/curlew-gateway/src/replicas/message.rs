@@ -84,6 +84,7 @@ pub(super) enum Call {
     FindPayment(Tag),
     GrantAdvice {
         position: u64,
+        key_tag: Option<Tag>,
     },
 }
 

@@ -136,10 +136,10 @@ impl Gateway {
             ReplicaMessage::Reply { round, result } => self.handle_reply(sender, round, result),
             ReplicaMessage::Abort { round } => {
                 replicas.reservations.remove_round((sender, round));
-                replicas.grants.end_grants(|it| it == (sender, round), true);
+                replicas.grants.end_grants((sender, round)..=(sender, round), true);
             }
             ReplicaMessage::Confirm { round } => {
-                replicas.grants.end_grants(|it| it == (sender, round), false);
+                replicas.grants.end_grants((sender, round)..=(sender, round), false);
             }
             ReplicaMessage::Resume(payments) => self.resume_payments(now_ms, sender, payments)?,
             ReplicaMessage::Updates(updates) => {
@@ -280,7 +280,7 @@ impl Gateway {
 
     fn reset_replica(&mut self, replica: ReplicaId) {
         self.replicas.reservations.remove_coordinator(replica);
-        self.replicas.grants.end_grants(|(coordinator, _)| coordinator == replica, false);
+        self.replicas.grants.end_grants((replica, 0)..=(replica, u64::MAX), false);
         self.replicas.forwarded.unassign_payments(|_, owner| owner == replica);
         self.abort_rounds_with(Some(replica));
     }

@@ -96,8 +96,8 @@ impl Gateway {
             Call::FindPayment(id_tag) => (self.look_up_payment(id_tag)?)
                 .map(|state| Reply::Found(state.map(WireState)))
                 .map_err(|_| Denial::Deferred),
-            Call::GrantAdvice { position } => {
-                match self.replicas.grants.start_grant(round, position) {
+            Call::GrantAdvice { position, key_tag } => {
+                match self.replicas.grants.start_grant(round, position, key_tag) {
                     true => return Ok(None),
                     false => Err(Denial::Deferred),
                 }

@@ -1,77 +1,179 @@
-//! Creating and verifying advice.
+//! Creating and verifying advices.
+
+use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::{Request, State};
-use curlew_api::{ADVICE_VERSION, Advice, AdviceReceipt, PaymentRecord, Problem, ProblemKind};
+use axum::extract::{Query, Request, State};
+use curlew_api::{
+    ADVICE_VERSION, Advice, AdviceQuery, AdviceReceipt, AdviceVerificationQuery,
+    COMPACT_ADVICE_VERSION, MAX_PAYMENT_COUNT, PaymentRecord, Problem, ProblemKind,
+};
+use curlew_rules::Payment;
+use serde::de::DeserializeOwned;
 
-use super::GatewayState;
 use super::payments::convert_own_payment;
-use crate::error::ApiError;
-use crate::parsing::parse_document;
-use crate::{AdviceProof, GatewayBackend, VerifiedAdvice};
+use super::{GatewayState, QueryResult};
+use crate::body::JsonBody;
+use crate::error::{ApiError, describe_outcomes};
+use crate::gateway::Gateway;
+use crate::openapi::{AdviceReceipts, Advices, CreatedAdvices, Payments};
+use crate::parsing::{RecordList, parse_records};
+use crate::{AdviceProof, ApiConfig, BackendError, GatewayBackend, VerifiedAdvice};
 
-/// Create the advice for a sent payment
+/// Create the advices for sent payments
 ///
-/// The gateway stores no payment, so the request repeats the payment's content.
-#[utoipa::path(post, path = "/v1/advice", tag = "advice", request_body = PaymentRecord, responses(
-    (status = 200, description = "The advice to send to the receiving member", body = Advice),
-    (status = 404, description = "The payment is unknown"),
-    (status = 409, description = "The payment is not accepted, has no verdict, or has other content"),
-    (status = 422, description = "The payment is invalid"),
+/// The gateway stores no payment, so the request repeats each payment's content. In an array, an error
+/// affects only its own item.
+#[utoipa::path(post, path = "/v1/advice", tag = "advice", params(AdviceQuery), request_body = Payments, responses(
+    (status = 200, description = "What to send to the receiving members", body = CreatedAdvices),
+    (status = 404, description = "The only payment is unknown"),
+    (status = 409, description = "The only payment is not accepted, has no verdict, or has other content"),
+    (status = 422, description = "The only payment is invalid"),
 ))]
-pub(crate) async fn create_advice<B: GatewayBackend>(
+pub(crate) async fn create_advices<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
+    query: QueryResult<AdviceQuery>,
     request: Request,
-) -> Result<Json<Advice>, ApiError> {
+) -> Result<Json<CreatedAdvices>, ApiError> {
     let body = gateway.body_reader.read_json(request).await?;
-    let record: PaymentRecord = parse_document(&body.text)?;
-    let payment = convert_own_payment(&gateway.config, 0, record.clone())?;
-    let AdviceProof { position, opening, certificate } =
-        gateway.await_backend(gateway.backend.create_advice(payment)).await?;
-    Ok(Json(Advice { version: ADVICE_VERSION, position, payment: record, opening, certificate }))
+    let Query(AdviceQuery { compact }) = query?;
+    let validate = |config: &ApiConfig, record: PaymentRecord| {
+        Ok((record.clone(), convert_own_payment(config, 0, record)?))
+    };
+    let (items, payments) = parse_items(&gateway, body, "payment", validate).await?;
+    let proofs = gateway.await_backend(gateway.backend.create_advices(payments, compact)).await?;
+    let mut advices = join_results(items.records, proofs, |payment, proof| {
+        let version = get_version(&proof);
+        let AdviceProof { position, opening, certificate, inclusion } = proof;
+        Ok(Advice { version, position, payment, opening, certificate, inclusion })
+    });
+    Ok(Json(match items.is_array {
+        true => CreatedAdvices::Many(describe_outcomes(advices)),
+        false => CreatedAdvices::One(advices.remove(0)?.into()),
+    }))
 }
 
-/// Verify the advice for a received payment
+/// Verify the advices for received payments
 ///
-/// Checks that the payment opens the accepted commitment at the position, and that the ledger's
-/// verdicts equal a plaintext evaluation. No other party learns the position. Each position verifies
-/// once.
-#[utoipa::path(post, path = "/v1/advice/verify", tag = "advice", request_body = Advice, responses(
-    (status = 200, description = "The advice is valid and new", body = AdviceReceipt),
-    (status = 409, description = "The advice was presented before, or the ledger has no verdict"),
-    (status = 422, description = "The payment, the certificate or the verdict does not match"),
+/// Checks that each payment opens the accepted commitment at its position, and that the ledger's
+/// verdicts equal a plaintext evaluation. No other party learns a position. Each position verifies
+/// once, or again under the same `idempotency_key`. In an array, an error affects only its own item.
+#[utoipa::path(post, path = "/v1/advice/verify", tag = "advice", params(AdviceVerificationQuery), request_body = Advices, responses(
+    (status = 200, description = "The receipt of each advice that is valid and new", body = AdviceReceipts),
+    (status = 409, description = "The only advice was presented before, or the ledger has no verdict"),
+    (status = 422, description = "The only advice's payment, certificate or verdict does not match"),
 ))]
-pub(crate) async fn verify_advice<B: GatewayBackend>(
+pub(crate) async fn verify_advices<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
+    query: QueryResult<AdviceVerificationQuery>,
     request: Request,
-) -> Result<Json<AdviceReceipt>, ApiError> {
-    let config = &gateway.config;
+) -> Result<Json<AdviceReceipts>, ApiError> {
     let body = gateway.body_reader.read_json(request).await?;
-    let Advice { version, position, payment, opening, certificate } = parse_document(&body.text)?;
-    if version != if certificate.is_some() { ADVICE_VERSION } else { 1 } {
+    let Query(AdviceVerificationQuery { idempotency_key }) = query?;
+    // An unset variable in a script would otherwise let every replay pass.
+    if idempotency_key.as_ref().is_some_and(String::is_empty) {
+        let problem = Problem::new(ProblemKind::MalformedRequest, "idempotency_key is empty");
+        return Err(problem.with_field("idempotency_key").into());
+    }
+    let (items, advices) = parse_items(&gateway, body, "advice", validate_advice).await?;
+    let results =
+        gateway.await_backend(gateway.backend.verify_advices(advices, idempotency_key)).await?;
+    let mut receipts = join_results(items.records, results, |(position, member), verified| {
+        let VerifiedAdvice { is_new, policy_version, outcome } = verified;
+        if !is_new {
+            let detail =
+                format!("the advice for position {position} is valid but was presented before");
+            return Err(ApiError::new(ProblemKind::AdviceReplayed, detail));
+        }
+        Ok(AdviceReceipt { position, member, policy_version, verdicts: Some(outcome).into() })
+    });
+    Ok(Json(match items.is_array {
+        true => AdviceReceipts::Many(describe_outcomes(receipts)),
+        false => AdviceReceipts::One(receipts.remove(0)?),
+    }))
+}
+
+fn get_version(proof: &AdviceProof) -> u32 {
+    match (&proof.certificate, proof.inclusion.is_empty()) {
+        (Some(_), _) => ADVICE_VERSION,
+        (None, false) => COMPACT_ADVICE_VERSION,
+        (None, true) => 1,
+    }
+}
+
+/// What the response needs of a valid item, and what the backend needs.
+type Validation<Context, Input> = Result<(Context, Input), ApiError>;
+
+/// The context is the position and the sender's name.
+fn validate_advice(
+    config: &ApiConfig,
+    advice: Advice,
+) -> Validation<(u64, String), (Payment, AdviceProof)> {
+    let Advice { version, position, payment, opening, certificate, inclusion } = advice;
+    let proof = AdviceProof { position, opening, certificate, inclusion };
+    if version != get_version(&proof) || version == ADVICE_VERSION && !proof.inclusion.is_empty() {
         let detail = format!(
-            "version is {version}, expected {ADVICE_VERSION} with a certificate or 1 without one"
+            "version is {version}, expected {ADVICE_VERSION} with only `certificate`, \
+             {COMPACT_ADVICE_VERSION} with only `inclusion`, or 1 with neither"
         );
         return Err(Problem::new(ProblemKind::MalformedRequest, detail)
             .with_field("version")
             .into());
     }
-    let payment = (payment.to_payment(&config.get_directory()))
-        .map_err(|error| ApiError::from_payment_error(0, error))?;
+    let directory = config.get_directory();
+    let payment =
+        payment.to_payment(&directory).map_err(|error| ApiError::from_payment_error(0, error))?;
     if payment.counterparty != config.member {
         let detail =
             format!("counterparty: is not {}, which runs this gateway", config.get_member_name());
-        let problem = Problem::new(ProblemKind::AdviceMismatch, detail);
-        return Err(problem.with_field("counterparty").into());
+        return Err(Problem::new(ProblemKind::AdviceMismatch, detail)
+            .with_field("counterparty")
+            .into());
     }
-    let member = config.get_directory().names()[usize::from(payment.member.0)].clone();
-    let proof = AdviceProof { position, opening, certificate };
-    let VerifiedAdvice { is_new, policy_version, outcome } =
-        gateway.await_backend(gateway.backend.verify_advice(payment, proof)).await?;
-    if !is_new {
-        let detail =
-            format!("the advice for position {position} is valid but was presented before");
-        return Err(ApiError::new(ProblemKind::AdviceReplayed, detail));
-    }
-    Ok(Json(AdviceReceipt { position, member, policy_version, verdicts: Some(outcome).into() }))
+    Ok(((position, directory.names()[usize::from(payment.member.0)].clone()), (payment, proof)))
+}
+
+/// Parses one item or an array on a blocking thread. Returns each item's context or error, and the
+/// inputs of the valid ones.
+async fn parse_items<
+    B: GatewayBackend,
+    T: DeserializeOwned + 'static,
+    Context: Send + 'static,
+    Input: Send + 'static,
+>(
+    gateway: &Arc<Gateway<B>>,
+    body: JsonBody,
+    name: &'static str,
+    validate: fn(&ApiConfig, T) -> Validation<Context, Input>,
+) -> Validation<RecordList<Result<Context, ApiError>>, Vec<Input>> {
+    let gateway = gateway.clone();
+    let parse = move || {
+        // The whole of `body` moves here, so that its memory stays reserved.
+        let (body, mut inputs) = (body, Vec::new());
+        let RecordList { records, is_array } = parse_records(&body.text, name, MAX_PAYMENT_COUNT)?;
+        let split_item = |item| {
+            let (context, input) = validate(&gateway.config, item)?;
+            inputs.push(input);
+            Ok(context)
+        };
+        Ok((
+            RecordList { records: records.into_iter().map(split_item).collect(), is_array },
+            inputs,
+        ))
+    };
+    let result = tokio::task::spawn_blocking(parse).await;
+    result.map_err(|error| BackendError::Internal(format!("validation failed: {error}")))?
+}
+
+/// Pairs the valid items among `contexts` with the backend's `results`.
+fn join_results<Context, Output, T>(
+    contexts: Vec<Result<Context, ApiError>>,
+    results: Vec<Result<Output, BackendError>>,
+    combine: impl Fn(Context, Output) -> Result<T, ApiError>,
+) -> Vec<Result<T, ApiError>> {
+    let mut results = results.into_iter();
+    let join_item = |context: Result<_, ApiError>| {
+        combine(context?, results.next().expect("each input has a result")?)
+    };
+    contexts.into_iter().map(join_item).collect()
 }

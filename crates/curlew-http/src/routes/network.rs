@@ -5,8 +5,8 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, Query, State};
 use axum::response::IntoResponse;
 use curlew_api::{
-    HolderCounts, HolderQuery, MemberList, POLICY_VERSION_HEADER, PolicySummary, Status,
-    TransactionHolders,
+    HolderCounts, HolderQuery, MemberList, POLICY_VERSION_HEADER, PolicySummary, PolicyVersion,
+    Status, TransactionHolders,
 };
 
 use super::{GatewayState, QueryResult};
@@ -36,6 +36,15 @@ pub(crate) async fn get_encoded_policy<B: GatewayBackend>(
     let encoding = (tokio::task::spawn_blocking(move || policy.encode()).await)
         .map_err(|error| BackendError::Internal(format!("policy encoding failed: {error}")))?;
     Ok(([(POLICY_VERSION_HEADER, version)], encoding))
+}
+
+/// List the versions of the policy
+#[utoipa::path(get, path = "/v1/policy/versions", tag = "network",
+    responses((status = 200, description = "Every version, oldest first", body = Vec<PolicyVersion>)))]
+pub(crate) async fn list_policy_versions<B: GatewayBackend>(
+    State(gateway): GatewayState<B>,
+) -> Result<Json<Vec<PolicyVersion>>, ApiError> {
+    Ok(Json(gateway.await_backend(gateway.backend.list_policy_versions()).await?))
 }
 
 /// List the members

@@ -9,8 +9,8 @@ use axum::http::HeaderMap;
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use curlew_api::{
-    LatestReaudits, MAX_WAIT, NDJSON, PaymentLookup, PaymentQuery, PaymentRecord, PaymentResult,
-    PaymentUpdate, Problem, ProblemKind, RefusalReason, SubmitQuery, Wait,
+    ItemOutcome, MAX_PAYMENT_COUNT, MAX_WAIT, NDJSON, PaymentLookup, PaymentQuery, PaymentRecord,
+    PaymentResult, PaymentUpdate, Problem, ProblemKind, RefusalReason, SubmitQuery, Wait,
 };
 use curlew_rules::{MemberId, Policy};
 use tokio::sync::mpsc;
@@ -18,10 +18,10 @@ use tokio::sync::mpsc;
 use super::progress::Progress;
 use super::{GatewayState, QueryResult};
 use crate::body::{JsonBody, is_media_type};
-use crate::error::ApiError;
+use crate::error::{ApiError, describe_outcomes};
 use crate::gateway::Gateway;
-use crate::openapi::{PaymentResults, Payments};
-use crate::parsing::{RecordList, parse_payments};
+use crate::openapi::{PaymentLookups, PaymentResults, Payments};
+use crate::parsing::{RecordList, parse_payments, parse_records};
 use crate::{ApiConfig, BackendError, GatewayBackend, NewPayment, Submission};
 
 const DEFAULT_WAIT: Duration = Duration::from_secs(60);
@@ -88,15 +88,38 @@ pub(crate) async fn get_payment<B: GatewayBackend>(
     query: QueryResult<PaymentQuery>,
 ) -> Result<Json<PaymentLookup>, ApiError> {
     let Query(PaymentQuery { payment_id }) = query?;
-    let state = gateway.await_backend(gateway.backend.get_payment(payment_id.clone())).await?;
-    let unknown = || ApiError::new(ProblemKind::NotFound, "no known payment has this payment_id");
-    let state = state.ok_or_else(unknown)?;
-    let mut reaudits = LatestReaudits::default();
-    if let Some(position) = state.get_outcome().and(state.get_position()) {
-        let page = gateway.await_backend(gateway.backend.list_transactions(position, 1)).await?;
-        reaudits = page.transactions.first().map_or(reaudits, |listed| listed.reaudits);
-    }
-    Ok(Json(PaymentLookup { result: PaymentResult { payment_id, state }, reaudits }))
+    Ok(Json(find_payments(&gateway, vec![payment_id]).await?.remove(0)?))
+}
+
+/// Get the states of many payments
+#[utoipa::path(post, path = "/v1/payments/lookup", tag = "payments",
+    request_body(content = Vec<String>, description = "Up to 4,096 payment ids"),
+    responses((status = 200, description = "One outcome for each id", body = PaymentLookups)),
+)]
+pub(crate) async fn look_up_payments<B: GatewayBackend>(
+    State(gateway): GatewayState<B>,
+    request: Request,
+) -> Result<Json<Vec<ItemOutcome<PaymentLookup>>>, ApiError> {
+    let body = gateway.body_reader.read_json(request).await?;
+    let payment_ids = parse_records(&body.text, "payment_id", MAX_PAYMENT_COUNT)?.records;
+    Ok(Json(describe_outcomes(find_payments(&gateway, payment_ids).await?)))
+}
+
+async fn find_payments<B: GatewayBackend>(
+    gateway: &Gateway<B>,
+    payment_ids: Vec<String>,
+) -> Result<Vec<Result<PaymentLookup, ApiError>>, ApiError> {
+    let results = gateway.await_backend(gateway.backend.get_payments(&payment_ids)).await?;
+    let describe = |(payment_id, result)| match result {
+        Ok((state, reaudits)) => {
+            Ok(PaymentLookup { result: PaymentResult { payment_id, state }, reaudits })
+        }
+        Err(BackendError::NotFound) => {
+            Err(ApiError::new(ProblemKind::NotFound, "no known payment has this payment_id"))
+        }
+        Err(error) => Err(error.into()),
+    };
+    Ok(payment_ids.into_iter().zip(results).map(describe).collect())
 }
 
 pub(super) fn parse_wait_timeout(timeout_ms: Option<u64>) -> Result<Duration, ApiError> {

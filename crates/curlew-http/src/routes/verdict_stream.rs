@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_api::{KEEP_ALIVE_INTERVAL, VerdictEvent};
+use curlew_api::{KEEP_ALIVE_INTERVAL, ListingFilter, VerdictEvent};
 use futures::Stream;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::verdicts::{MemberFilter, describe_transaction};
+use super::verdicts::describe_transaction;
 use crate::gateway::Gateway;
 use crate::{BackendError, GatewayBackend, ListedTransaction, Page};
 
@@ -28,7 +28,7 @@ const RECHECK_IDLE_FACTOR: u32 = 4;
 /// The position of one client in the listing.
 pub(super) struct Follower<B> {
     gateway: Arc<Gateway<B>>,
-    filter: MemberFilter,
+    filter: ListingFilter,
     /// The first position that has not been read.
     next_position: u64,
     /// The positions that were sent as pending and that the recheck in progress has not reached.
@@ -41,7 +41,7 @@ pub(super) struct Follower<B> {
 }
 
 impl<B: GatewayBackend> Follower<B> {
-    pub fn new(gateway: Arc<Gateway<B>>, from: u64, filter: MemberFilter) -> Self {
+    pub fn new(gateway: Arc<Gateway<B>>, from: u64, filter: ListingFilter) -> Self {
         Self {
             gateway,
             filter,
@@ -108,7 +108,8 @@ impl<B: GatewayBackend> Follower<B> {
     async fn list_page(&self, from: u64, limit: usize) -> Result<Page, BackendError> {
         // A backend that answers from memory never suspends this task.
         tokio::task::coop::consume_budget().await;
-        self.gateway.await_backend(self.gateway.backend.list_transactions(from, limit)).await
+        let call = self.gateway.backend.list_transactions(from, limit, ListingFilter::default());
+        self.gateway.await_backend(call).await
     }
 
     /// Reads the transactions that follow those already sent.

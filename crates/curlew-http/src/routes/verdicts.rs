@@ -7,8 +7,8 @@ use axum::extract::{Path, Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use curlew_api::{
-    MAX_PAGE_LENGTH, NDJSON, Problem, ProblemKind, Transaction, VerdictEvent, VerdictPage,
-    VerdictQuery, VerdictStreamQuery,
+    ListingFilter, MAX_PAGE_LENGTH, NDJSON, Problem, ProblemKind, Transaction, VerdictEvent,
+    VerdictPage, VerdictQuery, VerdictStreamQuery,
 };
 use curlew_rules::{MemberDirectory, MemberId};
 use futures::{StreamExt, TryStreamExt};
@@ -21,7 +21,7 @@ use crate::{BackendError, GatewayBackend, ListedTransaction};
 
 const DEFAULT_PAGE_LENGTH: usize = 1000;
 
-/// The most backend pages that one request searches for the transactions of a member.
+/// The most backend pages that one request searches for the transactions of a filter.
 const MAX_SCANNED_PAGE_COUNT: usize = 16;
 
 /// List verdicts
@@ -35,31 +35,24 @@ pub(crate) async fn list_verdicts<B: GatewayBackend>(
     query: QueryResult<VerdictQuery>,
 ) -> Result<Json<VerdictPage>, ApiError> {
     let Query(query) = query?;
-    let filter = MemberFilter::parse(&gateway.config.get_directory(), query.member.as_deref())?;
-    let limit = query.limit.unwrap_or(DEFAULT_PAGE_LENGTH);
-    if !(1..=MAX_PAGE_LENGTH).contains(&limit) {
-        let detail = format!("limit is {limit}, expected 1..={MAX_PAGE_LENGTH}");
-        return Err(Problem::new(ProblemKind::MalformedRequest, detail).with_field("limit").into());
-    }
-    let scan_length = if filter.0.is_some() { MAX_PAGE_LENGTH } else { limit };
+    let filter = query.to_filter(parse_member(&gateway.config.get_directory(), &query.member)?);
+    let limit = parse_page_length(&query)?;
     let (mut transactions, mut next) = (Vec::new(), query.from);
     for _ in 0..MAX_SCANNED_PAGE_COUNT {
-        let call = gateway.backend.list_transactions(next, scan_length);
+        let call = gateway.backend.list_transactions(next, limit - transactions.len(), filter);
         let page = match gateway.await_backend(call).await {
             Err(BackendError::Unavailable(_)) if next > query.from => break,
             result => result?,
         };
         let is_last = page.next <= next;
         next = next.max(page.next);
-        transactions.extend(page.transactions.into_iter().filter(|entry| filter.matches(entry)));
+        transactions.extend(page.transactions);
         if is_last || transactions.len() >= limit {
             break;
         }
     }
-    let next = transactions.get(limit).map_or(next, |first_omitted| first_omitted.position);
     let directory = &gateway.config.get_directory();
-    let transactions =
-        transactions.iter().take(limit).map(|entry| describe_transaction(directory, entry));
+    let transactions = transactions.iter().map(|entry| describe_transaction(directory, entry));
     Ok(Json(VerdictPage { transactions: transactions.collect(), next }))
 }
 
@@ -80,10 +73,13 @@ pub(crate) async fn stream_verdicts<B: GatewayBackend>(
     query: QueryResult<VerdictStreamQuery>,
 ) -> Result<Response, ApiError> {
     let Query(query) = query?;
-    let filter = MemberFilter::parse(&gateway.config.get_directory(), query.member.as_deref())?;
+    let member = parse_member(&gateway.config.get_directory(), &query.member)?;
+    let filter = ListingFilter { member, ..ListingFilter::default() };
     let permit = gateway.verdict_streams.reserve_units(1)?;
     // A backend that cannot list fails here, while the status code can still report it.
-    gateway.await_backend(gateway.backend.list_transactions(query.from, 1)).await?;
+    gateway
+        .await_backend(gateway.backend.list_transactions(query.from, 1, ListingFilter::default()))
+        .await?;
     let drain_signal = gateway.drain_signal.clone();
     let batches = (Follower::new(gateway, query.from, filter).into_stream())
         .take_until(async move { *drain_signal.wait().await });
@@ -118,18 +114,20 @@ pub(crate) async fn get_certificate<B: GatewayBackend>(
     }
 }
 
-/// Selects the transactions of one sending member, or of all.
-#[derive(Clone, Copy)]
-pub(super) struct MemberFilter(Option<MemberId>);
-
-impl MemberFilter {
-    fn parse(directory: &MemberDirectory, name: Option<&str>) -> Result<Self, ApiError> {
-        name.map(|name| resolve_member(directory, name)).transpose().map(Self)
+pub(crate) fn parse_page_length(query: &VerdictQuery) -> Result<usize, ApiError> {
+    let limit = query.limit.unwrap_or(DEFAULT_PAGE_LENGTH);
+    if !(1..=MAX_PAGE_LENGTH).contains(&limit) {
+        let detail = format!("limit is {limit}, expected 1..={MAX_PAGE_LENGTH}");
+        return Err(Problem::new(ProblemKind::MalformedRequest, detail).with_field("limit").into());
     }
+    Ok(limit)
+}
 
-    pub fn matches(self, entry: &ListedTransaction) -> bool {
-        self.0.is_none_or(|member| member == entry.member)
-    }
+fn parse_member(
+    directory: &MemberDirectory,
+    name: &Option<String>,
+) -> Result<Option<MemberId>, ApiError> {
+    name.as_ref().map(|name| resolve_member(directory, name)).transpose()
 }
 
 /// Returns the member that the query parameter `member` names.

@@ -40,7 +40,8 @@ async fn pages_list_every_transaction_once() {
         .collect();
     for (member, limit) in [(None, 1), (None, 30), (Some("m02"), 4), (Some("m02"), 1000)] {
         let member_name = member.map(str::to_owned);
-        let mut query = VerdictQuery { from: 0, limit: Some(limit), member: member_name };
+        let mut query =
+            VerdictQuery { limit: Some(limit), member: member_name, ..Default::default() };
         let mut actual = Vec::new();
         loop {
             let page = fixture.client.list_verdicts(&query).await.unwrap();

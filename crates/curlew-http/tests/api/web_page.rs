@@ -11,8 +11,13 @@ use crate::support::*;
 
 const VALIDITY: Duration = Duration::from_secs(3600);
 
-const VIEWER_PATHS: [&str; 4] =
-    ["/v1/certificates/{position}", "/v1/overview", "/v1/payments", "/v1/verdicts"];
+const VIEWER_PATHS: [&str; 5] = [
+    "/v1/days/{date}",
+    "/v1/certificates/{position}",
+    "/v1/overview",
+    "/v1/payments",
+    "/v1/verdicts",
+];
 
 async fn get_status_code(fixture: &Fixture, method: Method, url: &str, token: &str) -> u16 {
     let client = fixture.configure_http_client().build().unwrap();

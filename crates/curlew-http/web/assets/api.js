@@ -17,6 +17,9 @@ import { getToken } from "./token.js";
  * @property {string} member
  * @property {number} policy_version
  * @property {Record<Rule, Verdict>} verdicts
+ * @property {string} [settlement_date]
+ * @property {string} [currency]
+ * @property {string} [time]
  * @property {Partial<Record<Rule, LatestReaudit>> & { incomplete?: boolean }} [reaudits]
  *
  * @typedef {Pick<Transaction, "verdicts" | "reaudits">} Audits
@@ -96,8 +99,12 @@ import { getToken } from "./token.js";
  * @property {CheckpointSummary} checkpoints
  * @property {ReauditSummary[]} reaudits
  *
+ * @typedef {"daily_exposure" | "daily_conservation"} DailyRule
+ * @typedef {Record<DailyRule, Verdict> & Record<`${DailyRule}_marks`, string[]> & { member: string, currency: string }} DailyVerdicts
+ *
  * @typedef {object} Overview
- * @property {{ member: string, ledger_height: number, policy_version: number }} status
+ * @property {number} next_position
+ * @property {{ member: string, ledger_height: number, policy_version: number, suspended_auditors: string[] }} status
  * @property {string | null} not_ready_reason
  * @property {number} ledger_quorum
  * @property {boolean} is_current
@@ -152,12 +159,20 @@ export function fetchPayment(paymentId) {
 }
 
 /**
- * Lists the first accepted transaction at or after `position`.
- * @param {number} position
+ * Lists at most `limit` accepted transactions that `filter` selects, from `position` on.
+ * @param {number} position @param {number} limit @param {Record<string, string>} filter
  * @returns {Promise<{ transactions: Transaction[], next: number }>}
  */
-export function fetchListing(position) {
-  return fetchJson("verdicts", { from: String(position), limit: "1" });
+export async function fetchListing(position, limit = 1, filter = {}) {
+  const query = { from: String(position), limit: String(limit), ...filter };
+  return JSON.parse(
+    await fetchText("verdicts", query, limit === 1 && !filter.date ? 5000 : 35_000),
+  );
+}
+
+/** @param {string} date @returns {Promise<{ status: string, verdicts: DailyVerdicts[] }>} */
+export function fetchDayReport(date) {
+  return fetchJson(`days/${encodeURIComponent(date)}`, {});
 }
 
 /**

@@ -81,6 +81,16 @@ function renderSummary(overview) {
     : [`Totals and violations are only those up to block ${height}.`];
   if (outages.length > 0)
     return renderBanner("critical", "Outage.", [...outages, ...lag].join(" "));
+  if (overview.firms.length === 0) {
+    const suspended = overview.status.suspended_auditors.join(", ");
+    if (lag[0]) return renderBanner("critical", "No new blocks.", lag[0]);
+    if (suspended) return renderBanner("warning", "Degraded.", `Suspended auditors: ${suspended}.`);
+    return renderBanner(
+      "good",
+      "Healthy.",
+      "The ledger makes blocks, and no auditor is suspended.",
+    );
+  }
   if (lag[0]) return renderBanner("warning", "The gateway is behind the ledger.", lag[0]);
   const impairedFirms = overview.firms.filter((firm) => listImpairedNodes(firm).length > 0);
   if (impairedFirms.length === 0) {

@@ -2,7 +2,7 @@
 
 import { ApiError, describeError, fetchCertificate, fetchListing, fetchPayment } from "./api.js";
 import { createElement, createFacts, createNote, createTable, getElement } from "./dom.js";
-import { formatTime } from "./format.js";
+import { formatDateTime, formatTime } from "./format.js";
 import { RULE_LABELS, createRuleVerdicts } from "./verdicts.js";
 
 /** @import { Transaction } from "./api.js" */
@@ -40,7 +40,7 @@ const dialog = /** @type {HTMLDialogElement} */ (getElement("lookup-dialog"));
 let lookupCount = 0;
 let ownMember = "";
 
-/** @param {string} member The member that runs the gateway. */
+/** @param {string} member The member that runs the gateway; empty on a firm's page. */
 export function setOwnMember(member) {
   ownMember = member;
 }
@@ -57,7 +57,8 @@ function createWarning(text) {
 
 /** @param {Transaction} transaction */
 function createTransaction(transaction) {
-  const { position, member, policy_version, reaudits } = transaction;
+  const { position, member, policy_version, reaudits, settlement_date, currency, time } =
+    transaction;
   /** @type {[string, Child][]} */
   const ruleFacts = RULE_LABELS.map(([rule, label]) => [
     label,
@@ -66,6 +67,8 @@ function createTransaction(transaction) {
   const facts = createFacts([
     ["Position", String(position)],
     ["Sent by", member],
+    ["Settlement", settlement_date ? `${settlement_date} in ${currency}` : "unknown"],
+    ["Ordered at", time ? formatDateTime(Date.parse(time)) : "unknown"],
     ["Policy version", String(policy_version)],
     ...ruleFacts,
   ]);
@@ -175,7 +178,7 @@ async function* describePosition(position) {
     return;
   }
   const commands = createReauditCommands(transaction);
-  if (transaction.member !== ownMember) {
+  if (ownMember && transaction.member !== ownMember) {
     yield [...verdicts, createCertificateRequest(position), ...commands];
     return;
   }

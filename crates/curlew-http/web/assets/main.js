@@ -2,6 +2,7 @@
 
 import { ApiError, describeError, fetchOverview } from "./api.js";
 import { renderCustody } from "./custody.js";
+import { setEndPosition } from "./day.js";
 import { getElement, getValue } from "./dom.js";
 import { formatCount, formatDateTime } from "./format.js";
 import { renderBanner, renderHealth } from "./health.js";
@@ -48,9 +49,16 @@ function renderOverview(overview) {
   overviewUnixMs = Date.now();
   updateVisibility();
   const { member, ledger_height, policy_version } = overview.status;
-  const facts = [`Gateway of ${member}`, `block ${formatCount(ledger_height)}`];
+  const isGateway = overview.firms.length > 0;
+  for (const part of document.querySelectorAll("[data-gateway-only]"))
+    part.toggleAttribute("hidden", !isGateway);
+  setEndPosition(overview.next_position);
+  const facts = [
+    `${isGateway ? "Gateway of" : "Audit firm"} ${member}`,
+    `block ${formatCount(ledger_height)}`,
+  ];
   if (policy_version > 0) facts.push(`policy version ${policy_version}`);
-  setOwnMember(member);
+  setOwnMember(isGateway ? member : "");
   document.title = `Curlew · ${member}`;
   getElement("identity").textContent = facts.join(" · ");
   getElement("overview").classList.toggle("stale", !overview.is_current);

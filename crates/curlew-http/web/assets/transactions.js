@@ -92,7 +92,11 @@ function createFigures({ recent_intervals, totals, reaudit_failures, firms, ledg
     ],
     ["Ledger nodes", `${ledgerCount} of ${firms.length}`, `a quorum is ${ledger_quorum}`],
   ];
-  return figures.map(([label, value, note]) =>
+  // A firm's page has no activity and no connections, and so only the totals.
+  const shown = figures.filter(
+    ([label]) => firms.length > 0 || ["Audited", "Violations"].includes(label),
+  );
+  return shown.map(([label, value, note]) =>
     createElement(
       "div",
       { class: "card" },
@@ -126,7 +130,9 @@ function createTotals({ totals, reaudit_failures }) {
 /** @param {Overview} overview */
 export function renderTransactions(overview) {
   updateChildren(getElement("figures"), ...createFigures(overview));
-  throughputChart.setSeries(overview.activity);
-  latencyChart.setSeries(overview.activity);
+  if (overview.firms.length > 0) {
+    throughputChart.setSeries(overview.activity);
+    latencyChart.setSeries(overview.activity);
+  }
   updateChildren(getElement("verdicts"), ...createTotals(overview));
 }

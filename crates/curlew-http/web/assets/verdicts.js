@@ -12,7 +12,7 @@ export const RULE_LABELS = [
 ];
 
 /** @param {Verdict} verdict @param {string} text */
-function createVerdict(verdict, text = verdict.replace("_", " ")) {
+export function createVerdict(verdict, text = verdict.replace("_", " ")) {
   return createElement("span", { class: `verdict ${verdict}` }, text);
 }
 

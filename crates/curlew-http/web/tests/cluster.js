@@ -11,7 +11,7 @@ import { chromium } from "playwright-core";
 
 const REPOSITORY = path.resolve(import.meta.dirname, "../../../..");
 const TARGET_DIRECTORY = path.resolve(REPOSITORY, process.env.CARGO_TARGET_DIR ?? "target");
-const EXECUTABLE = process.env.CURLEW ?? path.join(TARGET_DIRECTORY, "debug/curlew");
+export const EXECUTABLE = process.env.CURLEW ?? path.join(TARGET_DIRECTORY, "debug/curlew");
 
 /** Runs `curlew` in the repository's root and returns its stdout. @param {...string} parameters */
 export async function runCurlew(...parameters) {

@@ -26,12 +26,12 @@ use std::ops::Range;
 
 use curlew_crypto::Digest;
 use curlew_messages::genesis::{AuditorId, FirmId, Parameters};
-use curlew_messages::maintenance::day::{BarReason, TimeAttestation};
+use curlew_messages::maintenance::day::{BarReason, TimeAttestation, WallTime};
 use curlew_messages::maintenance::{
     Approval, BlockRetention, DiskCounter, DiskReport, MaintenanceEvent, Post, Schedule, Status,
 };
 use curlew_messages::roster::RosterChange;
-use curlew_messages::{IndexSet, Outcomes};
+use curlew_messages::{IndexSet, Network, Outcomes};
 use curlew_rules::{MemberId, PolicyDifference, PublicTerms};
 use serde::{Deserialize, Serialize};
 
@@ -95,6 +95,11 @@ impl Maintenance {
 
     pub(crate) fn block_retention(&self) -> BlockRetention {
         self.services.block_retention
+    }
+
+    /// Returns the wall-clock time at the ledger time `now_ms`.
+    pub(crate) fn estimate_time(&self, network: &Network, now_ms: u64) -> Option<WallTime> {
+        self.services.days.estimate_time(network, now_ms)
     }
 
     pub(crate) fn has_pending_deadline(&self) -> bool {

@@ -43,7 +43,7 @@ impl Default for Schedule {
 impl Schedule {
     /// Returns the latest date whose cut-off has passed at `time`.
     pub fn find_cut_off_date(&self, time: WallTime) -> Option<SettlementDate> {
-        Some(WallTime(time.0.checked_sub(self.day_cut_off_minutes?.into())?).to_date())
+        Some(WallTime(time.0.checked_sub(60 * u64::from(self.day_cut_off_minutes?))?).to_date())
     }
 
     /// Checks that no duration is too short.

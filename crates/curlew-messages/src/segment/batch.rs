@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{CertifiedSegment, RowVerdict};
 use crate::block::CertifiedEvent;
 use crate::genesis::MAX_AUDITOR_COUNT;
+use crate::maintenance::day::WallTime;
 use crate::{
     AuditorId, CertificateError, Draw, IndexSet, MAX_BATCH_SIZE, Network, Outcomes, codec,
 };
@@ -29,6 +30,8 @@ pub struct OrderingBlock {
     pub suspended: Vec<AuditorId>,
     /// The beacon of the draw.
     pub beacon: Digest,
+    /// The time in the block's annotation.
+    pub time: Option<WallTime>,
 }
 
 /// What the ledger decided about the transactions of one batch.

@@ -36,7 +36,7 @@ use tracing::error;
 const COVERAGE_TABLE: u8 = 0;
 /// An empty value for each nonce.
 const NONCE_TABLE: u8 = 1;
-/// An empty value for the tag of each granted position, or [`REVOKED`].
+/// By the tag of each granted position: the tag of its idempotency key, an empty value, or [`REVOKED`].
 const POSITION_TABLE: u8 = 2;
 const REVOKED: &[u8] = &[1];
 
@@ -194,9 +194,9 @@ impl AdviceLog {
         let (first_position, mut grants) = (self.first_complete_position.get(), Vec::new());
         for &command in commands {
             match command {
-                AdviceCommand::Grant(position) => {
+                AdviceCommand::Grant(position, key_tag) => {
                     let is_covered = first_position.is_some_and(|&first| position >= first);
-                    grants.push((position, self.mark_position(position, is_covered)?));
+                    grants.push((position, self.mark_position(position, key_tag, is_covered)?));
                 }
                 AdviceCommand::Revoke(position) => {
                     self.store.write([(
@@ -236,20 +236,27 @@ impl AdviceLog {
         Tag::from_secret(&self.first_key.derive_secret("gateway/advice-tag", &input)).0.to_vec()
     }
 
-    fn mark_position(&self, position: u64, is_covered: bool) -> io::Result<Presentation> {
+    fn mark_position(
+        &self,
+        position: u64,
+        key_tag: Option<Tag>,
+        is_covered: bool,
+    ) -> io::Result<Presentation> {
         let tag = self.derive_tag(position);
         let _guard = self.insertion_lock.lock();
-        if self.store.get(POSITION_TABLE, &tag)?.is_some_and(|value| value != REVOKED) {
-            return Ok(Presentation::Repeated);
+        if let Some(value) = self.store.get(POSITION_TABLE, &tag)?.filter(|value| value != REVOKED)
+        {
+            let is_retry = key_tag.is_some_and(|key_tag| value[..] == key_tag.0);
+            return Ok(if is_retry { Presentation::Retried } else { Presentation::Repeated });
         } else if !is_covered {
             return Ok(Presentation::Unknown);
         }
-        self.store.write([(POSITION_TABLE, tag, Vec::new())]);
+        self.store.write([(POSITION_TABLE, tag, key_tag.map_or(Vec::new(), |it| it.0.into()))]);
         Ok(Presentation::First)
     }
 
     fn import_position(&self, position: u64) -> io::Result<()> {
-        self.mark_position(position, true)?;
+        self.mark_position(position, None, true)?;
         if self.store.is_buffer_full() { self.store.flush() } else { Ok(()) }
     }
 

@@ -1,106 +1,131 @@
-//! Creates and verifies advices.
+//! Verifies advices.
 //!
 //! A transaction's sender is public, so any other member that asks about its position is its
 //! receiver. Verification therefore reads only the advice and what the gateway holds in any case.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_api::PaymentState;
+use curlew_beacon::BeaconKeyCertificate;
+use curlew_crypto::{Digest, merkle};
 use curlew_gateway::{AdviceCommand, Presentation, Request, Response};
-use curlew_http::{AdviceProof, BackendError, GatewayBackend, NewPayment, VerifiedAdvice};
-use curlew_indexer::index::Index;
+use curlew_http::{AdviceProof, BackendError, GatewayBackend, ItemResults, VerifiedAdvice};
+use curlew_indexer::index::{BatchRecord, Index};
 use curlew_messages::certificate::TransactionCertificate;
 use curlew_messages::certificate::advice::{AdviceError, AdvisedTransaction};
-use curlew_proof::Opening;
+use curlew_messages::entry::Tag;
+use curlew_messages::{Network, codec};
+use curlew_proof::{CompiledPolicy, Opening};
 use curlew_rules::{Outcome, Payment};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use super::advice_log::AdviceLog;
 use super::backend::{Backend, create_unavailable_error, run_blocking};
-use super::certificates::get_certificate;
 use super::driver::{Driver, DriverHandle};
-use super::index_wait::IndexWait;
 
 /// How long a request waits for the verdict, the policy or the commitment that it needs.
 pub(super) const ADVICE_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_COMMANDS_PER_SYNC: usize = 4096;
 
-pub(super) async fn create_advice(
-    backend: &Backend,
-    payment: NewPayment,
-) -> Result<AdviceProof, BackendError> {
-    let state = backend.get_payment(payment.payment_id.clone()).await?;
-    let position =
-        state.ok_or(BackendError::NotFound)?.get_position().ok_or(BackendError::NotAccepted)?;
-    let tagged = backend.tag_payment(payment);
-    // The payments of the member's other processes reach the index after their blocks.
-    let mut wait = IndexWait::start(&backend.driver.change_time, ADVICE_TIMEOUT);
-    let row = loop {
-        match backend.read_index(move |index| index.get_payment(tagged.id_tag)).await? {
-            Some(row) if row.position == position => break row,
-            _ if wait.wait_for_change().await => {}
-            _ => {
-                return Err(create_unavailable_error(
-                    "the gateway's index lacks the payment so far",
-                ));
-            }
-        }
-    };
-    (tagged.find_content_key(&backend.keys, row.content_tag))
-        .ok_or(BackendError::Conflict { index: 0 })?;
-    wait_for_verdict(backend, position).await?;
-    let certificate = get_certificate(backend, position).await?;
-    // Once the verdict has left the receiver's index, only the certificate shows that it is recorded.
-    if certificate.claims().provisional {
-        return Err(BackendError::VerdictPending);
-    }
-    let policy = backend.policies.load_policy(certificate.claims().policy_version).await?;
-    let (.., commitment) = certificate.get_commitment();
-    let opening = (tagged.create_opening(
-        &backend.identity.network,
-        &backend.keys,
-        &policy,
-        &row,
-        commitment,
-    ))
-    .ok_or(BackendError::Conflict { index: 0 })?;
-    let transaction = AdvisedTransaction::from_certificate(&certificate);
-    transaction.check_opening(&policy, &tagged.payment, &opening).map_err(|error| {
-        BackendError::Mismatch(format!("{error} under any key that the gateway has"))
-    })?;
-    let certificate = Some(serde_json::json!(certificate));
-    Ok(AdviceProof { position, opening: opening.to_bytes(), certificate })
+/// By position, the batch and the verdict of a payment.
+type IndexedVerdicts = BTreeMap<u64, Result<(Arc<BatchRecord>, Outcome), BackendError>>;
+
+/// An advice whose certificate, if it has one, is verified.
+struct ReceivedAdvice {
+    payment: Payment,
+    proof: AdviceProof,
+    certificate: Option<TransactionCertificate>,
 }
 
-pub(super) async fn verify_advice(
+/// An advice with what the ledger ordered at its position, and the verdict that it recorded.
+struct LocatedAdvice {
+    advice: ReceivedAdvice,
+    transaction: AdvisedTransaction,
+    outcome: Outcome,
+}
+
+pub(super) async fn verify_advices(
     backend: &Backend,
-    payment: Payment,
-    AdviceProof { position, opening, certificate }: AdviceProof,
-) -> Result<VerifiedAdvice, BackendError> {
-    let certified = match certificate {
-        Some(certificate) => Some(verify_certificate(backend, position, certificate).await?),
-        None => None,
+    advices: Vec<(Payment, AdviceProof)>,
+    idempotency_key: Option<String>,
+) -> ItemResults<VerifiedAdvice> {
+    let (network, beacon_key) = backend.get_beacon_key().await?;
+    let receive_advice = move |(payment, mut proof): (_, AdviceProof)| {
+        let verify = |document| verify_certificate(&network, &beacon_key, proof.position, document);
+        let certificate = proof.certificate.take().map(verify).transpose().map_err(|reason| {
+            BackendError::Mismatch(format!("the advice's certificate is invalid: {reason}"))
+        })?;
+        Ok(ReceivedAdvice { payment, proof, certificate })
     };
-    let (transaction, outcome) = find_transaction(backend, position, certified).await?;
-    let policy = backend.policies.load_policy(transaction.policy_version).await?;
-    (Opening::from_bytes(&opening).ok_or(AdviceError::NotOpened(position)))
-        .and_then(|opening| transaction.check_opening(&policy, &payment, &opening))
-        .map_err(|error| BackendError::Mismatch(error.to_string()))?;
-    (transaction.check_verdict(&policy, &payment, outcome))
-        .map_err(|error| BackendError::VerdictMismatch(error.to_string()))?;
-    let convert = |_: &mut _, it| if let Response::Advice(it) = it { Some(it) } else { None };
-    let presentation = backend.execute_request(Request::AcceptAdvice { position }, convert).await?;
-    if presentation == Presentation::Unknown {
-        return Err(BackendError::AdviceLogIncomplete);
+    let advices: Vec<Result<_, BackendError>> =
+        run_blocking(|| Ok(advices.into_iter().map(receive_advice).collect())).await?;
+    let first_position = backend.read_index(Index::get_coverage).await?.get_first_position();
+    let positions = advices.iter().flatten().map(|advice| advice.proof.position);
+    let indexed =
+        wait_for_verdicts(backend, positions.filter(|&it| it >= first_position).collect()).await?;
+    let (mut results, mut by_policy) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for (index, advice) in advices.into_iter().enumerate() {
+        match async { locate_advice(backend, advice?, &indexed).await }.await {
+            Ok(it) => by_policy.entry(it.transaction.policy_version).or_default().push((index, it)),
+            // Each further item could wait as long for the same cause.
+            Err(error @ BackendError::Unavailable(_)) => return Err(error),
+            Err(error) => results.push((index, Err(error))),
+        }
     }
-    Ok(VerifiedAdvice {
-        is_new: presentation == Presentation::First,
-        policy_version: transaction.policy_version,
-        outcome,
-    })
+    for (version, located) in by_policy {
+        let policy = backend.policies.load_policy(version).await?;
+        let check = move |(index, advice)| (index, check_advice(&policy, advice));
+        results.extend(run_blocking(|| Ok(Vec::from_iter(located.into_iter().map(check)))).await?);
+    }
+    results.sort_by_key(|&(index, _)| index);
+    let positions =
+        results.iter().filter_map(|(_, it)| Some(it.as_ref().ok()?.0.position)).collect();
+    let mut presentations = accept_positions(backend, positions, idempotency_key).await?;
+    let describe_result = |(_, result): (_, Result<(AdvisedTransaction, _), BackendError>)| {
+        let (AdvisedTransaction { position, policy_version, .. }, outcome) = result?;
+        let presentation = presentations.get_mut(&position).expect("each valid advice has one");
+        // A second advice for one position is a replay, within a request too.
+        let is_new = std::mem::take(presentation.as_mut().map_err(|error| error.clone())?);
+        Ok(VerifiedAdvice { is_new, policy_version, outcome })
+    };
+    Ok(results.into_iter().map(describe_result).collect())
+}
+
+/// Records `positions` as accepted, and returns whether each is new or has the same `idempotency_key`.
+async fn accept_positions(
+    backend: &Backend,
+    positions: BTreeSet<u64>,
+    idempotency_key: Option<String>,
+) -> Result<BTreeMap<u64, Result<bool, BackendError>>, BackendError> {
+    let key_digest = idempotency_key.map(|key| Digest::compute("gateway/idempotency-key", key));
+    // The tags are keyed and differ by position, so the log shows neither the key nor which rows share it.
+    let create_request = |&position: &u64| {
+        let derive_tag = |digest| {
+            let input = codec::encode(&(digest, position));
+            Tag::from_secret(&backend.keys.first.derive_secret("gateway/idempotency-tag", &input))
+        };
+        Request::AcceptAdvice { position, key_tag: key_digest.map(derive_tag) }
+    };
+    let convert = |_: &mut _, it| if let Response::Advice(it) = it { Some(it) } else { None };
+    let results =
+        backend.execute_requests(positions.iter().map(create_request).collect(), convert).await;
+    // With a key, the client can repeat the whole request, at another process too. Without one, it must
+    // learn which advices are accepted.
+    if let Some(error) =
+        results.iter().find_map(|it| it.as_ref().err()).filter(|_| key_digest.is_some())
+    {
+        return Err(error.clone());
+    }
+    let results = results.into_iter().map(|result| match result? {
+        Presentation::First | Presentation::Retried => Ok(true),
+        Presentation::Repeated => Ok(false),
+        Presentation::Unknown => Err(BackendError::AdviceLogIncomplete),
+    });
+    Ok(positions.into_iter().zip(results).collect())
 }
 
 /// Applies `commands` to `log` in order, with one sync for all that are waiting.
@@ -126,71 +151,135 @@ pub(super) async fn write_advice_log(
     }
 }
 
-/// Returns what the ledger ordered at `position`, and the verdict that it recorded.
-async fn find_transaction(
+async fn locate_advice(
     backend: &Backend,
-    position: u64,
-    certificate: Option<TransactionCertificate>,
-) -> Result<(AdvisedTransaction, Outcome), BackendError> {
-    let is_indexed =
-        position >= backend.read_index(Index::get_coverage).await?.get_first_position();
-    // The verdict in the gateway's own copy of the ledger is final even if the certificate is not.
-    let indexed = if is_indexed { Some(wait_for_verdict(backend, position).await?) } else { None };
-    let final_claims = certificate.as_ref().map(|it| it.claims()).filter(|it| !it.provisional);
-    match (&certificate, indexed.or(final_claims.map(|claims| claims.get_outcome()))) {
-        (Some(certificate), Some(outcome)) => {
-            Ok((AdvisedTransaction::from_certificate(certificate), outcome))
+    advice: ReceivedAdvice,
+    indexed: &IndexedVerdicts,
+) -> Result<LocatedAdvice, BackendError> {
+    let AdviceProof { position, ref inclusion, .. } = advice.proof;
+    let indexed = indexed.get(&position).cloned().transpose()?;
+    let (transaction, outcome) = match (&advice.certificate, indexed) {
+        // The verdict in the gateway's own copy of the ledger is final even if the certificate is not.
+        (Some(certificate), Some((_, outcome))) => {
+            (AdvisedTransaction::from_certificate(certificate), outcome)
         }
-        _ => backend.commitments.read_transaction(position).await,
-    }
+        (Some(certificate), None) if !certificate.claims().provisional => {
+            (AdvisedTransaction::from_certificate(certificate), certificate.claims().get_outcome())
+        }
+        _ if inclusion.is_empty() => backend.commitments.read_transaction(position).await?,
+        (_, Some((batch, outcome))) if batch.commitment_root.is_some() => {
+            let transaction = verify_inclusion(&batch, position, inclusion).ok_or_else(|| {
+                BackendError::Mismatch(format!("inclusion: is no proof of position {position}"))
+            });
+            (transaction?, outcome)
+        }
+        _ => {
+            return Err(BackendError::Mismatch(format!(
+                "the advice has version 3, expected 2: position {position} is older than the gateway's \
+                 index, so ask the sender for an advice with a certificate"
+            )));
+        }
+    };
+    Ok(LocatedAdvice { advice, transaction, outcome })
 }
 
-async fn verify_certificate(
-    backend: &Backend,
+/// Returns the transaction at `position` of `batch`, if `inclusion` is its leaf and the proof of it.
+fn verify_inclusion(
+    batch: &BatchRecord,
+    position: u64,
+    inclusion: &[u8],
+) -> Option<AdvisedTransaction> {
+    let ([leaf, siblings @ ..], []) = inclusion.as_chunks() else { return None };
+    let (leaf, siblings) = (Digest(*leaf), Vec::from_iter(siblings.iter().copied().map(Digest)));
+    let index = (position - batch.first_position) as usize;
+    let BatchRecord { member, policy_version, .. } = *batch;
+    (merkle::compute_root(batch.size, vec![(index, leaf)], &siblings)? == batch.commitment_root?)
+        .then_some(AdvisedTransaction { position, member, policy_version, leaf })
+}
+
+fn check_advice(
+    policy: &CompiledPolicy,
+    LocatedAdvice { advice, transaction, outcome }: LocatedAdvice,
+) -> Result<(AdvisedTransaction, Outcome), BackendError> {
+    (Opening::from_bytes(&advice.proof.opening)
+        .ok_or(AdviceError::NotOpened(transaction.position)))
+    .and_then(|opening| transaction.check_opening(policy, &advice.payment, &opening))
+    .map_err(|error| BackendError::Mismatch(error.to_string()))?;
+    (transaction.check_verdict(policy, &advice.payment, outcome))
+        .map_err(|error| BackendError::VerdictMismatch(error.to_string()))?;
+    Ok((transaction, outcome))
+}
+
+fn verify_certificate(
+    network: &Network,
+    beacon_key: &BeaconKeyCertificate,
     position: u64,
     document: serde_json::Value,
-) -> Result<TransactionCertificate, BackendError> {
-    let (network, beacon_key) = backend.get_beacon_key().await?;
-    let verify = move || {
-        // The parser's message could repeat a value of the request.
-        let certificate: TransactionCertificate = serde_json::from_value(document)
-            .map_err(|_| "it is not the certificate of a transaction".to_owned())?;
-        // Retired ledger keys of the genesis can attest another beacon key.
-        if certificate.beacon_key().key != beacon_key.key {
-            return Err("its beacon key is not the ledger's".to_owned());
-        }
-        let actual = certificate.verify(network.genesis()).map_err(|it| it.to_string())?.position;
-        if actual != position {
-            return Err(format!("its position is {actual}, expected {position}"));
-        }
-        Ok(certificate)
-    };
-    run_blocking(move || Ok(verify())).await?.map_err(|reason| {
-        BackendError::Mismatch(format!("the advice's certificate is invalid: {reason}"))
-    })
+) -> Result<TransactionCertificate, String> {
+    // The parser's message could repeat a value of the request.
+    let certificate: TransactionCertificate = serde_json::from_value(document)
+        .map_err(|_| "it is not the certificate of a transaction".to_owned())?;
+    // Retired ledger keys of the genesis can attest another beacon key.
+    if certificate.beacon_key().key != beacon_key.key {
+        return Err("its beacon key is not the ledger's".to_owned());
+    }
+    let actual = certificate.verify(network.genesis()).map_err(|it| it.to_string())?.position;
+    if actual != position {
+        return Err(format!("its position is {actual}, expected {position}"));
+    }
+    Ok(certificate)
 }
 
-/// Returns the verdict of `position` once the index has them.
-async fn wait_for_verdict(backend: &Backend, position: u64) -> Result<Outcome, BackendError> {
+/// Returns the verdicts of `positions` once the index has all of them, or after [`ADVICE_TIMEOUT`].
+pub(super) async fn wait_for_verdicts(
+    backend: &Backend,
+    mut positions: BTreeSet<u64>,
+) -> Result<IndexedVerdicts, BackendError> {
     let (mut changes, deadline) = (backend.watch_changes(), Instant::now() + ADVICE_TIMEOUT);
-    let read_batch = || backend.read_index(move |index| index.get_batch(position));
+    let mut verdicts = IndexedVerdicts::new();
     loop {
-        let batch = read_batch().await?;
-        let is_undecided =
-            batch.is_some_and(|batch| batch.get_state(position) == PaymentState::Pending);
-        let error = match backend.find_accepted(position, read_batch()).await? {
-            Some((batch, index)) => match batch.verdicts.get(index) {
-                Some(outcome) => return Ok(outcome),
-                None if batch.written_off.contains(index) => return Err(BackendError::WrittenOff),
-                None => BackendError::VerdictPending,
-            },
-            // The sender's gateway reports an acceptance before the ledger records it.
-            None if is_undecided => BackendError::VerdictPending,
-            None => BackendError::NotAccepted,
+        let (recovery, readiness) = (backend.driver.get_recovery(), backend.get_policy().map(drop));
+        let get_verdict = move |position, batch: Option<Arc<BatchRecord>>| {
+            let batch = batch.filter(|batch| !batch.is_statement(position));
+            match batch.map(|batch| (batch.get_state(position), batch)) {
+                Some((PaymentState::Accepted { outcome: Some(outcome), .. }, batch)) => {
+                    Ok((batch, outcome))
+                }
+                Some((PaymentState::WrittenOff { .. }, _)) => Err(BackendError::WrittenOff),
+                Some((PaymentState::Accepted { .. }, batch)) => {
+                    let result = recovery.check_pending_verdict(batch.member, position);
+                    result.map_err(create_unavailable_error).and(Err(BackendError::VerdictPending))
+                }
+                // The sender's gateway reports an acceptance before the ledger records it.
+                Some((PaymentState::Pending, _)) => {
+                    readiness.clone().and(Err(BackendError::VerdictPending))
+                }
+                // Only a gateway that has followed the ledger to its end can deny an acceptance.
+                _ => readiness.clone().and(Err(BackendError::NotAccepted)),
+            }
         };
-        let change = timeout_at(deadline, changes.changed()).await;
-        if !matches!(change, Ok(Ok(()))) || Instant::now() >= deadline {
-            return Err(error);
+        let read_verdicts = move |index: &Index| {
+            let mut batch = None::<Arc<BatchRecord>>;
+            for position in positions {
+                if batch.as_ref().is_none_or(|batch| !batch.positions().contains(&position)) {
+                    batch = index.get_batch(position)?.map(Arc::new);
+                }
+                verdicts.insert(position, get_verdict(position, batch.clone()));
+            }
+            Ok(verdicts)
+        };
+        verdicts = backend.read_index(read_verdicts).await?;
+        positions = (verdicts.iter())
+            .filter(|(_, it)| {
+                matches!(it, Err(BackendError::VerdictPending | BackendError::NotAccepted))
+            })
+            .map(|(&position, _)| position)
+            .collect();
+        if positions.is_empty()
+            || Instant::now() >= deadline
+            || !matches!(timeout_at(deadline, changes.changed()).await, Ok(Ok(())))
+        {
+            return Ok(verdicts);
         }
     }
 }

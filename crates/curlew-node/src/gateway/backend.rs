@@ -5,23 +5,26 @@ use std::io;
 use std::sync::Arc;
 
 use curlew_api::{
-    DayReport, DayStatus, ExposurePage, Overview, ReauditCertificateQuery, ReauditPage,
-    ReauditRule, ReauditSummary, TimeRange, TransactionHolders,
+    DayReport, DayStatus, ExposurePage, LatestReaudits, ListedTransaction, ListingFilter, Overview,
+    PolicyVersion, ReauditCertificateQuery, ReauditPage, ReauditRule, ReauditSummary, TimeRange,
+    TransactionHolders,
 };
 use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
 pub(super) use curlew_gateway::recovery::INCOMPLETE_INDEX_REASON;
 use curlew_gateway::recovery::Recovery;
 use curlew_gateway::{GatewayError, MemberKeys, Request, Response, TaggedPayment, derive_id_tag};
 use curlew_http::{
-    AdviceProof, BackendError, GatewayBackend, NewPayment, Page, PaymentState, Status, Submission,
-    VerifiedAdvice,
+    AdviceProof, BackendError, GatewayBackend, ItemResults, NewPayment, Page, PaymentState, Status,
+    Submission, VerifiedAdvice,
 };
 use curlew_indexer::day_reports;
 use curlew_indexer::holder_reports::get_holders;
 use curlew_indexer::index::{BatchRecord, Index};
-use curlew_indexer::listing::read_page;
+use curlew_indexer::listing::{add_reaudits, read_filtered_page};
+use curlew_indexer::policy_versions::list_policy_versions;
 use curlew_ledger_client::LedgerClient;
 use curlew_messages::certificate::CertificateError;
+use curlew_messages::entry::Tag;
 use curlew_messages::evidence::Evidence;
 use curlew_messages::maintenance::checkpoint::DailyCertificate;
 use curlew_messages::maintenance::day::Group;
@@ -131,6 +134,15 @@ impl Backend {
         TaggedPayment::new(&self.identity.network, &self.keys, &payment_id, payment)
     }
 
+    pub(super) async fn find_payments(&self, id_tags: Vec<Tag>) -> ItemResults<PaymentState> {
+        let requests = id_tags.iter().copied().map(Request::FindPayment).collect();
+        self.read_index(move |index| index.prefetch_payments(&id_tags)).await?;
+        let convert =
+            |_: &mut _, it| if let Response::Found(state) = it { Some(state) } else { None };
+        let results = self.execute_requests(requests, convert).await.into_iter();
+        results.map(|result| Ok(result?.ok_or(BackendError::NotFound))).collect()
+    }
+
     /// Returns the batch of an accepted payment, which `read_batch` reads, and its index there.
     pub(super) async fn find_accepted(
         &self,
@@ -206,17 +218,50 @@ impl GatewayBackend for Backend {
         self.execute_submission(Request::SubmitStatements(statements)).await
     }
 
-    async fn get_payment(&self, payment_id: String) -> Result<Option<PaymentState>, BackendError> {
-        let id_tag = derive_id_tag(&self.identity.network, &self.keys, &payment_id);
-        self.read_index(move |index| index.prefetch_payments(&[id_tag])).await?;
-        let convert =
-            |_: &mut _, it| if let Response::Found(state) = it { Some(state) } else { None };
-        self.execute_request(Request::FindPayment(id_tag), convert).await
+    async fn get_payments(
+        &self,
+        payment_ids: &[String],
+    ) -> ItemResults<(PaymentState, LatestReaudits)> {
+        let incomplete = self.driver.get_recovery().check_absence().is_err();
+        let derive_tag = |id: &String| derive_id_tag(&self.identity.network, &self.keys, id);
+        let states = self.find_payments(payment_ids.iter().map(derive_tag).collect()).await?;
+        let get_audited_position =
+            |state: &PaymentState| state.get_outcome().and(state.get_position());
+        // Only the positions select re-audit verdicts.
+        let audited = Vec::from_iter(
+            (states.iter().flatten().filter_map(get_audited_position))
+                .map(|position| ListedTransaction::new(position, MemberId(0), 0, None)),
+        );
+        let listed =
+            self.read_history(move |index, _| add_reaudits(index, audited.clone())).await?;
+        let mut reaudits =
+            listed.into_iter().map(|it| LatestReaudits { incomplete, ..it.reaudits });
+        let mut join_reaudits = |state| {
+            (state, get_audited_position(&state).and_then(|_| reaudits.next()).unwrap_or_default())
+        };
+        Ok(states.into_iter().map(|state| state.map(&mut join_reaudits)).collect())
     }
 
-    async fn list_transactions(&self, from: u64, limit: usize) -> Result<Page, BackendError> {
+    async fn list_policy_versions(&self) -> Result<Vec<PolicyVersion>, BackendError> {
+        self.driver.get_recovery().check_absence().map_err(create_unavailable_error)?;
+        let network = self.driver.get_network();
+        self.read_index(move |index| list_policy_versions(index, &network)).await
+    }
+
+    async fn list_transactions(
+        &self,
+        from: u64,
+        limit: usize,
+        filter: ListingFilter,
+    ) -> Result<Page, BackendError> {
         let recovery = self.driver.get_recovery();
-        let page = self.read_history(move |index, _| read_page(index, from, limit)).await?;
+        // An incomplete index would omit a payment whose failure in a re-audit it lacks.
+        if filter.omits_passes {
+            recovery.check_absence().map_err(create_unavailable_error)?;
+        }
+        let page = self
+            .read_history(move |index, _| read_filtered_page(index, from, limit, filter))
+            .await?;
         // While the gateway catches up, its index can be ahead of the roster that it has published.
         let member_count = self.driver.get_network().member_count();
         if page.transactions.iter().any(|it| usize::from(it.member.0) >= member_count) {
@@ -297,16 +342,20 @@ impl GatewayBackend for Backend {
         reaudits::get_certificate(self, query).await
     }
 
-    async fn create_advice(&self, payment: NewPayment) -> Result<AdviceProof, BackendError> {
-        advices::create_advice(self, payment).await
+    async fn create_advices(
+        &self,
+        payments: Vec<NewPayment>,
+        is_compact: bool,
+    ) -> ItemResults<AdviceProof> {
+        super::advice_creation::create_advices(self, payments, is_compact).await
     }
 
-    async fn verify_advice(
+    async fn verify_advices(
         &self,
-        payment: Payment,
-        proof: AdviceProof,
-    ) -> Result<VerifiedAdvice, BackendError> {
-        advices::verify_advice(self, payment, proof).await
+        advices: Vec<(Payment, AdviceProof)>,
+        idempotency_key: Option<String>,
+    ) -> ItemResults<VerifiedAdvice> {
+        advices::verify_advices(self, advices, idempotency_key).await
     }
 
     async fn get_status(&self) -> Result<Status, BackendError> {

@@ -93,6 +93,7 @@ mod tests {
     fn create_batch_row(position: u64) -> Row {
         let (suspended, member) = (Vec::new(), MemberId(position as u8 % 2));
         let block = OrderingBlock {
+            time: None,
             height: 1,
             policy_version: 1,
             roster_version: 0,

@@ -1,5 +1,6 @@
 //! The gateway process.
 
+mod advice_creation;
 mod advice_log;
 mod advices;
 mod backend;

@@ -1,20 +1,11 @@
 //! Assembles the overview that the web page shows.
 
-use std::io;
-
-use curlew_api::{
-    CheckpointSummary, CustodySnapshot, FirmHealth, HolderSnapshot, LatestReaudits,
-    ListedTransaction, NodeHealth, Overview, ReauditFailures, ReauditRule, TimeRange, Transaction,
-};
+use curlew_api::{CustodySnapshot, FirmHealth, HolderSnapshot, NodeHealth, Overview, TimeRange};
 use curlew_gateway::Gateway;
 use curlew_http::{BackendError, GatewayBackend};
-use curlew_indexer::index::Index;
-use curlew_indexer::job_summaries::{summarize_campaign, summarize_reaudit};
-use curlew_indexer::listing::{add_reaudits, read_transactions};
-use curlew_indexer::summary::Summary;
+use curlew_indexer::overview::{read_violations, summarize_maintenance};
+use curlew_messages::NodeId;
 use curlew_messages::roster::Status;
-use curlew_messages::{Network, NodeId, maintenance};
-use curlew_rules::SettlementDate;
 use curlew_transport::Endpoint;
 use tracing::warn;
 
@@ -48,6 +39,7 @@ pub(super) async fn get_overview(
             not_ready_reason,
             ledger_quorum: gateway.network().firm_quorum(),
             is_current: gateway.is_current(clock.now_ms()),
+            next_position: gateway.next_position(),
             totals: gateway.summary().totals,
             activity: gateway.activity().get_series(range),
             recent_intervals: gateway.activity().list_recent_intervals(),
@@ -97,67 +89,6 @@ fn get_maintenance(backend: &Backend, height: u64) -> Option<CustodySnapshot> {
         Some(summarize_maintenance(&network, node, &status))
     });
     cache.get_value().map(|(value, age_ms)| CustodySnapshot { age_ms, ..value })
-}
-
-fn summarize_maintenance(
-    network: &Network,
-    source: NodeId,
-    status: &maintenance::Status,
-) -> CustodySnapshot {
-    let maintenance::Status { time_ms, campaigns, checkpoints, reaudits, .. } = status;
-    let format_dates = |dates: &[SettlementDate]| dates.iter().map(ToString::to_string).collect();
-    CustodySnapshot {
-        source: network.get_name(source),
-        age_ms: 0,
-        campaigns: campaigns
-            .iter()
-            .map(|campaign| summarize_campaign(campaign, network, *time_ms))
-            .collect(),
-        reaudits: reaudits.iter().map(summarize_reaudit).collect(),
-        checkpoints: CheckpointSummary {
-            checkpoint_count: checkpoints.checkpoint_count,
-            end_position: checkpoints.end_position,
-            latest_age_ms: checkpoints
-                .stored_time_ms
-                .map(|stored_ms| time_ms.saturating_sub(stored_ms)),
-            attempt_count: checkpoints.attempt_count,
-            is_awaiting_repair: checkpoints.repair.is_some(),
-            open_dates: format_dates(&checkpoints.open_dates),
-            closing_dates: format_dates(&checkpoints.closing_dates),
-        },
-    }
-}
-
-/// Returns the violations that `summary` names, each with its latest re-audit verdicts.
-fn read_violations(
-    index: &Index,
-    network: &Network,
-    summary: &Summary,
-) -> io::Result<(Vec<Transaction>, Vec<ReauditFailures>)> {
-    let describe_all = |transactions: Vec<ListedTransaction>| {
-        let get_name = |member| network.get_name(NodeId::Gateway(member));
-        transactions.iter().map(|listed| listed.to_transaction(get_name(listed.member))).collect()
-    };
-    let violations = summary.list_violations().map(|violation| ListedTransaction {
-        position: violation.position,
-        member: violation.member,
-        policy_version: violation.policy_version,
-        outcome: Some(violation.outcome),
-        is_written_off: false,
-        is_verdict_unknown: false,
-        reaudits: LatestReaudits::default(),
-    });
-    let mut reaudit_failures = Vec::new();
-    for (rule, tally) in ReauditRule::ALL.into_iter().zip(&summary.reaudit_tallies) {
-        let positions: Vec<_> = tally.positions.iter().rev().copied().collect();
-        reaudit_failures.push(ReauditFailures {
-            rule,
-            failure_count: tally.failure_count,
-            transactions: describe_all(read_transactions(index, &positions)?),
-            is_truncated: tally.is_truncated,
-        });
-    }
-    Ok((describe_all(add_reaudits(index, violations.collect())?), reaudit_failures))
 }
 
 fn list_firms(gateway: &Gateway, endpoint: &Endpoint<NodeId>) -> Vec<FirmHealth> {

@@ -38,24 +38,42 @@ impl Backend {
         request: Request,
         convert: fn(&mut Waiters, Response) -> Option<T>,
     ) -> Result<T, BackendError> {
-        let (sender, receiver) = oneshot::channel();
-        let handler = move |waiters: &mut Waiters, result: Result<_, _>| {
-            let convert = |response| convert(waiters, response).expect("it matches the request");
-            let _ = sender.send(result.map(convert));
-        };
+        self.execute_requests(vec![request], convert).await.remove(0)
+    }
+
+    /// Starts all `requests` in one call of the driver, and returns their results in order.
+    pub(super) async fn execute_requests<T: Send + 'static>(
+        &self,
+        requests: Vec<Request>,
+        convert: fn(&mut Waiters, Response) -> Option<T>,
+    ) -> Vec<Result<T, BackendError>> {
+        let (senders, receivers): (Vec<_>, Vec<_>) =
+            requests.iter().map(|_| oneshot::channel()).unzip();
         let start = move |Driver { gateway, clock, clients, .. }: &mut Driver| {
-            let id = gateway.start_request(clock.now_ms(), request)?;
-            clients.handlers.insert(id, Box::new(handler));
+            for (request, sender) in requests.into_iter().zip(senders) {
+                let handler = move |waiters: &mut Waiters, result: Result<_, _>| {
+                    let convert =
+                        |response| convert(waiters, response).expect("it matches the request");
+                    let _ = sender.send(result.map(convert));
+                };
+                let id = gateway.start_request(clock.now_ms(), request)?;
+                clients.handlers.insert(id, Box::new(handler));
+            }
             Ok(())
         };
         self.driver.send_call(Box::new(start)).await;
-        let result = receiver.await.unwrap_or(Err(Rejection::NotReady("the gateway is stopping")));
-        result.map_err(|rejection| match rejection {
-            Rejection::NotReady(reason) => create_unavailable_error(reason),
-            Rejection::Conflict(index) => BackendError::Conflict { index },
-            Rejection::RevisionLimit(index) => BackendError::RevisionLimit { index },
-            Rejection::Overloaded => BackendError::Overloaded,
-        })
+        let mut results = Vec::with_capacity(receivers.len());
+        for receiver in receivers {
+            let result =
+                receiver.await.unwrap_or(Err(Rejection::NotReady("the gateway is stopping")));
+            results.push(result.map_err(|rejection| match rejection {
+                Rejection::NotReady(reason) => create_unavailable_error(reason),
+                Rejection::Conflict(index) => BackendError::Conflict { index },
+                Rejection::RevisionLimit(index) => BackendError::RevisionLimit { index },
+                Rejection::Overloaded => BackendError::Overloaded,
+            }));
+        }
+        results
     }
 
     /// Executes a submission, and returns the revisions of its statements and its progress.

@@ -1,22 +1,23 @@
-//! `curlew certificate` and `curlew verify`.
+//! `curlew certificate`.
 
-use std::path::{Path, PathBuf};
+use std::ops::Range;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use curlew_client::api::{ProblemKind, ReauditCertificateQuery, ReauditRule, VerdictQuery};
-use curlew_messages::certificate::{CertificateError, Claims, TransactionCertificate};
-use curlew_messages::maintenance::checkpoint::DailyCertificate;
-use curlew_messages::maintenance::reaudit::ReauditCertificate;
-use curlew_node::config::load_genesis;
+use curlew_client::api::{
+    ProblemKind, ReauditCertificateQuery, ReauditRule, Transaction, VerdictQuery, Verdicts,
+};
+use curlew_messages::certificate::{Claims, TransactionCertificate};
 use curlew_operator::ledger_reader::LedgerReader;
 use futures::future::select_ok;
-use serde::Serialize;
+use futures::{StreamExt, TryStreamExt};
 
 use super::arguments::{Source, TargetArguments};
 use super::reaudit::{fetch_reaudit_certificate, parse_rule};
-use super::{parse_document, read_text};
+use super::verdicts::FilterArguments;
+use crate::bulk::ArrayWriter;
 use crate::gateways::Gateways;
 use crate::output::{Format, print_object};
 
@@ -24,46 +25,36 @@ use crate::output::{Format, print_object};
 const PENDING_TIMEOUT: Duration = Duration::from_secs(5);
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A ledger node serves 32 requests of one gateway at a time.
+const EXPORT_CONCURRENCY: usize = 16;
 
 #[derive(Args)]
 pub struct ExportArguments {
     /// The ledger position of an accepted transaction
-    position: u64,
+    #[arg(required_unless_present = "filter", conflicts_with = "filter")]
+    position: Option<u64>,
     /// Export the verdict of this rule's re-audit instead
-    #[arg(long, value_name = "RULE", value_parser = parse_rule(), requires = "policy_version")]
+    #[arg(long, value_name = "RULE", value_parser = parse_rule(), requires_all = ["policy_version", "position"], conflicts_with = "filter")]
     rule: Option<ReauditRule>,
     /// The policy version of that re-audit
     #[arg(long, value_name = "VERSION", requires = "rule")]
     policy_version: Option<u64>,
     #[command(flatten)]
     target: TargetArguments,
-}
-
-#[derive(Args)]
-pub struct VerifyArguments {
-    /// A certificate in JSON; `-` is stdin
-    file: PathBuf,
-    /// The genesis of the network, from a source that you trust
-    #[arg(long, value_name = "FILE")]
-    genesis: PathBuf,
-    /// Fail if the certificate is provisional
-    #[arg(long)]
-    require_final: bool,
-}
-
-#[derive(Serialize)]
-struct Verification<'a, T> {
-    valid: bool,
-    #[serde(flatten)]
-    claims: &'a T,
+    #[command(flatten, next_help_heading = "Export an array for a listing, instead of POSITION")]
+    filter: FilterArguments,
 }
 
 pub async fn run_export(arguments: ExportArguments, format: Format) -> anyhow::Result<()> {
-    let ExportArguments { position, rule, policy_version, target } = arguments;
+    let ExportArguments { position, rule, policy_version, target, filter } = arguments;
+    let Some(position) = position else {
+        ensure!(format == Format::Json, "many certificates need --output json");
+        return export_listing(target.open_source().await?, filter.into_query()?).await;
+    };
     let Some((rule, policy_version)) = rule.zip(policy_version) else {
         let certificate = match target.open_source().await? {
             Source::Gateways(gateways) => fetch_certificate(&gateways, position).await?,
-            Source::Ledger(reader) => assemble_certificate(*reader, position).await?,
+            Source::Ledger(mut reader) => assemble_certificate(&mut reader, position).await?,
         };
         warn_if_provisional(certificate.claims());
         return Ok(print_object(format, &certificate)?);
@@ -80,6 +71,61 @@ pub async fn run_export(arguments: ExportArguments, format: Format) -> anyhow::R
     Ok(print_object(format, &certificate)?)
 }
 
+/// Prints the certificates of the transactions that `query` selects, up to the end of the listing.
+async fn export_listing(mut source: Source, mut query: VerdictQuery) -> anyhow::Result<()> {
+    let mut writer = ArrayWriter::open_stdout();
+    let mut write_certificate = |certificate: TransactionCertificate| {
+        warn_if_provisional(certificate.claims());
+        writer.write_document(&certificate)
+    };
+    // The listing ends first, or it would never end while payments arrive faster than certificates.
+    let mut positions = Vec::<Range<u64>>::new();
+    loop {
+        let page = match &mut source {
+            Source::Gateways(gateways) => {
+                gateways.select_reader().await?.list_verdicts(&query).await?
+            }
+            Source::Ledger(reader) => reader.list_verdicts(&query).await?,
+        };
+        for Transaction { position, verdicts, .. } in page.transactions {
+            match positions.last_mut() {
+                _ if verdicts == Verdicts::WRITTEN_OFF => {
+                    print_notice!(
+                        "warning: position {position} is written off, and has no certificate"
+                    );
+                }
+                Some(last) if last.end == position => last.end += 1,
+                _ => positions.push(position..position + 1),
+            }
+        }
+        if std::mem::replace(&mut query.from, page.next) == page.next {
+            break;
+        }
+    }
+    let positions = positions.into_iter().flatten();
+    match source {
+        Source::Gateways(gateways) => {
+            let reader = gateways.select_reader().await?;
+            let requests = futures::stream::iter(positions).map(async |position| {
+                match reader.get_certificate(position).await {
+                    Ok(certificate) => Ok(certificate),
+                    Err(_) => fetch_certificate(&gateways, position).await,
+                }
+            });
+            let mut certificates = pin!(requests.buffered(EXPORT_CONCURRENCY));
+            while let Some(certificate) = certificates.try_next().await? {
+                write_certificate(certificate)?;
+            }
+        }
+        Source::Ledger(mut reader) => {
+            for position in positions {
+                write_certificate(assemble_certificate(&mut reader, position).await?)?;
+            }
+        }
+    }
+    Ok(writer.finish()?)
+}
+
 /// Returns the certificate of the transaction at `position`, without verifying it.
 pub async fn fetch_certificate(
     gateways: &Gateways,
@@ -87,7 +133,7 @@ pub async fn fetch_certificate(
 ) -> anyhow::Result<TransactionCertificate> {
     let reader = gateways.select_reader().await?;
     // The sender's gateway has the votes even while the ledger is stalled.
-    let query = VerdictQuery { from: position, limit: Some(1), member: None };
+    let query = VerdictQuery { from: position, limit: Some(1), ..VerdictQuery::default() };
     let mut page = reader.list_verdicts(&query).await?;
     // A listing does not name the sender of a position whose acceptance is undecided.
     let is_undecided = page.next == position;
@@ -121,7 +167,7 @@ pub async fn fetch_certificate(
 
 /// Returns the verified certificate of the transaction at `position`, from the ledger nodes.
 async fn assemble_certificate(
-    mut reader: LedgerReader,
+    reader: &mut LedgerReader,
     position: u64,
 ) -> anyhow::Result<TransactionCertificate> {
     let deadline = Instant::now() + PENDING_TIMEOUT;
@@ -134,28 +180,7 @@ async fn assemble_certificate(
     }
 }
 
-pub fn run_verify(arguments: &VerifyArguments, format: Format) -> anyhow::Result<()> {
-    let genesis = load_genesis(&arguments.genesis)?;
-    let (path, text) = (&*arguments.file, read_text(&arguments.file, "certificate")?);
-    let document: serde_json::Value = parse_document(&text, path, "certificate")?;
-    if document["claims"].get("checkpoint").is_some() {
-        let certificate: DailyCertificate = parse_document(&text, path, "certificate")?;
-        return print_verification(path, format, certificate.verify(&genesis));
-    }
-    if document["claims"].get("rule").is_some() {
-        let certificate: ReauditCertificate = parse_document(&text, path, "certificate")?;
-        return print_verification(path, format, certificate.verify(&genesis));
-    }
-    let certificate: TransactionCertificate = parse_document(&text, path, "certificate")?;
-    let result = certificate.verify(&genesis);
-    if let Ok(claims) = result {
-        ensure!(!(claims.provisional && arguments.require_final), describe_provisional(claims));
-        warn_if_provisional(claims);
-    }
-    print_verification(path, format, result)
-}
-
-fn describe_provisional(claims: &Claims) -> String {
+pub fn describe_provisional(claims: &Claims) -> String {
     format!(
         "the certificate is provisional: it lacks the ledger's record of the verdict, so 4 retired \
          auditor keys could have forged it; `curlew certificate {}` exports the final one once the \
@@ -164,17 +189,8 @@ fn describe_provisional(claims: &Claims) -> String {
     )
 }
 
-fn warn_if_provisional(claims: &Claims) {
+pub fn warn_if_provisional(claims: &Claims) {
     if claims.provisional {
         print_notice!("warning: {}", describe_provisional(claims));
     }
-}
-
-fn print_verification(
-    path: &Path,
-    format: Format,
-    result: Result<&impl Serialize, CertificateError>,
-) -> anyhow::Result<()> {
-    let claims = result.with_context(|| format!("certificate {} is invalid", path.display()))?;
-    Ok(print_object(format, &Verification { valid: true, claims })?)
 }

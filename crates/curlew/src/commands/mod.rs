@@ -14,40 +14,39 @@ mod deployment;
 mod firm;
 mod generate;
 mod holders;
+mod lookup;
 mod maintenance;
 mod member;
 mod node;
 mod payments;
 mod policy;
 mod reaudit;
+mod reaudit_dates;
 mod rotation;
 mod schedule;
 mod screen;
 mod statement;
 mod verdicts;
+mod verify;
 mod web;
 mod write_off;
 
 use std::io::{self, Write};
-use std::path::Path;
 use std::process::ExitCode;
 
-use anyhow::{Context, bail};
+use anyhow::bail;
 use clap::{CommandFactory, Parser, Subcommand};
 use curlew_operator::process::{initialize_logging, raise_open_file_limit, wait_for_signal};
-use serde::de::DeserializeOwned;
 
 use self::auditor::AuditorCommand;
 use self::node::NodeCommand;
 use self::rotation::GatewayCommand;
+use crate::bulk::read_document;
 use crate::cluster::Role;
 use crate::output::Format;
 
 /// More threads than this cost a client more in wake-ups than they gain.
 const MAX_WORKER_THREAD_COUNT: usize = 4;
-
-/// The largest certificate or advice, in bytes.
-const MAX_DOCUMENT_BYTES: u64 = 16 << 20;
 
 /// Audits private payments with randomly drawn committees of auditors.
 #[derive(Parser)]
@@ -105,10 +104,12 @@ enum Command {
     Validate(arguments::PaymentFileArguments),
     /// List accepted transactions and their verdicts in ledger order
     Verdicts(verdicts::VerdictArguments),
-    /// Export the verdict certificate of a transaction
+    /// Print the positions and verdicts of a member's own payments, and submit nothing
+    Lookup(lookup::LookupArguments),
+    /// Export the verdict certificates of one transaction or of many
     Certificate(certificate::ExportArguments),
-    /// Verify the certificate of a verdict offline
-    Verify(certificate::VerifyArguments),
+    /// Verify the certificates of verdicts offline
+    Verify(verify::VerifyArguments),
     /// Submit balances for the daily rules
     #[command(subcommand)]
     Statement(statement::StatementCommand),
@@ -125,7 +126,7 @@ enum Command {
     Screen(screen::ScreenArguments),
     /// Count accepted transactions by their number of live holders
     Holders(holders::HolderArguments),
-    /// Print a read-only link to the web page of a gateway
+    /// Print a read-only link to the web page of a gateway, or serve a firm's own
     Web(web::WebArguments),
     /// Measure throughput and latency under open-loop load, and check every verdict
     Bench(bench::BenchArguments),
@@ -201,7 +202,8 @@ async fn run_client_command(command: Command, output: Option<Format>) -> anyhow:
         Command::Validate(arguments) => payments::run_validate(arguments, table).await,
         Command::Verdicts(arguments) => verdicts::run_verdicts(arguments, table).await,
         Command::Certificate(arguments) => certificate::run_export(arguments, json).await,
-        Command::Verify(arguments) => certificate::run_verify(&arguments, table),
+        Command::Verify(arguments) => verify::run_verify(&arguments, table).await,
+        Command::Lookup(arguments) => lookup::run_lookup(arguments, table).await,
         Command::Statement(command) => statement::run_statement_command(command, table).await,
         Command::Day(command) => day::run_day_command(command, output).await,
         Command::Advice(command) => advice::run_advice_command(command, output).await,
@@ -249,33 +251,6 @@ async fn run_until_signal(command: impl Future<Output = anyhow::Result<()>>) -> 
         }
         result = command => result,
     }
-}
-
-/// Reads a JSON document, which errors call `description`, from `path`, where `-` is stdin.
-fn read_document<T: DeserializeOwned>(path: &Path, description: &str) -> anyhow::Result<T> {
-    parse_document(&read_text(path, description)?, path, description)
-}
-
-fn parse_document<T: DeserializeOwned>(
-    text: &str,
-    path: &Path,
-    description: &str,
-) -> anyhow::Result<T> {
-    serde_json::from_str(text)
-        .with_context(|| format!("cannot read {description} {}", path.display()))
-}
-
-fn read_text(path: &Path, description: &str) -> anyhow::Result<String> {
-    let read = || {
-        let source: Box<dyn io::Read> = match path == Path::new("-") {
-            true => Box::new(io::stdin()),
-            false => Box::new(std::fs::File::open(path)?),
-        };
-        let text = io::read_to_string(io::Read::take(source, MAX_DOCUMENT_BYTES + 1))?;
-        anyhow::ensure!(text.len() as u64 <= MAX_DOCUMENT_BYTES, "over {MAX_DOCUMENT_BYTES} bytes");
-        Ok(text)
-    };
-    read().with_context(|| format!("cannot read {description} {}", path.display()))
 }
 
 #[cfg(test)]

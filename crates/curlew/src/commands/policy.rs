@@ -2,17 +2,18 @@
 
 use anyhow::Context;
 use clap::{ArgGroup, Args, Subcommand};
-use curlew_client::api::PolicySummary;
+use curlew_client::api::{PolicySummary, PolicyVersion};
+use curlew_indexer::policy_versions::list_policy_versions;
 
-use super::arguments::{OperatorArguments, PolicyArguments, TargetArguments};
-use crate::output::{Format, print_object};
+use super::arguments::{OperatorArguments, PolicyArguments, Source, TargetArguments};
+use crate::output::{Format, RowWriter, print_object};
 use crate::policy::{PolicyPlan, change_policy, write_limit_rows};
 
 #[derive(Subcommand)]
 pub enum PolicyCommand {
     /// Propose a policy version and wait until it is in force; an omitted part stays as it is
     Set(SetArguments),
-    /// Show the policy in force
+    /// Show the policy in force, or the history of its versions
     Show(ShowArguments),
 }
 
@@ -37,6 +38,9 @@ pub struct ShowArguments {
     /// Print the limits instead of the summary
     #[arg(long)]
     limits: bool,
+    /// Print every version with its time and its approvers instead
+    #[arg(long, conflicts_with = "limits")]
+    versions: bool,
 }
 
 pub async fn run_policy_command(command: PolicyCommand, format: Format) -> anyhow::Result<()> {
@@ -59,12 +63,15 @@ pub async fn run_policy_command(command: PolicyCommand, format: Format) -> anyho
             let change = change_policy(&mut operators.connect_operators().await?, &update).await?;
             Ok(print_object(format, &change)?)
         }
+        PolicyCommand::Show(ShowArguments { target, versions: true, .. }) => {
+            print_versions(&target, format).await
+        }
         PolicyCommand::Show(arguments) => run_show(arguments, format).await,
     }
 }
 
 async fn run_show(
-    ShowArguments { target, limits }: ShowArguments,
+    ShowArguments { target, limits, .. }: ShowArguments,
     format: Format,
 ) -> anyhow::Result<()> {
     let (version, policy, members) = match target.connect_operator().await? {
@@ -91,4 +98,24 @@ async fn run_show(
         true => Ok(write_limit_rows(std::io::stdout(), format, policy.limit_rows(), &members)?),
         false => Ok(print_object(format, &PolicySummary::new(version, &policy))?),
     }
+}
+
+async fn print_versions(target: &TargetArguments, format: Format) -> anyhow::Result<()> {
+    let versions = match target.open_source().await? {
+        Source::Gateways(gateways) => {
+            gateways.select_reader().await?.list_policy_versions().await?
+        }
+        Source::Ledger(mut reader) => reader.read_index(list_policy_versions).await?,
+    };
+    let mut rows = RowWriter::open_stdout(format, &["version", "time", "approvers", "digest"])?;
+    for PolicyVersion { version, digest, time, approvers } in versions {
+        let (time, approvers) = (time.map(|it| it.to_string()), approvers.map(|it| it.join(" ")));
+        rows.write_row(&[
+            version.into(),
+            time.as_deref().into(),
+            approvers.as_deref().into(),
+            digest.as_str().into(),
+        ])?;
+    }
+    Ok(rows.finish()?)
 }

@@ -42,6 +42,8 @@ pub struct ReauditArguments {
     /// The last position [default: the latest when a quorum has approved]
     #[arg(long, value_name = "POSITION")]
     to: Option<u64>,
+    #[command(flatten)]
+    dates: super::reaudit_dates::DateArguments,
     /// Wait for all verdicts; otherwise print those recorded so far
     #[arg(long)]
     wait: bool,
@@ -69,8 +71,17 @@ pub async fn run_reaudit(
     arguments: ReauditArguments,
     output: Option<Format>,
 ) -> anyhow::Result<()> {
-    let ReauditArguments { rule, from, to, wait, policy_version, certificate, cancel, operators } =
-        arguments;
+    let ReauditArguments {
+        rule,
+        from,
+        to,
+        dates,
+        wait,
+        policy_version,
+        certificate,
+        cancel,
+        operators,
+    } = arguments;
     let last = to.unwrap_or(u64::MAX);
     ensure!(from <= last, "--from is {from}, expected at most --to, which is {last}");
     let range = from..last.saturating_add(1);
@@ -86,6 +97,7 @@ pub async fn run_reaudit(
     if cancel {
         return cancel_reaudit(&mut operators, rule, version, format).await;
     }
+    let (mut operators, range) = dates.select_positions(operators, range).await?;
     if policy_version.is_none()
         && !request_reaudit(&mut operators, RuleVersion { rule, policy }, range.clone()).await?
     {

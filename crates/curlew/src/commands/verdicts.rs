@@ -6,8 +6,10 @@ use std::time::{Duration, Instant};
 
 use clap::Args;
 use curlew_client::api::{
-    LatestReaudits, MAX_PAGE_LENGTH, Transaction, VerdictPage, VerdictQuery, VerdictStreamQuery,
+    LatestReaudits, ListingFilter, MAX_PAGE_LENGTH, Transaction, VerdictPage, VerdictQuery,
+    VerdictStreamQuery,
 };
+use curlew_rules::SettlementDate;
 use futures::{Stream, TryStreamExt};
 
 use super::arguments::{Source, TargetArguments};
@@ -15,7 +17,7 @@ use super::wait_for_signal;
 use crate::ledger_listing::LedgerListing;
 use crate::output::{Format, RowWriter};
 
-const COLUMNS: [&str; 10] = [
+const COLUMNS: [&str; 13] = [
     "position",
     "member",
     "well_formed",
@@ -23,12 +25,15 @@ const COLUMNS: [&str; 10] = [
     "sanctions",
     "counterparty_limit_reaudit",
     "sanctions_reaudit",
+    "settlement_date",
+    "currency",
+    "time",
     "policy_version",
     "counterparty_limit_reaudit_version",
     "sanctions_reaudit_version",
 ];
 /// Only JSON has the columns from this index on.
-const FIRST_JSON_COLUMN: usize = 7;
+const FIRST_JSON_COLUMN: usize = 10;
 
 /// How long a transaction is held back before it is printed as pending. Its sender learns the
 /// verdict from the auditors, slightly before the ledger records it for everyone else.
@@ -44,15 +49,41 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub struct VerdictArguments {
     #[command(flatten)]
     target: TargetArguments,
+    #[command(flatten)]
+    filter: FilterArguments,
+    /// Keep printing new transactions until interrupted
+    #[arg(long, conflicts_with = "to")]
+    follow: bool,
+}
+
+/// Selects transactions of the listing.
+#[derive(Args)]
+#[group(id = "filter")]
+pub struct FilterArguments {
     /// The lowest position to list
     #[arg(long, value_name = "POSITION", default_value_t = 0)]
     from: u64,
+    /// The highest position to list
+    #[arg(long, value_name = "POSITION")]
+    to: Option<u64>,
+    /// List only the transactions of this settlement date, as YYYY-MM-DD
+    #[arg(long, value_name = "DATE")]
+    date: Option<SettlementDate>,
+    /// Omit the transactions that pass every rule, in the first audit and in the latest re-audits
+    #[arg(long)]
+    failed: bool,
     /// List only the transactions that this member sent
     #[arg(long, value_name = "NAME")]
     member: Option<String>,
-    /// Keep printing new transactions until interrupted
-    #[arg(long)]
-    follow: bool,
+}
+
+impl FilterArguments {
+    pub fn into_query(self) -> anyhow::Result<VerdictQuery> {
+        let Self { from, to, date, failed, member } = self;
+        let last = to.unwrap_or(u64::MAX);
+        anyhow::ensure!(from <= last, "--from is {from}, expected at most --to, which is {last}");
+        Ok(VerdictQuery { from, limit: Some(MAX_PAGE_LENGTH), member, date, failed, to })
+    }
 }
 
 struct TransactionWriter {
@@ -78,6 +109,9 @@ impl TransactionWriter {
                 "The gateway is rebuilding its index, so re-audit verdicts may be missing."
             );
         }
+        let date = transaction.settlement_date.map(|date| date.to_string());
+        let currency = transaction.currency.map(|currency| currency.to_string());
+        let time = transaction.time.map(|time| time.to_string());
         let cells = [
             transaction.position.into(),
             transaction.member.as_str().into(),
@@ -86,6 +120,9 @@ impl TransactionWriter {
             transaction.verdicts.sanctions.into(),
             counterparty_limit.map(|latest| latest.verdict).into(),
             sanctions.map(|latest| latest.verdict).into(),
+            date.as_deref().into(),
+            currency.as_deref().into(),
+            time.as_deref().into(),
             transaction.policy_version.into(),
             counterparty_limit.map(|latest| latest.policy_version).into(),
             sanctions.map(|latest| latest.policy_version).into(),
@@ -95,38 +132,42 @@ impl TransactionWriter {
 }
 
 pub async fn run_verdicts(arguments: VerdictArguments, format: Format) -> anyhow::Result<()> {
-    let VerdictArguments { target, from, member, follow } = arguments;
+    let VerdictArguments { target, filter, follow } = arguments;
+    let query = filter.into_query()?;
+    let (from, last) = (query.from, query.to.unwrap_or(u64::MAX));
     match target.open_source().await? {
         Source::Gateways(gateways) => {
-            member.as_deref().map(|name| gateways.find_member(name)).transpose()?;
+            query.member.as_deref().map(|name| gateways.find_member(name)).transpose()?;
             let client = gateways.select_reader().await?;
             if follow {
-                let batches = client.stream_verdicts(VerdictStreamQuery { from, member });
+                let batches = client
+                    .stream_verdicts(VerdictStreamQuery { from, member: query.member.clone() });
                 let batches = batches.err_into().map_ok(|events| {
                     events.into_iter().filter_map(|event| event.transaction).collect()
                 });
-                return print_stream(batches, format).await;
+                return print_stream(batches, query.to_filter(None), format).await;
             }
             let read_page = async |from| {
-                let query =
-                    VerdictQuery { from, limit: Some(MAX_PAGE_LENGTH), member: member.clone() };
-                Ok(client.list_verdicts(&query).await?)
+                Ok(client.list_verdicts(&VerdictQuery { from, ..query.clone() }).await?)
             };
             let awaited_position = client.get_status().await?.last_undecided_position;
-            print_pages(read_page, from, awaited_position, format).await
+            print_pages(read_page, from, awaited_position.map(|it| it.min(last)), format).await
         }
         Source::Ledger(reader) => {
-            let member = member.map(|name| reader.find_member(&name)).transpose()?;
-            let mut listing = LedgerListing::new(*reader, member);
+            let member =
+                query.member.as_deref().map(|name| reader.find_member(name)).transpose()?;
             if follow {
+                let listing =
+                    LedgerListing::new(*reader, ListingFilter { member, ..Default::default() });
                 let batches =
                     futures::stream::try_unfold((listing, from), async |(mut listing, from)| {
                         let page = listing.read_changes(from).await?;
                         Ok(Some((page.transactions, (listing, page.next))))
                     });
-                return print_stream(batches, format).await;
+                return print_stream(batches, query.to_filter(None), format).await;
             }
-            let awaited_position = listing.get_last_position();
+            let mut listing = LedgerListing::new(*reader, query.to_filter(member));
+            let awaited_position = listing.get_last_position().map(|it| it.min(last));
             let read_page = async |from| listing.read_page(from).await;
             print_pages(read_page, from, awaited_position, format).await
         }
@@ -176,6 +217,7 @@ async fn print_pages(
 /// Prints `batches` until they end or a signal arrives.
 async fn print_stream(
     batches: impl Stream<Item = anyhow::Result<Vec<Transaction>>>,
+    filter: ListingFilter,
     format: Format,
 ) -> anyhow::Result<()> {
     let mut writer = TransactionWriter::open_stdout(format)?;
@@ -193,7 +235,10 @@ async fn print_stream(
             () = tokio::time::sleep(POLL_INTERVAL) => {}
         }
         while let Some(transaction) = buffer.pop_transaction(Instant::now()) {
-            writer.write_transaction(&transaction)?;
+            let Transaction { settlement_date, verdicts, reaudits, .. } = transaction;
+            if filter.matches_result(settlement_date, verdicts.to_outcome(), reaudits) {
+                writer.write_transaction(&transaction)?;
+            }
         }
         writer.rows.flush()?;
     }
@@ -219,7 +264,8 @@ impl OrderBuffer {
 
 #[cfg(test)]
 mod tests {
-    use curlew_rules::Outcome;
+    use curlew_client::api::ListedTransaction;
+    use curlew_rules::{MemberId, Outcome};
 
     use super::*;
 
@@ -227,17 +273,8 @@ mod tests {
     fn pending_transaction_delays_later_ones_only_briefly() {
         let (mut buffer, start) = (OrderBuffer::default(), Instant::now());
         let mut exchange = |position, outcome: Option<Outcome>, now| {
-            let (member, verdicts) = ("m01".into(), outcome.into());
-            buffer.insert_transaction(
-                Transaction {
-                    position,
-                    member,
-                    policy_version: 1,
-                    verdicts,
-                    reaudits: Default::default(),
-                },
-                now,
-            );
+            let listed = ListedTransaction::new(position, MemberId(0), 1, outcome);
+            buffer.insert_transaction(listed.to_transaction("m01".into()), now);
             let released = std::iter::from_fn(|| buffer.pop_transaction(now));
             released.map(|entry| (entry.position, entry.is_pending())).collect::<Vec<_>>()
         };

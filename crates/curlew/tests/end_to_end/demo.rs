@@ -29,7 +29,7 @@ fn demo_prints_the_expected_verdicts_and_verifies_a_certificate() {
     let failures: Vec<_> = day_rows.iter().filter(|row| row.contains("fail")).collect();
     let expected = [
         "m02 EUR 2027-01-08 pass fail",
-        "m03 KWD 2027-01-08 pass fail",
+        "m03 KWD 2027-01-08 pass fail missing_statement",
         "m03 USD 2027-01-08 fail pass",
     ];
     assert_eq!(failures, expected);

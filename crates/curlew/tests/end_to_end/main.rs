@@ -1,9 +1,11 @@
 //! Tests of the `curlew` executable against clusters of real processes.
 
 mod advice;
+mod advice_arrays;
 mod bad_input;
 mod certificates;
 mod cluster;
+mod compliance;
 mod days;
 mod demo;
 mod deployment;

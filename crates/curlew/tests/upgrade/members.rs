@@ -22,8 +22,15 @@ fn member_joins_on_a_date_with_totals_of_the_previous_release() {
     cluster.run_command("statement submit balances.csv").expect_success();
     cluster.run_command(&format!("day close {OPEN_DATE}")).expect_success();
     let report = cluster.run_command(&format!("day report {OPEN_DATE}")).expect_rows();
-    for column in ["daily_exposure_marks", "daily_conservation_marks"] {
-        assert!(report.iter().all(|row| row.get(column) == Some(&json!(null))), "{report:?}");
+    for row in &report {
+        let is_filed = row["member"] == "m04" && row["currency"] == "EUR"
+            || row["daily_conservation"] == "pass";
+        let expected = json!([null, (!is_filed).then_some("missing_statement")]);
+        assert_eq!(
+            json!([row["daily_exposure_marks"], row["daily_conservation_marks"]]),
+            expected,
+            "{report:?}"
+        );
     }
     let verdicts =
         select_columns(&report, &["member", "currency", "daily_exposure", "daily_conservation"]);

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use curlew_api::{
-    DailyVerdicts, DayReport, DayStatus, ExposurePage, Overview, ReauditCertificateQuery,
-    ReauditPage, ReauditRule, ReauditSummary, ReauditVerdict, RefusalReason, TimeRange,
-    TransactionHolders, Verdict,
+    DailyVerdicts, DayReport, DayStatus, ExposurePage, LatestReaudits, ListingFilter, Overview,
+    PolicyVersion, ReauditCertificateQuery, ReauditPage, ReauditRule, ReauditSummary,
+    ReauditVerdict, RefusalReason, TimeRange, TransactionHolders, Verdict,
 };
 use curlew_crypto::Hasher;
 use curlew_http::{
-    AdviceProof, BackendError, GatewayBackend, ListedTransaction, NewPayment, Page, PaymentState,
-    Status, Submission, VerifiedAdvice,
+    AdviceProof, BackendError, GatewayBackend, ItemResults, ListedTransaction, NewPayment, Page,
+    PaymentState, Status, Submission, VerifiedAdvice,
 };
 use curlew_rules::{
     Account, BalanceStatement, CounterpartyTotal, Currency, MemberId, MemberTotals, Outcome,
@@ -52,16 +52,7 @@ impl State {
     /// Appends a transaction. Odd positions stay unused, like those of refused attempts.
     fn append_transaction(&mut self, member: MemberId, outcome: Option<Outcome>) -> u64 {
         let position = self.get_end_position();
-        let policy_version = POLICY_VERSION;
-        self.transactions.push(ListedTransaction {
-            position,
-            member,
-            policy_version,
-            outcome,
-            is_written_off: false,
-            is_verdict_unknown: false,
-            reaudits: Default::default(),
-        });
+        self.transactions.push(ListedTransaction::new(position, member, POLICY_VERSION, outcome));
         position
     }
 
@@ -256,18 +247,41 @@ impl GatewayBackend for TestBackend {
         Ok((vec![0; statements.len()], self.submit_payments(payments.collect()).await?))
     }
 
-    async fn get_payment(&self, payment_id: String) -> Result<Option<PaymentState>, BackendError> {
+    async fn get_payments(
+        &self,
+        payment_ids: &[String],
+    ) -> ItemResults<(PaymentState, LatestReaudits)> {
         let state = self.lock_state();
-        Ok(state.indices_by_id.get(&payment_id).map(|&index| state.entries[index].state))
+        let find_payment = |payment_id| {
+            let index = state.indices_by_id.get(payment_id).ok_or(BackendError::NotFound)?;
+            Ok((state.entries[*index].state, LatestReaudits::default()))
+        };
+        Ok(payment_ids.iter().map(find_payment).collect())
     }
 
-    async fn list_transactions(&self, from: u64, limit: usize) -> Result<Page, BackendError> {
+    async fn list_policy_versions(&self) -> Result<Vec<PolicyVersion>, BackendError> {
+        let (digest, approvers) = (self.policy.digest().to_string(), Some(vec!["f01".into()]));
+        Ok(vec![PolicyVersion {
+            version: POLICY_VERSION,
+            digest,
+            time: Some(Default::default()),
+            approvers,
+        }])
+    }
+
+    async fn list_transactions(
+        &self,
+        from: u64,
+        limit: usize,
+        filter: ListingFilter,
+    ) -> Result<Page, BackendError> {
         self.get_policy()?;
         let state = self.lock_state();
         let start = state.transactions.partition_point(|entry| entry.position < from);
-        let remaining = &state.transactions[start..];
-        let next = remaining.get(limit).map_or(state.get_end_position(), |entry| entry.position);
-        let transactions = remaining.iter().take(limit).copied().collect();
+        let mut remaining =
+            state.transactions[start..].iter().filter(|entry| filter.matches(entry));
+        let transactions = remaining.by_ref().take(limit).copied().collect();
+        let next = remaining.next().map_or(state.get_end_position(), |entry| entry.position);
         Ok(Page { transactions, next: next.max(from), reaudit_verdict_count: 0 })
     }
 
@@ -381,30 +395,44 @@ impl GatewayBackend for TestBackend {
         Ok((query.rule == ReauditRule::Sanctions).then(|| json!({"position": query.position})))
     }
 
-    async fn create_advice(&self, new: NewPayment) -> Result<AdviceProof, BackendError> {
+    async fn create_advices(
+        &self,
+        payments: Vec<NewPayment>,
+        is_compact: bool,
+    ) -> ItemResults<AdviceProof> {
         let state = self.lock_state();
-        let index = state.indices_by_id.get(&new.payment_id).ok_or(BackendError::NotFound)?;
-        let entry = &state.entries[*index];
-        if entry.payment != new.payment {
-            return Err(BackendError::Conflict { index: 0 });
-        }
-        let position = entry.state.get_position().ok_or(BackendError::NotAccepted)?;
-        let certificate = Some(json!({"position": position}));
-        Ok(AdviceProof { position, opening: compute_opening(position, &new.payment), certificate })
+        let create_advice = |new: NewPayment| {
+            let index = state.indices_by_id.get(&new.payment_id).ok_or(BackendError::NotFound)?;
+            let entry = &state.entries[*index];
+            if entry.payment != new.payment {
+                return Err(BackendError::Conflict { index: 0 });
+            }
+            let position = entry.state.get_position().ok_or(BackendError::NotAccepted)?;
+            Ok(AdviceProof {
+                position,
+                opening: compute_opening(position, &new.payment),
+                certificate: (!is_compact).then(|| json!({"position": position})),
+                inclusion: vec![1; 32 * usize::from(is_compact)],
+            })
+        };
+        Ok(payments.into_iter().map(create_advice).collect())
     }
 
-    async fn verify_advice(
+    async fn verify_advices(
         &self,
-        payment: Payment,
-        AdviceProof { position, opening, .. }: AdviceProof,
-    ) -> Result<VerifiedAdvice, BackendError> {
+        advices: Vec<(Payment, AdviceProof)>,
+        _: Option<String>,
+    ) -> ItemResults<VerifiedAdvice> {
         let mut state = self.lock_state();
-        state.get_transaction(position).ok_or(BackendError::NotAccepted)?;
-        if opening != compute_opening(position, &payment) {
-            return Err(BackendError::Mismatch("the commitment differs".into()));
-        }
-        let is_new = state.presented_positions.insert(position);
-        Ok(VerifiedAdvice { is_new, policy_version: POLICY_VERSION, outcome: Outcome::PASS })
+        let verify_advice = |(payment, AdviceProof { position, opening, .. })| {
+            state.get_transaction(position).ok_or(BackendError::NotAccepted)?;
+            if opening != compute_opening(position, &payment) {
+                return Err(BackendError::Mismatch("the commitment differs".into()));
+            }
+            let is_new = state.presented_positions.insert(position);
+            Ok(VerifiedAdvice { is_new, policy_version: POLICY_VERSION, outcome: Outcome::PASS })
+        };
+        Ok(advices.into_iter().map(verify_advice).collect())
     }
 
     async fn get_status(&self) -> Result<Status, BackendError> {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeBounds;
 
+use curlew_messages::Network;
 use curlew_messages::maintenance::MaintenanceEvent;
 use curlew_messages::maintenance::day::{
     DateStatus, DayEvent, DaysStatus, Filing, Group, Phase, TimeAttestation, WallTime,
@@ -38,7 +39,15 @@ impl Days {
         attestation: TimeAttestation,
     ) {
         self.is_replaying_version_1 = false;
-        self.clock.apply_attestation(context.network, attestation);
+        self.clock.apply_attestation(context.network, attestation, context.now.time_ms);
+    }
+
+    pub(in crate::maintenance) fn estimate_time(
+        &self,
+        network: &Network,
+        now_ms: u64,
+    ) -> Option<WallTime> {
+        self.clock.estimate_time(network, now_ms)
     }
 
     /// Bars the payments of `date` and requests its totals, unless that has been done.
@@ -170,6 +179,7 @@ impl Days {
         DaysStatus {
             windows: self.windows,
             attested_time: self.clock.time,
+            estimated_time: self.estimate_time(main_path.network, main_path.now.time_ms),
             date_window: self.calendar.window.clone(),
             dates: self.list_active_dates().into_iter().map(describe_date).collect(),
         }

@@ -144,3 +144,25 @@ pub enum CheckpointPost {
     /// The committee member gives up, in place of [`Self::Frozen`] or [`Self::Vote`].
     Abort(Failure),
 }
+
+impl StartV1 {
+    /// The groups that get final verdicts without a complete statement.
+    pub(super) fn list_missing_statements(&self) -> Vec<Group> {
+        self.finals.iter().filter(|check| check.1.is_none()).map(|check| check.0).collect()
+    }
+}
+
+impl CheckpointEvent {
+    /// Returns the groups that fail `daily_conservation` for lack of a statement, if the event starts
+    /// the checkpoint that closes their date.
+    pub fn list_missing_statements(&self) -> Vec<Group> {
+        match self {
+            Self::StartedV1(start) => start.list_missing_statements(),
+            Self::Started(start) => (start.plan.finals.iter())
+                .filter(|check| check.revision.is_none() && !check.is_written_off)
+                .map(|check| check.group)
+                .collect(),
+            _ => Vec::new(),
+        }
+    }
+}

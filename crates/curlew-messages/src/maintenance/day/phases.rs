@@ -15,7 +15,9 @@ pub struct DaysStatus {
     pub windows: Option<DayWindows>,
     /// The time that a quorum of ledger nodes attested last.
     pub attested_time: Option<WallTime>,
-    /// The dates around that time that admit payments until their cut-off.
+    /// The time that the last block gives its transactions.
+    pub estimated_time: Option<WallTime>,
+    /// The dates around the attested time that admit payments until their cut-off.
     pub date_window: Option<RangeInclusive<SettlementDate>>,
     /// The dates that have transactions or are cut off, and lack final verdicts, in ascending order.
     pub dates: Vec<DateStatus>,

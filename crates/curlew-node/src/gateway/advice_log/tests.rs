@@ -21,7 +21,7 @@ struct Fixture {
 
 impl AdviceLog {
     fn insert(&self, position: u64) -> io::Result<Presentation> {
-        Ok(self.apply_commands(&[AdviceCommand::Grant(position)])?[0].1)
+        Ok(self.apply_commands(&[AdviceCommand::Grant(position, None)])?[0].1)
     }
 }
 

@@ -1,6 +1,7 @@
 //! The acceptance of an advice by a majority of the processes.
 
-use curlew_gateway::Presentation::{self, First, Repeated, Unknown};
+use curlew_gateway::Presentation::{self, First, Repeated, Retried, Unknown};
+use curlew_messages::entry::Tag;
 
 use super::*;
 
@@ -13,7 +14,9 @@ fn present_advice(
     gateway: NodeId,
     position: u64,
 ) -> Option<Presentation> {
-    get_presentation(simulation.execute_request(gateway, Request::AcceptAdvice { position }))
+    get_presentation(
+        simulation.execute_request(gateway, Request::AcceptAdvice { position, key_tag: None }),
+    )
 }
 
 #[test]
@@ -33,8 +36,9 @@ fn advice_is_accepted_once_whichever_process_is_cut_off() {
 fn exactly_one_of_concurrent_presentations_is_accepted() {
     let mut simulation = start_replicas();
     for position in 1..20 {
-        let handles =
-            REPLICAS.map(|it| simulation.send_request(it, Request::AcceptAdvice { position }));
+        let handles = REPLICAS.map(|it| {
+            simulation.send_request(it, Request::AcceptAdvice { position, key_tag: None })
+        });
         let results = handles.map(|it| get_presentation(simulation.wait_for_response(it)).unwrap());
         assert_eq!(results.iter().filter(|&&it| it == First).count(), 1, "{results:?}");
     }
@@ -59,5 +63,30 @@ fn process_that_has_lost_its_log_does_not_count_toward_a_majority() {
         simulation.end_fault(crash);
         wait_for_balance(&mut simulation, &REPLICAS);
         assert_eq!(present_advice(&mut simulation, GATEWAY, position), Some(expected));
+    }
+}
+
+#[test]
+fn retry_succeeds_at_any_process_although_a_replay_has_marked_a_minority() {
+    let mut simulation = start_replicas();
+    let present_with_key = |simulation: &mut Simulation, index: usize, key| {
+        let request = Request::AcceptAdvice { position: 7, key_tag: Some(Tag([key; _])) };
+        get_presentation(simulation.execute_request(REPLICAS[index], request))
+    };
+    for (isolated_index, gateway_index, key, expected) in [
+        (2, 0, 1, Some(First)),
+        (0, 2, 2, Some(Repeated)),
+        // Each key has one of the two reachable processes, so the third decides.
+        (0, 2, 1, None),
+        (0, 2, 2, None),
+    ] {
+        let fault = simulation.begin_fault(Fault::Isolation(vec![REPLICAS[isolated_index]]));
+        assert_eq!(present_with_key(&mut simulation, gateway_index, key), expected);
+        simulation.end_fault(fault);
+        simulation.run_for(2000);
+    }
+    for index in 0..REPLICAS.len() {
+        let actual = [2, 1].map(|key| present_with_key(&mut simulation, index, key));
+        assert_eq!(actual, [Some(Repeated), Some(Retried)]);
     }
 }

@@ -1,0 +1,183 @@
+// The violations and the daily verdicts of one settlement date.
+
+import { describeError, fetchDayReport, fetchListing } from "./api.js";
+import { createElement, createNote, createTable, getElement, getValue } from "./dom.js";
+import { formatCount, formatDateTime, formatQuantity } from "./format.js";
+import { showLookup } from "./lookup.js";
+import { createFailures, createVerdict } from "./verdicts.js";
+
+/** @import { DailyRule, DailyVerdicts, Transaction } from "./api.js" */
+
+const PAGE_LENGTH = 50;
+const EXPORT_PAGE_LENGTH = 10_000;
+/** The file is built in the browser's memory. */
+const MAX_EXPORT_ROW_COUNT = 1_000_000;
+
+/** The columns of `curlew verdicts --output csv`. @type {Record<string, (row: Transaction) => unknown>} */
+const CSV_COLUMNS = {
+  position: (row) => row.position,
+  member: (row) => row.member,
+  well_formed: (row) => row.verdicts.well_formed,
+  counterparty_limit: (row) => row.verdicts.counterparty_limit,
+  sanctions: (row) => row.verdicts.sanctions,
+  counterparty_limit_reaudit: (row) => row.reaudits?.counterparty_limit?.verdict,
+  sanctions_reaudit: (row) => row.reaudits?.sanctions?.verdict,
+  settlement_date: (row) => row.settlement_date,
+  currency: (row) => row.currency,
+  time: (row) => row.time,
+};
+
+let endPosition = 1;
+/** The query of the rows that are shown. @type {Record<string, string>} */
+let filter = {};
+/** The first position of each page up to the one that is shown, and of the next one if it exists. */
+let pageStarts = [0];
+let pageIndex = 0;
+/** Actions run one after another, so that a slow one cannot replace the result of a later one. */
+let lastAction = Promise.resolve();
+
+/** @param {number} position The first position that is not ordered yet. */
+export function setEndPosition(position) {
+  endPosition = Math.max(position, 1);
+}
+
+/** @param {string} text */
+function showNote(text) {
+  getElement("day-note").textContent = text;
+}
+
+/** @param {() => Promise<void>} action */
+function queueAction(action) {
+  lastAction = lastAction
+    .then(() => showNote("Loading…"))
+    .then(action)
+    .catch((error) => showNote(`No result: ${describeError(error)}.`));
+}
+
+/** Returns `count` rows, or fewer at the end of the listing. @param {number} from @param {number} count */
+async function fetchRows(from, count) {
+  /** @type {Transaction[]} */
+  const rows = [];
+  while (rows.length < count && from <= Number(filter.to)) {
+    const { transactions, next } = await fetchListing(from, count - rows.length, filter);
+    if (next === from) break;
+    rows.push(...transactions);
+    from = next;
+  }
+  return { rows, next: from };
+}
+
+/** @param {Transaction} transaction */
+function createViolationRow(transaction) {
+  const { position, member, currency, time, verdicts } = transaction;
+  const isAudited = ["pass", "fail"].includes(verdicts.well_formed);
+  return [
+    createElement("button", { class: "link", value: position }, String(position)),
+    member,
+    currency ?? "–",
+    time ? formatDateTime(Date.parse(time)) : "–",
+    isAudited ? createFailures(transaction) : createVerdict(verdicts.well_formed),
+  ];
+}
+
+/** @param {number} index */
+async function showPage(index) {
+  const start = pageStarts[index];
+  if (start === undefined) return showPage(pageIndex);
+  const { rows, next } = await fetchRows(start, PAGE_LENGTH + 1);
+  const nextStart = rows.splice(PAGE_LENGTH).map((row) => row.position);
+  [pageStarts, pageIndex] = [[...pageStarts.slice(0, index + 1), ...nextStart], index];
+  const headings = ["Position", "Member", "Currency", "Ordered at", "Fails"];
+  getElement("day-violations").replaceChildren(
+    rows.length > 0 ? createTable(headings, rows.map(createViolationRow)) : createNote("None."),
+  );
+  getElement("day-violations").scrollTop = 0;
+  getElement("day-previous").toggleAttribute("disabled", index === 0);
+  getElement("day-next").toggleAttribute("disabled", nextStart.length === 0);
+  const extent =
+    nextStart.length > 0 ? "More follow." : `No more up to position ${Math.max(next - 1, 0)}.`;
+  showNote(`Page ${formatCount(index + 1)}: ${formatQuantity(rows.length, "row")}. ${extent}`);
+}
+
+/** @param {DailyVerdicts} row @param {DailyRule} rule */
+function createDailyVerdict(row, rule) {
+  const marks = row[`${rule}_marks`].join(", ").replaceAll("_", " ");
+  return createElement(
+    "span",
+    {},
+    createVerdict(row[rule]),
+    createElement("small", {}, ` ${marks}`),
+  );
+}
+
+async function showDay() {
+  const [date, member] = [getValue("day-date"), getValue("day-member").trim()];
+  getElement("day-result").hidden = true;
+  filter = { date, failed: "true", to: String(endPosition - 1), ...(member ? { member } : {}) };
+  pageStarts = [0];
+  const { status, verdicts } = await fetchDayReport(date);
+  const rows = verdicts
+    .filter((row) => !member || row.member.toLowerCase() === member.toLowerCase())
+    .map((row) => [
+      row.member,
+      row.currency,
+      createDailyVerdict(row, "daily_exposure"),
+      createDailyVerdict(row, "daily_conservation"),
+    ]);
+  const finality = status === "closed" ? "final" : `${status.replace("_", " ")}, not final`;
+  getElement("day-status").textContent = `Daily verdicts of ${date} (${finality})`;
+  getElement("day-verdicts").replaceChildren(
+    rows.length > 0
+      ? createTable(["Member", "Currency", "Exposure", "Conservation"], rows)
+      : createNote("None."),
+  );
+  await showPage(0);
+  getElement("day-result").hidden = false;
+}
+
+/** Quotes `value` where RFC 4180 requires it, and keeps a spreadsheet from evaluating it. @param {unknown} value */
+function formatCsvField(value) {
+  const text = String(value ?? "").replace(/^[=+\-@\t\r]/, "'$&");
+  return /[",\r\n]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
+}
+
+async function exportRows() {
+  const lines = [Object.keys(CSV_COLUMNS).join(",")];
+  let page = { rows: /** @type {Transaction[]} */ ([]), next: 0 };
+  do {
+    page = await fetchRows(page.next, EXPORT_PAGE_LENGTH);
+    for (const row of page.rows) {
+      lines.push(
+        Object.values(CSV_COLUMNS)
+          .map((getField) => formatCsvField(getField(row)))
+          .join(","),
+      );
+    }
+    if (lines.length - 1 > MAX_EXPORT_ROW_COUNT) {
+      return showNote(
+        `More than ${formatCount(MAX_EXPORT_ROW_COUNT)} rows. Run “curlew verdicts --failed --date ${filter.date}”.`,
+      );
+    }
+  } while (page.rows.length === EXPORT_PAGE_LENGTH);
+  const href = URL.createObjectURL(new Blob([lines.join("\n"), "\n"], { type: "text/csv" }));
+  const download = `${["violations", filter.date, filter.member].filter(Boolean).join("-")}.csv`;
+  createElement("a", { href, download }).click();
+  URL.revokeObjectURL(href);
+  showNote(
+    `Exported ${formatQuantity(lines.length - 1, "row")}, up to position ${Math.max(page.next - 1, 0)}.`,
+  );
+}
+
+getElement("day-date").setAttribute("value", new Date().toISOString().slice(0, 10));
+getElement("day-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  queueAction(showDay);
+});
+getElement("day-previous").addEventListener("click", () =>
+  queueAction(() => showPage(pageIndex - 1)),
+);
+getElement("day-next").addEventListener("click", () => queueAction(() => showPage(pageIndex + 1)));
+getElement("day-export").addEventListener("click", () => queueAction(exportRows));
+getElement("day-violations").addEventListener("click", ({ target }) => {
+  if (target instanceof HTMLButtonElement) showLookup("position", target.value);
+});

@@ -1,0 +1,109 @@
+// One day's violations and daily verdicts, on a gateway's page and on a firm's.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFile, writeFile } from "node:fs/promises";
+import { after, before, test } from "node:test";
+
+import { Cluster, EXECUTABLE, launchBrowser, runCurlew } from "./cluster.js";
+import { TIMEOUT_MS, assertAccessible, getFigure, waitForText } from "./page.js";
+
+const DATE = "2025-01-08";
+
+const cluster = await Cluster.create();
+const browser = await launchBrowser();
+const operator = ["--config", cluster.getPath("cluster/operators/f02.toml")];
+
+before(async () => {
+  const topology = ["--firms", "7", "--auditors-per-firm", "1", "--members", "3"];
+  const sanctions = cluster.getPath("sanctions.txt");
+  await writeFile(sanctions, "C1\n");
+  await cluster.runCommand(
+    "cluster",
+    "up",
+    ...topology,
+    "--sanctions",
+    sanctions,
+    "--statement-window",
+    "1s",
+  );
+  // Of the date's payments, 60 fail at once, 10 fail in the re-audit and 10 pass.
+  const rows = Array.from({ length: 90 }, (_, id) => {
+    const creditor = id < 70 ? "C1" : id < 80 ? "C2" : "C3";
+    return `${id},m0${1 + (id % 2)},m03,D1,${creditor},5.00,EUR,${id < 10 ? "2025-01-09" : DATE}`;
+  });
+  const header = "payment_id,member,counterparty,debtor,creditor,amount,currency,settlement_date";
+  await writeFile(cluster.getPath("payments.csv"), [header, ...rows].join("\n"));
+  await cluster.runCommand("submit", cluster.getPath("payments.csv"), "--wait");
+  await writeFile(sanctions, "C1\nC2\n");
+  await cluster.runCommand("policy", "set", "--sanctions", sanctions);
+  await cluster.runCommand("reaudit", "--rule", "sanctions", "--wait");
+  await cluster.runCommand("day", "close", DATE);
+});
+
+after(async () => {
+  await browser.close();
+  await cluster.destroy();
+});
+
+/** Opens `link`, and checks the day's section against the command line. @param {string} link */
+async function checkDay(link) {
+  const page = await browser.newPage();
+  page.setDefaultTimeout(TIMEOUT_MS);
+  /** @type {string[]} */
+  const scriptErrors = [];
+  page.on("pageerror", (error) => scriptErrors.push(error.message));
+  /** @param {string} name @param {string} expectedNote */
+  const clickButton = async (name, expectedNote) => {
+    await page.getByRole("button", { name }).click();
+    await waitForText(page.locator("#day-note"), expectedNote);
+  };
+  await page.goto(link);
+  await waitForText(getFigure(page, "Violations"), "80 failures in re-audits");
+  await page.getByLabel("Settlement date").fill(DATE);
+  await clickButton("Show day", "Page 1: 50 rows. More follow.");
+  const listRows = () => page.locator("#day-violations tbody tr").allTextContents();
+  const firstPage = await listRows();
+  await clickButton("Next", "Page 2: 20 rows. No more");
+  const rows = [...firstPage, ...(await listRows())];
+  assert.equal(new Set(rows).size, 70);
+  assert.equal(rows.filter((row) => row.includes("in a re-audit")).length, 10);
+  await clickButton("Previous", "Page 1");
+  assert.deepEqual(await listRows(), firstPage);
+  assert.equal(await page.locator("#day-verdicts tr", { hasText: "missing statement" }).count(), 3);
+  await assertAccessible(page);
+
+  await page.getByLabel("Sender").fill("m09");
+  await clickButton("Show day", "not a member");
+  await page.getByLabel("Sender").fill("m02");
+  await clickButton("Show day", "Page 1: 35 rows");
+  const [download] = await Promise.all([
+    page.waitForEvent("download"),
+    clickButton("Export all as CSV", "Exported 35 rows"),
+  ]);
+  const filter = ["--date", DATE, "--member", "m02", "--failed"];
+  const expected = await runCurlew("verdicts", ...filter, "--output", "csv", ...operator);
+  assert.equal(await readFile(await download.path(), "utf8"), `${expected}\n`);
+  assert.deepEqual(scriptErrors, []);
+  return page;
+}
+
+test("gateway's page lists and exports a day", async () => {
+  await checkDay(await cluster.runCommand("web"));
+});
+
+test("firm's page does the same without any gateway, and needs its token", async (context) => {
+  await cluster.runCommand("cluster", "stop", "m01", "m02", "m03");
+  const server = spawn(EXECUTABLE, ["web", ...operator]);
+  context.after(() => server.kill());
+  const [output] = await once(server.stdout, "data", { signal: AbortSignal.timeout(TIMEOUT_MS) });
+  const link = String(output).trim();
+  for (const path of ["overview", "verdicts", "certificates/1", `days/${DATE}`]) {
+    assert.equal((await fetch(new URL(`v1/${path}`, link))).status, 401);
+  }
+  const page = await checkDay(link);
+  await waitForText(page.locator("#identity"), "Audit firm f02");
+  await page.locator("#day-violations button").first().click();
+  await waitForText(page.getByRole("dialog"), "Final certificate");
+});

@@ -1,0 +1,71 @@
+//! The parts of the web page's overview that a gateway and an operator's command share.
+
+use std::io;
+
+use curlew_api::{
+    CheckpointSummary, CustodySnapshot, ListedTransaction, ReauditFailures, ReauditRule,
+    Transaction,
+};
+use curlew_messages::{Network, NodeId, maintenance};
+use curlew_rules::SettlementDate;
+
+use crate::index::Index;
+use crate::job_summaries::{summarize_campaign, summarize_reaudit};
+use crate::listing::{add_reaudits, read_transactions};
+use crate::summary::Summary;
+
+/// Summarizes the `status` that the ledger node `source` has reported.
+pub fn summarize_maintenance(
+    network: &Network,
+    source: NodeId,
+    status: &maintenance::Status,
+) -> CustodySnapshot {
+    let maintenance::Status { time_ms, campaigns, checkpoints, reaudits, .. } = status;
+    let format_dates = |dates: &[SettlementDate]| dates.iter().map(ToString::to_string).collect();
+    CustodySnapshot {
+        source: network.get_name(source),
+        age_ms: 0,
+        campaigns: campaigns
+            .iter()
+            .map(|campaign| summarize_campaign(campaign, network, *time_ms))
+            .collect(),
+        reaudits: reaudits.iter().map(summarize_reaudit).collect(),
+        checkpoints: CheckpointSummary {
+            checkpoint_count: checkpoints.checkpoint_count,
+            end_position: checkpoints.end_position,
+            latest_age_ms: checkpoints
+                .stored_time_ms
+                .map(|stored_ms| time_ms.saturating_sub(stored_ms)),
+            attempt_count: checkpoints.attempt_count,
+            is_awaiting_repair: checkpoints.repair.is_some(),
+            open_dates: format_dates(&checkpoints.open_dates),
+            closing_dates: format_dates(&checkpoints.closing_dates),
+        },
+    }
+}
+
+/// Returns the violations that `summary` names, each with its latest re-audit verdicts.
+pub fn read_violations(
+    index: &Index,
+    network: &Network,
+    summary: &Summary,
+) -> io::Result<(Vec<Transaction>, Vec<ReauditFailures>)> {
+    let describe_all = |transactions: Vec<ListedTransaction>| {
+        let get_name = |member| network.get_name(NodeId::Gateway(member));
+        transactions.iter().map(|listed| listed.to_transaction(get_name(listed.member))).collect()
+    };
+    let violations = (summary.list_violations()).map(|it| {
+        ListedTransaction::new(it.position, it.member, it.policy_version, Some(it.outcome))
+    });
+    let mut reaudit_failures = Vec::new();
+    for (rule, tally) in ReauditRule::ALL.into_iter().zip(&summary.reaudit_tallies) {
+        let positions: Vec<_> = tally.positions.iter().rev().copied().collect();
+        reaudit_failures.push(ReauditFailures {
+            rule,
+            failure_count: tally.failure_count,
+            transactions: describe_all(read_transactions(index, &positions)?),
+            is_truncated: tally.is_truncated,
+        });
+    }
+    Ok((describe_all(add_reaudits(index, violations.collect())?), reaudit_failures))
+}

@@ -1,0 +1,161 @@
+//! Creates the advices of the member's own payments.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use curlew_crypto::Digest;
+use curlew_crypto::merkle::MerkleTree;
+use curlew_gateway::TaggedPayment;
+use curlew_http::{AdviceProof, BackendError, ItemResults, NewPayment};
+use curlew_indexer::index::{BatchRecord, Index, PaymentRow};
+use curlew_messages::certificate::advice::AdvisedTransaction;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::advices::{ADVICE_TIMEOUT, wait_for_verdicts};
+use super::backend::{Backend, create_unavailable_error, run_blocking};
+use super::certificates::get_certificate;
+use super::index_wait::IndexWait;
+
+/// The most blocks or certificates that one request fetches at once.
+const FETCH_CONCURRENCY: usize = 4;
+
+/// A payment of the request that has its verdicts.
+struct AuditedPayment {
+    /// The index in the request.
+    index: usize,
+    tagged: TaggedPayment,
+    row: PaymentRow,
+    batch: Arc<BatchRecord>,
+}
+
+pub(super) async fn create_advices(
+    backend: &Backend,
+    payments: Vec<NewPayment>,
+    is_compact: bool,
+) -> ItemResults<AdviceProof> {
+    let payments = Vec::from_iter(payments.into_iter().map(|new| backend.tag_payment(new)));
+    let rows = find_rows(backend, &payments).await?;
+    let batches =
+        wait_for_verdicts(backend, rows.iter().flatten().map(|row| row.position).collect()).await?;
+    let floor = backend.read_index(Index::get_coverage).await?.get_floor();
+    let (mut results, mut by_height, mut certified) =
+        (Vec::new(), BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    for (index, (tagged, row)) in payments.into_iter().zip(rows).enumerate() {
+        match row.and_then(|row| {
+            Ok(AuditedPayment { index, tagged, row, batch: batches[&row.position].clone()?.0 })
+        }) {
+            Ok(payment) if is_compact && payment.batch.has_evidence_blocks(floor) => {
+                by_height.entry(payment.batch.heights[0]).or_default().push(payment);
+            }
+            Ok(payment) => certified.push(payment),
+            Err(error) => results.push((index, Err(error))),
+        }
+    }
+    let blocks =
+        Vec::from_iter(by_height.into_values().map(|it| create_compact_proofs(backend, it)));
+    let blocks: Vec<_> = stream::iter(blocks).buffered(FETCH_CONCURRENCY).try_collect().await?;
+    for (payment, proof) in blocks.into_iter().flatten() {
+        match proof {
+            Some(proof) => results.push((payment.index, Ok(proof))),
+            None => certified.push(payment),
+        }
+    }
+    let proofs = Vec::from_iter(certified.iter().map(|it| create_certified_proof(backend, it)));
+    let proofs: Vec<_> = stream::iter(proofs).buffered(FETCH_CONCURRENCY).collect().await;
+    results.extend(certified.iter().map(|payment| payment.index).zip(proofs));
+    results.sort_by_key(|&(index, _)| index);
+    Ok(results.into_iter().map(|(_, result)| result).collect())
+}
+
+/// Returns the row of the accepted attempt of each of `payments`.
+async fn find_rows(backend: &Backend, payments: &[TaggedPayment]) -> ItemResults<PaymentRow> {
+    let id_tags = Vec::from_iter(payments.iter().map(|payment| payment.id_tag));
+    let states = backend.find_payments(id_tags.clone()).await?.into_iter();
+    let positions =
+        Vec::from_iter(states.map(|state| state?.get_position().ok_or(BackendError::NotAccepted)));
+    // The payments of the member's other processes reach the index after their blocks.
+    let mut wait = IndexWait::start(&backend.driver.change_time, ADVICE_TIMEOUT);
+    loop {
+        let id_tags = id_tags.clone();
+        let rows: Vec<_> = backend
+            .read_index(|index| id_tags.into_iter().map(|it| index.get_payment(it)).collect())
+            .await?;
+        let mut is_complete = true;
+        let results = Vec::from_iter(rows.into_iter().zip(&positions).zip(payments).map(
+            |((row, position), payment)| {
+                let position = position.clone()?;
+                let row = row.filter(|row| row.position == position);
+                is_complete &= row.is_some();
+                let row = row.ok_or_else(|| {
+                    create_unavailable_error("the gateway's index lacks the payment so far")
+                })?;
+                let content_key = payment.find_content_key(&backend.keys, row.content_tag);
+                content_key.map(|_| row).ok_or(BackendError::Conflict { index: 0 })
+            },
+        ));
+        if is_complete || !wait.wait_for_change().await {
+            return Ok(results);
+        }
+    }
+}
+
+/// Returns the `payments` of one block with their proofs. It has none if no ledger node has the block,
+/// or if a payment is of release 0.1.0.
+async fn create_compact_proofs(
+    backend: &Backend,
+    payments: Vec<AuditedPayment>,
+) -> Result<Vec<(AuditedPayment, Option<AdviceProof>)>, BackendError> {
+    let first_position = payments.iter().map(|it| it.batch.first_position).min().unwrap_or(0);
+    let (height, policy_version) = (payments[0].batch.heights[0], payments[0].batch.policy_version);
+    let policy = backend.policies.load_policy(policy_version).await?;
+    let verifier = Arc::new(backend.get_beacon_verifier().await?);
+    let leaves =
+        backend.ledger.fetch_leaves(verifier, first_position, &[height]).await.unwrap_or_default();
+    let (network, keys, mut trees) =
+        (backend.identity.network.clone(), backend.keys.clone(), BTreeMap::new());
+    let mut create_proof = move |AuditedPayment { tagged, row, batch, .. }: &AuditedPayment| {
+        let offset = (batch.first_position - first_position) as usize;
+        let (leaves, index) = (
+            leaves.get(offset..offset + batch.size)?,
+            (row.position - batch.first_position) as usize,
+        );
+        let opening = tagged.open_leaf(&network, &keys, &policy, row, leaves[index])?;
+        let tree = trees.entry(offset).or_insert_with(|| MerkleTree::new(leaves.to_vec()));
+        let digests = [leaves[index]].into_iter().chain(tree.prove([index]));
+        let inclusion = digests.flat_map(|Digest(bytes)| bytes).collect();
+        Some(AdviceProof {
+            position: row.position,
+            opening: opening.to_bytes(),
+            certificate: None,
+            inclusion,
+        })
+    };
+    run_blocking(move || {
+        let proofs = Vec::from_iter(payments.iter().map(&mut create_proof));
+        Ok(payments.into_iter().zip(proofs).collect())
+    })
+    .await
+}
+
+async fn create_certified_proof(
+    backend: &Backend,
+    AuditedPayment { tagged, row, .. }: &AuditedPayment,
+) -> Result<AdviceProof, BackendError> {
+    let position = row.position;
+    let certificate = get_certificate(backend, position).await?;
+    // Once the verdict has left the receiver's index, only the certificate shows that it is recorded.
+    if certificate.claims().provisional {
+        return Err(BackendError::VerdictPending);
+    }
+    let policy = backend.policies.load_policy(certificate.claims().policy_version).await?;
+    let (.., commitment) = certificate.get_commitment();
+    let opening =
+        (tagged.create_opening(&backend.identity.network, &backend.keys, &policy, row, commitment))
+            .ok_or(BackendError::Conflict { index: 0 })?;
+    let transaction = AdvisedTransaction::from_certificate(&certificate);
+    transaction.check_opening(&policy, &tagged.payment, &opening).map_err(|error| {
+        BackendError::Mismatch(format!("{error} under any key that the gateway has"))
+    })?;
+    let certificate = Some(serde_json::json!(certificate));
+    Ok(AdviceProof { position, opening: opening.to_bytes(), certificate, inclusion: Vec::new() })
+}

@@ -1,0 +1,155 @@
+//! Serves the web page from what an operator reads from the ledger nodes.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use curlew_api::{DayReport, HolderSnapshot, Overview, Status, VerdictPage, VerdictQuery};
+use curlew_http::{BackendError, PageBackend, Server, serve_firm_page};
+use curlew_indexer::day_reports::read_report;
+use curlew_indexer::holder_reports::count_holders;
+use curlew_indexer::overview::{read_violations, summarize_maintenance};
+use curlew_messages::NodeId;
+use curlew_rules::SettlementDate;
+use tokio::sync::Mutex;
+
+use crate::ledger_reader::LedgerReader;
+
+/// The longest time that a request waits while the session receives blocks.
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(10);
+/// An idle ledger makes a block each second.
+const MAX_BLOCK_AGE: Duration = Duration::from_secs(5);
+const HOLDER_COUNT_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A running server of the page.
+pub struct FirmPage {
+    /// The link, with its viewer token.
+    pub url: String,
+    backend: Arc<Backend>,
+    _server: Server,
+}
+
+impl FirmPage {
+    /// Starts to serve the page of the firm `firm_name` on the loopback `address`.
+    pub fn start(
+        reader: LedgerReader,
+        firm_name: String,
+        address: SocketAddr,
+        validity: Duration,
+    ) -> anyhow::Result<Self> {
+        let state = State { reader, last_block: (0, Instant::now()), holders: None };
+        let backend = Arc::new(Backend { firm_name, state: state.into() });
+        let (server, token) = serve_firm_page(address, backend.clone(), validity)?;
+        Ok(Self {
+            url: format!("http://{}/#token={token}", server.get_local_address()),
+            backend,
+            _server: server,
+        })
+    }
+
+    /// Receives blocks for as long as it is polled.
+    pub async fn follow_ledger(&self) -> std::convert::Infallible {
+        loop {
+            let State { reader, last_block, .. } = &mut *self.backend.state.lock().await;
+            reader.follow_ledger(FOLLOW_INTERVAL).await;
+            if reader.session.header().height != last_block.0 {
+                *last_block = (reader.session.header().height, Instant::now());
+            }
+        }
+    }
+}
+
+struct Backend {
+    firm_name: String,
+    state: Mutex<State>,
+}
+
+struct State {
+    reader: LedgerReader,
+    /// The latest height, and when it was first seen.
+    last_block: (u64, Instant),
+    /// The latest count, and when it ended.
+    holders: Option<(HolderSnapshot, Instant)>,
+}
+
+impl State {
+    async fn read_overview(&mut self, firm_name: String) -> anyhow::Result<Overview> {
+        let Self { reader, last_block, holders } = self;
+        let (header, network) = (reader.session.header().clone(), reader.session.network().clone());
+        let suspended = Vec::from_iter(
+            header.suspended.iter().map(|&id| network.get_name(NodeId::Auditor(id))),
+        );
+        if holders.as_ref().is_none_or(|(_, time)| time.elapsed() >= HOLDER_COUNT_INTERVAL) {
+            let lost = header.suspended.iter().copied().collect();
+            let counts = reader.read_replay(move |it, network| {
+                count_holders(it.index(), it.base(), network, &lost)
+            });
+            let snapshot = HolderSnapshot {
+                transactions_by_live_holder_count: counts.await?,
+                unavailable_auditors: suspended.clone(),
+                age_ms: 0,
+            };
+            *holders = Some((snapshot, Instant::now()));
+        }
+        let (totals, (violations, reaudit_failures)) = reader
+            .read_replay(|it, network| {
+                Ok((it.summary().totals, read_violations(it.index(), network, it.summary())?))
+            })
+            .await?;
+        let ledger_height = header.height;
+        let status = reader
+            .session
+            .run_query(|it| async move { it.client.fetch_status(ledger_height).await })
+            .await;
+        Ok(Overview {
+            status: Status {
+                member: firm_name,
+                ledger_height,
+                policy_version: header.policy.map_or(0, |policy| policy.version),
+                suspended_auditors: suspended,
+                ..Status::default()
+            },
+            is_current: last_block.1.elapsed() < MAX_BLOCK_AGE,
+            next_position: header.next_position,
+            totals,
+            violations,
+            reaudit_failures,
+            holders: holders.clone().map(|(it, time)| HolderSnapshot {
+                age_ms: time.elapsed().as_millis() as u64,
+                ..it
+            }),
+            custody: status
+                .map(|(source, status)| summarize_maintenance(reader.network(), source, &status)),
+            ..Overview::default()
+        })
+    }
+}
+
+fn convert_error(error: anyhow::Error) -> BackendError {
+    BackendError::Unavailable(format!("{error:#}"))
+}
+
+impl PageBackend for Backend {
+    async fn get_overview(&self) -> Result<Overview, BackendError> {
+        self.state.lock().await.read_overview(self.firm_name.clone()).await.map_err(convert_error)
+    }
+
+    async fn list_verdicts(&self, query: VerdictQuery) -> Result<VerdictPage, BackendError> {
+        self.state.lock().await.reader.list_verdicts(&query).await.map_err(convert_error)
+    }
+
+    async fn get_certificate(&self, position: u64) -> Result<serde_json::Value, BackendError> {
+        let certificate = self.state.lock().await.reader.get_certificate(position).await;
+        Ok(serde_json::json!(
+            certificate.map_err(convert_error)?.ok_or(BackendError::VerdictPending)?
+        ))
+    }
+
+    async fn get_day_report(&self, date: SettlementDate) -> Result<DayReport, BackendError> {
+        let reader = &mut self.state.lock().await.reader;
+        reader
+            .read_index(move |index, network| read_report(index, network, date, None))
+            .await
+            .map_err(convert_error)
+    }
+}

@@ -1,0 +1,119 @@
+//! `curlew lookup`.
+
+use std::io::{BufRead, BufReader};
+use std::pin::pin;
+
+use anyhow::{Context, bail};
+use clap::Args;
+use curlew_client::Client;
+use curlew_client::api::{ListingFilter, PaymentLookup, PaymentState, ProblemKind};
+use futures::stream::{self, LocalBoxStream};
+use futures::{StreamExt, TryStreamExt};
+
+use super::arguments::{PaymentFileArguments, TargetArguments};
+use crate::bulk::{CHUNK_CONCURRENCY, send_by_member};
+use crate::output::{Cell, Format, RowWriter};
+use crate::payment_file::PaymentFile;
+
+const COLUMNS: [&str; 9] = [
+    "member",
+    "payment_id",
+    "status",
+    "position",
+    "well_formed",
+    "counterparty_limit",
+    "sanctions",
+    "counterparty_limit_reaudit",
+    "sanctions_reaudit",
+];
+const CHUNK_ID_COUNT: usize = 1024;
+
+#[derive(Args)]
+pub struct LookupArguments {
+    #[command(flatten)]
+    file: PaymentFileArguments,
+    /// The file has one payment id of --member in each line
+    #[arg(long)]
+    ids: bool,
+    /// Look up only this member's payments [default: the member of a single --config]
+    #[arg(long, value_name = "NAME")]
+    member: Option<String>,
+    /// Omit the payments that pass every rule, in the first audit and in the latest re-audits
+    #[arg(long)]
+    failed: bool,
+    #[command(flatten)]
+    target: TargetArguments,
+}
+
+/// The name of a member, and one of its payment ids.
+type PaymentKey = (String, String);
+type KeyChunks = LocalBoxStream<'static, anyhow::Result<Vec<PaymentKey>>>;
+
+pub async fn run_lookup(arguments: LookupArguments, format: Format) -> anyhow::Result<()> {
+    let LookupArguments { file, ids, member, failed, target } = arguments;
+    let (file, gateways) = (file.open_file()?, target.open_gateways().await?);
+    let member =
+        member.map(|name| gateways.find_member(&name)).transpose()?.or(gateways.get_only_member());
+    let member =
+        member.map(|id| gateways.get_client(id)).transpose()?.map(|it| it.get_member().to_owned());
+    let chunks = match ids {
+        true => read_id_lines(&file, member.context("--ids needs --member")?)?,
+        false => read_payment_keys(&file, member)?,
+    };
+    let look_up = async |client: &Client, keys: Vec<&PaymentKey>| {
+        client.get_payments(&Vec::from_iter(keys.iter().map(|key| key.1.as_str()))).await
+    };
+    let requests = chunks.map_ok(|keys| send_by_member(&gateways, keys, |key| &key.0, look_up));
+    let mut results = pin!(requests.try_buffered(CHUNK_CONCURRENCY));
+    let (mut rows, filter) = (
+        RowWriter::open_stdout(format, &COLUMNS)?,
+        ListingFilter { omits_passes: failed, ..Default::default() },
+    );
+    while let Some(chunk) = results.try_next().await? {
+        for ((member, payment_id), result) in chunk {
+            let (state, reaudits) = match result {
+                Ok(PaymentLookup { result, reaudits }) => (Some(result.state), reaudits),
+                Err(problem) if problem.kind == ProblemKind::NotFound => Default::default(),
+                Err(problem) => bail!("cannot look up {payment_id:?}: {}", problem.detail),
+            };
+            if !filter.matches_result(None, state.and_then(PaymentState::get_outcome), reaudits) {
+                continue;
+            }
+            let position = state.and_then(PaymentState::get_position);
+            let verdicts = position.and(state).map(PaymentState::get_verdicts);
+            rows.write_row(&[
+                member.as_str().into(),
+                payment_id.as_str().into(),
+                state.map_or(Cell::Text("unknown"), |state| state.get_status().into()),
+                position.into(),
+                verdicts.map(|it| it.well_formed).into(),
+                verdicts.map(|it| it.counterparty_limit).into(),
+                verdicts.map(|it| it.sanctions).into(),
+                reaudits.counterparty_limit.map(|latest| latest.verdict).into(),
+                reaudits.sanctions.map(|latest| latest.verdict).into(),
+            ])?;
+        }
+    }
+    Ok(rows.finish()?)
+}
+
+fn read_payment_keys(file: &PaymentFile, member: Option<String>) -> anyhow::Result<KeyChunks> {
+    let mut receiver = file.read_chunks()?;
+    let chunks = stream::poll_fn(move |context| receiver.poll_recv(context)).map_ok(move |rows| {
+        let keys = rows.into_iter().map(|(_, record)| (record.member, record.payment_id));
+        keys.filter(|key| member.as_ref().is_none_or(|name| key.0.eq_ignore_ascii_case(name)))
+            .collect()
+    });
+    Ok(chunks.boxed_local())
+}
+
+fn read_id_lines(file: &PaymentFile, member: String) -> anyhow::Result<KeyChunks> {
+    let context = format!("cannot read {}", file.path().display());
+    let lines = BufReader::new(file.open_source()?).lines();
+    let keys =
+        lines.filter(|line| !line.as_ref().is_ok_and(|it| it.trim().is_empty())).map(move |line| {
+            let line = line.with_context(|| context.clone())?;
+            Ok((member.clone(), line.trim_start_matches('\u{feff}').trim().to_owned()))
+        });
+    Ok(stream::iter(keys).chunks(CHUNK_ID_COUNT).map(anyhow::Result::from_iter).boxed_local())
+}

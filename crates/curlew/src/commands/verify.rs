@@ -1,0 +1,113 @@
+//! `curlew verify`.
+
+use std::path::PathBuf;
+use std::pin::pin;
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use curlew_crypto::parallel::map_in_parallel;
+use curlew_messages::Genesis;
+use curlew_messages::certificate::TransactionCertificate;
+use curlew_messages::maintenance::checkpoint::DailyCertificate;
+use curlew_messages::maintenance::reaudit::ReauditCertificate;
+use curlew_node::config::load_genesis;
+use futures::TryStreamExt;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use crate::bulk::{Documents, read_documents};
+use crate::output::{Format, RowWriter, print_object};
+
+/// The claims that a row shows as text. Each kind of certificate has some of them.
+const CLAIM_COLUMNS: [&str; 8] = [
+    "member",
+    "well_formed",
+    "counterparty_limit",
+    "sanctions",
+    "rule",
+    "verdict",
+    "daily_exposure",
+    "daily_conservation",
+];
+
+#[derive(Args)]
+pub struct VerifyArguments {
+    /// A certificate in JSON, or many: an array, or one after another; `-` is stdin
+    file: PathBuf,
+    /// The genesis of the network, from a source that you trust
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// Fail if a certificate is provisional
+    #[arg(long)]
+    require_final: bool,
+}
+
+#[derive(Serialize)]
+struct Verification {
+    valid: bool,
+    #[serde(flatten)]
+    claims: Value,
+}
+
+pub async fn run_verify(arguments: &VerifyArguments, format: Format) -> anyhow::Result<()> {
+    let genesis = load_genesis(&arguments.genesis)?;
+    let verify = |document| verify_certificate(document, &genesis, arguments.require_final);
+    let chunks = match read_documents(&arguments.file, "certificate").await? {
+        Documents::Many(chunks) => chunks,
+        Documents::Single(document) => {
+            let describe = || format!("certificate {} is invalid", arguments.file.display());
+            let claims = verify(document).with_context(describe)?;
+            return Ok(print_object(format, &Verification { valid: true, claims })?);
+        }
+    };
+    let columns = [&["index", "valid", "position"][..], &CLAIM_COLUMNS, &["provisional", "error"]];
+    let (mut chunks, mut rows) = (pin!(chunks), RowWriter::open_stdout(format, &columns.concat())?);
+    let (mut count, mut invalid_count) = (0, 0);
+    while let Some(documents) = chunks.try_next().await? {
+        for result in map_in_parallel(documents, 1, verify) {
+            let error = result.as_ref().err().map(|error| format!("{error:#}"));
+            let claims = result.unwrap_or_default();
+            let mut cells =
+                vec![count.into(), error.is_none().into(), claims["position"].as_u64().into()];
+            cells
+                .extend(CLAIM_COLUMNS.map(|name| crate::output::Cell::from(claims[name].as_str())));
+            cells.extend_from_slice(&[
+                claims["provisional"].as_bool().into(),
+                error.as_deref().into(),
+            ]);
+            rows.write_row(&cells)?;
+            (count, invalid_count) = (count + 1u64, invalid_count + u64::from(error.is_some()));
+        }
+    }
+    rows.finish()?;
+    ensure!(count > 0, "{} has no certificate", arguments.file.display());
+    ensure!(invalid_count == 0, "{invalid_count} of {count} certificates are invalid");
+    Ok(())
+}
+
+/// Returns the claims that `document` proves.
+fn verify_certificate(
+    document: Value,
+    genesis: &Genesis,
+    requires_final: bool,
+) -> anyhow::Result<Value> {
+    if document["claims"].get("checkpoint").is_some() {
+        return Ok(json!(parse_certificate::<DailyCertificate>(document)?.verify(genesis)?));
+    }
+    if document["claims"].get("rule").is_some() {
+        return Ok(json!(parse_certificate::<ReauditCertificate>(document)?.verify(genesis)?));
+    }
+    let certificate: TransactionCertificate = parse_certificate(document)?;
+    let claims = certificate.verify(genesis)?;
+    ensure!(
+        !(claims.provisional && requires_final),
+        super::certificate::describe_provisional(claims)
+    );
+    super::certificate::warn_if_provisional(claims);
+    Ok(json!(claims))
+}
+
+fn parse_certificate<T: DeserializeOwned>(document: Value) -> anyhow::Result<T> {
+    serde_json::from_value(document).context("cannot read certificate")
+}
