@@ -57,7 +57,7 @@ loss, so a repaired range needs no bookkeeping beyond its recount. Losses in two
 
 - The builder reads a re-audit's votes from the blocks that a later event names. With a retention of 1 s, 17 of 150 simulator
   seeds built no further segment; in the 7 that I traced, every node lacked one pruned block. No invariant noticed until I
-  required segments to reach the latest block. A running job now holds the floor.
+  required segments to reach the latest block. A running job now holds the floor, and 200 seeds pass.
 - A merge that drops other members' batches by the floor in memory loses rows if the floor itself is lost in a crash. A merge
   now reads the floor from its own inputs.
 - A subscriber replays up to 100 blocks even where it may skip them, so a floor closer than that would strand it.
@@ -65,4 +65,4 @@ loss, so a repaired range needs no bookkeeping beyond its recount. Losses in two
 - A model's review found that one ledger node could restart a gateway that only lagged, by showing it a segment.
 
 [The manual](../docs/history.md) has the measurements. The total of 2.0 KB is at the goal, not under it; shares are half of it. The
-archiver's thread took 10% of a ledger node's CPU at 580/s in a development build, which verifies each segment a second time.
+archiver's thread took 10% of a ledger node's CPU at 580/s, and 12% or 2.4 µs a payment at 12,000/s, in a development build, which verifies each segment a second time.

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use curlew_api::Wait;
+use curlew_crypto::Digest;
 use curlew_messages::certificate::{
     Certificate, HolderSignature, SegmentProof, TransactionCertificate,
 };
@@ -11,6 +12,7 @@ use curlew_messages::message::Message;
 use curlew_messages::segment::{SegmentReply, SegmentRequest};
 use curlew_messages::{AuditorId, FirmId, NodeId, codec};
 use curlew_rules::Outcome;
+use curlew_segments::{compress_blob, decompress_blob};
 use curlew_sim::{Config, DiskState, Fault, FeedBehaviour, Simulation};
 
 use crate::support::*;
@@ -54,8 +56,10 @@ fn get_certificate(simulation: &Simulation, position: u64) -> Box<Certificate<Se
 
 /// Checks that resubmitting `payments` returns their states and takes no position.
 fn assert_recognized(simulation: &mut Simulation, payments: &[usize]) {
-    assert!(simulation.run_until(TIMEOUT_MS, |it| it.is_gateway_ready(MEMBER)));
-    assert!(simulation.get_index(MEMBER).get_coverage().unwrap().imported.is_some());
+    // After a short isolation, a gateway is still ready when it learns of the floor.
+    let has_imported =
+        |it: &Simulation| it.get_index(MEMBER).get_coverage().unwrap().imported.is_some();
+    assert!(simulation.run_until(TIMEOUT_MS, |it| has_imported(it) && it.is_gateway_ready(MEMBER)));
     let count_batches =
         |it: &Simulation| it.batches().values().filter(|it| it.batch.member == MEMBER).count();
     let list_states = |it: &Simulation| Vec::from_iter(payments.iter().map(|&at| it.get_state(at)));
@@ -241,4 +245,36 @@ fn ledger_node_restores_missing_and_corrupt_segments() {
     }));
     assert!(files.0.lock().keys().zip(0..).all(|(&actual, expected)| actual == expected));
     assert_clean(simulation);
+}
+
+/// Returns a segment's `file` with the last bit of the compressed part `index` flipped, and a valid
+/// checksum.
+fn alter_part(file: &[u8], index: usize) -> Vec<u8> {
+    let read_offset = |at: usize| u32::from_le_bytes(file[16..].as_chunks().0[at]) as usize;
+    let (start, end) = (read_offset(index), read_offset(index + 1));
+    let mut content = decompress_blob(&file[start..end], usize::MAX).unwrap().to_vec();
+    *content.last_mut().unwrap() ^= 1;
+    let (part, mut altered) = (compress_blob(&content), file[..16].to_vec());
+    for offset in (0..(read_offset(0) - 16) / 4).map(read_offset) {
+        let moved = if offset > start { offset + part.len() + start - end } else { offset };
+        altered.extend((moved as u32).to_le_bytes());
+    }
+    altered.extend([&file[read_offset(0)..start], &part, &file[end..file.len() - 32]].concat());
+    altered.extend(Digest::compute("segment/file", &altered).0);
+    altered
+}
+
+#[test]
+fn downloaded_segment_with_a_changed_signature_or_blob_is_rejected() {
+    let (mut simulation, firm) = (start_pruning_simulation(), FirmId(4));
+    complete_payments(&mut simulation);
+    simulation.run_for(5000);
+    let index = get_certificate(&simulation, 20).proof.settlement.segment_index as u64;
+    let file = simulation.get_segment_files(firm).0.lock()[&index].to_vec();
+    let store = simulation.get_segment_store(firm);
+    let outcomes = [alter_part(&file, 1), alter_part(&file, 2), file].map(|file| {
+        let download = store.check_headers(vec![(index, file.into())]).pop().flatten().unwrap();
+        store.insert_download(download, simulation.network()).unwrap()
+    });
+    assert_eq!(outcomes, [false, false, true]);
 }
