@@ -46,7 +46,9 @@ stay open that long.
 | cut off from the other processes | 1,280 | 481 |
 | rolling restart | 251 | |
 
-Before the first fault, that busy machine had 1,375 ms.
+Before the first fault, that busy machine had 1,375 ms. A second run, with 10 firms and 1,500 payments a second at a load average
+of 267, had a median of about 500 ms without any fault. Its longest times were 3,139 ms around the cut from the network, and at
+most 2,702 ms otherwise, again without a refusal or a violation in 184,514 payments.
 
 ## The others' records
 
