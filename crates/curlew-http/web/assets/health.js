@@ -53,7 +53,8 @@ function listOutages({ firms, holders, ledger_quorum, not_ready_reason }) {
     outages.push(`Reachable ledger nodes: ${ledgerCount}; the ledger needs ${ledger_quorum}.`);
   }
   const firmCount = firms.filter((firm) => firm.auditors.some((node) => node.is_connected)).length;
-  if (firmCount < ACCEPTANCE_QUORUM) {
+  // A firm's own page has no list of firms, since it reaches no auditor.
+  if (firms.length > 0 && firmCount < ACCEPTANCE_QUORUM) {
     outages.push(
       `Firms with a reachable auditor: ${firmCount}; acceptance needs ${ACCEPTANCE_QUORUM}.`,
     );

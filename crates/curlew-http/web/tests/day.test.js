@@ -60,6 +60,7 @@ async function checkDay(link) {
     await waitForText(page.locator("#day-note"), expectedNote);
   };
   await page.goto(link);
+  await waitForText(page.getByRole("status"), "Healthy");
   await waitForText(getFigure(page, "Violations"), "80 failures in re-audits");
   await page.getByLabel("Settlement date").fill(DATE);
   await clickButton("Show day", "Page 1: 50 rows. More follow.");

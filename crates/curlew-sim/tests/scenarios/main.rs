@@ -33,5 +33,6 @@ mod substitute_deals;
 mod substitutes;
 mod support;
 mod suspension;
+mod wall_clock;
 mod witness_rules;
 mod witnesses;

@@ -59,7 +59,18 @@ fn pruning_loses_nothing_that_release_0_1_0_wrote() {
     }
     check_resubmissions(&cluster);
     let mut listing = cluster.run_command("verdicts").expect_rows();
-    listing.truncate(listing.len() - filler_count);
+    let fillers = listing.split_off(listing.len() - filler_count);
+    for (rows, has_time) in [(&listing, false), (&fillers, true)] {
+        for row in rows {
+            let actual = ["settlement_date", "currency", "time"].map(|key| row[key].is_string());
+            assert_eq!(actual, [true, true, has_time], "{row}");
+        }
+    }
+    let date = listing[0]["settlement_date"].as_str().unwrap();
+    let expected = listing.iter().chain(&fillers).filter(|row| row["settlement_date"] == date);
+    assert!(
+        cluster.run_command(&format!("verdicts --date {date}")).expect_rows().iter().eq(expected)
+    );
     check_answer("verdicts", &listing.into());
     check_past_reports(&cluster);
     check_certificates(&cluster, true);
