@@ -229,6 +229,11 @@ impl Dealing {
     }
 }
 
+/// Returns the length of the message for `seat` of a bundle with one payment of `size_class`.
+pub fn get_share_length(policy: &CompiledPolicy, size_class: SizeClass, seat: Seat) -> usize {
+    get_message_length(1, std::iter::once((policy.get_layout(size_class), seat)))
+}
+
 impl ProvedPayment {
     fn write_share(&self, seat: Seat, output: &mut Vec<u8>) {
         let share = &self.shares[seat.index()];

@@ -48,7 +48,7 @@ pub use bundle::BUNDLE_SIZE;
 pub use challenge::{BlockChallenge, HolderChallenge, HolderPolicy};
 pub use codec::DecodeError;
 pub use commitment::{CommitError, CommittedPayment, commit};
-pub use dealing::{Dealing, prove_bundle};
+pub use dealing::{Dealing, get_share_length, prove_bundle};
 pub use evaluation::{AnswerError, Evaluation};
 pub use holding::Holding;
 pub use opening::{OPENING_LENGTH, Opening, find_opening};

@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use curlew_crypto::Seat;
 use curlew_formats::read_sanctions;
-use curlew_proof::{CompiledPolicy, share_length};
+use curlew_proof::{CompiledPolicy, get_share_length};
 use curlew_rules::{
     EntryKind, PartyKeys, PartyKind, Policy, ScreeningKey, SizeClass, expand_listed_name,
 };
@@ -36,7 +36,7 @@ fn print_share_bytes(keys: &HashSet<ScreeningKey>, derive_keys: DeriveKeys, comp
     let policy = CompiledPolicy::new(Arc::new(policy));
     let count_bytes = |key_count| -> usize {
         let size_class = SizeClass::find_smallest(key_count).unwrap_or(SizeClass::LARGEST);
-        Seat::ALL.iter().map(|&seat| share_length(&policy, size_class, seat)).sum()
+        Seat::ALL.iter().map(|&seat| get_share_length(&policy, size_class, seat)).sum()
     };
     let count_keys = |pair: &[&str]| 4 + derive_keys(pair[0]).len() + derive_keys(pair[1]).len();
     let total_bytes: usize = companies.chunks_exact(2).map(count_keys).map(count_bytes).sum();
