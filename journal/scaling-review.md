@@ -9,6 +9,8 @@ Each test failed before its fix.
 
 | party | effect | fix | test |
 | --- | --- | --- | --- |
+| an operator that reduces 7 gateway processes to 3 | During the rolling restart, an advice that only the removed ones had marked was **accepted again**. | A coordinator asks no process that still has the larger count. | `advice_is_not_accepted_again_while_processes_are_removed` |
+| a connection reset between replicas | The first presentation of an advice, without an idempotency key, was answered as a replay: the next round met the marks of the aborted one. | Every request has a tag. | `first_presentation_is_no_replay_after_a_connection_reset` |
 | one member | Its 16 connections could hold 512 MiB of incomplete frames at every auditor, where one had held 32 MiB. | The instances of a key share 4 permits for frames above 1 MiB. | `instances_of_one_key_share_the_memory_for_incomplete_frames` |
 | one member | It could have 512 requests in progress at a ledger node instead of 32, each for up to a policy's 16 MiB. | Its processes share 64. | `processes_of_one_member_share_the_limit_on_requests_in_progress` |
 | the history checker | It excused `unknown` after a served verdict if the gateway had restarted at any earlier time. | The restart must lie between the two. | `unknown_verdict_after_a_served_one_needs_a_restart_in_between` |

@@ -9,7 +9,7 @@ use crate::{Gateway, GatewayError, Presentation, Rejection, TaggedPayment};
 
 /// Identifies a request within one process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct RequestId(u64);
+pub struct RequestId(pub(crate) u64);
 
 /// The input of [`Gateway::start_request`].
 pub enum Request {

@@ -129,6 +129,11 @@ impl Simulation {
         gateway.as_replica().is_some_and(|(member, _)| self.config.list_replicas(member).len() > 1)
     }
 
+    /// Lowers [`Config::replica_count`](crate::Config) for the processes that start from now on.
+    pub fn reduce_replica_count(&mut self, replica_count: usize) {
+        self.config.replica_count = self.config.replica_count.min(replica_count);
+    }
+
     pub(crate) fn start_gateway(&mut self, gateway: NodeId) {
         let (member, own) = gateway.as_replica().expect("the node is a gateway");
         let replicas = ReplicaConfig { own, count: self.config.list_replicas(member).len() };

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use curlew_api::{PaymentState, Wait};
+use curlew_messages::codec;
 use curlew_messages::entry::Tag;
 use curlew_messages::shards::{ReplicaId, Shard};
 
@@ -126,6 +127,7 @@ impl Gateway {
                 }
                 &Request::FindPayment(id_tag) => Call::FindPayment(id_tag),
                 &Request::AcceptAdvice { position, key_tag } => {
+                    let key_tag = key_tag.or_else(|| Some(self.derive_request_tag(open.id)));
                     Call::GrantAdvice { position, key_tag }
                 }
                 Request::Synchronize => continue,
@@ -134,6 +136,13 @@ impl Gateway {
         }
         let round = Round { open, participants, is_reserving, early_updates: Vec::new() };
         self.advance_round(round_id, round);
+    }
+
+    /// Returns the idempotency tag of a request that has none. An aborted round can leave marks, which the
+    /// request's next round must not take for those of another request.
+    fn derive_request_tag(&self, RequestId(number): RequestId) -> Tag {
+        let input = codec::encode(&(self.nonce, number));
+        Tag::from_secret(&self.keys.first.derive_secret("gateway/request-tag", &input))
     }
 
     /// Returns `None` if the request must wait.
@@ -162,7 +171,13 @@ impl Gateway {
             &Request::FindPayment(id_tag) => select_owner(Shard::from_id_tag(id_tag)),
             Request::Synchronize => Some(BTreeMap::new()),
             Request::AcceptAdvice { .. } => {
-                let grantors = self.list_running_replicas();
+                // A process that has not restarted since a removal still trusts its log, although the
+                // removed processes may have had the only marks of an accepted position.
+                let mut grantors = self.list_running_replicas();
+                grantors.retain(|&replica| {
+                    let heartbeat = self.replicas.failover.get_heartbeat(replica);
+                    heartbeat.is_none_or(|it| it.replica_count <= self.replicas.config.count)
+                });
                 if grantors.len() <= self.replicas.config.count / 2 {
                     return if self.is_starting() { Ok(None) } else { Err(NO_MAJORITY_REASON) };
                 }
@@ -255,8 +270,12 @@ impl Gateway {
                 }
                 Ok(Response::Found(state))
             }
-            Request::AcceptAdvice { .. } => {
+            Request::AcceptAdvice { key_tag, .. } => {
                 let grants = Vec::from_iter(replies.filter_map(|reply| match reply {
+                    // The mark is from an aborted round of this request.
+                    Reply::Granted(Presentation::Retried) if key_tag.is_none() => {
+                        Some(Presentation::First)
+                    }
                     &Reply::Granted(presentation) => Some(presentation),
                     _ => None,
                 }));

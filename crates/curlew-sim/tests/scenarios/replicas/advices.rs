@@ -90,3 +90,38 @@ fn retry_succeeds_at_any_process_although_a_replay_has_marked_a_minority() {
         assert_eq!(actual, [Some(Repeated), Some(Retried)]);
     }
 }
+
+#[test]
+fn first_presentation_is_no_replay_after_a_connection_reset() {
+    let mut simulation = start_replicas();
+    // The second process marks the position, and its reply is lost with the connection.
+    let fault = simulation.begin_fault(Fault::OneWayPartition(vec![REPLICAS[1]], vec![GATEWAY]));
+    let request = Request::AcceptAdvice { position: 7, key_tag: None };
+    let handle = simulation.send_request(GATEWAY, request);
+    simulation.run_for(200);
+    simulation.end_fault(fault);
+    assert_eq!(get_presentation(simulation.wait_for_response(handle)), Some(First));
+    for gateway in REPLICAS {
+        assert_eq!(present_advice(&mut simulation, gateway, 7), Some(Repeated));
+    }
+}
+
+#[test]
+fn advice_is_not_accepted_again_while_processes_are_removed() {
+    let config = Config { replica_count: 7, ..Config::new(0, 7) };
+    let removed = config.list_replicas(MEMBER).split_off(REPLICAS.len());
+    let mut simulation = start_replicas_with(config);
+    let isolation = simulation.begin_fault(Fault::Isolation(REPLICAS.into()));
+    assert_eq!(present_advice(&mut simulation, removed[0], 7), Some(First));
+    simulation.end_fault(isolation);
+    simulation.begin_fault(Fault::Crash(removed, DiskState::Current));
+    simulation.reduce_replica_count(REPLICAS.len());
+    // Only the first process restarts. Like a lost log, its log then covers no earlier position.
+    let restart = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Empty));
+    simulation.end_fault(restart);
+    simulation.run_for(10_000);
+    assert!(simulation.is_gateway_ready(MEMBER));
+    for gateway in REPLICAS {
+        assert_eq!(present_advice(&mut simulation, gateway, 7), None);
+    }
+}
