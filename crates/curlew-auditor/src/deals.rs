@@ -74,12 +74,13 @@ impl Auditor {
         let result =
             ShareSet::verify(ordering, deal, |index| ordering.assignment.find_seat(index, self.id));
         if let Some(shares) = self.statistics.count_deal(&self.network, batch, result) {
+            let delay_ms = tracked.finish_stage(now_ms);
             self.statistics.stage_times.record(
                 Stage::Delivery,
                 shares.header.indices.len(),
-                tracked.finish_stage(now_ms),
+                delay_ms,
             );
-            self.schedule.unstored.insert(deal.batch);
+            self.schedule.unstored.insert_delayed(deal.batch, delay_ms);
             tracked.shares = Some(shares);
             if tracked.acceptance.is_some() {
                 self.schedule.unanswered.insert(deal.batch);

@@ -7,20 +7,30 @@ use std::collections::BTreeSet;
 
 use curlew_follower::pacing::Now;
 
-/// The longest that a batch waits for the others of its lane.
+/// The longest that a timely batch waits for the others of its lane.
 const GROUP_LINGER_MS: u64 = 20;
+/// The longest that a delayed batch waits for them.
+const MAX_GROUP_LINGER_MS: u64 = 150;
 
 /// Batches that wait for the other batches of their lane. They leave as soon as nothing more is
-/// expected, and at the latest after [`GROUP_LINGER_MS`].
+/// expected, and at the latest after [`GROUP_LINGER_MS`] or the delay of the first.
 #[derive(Default)]
 pub(crate) struct BatchGroup {
     batches: BTreeSet<u64>,
     due_ms: Option<u64>,
+    delay_ms: u64,
 }
 
 impl BatchGroup {
     pub(crate) fn insert(&mut self, batch: u64) {
         self.batches.insert(batch);
+    }
+
+    /// Inserts a batch that took `delay_ms` to arrive. Under congestion, the number of a lane's groups
+    /// then grows only with the logarithm of the delays.
+    pub(crate) fn insert_delayed(&mut self, batch: u64, delay_ms: u64) {
+        self.insert(batch);
+        self.delay_ms = self.delay_ms.max(delay_ms);
     }
 
     /// Removes and returns the batches if the group is complete or due, and otherwise none.
@@ -32,7 +42,8 @@ impl BatchGroup {
         if self.batches.is_empty() {
             return BTreeSet::new();
         }
-        let due_ms = *self.due_ms.get_or_insert(now.time_ms + GROUP_LINGER_MS);
+        let linger_ms = self.delay_ms.clamp(GROUP_LINGER_MS, MAX_GROUP_LINGER_MS);
+        let due_ms = *self.due_ms.get_or_insert(now.time_ms + linger_ms);
         if now.time_ms < due_ms && !is_complete(&self.batches) {
             return BTreeSet::new();
         }
@@ -85,6 +96,16 @@ impl Schedule {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn group_count_grows_with_the_logarithm_of_the_delays() {
+        let mut group = BatchGroup::default();
+        let departure_times = (0..500).filter(|&time_ms| {
+            group.insert_delayed(time_ms, time_ms);
+            !group.poll_batches(Now { time_ms, ..Now::default() }, |_| false).is_empty()
+        });
+        assert_eq!(Vec::from_iter(departure_times), [20, 42, 86, 174, 325, 476]);
+    }
 
     #[test]
     fn group_leaves_when_it_is_complete_or_its_first_batch_is_due() {
