@@ -88,6 +88,28 @@ SHA-256 is now a quarter of the proof. About 170 of its 400 blocks are fixed by 
 - **The first kernel for combinations** kept 8 columns in registers, and the compiler vectorized it across the rows, with
   gathers. Sums in memory compile to the intended loop.
 
+## The whole network
+
+4779376 against dda7622, which has all of the above and other work, in 3 alternating runs on a quiet machine without
+AVX-512, with checkpoints. No verdict was wrong or missing. **The later commit has less capacity.**
+
+| load | figure | 4779376 | dda7622 |
+| --- | --- | --- | --- |
+| 20,000/s for 5 s | CPU, µs | 895; 862; 851 | 834; 844; 790 |
+| 60,000/s for 20 s | p99, ms | 5,394; 527; 514 | 5,345; 5,280; 3,336 |
+| | CPU, µs | 500; 417; 417 | 507; 518; 493 |
+| | of that, ledger nodes | 84; 70; 70 | 142; 144; 138 |
+| 100,000/s for 8 s | audited a second | 54,903; 66,751; 65,181 | 54,204; 59,231; 59,476 |
+| | the same with 200 ms blocks, on a new cluster | | 62,876; 65,013; 60,912 |
+| `submit --wait`, 800,000 rows | seconds | 16.5; 14.4; 15.8 | 16.7; 15.9; 14.7 |
+
+At b3ab318, between the two, saturation cost 341 to 423 µs, and the ledger nodes 56 to 68. Three later changes add cost: blocks
+at most 80 ms apart, the archiver, and a fixed wait of 20 ms for an auditor's groups. A lane's deals arrive over 150 ms and
+more at saturation, so that wait makes many reports, and the ledger nodes check each one 24 times. A deal's wait now follows
+its own delay, up to 150 ms. That change is not measured on a whole network.
+
+The disk also limits this machine: at 90,000/s, processors waited for it for up to 24% of the time.
+
 ## Not built
 
 | idea | estimate |
