@@ -83,6 +83,9 @@ What is lost is availability: after a kill, a verdict of the last 2 s waits for 
 | a lookup's start moves before a simultaneous submission; the final check waits twice; leavers in the daily checker | Acceptable. The first widens an interval by about 1 ms. |
 | the tests of the proof's query, of failure rates, and of the block interval's growth with the auditors | They went with their code. The first two have replacements that are as strict. |
 
+I changed one test myself. `assert_no_lane_is_missed` expected 30 batches of 30 payments, and failed when two shared one. It now
+counts the transactions, and checks the 7 holders of each.
+
 ## Not reviewed
 
-Segments and pruning beyond a gateway's import, the disk abstraction, the mempool, the metrics, and the commands.
+Segments and pruning beyond a gateway's import, the disk abstraction, the mempool, the metrics, the compliance queries, and the commands.

@@ -86,9 +86,12 @@ fn assert_no_lane_is_missed(mut simulation: Simulation) {
     simulation.run_for(2000);
     run_payments(&mut simulation, 30, 200);
     simulation.run_for(1000);
-    assert_eq!(simulation.batches().len(), 30);
-    for &batch in simulation.batches().keys() {
-        assert_eq!(simulation.list_storing_auditors(batch, 0).len(), 7, "batch {batch}");
+    // Silent leaders can delay a block until two payments share a batch.
+    assert_eq!(simulation.batches().values().map(|it| it.batch.size()).sum::<usize>(), 30);
+    for (&batch, truth) in simulation.batches() {
+        for index in 0..truth.batch.size() {
+            assert_eq!(simulation.list_storing_auditors(batch, index).len(), 7, "batch {batch}");
+        }
     }
     assert_clean(simulation);
 }
