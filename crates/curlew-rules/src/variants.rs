@@ -9,8 +9,8 @@ mod tables;
 mod words;
 
 use arrayvec::ArrayVec;
+use identifiers::Identifiers;
 pub use identifiers::{MAX_IBAN_WORD_COUNT, is_identifier_label};
-use identifiers::{derive_bank_key, extract_code, find_bic, has_iban_syntax, split_iban};
 pub use names::{EntryKind, has_business_term, is_distinctive_name, is_incomplete_name};
 
 use crate::{MAX_PARTY_LENGTH, PartyKind, ScreeningKey};
@@ -27,16 +27,15 @@ impl PartyKeys {
     pub fn derive(text: &str, kind: PartyKind) -> Self {
         let mut keys = ArrayVec::from_iter(ScreeningKey::derive_all(text, kind));
         let exact_count = keys.len();
-        let (iban, other_words) = split_iban(text).unzip();
-        let code = iban.or_else(|| extract_code(text));
+        let Identifiers { code, is_iban, bank_key, bic, other_words } = Identifiers::find(text);
         // Most identifiers are their own code, which then needs no second hash.
-        let code_keys = [code.as_ref(), find_bic(text).as_ref()].map(|code| {
+        let code_keys = [code.as_ref(), bic.as_ref()].map(|code| {
             let code = code.filter(|code| code.as_bytes() != text.as_bytes())?;
             Some(ScreeningKey::from_normalized(code.as_identifier()))
         });
         let is_one_word = text.is_ascii() && !text.trim().contains(char::is_whitespace);
         let last_key = match &code {
-            Some(code) if has_iban_syntax(code.as_bytes()) => derive_bank_key(code.as_bytes()),
+            _ if is_iban => bank_key,
             Some(code) if code.has_digit() && is_one_word => None,
             _ => names::derive_reduced_key(text),
         };
@@ -82,10 +81,8 @@ pub fn expand_exemption(text: &str) -> Vec<ScreeningKey> {
     for kind in [PartyKind::Identifier, PartyKind::Name] {
         keys.extend(PartyKeys::derive(text, kind).keys);
     }
-    let code = split_iban(text).map(|(iban, _)| iban).or_else(|| extract_code(text));
-    let iban = code.filter(|code| has_iban_syntax(code.as_bytes()));
-    let bank_key = iban.and_then(|iban| derive_bank_key(iban.as_bytes()));
-    let bic_key = find_bic(text).map(|bic| ScreeningKey::from_normalized(bic.as_identifier()));
+    let Identifiers { bank_key, bic, .. } = Identifiers::find(text);
+    let bic_key = bic.map(|bic| ScreeningKey::from_normalized(bic.as_identifier()));
     keys.retain(|&key| ![bank_key, bic_key].contains(&Some(key)));
     keys
 }

@@ -66,9 +66,32 @@ fn remove_label_word(text: &str) -> Option<&str> {
     })
 }
 
+/// The identifiers in one value of a payment.
+pub(super) struct Identifiers {
+    /// The IBAN among the words, or else the whole value if it is one identifier.
+    pub(super) code: Option<NormalizedText>,
+    /// Whether `code` has the syntax of an IBAN.
+    pub(super) is_iban: bool,
+    /// The key of the bank that holds that IBAN.
+    pub(super) bank_key: Option<ScreeningKey>,
+    pub(super) bic: Option<NormalizedText>,
+    /// The words beside an IBAN.
+    pub(super) other_words: Option<String>,
+}
+
+impl Identifiers {
+    pub(super) fn find(text: &str) -> Self {
+        let (iban, other_words) = split_iban(text).unzip();
+        let code = iban.or_else(|| extract_code(text));
+        let iban = code.as_ref().map(NormalizedText::as_bytes).filter(|it| has_iban_syntax(it));
+        let (is_iban, bank_key) = (iban.is_some(), iban.and_then(derive_bank_key));
+        Self { code, is_iban, bank_key, bic: find_bic(text), other_words }
+    }
+}
+
 /// Returns the identifier in `text` without its label, the slash of an MT account line, the marks of
 /// a spreadsheet and closing punctuation, or `None` if `text` is not one identifier.
-pub(super) fn extract_code(text: &str) -> Option<NormalizedText> {
+fn extract_code(text: &str) -> Option<NormalizedText> {
     let text = text.trim_matches(|character: char| !character.is_alphanumeric());
     let value = std::iter::successors(Some(text), |text| remove_label_word(text)).last()?;
     let value = match value.split_once('.') {
@@ -98,7 +121,7 @@ pub(super) fn extract_code(text: &str) -> Option<NormalizedText> {
 }
 
 /// Returns the first valid IBAN among the words of `text`, and the other words.
-pub(super) fn split_iban(text: &str) -> Option<(NormalizedText, String)> {
+fn split_iban(text: &str) -> Option<(NormalizedText, String)> {
     let words = || text.split(|character: char| !character.is_alphanumeric());
     let starts_iban = |word: &str| {
         matches!(word.as_bytes(), [first, second, b'0'..=b'9', b'0'..=b'9', ..]
@@ -120,7 +143,7 @@ pub(super) fn split_iban(text: &str) -> Option<(NormalizedText, String)> {
 
 /// Returns the first word of `text` that is a BIC, or else `text` if it is a punctuated BIC. A BIC
 /// without a digit or the branch code `XXX` may be a word of a name, and is not returned.
-pub(super) fn find_bic(text: &str) -> Option<NormalizedText> {
+fn find_bic(text: &str) -> Option<NormalizedText> {
     let words = text.split(|character: char| !character.is_alphanumeric());
     let words = words.filter(|word| word.len() < text.len() && is_bic(word.as_bytes()));
     let punctuated = Some(text).filter(|text| text.contains('-') && !text.contains(' '));
@@ -131,7 +154,7 @@ pub(super) fn find_bic(text: &str) -> Option<NormalizedText> {
 }
 
 /// Whether `code` has the syntax of ISO 13616, whatever its check digits.
-pub(super) fn has_iban_syntax(code: &[u8]) -> bool {
+fn has_iban_syntax(code: &[u8]) -> bool {
     (15..=34).contains(&code.len())
         && is_country_code([code[0], code[1]])
         && code[2..4].iter().all(u8::is_ascii_digit)
@@ -140,7 +163,7 @@ pub(super) fn has_iban_syntax(code: &[u8]) -> bool {
 
 /// Returns the key of the bank that holds the account `iban`, if that needs no directory: its bank
 /// code is the start of a BIC, or a Russian BIK, which lists have as an identifier.
-pub(super) fn derive_bank_key(iban: &[u8]) -> Option<ScreeningKey> {
+fn derive_bank_key(iban: &[u8]) -> Option<ScreeningKey> {
     let (country, bank_code) = (&iban[..2], &iban[4..8]);
     if country == b"RU" {
         return Some(ScreeningKey::from_normalized(&iban[4..13]));

@@ -5,7 +5,7 @@
 //! [`derive_listed_keys`].
 
 use super::tables::Family;
-use super::words::Words;
+use super::words::{LegalForm, Words};
 use crate::ScreeningKey;
 use crate::normalization::NormalizedText;
 
@@ -47,23 +47,26 @@ struct ReducedName {
 impl ReducedName {
     fn new(name: &str) -> Self {
         let is_truncated = fills_line(name);
-        let reduce_text = |text: &str| Self::from_words(&Words::new(text), is_truncated);
+        let reduce_text = |text: &str| {
+            let words = Words::new(text);
+            Self::from_words(&words, &words.find_legal_forms(is_truncated))
+        };
         (remove_brackets(name).map(|text| reduce_text(&text)))
             .filter(|reduced| reduced.words.is_distinctive())
             .unwrap_or_else(|| reduce_text(name))
     }
 
-    fn from_words(words: &Words, is_truncated: bool) -> Self {
-        let mut forms = words.find_legal_forms(is_truncated);
-        let mut remainder = words.remove_legal_forms(&forms);
+    /// `forms` are the legal forms among `words`.
+    fn from_words(words: &Words, mut forms: &[LegalForm]) -> Self {
+        let mut remainder = words.remove_legal_forms(forms);
         // In `APS Holdings Ltd`, the initials that spell a legal form are the name.
-        if let [(first, _), .., (last, _)] = &forms[..]
+        if let [(first, _), .., (last, _)] = forms
             && (first.start, last.end) == (0, words.word_count())
             && remainder.word_count() <= 1
             && !remainder.is_distinctive()
         {
-            forms.remove(0);
-            remainder = words.remove_legal_forms(&forms);
+            forms = &forms[1..];
+            remainder = words.remove_legal_forms(forms);
         }
         let family = forms.iter().map(|&(_, family)| family).min();
         let untitled = remainder.remove_titles().remove_salutations();
@@ -171,7 +174,7 @@ fn add_organization(name: &str, keys: &mut Vec<ScreeningKey>) {
     let words = Words::new(name);
     let forms = words.find_legal_forms(false);
     let remainder = words.remove_legal_forms(&forms);
-    let mut reduced = ReducedName::from_words(&words, false);
+    let mut reduced = ReducedName::from_words(&words, &forms);
     if remainder.is_distinctive() {
         keys.push(derive_name_key(&remainder));
         // A payment may omit one form of several.
