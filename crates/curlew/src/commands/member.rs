@@ -109,9 +109,10 @@ async fn add_member(
         }
     }
     let id = find_admitted(operators, &member).context("the roster lacks the new member")?;
-    if let Some(operation) = &mut operation {
+    if let (Some(operation), Some(cluster)) = (&mut operation, &operators.cluster) {
         operation.release_cluster_lock();
-        start_nodes(operators, &[&member.name]).await?;
+        let gateways = cluster.layout().list_gateways(&member.name);
+        start_nodes(operators, &Vec::from_iter(gateways.iter().map(|node| &node.name))).await?;
     }
     let report = create_report(operators, id, wait).await?;
     operation.map(Operation::finish).transpose()?;

@@ -127,6 +127,20 @@ fn commands_fail_over_and_accept_each_payment_and_advice_once() {
     assert_eq!(Vec::from_iter(report.iter().map(|row| &row["daily_conservation"])), ["pass"; 3]);
 }
 
+#[test]
+fn added_member_has_as_many_gateways_as_the_others_and_fails_over() {
+    let cluster = start_replicated_cluster();
+    cluster.run_command("member add --first-date 2027-01-08 --wait").expect_success();
+    let gateways = cluster.open_cluster().layout().list_gateways("m04");
+    let running = gateways.iter().filter(|node| node.pid_file().read_pid().unwrap().is_some());
+    assert_eq!(Vec::from_iter(running.map(|node| &node.name)), ["m04", "m04-g2", "m04-g3"]);
+    cluster.run_command("cluster stop m04").expect_success();
+    let rows = Vec::from_iter((0..20).map(|id| format!("{id},m04,m02,D,C,5.00,EUR,2027-01-08")));
+    cluster.write_payments("p.csv", &rows);
+    let rows = cluster.run_command("submit p.csv --wait").expect_rows();
+    assert_eq!(Vec::from_iter(rows.iter().map(|row| &row["sanctions"])), ["pass"; 20]);
+}
+
 #[tokio::test]
 async fn sole_gateway_finishes_its_queued_payments_after_sigterm() {
     let cluster = TestCluster::start(1);
