@@ -8,8 +8,10 @@
 #[cfg(feature = "byzantine")]
 pub mod byzantine;
 mod catch_up;
+mod certificates;
 mod deal_frame;
 pub(crate) mod dealer;
+mod error;
 pub(crate) mod jobs;
 mod keys;
 mod ledger_events;
@@ -21,6 +23,7 @@ mod replicas;
 mod requests;
 mod sessions;
 mod statements;
+mod statistics;
 mod substitutes;
 mod tags;
 mod totals;
@@ -28,27 +31,25 @@ mod votes;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_api::{PaymentState, RefusalReason};
 use curlew_beacon::BeaconKeyCertificate;
-use curlew_crypto::PublicKey;
-use curlew_follower::stages::{Stage, StageTimes};
+use curlew_follower::stages::Stage;
 use curlew_follower::{FIRST_HEIGHT, Follower, LoadedPolicy};
 use curlew_indexer::activity::Activity;
 use curlew_indexer::index::Index;
-use curlew_indexer::summary::Summary;
 use curlew_indexer::{IndexWriter, SessionId};
 use curlew_messages::entry::Tag;
-use curlew_messages::evidence::Evidence;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::message::{Message, Outbox};
 use curlew_messages::{Network, NodeId};
 use curlew_rules::MemberId;
 
+pub use self::certificates::{AssemblyError, CertificateAssembler};
+pub use self::error::GatewayError;
 use self::jobs::Output;
 pub use self::jobs::{CommitJob, DealJob, Job, JobOutput};
 use self::keys::GroupKeys;
@@ -63,6 +64,7 @@ use self::replicas::Replicas;
 pub use self::replicas::{AdviceCommand, Presentation, ReplicaConfig, ReplicaFrame};
 pub use self::requests::{Admission, ClientOutput, Request, RequestId, Response};
 use self::sessions::{Ownership, Session};
+pub use self::statistics::GatewayStatistics;
 pub use self::tags::{TaggedPayment, derive_id_tag};
 pub use self::totals::TotalsError;
 use self::totals::TotalsFetcher;
@@ -73,54 +75,6 @@ const TICK_INTERVAL_MS: u64 = 100;
 /// The least time between two rounds of updates. Votes arrive from one holder after another, and
 /// each round costs an index write and a response chunk for every open request.
 const PUBLICATION_INTERVAL_MS: u64 = 8;
-
-/// A failure after which the gateway must stop. A restart recovers from the ledger.
-#[derive(Debug, thiserror::Error)]
-pub enum GatewayError {
-    /// The index cannot be read or written.
-    #[error("cannot access the gateway's index")]
-    Index(#[from] io::Error),
-    /// The index was built from another ledger with the same genesis.
-    #[error(
-        "block {height} of the ledger is not the one that the gateway's index was built from, so \
-         the ledger has lost its history or data_directory belongs to another ledger"
-    )]
-    ForeignIndex {
-        /// The height of the index's cursor.
-        height: u64,
-    },
-    /// The gateway has been cut off for longer than the block retention. A restart recovers.
-    #[error("the ledger has pruned block {height}, which the gateway's session needs")]
-    Pruned {
-        /// The first block that the gateway needs.
-        height: u64,
-    },
-    /// An earlier session ordered transactions under a key that the gateway was not given.
-    #[error(
-        "earlier payments need the former key {0}; add its file to former_key_files or, if it no \
-         longer exists, the key to lost_keys"
-    )]
-    MissingKey(PublicKey),
-    /// Another process uses the member's key, and is not configured as a further replica.
-    #[error(
-        "another gateway with this member's key is running; each process of a member needs the table \
-         `replicas`, with an index of its own"
-    )]
-    Superseded,
-}
-
-/// Counts since the start of the process.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct GatewayStatistics {
-    /// Transactions that the ledger accepted.
-    pub accepted_count: u64,
-    /// Transactions that the ledger refused, retried ones included.
-    pub refused_count: u64,
-    /// Accepted transactions whose verdicts are final.
-    pub verdict_count: u64,
-    /// Rounds of updates, each of which follows a write of the index.
-    pub publication_count: u64,
-}
 
 /// The state machine.
 pub struct Gateway {
@@ -252,45 +206,9 @@ impl Gateway {
         self.index_writer.get_last_undecided_position()
     }
 
-    /// The auditors that are left out of new draws.
-    pub fn suspended_auditors(&self) -> &[AuditorId] {
-        &self.suspended
-    }
-
-    /// The number of payments that are neither accepted nor finally refused.
-    pub fn pending_count(&self) -> usize {
-        self.payments.pipeline.pending_count()
-    }
-
-    /// The counters.
-    pub fn statistics(&self) -> GatewayStatistics {
-        self.payments.statistics
-    }
-
-    /// The time that payments have spent in the gateway's stages.
-    pub fn stage_times(&self) -> &StageTimes {
-        &self.payments.pipeline.stage_times
-    }
-
-    /// The totals and latest violations of all members.
-    pub fn summary(&self) -> &Summary {
-        &self.index_writer.cursor.summary
-    }
-
-    /// The recent throughput and latency of all members.
-    pub fn activity(&self) -> &Activity {
-        &self.activity
-    }
-
     /// The verified beacon key.
     pub fn beacon_key(&self) -> Option<&BeaconKeyCertificate> {
         self.follower.beacon_key().map(|(certificate, _)| certificate)
-    }
-
-    /// Returns the certificate parts that the gateway holds in memory for `position`.
-    pub fn collect_evidence(&self, position: u64) -> Evidence {
-        let own_batch = self.find_own_batch(position);
-        own_batch.map(|(batch, index)| batch.collect_evidence(index)).unwrap_or_default()
     }
 
     /// Handles the start or the end of a connection.

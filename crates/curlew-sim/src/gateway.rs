@@ -70,16 +70,12 @@ impl AdviceLog {
         for command in std::mem::take(&mut self.commands) {
             match command {
                 AdviceCommand::Revoke(position) => drop(self.positions.remove(&position)),
-                AdviceCommand::Grant(position, _) if self.has_lost_disk => {
-                    gateway.handle_advice_grant(position, Presentation::Unknown);
-                }
                 AdviceCommand::Grant(position, key_tag) => {
-                    let result = match self.positions.get(&position) {
-                        None => Presentation::First,
-                        Some(&stored @ Some(_)) if stored == key_tag => Presentation::Retried,
-                        Some(_) => Presentation::Repeated,
-                    };
-                    self.positions.entry(position).or_insert(key_tag);
+                    let granted = self.positions.get(&position).copied();
+                    let result = Presentation::from_log(granted, key_tag, !self.has_lost_disk);
+                    if result == Presentation::First {
+                        self.positions.insert(position, key_tag);
+                    }
                     gateway.handle_advice_grant(position, result);
                 }
             }
@@ -102,7 +98,9 @@ impl GatewayNode {
     pub fn crash(&mut self, disk_state: DiskState, random: &mut impl Rng) {
         self.machine = None;
         self.advice_log.commands.clear();
-        self.advice_log.has_lost_disk |= disk_state != DiskState::Current;
+        if disk_state != DiskState::Current {
+            self.advice_log = AdviceLog { has_lost_disk: true, ..AdviceLog::default() };
+        }
         let mut writes = std::mem::take(&mut *self.store.lock_writes());
         self.store.rows.lock_rows().clear();
         let lost_count = match disk_state {
@@ -263,25 +261,20 @@ impl Simulation {
         replica: NodeId,
         position: u64,
     ) -> Option<Certificate> {
-        let gateway = self.get_replica(replica)?;
-        let network = gateway.network();
-        let (local, beacon_key) = (gateway.collect_evidence(position), gateway.beacon_key()?);
-        let mut certificate = local.assemble(network, beacon_key, position).or_else(|| {
-            let index = self.gateways[&replica].get_index();
-            let batch = index.get_batch(position).expect("the index is valid")?;
-            let transaction_index = (position - batch.first_position) as usize;
-            batch.verdicts.get(transaction_index)?;
-            let mut evidence = Evidence::default();
+        let assembler = self.get_replica(replica)?.create_assembler(position)?;
+        let batch = self.gateways[&replica].get_index().get_batch(position);
+        let batch = batch.expect("the index is valid")?;
+        let fetch = async {
             let archive =
                 SimulatedHost::new(self.consensus.chain.clone(), self.blocks().len() as u64);
-            for request in
-                EvidenceRequest::split(batch.first_position, transaction_index, &batch.heights)
-            {
-                evidence.merge(collect_evidence(&archive, &request).now_or_never()?);
+            let index = (position - batch.first_position) as usize;
+            let mut evidence = Evidence::default();
+            for request in EvidenceRequest::split(batch.first_position, index, &batch.heights) {
+                evidence.merge(collect_evidence(&archive, &request).await);
             }
-            evidence.merge(local);
-            evidence.assemble(network, beacon_key, position)
-        })?;
+            assembler.assemble_with(evidence)
+        };
+        let mut certificate = assembler.assemble_or_fetch(&batch, fetch).now_or_never()?.ok()?;
         if self.config.has_bug(PlantedBug::ThreeSignatures) {
             certificate.proof.votes.pop();
         }

@@ -27,6 +27,19 @@ pub enum Presentation {
     Unknown,
 }
 
+impl Presentation {
+    /// Returns a log's answer to [`AdviceCommand::Grant`] with `key_tag`. `granted` has the key tag of
+    /// the position's grant, if the log has one. `is_covered` is false if the log may have lost it.
+    pub fn from_log(granted: Option<Option<Tag>>, key_tag: Option<Tag>, is_covered: bool) -> Self {
+        match granted {
+            Some(stored @ Some(_)) if stored == key_tag => Self::Retried,
+            Some(_) => Self::Repeated,
+            None if is_covered => Self::First,
+            None => Self::Unknown,
+        }
+    }
+}
+
 /// An operation on the process's log of accepted advices. They must be applied in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AdviceCommand {

@@ -244,15 +244,13 @@ impl AdviceLog {
     ) -> io::Result<Presentation> {
         let tag = self.derive_tag(position);
         let _guard = self.insertion_lock.lock();
-        if let Some(value) = self.store.get(POSITION_TABLE, &tag)?.filter(|value| value != REVOKED)
-        {
-            let is_retry = key_tag.is_some_and(|key_tag| value[..] == key_tag.0);
-            return Ok(if is_retry { Presentation::Retried } else { Presentation::Repeated });
-        } else if !is_covered {
-            return Ok(Presentation::Unknown);
+        let value = self.store.get(POSITION_TABLE, &tag)?.filter(|value| value != REVOKED);
+        let granted = value.map(|value| value[..].try_into().ok().map(Tag));
+        let result = Presentation::from_log(granted, key_tag, is_covered);
+        if result == Presentation::First {
+            self.store.write([(POSITION_TABLE, tag, key_tag.map_or(Vec::new(), |it| it.0.into()))]);
         }
-        self.store.write([(POSITION_TABLE, tag, key_tag.map_or(Vec::new(), |it| it.0.into()))]);
-        Ok(Presentation::First)
+        Ok(result)
     }
 
     fn import_position(&self, position: u64) -> io::Result<()> {

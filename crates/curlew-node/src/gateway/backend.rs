@@ -25,7 +25,6 @@ use curlew_indexer::policy_versions::list_policy_versions;
 use curlew_ledger_client::LedgerClient;
 use curlew_messages::certificate::CertificateError;
 use curlew_messages::entry::Tag;
-use curlew_messages::evidence::Evidence;
 use curlew_messages::maintenance::checkpoint::DailyCertificate;
 use curlew_messages::maintenance::day::Group;
 use curlew_messages::shards::ShardSet;
@@ -43,7 +42,7 @@ use super::policy_archive::PolicyArchive;
 use super::{advices, certificates, reaudits};
 use crate::process::Identity;
 
-const NO_LEDGER_REASON: &str = "no ledger node has been reached";
+pub(super) const NO_LEDGER_REASON: &str = "no ledger node has been reached";
 
 #[derive(Clone)]
 pub(super) struct Backend {
@@ -165,17 +164,6 @@ impl Backend {
             // Only a gateway that has followed the ledger to its end can deny an acceptance.
             None => readiness.map(|_| None),
         }
-    }
-
-    /// Returns what the gateway holds in memory about `position`, and the beacon key.
-    pub(super) async fn collect_local_evidence(
-        &self,
-        position: u64,
-    ) -> Result<(Evidence, BeaconKeyCertificate), BackendError> {
-        let local = self.call_driver(move |Driver { gateway, .. }| {
-            Ok(gateway.beacon_key().map(|key| (gateway.collect_evidence(position), key.clone())))
-        });
-        local.await?.ok_or_else(|| create_unavailable_error(NO_LEDGER_REASON))
     }
 }
 

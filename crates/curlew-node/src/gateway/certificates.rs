@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use curlew_api::{PaymentState, Wait};
+use curlew_gateway::AssemblyError;
 use curlew_http::{BackendError, GatewayBackend};
 use curlew_indexer::index::Index;
 use curlew_messages::certificate::TransactionCertificate;
-use curlew_messages::evidence::Evidence;
 
-use super::backend::{Backend, create_unavailable_error};
+use super::backend::{Backend, NO_LEDGER_REASON, create_unavailable_error};
 use super::index_wait::IndexWait;
 
 /// How long a request waits for the ledger to record a verdict that the holders have signed.
@@ -33,44 +33,33 @@ pub(super) async fn get_certificate(
         if is_open && wait.wait_for_change().await {
             continue;
         }
-        let (local, beacon_key) = backend.collect_local_evidence(position).await?;
-        let (batch, index) = backend
+        let assembler = backend.call_driver(move |it| Ok(it.gateway.create_assembler(position)));
+        let assembler =
+            assembler.await?.ok_or_else(|| create_unavailable_error(NO_LEDGER_REASON))?;
+        let (batch, _) = backend
             .find_accepted(position, backend.find_batch(position))
             .await?
             .ok_or(match state {
-            Some(PaymentState::Pending) => BackendError::VerdictPending,
-            _ => BackendError::NotFound,
-        })?;
-        if batch.written_off.contains(index) {
-            return Err(BackendError::WrittenOff);
-        }
-        // Votes in memory can be ahead of the index, and no later read may show less.
-        batch.verdicts.get(index).ok_or(BackendError::VerdictPending)?;
-        let is_unrecorded = local.inclusion.is_some() && local.recording.is_none();
+                Some(PaymentState::Pending) => BackendError::VerdictPending,
+                _ => BackendError::NotFound,
+            })?;
+        let is_unrecorded = assembler.check_verdict(&batch).is_ok() && assembler.is_unrecorded();
         if is_unrecorded && wait.wait_for_change().await {
             continue;
         }
-        let assemble = |mut evidence: Evidence| {
-            evidence.merge(local.clone());
-            // A ledger node that omits the recording must not make the certificate provisional.
-            (evidence.assemble(&backend.driver.get_network(), &beacon_key, position))
-                .filter(|certificate| is_unrecorded || !certificate.claims.provisional)
-        };
-        if let Some(certificate) = assemble(Evidence::default()) {
-            return Ok(certificate.into());
-        }
-        let (network, floor) = (
-            backend.driver.get_network(),
-            backend.read_index(Index::get_coverage).await?.get_floor(),
-        );
-        let fetched = backend.ledger.fetch_certificate(
+        let network = backend.driver.get_network();
+        let assembler = assembler.with_network(network.clone());
+        let fetch = backend.ledger.fetch_certificate(
             &network,
-            &beacon_key,
+            assembler.beacon_key(),
             (&batch, position),
-            floor,
-            assemble,
+            backend.read_index(Index::get_coverage).await?.get_floor(),
+            |evidence| assembler.assemble_with(evidence),
         );
-        return (fetched.await)
-            .ok_or_else(|| create_unavailable_error("no ledger node supplied the signatures"));
+        return assembler.assemble_or_fetch(&batch, fetch).await.map_err(|error| match error {
+            AssemblyError::WrittenOff => BackendError::WrittenOff,
+            AssemblyError::VerdictPending => BackendError::VerdictPending,
+            AssemblyError::MissingEvidence => BackendError::Unavailable(error.to_string()),
+        });
     }
 }
