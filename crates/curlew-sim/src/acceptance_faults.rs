@@ -1,15 +1,13 @@
 //! The faults that are aimed at witnessed acceptance.
 
-use bytes::Bytes;
 use curlew_crypto::{Digest, Seat};
-use curlew_ledger::server::EntrySource;
+use curlew_messages::NodeId;
 use curlew_messages::byzantine::{AuditorBehaviour, MemberBehaviour};
-use curlew_messages::entry::{Entry, EntryBody};
+use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::message::Message;
 use curlew_messages::report::{Acknowledgement, Report};
 use curlew_messages::substitution::{Attestation, SubstituteReport};
-use curlew_messages::{NodeId, codec};
 use curlew_rules::MemberId;
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -88,14 +86,9 @@ impl Simulation {
             .any(|fault| matches!(fault, Fault::EvidenceLoss(firms) if firms.contains(&firm)))
     }
 
-    /// Queues the encoded `entry` that a peer sent to the honest ledger node of `firm`.
-    pub(crate) fn submit_peer_entry(&mut self, firm: FirmId, entry: Bytes, source: EntrySource) {
-        let is_lost =
-            self.list_active_faults().any(|fault| matches!(fault, Fault::EvidenceLoss(_)))
-                && codec::decode::<Entry>(&entry).is_ok_and(|entry| entry.body.is_evidence());
-        if !is_lost {
-            self.submit_entry(firm, entry, Some(source));
-        }
+    /// Whether a fault makes every mempool drop the auditors' evidence.
+    pub(crate) fn is_evidence_dropped(&self) -> bool {
+        self.list_active_faults().any(|fault| matches!(fault, Fault::EvidenceLoss(_)))
     }
 
     /// Returns what a crash with `disk_state` does to the witness log of `firm`. The quorums of

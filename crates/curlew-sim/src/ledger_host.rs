@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, Waker};
+use std::time::Instant;
 
 use bytes::Bytes;
 use curlew_archiver::{MemoryFiles, SegmentStore};
@@ -12,11 +13,14 @@ use curlew_ledger::Ledger;
 use curlew_ledger::server::{Archive, EntrySource, Host};
 use curlew_ledger::witness::WitnessInput;
 use curlew_messages::block::SignedResult;
+use curlew_messages::entry::Entry;
 use curlew_messages::maintenance::Status;
 use curlew_messages::segment::CertifiedSegment;
-use curlew_messages::{Network, NodeId};
+use curlew_messages::{Network, NodeId, codec};
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
+
+use crate::ordering::OrderingNode;
 
 /// What the ledger nodes have stored. They share one copy, and each sees a prefix of the blocks.
 pub(crate) struct Chain {
@@ -58,12 +62,22 @@ impl Chain {
 #[derive(Default)]
 pub(crate) struct HostOutput {
     pub frames: Vec<(NodeId, Bytes)>,
-    pub entries: Vec<(Bytes, EntrySource)>,
     pub witness_entries: Vec<WitnessInput>,
     tasks: Vec<BoxFuture<'static, ()>>,
 }
 
+/// A node's scheduler, which its host owns while the server handles one input.
+pub(crate) struct MempoolAccess {
+    pub node: Box<OrderingNode>,
+    pub now: Instant,
+    /// Whether [`Fault::EvidenceLoss`](crate::Fault::EvidenceLoss) drops evidence after its admission.
+    pub drops_evidence: bool,
+    /// Whether an admitted entry requires a poll of the scheduler.
+    pub needs_poll: bool,
+}
+
 pub(crate) struct SimulatedHost {
+    pub mempool: Mutex<Option<MempoolAccess>>,
     chain: Arc<RwLock<Chain>>,
     height: AtomicU64,
     segments: Arc<SegmentStore>,
@@ -96,6 +110,7 @@ impl Executor {
 impl SimulatedHost {
     pub fn new(chain: Arc<RwLock<Chain>>, height: u64) -> Self {
         Self {
+            mempool: Mutex::default(),
             chain,
             height: height.into(),
             segments: SegmentStore::new(Arc::<MemoryFiles>::default()),
@@ -182,8 +197,16 @@ impl Host for SimulatedHost {
     }
 
     fn submit_entry(&self, entry: Bytes, source: EntrySource) -> bool {
-        self.output.lock().entries.push((entry, source));
-        true
+        let mut access = self.mempool.lock();
+        let MempoolAccess { node, now, drops_evidence, needs_poll } =
+            access.as_mut().expect("a server submits entries only while it handles input");
+        if *drops_evidence && codec::decode::<Entry>(&entry).is_ok_and(|it| it.body.is_evidence()) {
+            return true;
+        }
+        let entry = curlew_ordering::Entry::new(entry);
+        let result = node.scheduler.submit_entry(entry, Some(source), *now);
+        *needs_poll |= result == Ok(true);
+        result.is_ok()
     }
 
     fn send_to_witness(&self, input: WitnessInput) {

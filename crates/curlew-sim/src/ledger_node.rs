@@ -57,16 +57,7 @@ impl Simulation {
         if behaviour == Some(FeedBehaviour::Silent) {
             return;
         }
-        self.handle_server_input(firm, behaviour, &input);
-        if matches!(input, Input::BlockCertified(_)) {
-            self.advance_archiver(firm);
-        }
-        let node = self.servers.get_mut(&firm).expect("only a running process gets input");
-        let HostOutput { frames, entries, witness_entries, .. } =
-            node.executor.run_tasks(node.server.host());
-        for (entry, source) in entries {
-            self.submit_peer_entry(firm, entry, source);
-        }
+        let HostOutput { frames, witness_entries, .. } = self.run_server(firm, behaviour, &input);
         self.handle_witness_input(firm, &input, witness_entries);
         for (peer, mut frame) in frames {
             if let Some(behaviour) = behaviour {
@@ -74,6 +65,23 @@ impl Simulation {
             }
             self.send_frame(NodeId::Ledger(firm), peer, frame);
         }
+    }
+
+    fn run_server(
+        &mut self,
+        firm: FirmId,
+        behaviour: Option<FeedBehaviour>,
+        input: &Input,
+    ) -> HostOutput {
+        self.run_with_mempool(firm, |simulation| {
+            simulation.handle_server_input(firm, behaviour, input);
+            if matches!(input, Input::BlockCertified(_)) {
+                simulation.advance_archiver(firm);
+            }
+            let node =
+                simulation.servers.get_mut(&firm).expect("only a running process gets input");
+            node.executor.run_tasks(node.server.host())
+        })
     }
 
     fn handle_server_input(
@@ -112,12 +120,35 @@ impl Simulation {
 
 #[cfg(test)]
 mod tests {
+    use curlew_crypto::Digest;
+    use curlew_messages::AuditorId;
+    use curlew_messages::entry::EntryBody;
     use curlew_messages::message::Message;
+    use curlew_messages::report::{Acknowledgement, Report};
     use curlew_messages::shards::{MAX_REPLICA_COUNT, ReplicaId};
     use curlew_rules::MemberId;
 
     use super::*;
     use crate::Config;
+
+    #[test]
+    fn witness_gets_no_evidence_that_the_mempool_rejects() {
+        let mut simulation = Simulation::new(Config::new(0, 7));
+        let (firm, auditor) = (FirmId(0), AuditorId(0));
+        let mut witnessed_count = 0;
+        // No block empties the mempool, and the time keeps the auditor within the server's quota.
+        for batch in 0..1100 {
+            simulation.scheduler.now_ms += 100;
+            let (proof_root, indices) = (Digest([0; 32]), (0..1).collect());
+            let acknowledgements = vec![Acknowledgement { batch, proof_root, indices }];
+            let (disk_counter, votes) = Default::default();
+            let report = Report { auditor, height: 0, disk_counter, acknowledgements, votes };
+            let entry = simulation.fixture.sign_entry(EntryBody::Report(report));
+            let input = Input::Frame(NodeId::Auditor(auditor), Message::Entry(&entry).to_frame());
+            witnessed_count += simulation.run_server(firm, None, &input).witness_entries.len();
+        }
+        assert_eq!(witnessed_count, 1024, "a mempool admits 1024 entries of one client");
+    }
 
     #[test]
     fn processes_of_one_member_share_the_limit_on_requests_in_progress() {

@@ -8,11 +8,10 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use curlew_messages::NodeId;
 use curlew_messages::genesis::FirmId;
-use curlew_ordering::{
-    Entry, EntrySource, Forward, LeaderSchedule, Recipient, Scheduler, ViewTimeouts,
-};
+use curlew_ordering::{Entry, Forward, LeaderSchedule, Recipient, Scheduler, ViewTimeouts};
 
 use crate::Simulation;
+use crate::ledger_host::MempoolAccess;
 use crate::scheduler::Input;
 use crate::voting::{NodeTimes, ProposedBlock};
 
@@ -77,7 +76,7 @@ impl ViewClock {
 
 pub(crate) struct Ordering {
     /// The nodes that are not down.
-    pub nodes: BTreeMap<FirmId, OrderingNode>,
+    pub nodes: BTreeMap<FirmId, Box<OrderingNode>>,
     /// The first view that has neither a proposal nor a nullification.
     pub view: u64,
     /// When each node voted to nullify that view.
@@ -150,17 +149,39 @@ impl Simulation {
         let (last_proposal, clock) = (self.ordering.last_proposal, ViewClock::default());
         let node =
             OrderingNode { scheduler, last_proposal, clock, timer_ms: None, probe_due_ms: 0 };
-        self.ordering.nodes.insert(firm, node);
+        self.ordering.nodes.insert(firm, node.into());
         self.set_scheduler_timer(firm, self.now_ms());
     }
 
-    /// Submits `entry` to the running node of `firm`. It is that node's own unless it has a `source`.
-    pub(crate) fn submit_entry(&mut self, firm: FirmId, entry: Bytes, source: Option<EntrySource>) {
+    /// Submits an `entry` that the running node of `firm` has created.
+    pub(crate) fn submit_entry(&mut self, firm: FirmId, entry: Bytes) {
         let now = self.ordering.to_instant(self.now_ms());
         let scheduler = &mut self.ordering.get_node(firm).scheduler;
-        if scheduler.submit_entry(Entry::new(entry), source, now) == Ok(true) {
+        if scheduler.submit_entry(Entry::new(entry), None, now) == Ok(true) {
             self.set_scheduler_timer(firm, self.now_ms());
         }
+    }
+
+    /// Calls `function` while the host of `firm` can submit entries to the node's mempool.
+    pub(crate) fn run_with_mempool<T>(
+        &mut self,
+        firm: FirmId,
+        function: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        *self.servers[&firm].server.host().mempool.lock() = Some(MempoolAccess {
+            node: self.ordering.nodes.remove(&firm).expect("only a running process gets input"),
+            now: self.ordering.to_instant(self.now_ms()),
+            drops_evidence: self.is_evidence_dropped(),
+            needs_poll: false,
+        });
+        let output = function(self);
+        let access = self.servers[&firm].server.host().mempool.lock().take();
+        let access = access.expect("only this function removes it");
+        self.ordering.nodes.insert(firm, access.node);
+        if access.needs_poll {
+            self.set_scheduler_timer(firm, self.now_ms());
+        }
+        output
     }
 
     /// Has every node poll its scheduler.
@@ -277,7 +298,7 @@ impl Simulation {
     /// Has `firm` propose in the current view or vote to nullify it, or returns when it will.
     fn advance_view(&mut self, firm: FirmId) -> Option<u64> {
         let (now_ms, ordering) = (self.now_ms(), &self.ordering);
-        let OrderingNode { scheduler, clock, .. } = &ordering.nodes[&firm];
+        let OrderingNode { scheduler, clock, .. } = &*ordering.nodes[&firm];
         let is_leader = scheduler.is_leader(ordering.view);
         let leader_index = scheduler.committee.get_leader_index(ordering.view);
         let timeouts = ViewTimeouts::new(Duration::from_millis(self.config.block_interval_ms));

@@ -113,7 +113,7 @@ impl Simulation {
             let time_ms = self.scheduler.draw_time(self.config.block_interval_ms / 2);
             self.set_timer(sender, time_ms);
         }
-        entries.into_iter().for_each(|entry| self.submit_entry(firm, entry, None));
+        entries.into_iter().for_each(|entry| self.submit_entry(firm, entry));
         frames.into_iter().for_each(|(recipient, frame)| self.send_frame(sender, recipient, frame));
         if let Some(timeout_ms) = timeout_ms {
             self.finish_round(sender, Vec::new(), timeout_ms);
