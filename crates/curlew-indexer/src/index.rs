@@ -3,23 +3,22 @@
 //! All of it follows from the ledger. It is written atomically but without waiting for the disk; a
 //! gateway that loses a suffix of its writes, or all of them, follows the ledger from there again.
 
+mod batch;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
-use curlew_api::{PaymentState, RefusalReason};
 use curlew_crypto::Digest;
-use curlew_messages::block::{Batch, BatchTerms, PolicyId};
+use curlew_messages::block::{Batch, PolicyId};
 use curlew_messages::codec::Stored;
 use curlew_messages::entry::{SessionOpening, Tag};
-use curlew_messages::genesis::AuditorId;
-use curlew_messages::maintenance::day::WallTime;
 use curlew_messages::shards::SessionTable;
-use curlew_messages::{IndexSet, Outcomes};
-use curlew_rules::{BarReason, Currency, MemberId, PublicTerms, SettlementDate, TransactionKind};
+use curlew_rules::{Currency, MemberId, PublicTerms, SettlementDate, TransactionKind};
 use curlew_segments::{History, parse_value};
 use serde::{Deserialize, Serialize};
 
+pub use self::batch::BatchRecord;
 use crate::SessionId;
 use crate::summary::Summary;
 
@@ -193,95 +192,6 @@ impl RevisionRow {
     fn to_key(self) -> Vec<u8> {
         let (date, currency) = self.subject;
         [&date.0.to_be_bytes()[..], &currency.0, &(!self.revision).to_be_bytes()].concat()
-    }
-}
-
-/// The public state of one batch of any member.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct BatchRecord {
-    /// The position of the first transaction.
-    pub first_position: u64,
-    /// The number of transactions.
-    pub size: usize,
-    /// The submitting member.
-    pub member: MemberId,
-    /// The number of the submitting session.
-    pub session: u64,
-    /// Whether a replica of the gateway's own member found the submitting one failed before the batch
-    /// closed. Its refusals are then not final.
-    pub is_orphaned: bool,
-    /// The policy that the transactions are audited under.
-    pub policy_version: u64,
-    /// The beacon of the draw.
-    pub beacon: Digest,
-    /// The roster of the draw.
-    pub roster_version: u32,
-    /// The lane of the draw.
-    pub lane: u64,
-    /// The auditors left out of the draw.
-    pub suspended: Vec<AuditorId>,
-    /// The blocks that hold parts of the certificates, starting with the ordering block.
-    pub heights: Vec<u64>,
-    /// Whether the record is from a segment, so that `heights` lacks those blocks.
-    pub is_from_segment: bool,
-    /// The parts of balance statements, which no listing shows.
-    pub statements: IndexSet,
-    /// The transactions that the ledger never accepts. The last reason that has one applies to it.
-    pub barred: Vec<(BarReason, IndexSet)>,
-    /// The accepted transactions.
-    pub accepted: IndexSet,
-    /// Whether the others are refused.
-    pub is_closed: bool,
-    /// The seats that were never acknowledged; known once the batch is closed.
-    pub missing: Vec<(AuditorId, IndexSet)>,
-    /// The verdicts.
-    pub verdicts: Outcomes,
-    /// The accepted transactions that were written off without a verdict.
-    pub written_off: IndexSet,
-    /// When the batch was ordered.
-    pub time: Option<WallTime>,
-    /// The dates and currencies. A record from a segment or of release 0.1.0 has none.
-    pub terms: BatchTerms,
-    /// The root of the commitments, unless the record is from a segment.
-    pub commitment_root: Option<Digest>,
-}
-
-impl Stored<'_> for BatchRecord {
-    const FORMAT_VERSION: u8 = 2;
-}
-
-impl BatchRecord {
-    /// The positions of the batch.
-    pub fn positions(&self) -> std::ops::Range<u64> {
-        self.first_position..self.first_position + self.size as u64
-    }
-
-    /// Returns the state of the transaction at `position`, which is in the batch.
-    pub fn get_state(&self, position: u64) -> PaymentState {
-        let index = (position - self.first_position) as usize;
-        if self.written_off.contains(index) {
-            PaymentState::WrittenOff { position, policy_version: self.policy_version }
-        } else if self.accepted.contains(index) {
-            let (policy_version, outcome) = (self.policy_version, self.verdicts.get(index));
-            PaymentState::Accepted { position, policy_version, outcome }
-        } else if self.is_closed {
-            let barred = self.barred.iter().rfind(|(_, indices)| indices.contains(index));
-            PaymentState::Refused(
-                barred.map_or(RefusalReason::TooFewAuditors, |barred| barred.0.into()),
-            )
-        } else {
-            PaymentState::Pending
-        }
-    }
-
-    /// Whether the transaction at `position`, which is in the batch, is a part of a statement.
-    pub fn is_statement(&self, position: u64) -> bool {
-        self.statements.contains((position - self.first_position) as usize)
-    }
-
-    pub(crate) fn to_row(&self) -> Row {
-        let last_position = self.positions().end - 1;
-        (Table::Batches, last_position.to_be_bytes().to_vec(), self.to_stored())
     }
 }
 

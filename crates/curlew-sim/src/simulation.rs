@@ -1,15 +1,14 @@
-//! The event loop, and the start and end of a simulation.
+//! The event loop, and the start of a simulation.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use curlew_auditor::Auditor;
 use curlew_crypto::Digest;
-use curlew_history::{Event as HistoryEvent, Fault as HistoryFault, Record, Report, check_history};
+use curlew_history::Event as HistoryEvent;
 use curlew_messages::NodeId;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_rules::{MemberId, Policy};
-use rand::Rng;
 
 use crate::auditor::AuditorNode;
 use crate::client::Client;
@@ -26,11 +25,7 @@ use crate::paths::{LinkConditions, Paths};
 use crate::scheduler::{Event, Input, Process, Scheduler};
 use crate::truth::Truth;
 use crate::witness::WitnessNode;
-use crate::{BatchTruth, Block, Config, Fixture, Invariant, Violation, create_policy};
-
-/// How long the network may take to finish its work after the last fault. It exceeds the promised
-/// 60 s so that the history shows a late verdict.
-const QUIESCENCE_TIMEOUT_MS: u64 = 65_000;
+use crate::{BatchTruth, Block, Config, Fixture, create_policy};
 
 /// Sees each frame with its sender and recipient, and returns whether to send it.
 type FrameFilter = Box<dyn FnMut(NodeId, NodeId, &Bytes) -> bool>;
@@ -66,28 +61,10 @@ pub struct Simulation {
     pub(crate) truth: Truth,
     pub(crate) monitor: Monitor,
     pub(crate) generations: Generations,
-    frame_filter: Option<FrameFilter>,
+    pub(crate) frame_filter: Option<FrameFilter>,
     frame_delay: Option<FrameDelay>,
     pub(crate) fragment_filter: Option<FragmentFilter>,
     pub(crate) post_filter: Option<PostFilter>,
-}
-
-/// What a finished simulation found.
-pub struct RunResult {
-    /// The broken invariants and promises.
-    pub violations: Vec<Violation>,
-    /// The history checker's counts.
-    pub report: Report,
-    /// What the clients sent and received.
-    pub history: Vec<Record>,
-    /// The number of blocks.
-    pub block_count: usize,
-    /// The number of committed moves of a row.
-    pub moved_count: usize,
-    /// Whether the faults were within the bounds under which every job must finish.
-    pub is_within_bounds: bool,
-    /// The virtual time at the end.
-    pub duration_ms: u64,
 }
 
 impl Simulation {
@@ -255,66 +232,6 @@ impl Simulation {
         true
     }
 
-    /// Ends every fault, waits for the network to finish its work, and runs the final checks.
-    pub fn finish(mut self) -> RunResult {
-        (self.frame_filter, self.fragment_filter, self.post_filter) = (None, None, None);
-        self.wait_for_quiescence();
-        self.wait_for_segments();
-        self.record_daily_certificates();
-        self.list_members().for_each(|member| self.request_states(member));
-        self.wait_for_responses();
-        // Replicas take time to answer, in which a cheating member may have caused further work.
-        self.wait_for_quiescence();
-        for member in self.list_honest_members() {
-            self.request_listing(member, 0);
-            self.check_random_certificate(member);
-        }
-        self.check_segment_certificates();
-        self.check_final_disks();
-        self.check_privacy();
-        self.check_totals();
-        self.request_statement_states();
-        self.record_declared_losses();
-        for node in self.list_nodes() {
-            let lies_in_jobs = matches!(node, NodeId::Auditor(id) if !self.is_honest_in_jobs(id));
-            if self.config.is_byzantine(node) || lies_in_jobs {
-                self.record_fault(
-                    0,
-                    HistoryFault::Byzantine(self.fixture.extended_network.get_name(node)),
-                );
-            }
-        }
-        let mut report = check_history(&self.client.history).expect("the history is complete");
-        let mut violations = self.monitor.violations;
-        violations.extend(report.violations.drain(..).map(|violation| Violation {
-            invariant: Invariant::History(violation.promise),
-            description: violation.description,
-        }));
-        let (block_count, duration_ms) = (self.consensus.blocks.len(), self.scheduler.now_ms);
-        let (history, Generations { moved_count, is_within_bounds, .. }) =
-            (self.client.history, self.generations);
-        RunResult {
-            violations,
-            report,
-            history,
-            block_count,
-            moved_count,
-            is_within_bounds,
-            duration_ms,
-        }
-    }
-
-    pub(crate) fn wait_for_quiescence(&mut self) {
-        self.end_all_faults();
-        let end_ms = self.scheduler.now_ms + QUIESCENCE_TIMEOUT_MS;
-        while let Some(description) = self.find_unfinished_work() {
-            if self.scheduler.now_ms >= end_ms {
-                return self.report_violation(Invariant::Quiescence, description);
-            }
-            self.run_for(250);
-        }
-    }
-
     pub(crate) fn list_members(&self) -> impl Iterator<Item = MemberId> + use<> {
         let members = self.network().member_records().map(|(member, _)| member);
         Vec::from_iter(members.filter(|&it| self.network().is_current(NodeId::Gateway(it))))
@@ -423,28 +340,6 @@ impl Simulation {
             }
             Event::Finalization => self.finalize_block(),
             Event::ClientTick => self.handle_client_tick(),
-        }
-    }
-
-    /// Requires `gateway` to serve the certificate of one of the ledger's verdicts.
-    fn check_random_certificate(&mut self, gateway: MemberId) {
-        let decided = self.truth.batches.iter().flat_map(|(batch, truth)| {
-            (truth.verdicts.indices() - truth.batch.statements)
-                .iter()
-                .map(move |index| batch + index as u64)
-        });
-        let positions: Vec<_> = decided.collect();
-        if positions.is_empty() {
-            return;
-        }
-        let position = positions[self.scheduler.random.random_range(0..positions.len())];
-        // A gateway that has started from a segment has no blocks to name for the earlier positions.
-        let coverage = self.get_index(gateway).get_coverage().expect("the index is valid");
-        let is_in_segment = position < coverage.get_first_position()
-            && self.create_segment_certificate(position).is_some();
-        if !is_in_segment && self.request_certificate(gateway, position).is_none() {
-            let description = format!("{gateway:?} has no certificate of position {position}");
-            self.report_violation(Invariant::Quiescence, description);
         }
     }
 }

@@ -1,0 +1,115 @@
+//! The end of a simulation: the wait for quiescence, and the checks of the final state.
+
+use curlew_history::{Fault as HistoryFault, Record, Report, check_history};
+use curlew_messages::NodeId;
+use curlew_rules::MemberId;
+use rand::Rng;
+
+use crate::generations::Generations;
+use crate::{Invariant, Simulation, Violation};
+
+/// How long the network may take to finish its work after the last fault. It exceeds the promised
+/// 60 s so that the history shows a late verdict.
+const QUIESCENCE_TIMEOUT_MS: u64 = 65_000;
+
+/// What a finished simulation found.
+pub struct RunResult {
+    /// The broken invariants and promises.
+    pub violations: Vec<Violation>,
+    /// The history checker's counts.
+    pub report: Report,
+    /// What the clients sent and received.
+    pub history: Vec<Record>,
+    /// The number of blocks.
+    pub block_count: usize,
+    /// The number of committed moves of a row.
+    pub moved_count: usize,
+    /// Whether the faults were within the bounds under which every job must finish.
+    pub is_within_bounds: bool,
+    /// The virtual time at the end.
+    pub duration_ms: u64,
+}
+
+impl Simulation {
+    /// Ends every fault, waits for the network to finish its work, and runs the final checks.
+    pub fn finish(mut self) -> RunResult {
+        (self.frame_filter, self.fragment_filter, self.post_filter) = (None, None, None);
+        self.wait_for_quiescence();
+        self.wait_for_segments();
+        self.record_daily_certificates();
+        self.list_members().for_each(|member| self.request_states(member));
+        self.wait_for_responses();
+        // Replicas take time to answer, in which a cheating member may have caused further work.
+        self.wait_for_quiescence();
+        for member in self.list_honest_members() {
+            self.request_listing(member, 0);
+            self.check_random_certificate(member);
+        }
+        self.check_segment_certificates();
+        self.check_final_disks();
+        self.check_privacy();
+        self.check_totals();
+        self.request_statement_states();
+        self.record_declared_losses();
+        for node in self.list_nodes() {
+            let lies_in_jobs = matches!(node, NodeId::Auditor(id) if !self.is_honest_in_jobs(id));
+            if self.config.is_byzantine(node) || lies_in_jobs {
+                self.record_fault(
+                    0,
+                    HistoryFault::Byzantine(self.fixture.extended_network.get_name(node)),
+                );
+            }
+        }
+        let mut report = check_history(&self.client.history).expect("the history is complete");
+        let mut violations = self.monitor.violations;
+        violations.extend(report.violations.drain(..).map(|violation| Violation {
+            invariant: Invariant::History(violation.promise),
+            description: violation.description,
+        }));
+        let (block_count, duration_ms) = (self.consensus.blocks.len(), self.scheduler.now_ms);
+        let (history, Generations { moved_count, is_within_bounds, .. }) =
+            (self.client.history, self.generations);
+        RunResult {
+            violations,
+            report,
+            history,
+            block_count,
+            moved_count,
+            is_within_bounds,
+            duration_ms,
+        }
+    }
+
+    pub(crate) fn wait_for_quiescence(&mut self) {
+        self.end_all_faults();
+        let end_ms = self.scheduler.now_ms + QUIESCENCE_TIMEOUT_MS;
+        while let Some(description) = self.find_unfinished_work() {
+            if self.scheduler.now_ms >= end_ms {
+                return self.report_violation(Invariant::Quiescence, description);
+            }
+            self.run_for(250);
+        }
+    }
+
+    /// Requires `gateway` to serve the certificate of one of the ledger's verdicts.
+    fn check_random_certificate(&mut self, gateway: MemberId) {
+        let decided = self.truth.batches.iter().flat_map(|(batch, truth)| {
+            (truth.verdicts.indices() - truth.batch.statements)
+                .iter()
+                .map(move |index| batch + index as u64)
+        });
+        let positions: Vec<_> = decided.collect();
+        if positions.is_empty() {
+            return;
+        }
+        let position = positions[self.scheduler.random.random_range(0..positions.len())];
+        // A gateway that has started from a segment has no blocks to name for the earlier positions.
+        let coverage = self.get_index(gateway).get_coverage().expect("the index is valid");
+        let is_in_segment = position < coverage.get_first_position()
+            && self.create_segment_certificate(position).is_some();
+        if !is_in_segment && self.request_certificate(gateway, position).is_none() {
+            let description = format!("{gateway:?} has no certificate of position {position}");
+            self.report_violation(Invariant::Quiescence, description);
+        }
+    }
+}
