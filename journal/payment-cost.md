@@ -103,10 +103,12 @@ AVX-512, with checkpoints. No verdict was wrong or missing. **The later commit h
 | | the same with 200 ms blocks, on a new cluster | | 62,876; 65,013; 60,912 |
 | `submit --wait`, 800,000 rows | seconds | 16.5; 14.4; 15.8 | 16.7; 15.9; 14.7 |
 
-At b3ab318, between the two, saturation cost 341 to 423 µs, and the ledger nodes 56 to 68. Three later changes add cost: blocks
+At b3ab318, between the two, saturation cost 341 to 423 µs, and the ledger nodes 56 to 68. I suspect three later changes: blocks
 at most 80 ms apart, the archiver, and a fixed wait of 20 ms for an auditor's groups. A lane's deals arrive over 150 ms and
 more at saturation, so that wait makes many reports, and the ledger nodes check each one 24 times. A deal's wait now follows
-its own delay, up to 150 ms. That change is not measured on a whole network.
+its own delay, up to 150 ms. I took that for the main cause, and it is not. At 60,000/s for 10 s, with 16 codegen units, the
+p99 was 3,729, 3,396 and 1,717 ms against 5,698, 3,471 and 2,818 ms, and the CPU 523, 513 and 484 µs against 606, 527 and 508. The
+machine grew faster during the runs, so even that gain is uncertain. The ledger nodes still take 136 to 147 µs.
 
 The disk also limits this machine: at 90,000/s, processors waited for it for up to 24% of the time.
 
