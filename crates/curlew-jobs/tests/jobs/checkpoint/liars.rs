@@ -281,23 +281,30 @@ fn mismatch_that_frames_honest_firms_costs_only_attempts() {
 
 #[test]
 fn two_lying_firms_never_cause_a_wrong_verdict() {
-    const ACCOMPLICE: AuditorId = AuditorId(7);
-    let mut has_committee_without_liars = false;
-    for seed in 0..4 {
+    for (seed, is_adaptive) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut harness = Harness::start(create_config(seed, 16));
         harness.pay_total(DAILY_LIMIT + 1);
-        // Between them they match every run, and even send a term for the one that avoids both.
-        let select_liar =
-            |pair: [FirmId; 2]| Some(if pair.contains(&LIAR_FIRM) { ACCOMPLICE } else { LIAR });
-        falsify_total(&mut harness, Some(LIAR), select_liar);
         harness.simulation.approve_motion(&Motion::CloseDay(DATE));
-        assert!(!harness.wait_for_close(DATE)[&GROUP].exposure);
-        // A liar's message to itself passes no filter, so its own seat can expose it.
+        // No auditor deals before the draw.
+        harness.wait_until(|it| it.list_attempts().first().is_some_and(|it| it.draw.is_some()));
+        // A liar's message to itself passes no filter, so its own seat can expose it. The adaptive
+        // adversary corrupts two auditors without a seat.
         let members = harness.list_attempts()[0].list_members();
-        has_committee_without_liars |=
-            !members[3..].iter().any(|id| [LIAR, ACCOMPLICE].contains(id));
+        let unseated = Vec::from_iter((0..16).map(AuditorId).filter(|id| !members.contains(id)));
+        let [liar, accomplice] =
+            if is_adaptive { [unseated[0], unseated[1]] } else { [LIAR, AuditorId(7)] };
+        let liar_firm = harness.simulation.fixture().network.get_firm(liar).unwrap();
+        // Between them they match every run, and even send a term for the one that avoids both.
+        let select_liar = move |pair: [FirmId; 2]| {
+            Some(if pair.contains(&liar_firm) { accomplice } else { liar })
+        };
+        falsify_total(&mut harness, Some(liar), select_liar);
+        assert!(!harness.wait_for_close(DATE)[&GROUP].exposure);
+        assert!(
+            harness.list_attempts()[0].totals.is_none(),
+            "seed {seed}: the first attempt passed"
+        );
     }
-    assert!(has_committee_without_liars);
 }
 
 #[test]
