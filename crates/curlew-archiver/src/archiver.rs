@@ -12,6 +12,7 @@ use curlew_messages::segment::{MAX_UNCERTIFIED_COUNT, SegmentHeader, SegmentRepo
 use curlew_messages::{FirmId, NodeId};
 use tracing::{error, warn};
 
+use crate::block_cache::BlockCache;
 use crate::builder::SegmentBuilder;
 use crate::consolidation::Consolidation;
 use crate::store::is_valid_file;
@@ -36,6 +37,7 @@ pub struct Archiver {
     /// The segment on which the next one is built.
     latest: Option<SegmentHeader>,
     builder: Option<SegmentBuilder>,
+    block_cache: BlockCache,
     /// The built segments that the store does not serve yet, each with when to report it.
     unconfirmed: VecDeque<(SegmentHeader, u64)>,
     retry_ms: u64,
@@ -59,6 +61,7 @@ impl Archiver {
             has_started: false,
             latest: None,
             builder: None,
+            block_cache: BlockCache::default(),
             unconfirmed: VecDeque::new(),
             retry_ms: 0,
             warning_ms: None,
@@ -95,6 +98,7 @@ impl Archiver {
         // A file that is not certified has no repair, so the builder returns to the served segment.
         self.latest = self.store.get_served_segment().map(|(_, segment)| segment.header);
         (self.builder, self.retry_ms) = (None, now_ms + RETRY_DELAY_MS);
+        self.block_cache = BlockCache::default();
         if now_ms >= *self.warning_ms.get_or_insert(now_ms + WARNING_INTERVAL_MS) {
             warn!(%error, index = self.get_next_index(), "cannot build the next segment");
             self.warning_ms = None;
@@ -159,6 +163,7 @@ impl Archiver {
             self.store.adopt_segment(certification)?;
             (self.latest, self.builder) = (Some(segment.header), None);
             self.unconfirmed.clear();
+            self.block_cache = BlockCache::default();
         }
         self.has_started = true;
         self.store.finish_check();
@@ -178,7 +183,7 @@ impl Archiver {
         };
         while builder.get_next_height() <= source.get_height() {
             let Some(last) = builder.add_block(source)? else { continue };
-            let file = builder.finish(source, &last)?;
+            let file = builder.finish(source, &mut self.block_cache, &last)?;
             debug_assert!(is_valid_file(file.clone(), &source.get_network()));
             // A file from before a restart may already have endorsements.
             if self.store.read_file(index)?.is_none_or(|stored| stored.header != file.header) {

@@ -21,6 +21,7 @@ use curlew_segments::{
 use serde::{Deserialize, Serialize};
 
 use crate::accumulator::{Accumulator, SegmentManifest, read_subtrees};
+use crate::block_cache::BlockCache;
 use crate::file::{SegmentFile, hash_content};
 use crate::settlement::Settlement;
 
@@ -161,6 +162,7 @@ impl SegmentBuilder {
     pub(crate) fn finish(
         mut self,
         source: &dyn BlockSource,
+        block_cache: &mut BlockCache,
         last: &Header,
     ) -> io::Result<SegmentFile> {
         let network = source.get_network().to_version(last.roster.version);
@@ -176,8 +178,12 @@ impl SegmentBuilder {
         self.reaudit_jobs
             .retain(|_, start_height| last.height - *start_height < MAX_JOB_BLOCK_COUNT);
         max_floor.height = self.reaudit_jobs.values().copied().fold(max_floor.height, u64::min);
+        let unsettled = batches.iter().filter(|batch| !batch.is_settled());
+        block_cache.start_segment(&network, unsettled.map(|it| it.first_position).collect());
         batches.retain(|batch| batch.is_settled() || batch.first_position >= first_position);
-        let settlement = Settlement::collect(source, &network, batches, first_position)?;
+        let settlement =
+            Settlement::collect(source, block_cache, &network, batches, first_position)?;
+        block_cache.finish_segment();
         let (previous, writer) = (self.previous.as_ref(), &mut self.writer);
         settlement.write_member_logs(writer, previous, last.height)?;
         let chunks = settlement.write_chunks(writer, index);

@@ -5,6 +5,7 @@
 
 mod accumulator;
 mod archiver;
+mod block_cache;
 mod builder;
 mod consolidation;
 mod file;

@@ -2,23 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::Arc;
 
 use curlew_crypto::Digest;
 use curlew_crypto::merkle::MerkleTree;
 use curlew_indexer::index::BatchRecord;
-use curlew_messages::block::{Batch, Event};
+use curlew_messages::Network;
 use curlew_messages::codec::Stored;
-use curlew_messages::entry::{Entry, TransactionRecord};
-use curlew_messages::evidence::extract_records;
 use curlew_messages::segment::SettledBatch;
-use curlew_messages::{Network, codec};
 use curlew_segments::{
     BatchChunk, Commitments, History, Key, MemberBatch, MemberChunk, MemberLog, TaggedTransaction,
     TreeWriter, create_data_error,
 };
 use itertools::Itertools;
 
-use crate::builder::{BlockSource, read_block, read_entries};
+use crate::block_cache::{BlockCache, OrderedBatch};
+use crate::builder::BlockSource;
 use crate::votes::{SegmentVotes, VoteCollector};
 
 /// The batches that the blocks of one segment ordered or settled.
@@ -26,7 +25,7 @@ pub(crate) struct Settlement {
     batches: Vec<BatchRecord>,
     settled: Vec<SettledBatch>,
     /// The ordering and the records of each batch, by first position.
-    orderings: BTreeMap<u64, (Batch, Vec<TransactionRecord>)>,
+    orderings: BTreeMap<u64, Arc<OrderedBatch>>,
     /// The batches from this position on were ordered in the segment.
     first_position: u64,
     pub(crate) votes: SegmentVotes,
@@ -37,6 +36,7 @@ impl Settlement {
     /// `first_position`, from the blocks that have parts of their certificates.
     pub(crate) fn collect(
         source: &dyn BlockSource,
+        block_cache: &mut BlockCache,
         network: &Network,
         batches: Vec<BatchRecord>,
         first_position: u64,
@@ -44,22 +44,18 @@ impl Settlement {
         let settled = batches.iter().filter_map(BatchRecord::to_settled).collect_vec();
         let (mut votes, mut orderings) = (VoteCollector::new(&settled, network)?, BTreeMap::new());
         for &height in BTreeSet::from_iter(batches.iter().flat_map(|batch| &batch.heights)) {
-            let entries = read_entries(source, height)?;
-            let mut submissions = BTreeSet::new();
-            for event in read_block(source, height)?.1.result.events {
-                let Event::Ordered(batch) = event else { continue };
-                submissions.extend(batch.parts.iter().map(|part| part.entry_index));
-                if batches
-                    .binary_search_by_key(&batch.first_position, |it| it.first_position)
-                    .is_ok()
-                    && let Some(records) = extract_records(&batch, &entries)
-                {
-                    orderings.insert(batch.first_position, (batch, records));
+            block_cache.visit_block(source, network, height, |block| {
+                for ordered in &block.batches {
+                    let position = ordered.batch.first_position;
+                    if batches.binary_search_by_key(&position, |it| it.first_position).is_ok() {
+                        orderings.insert(position, ordered.clone());
+                    }
                 }
-            }
-            let others = (0..).zip(&entries).filter(|(index, _)| !submissions.contains(index));
-            let others = others.filter_map(|(_, bytes)| codec::decode::<Entry>(bytes).ok());
-            votes.add_entries(others.collect_vec().iter());
+                block
+                    .reports
+                    .iter()
+                    .for_each(|(report, signature)| votes.add_report(report, *signature));
+            })?;
         }
         if orderings.len() != batches.len() {
             return Err(create_data_error("the blocks lack the records of a batch"));
@@ -72,7 +68,8 @@ impl Settlement {
         let write_chunk = |batches: &[SettledBatch]| {
             let chunk = BatchChunk::new(index, batches);
             let positions = chunk.positions();
-            let records = batches.iter().flat_map(|batch| &self.orderings[&batch.first_position].1);
+            let records =
+                batches.iter().flat_map(|batch| &self.orderings[&batch.first_position].records);
             let rows = records.map(|record| (record.terms, record.commitment));
             let commitments = Commitments::new(positions.start, rows);
             writer.insert(Key::Batches(positions.end - 1), chunk.to_stored());
@@ -90,7 +87,8 @@ impl Settlement {
         last_height: u64,
     ) -> io::Result<()> {
         let mut by_member = BTreeMap::new();
-        for (record, (batch, records)) in self.batches.iter().zip(self.orderings.values()) {
+        for (record, ordered) in self.batches.iter().zip(self.orderings.values()) {
+            let OrderedBatch { batch, records } = &**ordered;
             let BatchRecord { first_position, policy_version, session, is_orphaned, .. } = *record;
             let transactions = (TaggedTransaction::list_batch(batch, records))
                 .filter(|_| first_position >= self.first_position);
@@ -116,7 +114,7 @@ impl Settlement {
     /// Returns the Merkle root of the settled batches.
     pub(crate) fn compute_batch_root(&self) -> Digest {
         let compute_leaf = |batch: &SettledBatch| {
-            batch.compute_leaf(self.orderings[&batch.first_position].0.commitment_root)
+            batch.compute_leaf(self.orderings[&batch.first_position].batch.commitment_root)
         };
         MerkleTree::new(self.settled.iter().map(compute_leaf).collect()).root()
     }

@@ -7,13 +7,12 @@ use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
-use curlew_crypto::{SignedDigest, THRESHOLD};
+use curlew_crypto::{Signature, THRESHOLD};
 use curlew_messages::certificate::HolderSignature;
 use curlew_messages::codec::Stored;
-use curlew_messages::entry::{Entry, EntryBody};
-use curlew_messages::report::{SeatSet, SignedVotes, Vote};
+use curlew_messages::report::{Report, SeatSet, SignedVotes, Vote};
 use curlew_messages::segment::{Endorsement, EndorsementRequest, RowVerdict, SettledBatch};
-use curlew_messages::{AuditorId, Committee, Network};
+use curlew_messages::{AuditorId, Committee, IndexSet, Network};
 use curlew_segments::{compress_blob, create_data_error, decompress_blob};
 use serde::{Deserialize, Serialize};
 
@@ -141,41 +140,31 @@ fn check_signer_count(position: u64, count: usize) -> io::Result<()> {
     })
 }
 
-/// Selects the first 4 valid votes for each verdict of some batches from the entries of blocks.
+/// Selects the first 4 valid votes for each verdict of some batches from the reports of blocks.
 pub(crate) struct VoteCollector<'a> {
     batches: &'a [SettledBatch],
-    network: &'a Network,
     committees: Vec<Vec<Committee>>,
     /// By batch and by index in it.
     signers: Vec<Vec<SeatSet>>,
+    /// The verdicts that have 4 signers, by batch.
+    complete: Vec<IndexSet>,
     reports: Vec<SignedVotes>,
 }
 
 impl<'a> VoteCollector<'a> {
-    pub(crate) fn new(batches: &'a [SettledBatch], network: &'a Network) -> io::Result<Self> {
+    pub(crate) fn new(batches: &'a [SettledBatch], network: &Network) -> io::Result<Self> {
         let signers = batches.iter().map(|it| vec![SeatSet::default(); it.size.into()]).collect();
         let committees = draw_committees(batches, network)?;
-        Ok(Self { batches, network, committees, signers, reports: Vec::new() })
+        let complete = vec![IndexSet::default(); batches.len()];
+        Ok(Self { batches, committees, signers, complete, reports: Vec::new() })
     }
 
-    /// Adds the votes among one block's unverified `entries`.
-    pub(crate) fn add_entries<'e>(&mut self, entries: impl Iterator<Item = &'e Entry>) {
-        let (reports, claims): (Vec<_>, Vec<_>) = (entries.filter_map(|entry| match &entry.body {
-            EntryBody::Report(report)
-                if report.votes.iter().any(|it| self.find_batch(it).is_some()) =>
-            {
-                Some((report, entry.to_claim(self.network)?))
-            }
-            _ => None,
-        }))
-        .unzip();
-        let validities = SignedDigest::verify_all(&claims);
-        for (report, claim, _) in itertools::izip!(reports, claims, validities).filter(|it| it.2) {
-            let is_counted = |&index: &usize| self.count_vote(report.auditor, &report.votes[index]);
-            let indices = Vec::from_iter((0..report.votes.len()).filter(is_counted));
-            if !indices.is_empty() {
-                self.reports.push(report.select_votes(&indices, claim.signature));
-            }
+    /// Adds the votes of `report`, whose `signature` is valid.
+    pub(crate) fn add_report(&mut self, report: &Report, signature: Signature) {
+        let is_counted = |&index: &usize| self.count_vote(report.auditor, &report.votes[index]);
+        let indices = Vec::from_iter((0..report.votes.len()).filter(is_counted));
+        if !indices.is_empty() {
+            self.reports.push(report.select_votes(&indices, signature));
         }
     }
 
@@ -201,12 +190,13 @@ impl<'a> VoteCollector<'a> {
         let Some(batch) = self.find_batch(vote) else { return false };
         let different = vote.outcomes.exclude_matches(&self.batches[batch].result.verdicts);
         let mut is_counted = false;
-        for index in (vote.outcomes.indices() - different.indices()).iter() {
+        for index in (vote.outcomes.indices() - different.indices() - self.complete[batch]).iter() {
             let seats = &mut self.signers[batch][index];
-            if seats.len() < THRESHOLD
-                && let Some(seat) = self.committees[batch][index].find_seat(auditor)
-            {
+            if let Some(seat) = self.committees[batch][index].find_seat(auditor) {
                 is_counted |= seats.insert(seat);
+                if seats.len() == THRESHOLD {
+                    self.complete[batch].insert(index);
+                }
             }
         }
         is_counted

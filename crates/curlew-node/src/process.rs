@@ -117,11 +117,20 @@ impl Identity {
     }
 }
 
-/// Leaves the calling thread about a quarter of a processor that the main path competes for.
-pub(crate) fn lower_thread_priority() {
-    // Linux keeps a nice value for each thread.
-    #[cfg(target_os = "linux")]
-    let _ = rustix::process::nice(5);
+/// The nice value of a background thread.
+#[derive(Clone, Copy)]
+pub(crate) enum ThreadPriority {
+    /// About a quarter of a processor that the main path competes for.
+    Low = 5,
+    /// About 1.5% of such a processor.
+    Lowest = 19,
+}
+
+/// Lowers the calling thread to `priority` on Linux, which keeps a nice value for each thread.
+pub(crate) fn lower_thread_priority(priority: ThreadPriority) {
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(priority as i32);
+    }
 }
 
 /// The monotonic time that the state machines run on.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{self, Cursor, Read};
+use std::io::{self, Cursor};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -262,10 +262,11 @@ impl Archive {
 }
 
 fn decode_block(payload: &[u8]) -> Option<Block> {
-    let decoder = zstd::Decoder::with_buffer(payload.strip_prefix(&[BLOCK_TAG])?).ok()?;
-    let mut encoding = Vec::new();
-    decoder.take(MAX_ENCODED_BLOCK_BYTES).read_to_end(&mut encoding).ok()?;
-    codec::decode(&encoding)
+    let compressed = payload.strip_prefix(&[BLOCK_TAG])?;
+    // A streaming decoder would copy the content out of its window, into a buffer that grows.
+    let length = zstd::zstd_safe::get_frame_content_size(compressed).ok()?.unwrap_or(u64::MAX);
+    let capacity = length.min(MAX_ENCODED_BLOCK_BYTES) as usize;
+    codec::decode(&zstd::bulk::decompress(compressed, capacity).ok()?)
 }
 
 fn decode_commit(payload: &[u8]) -> Option<Commit> {

@@ -52,7 +52,7 @@ impl JobThread {
         let inputs = JobInputSender { queue: Arc::default(), wakeups: wakeup_sender };
         let (queue, Identity { network, keystore, .. }) = (inputs.queue.clone(), identity.clone());
         thread::Builder::new().name("maintenance".into()).spawn(move || {
-            crate::process::lower_thread_priority();
+            crate::process::lower_thread_priority(crate::process::ThreadPriority::Low);
             let job_runner = JobRunner::new(network, id, keystore, vault, Secret::generate());
             if let Err(error) = run_job_runner(job_runner, &queue, &wakeups, &output_sender) {
                 let _ = output_sender.send(Err(error));

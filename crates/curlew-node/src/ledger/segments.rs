@@ -16,7 +16,7 @@ use curlew_messages::{FirmId, Network, codec};
 use futures::future::join_all;
 
 use super::host::ProcessHost;
-use crate::process::{Clock, lower_thread_priority};
+use crate::process::{Clock, ThreadPriority, lower_thread_priority};
 
 const FILES_PER_DIRECTORY: u64 = 10_000;
 /// How often the archiver, the backfill and the pruning look for work.
@@ -83,14 +83,14 @@ impl BlockSource for BlockingSource {
     }
 }
 
-/// Runs the archiver of `firm` until the process ends, at a lower priority than consensus.
+/// Runs the archiver of `firm` until the process ends, at the lowest priority.
 pub(super) fn start_archiver(
     firm: FirmId,
     keystore: Arc<dyn Keystore>,
     host: Arc<ProcessHost>,
 ) -> io::Result<()> {
     let run = move || {
-        lower_thread_priority();
+        lower_thread_priority(ThreadPriority::Lowest);
         let (clock, source) = (Clock::start(), BlockingSource(host.clone()));
         let mut archiver = Archiver::new(firm, host.segments.clone());
         loop {

@@ -1,0 +1,136 @@
+//! Decodes each block once, and caches the parts that later segments need.
+//!
+//! At high rates a batch settles several segments after the one that ordered it, so each block has
+//! records and votes for several segments.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use curlew_crypto::{Signature, SignedDigest};
+use curlew_messages::block::{Batch, Event};
+use curlew_messages::entry::{Entry, EntryBody, TransactionRecord};
+use curlew_messages::evidence::extract_records;
+use curlew_messages::report::Report;
+use curlew_messages::{Network, codec};
+
+use crate::builder::{BlockSource, read_block, read_entries};
+
+/// The capacity of the cache. A block that does not fit is read again.
+const MAX_CACHED_BYTES: usize = 256 << 20;
+
+/// A batch with its records.
+pub(crate) struct OrderedBatch {
+    pub(crate) batch: Batch,
+    pub(crate) records: Vec<TransactionRecord>,
+}
+
+/// What segments need of the entries of one block.
+pub(crate) struct DecodedBlock {
+    pub(crate) batches: Vec<Arc<OrderedBatch>>,
+    /// The reports that have a vote and a valid signature.
+    pub(crate) reports: Vec<(Report, Signature)>,
+}
+
+impl DecodedBlock {
+    fn read(source: &dyn BlockSource, network: &Network, height: u64) -> io::Result<Self> {
+        let entries = read_entries(source, height)?;
+        let (mut batches, mut submissions) = (Vec::new(), BTreeSet::new());
+        for event in read_block(source, height)?.1.result.events {
+            let Event::Ordered(batch) = event else { continue };
+            submissions.extend(batch.parts.iter().map(|part| part.entry_index));
+            let records = extract_records(&batch, &entries);
+            batches.extend(records.map(|records| Arc::new(OrderedBatch { batch, records })));
+        }
+        let others = (0..).zip(&entries).filter(|(index, _)| !submissions.contains(index));
+        let (mut reports, claims): (Vec<_>, Vec<_>) =
+            others.filter_map(|(_, bytes)| decode_report(network, bytes)).unzip();
+        let mut validities = SignedDigest::verify_all(&claims).into_iter();
+        reports.retain(|_| validities.next() == Some(true));
+        Ok(Self { batches, reports })
+    }
+
+    /// Drops the parts that concern none of the batches at `first_positions`.
+    fn retain_batches(&mut self, first_positions: &BTreeSet<u64>) {
+        self.batches.retain(|ordered| first_positions.contains(&ordered.batch.first_position));
+        (self.reports).retain(|(report, _)| {
+            report.votes.iter().any(|it| first_positions.contains(&it.batch))
+        });
+        self.batches.shrink_to_fit();
+        self.reports.shrink_to_fit();
+    }
+
+    /// Returns the approximate size in memory, which is 0 without any batch or report.
+    fn count_bytes(&self) -> usize {
+        let batches = (self.batches.iter())
+            .map(|ordered| size_of::<OrderedBatch>() + size_of_val(&ordered.records[..]));
+        let reports = self.reports.iter().map(|(report, _)| {
+            size_of_val(&report.votes[..]) + size_of_val(&report.acknowledgements[..])
+        });
+        size_of_val(&self.reports[..]) + batches.chain(reports).sum::<usize>()
+    }
+}
+
+/// Returns the report in the entry `bytes` with its unverified claim, if it has a vote.
+fn decode_report(network: &Network, bytes: &[u8]) -> Option<((Report, Signature), SignedDigest)> {
+    let has_vote = |it: &Entry| matches!(&it.body, EntryBody::Report(it) if !it.votes.is_empty());
+    let entry = codec::decode(bytes).ok().filter(has_vote)?;
+    let claim = entry.to_claim(network)?;
+    let EntryBody::Report(report) = entry.body else { return None };
+    Some(((report, entry.signature), claim))
+}
+
+/// The parts of blocks that concern unsettled batches. A hit and a miss give the same segment.
+#[derive(Default)]
+pub(crate) struct BlockCache {
+    /// The roster under which the cached reports were verified.
+    roster_version: u32,
+    /// The first positions of the batches that later segments settle.
+    unsettled_batches: BTreeSet<u64>,
+    blocks: BTreeMap<u64, DecodedBlock>,
+    byte_count: usize,
+}
+
+impl BlockCache {
+    /// Prepares for a segment that ends at the roster of `network`, with `unsettled_batches`.
+    pub(crate) fn start_segment(&mut self, network: &Network, unsettled_batches: BTreeSet<u64>) {
+        let roster_version = network.roster_id().version;
+        if roster_version != self.roster_version {
+            *self = Self { roster_version, ..Self::default() };
+        }
+        self.unsettled_batches = unsettled_batches;
+    }
+
+    /// Calls `visit` with the block at `height`, and then evicts its parts that concern no unsettled
+    /// batch. The segment that settles a batch visits each of its blocks.
+    pub(crate) fn visit_block(
+        &mut self,
+        source: &dyn BlockSource,
+        network: &Network,
+        height: u64,
+        visit: impl FnOnce(&DecodedBlock),
+    ) -> io::Result<()> {
+        let cached = self.blocks.remove(&height).inspect(|it| self.byte_count -= it.count_bytes());
+        let block = cached.map_or_else(|| DecodedBlock::read(source, network, height), Ok)?;
+        visit(&block);
+        self.insert_block(height, block);
+        Ok(())
+    }
+
+    /// Evicts the votes on settled batches from the blocks that the segment has not visited.
+    pub(crate) fn finish_segment(&mut self) {
+        self.byte_count = 0;
+        for (height, block) in std::mem::take(&mut self.blocks) {
+            self.insert_block(height, block);
+        }
+    }
+
+    fn insert_block(&mut self, height: u64, mut block: DecodedBlock) {
+        block.retain_batches(&self.unsettled_batches);
+        let byte_count = block.count_bytes();
+        if (1..=MAX_CACHED_BYTES - self.byte_count).contains(&byte_count) {
+            self.byte_count += byte_count;
+            self.blocks.insert(height, block);
+        }
+    }
+}
