@@ -45,6 +45,7 @@ impl DecodedBlock {
         let others = (0..).zip(&entries).filter(|(index, _)| !submissions.contains(index));
         let (mut reports, claims): (Vec<_>, Vec<_>) =
             others.filter_map(|(_, bytes)| decode_report(network, bytes)).unzip();
+        // The signature cache has a lock, which this thread's low priority would make others wait for.
         let mut validities = SignedDigest::verify_all(&claims).into_iter();
         reports.retain(|_| validities.next() == Some(true));
         Ok(Self { batches, reports })

@@ -15,6 +15,7 @@ mod prg;
 mod seat;
 pub mod sharing;
 mod signature;
+mod signature_cache;
 pub mod vector;
 
 pub use block_hash::{BlockHasher, HashDomain};

@@ -87,6 +87,15 @@ mod tests {
 
     #[test]
     fn batch_identifies_exactly_the_invalid_claims() {
+        check_verifier(SignedDigest::verify_all);
+    }
+
+    #[test]
+    fn cached_claim_validates_no_claim_with_another_field() {
+        (0..2).for_each(|_| check_verifier(SignedDigest::verify_all_cached));
+    }
+
+    fn check_verifier(verify_all: fn(&[SignedDigest]) -> Vec<bool>) {
         let create_claim = |index: u8| {
             let keystore = SoftwareKeystore::from_seed(&[index % 3; 32].into());
             let digest = Digest::compute("test", [index]);
@@ -97,12 +106,13 @@ mod tests {
             }
         };
         let mut claims = [0, 1, 2, 3, 4].map(create_claim);
-        assert_eq!(SignedDigest::verify_all(&claims), [true; 5]);
+        assert_eq!(verify_all(&claims), [true; 5]);
         claims[1].signature = claims[4].signature;
         claims[3].public_key = claims[2].public_key;
-        assert_eq!(SignedDigest::verify_all(&claims), [true, false, true, false, true]);
+        assert_eq!(verify_all(&claims), [true, false, true, false, true]);
         let repeated = [1, 0, 1, 0].map(|index| claims[index]);
-        assert_eq!(SignedDigest::verify_all(&repeated), [false, true, false, true]);
-        assert!(SignedDigest::verify_all(&[]).is_empty());
+        assert_eq!(verify_all(&repeated), [false, true, false, true]);
+        assert_eq!(verify_all(&[SignedDigest { digest: claims[2].digest, ..claims[0] }]), [false]);
+        assert!(verify_all(&[]).is_empty());
     }
 }

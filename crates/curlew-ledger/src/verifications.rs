@@ -64,9 +64,15 @@ impl Verifications {
     /// whether any was new. Seven verified seats, 6 of them acknowledged, are thus of 7 firms.
     pub(crate) fn add_attestation(&mut self, substitute: AuditorId, item: &Attestation) -> bool {
         let (assignment, mut sets) = (&self.assignment, self.assignment.create_holder_sets());
+        if !assignment.lane_auditors.contains(&substitute) {
+            return false;
+        }
+        let (_, held) = assignment.find_holder(substitute).unwrap_or_default();
         for (index, seat) in item.seats.iter() {
-            if assignment.is_substitute(index, substitute) {
-                let holder = assignment.committees[index].auditors()[seat.index()];
+            if let Some(committee) =
+                assignment.committees.get(index).filter(|_| !held.contains(index))
+            {
+                let holder = committee.auditors()[seat.index()];
                 sets[assignment.find_holder(holder).expect("it has a seat").0].insert(index);
             }
         }

@@ -259,7 +259,7 @@ impl Entry {
         };
         let decoded: Vec<_> = entries.iter().map(decode).collect();
         let claims: Vec<_> = decoded.iter().flatten().map(|(claim, _)| *claim).collect();
-        let mut validities = SignedDigest::verify_all(&claims).into_iter();
+        let mut validities = SignedDigest::verify_all_cached(&claims).into_iter();
         let mut keep_valid = |(_, body)| validities.next()?.then_some(body);
         decoded.into_iter().map(|entry| entry.and_then(&mut keep_valid)).collect()
     }

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use curlew_crypto::Keystore;
+use curlew_crypto::{Keystore, SignedDigest};
 use curlew_messages::answer_key::{KeyDeposit, KeyRelease};
 use curlew_messages::block::Acceptance;
 use curlew_messages::codec::DecodeError;
@@ -144,36 +144,61 @@ impl Witness {
         for (holder, deposits) in std::mem::take(&mut self.early_deposits) {
             self.handle_deposits(holder, deposits);
         }
-        for (entry, bytes) in std::mem::take(&mut self.early_entries).into_values().flatten() {
-            self.handle_entry(now_ms, entry, bytes);
-        }
+        let early_entries = std::mem::take(&mut self.early_entries).into_values().flatten();
+        self.handle_entries(now_ms, early_entries);
         self.seal_expiring_batches(now_ms);
         self.release_receipts(now_ms);
     }
 
     /// Handles what the server passed on.
     pub fn handle_input(&mut self, now_ms: u64, input: WitnessInput) {
-        match input {
-            WitnessInput::Entry(entry, bytes) => self.handle_entry(now_ms, *entry, bytes),
-            WitnessInput::Deposits(holder, deposits) => self.handle_deposits(holder, deposits),
+        self.handle_inputs(now_ms, [input]);
+    }
+
+    /// Like [`Self::handle_input`], and verifies the signatures of `inputs` in one batch.
+    pub fn handle_inputs(&mut self, now_ms: u64, inputs: impl IntoIterator<Item = WitnessInput>) {
+        let mut entries = Vec::new();
+        for input in inputs {
+            match input {
+                WitnessInput::Entry(entry, bytes) => entries.push((*entry, bytes)),
+                WitnessInput::Deposits(holder, deposits) => self.handle_deposits(holder, deposits),
+            }
         }
+        self.handle_entries(now_ms, entries);
     }
 
     /// Handles an `entry` that its author sent. `bytes` is its encoding.
     pub fn handle_entry(&mut self, now_ms: u64, entry: Entry, bytes: Bytes) {
-        let author = entry.body.author();
-        let named = Vec::from_iter(entry.body.list_verified_batches());
-        if named.iter().any(|&batch| batch >= self.view.next_position) {
-            let queue = self.early_entries.entry(author).or_default();
-            queue.truncate(MAX_EARLY_ENTRY_COUNT - 1);
-            return queue.push_back((entry, bytes));
+        self.handle_entries(now_ms, [(entry, bytes)]);
+    }
+
+    fn handle_entries(&mut self, now_ms: u64, entries: impl IntoIterator<Item = (Entry, Bytes)>) {
+        let (mut unverified, mut claims) = (Vec::new(), Vec::new());
+        for (entry, bytes) in entries {
+            let author = entry.body.author();
+            if entry.body.list_verified_batches().any(|batch| batch >= self.view.next_position) {
+                let queue = self.early_entries.entry(author).or_default();
+                queue.truncate(MAX_EARLY_ENTRY_COUNT - 1);
+                queue.push_back((entry, bytes));
+            } else if entry.body.list_verified_batches().any(|it| self.batches.contains_key(&it))
+                && self.obligations.has_capacity(author, bytes.len())
+                && let Some(claim) = entry.to_claim(&self.view.network)
+            {
+                unverified.push((entry, bytes));
+                claims.push(claim);
+            }
         }
-        if !named.iter().any(|batch| self.batches.contains_key(batch))
-            || !self.obligations.has_capacity(author, bytes.len())
-            || entry.verify(&self.view.network).is_err()
-        {
-            return;
+        let validities = SignedDigest::verify_all_cached(&claims);
+        for ((entry, bytes), is_valid) in unverified.into_iter().zip(validities) {
+            // An earlier one of `entries` may have used up the author's capacity.
+            if is_valid && self.obligations.has_capacity(entry.body.author(), bytes.len()) {
+                self.count_entry(now_ms, &entry, bytes);
+            }
         }
+    }
+
+    /// Counts the seats of a verified `entry`, and keeps its encoding `bytes` as evidence.
+    fn count_entry(&mut self, now_ms: u64, entry: &Entry, bytes: Bytes) {
         let mut changed = Vec::new();
         let mut count = |batch: u64, add: &dyn Fn(&mut Verifications) -> bool| {
             let is_new = self.batches.get_mut(&batch).is_some_and(|it| add(&mut it.verifications));
@@ -188,7 +213,7 @@ impl Witness {
             }),
             _ => {}
         }
-        self.obligations.add_evidence(author, bytes, changed.clone());
+        self.obligations.add_evidence(entry.body.author(), bytes, changed.clone());
         changed.into_iter().for_each(|batch| self.advance_batch(now_ms, batch));
         self.release_receipts(now_ms);
     }

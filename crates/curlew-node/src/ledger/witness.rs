@@ -68,9 +68,7 @@ impl WitnessDriver {
                     witness.handle_view(clock.now_ms(), view);
                 }
                 1.. = self.entries.recv_many(&mut entries, MAX_ENTRIES_PER_ROUND) => {
-                    for input in entries.drain(..) {
-                        witness.handle_input(clock.now_ms(), input);
-                    }
+                    witness.handle_inputs(clock.now_ms(), entries.drain(..));
                 }
                 () = clock.sleep_until(timeout_ms.unwrap_or_default()), if timeout_ms.is_some() => {}
                 else => return Ok(()),
