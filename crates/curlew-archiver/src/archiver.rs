@@ -14,7 +14,7 @@ use tracing::{error, warn};
 
 use crate::block_cache::BlockCache;
 use crate::builder::SegmentBuilder;
-use crate::consolidation::Consolidation;
+use crate::consolidation::{Consolidation, needs_consolidation};
 use crate::store::is_valid_file;
 use crate::{BlockSource, SegmentStore};
 
@@ -28,6 +28,15 @@ const WARNING_INTERVAL_MS: u64 = 60_000;
 const SCRUB_BYTES_PER_MS: usize = 16_000;
 const SCRUB_PASS_INTERVAL_MS: u64 = 600_000;
 
+/// A segment that this node has built.
+struct BuiltSegment {
+    header: SegmentHeader,
+    /// When to report it.
+    report_ms: u64,
+    /// Set from the file in memory, so that one with few votes is not read again.
+    needs_consolidation: bool,
+}
+
 /// The state machine. Its methods block on files and compute for long, so it needs its own thread.
 pub struct Archiver {
     firm: FirmId,
@@ -38,8 +47,8 @@ pub struct Archiver {
     latest: Option<SegmentHeader>,
     builder: Option<SegmentBuilder>,
     block_cache: BlockCache,
-    /// The built segments that the store does not serve yet, each with when to report it.
-    unconfirmed: VecDeque<(SegmentHeader, u64)>,
+    /// The built segments that the store does not serve yet.
+    unconfirmed: VecDeque<BuiltSegment>,
     retry_ms: u64,
     /// When the lasting failure to build is logged.
     warning_ms: Option<u64>,
@@ -109,11 +118,13 @@ impl Archiver {
     /// Returns the reports to sign and to submit.
     pub fn poll_entries(&mut self, now_ms: u64) -> Vec<EntryBody> {
         let certified_index = self.store.get_latest_segment().map(|(_, it)| it.header.index);
-        let due = (self.unconfirmed.iter_mut())
-            .filter(|(header, due_ms)| now_ms >= *due_ms && Some(header.index) > certified_index);
-        let create_report = |(header, due_ms): &mut (SegmentHeader, u64)| {
-            *due_ms = now_ms + REPORT_INTERVAL_MS;
-            EntryBody::SegmentReport(Box::new(SegmentReport { firm: self.firm, header: *header }))
+        let due = (self.unconfirmed.iter_mut()).filter(|built| {
+            now_ms >= built.report_ms && Some(built.header.index) > certified_index
+        });
+        let create_report = |built: &mut BuiltSegment| {
+            built.report_ms = now_ms + REPORT_INTERVAL_MS;
+            let report = SegmentReport { firm: self.firm, header: built.header };
+            EntryBody::SegmentReport(Box::new(report))
         };
         due.map(create_report).collect()
     }
@@ -133,13 +144,15 @@ impl Archiver {
         let certifications = self.store.list_certifications();
         for &certification in &certifications {
             let certified = certification.1.header;
-            match self.unconfirmed.iter().find(|(built, _)| built.index == certified.index) {
-                Some((built, _)) if *built == certified => {
+            match self.unconfirmed.iter().find(|built| built.header.index == certified.index) {
+                Some(built) if built.header == certified => {
                     self.store.set_served(certification);
-                    while let Some((built, _)) =
-                        self.unconfirmed.pop_front_if(|(built, _)| built.index <= certified.index)
+                    while let Some(built) =
+                        self.unconfirmed.pop_front_if(|built| built.header.index <= certified.index)
                     {
-                        self.consolidation.add_segment(built.index);
+                        if built.needs_consolidation {
+                            self.consolidation.add_segment(built.header.index);
+                        }
                     }
                     if self.get_next_index() <= certified.index {
                         (self.latest, self.builder) = (Some(certified), None);
@@ -189,9 +202,12 @@ impl Archiver {
             if self.store.read_file(index)?.is_none_or(|stored| stored.header != file.header) {
                 self.store.files.write_file(index, file.encode()?)?;
             }
-            self.latest = Some(file.header);
-            self.unconfirmed.retain(|(header, _)| header.index < index);
-            self.unconfirmed.push_back((file.header, 0));
+            let header = file.header;
+            let first_position = self.latest.replace(header).map_or(0, |it| it.next_position);
+            let needs_consolidation =
+                needs_consolidation(&file, (header.next_position - first_position) as usize);
+            self.unconfirmed.retain(|built| built.header.index < index);
+            self.unconfirmed.push_back(BuiltSegment { header, report_ms: 0, needs_consolidation });
             return Ok(true);
         }
         self.builder = Some(builder);

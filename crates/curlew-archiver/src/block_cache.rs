@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use curlew_crypto::{Signature, SignedDigest};
+use curlew_indexer::index::BatchRecord;
 use curlew_messages::block::{Batch, Event};
 use curlew_messages::entry::{Entry, EntryBody, TransactionRecord};
 use curlew_messages::evidence::extract_records;
@@ -61,14 +62,14 @@ impl DecodedBlock {
         self.reports.shrink_to_fit();
     }
 
-    /// Returns the approximate size in memory, which is 0 without any batch or report.
+    /// Returns the approximate size in memory.
     fn count_bytes(&self) -> usize {
         let batches = (self.batches.iter())
             .map(|ordered| size_of::<OrderedBatch>() + size_of_val(&ordered.records[..]));
         let reports = self.reports.iter().map(|(report, _)| {
             size_of_val(&report.votes[..]) + size_of_val(&report.acknowledgements[..])
         });
-        size_of_val(&self.reports[..]) + batches.chain(reports).sum::<usize>()
+        size_of::<Self>() + size_of_val(&self.reports[..]) + batches.chain(reports).sum::<usize>()
     }
 }
 
@@ -88,18 +89,22 @@ pub(crate) struct BlockCache {
     roster_version: u32,
     /// The first positions of the batches that later segments settle.
     unsettled_batches: BTreeSet<u64>,
+    /// The blocks with their events.
+    unsettled_heights: BTreeSet<u64>,
     blocks: BTreeMap<u64, DecodedBlock>,
     byte_count: usize,
 }
 
 impl BlockCache {
-    /// Prepares for a segment that ends at the roster of `network`, with `unsettled_batches`.
-    pub(crate) fn start_segment(&mut self, network: &Network, unsettled_batches: BTreeSet<u64>) {
+    /// Prepares for a segment that ends at the roster of `network` and the state of `batches`.
+    pub(crate) fn start_segment(&mut self, network: &Network, batches: &[BatchRecord]) {
         let roster_version = network.roster_id().version;
         if roster_version != self.roster_version {
             *self = Self { roster_version, ..Self::default() };
         }
-        self.unsettled_batches = unsettled_batches;
+        let unsettled = batches.iter().filter(|batch| !batch.is_settled());
+        self.unsettled_batches = unsettled.clone().map(|batch| batch.first_position).collect();
+        self.unsettled_heights = unsettled.flat_map(|batch| &batch.heights).copied().collect();
     }
 
     /// Calls `visit` with the block at `height`, and then evicts its parts that concern no unsettled
@@ -129,7 +134,9 @@ impl BlockCache {
     fn insert_block(&mut self, height: u64, mut block: DecodedBlock) {
         block.retain_batches(&self.unsettled_batches);
         let byte_count = block.count_bytes();
-        if (1..=MAX_CACHED_BYTES - self.byte_count).contains(&byte_count) {
+        if self.unsettled_heights.contains(&height)
+            && self.byte_count + byte_count <= MAX_CACHED_BYTES
+        {
             self.byte_count += byte_count;
             self.blocks.insert(height, block);
         }

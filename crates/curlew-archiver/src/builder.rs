@@ -28,8 +28,10 @@ use crate::settlement::Settlement;
 /// A segment ends with the block in which it reaches so many positions. It bounds the work for one
 /// certificate.
 const FULL_POSITION_COUNT: u64 = 1 << 17;
-/// Or so many bytes of maintenance blocks and re-audit votes.
+/// Or so many bytes of maintenance blocks, re-audit votes and sessions.
 const FULL_RETAINED_BYTES: usize = 8 << 20;
+/// What the index row of one session counts toward [`FULL_RETAINED_BYTES`].
+const SESSION_ROW_BYTES: usize = 64;
 /// Far more blocks than any job lasts. An upgrade can end a job without an event.
 const MAX_JOB_BLOCK_COUNT: u64 = 1 << 18;
 
@@ -131,6 +133,8 @@ impl SegmentBuilder {
         if block.result.get_maintenance_height() == height {
             self.retain_value(Key::MaintenanceBlock(height), signed.to_stored());
         }
+        let claims = block.result.events.iter().filter_map(Event::get_claim);
+        self.retained_bytes += SESSION_ROW_BYTES * claims.count();
         let recordings = block.result.events.iter().filter_map(Recorded::from_event);
         let vote_heights = recordings.flat_map(|it| &it.vote_heights);
         for &height in BTreeSet::from_iter(vote_heights) {
@@ -178,8 +182,7 @@ impl SegmentBuilder {
         self.reaudit_jobs
             .retain(|_, start_height| last.height - *start_height < MAX_JOB_BLOCK_COUNT);
         max_floor.height = self.reaudit_jobs.values().copied().fold(max_floor.height, u64::min);
-        let unsettled = batches.iter().filter(|batch| !batch.is_settled());
-        block_cache.start_segment(&network, unsettled.map(|it| it.first_position).collect());
+        block_cache.start_segment(&network, &batches);
         batches.retain(|batch| batch.is_settled() || batch.first_position >= first_position);
         let settlement =
             Settlement::collect(source, block_cache, &network, batches, first_position)?;
@@ -190,6 +193,9 @@ impl SegmentBuilder {
         let read_subtrees = |at| read_subtrees(previous.expect("segment 0 has no sibling"), at);
         let (subtrees, accumulator_root) = Accumulator { leaf_count: index, read_subtrees }
             .append_leaf(hash_accumulator_leaf(settlement.compute_batch_root()))?;
+        let votes = settlement.votes.compress()?;
+        // The compressed blobs reuse the memory of the records.
+        drop(settlement);
         let manifest = SegmentManifest { subtrees, chunks, reaudit_jobs: self.reaudit_jobs };
         writer.insert(Key::Segment(index), manifest.to_stored());
         let SegmentContent { blobs, tree_root } =
@@ -204,8 +210,8 @@ impl SegmentBuilder {
             tree_root,
             accumulator_root,
         };
-        let blobs = blobs.iter().map(|(_, content)| compress_blob(content)).collect();
-        Ok(SegmentFile { header, votes: settlement.votes.compress()?, blobs })
+        let blobs = blobs.into_iter().map(|(_, content)| compress_blob(&content)).collect();
+        Ok(SegmentFile { header, votes, blobs })
     }
 
     /// Returns the last height before the segment, and its first position.

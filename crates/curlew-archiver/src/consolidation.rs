@@ -26,6 +26,11 @@ const REQUEST_INTERVAL_MS: u64 = 500;
 /// The most segments that wait. The scrub finds the others.
 const MAX_QUEUED_COUNT: usize = 4096;
 
+/// Whether the votes of `file` are large for its `position_count` positions.
+pub(crate) fn needs_consolidation(file: &SegmentFile, position_count: usize) -> bool {
+    file.votes.len() > MAX_VOTE_BYTES_PER_POSITION * position_count
+}
+
 /// The latest unverified reply of each auditor, with the index of its segment.
 pub(crate) type Inbox = BTreeMap<AuditorId, (u64, Endorsement)>;
 
@@ -104,7 +109,7 @@ impl Round {
         let batches =
             read_chunks(&History { header, source: file.clone() }, header.index)?.concat();
         let position_count: usize = batches.iter().map(|batch| usize::from(batch.size)).sum();
-        if file.votes.len() <= MAX_VOTE_BYTES_PER_POSITION * position_count {
+        if !needs_consolidation(&file, position_count) {
             return Ok(None);
         }
         let (votes, mut awaited) = (SegmentVotes::decompress(&file.votes)?, BTreeMap::new());

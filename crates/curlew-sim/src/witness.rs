@@ -99,7 +99,7 @@ impl Simulation {
                 node.is_replaying = node.height < height;
                 machine.handle_view(now_ms, self.consensus.ledger_views[node.height].clone());
             }
-            _ => entries.into_iter().for_each(|input| machine.handle_input(now_ms, input)),
+            _ => machine.handle_inputs(now_ms, entries),
         }
         machine.handle_timeout(now_ms);
         let (write, frames) = (machine.poll_write(), machine.poll_frames());

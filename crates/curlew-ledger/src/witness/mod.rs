@@ -150,12 +150,7 @@ impl Witness {
         self.release_receipts(now_ms);
     }
 
-    /// Handles what the server passed on.
-    pub fn handle_input(&mut self, now_ms: u64, input: WitnessInput) {
-        self.handle_inputs(now_ms, [input]);
-    }
-
-    /// Like [`Self::handle_input`], and verifies the signatures of `inputs` in one batch.
+    /// Handles the `inputs` that the server passed on, and verifies their signatures in one batch.
     pub fn handle_inputs(&mut self, now_ms: u64, inputs: impl IntoIterator<Item = WitnessInput>) {
         let mut entries = Vec::new();
         for input in inputs {
