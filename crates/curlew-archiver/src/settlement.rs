@@ -105,7 +105,7 @@ impl Settlement {
         for (member, batches) in by_member {
             let log = previous.map(|history| history.get_value(Key::MemberLog(member)));
             let mut log: MemberLog = log.transpose()?.flatten().unwrap_or_default();
-            log.append(writer, last_height, &MemberChunk::new(&batches))?;
+            log.append(writer, member, last_height, &MemberChunk::new(&batches))?;
             writer.insert(Key::MemberLog(member), log.to_stored());
         }
         Ok(())

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use curlew_crypto::Digest;
 use curlew_indexer::index::Index;
-use curlew_messages::Network;
 use curlew_messages::block::{PolicyId, SignedResult};
 use curlew_messages::message::MAX_BLOCK_COUNT;
 use curlew_messages::segment::{BlobId, CertifiedSegment, Floor, MAX_UNCERTIFIED_COUNT};
-use curlew_segments::{BlobSource, History, Key, verify_blob};
+use curlew_messages::{Network, NodeId};
+use curlew_segments::{BlobSource, History, Key, may_read_blob, verify_blob};
 use parking_lot::Mutex;
 
 use crate::accumulator::read_chunks;
@@ -111,9 +111,9 @@ impl SegmentStore {
         Some(History { header: self.get_served_segment()?.1.header, source: self.clone() })
     }
 
-    /// Returns a prefix of the blobs `ids`, compressed and unverified.
-    pub fn read_compressed_blobs(&self, ids: &[BlobId]) -> Vec<Bytes> {
-        let read = |id| read_blob(&*self.files, id).ok().filter(|blob| !blob.is_empty());
+    /// Returns a prefix of the blobs `ids` that `peer` may read, compressed and unverified.
+    pub fn read_compressed_blobs(&self, peer: NodeId, ids: &[BlobId]) -> Vec<Bytes> {
+        let read = |id| read_blob(&*self.files, id).ok().filter(|blob| may_read_blob(peer, blob));
         fill_reply(ids.iter().map_while(read), Bytes::len)
     }
 

@@ -37,6 +37,9 @@ pub(crate) struct CatchUp {
     /// Selects the ledger node that is asked for blobs.
     source_index: usize,
     request_id: u64,
+    /// The ledger nodes that owe a reply to that request. Any other could set the pace of the import, or
+    /// occupy the gateway with decompression.
+    asked_firms: BTreeSet<FirmId>,
     /// The blobs of that request and its deadline, if it was sent.
     request: Option<(Vec<BlobId>, u64)>,
 }
@@ -54,6 +57,7 @@ impl CatchUp {
             offers: BTreeMap::new(),
             source_index,
             request_id: FIRST_REQUEST_ID,
+            asked_firms: BTreeSet::new(),
             request: None,
         })
     }
@@ -92,7 +96,10 @@ impl Gateway {
     ) -> Result<(), GatewayError> {
         match reply {
             SegmentReply::Latest(Some(event)) => self.catch_up.add_offer(firm, event),
-            SegmentReply::Blobs(blobs) if request_id == self.catch_up.request_id => {
+            SegmentReply::Blobs(blobs)
+                if request_id == self.catch_up.request_id
+                    && self.catch_up.asked_firms.remove(&firm) =>
+            {
                 self.add_blobs(&blobs)?;
                 // The node that was asked lacks the first blob, so the next tick asks another.
                 if self.catch_up.get_source() == Some(firm)
@@ -167,12 +174,14 @@ impl Gateway {
         let ids = import.as_ref().map(Import::list_missing_blobs);
         *request = Some((ids.clone().unwrap_or_default(), now_ms + REQUEST_TIMEOUT_MS));
         let Some(firm) = self.catch_up.get_source() else { return };
+        self.catch_up.asked_firms.insert(firm);
         self.send_segment_request(firm, ids.map_or(SegmentRequest::Latest, SegmentRequest::Blobs));
     }
 
     fn add_blobs(&mut self, blobs: &[Bytes]) -> Result<(), GatewayError> {
-        let CatchUp { import: Some(import), request, request_id, source_index, .. } =
-            &mut self.catch_up
+        let CatchUp {
+            import: Some(import), request, request_id, asked_firms, source_index, ..
+        } = &mut self.catch_up
         else {
             return Ok(());
         };
@@ -183,6 +192,7 @@ impl Gateway {
         let is_partial = request.take().is_some_and(|(ids, _)| contents.len() < ids.len());
         *source_index += usize::from(is_partial);
         *request_id += 1;
+        asked_firms.clear();
         import.add_blobs(contents)?;
         if import.is_foreign() {
             return Err(GatewayError::ForeignIndex { height: self.height() });

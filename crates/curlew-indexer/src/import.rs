@@ -98,7 +98,7 @@ impl Import {
                 }
                 Phase::Summary => self.summary = Some(parse_value(&value)?),
                 Phase::LogHead => self.log = parse_value(&value)?,
-                _ => self.write_batches(parse_value(&value)?)?,
+                _ => self.write_batches(MemberChunk::from_blob(&value)?)?,
             }
         }
         if self.cursor.is_finished() { self.start_next_phase() } else { Ok(()) }

@@ -22,5 +22,5 @@ pub use self::chunk::{BatchChunk, Commitments};
 pub use self::cursor::TreeCursor;
 pub use self::history::{History, create_data_error, parse_value};
 pub use self::key::Key;
-pub use self::member_log::{MemberBatch, MemberChunk, MemberLog, TaggedTransaction};
+pub use self::member_log::{MemberBatch, MemberChunk, MemberLog, TaggedTransaction, may_read_blob};
 pub use self::tree::{SegmentContent, TreeWriter};

@@ -3,20 +3,38 @@
 //! In the main tree, each member's appends would rewrite a path in every segment. A log is instead a
 //! list of perfect binary trees, one for each set bit of its length, so an append writes two small
 //! nodes on average. Its nodes have the format of the main tree, and the same cursor reads them.
+//!
+//! The tags link a refused transaction to its retry, so each chunk is a blob that names its member, and
+//! ledger nodes serve it to no other client.
 
-use std::io;
+use std::io::{self, Read};
 
+use curlew_messages::NodeId;
 use curlew_messages::block::Batch;
 use curlew_messages::codec::Stored;
 use curlew_messages::entry::{Tag, TransactionRecord};
 use curlew_messages::segment::{BatchResult, BlobId};
-use curlew_rules::PublicTerms;
+use curlew_rules::{MemberId, PublicTerms};
 use itertools::izip;
 use serde::{Deserialize, Serialize};
 
 use crate::chunk::CompactResult;
 use crate::tree::{Child, Entry};
-use crate::{TreeCursor, TreeWriter, create_data_error};
+use crate::{TreeCursor, TreeWriter, create_data_error, parse_value};
+
+/// Precedes the member's index and the stored chunk. Other blobs start with a format version.
+const CHUNK_PREFIX: &[u8] = b"\xffmember-log";
+
+/// Whether a ledger node may serve the `compressed` blob to `peer`. It serves no malformed one.
+pub fn may_read_blob(peer: NodeId, compressed: &[u8]) -> bool {
+    let mut start = Vec::new();
+    let length = zstd::Decoder::with_buffer(compressed)
+        .and_then(|decoder| decoder.take(CHUNK_PREFIX.len() as u64 + 1).read_to_end(&mut start));
+    match start.strip_prefix(CHUNK_PREFIX) {
+        Some(&[member]) => peer.to_identity() == NodeId::Gateway(MemberId(member)),
+        _ => length.is_ok_and(|length| length > 0),
+    }
+}
 
 /// What a gateway needs of one of its transactions to detect a duplicate and to derive its opening.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,6 +134,14 @@ impl MemberChunk {
         chunk
     }
 
+    /// Decodes a value of [`MemberLog::create_cursor`].
+    pub fn from_blob(content: &[u8]) -> io::Result<Self> {
+        match content.strip_prefix(CHUNK_PREFIX) {
+            Some([_member, stored @ ..]) => parse_value(stored),
+            _ => Err(create_data_error("a blob of a member's log lacks the chunk prefix")),
+        }
+    }
+
     /// Decodes the batches.
     pub fn into_batches(self) -> impl Iterator<Item = MemberBatch> {
         let (mut first_position, mut sequence) = (0, 0u64);
@@ -158,14 +184,16 @@ impl Stored<'_> for MemberLog {
 }
 
 impl MemberLog {
-    /// Appends the `chunk` of the segment that ends at `last_height`, once for each `writer`.
+    /// Appends the `chunk` of `member` in the segment that ends at `last_height`, once for each `writer`.
     pub fn append(
         &mut self,
         writer: &mut TreeWriter,
+        member: MemberId,
         last_height: u64,
         chunk: &MemberChunk,
     ) -> io::Result<()> {
-        let child = writer.add_value(chunk.to_stored().into());
+        let content = [CHUNK_PREFIX, &[member.0], &chunk.to_stored()].concat();
+        let child = Child::Blob(writer.add_blob(content.into()));
         let mut tree = Entry { key: last_height.to_be_bytes().into(), child };
         for _ in 0..self.length.trailing_ones() {
             let root = self.get_root().ok_or_else(|| create_data_error("a log lacks a node"))?;

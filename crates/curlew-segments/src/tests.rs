@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use curlew_messages::codec::Stored;
 use curlew_messages::segment::{BatchResult, BlobId};
+use curlew_rules::MemberId;
 use proptest::prelude::*;
 
 use super::*;
@@ -124,12 +125,12 @@ fn member_log_returns_the_chunks_after_any_height() {
         };
         expected.push(batch.clone());
         add_segment(&segments, |writer| {
-            log.append(writer, height, &MemberChunk::new(&[batch])).unwrap();
+            log.append(writer, MemberId(0), height, &MemberChunk::new(&[batch])).unwrap();
             writer.insert(Key::Summary, log.to_stored());
         });
         for after_height in 0..=height {
             let chunks = list_values(&segments, log.create_cursor(after_height).unwrap());
-            let chunks = chunks.iter().map(|it| parse_value::<MemberChunk>(it).unwrap());
+            let chunks = chunks.iter().map(|it| MemberChunk::from_blob(it).unwrap());
             let batches = Vec::from_iter(chunks.flat_map(MemberChunk::into_batches));
             assert_eq!(batches, expected[after_height as usize..]);
         }

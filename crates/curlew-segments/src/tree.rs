@@ -131,7 +131,7 @@ impl TreeWriter {
         Entry { key, child: Child::Node(self.add_blob(Node(entries).to_stored().into())) }
     }
 
-    pub(crate) fn add_value(&mut self, value: Bytes) -> Child {
+    fn add_value(&mut self, value: Bytes) -> Child {
         match value.len() {
             0..=MAX_INLINE_BYTES => Child::Value(value),
             _ => Child::Blob(self.add_blob(value)),
@@ -143,7 +143,7 @@ impl TreeWriter {
         Ok(parse_value::<Node>(&self.source.read_blobs(&[*id])?[0])?.0)
     }
 
-    fn add_blob(&mut self, content: Bytes) -> BlobId {
+    pub(crate) fn add_blob(&mut self, content: Bytes) -> BlobId {
         let index = self.blobs.len() as u32;
         let id = BlobId { segment: self.segment, index, digest: hash_blob(&content) };
         self.blobs.push((id, content));

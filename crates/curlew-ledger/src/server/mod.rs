@@ -11,6 +11,7 @@ mod heartbeats;
 mod host;
 mod maintenance_blocks;
 mod policy_history;
+mod proof_queue;
 mod replies;
 mod segments;
 
@@ -36,6 +37,7 @@ use self::heartbeats::HeartbeatMonitor;
 pub use self::host::{Archive, Host};
 use self::maintenance_blocks::MaintenanceBlocks;
 pub use self::policy_history::{PolicyHistory, RecoveryError};
+use self::proof_queue::ProofQueue;
 pub use self::replies::collect_evidence;
 use crate::Audiences;
 use crate::witness::WitnessInput;
@@ -60,7 +62,7 @@ pub struct Server<H> {
     /// By identity, so that a member gains nothing by running more processes.
     quotas: BTreeMap<NodeId, EntryQuota>,
     maintenance_blocks: MaintenanceBlocks,
-    proof_lock: segments::ProofLock,
+    proof_queue: Arc<ProofQueue>,
     audiences: Audiences,
     heartbeats: HeartbeatMonitor,
     confirmed_height: u64,
@@ -87,7 +89,7 @@ impl<H: Host> Server<H> {
             peers,
             quotas,
             maintenance_blocks,
-            proof_lock: Arc::default(),
+            proof_queue: Arc::default(),
             announcements,
         }
     }
@@ -232,10 +234,10 @@ impl<H: Host> Server<H> {
                 self.spawn_reply(peer, replies::collect_reaudit_votes(host, request));
             }
             Message::SegmentRequest { request_id, request } => {
-                let proof_lock = self.proof_lock.clone();
+                let proof_queue = self.proof_queue.clone();
                 self.spawn_reply(
                     peer,
-                    segments::answer_request(host, proof_lock, request_id, request),
+                    segments::answer_request(host, proof_queue, peer, request_id, request),
                 );
             }
             Message::GetLeaves { request_id, heights } => {

@@ -3,16 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use curlew_messages::NodeId;
 use curlew_messages::block::{BlockResult, CertifiedBlock, CertifiedEvent};
 use curlew_messages::codec::Stored;
 use curlew_messages::message::Message;
 use curlew_messages::segment::{CertifiedSegment, SegmentReply, SegmentRequest};
-use futures::lock::Mutex;
 
+use super::proof_queue::ProofQueue;
 use super::{Archive, Host};
-
-/// A proof hashes a whole segment, so the requests for one take turns without occupying a thread.
-pub(super) type ProofLock = Arc<Mutex<()>>;
 
 /// Returns the event of the block at `height` that certified `segment`.
 async fn read_certification(
@@ -37,7 +35,8 @@ pub(super) async fn create_pruned_reply(archive: &impl Archive) -> Option<Bytes>
 
 pub(super) async fn answer_request<H: Host>(
     host: Arc<H>,
-    proof_lock: ProofLock,
+    proof_queue: Arc<ProofQueue>,
+    peer: NodeId,
     request_id: u64,
     request: SegmentRequest,
 ) -> Option<Bytes> {
@@ -49,15 +48,15 @@ pub(super) async fn answer_request<H: Host>(
     let reply = match request {
         SegmentRequest::Latest => SegmentReply::Latest(certification),
         SegmentRequest::Blobs(ids) => SegmentReply::Blobs(
-            H::run_blocking(move || segments.read_compressed_blobs(&ids)).await?,
+            H::run_blocking(move || segments.read_compressed_blobs(peer, &ids)).await?,
         ),
         SegmentRequest::Batches(positions) => {
-            let _guard = proof_lock.lock().await;
+            let _permit = proof_queue.acquire_permit(peer).await;
             let prove = move || certification.map(|it| segments.prove_batches(&it, &positions));
             SegmentReply::Batches(H::run_blocking(prove).await?.unwrap_or_default())
         }
         SegmentRequest::Proof(position) => {
-            let _guard = proof_lock.lock().await;
+            let _permit = proof_queue.acquire_permit(peer).await;
             let (network, beacon_key) = (host.get_network(), host.get_beacon_key()?);
             let prove =
                 move || segments.prove_verdict(&*certification?, position, &network, beacon_key);

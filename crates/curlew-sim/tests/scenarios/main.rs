@@ -26,6 +26,7 @@ mod pruning;
 mod replicas;
 mod restarts;
 mod roster;
+mod segment_requests;
 mod shard_claims;
 mod sparse_feeds;
 mod statements;

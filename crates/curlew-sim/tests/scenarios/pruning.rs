@@ -25,7 +25,7 @@ fn start_pruning_simulation() -> Simulation {
 }
 
 /// Submits payments of another member until every block so far is below the floor.
-fn prune_blocks(simulation: &mut Simulation) {
+pub fn prune_blocks(simulation: &mut Simulation) {
     let height = simulation.blocks().len() as u64;
     for _ in 0..2000 {
         if simulation.get_floor().height > height + 1 {

@@ -50,7 +50,8 @@ fn pruning_loses_no_verdict_certificate_advice_policy_or_share() {
     let [first_advice, second_advice] = ["p1", "p2"].map(create_advice);
     cluster.write_file("list.txt", "C1");
     cluster.run_command("policy set --sanctions list.txt").expect_success();
-    cluster.run_command("reaudit --rule sanctions --wait").expect_success();
+    let reaudit_rows = cluster.run_command("reaudit --rule sanctions --wait").expect_rows();
+    assert_eq!(reaudit_rows.len(), PAYMENT_COUNT);
     cluster.run_command(&format!("day close {DATE}")).expect_success();
     let position = &first_advice["position"];
     let expected = read_answers(&cluster, SOURCES[1], position);
@@ -99,4 +100,8 @@ fn pruning_loses_no_verdict_certificate_advice_policy_or_share() {
         (rows.len(), Vec::from_iter(failures)),
         (payment_count, vec![&second_advice["position"]])
     );
+
+    // The verdicts of the first re-audit come from the maintenance blocks that segments keep.
+    let rows = cluster.run_command("reaudit --rule sanctions --policy-version 2").expect_rows();
+    assert_eq!(rows, reaudit_rows);
 }
