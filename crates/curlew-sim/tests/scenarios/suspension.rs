@@ -106,10 +106,17 @@ fn transaction_with_two_absent_holders_is_retried_long_before_the_deadline() {
 /// Some of the firms' auditors are suspended as silent before a lane of theirs is overdue.
 #[test]
 fn loss_of_two_firms_leaves_no_transaction_waiting_for_the_deadline() {
+    let refused_count = run_without_two_firms(pause_auditor);
+    assert!(refused_count > 0);
+    run_without_two_firms(|simulation, id| _ = crash_auditor(simulation, id));
+}
+
+/// Checks that every payment gets its verdict in time, and returns the number of refusals.
+fn run_without_two_firms(fail_auditor: fn(&mut Simulation, AuditorId)) -> usize {
     let mut simulation =
         start_simulation(Config { auditor_counts: vec![5; 12], ..Config::new(0, 12) });
     for id in 0..10 {
-        pause_auditor(&mut simulation, AuditorId(id));
+        fail_auditor(&mut simulation, AuditorId(id));
     }
     let mut payments = Vec::new();
     for _ in 0..15 {
@@ -121,8 +128,9 @@ fn loss_of_two_firms_leaves_no_transaction_waiting_for_the_deadline() {
         states.all(|state| state.is_some_and(|state| state.get_outcome().is_some()))
     };
     assert!(simulation.run_until(1200, has_verdicts));
-    assert!(count_refused(&simulation) > 0);
+    let refused_count = count_refused(&simulation);
     assert_clean(simulation);
+    refused_count
 }
 
 #[test]
