@@ -264,11 +264,13 @@ impl Outcomes {
     #[must_use]
     pub fn exclude_matches(&self, other: &Self) -> Self {
         let differ = |own: IndexSet, other: IndexSet| (own - other) | (other - own);
+        let different_rules = differ(self.fails_counterparty_limit, other.fails_counterparty_limit)
+            | differ(self.fails_sanctions, other.fails_sanctions);
+        // As in `get`, the other rules of an ill-formed transaction are ignored.
         self.select(
             (self.indices - other.indices)
                 | differ(self.fails_well_formed, other.fails_well_formed)
-                | differ(self.fails_counterparty_limit, other.fails_counterparty_limit)
-                | differ(self.fails_sanctions, other.fails_sanctions),
+                | (different_rules - self.fails_well_formed),
         )
     }
 

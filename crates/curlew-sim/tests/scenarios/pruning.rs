@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use curlew_api::Wait;
 use curlew_crypto::Digest;
+use curlew_messages::byzantine::MemberBehaviour;
 use curlew_messages::certificate::{
     Certificate, HolderSignature, SegmentProof, TransactionCertificate,
 };
@@ -88,6 +89,26 @@ fn certificate_has_endorsements_and_the_votes_of_an_auditor_that_gave_none() {
     assert!(votes.iter().any(|it| it.auditor() == absent) && endorsements.len() > votes.len());
     assert!(endorsements.iter().all(|it| it.auditor() != absent));
     assert_clean(simulation);
+}
+
+/// A segment that lacks one of the 4 votes that the ledger counted is never built.
+#[test]
+fn vote_with_a_noncanonical_encoding_stops_no_segment() {
+    let faulty_members = [(MEMBER, MemberBehaviour::FalseOutcome)].into();
+    let config = Config { block_retention_ms: Some(2000), faulty_members, ..Config::new(0, 7) };
+    let mut simulation = start_simulation(config);
+    let (_, position) = accept_without_verdict(&mut simulation);
+    let vote = create_vote(&simulation.batches()[&position], Outcome::IllFormed);
+    let mut document = serde_json::json!(vote);
+    document["outcomes"]["fails_sanctions"] = serde_json::json!([]);
+    let votes = [serde_json::from_value(document).unwrap(), vote, vote, vote];
+    for (auditor, vote) in (0..).map(AuditorId).zip(votes) {
+        let (entry, _) = sign_vote(&simulation, simulation.network(), auditor, vote);
+        simulation.add_entry(entry);
+    }
+    simulation.run_for(5000);
+    assert_eq!(simulation.batches()[&position].verdicts.get(0), Some(Outcome::IllFormed));
+    assert_eq!(get_certificate(&simulation, position).claims.get_outcome(), Outcome::IllFormed);
 }
 
 #[test]
