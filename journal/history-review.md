@@ -41,4 +41,4 @@ the file would be outside the certified content, so a peer could falsify it in a
 | `liar_that_aborts_every_evaluation_loses_its_seats`, `mismatch_that_frames_honest_firms_costs_only_attempts` | They select a seed by a premise, not by a result, and check the verdicts of every run. |
 | `assert_no_lane_is_missed`, the liveness reports of added auditors, signers as a set after pruning, the slots of the commitment copy, the new columns, marks and viewer path, the simulator's paging | They are as strict as before. |
 
-The new block limits in the tests of consensus, and the deleted test of the block interval, were not read.
+The tests of consensus follow the new block limits, and the test of the block interval was deleted with its rule.
