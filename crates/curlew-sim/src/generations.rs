@@ -166,8 +166,10 @@ impl Simulation {
                 self.report_violation(Invariant::RecordsPreserved, description);
                 continue;
             };
+            let is_first_move = !self.generations.moved.contains_key(&position);
             let is_true_holder = |&&id: &&AuditorId| {
                 self.is_honest_in_jobs(id)
+                    && !(is_first_move && self.truth.is_seat_missing(position, id))
                     && self.network().is_current(NodeId::Auditor(id))
                     && self.auditors[usize::from(id.0)].distrusted_height <= previous.height
                     && (!self.has_lost_shares(id, previous.height)

@@ -29,6 +29,8 @@ pub struct BatchTruth {
     /// Whether the ledger has dropped the batch from its state.
     pub is_settled: bool,
     pub(crate) ordered_ms: u64,
+    /// The accepted transactions that closed with 6 holders, by the auditor that is missing.
+    missing: Vec<(AuditorId, IndexSet)>,
 }
 
 impl BatchTruth {
@@ -54,6 +56,15 @@ impl Truth {
         self.batches.last_key_value().map_or(1, |(first, last)| first + last.records.len() as u64)
     }
 
+    /// Whether the transaction at `position` closed without the acknowledgement of its seat's `auditor`.
+    pub fn is_seat_missing(&self, position: u64, auditor: AuditorId) -> bool {
+        self.batches.range(..=position).next_back().is_some_and(|(_, truth)| {
+            truth.batch.find_index(position).is_some_and(|index| {
+                truth.missing.iter().any(|(id, indices)| *id == auditor && indices.contains(index))
+            })
+        })
+    }
+
     /// Applies `block` and returns the transactions that it accepted, by batch.
     pub fn apply_block(
         &mut self,
@@ -70,7 +81,10 @@ impl Truth {
             }
             match event {
                 Event::Ordered(batch) => self.add_batch(network, block, batch, now_ms),
-                Event::Closed { batch, .. } => self.get_batch(*batch).is_closed = true,
+                Event::Closed { batch, missing, .. } => {
+                    let truth = self.get_batch(*batch);
+                    (truth.is_closed, truth.missing) = (true, missing.clone());
+                }
                 Event::Voted { batch, verdicts } => {
                     self.get_batch(*batch).verdicts.merge(verdicts);
                 }
@@ -105,6 +119,7 @@ impl Truth {
             is_closed: false,
             is_settled: false,
             ordered_ms: now_ms,
+            missing: Vec::new(),
         };
         self.batches.insert(batch.first_position, truth);
     }

@@ -64,6 +64,12 @@ fn update_is_never_older_than_an_earlier_lookup() {
     }
 }
 
+/// Position 34 is accepted with 6 holders, of which 2 lose their disks and 1 denies the row.
+#[test]
+fn reaudit_may_strand_a_row_with_a_missing_seat_two_losses_and_a_liar() {
+    assert_eq!(run_replicated_seed(103).violations, []);
+}
+
 #[test]
 fn seed_determines_the_history() {
     assert!(encode_history(1) == encode_history(1));
