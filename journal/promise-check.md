@@ -256,3 +256,43 @@ The recorder's large canary amounts put all 280 groups above a daily limit, so t
   stay in erased intake files under keys of their own. A unit test shows only that those keys are distinct.
 - Three lying firms against the authenticators, on real processes. The simulator has those tests.
 - Commits after `b4e79ae`.
+
+## Repeated at `71c692b`
+
+The checker is a model that wrote none of the product. `docs/fault-tests.md` has the test bed, the faults and the latencies.
+The promises are those above, and these:
+
+| promise | source | check | result |
+| --- | --- | --- | --- |
+| a member's gateway processes take over within 3 s | gateway replicas | 4 partitions and a power loss at 20,000/s; `gateway-failover` | Slowest verdict 2.87 s, so there is little margin. |
+| no failure or partition of them accepts a payment twice | security | the same histories | no violation |
+| a served verdict is never `pending` again, and `unknown` only after a restart | security, gateway storage | both histories, with no fault record to excuse anything | no violation |
+| verdicts, certificates and payment tags outlive pruning | history | a block retention of 20 s in both histories; the local run | The floor was at 817 of 1,151 blocks in segments during the first read-back. |
+| a node that is empty, or returns after the block retention, catches up | history | the local run | passed |
+| a new member pays on its first day; a leaver's payments are refused, and its earlier ones stay audited | members | the local run | passed |
+| an incremental re-audit equals a complete evaluation | re-audits | the local run; `reaudit/*` | passed |
+| an auditor that receives only its own blocks misses no lane | protocol | indirectly: `holders` after both histories; `faulty-ledger` | 7 holders of all 2.9 million transactions |
+
+No scenario was changed or repeated. Of the suite's 50 runs, 44 were on virtual machines, two at a time, and 6 on the shared machine.
+
+### The local run
+
+A build from shortly after `ab59f5d` ran 9 firms of 2 auditors and 4 members of 3 gateway processes, with a block retention of 8 s. One
+firm was down, and 105 random auditors, ledger nodes and gateway processes got SIGKILL. Meanwhile 14,000 payments were submitted, a
+member joined and another left. Three re-audits followed two added keys and a removed one, and each gave the 11,342 expected verdicts.
+Then a ledger node and all gateway processes of 2 members lost their disks, and the firm returned. All 13,000 resubmitted payments
+kept their results, certificates from segments verified, only the 7 wrong statements failed, and every record was on 7 disks.
+
+### Findings
+
+| finding | cause | outcome |
+| --- | --- | --- |
+| A one-way partition of 3 firms, 6 s after that of 3 others had ended, nearly stopped the verdicts. After 5 s without a quorum they needed about 10 s more to resume, and the slowest took 38 s. | Not established. The gateways' metrics put the time in the queue and in ordering. Candidates: a consensus link waits for TCP's backoff until its timeout of 10 s, the first 3 ledger nodes were still catching up, and view timeouts had doubled. | Open; within the 60 s. Each partition should be run alone. The shared machine's kernel has no `netem`. |
+| Seed 103 with `--replicas`: a finished re-audit had no verdict for position 34. | The row was accepted with 6 holders. Two lost their disks and a third was a liar that denied rows, so the re-audit reported it as stranded. That is beyond the first promise. The simulator counted the seventh seat, which never had the share, as a fourth honest holder. | The check was wrong. It now leaves out a seat that the `closed` event lists as missing, as it already did for later generations. No second model has reviewed that change. |
+| A statement after the partitions did not match its member's totals. | An error of the check: its statements left out 60,000 warm-up payments of the same date. | That history has no day close. The second had no warm-up, and its 280 daily verdicts were right. |
+
+### Not checked
+
+- 10,000 seeds. At `aff976c`, 300 default seeds and 100 with `--pruning` passed, and 199 of 200 with `--replicas`.
+- A verdict that really becomes `unknown`, advices during a failover, and a member's retirement, on real processes.
+- A power loss during a day close, and member changes or re-audits at 20,000/s.
