@@ -2,6 +2,7 @@
 
 mod announcements;
 mod answer_requests;
+mod archiver_reads;
 mod availability;
 mod certificates;
 mod cheating;
