@@ -98,7 +98,7 @@ A reshared record takes 61 bytes in a vault instead of 108. I did not time a who
 ## What remains
 
 A member knows its keys. With one liar among 4 holders, or 2 among 6, it can change its own record or unfolded flow without a mark.
-The repair tags had the same limit. None of these ways to close it was built.
+The repair tags had the same limit. None of these ways to close it was built then; [omitted-holders.md](omitted-holders.md) builds the last.
 
 | option | why not |
 | --- | --- |

@@ -33,7 +33,7 @@ the flow, and corrected both tags.
 
 The first row needs no loss, outage or control of delays. A member with 2 whole firms has such a committee for 32% of its
 payments. The first promise tolerates 2 lost holders, and the security model counts a liar as lost, so this row is **inside that
-bound**. It is not fixed. The second row is outside it.
+bound**. I did not fix it; [omitted-holders.md](omitted-holders.md) does. The second row is outside it.
 
 Beside the options of that entry, I see two, both on paper.
 

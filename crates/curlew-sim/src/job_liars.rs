@@ -145,6 +145,7 @@ impl Simulation {
             PostBody::Reshare(ResharePost::TagsChecked(results)) => {
                 *results = TagResults {
                     passed: positions,
+                    conflicting: other_positions.clone(),
                     failed: other_positions,
                     unresponsive: vec![first, second],
                 };

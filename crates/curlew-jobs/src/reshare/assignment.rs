@@ -160,17 +160,21 @@ impl<'a> Assignment<'a> {
         holders.filter(|&(_, auditor)| !is_gone(auditor)).count() == THRESHOLD
     }
 
-    /// Whether a holder of a row is left out on evidence that 2 of the others could have fabricated.
-    pub(super) fn has_ambiguous_eviction(&self, info: &RowInfo) -> bool {
-        let mut holders = info.get_live_seats(&self.selector.losses);
-        holders.any(|(_, auditor)| self.plan.ambiguous.contains(&auditor))
+    /// Returns the holders of a row that are left out on evidence that 2 liars could have fabricated.
+    pub(super) fn list_ambiguous_holders(&self, info: &RowInfo) -> Seats {
+        let holders = info.get_live_seats(&self.selector.losses);
+        holders.filter(|(_, auditor)| self.plan.ambiguous.contains(auditor)).collect()
+    }
+
+    pub(super) fn get_new_committee(&self, position: u64) -> Committee {
+        self.placement.get_committee(position)
     }
 
     /// Returns a planned `row` with its holders, if this auditor is one of at least 4.
     pub(super) fn assign_old_row(&self, row: Row) -> Option<(OldRow, Seats)> {
         let (holders, dealers) = self.find_dealers(&row.info)?;
         holders.iter().find(|&&(_, holder)| holder == self.auditor)?;
-        let new_committee = self.placement.get_committee(row.info.position);
+        let new_committee = self.get_new_committee(row.info.position);
         Some((OldRow { row, dealers, new_committee }, holders))
     }
 

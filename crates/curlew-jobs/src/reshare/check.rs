@@ -12,6 +12,7 @@ use curlew_rules::Outcome;
 use super::CHECK_ROUND;
 use super::assignment::{Assignment, Seats};
 use super::blame::Evidence;
+use super::candidates::TaggedRow;
 use super::stream::{Readers, decode_elements};
 use super::values::{
     Challenge, NEW_VALUE_STREAM, NewRow, NewSeat, OLD_VALUE_STREAM, OldValues, VALUE_STREAM_COUNT,
@@ -53,7 +54,7 @@ struct Checker<'a> {
 struct CheckedRows {
     rows: Vec<Row>,
     failed: Vec<u64>,
-    tagged: Vec<u64>,
+    tagged_rows: Vec<TaggedRow>,
     unverified: Vec<u64>,
 }
 
@@ -67,14 +68,15 @@ struct Assurance {
     is_forced: bool,
 }
 
-/// Returns the rows that pass, and the acknowledgement to post once they are durable.
+/// Returns the rows that pass, those of them that need the tag check, and the acknowledgement to post
+/// once they are durable.
 pub(super) async fn check_rows(
     job: &Job,
     assignment: &Assignment<'_>,
     challenge: &Challenge,
     new_seats: Vec<Vec<NewSeat>>,
     mut evidence: Evidence,
-) -> (Vec<Row>, Stored) {
+) -> (Vec<Row>, Vec<TaggedRow>, Stored) {
     let rows = new_seats
         .iter()
         .flatten()
@@ -91,18 +93,20 @@ pub(super) async fn check_rows(
         let mut checker = Checker { assignment, challenge, readers, evidence };
         (checker.check_seats(new_seats), checker.evidence)
     });
-    let CheckedRows { mut rows, mut failed, mut tagged, mut unverified } = CheckedRows::default();
+    let CheckedRows { mut rows, mut failed, mut tagged_rows, mut unverified } =
+        CheckedRows::default();
     for (part, part_evidence) in parts {
         rows.extend(part.rows);
         failed.extend(part.failed);
-        tagged.extend(part.tagged);
+        tagged_rows.extend(part.tagged_rows);
         unverified.extend(part.unverified);
         evidence.merge(part_evidence);
     }
+    let tagged = tagged_rows.iter().map(|tagged| tagged.row.info.position).collect();
     let [failed, tagged, unverified] =
         [failed, tagged, unverified].map(|positions| PositionSet::from_ascending(&positions));
     let blame = evidence.into_blame();
-    (rows, Stored { failed, tagged, unverified, blame, ..Stored::default() })
+    (rows, tagged_rows, Stored { failed, tagged, unverified, blame, ..Stored::default() })
 }
 
 impl Checker<'_> {
@@ -124,12 +128,11 @@ impl Checker<'_> {
                 part.failed.push(position);
                 continue;
             };
-            part.tagged.extend(assurance.needs_tags.then_some(position));
             part.unverified.extend(assurance.is_forced.then_some(position));
             let (generation, holders) =
                 (self.assignment.generation, Seat::ALL.into_iter().collect());
             let flow = elements.split_off(description.record_length.into());
-            part.rows.push(Row {
+            let row = Row {
                 info: RowInfo {
                     generation,
                     committee,
@@ -139,7 +142,11 @@ impl Checker<'_> {
                 },
                 record: elements,
                 flow,
-            });
+            };
+            if assurance.needs_tags {
+                part.tagged_rows.push(TaggedRow { row: row.clone(), old_info: description.info });
+            }
+            part.rows.push(row);
         }
         part
     }
@@ -189,7 +196,8 @@ impl Checker<'_> {
     fn get_assurance(&self, row: &NewRow, old_holder_count: usize) -> Option<Assurance> {
         let (info, repair_mode) = (&row.description.info, self.assignment.plan.repair_mode);
         if old_holder_count >= ACCEPTANCE_QUORUM
-            || old_holder_count > THRESHOLD && !self.assignment.has_ambiguous_eviction(info)
+            || old_holder_count > THRESHOLD
+                && self.assignment.list_ambiguous_holders(info).is_empty()
         {
             return Some(Assurance::default());
         }

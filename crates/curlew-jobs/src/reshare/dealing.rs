@@ -100,26 +100,26 @@ fn deal_part(
 }
 
 /// The values of random cubics at the points 0 to 7, each point's after the previous one's.
-struct Sharing {
+pub(super) struct Sharing {
     words: Zeroizing<Vec<Element>>,
     word_count: usize,
 }
 
 impl Sharing {
     /// Draws `element_count` cubics with random values at the points 0 to 3.
-    fn draw(key: &Secret, element_count: usize) -> Self {
+    pub(super) fn draw(key: &Secret, element_count: usize) -> Self {
         let word_count = 2 * element_count;
         let mut words = Zeroizing::new(vec![Element::ZERO; (1 + COMMITTEE_SIZE) * word_count]);
         expand_key(key, &mut words[..THRESHOLD * word_count]);
         Self { words, word_count }
     }
 
-    fn get_secrets(&mut self) -> &mut [Extension] {
+    pub(super) fn get_secrets(&mut self) -> &mut [Extension] {
         Extension::from_words_mut(&mut self.words[..self.word_count])
     }
 
     /// Computes the points 4 to 7 from the points 0 to 3.
-    fn extend(&mut self) {
+    pub(super) fn extend(&mut self) {
         for point in THRESHOLD..=COMMITTEE_SIZE {
             let (known, unknown) = self.words.split_at_mut(point * self.word_count);
             let previous = std::array::from_fn(|index| {
@@ -129,7 +129,7 @@ impl Sharing {
         }
     }
 
-    fn get_shares(&self, seat: Seat) -> &[Extension] {
+    pub(super) fn get_shares(&self, seat: Seat) -> &[Extension] {
         Extension::from_words(
             &self.words[(1 + seat.index()) * self.word_count..][..self.word_count],
         )

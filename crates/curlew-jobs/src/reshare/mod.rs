@@ -7,6 +7,7 @@
 
 mod assignment;
 mod blame;
+mod candidates;
 mod check;
 mod dealing;
 mod stream;
@@ -65,6 +66,7 @@ pub(crate) async fn run_job(job: Job, start: Start) -> io::Result<()> {
     let positions: Vec<_> = plan.positions.iter().collect();
     let columns = if start.has_flows { Columns::All } else { Columns::Record };
     let old_rows = dealing::deal_rows(&job, &assignment, &positions, columns)?;
+    candidates::deal_shares(&job, &assignment, &positions, columns)?;
     let new_seats = assignment.list_new_seats(positions);
     let is_involved = !old_rows.is_empty() || !new_seats.is_empty();
     let inputs = Inputs::receive(&job, &plan, is_involved).await;
@@ -86,12 +88,8 @@ pub(crate) async fn run_job(job: Job, start: Start) -> io::Result<()> {
         evidence.record_silent_holders(&job.network, silent.collect());
     }
     let received = values::send_values(&job, &assignment, &challenge, inputs, old_rows, new_seats);
-    let (rows, mut stored) =
+    let (rows, mut tagged_rows, mut stored) =
         check::check_rows(&job, &assignment, &challenge, received, evidence).await;
-    let mut tagged_rows: Vec<_> = {
-        let mut is_tagged = stored.tagged.to_cursor();
-        rows.iter().filter(|row| is_tagged(row.info.position)).cloned().collect()
-    };
     if !rows.is_empty() {
         stored.disk_counter = job.stage_rows(rows).await?;
     }
@@ -100,8 +98,8 @@ pub(crate) async fn run_job(job: Job, start: Start) -> io::Result<()> {
     let JobEvent { event, .. } = job.next_event().await;
     if let MaintenanceEvent::Reshare(_, ReshareEvent::TagCheckStarted { positions, .. }) = event {
         let mut is_listed = positions.to_cursor();
-        tagged_rows.retain(|row| is_listed(row.info.position));
-        let results = tags::check_tags(&job, &tagged_rows, plan.receive_timeout_ms).await;
+        tagged_rows.retain(|tagged| is_listed(tagged.row.info.position));
+        let results = tags::check_tags(&job, &assignment, &challenge, &tagged_rows).await;
         post(ResharePost::TagsChecked(results));
     }
     Ok(())

@@ -7,12 +7,15 @@
 use std::borrow::Cow;
 
 use curlew_crypto::{Element, Extension};
-use curlew_messages::maintenance::TOTALS_START;
 use curlew_messages::maintenance::reshare::TagResults;
+use curlew_messages::maintenance::{PositionSet, TOTALS_START};
 use curlew_mpc::{AuthenticatedSum, Lanes, Session, verify_authenticators};
 use curlew_proof::authenticator::get_tagged_flow;
 
 use super::FIRST_TAG_ROUND;
+use super::assignment::Assignment;
+use super::candidates::{TaggedRow, compute_candidates};
+use super::values::Challenge;
 use crate::exchange::JobExchange;
 use crate::job::Job;
 use crate::totals_tags::list_chunks;
@@ -21,8 +24,10 @@ use crate::vault::{MAX_RECORD_WORD_COUNT, Row};
 /// What each round adds to the timeout of the whole computation.
 const ROUND_ALLOWANCE_MS: u64 = 250;
 
-/// Returns the shares of each authenticated vector of `row`, and of its authenticator.
-fn list_tagged_vectors(row: &Row) -> Vec<(Cow<'_, [Element]>, Extension)> {
+/// The shares of an authenticated vector, and of its authenticator.
+type TaggedVector<'a> = (Cow<'a, [Element]>, Extension);
+
+fn list_tagged_vectors(row: &Row) -> Vec<TaggedVector<'_>> {
     if row.info.position >= TOTALS_START {
         return list_chunks(row).map(Cow::from).zip(row.record.iter().copied()).collect();
     }
@@ -36,18 +41,65 @@ fn list_tagged_vectors(row: &Row) -> Vec<(Cow<'_, [Element]>, Extension)> {
     record.into_iter().chain(flow).collect()
 }
 
+/// Returns the share of the inner product of `challenge` with a vector and its authenticator.
+fn compute_checksum(challenge: &Challenge, (words, authenticator): &TaggedVector<'_>) -> Extension {
+    challenge.compute_product(0, &[*authenticator])
+        + challenge.compute_product(1, Extension::from_words(words))
+}
+
+/// A row's tagged vectors, followed by those of each of its candidates.
+struct Lane<'a> {
+    vectors: Vec<TaggedVector<'a>>,
+    row_vector_count: usize,
+}
+
+impl<'a> Lane<'a> {
+    fn new(row: &'a Row, candidates: &'a [Row]) -> Self {
+        let mut vectors = list_tagged_vectors(row);
+        let row_vector_count = vectors.len();
+        vectors.extend(candidates.iter().flat_map(list_tagged_vectors));
+        Self { vectors, row_vector_count }
+    }
+
+    /// Returns the shares of each candidate vector's checksum minus that of the row's vector. The secret
+    /// cancels, so a difference is a function of the liars' errors alone. The row was frozen before
+    /// `challenge`, so its difference from the true candidate is zero only if they are equal.
+    fn compute_differences(&self, challenge: &Challenge) -> Vec<Element> {
+        let checksums =
+            Vec::from_iter(self.vectors.iter().map(|it| compute_checksum(challenge, it)));
+        let (row, candidates) = checksums.split_at(self.row_vector_count);
+        let differences =
+            candidates.iter().zip(row.iter().cycle()).map(|(&left, &right)| left - right);
+        differences.flat_map(|difference| [difference.real, difference.imaginary]).collect()
+    }
+}
+
 /// Checks `rows`. All 7 holders of each must check it, in ascending order of position.
-pub(super) async fn check_tags(job: &Job, rows: &[Row], timeout_ms: u64) -> TagResults {
+pub(super) async fn check_tags(
+    job: &Job,
+    assignment: &Assignment<'_>,
+    challenge: &Challenge,
+    rows: &[TaggedRow],
+) -> TagResults {
+    // All participants must agree on the rounds, so these depend on the plan alone.
+    let has_candidates = !assignment.plan.ambiguous.is_empty();
+    let timeout_ms = assignment.plan.receive_timeout_ms;
     let mut exchange = JobExchange::with_total_timeout(job, timeout_ms, ROUND_ALLOWANCE_MS);
     exchange.skip_to_round(FIRST_TAG_ROUND);
-    let committees: Vec<_> = rows.iter().map(|row| row.info.committee.auditors()).collect();
+    let (candidates, silent_peers) = match has_candidates {
+        true => compute_candidates(job, assignment, &mut exchange, rows).await,
+        false => (vec![Vec::new(); rows.len()], Vec::new()),
+    };
+    let committees: Vec<_> = rows.iter().map(|it| it.row.info.committee.auditors()).collect();
     let mut session = Session::start(exchange, job.auditor, &committees, &job.generate_secret())
         .await
         .expect("a committee has 7 auditors, and this one has a seat");
-    let vectors = Vec::from_iter(rows.iter().map(list_tagged_vectors));
-    let sums: Lanes<_> = (vectors.iter())
-        .map(|vectors| {
-            vectors.iter().map(|&(ref words, authenticator)| AuthenticatedSum {
+    let lanes = Vec::from_iter(
+        rows.iter().zip(&candidates).map(|(it, candidates)| Lane::new(&it.row, candidates)),
+    );
+    let sums: Lanes<_> = (lanes.iter())
+        .map(|lane| {
+            lane.vectors.iter().map(|&(ref words, authenticator)| AuthenticatedSum {
                 words,
                 authenticator,
                 vector_count: 1,
@@ -55,16 +107,30 @@ pub(super) async fn check_tags(job: &Job, rows: &[Row], timeout_ms: u64) -> TagR
         })
         .collect();
     let max_word_count = MAX_RECORD_WORD_COUNT.max(2 * job.network.member_count());
-    let results = verify_authenticators(&mut session, &sums, max_word_count).await;
-    let list_positions = |expected: bool| {
-        let rows = rows.iter().zip(results.iter()).filter(|(_, result)| {
-            result.is_ok_and(|matches| matches.iter().all(|&matches| matches) == expected)
-        });
-        rows.map(|(row, _)| row.info.position).collect()
-    };
-    TagResults {
-        passed: list_positions(true),
-        failed: list_positions(false),
-        unresponsive: session.get_first_unresponsive_peers(),
+    let matches = verify_authenticators(&mut session, &sums, max_word_count).await;
+    let shares: Lanes<_> = lanes.iter().map(|lane| lane.compute_differences(challenge)).collect();
+    let differences =
+        if has_candidates { Some(session.open_unauthenticated(&shares).await) } else { None };
+
+    let (mut passed, mut failed, mut conflicting) = (Vec::new(), Vec::new(), Vec::new());
+    for (index, (tagged, lane)) in rows.iter().zip(&lanes).enumerate() {
+        let differences = differences.as_ref().map_or(Ok(&[][..]), |opened| opened.get_lane(index));
+        let (Ok(matches), Ok(differences)) = (matches.get_lane(index), differences) else {
+            continue;
+        };
+        let (row_matches, candidate_matches) = matches.split_at(lane.row_vector_count);
+        let has_conflict = (candidate_matches.iter().zip(Extension::from_words(differences)))
+            .any(|(&is_valid, &difference)| is_valid && difference != Extension::ZERO);
+        let positions = match (row_matches.contains(&false), has_conflict) {
+            (true, _) => &mut failed,
+            (false, true) => &mut conflicting,
+            (false, false) => &mut passed,
+        };
+        positions.push(tagged.row.info.position);
     }
+    let [passed, failed, conflicting] =
+        [passed, failed, conflicting].map(|positions| PositionSet::from_ascending(&positions));
+    let unresponsive =
+        if silent_peers.is_empty() { session.get_first_unresponsive_peers() } else { silent_peers };
+    TagResults { passed, failed, conflicting, unresponsive }
 }

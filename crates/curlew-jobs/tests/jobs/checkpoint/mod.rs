@@ -5,6 +5,7 @@ mod days;
 mod dealings;
 mod delays;
 mod faults;
+mod forged_flows;
 mod forged_totals;
 mod harness;
 mod liars;

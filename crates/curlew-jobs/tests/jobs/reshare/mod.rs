@@ -3,6 +3,7 @@
 mod attacks;
 mod blame;
 mod campaigns;
+pub mod collusion;
 mod disks;
 mod holders;
 mod ledger_nodes;

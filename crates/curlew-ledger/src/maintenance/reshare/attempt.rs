@@ -264,7 +264,11 @@ impl Attempt {
     ) -> Progress {
         let Assignment { positions, excluded, generation, seed, .. } = &self.assignment;
         let passed = self.list_reported(context, tag_results, |post| &post.passed);
-        let forced = self.list_reported(context, stored, |post| &post.unverified).subtract(&passed);
+        // Waiting would not resolve a conflict, and would let a member stall every checkpoint.
+        let conflicting = self.list_reported(context, tag_results, |post| &post.conflicting);
+        let unchecked = self.list_reported(context, stored, |post| &post.unverified);
+        let unforced = positions.subtract(&unchecked).subtract(&conflicting);
+        let forced = positions.subtract(&unforced).subtract(&passed);
         let rejected = tagged.subtract(&passed).subtract(&forced);
         let (positions, missing) = seats.select_held(&positions.subtract(&rejected));
         let unverified = forced.subtract(&forced.subtract(&positions));

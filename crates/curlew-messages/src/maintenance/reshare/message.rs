@@ -59,7 +59,8 @@ pub struct Plan {
     /// hold none of the others.
     pub partial_claims: Vec<(AuditorId, PositionSet)>,
     /// The auditors that count as absent on evidence that 2 liars could have fabricated: some
-    /// evicted ones (see [`Blame::ambiguous`]), and those that only this attempt excludes.
+    /// evicted ones (see [`Blame::ambiguous`]), and those that only this attempt excludes. They still
+    /// deal their shares for the tag check.
     pub ambiguous: Vec<AuditorId>,
     /// What happens to a row with 4 running holders and a fifth that is only away.
     #[serde(rename = "urgency")]
@@ -180,13 +181,16 @@ pub struct Stored {
     pub disk_counter: DiskCounter,
 }
 
-/// A new holder's result of checking tags. An inconclusive row is in neither set.
+/// A new holder's result of checking tags. An inconclusive row is in no set.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TagResults {
     /// The rows that are unchanged.
     pub passed: PositionSet,
     /// The rows with a tag that does not match.
     pub failed: PositionSet,
+    /// The rows whose tags match, but whose old shares also give a different value with matching
+    /// tags. That takes the member's keys. They move as unverified.
+    pub conflicting: PositionSet,
     /// The peers whose message was missing or malformed, in the first round with such a failure.
     pub unresponsive: Vec<AuditorId>,
 }
