@@ -1,8 +1,8 @@
 //! Decides whose broadcast entries a leader replaces with their digests.
 //!
 //! A client that sends an entry only to the leader makes the voters fetch it, which adds a round trip to
-//! the block. Voters report that, and the leader then sends that client's entries whole. That costs an
-//! honest client nothing. See journal/large-blocks.md.
+//! the block. Voters report that, and the leader then sends that client's entries whole. In a small
+//! block, that costs an honest client nothing. See journal/large-blocks.md.
 
 use std::collections::BTreeSet;
 
@@ -11,6 +11,9 @@ use foldhash::HashMap;
 
 /// A client that delays a proposal cannot delay this many further ones of the same leader.
 const UNREFERENCED_PROPOSAL_COUNT: u32 = 255;
+/// In a larger block, entries are late because links are busy, and sending them whole to every voter
+/// would take longer than their fetch. See journal/throughput.md.
+const MAX_JUDGED_BLOCK_BYTES: usize = 1 << 20;
 
 /// One leader's record of the clients that have delayed its proposals.
 #[derive(Default)]
@@ -33,9 +36,16 @@ impl References {
         self.unreferenced_counts.len()
     }
 
-    /// Records this node's proposal `digest`, with the client of each entry that it references.
-    pub fn record_proposal(&mut self, digest: Digest, referenced_clients: Vec<Option<u32>>) {
-        self.proposal = Some((digest, referenced_clients));
+    /// Records this node's proposal `digest` of `entry_bytes`, with the client of each entry that it
+    /// references.
+    pub fn record_proposal(
+        &mut self,
+        digest: Digest,
+        entry_bytes: usize,
+        referenced_clients: Vec<Option<u32>>,
+    ) {
+        self.proposal =
+            (entry_bytes <= MAX_JUDGED_BLOCK_BYTES).then_some((digest, referenced_clients));
         self.delayed_voters.clear();
         self.unreferenced_counts.values_mut().for_each(|count| *count -= 1);
         self.unreferenced_counts.retain(|_, count| *count > 0);
@@ -71,7 +81,7 @@ mod tests {
         let (mut references, mut delayed_count) = (References::default(), 0);
         for _ in 0..1024 {
             let faulty = Some(7).filter(|&client| references.may_reference(client));
-            references.record_proposal(DIGEST, vec![faulty, faulty, Some(8)]);
+            references.record_proposal(DIGEST, 300, vec![faulty, faulty, Some(8)]);
             // Each of its entries is missing at too few voters to delay the block by itself.
             (0..4).for_each(|voter| references.record_delay(voter, DIGEST, [voter % 2], 3));
             delayed_count += usize::from(faulty.is_some());
@@ -81,9 +91,17 @@ mod tests {
     }
 
     #[test]
+    fn delay_in_a_large_block_keeps_the_client_referenced() {
+        let mut references = References::default();
+        references.record_proposal(DIGEST, MAX_JUDGED_BLOCK_BYTES + 1, vec![Some(7)]);
+        (0..11).for_each(|voter| references.record_delay(voter, DIGEST, [0], 3));
+        assert!(references.may_reference(7));
+    }
+
+    #[test]
     fn faulty_voters_cannot_make_a_leader_send_whole_entries() {
         let mut references = References::default();
-        references.record_proposal(DIGEST, vec![Some(7)]);
+        references.record_proposal(DIGEST, 100, vec![Some(7)]);
         for voter in [0, 1, 2, 2] {
             references.record_delay(voter, DIGEST, [0, 0, 9], 3);
         }

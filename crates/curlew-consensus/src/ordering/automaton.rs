@@ -99,7 +99,7 @@ async fn propose_block(adapter: Adapter, context: Context) -> Option<sha256::Dig
             HashedBlock::with_entry_digests(Block { header, key_message, entries }, digests);
         record_proposal(state, &block);
         let proposal = Proposal::new(&block, |index| clients[index].is_some());
-        state.references.record_proposal(block.digest, clients);
+        state.references.record_proposal(block.digest, block.block.count_entry_bytes(), clients);
         (proposal, block)
     })?;
     #[cfg(feature = "byzantine")]

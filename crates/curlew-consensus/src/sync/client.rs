@@ -89,7 +89,8 @@ impl Node {
         self.fetch_with_hedge_delay(request, HEDGE_DELAY, validate).await
     }
 
-    /// Like [`Self::fetch`], and gives each peer `hedge_delay` before it asks the next as well.
+    /// Like [`Self::fetch`], and gives the first peer `hedge_delay` before it asks the next as well.
+    /// The delay doubles with each unanswered request, since their responses share this node's link.
     pub async fn fetch_with_hedge_delay<T>(
         &self,
         request: Request,
@@ -107,8 +108,9 @@ impl Node {
             };
             let response = self.send_request(peers[peer].clone(), request.clone());
             requests.push(async move { (peer, response.await) });
+            let delay = hedge_delay.saturating_mul(2u32.saturating_pow(requests.len() as u32 - 1));
             // A refusal leads straight to the next peer only in the first pass over them.
-            let mut hedge = std::pin::pin!(tokio::time::sleep(hedge_delay));
+            let mut hedge = std::pin::pin!(tokio::time::sleep(delay.min(REQUEST_TIMEOUT)));
             loop {
                 tokio::select! {
                     Some((responder, response)) = requests.next() => {
