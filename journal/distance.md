@@ -74,7 +74,7 @@ problem: both loss-based controllers halved the throughput.
 Not tried: QUIC with one congestion controller for each pair of machines, pacing deals over the block interval, and an initial window
 that follows the distance.
 
-## What is left
+## What was left at cb0cae2
 
 - Ordering takes 115 ms, of which 75 are five one-way delays and about 20 the wait for a proposal.
 - The audit takes 129 ms, of which 75 are five one-way delays. Two syncs and the slowest of 7 holders are in it.
@@ -84,3 +84,52 @@ that follows the distance.
 - With three regions, every committee waits for its most distant holders. That layout has not been analysed further.
 - A second 5-minute run gave 325 / 649, against 282 / 430. It had a later commit (cb0cae2), checkpoints every 15 s instead of 30, and other
   hosts, with a mean stolen time of 15% against 10%. Which of these caused the difference is not known. Alternate both intervals on one cluster first.
+
+## A trace of the path
+
+At 4779376, every node logged each step, and clocks were aligned by their shortest delays. Times are p50 / p99 after the proposal.
+
+| step | time | step | time |
+| --- | --- | --- | --- |
+| submitted | -43 | sixth holder has stored | 115 / 143 |
+| ninth notarization | 38 / 62 | eleventh; twelfth | 128 / 176; 142 / 217 |
+| gateway has the beacon | 77 / 102 | quorum of receipts | 178 / 222 |
+| dealt | 82 / 109 | votes sent | 201 / 254 |
+| last auditor has the block | 103 / 141 | verdict | 225 / 297 |
+
+The slowest of a lane's 12 holders makes most of the tail. The 10 ms in the gateway's queue were a phase difference between the client's
+20 ms and the gateway's pacing; allowing 3 submissions a block made them 0.
+
+Slow seconds came about every 10 s, not every 15, so checkpoints do not explain them; the two intervals were not alternated. On one
+cluster the p99 followed the stolen time of the busiest gateway's machine: 334 to 531 ms in five runs with 12 to 21%, and 785 and 830 with 41 and 44%.
+
+## Each mechanism in alternating turns
+
+The variants took turns of 4 s within one run at 20,000/s, so that they met the same hosts. Cells are each turn's median.
+
+| variant | turns |
+| --- | --- |
+| all mechanisms | 280, 255, 242 |
+| no receipts | 350, 328, 319 |
+| no beacon shares | 300, 262, 269 |
+| no [encrypted answers](encrypted-answers.md) | 291, 268, 251 |
+| whole proposals | 288, 243, 242 |
+| no early substitutes | 265, 257, 249 |
+| early substitutes for the firm that is late most often | 286, 261, 241, 236 |
+
+Proposals by digest gain nothing at this rate, and early substitutes nothing without a fault. The last variant was not adopted.
+
+At 4,000/s with 1,500-byte packets and CUBIC, lanes gave 306 / 435 and 309 / 471. Between those runs, one auditor for each batch and firm gave
+357 / 816, and the independent draw 485 / 922. [Warm connections and QUIC](bursts.md) have their own entry. With those packets a proposal
+took 24 ms to arrive instead of 18, and the tunnels and the kernel used more of a firm's machine than its nodes did.
+
+## The round trip of 200 ms
+
+- **Ledger nodes could not connect.** The network library rejects a handshake while its own dial to that peer is in progress. That takes
+  2 round trips and it dialed again after 250 ms, so views lacked voters. A random pause now separates the dials.
+- **The test network carries 115 MB/s from one machine** at this delay, measured with plain TCP, and drops the rest. Four gateway machines need
+  up to 120 each: 16,575/s with a p99 of 21 s. Eight, with 4 processes for the busiest member, gave 1,286 / 1,679, and under 1,600 in
+  each of the last 19 seconds of 30.
+
+The wrong guess had been the gateway's window. Removing its terms for slow blocks was tried and reverted: it then grew to 18,501 in six
+round trips instead of 32,768.
