@@ -18,6 +18,9 @@ use rustix::process::{Pid, Signal};
 /// The time between SIGTERM and SIGKILL, and between SIGKILL and an error.
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// The longest wait for the pid of a process that is being spawned.
+const PID_WRITE_TIMEOUT: Duration = Duration::from_secs(20);
+
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The pid file of a process that may be running.
@@ -54,17 +57,32 @@ impl PidFile {
 
     /// Returns the pid if the process is running.
     pub fn read_pid(&self) -> anyhow::Result<Option<u32>> {
-        let read_if_locked = || match File::open(&self.0) {
+        let deadline = Instant::now() + PID_WRITE_TIMEOUT;
+        let describe_failure = || format!("cannot read {}", self.0.display());
+        // The file is empty from `lock` in `spawn_process` until the parent or the child writes it.
+        while let Some(content) = self.read_if_locked().with_context(describe_failure)? {
+            match content.trim().parse() {
+                Ok(pid) => return Ok(Some(pid)),
+                Err(_) if Instant::now() < deadline => std::thread::sleep(POLL_INTERVAL),
+                Err(_) => bail!(
+                    "{} is locked and has no pid after {PID_WRITE_TIMEOUT:?}",
+                    self.0.display()
+                ),
+            }
+        }
+        Ok(None)
+    }
+
+    fn read_if_locked(&self) -> io::Result<Option<String>> {
+        match File::open(&self.0) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error),
             Ok(file) => match file.try_lock_shared() {
                 Ok(()) => Ok(None),
-                // The file is empty between `lock` and `write_all_at` in `spawn_process`.
-                Err(TryLockError::WouldBlock) => Ok(io::read_to_string(file)?.trim().parse().ok()),
+                Err(TryLockError::WouldBlock) => io::read_to_string(file).map(Some),
                 Err(TryLockError::Error(error)) => Err(error),
             },
-        };
-        read_if_locked().with_context(|| format!("cannot read {}", self.0.display()))
+        }
     }
 
     /// Sends `signal` if the process is running.
@@ -130,6 +148,18 @@ mod tests {
         let mut child = command.stdin(File::create(&pid_file.0).unwrap()).spawn().unwrap();
         child.wait().unwrap();
         assert_eq!(std::fs::read_to_string(&pid_file.0).unwrap(), format!("{}\n", child.id()));
+    }
+
+    #[test]
+    fn process_that_has_yet_to_write_its_pid_is_not_reported_as_stopped() {
+        let directory = tempfile::tempdir().unwrap();
+        let pid_file = PidFile(directory.path().join("pid"));
+        let file = File::create(&pid_file.0).unwrap();
+        file.lock().unwrap();
+        let reader = std::thread::spawn(move || pid_file.read_pid().unwrap());
+        std::thread::sleep(20 * POLL_INTERVAL);
+        file.write_all_at(b"42\n", 0).unwrap();
+        assert_eq!(reader.join().unwrap(), Some(42));
     }
 
     #[test]
