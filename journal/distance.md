@@ -133,3 +133,9 @@ took 24 ms to arrive instead of 18, and the tunnels and the kernel used more of 
 
 The wrong guess had been the gateway's window. Removing its terms for slow blocks was tried and reverted: it then grew to 18,501 in six
 round trips instead of 32,768.
+
+## Five minutes at a15f099
+
+With 4 gateway machines: 380 / 855. One firm's machine had 62% stolen time, and 58% even at 5/s. Ordering took 173 ms and the audit 194. With
+that firm stopped and a liar, they took 128 and 115, and the result was 273 / 386. A leader is skipped for its distance, but not for being
+slow, and neither is a holder suspended for it. No trace was taken of this run.

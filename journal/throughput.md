@@ -29,6 +29,10 @@ ordered about 350,000/s for 20 s, and then fell to 1 or 2 blocks a second. Order
 
 The last two mechanisms were read from the code to explain the counters. The three changes were not measured separately.
 
+With them (a15f099, 36 gateway machines), 46.7 of 48 million payments got verdicts within 8 s, with a median of 1,074 ms. Blocks came every 130 to 240 ms
+for the first 80 s, and the gateways' machines retransmitted 1.3 million packets and sent 23 KB for each payment. Once blocks came every 86 ms, 12 consecutive
+seconds had a p99 of 553 to 713. The run began with a step from 200,000/s; whether a slower start avoids the congested state is not known.
+
 ## 1,008 auditors
 
 On 129 machines (108 with 2 cores for the auditors) at dda7622 and 20,000/s, 60 auditors gave 269 / 382 with 23.2 cores in all nodes, and
