@@ -142,7 +142,7 @@ async fn create_certified_proof(
     AuditedPayment { tagged, row, .. }: &AuditedPayment,
 ) -> Result<AdviceProof, BackendError> {
     let position = row.position;
-    let certificate = get_certificate(backend, position).await?;
+    let certificate = get_certificate(backend, position, ADVICE_TIMEOUT).await?;
     // Once the verdict has left the receiver's index, only the certificate shows that it is recorded.
     if certificate.claims().provisional {
         return Err(BackendError::VerdictPending);

@@ -259,7 +259,8 @@ impl GatewayBackend for Backend {
     }
 
     async fn get_certificate(&self, position: u64) -> Result<serde_json::Value, BackendError> {
-        Ok(serde_json::json!(certificates::get_certificate(self, position).await?))
+        let timeout = certificates::RECORDING_TIMEOUT;
+        Ok(serde_json::json!(certificates::get_certificate(self, position, timeout).await?))
     }
 
     async fn get_day_report(

@@ -11,20 +11,21 @@ use curlew_messages::certificate::TransactionCertificate;
 use super::backend::{Backend, NO_LEDGER_REASON, create_unavailable_error};
 use super::index_wait::IndexWait;
 
-/// How long a request waits for the ledger to record a verdict that the holders have signed.
-const RECORDING_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a request for a certificate waits for the ledger to record a verdict that the holders have signed.
+pub(super) const RECORDING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns the final certificate of `position`. It returns a provisional one only if this process
-/// has the holders' votes, and the ledger has not recorded them within [`RECORDING_TIMEOUT`].
+/// has the holders' votes, and the ledger has not recorded them within `recording_timeout`.
 pub(super) async fn get_certificate(
     backend: &Backend,
     position: u64,
+    recording_timeout: Duration,
 ) -> Result<TransactionCertificate, BackendError> {
     // The client may have the position from another of the member's processes.
     if backend.find_batch(position).await?.is_none() {
         backend.synchronize_states().await?;
     }
-    let mut wait = IndexWait::start(&backend.driver.change_time, RECORDING_TIMEOUT);
+    let mut wait = IndexWait::start(&backend.driver.change_time, recording_timeout);
     loop {
         // The sender's gateway has a verdict before the ledger, and so before this one.
         let batch = backend.find_batch(position).await?;
