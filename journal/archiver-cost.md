@@ -31,6 +31,11 @@ and tests shared the machine, and **their noise exceeds the differences**: the r
 | the first three changes | 288 | 16.4 | 11.7 | 33.1 |
 | the first five | 78 | 20.2 | 18.9 | 51.3 |
 | all | 204 | 19.1 | 17.4 | 51.7 |
+| all | 45 | 16.8 | 16.4 | 51.8 |
+| before | 43 | 18.3 | 12.4 | 54.9 |
+
+The last two runs were consecutive, and show no gain. The ledger nodes took 106 µs in both, and the p99 was 2,421 ms with the
+changes and 278 ms without.
 
 The archiver's largest remaining parts are the zeroing of new pages, SHA-256 of the blobs and again of the file, Ed25519, and
 two draws of each committee.
