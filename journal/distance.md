@@ -139,3 +139,6 @@ round trips instead of 32,768.
 With 4 gateway machines: 380 / 855. One firm's machine had 62% stolen time, and 58% even at 5/s. Ordering took 173 ms and the audit 194. With
 that firm stopped and a liar, they took 128 and 115, and the result was 273 / 386. A leader is skipped for its distance, but not for being
 slow, and neither is a holder suspended for it. No trace was taken of this run.
+
+A second run, on new hosts with 2 to 25% stolen, 8 gateway machines and the default release build, gave 244 / 418. The p99 of its first 130 single
+seconds ranged from 251 to 811 ms, and stayed under 310 for the last 47 of those.
