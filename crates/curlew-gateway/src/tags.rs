@@ -36,8 +36,8 @@ pub(crate) fn derive_group_key(network: &Network, keystore: &dyn Keystore, group
     keystore.derive_secret("gateway/group-key", &codec::encode(&(network.id(), group)))
 }
 
-fn derive_content_tag(keystore: &dyn Keystore, id_tag: Tag, payment: &Payment) -> Tag {
-    derive_tag(keystore, "gateway/content-tag", &[&id_tag.0, &payment.to_canonical_bytes()])
+fn derive_content_tag(keystore: &dyn Keystore, id_tag: Tag, content: &[u8]) -> Tag {
+    derive_tag(keystore, "gateway/content-tag", &[&id_tag.0, content])
 }
 
 fn derive_tag(keystore: &dyn Keystore, purpose: &'static str, parts: &[&[u8]]) -> Tag {
@@ -57,7 +57,8 @@ impl TaggedPayment {
     }
 
     fn from_id_tag(keys: &MemberKeys, id_tag: Tag, payment: Payment) -> Self {
-        Self { id_tag, content_tag: derive_content_tag(&*keys.current, id_tag, &payment), payment }
+        let content_tag = derive_content_tag(&*keys.current, id_tag, &payment.to_identity_bytes());
+        Self { id_tag, content_tag, payment }
     }
 
     /// Returns the randomness of the attempt in submission `sequence` of `session`. Every attempt
@@ -78,8 +79,11 @@ impl TaggedPayment {
         keys: &'a MemberKeys,
         content_tag: Tag,
     ) -> Option<&'a dyn Keystore> {
-        let mut keystores = keys.iter().map(Arc::as_ref);
-        keystores.find(|&key| derive_content_tag(key, self.id_tag, &self.payment) == content_tag)
+        // The attempt may be of an earlier release.
+        let contents = [self.payment.to_identity_bytes(), self.payment.to_canonical_bytes()];
+        keys.iter().map(Arc::as_ref).find(|&key| {
+            contents.iter().any(|it| derive_content_tag(key, self.id_tag, it) == content_tag)
+        })
     }
 
     /// Returns the opening of the attempt in `row`, which was ordered under `policy`, or `None` if it

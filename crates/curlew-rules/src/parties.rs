@@ -3,6 +3,7 @@
 use std::ops::{Deref, DerefMut};
 
 use arrayvec::ArrayVec;
+use curlew_crypto::{Digest, Hasher};
 
 use crate::record::check_length;
 use crate::{
@@ -38,18 +39,29 @@ type KeyArray = ArrayVec<ScreeningKey, MAX_SCREENING_KEY_COUNT>;
 pub struct PaymentKeys {
     keys: KeyArray,
     variant_count: usize,
+    party_digest: Option<Digest>,
 }
 
 impl PaymentKeys {
     /// Returns `keys`, of which the first `exact_count` are exact, or `None` if either has too many.
-    pub fn from_parts(keys: &[ScreeningKey], exact_count: usize) -> Option<Self> {
+    pub fn from_parts(
+        keys: &[ScreeningKey],
+        exact_count: usize,
+        party_digest: Option<Digest>,
+    ) -> Option<Self> {
         Some(Self {
             keys: keys.try_into().ok()?,
             variant_count: keys.len().checked_sub(exact_count)?,
+            party_digest,
         })
     }
 
-    /// The keys that identify the payment's content.
+    /// Identifies the parties of the record that the keys were derived from, if there is one.
+    pub fn party_digest(&self) -> Option<Digest> {
+        self.party_digest
+    }
+
+    /// The keys of the normalized values, without those of address lines.
     pub fn exact_keys(&self) -> &[ScreeningKey] {
         &self.keys[..self.keys.len().saturating_sub(self.variant_count)]
     }
@@ -57,7 +69,7 @@ impl PaymentKeys {
 
 impl FromIterator<ScreeningKey> for PaymentKeys {
     fn from_iter<I: IntoIterator<Item = ScreeningKey>>(exact_keys: I) -> Self {
-        Self { keys: exact_keys.into_iter().collect(), variant_count: 0 }
+        Self { keys: exact_keys.into_iter().collect(), variant_count: 0, party_digest: None }
     }
 }
 
@@ -78,17 +90,42 @@ impl DerefMut for PaymentKeys {
 impl PaymentRecord {
     /// If all keys do not fit, each value keeps its 2 most general ones.
     pub(crate) fn derive_screening_keys(&self) -> Result<PaymentKeys, PaymentError> {
-        self.collect_keys(usize::MAX)
-            .or_else(|_| self.collect_keys(MAX_SCREENING_KEY_COUNT / GUARANTEED_PARTY_COUNT))
+        let keys = (self.collect_keys(usize::MAX))
+            .or_else(|_| self.collect_keys(MAX_SCREENING_KEY_COUNT / GUARANTEED_PARTY_COUNT))?;
+        Ok(PaymentKeys { party_digest: Some(self.hash_parties()), ..keys })
+    }
+
+    /// Returns [`Self::iter_parties`] and the address lines.
+    fn iter_screened_values(&self) -> impl Iterator<Item = (&'static str, PartyKind, &str)> {
+        let lines =
+            self.address_lines.iter().map(|line| ("address_lines", PartyKind::Name, &**line));
+        self.iter_parties().chain(lines)
+    }
+
+    /// Hashes the set of normalized values of each screened field; a placeholder is no value. Content
+    /// tags on the ledger depend on the result, so it must be equal in all later releases.
+    fn hash_parties(&self) -> Digest {
+        let values = self.iter_screened_values().filter(|(.., text)| !is_placeholder(text));
+        let mut keys = Vec::from_iter(values.flat_map(|(field, kind, text)| {
+            ScreeningKey::derive_all(text, kind).into_iter().map(move |key| (field, key))
+        }));
+        keys.sort_unstable();
+        keys.dedup();
+        let mut hasher = Hasher::new("payment/parties");
+        for (field, key) in keys {
+            hasher.update([field.len() as u8]);
+            hasher.update(field);
+            hasher.update(key.bucket.to_le_bytes());
+            hasher.update(key.fingerprint.to_le_bytes());
+        }
+        hasher.finish()
     }
 
     /// Exact keys stay in field order, so that exchanging the debtor and creditor is other content.
     fn collect_keys(&self, max_keys_per_value: usize) -> Result<PaymentKeys, PaymentError> {
         let (mut keys, mut variant_keys) = (KeyArray::new(), KeyArray::new());
         let (mut has_debtor, mut has_creditor, mut ordered_count) = (false, false, 0);
-        let lines =
-            self.address_lines.iter().map(|line| ("address_lines", PartyKind::Name, &**line));
-        for (field, kind, text) in self.iter_parties().chain(lines) {
+        for (field, kind, text) in self.iter_screened_values() {
             check_length(field, text, MAX_PARTY_LENGTH)?;
             let party = PartyKeys::derive(text, kind);
             let skipped_count = party.keys.len().saturating_sub(max_keys_per_value);
@@ -115,7 +152,7 @@ impl PaymentRecord {
         match (has_debtor, has_creditor) {
             (false, _) => Err(PaymentError::new("debtor", PaymentFault::MissingParty)),
             (_, false) => Err(PaymentError::new("creditor", PaymentFault::MissingParty)),
-            _ => Ok(PaymentKeys { keys, variant_count: variant_keys.len() }),
+            _ => Ok(PaymentKeys { keys, variant_count: variant_keys.len(), party_digest: None }),
         }
     }
 

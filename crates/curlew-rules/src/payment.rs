@@ -130,19 +130,36 @@ pub struct Payment {
 }
 
 impl Payment {
-    /// Returns bytes that are equal for two payments exactly when their fields and exact keys are.
-    /// The bytes are as secret as the payment.
+    /// Returns bytes that are equal for two payments exactly when each of their fields has the same
+    /// normalized value. The bytes are as secret as the payment.
+    pub fn to_identity_bytes(&self) -> ArrayVec<u8, MAX_CANONICAL_BYTES> {
+        let Some(digest) = self.screening_keys.party_digest() else {
+            return self.to_canonical_bytes();
+        };
+        // A key has 10 bytes and the digest 32, so no canonical bytes have this length.
+        let mut bytes = self.encode_fixed_fields();
+        bytes.extend(digest.0);
+        bytes
+    }
+
+    /// Returns the bytes that identified a payment in releases 0.1.0 and 0.2.0: its fixed fields and
+    /// exact keys. They are as secret as the payment.
     pub fn to_canonical_bytes(&self) -> ArrayVec<u8, MAX_CANONICAL_BYTES> {
+        let mut bytes = self.encode_fixed_fields();
+        for key in self.screening_keys.exact_keys() {
+            bytes.extend(key.bucket.to_le_bytes());
+            bytes.extend(key.fingerprint.to_le_bytes());
+        }
+        bytes
+    }
+
+    fn encode_fixed_fields(&self) -> ArrayVec<u8, MAX_CANONICAL_BYTES> {
         let mut bytes = ArrayVec::new();
         bytes.extend(self.kind.to_bytes());
         bytes.extend([self.member.0, self.counterparty.0]);
         bytes.extend(self.amount.to_le_bytes());
         bytes.extend(self.currency.0);
         bytes.extend(self.settlement_date.0.to_le_bytes());
-        for key in self.screening_keys.exact_keys() {
-            bytes.extend(key.bucket.to_le_bytes());
-            bytes.extend(key.fingerprint.to_le_bytes());
-        }
         bytes
     }
 }

@@ -58,8 +58,7 @@ pub struct PaymentRecord {
     /// The names of further parties and agents.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub other_names: Vec<String>,
-    /// Address lines that may hold a name. They are screened as names, and do not distinguish two
-    /// payments with one `payment_id`.
+    /// Address lines that may hold a name. They are screened as names.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub address_lines: Vec<String>,
 }
@@ -180,7 +179,8 @@ impl PaymentRecord {
         Ok(fields)
     }
 
-    fn parse_fields(&self) -> Result<ValidatedFields, PaymentError> {
+    /// Checks what every accepted payment satisfies, except that the members exist.
+    pub fn parse_fields(&self) -> Result<ValidatedFields, PaymentError> {
         for (field, text) in [
             ("payment_id", &self.payment_id),
             ("member", &self.member),

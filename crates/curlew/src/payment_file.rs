@@ -224,7 +224,7 @@ impl Fingerprint {
             [&record.member, &record.counterparty].map(|name| name.trim().to_ascii_lowercase());
         let ValidatedFields { amount, currency, settlement_date, screening_keys } = fields;
         let content =
-            (counterparty, amount, currency, settlement_date, screening_keys.exact_keys());
+            (counterparty, amount, currency, settlement_date, screening_keys.party_digest());
         Self {
             identity: [0, 1].map(|half| hashers[half].hash_one((&member, &record.payment_id))),
             index: index as u32,

@@ -182,11 +182,11 @@ enum StateLayout {
 }
 
 fn serialize_keys<S: Serializer>(keys: &PaymentKeys, sink: S) -> Result<S::Ok, S::Error> {
-    (&keys[..], keys.exact_keys().len()).serialize(sink)
+    (&keys[..], keys.exact_keys().len(), keys.party_digest()).serialize(sink)
 }
 
 fn deserialize_keys<'de, D: Deserializer<'de>>(source: D) -> Result<PaymentKeys, D::Error> {
-    let (keys, exact_count): (Vec<_>, _) = Deserialize::deserialize(source)?;
-    PaymentKeys::from_parts(&keys, exact_count)
+    let (keys, exact_count, party_digest): (Vec<_>, _, _) = Deserialize::deserialize(source)?;
+    PaymentKeys::from_parts(&keys, exact_count, party_digest)
         .ok_or_else(|| serde::de::Error::custom("a count of screening keys is out of range"))
 }

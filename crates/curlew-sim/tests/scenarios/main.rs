@@ -15,6 +15,7 @@ mod feeds;
 mod firms;
 mod gateway_recovery;
 mod hostile_peers;
+mod idempotency;
 mod lanes;
 mod late_deals;
 mod ledger;

@@ -4,12 +4,15 @@ mod advices;
 mod failover;
 mod requests;
 
-use curlew_gateway::{Rejection, Request, Response, TaggedPayment};
+use curlew_gateway::{Rejection, Request, Response};
 use curlew_messages::NodeId;
 use curlew_messages::shards::ReplicaId;
 use curlew_rules::PaymentRecord;
 use curlew_sim::{Config, DiskState, Fault, FaultId, Simulation};
 
+use crate::idempotency::{
+    create_record, create_submission, look_up_record, submit_once, tag_payment,
+};
 use crate::support::*;
 
 const REPLICAS: [NodeId; 3] =
@@ -43,53 +46,8 @@ fn count_shards(simulation: &Simulation, replica: NodeId) -> usize {
 /// Returns a payment whose id starts with `prefix`, in a shard of `owner`.
 fn create_payment(simulation: &Simulation, owner: NodeId, prefix: &str) -> PaymentRecord {
     let shards = simulation.get_replica(owner).unwrap().get_owned_shards();
-    let names = simulation.fixture().members.names();
-    let create_record = |number| PaymentRecord {
-        payment_id: format!("{prefix}{number}"),
-        member: names[0].clone(),
-        counterparty: names[1].clone(),
-        debtor: "DEBTOR".into(),
-        creditor: "CREDITOR".into(),
-        amount: "12345.67".into(),
-        currency: "EUR".into(),
-        settlement_date: curlew_sim::FIRST_DATE.to_string(),
-        ..PaymentRecord::default()
-    };
     let is_owned = |record: &_| shards.contains(tag_payment(simulation, record).get_shard());
-    (0..1000).map(create_record).find(is_owned).unwrap()
-}
-
-fn tag_payment(simulation: &Simulation, record: &PaymentRecord) -> TaggedPayment {
-    let fixture = simulation.fixture();
-    let payment = record.to_payment(&fixture.members).unwrap();
-    TaggedPayment::new(
-        &fixture.network,
-        &fixture.get_member_keys(MEMBER),
-        &record.payment_id,
-        payment,
-    )
-}
-
-fn create_submission(simulation: &Simulation, records: &[&PaymentRecord]) -> Request {
-    Request::SubmitPayments(records.iter().map(|record| tag_payment(simulation, record)).collect())
-}
-
-/// Submits `records` once, as a client that does not wait for their states.
-fn submit_once(
-    simulation: &mut Simulation,
-    gateway: NodeId,
-    records: &[&PaymentRecord],
-) -> Result<Response, Rejection> {
-    simulation.execute_request(gateway, create_submission(simulation, records))
-}
-
-fn look_up_record(
-    simulation: &mut Simulation,
-    gateway: NodeId,
-    record: &PaymentRecord,
-) -> Result<Response, Rejection> {
-    simulation
-        .execute_request(gateway, Request::FindPayment(tag_payment(simulation, record).id_tag))
+    (0..1000).map(|it| create_record(simulation, &format!("{prefix}{it}"))).find(is_owned).unwrap()
 }
 
 fn kill_replica(simulation: &mut Simulation, replica: NodeId) -> FaultId {

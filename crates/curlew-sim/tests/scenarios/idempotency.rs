@@ -1,0 +1,117 @@
+//! A request has one outcome, however often and however late it arrives.
+
+use curlew_api::{PaymentState, Wait};
+use curlew_gateway::{Rejection, Request, Response, TaggedPayment};
+use curlew_messages::NodeId;
+use curlew_rules::{PaymentKeys, PaymentRecord};
+use curlew_sim::{Config, Simulation};
+
+use crate::support::*;
+
+pub fn create_record(simulation: &Simulation, payment_id: &str) -> PaymentRecord {
+    let names = simulation.fixture().members.names();
+    PaymentRecord {
+        payment_id: payment_id.into(),
+        member: names[0].clone(),
+        counterparty: names[1].clone(),
+        debtor: "DEBTOR".into(),
+        creditor: "CREDITOR".into(),
+        amount: "12345.67".into(),
+        currency: "EUR".into(),
+        settlement_date: curlew_sim::FIRST_DATE.to_string(),
+        ..PaymentRecord::default()
+    }
+}
+
+pub fn tag_payment(simulation: &Simulation, record: &PaymentRecord) -> TaggedPayment {
+    let fixture = simulation.fixture();
+    let (keys, payment) = (fixture.get_member_keys(MEMBER), record.to_payment(&fixture.members));
+    TaggedPayment::new(&fixture.network, &keys, &record.payment_id, payment.unwrap())
+}
+
+pub fn create_submission(simulation: &Simulation, records: &[&PaymentRecord]) -> Request {
+    Request::SubmitPayments(records.iter().map(|record| tag_payment(simulation, record)).collect())
+}
+
+/// Submits `records` once, as a client that does not wait for their states.
+pub fn submit_once(
+    simulation: &mut Simulation,
+    gateway: NodeId,
+    records: &[&PaymentRecord],
+) -> Result<Response, Rejection> {
+    simulation.execute_request(gateway, create_submission(simulation, records))
+}
+
+pub fn look_up_record(
+    simulation: &mut Simulation,
+    gateway: NodeId,
+    record: &PaymentRecord,
+) -> Result<Response, Rejection> {
+    simulation
+        .execute_request(gateway, Request::FindPayment(tag_payment(simulation, record).id_tag))
+}
+
+/// Returns the state of `payment` at its admission.
+fn admit_payment(
+    simulation: &mut Simulation,
+    payment: TaggedPayment,
+) -> Result<PaymentState, Rejection> {
+    match simulation.execute_request(GATEWAY, Request::SubmitPayments(vec![payment]))? {
+        Response::Admitted(admission) => Ok(admission.states[0]),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn payment_that_differs_in_any_screened_field_conflicts() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    let original = PaymentRecord {
+        debtor_agent: Some("AGENT".into()),
+        address_lines: vec!["Birch Timber Ltd".into(), "1 Quay Street".into()],
+        ..create_record(&simulation, "a")
+    };
+    let payment = simulation.submit_record(original.clone());
+    let state = wait_for_state(&mut simulation, payment, Wait::Verdict);
+    let mut admit_edited = |edit: fn(&mut PaymentRecord)| {
+        let mut record = original.clone();
+        edit(&mut record);
+        let tagged = tag_payment(&simulation, &record);
+        admit_payment(&mut simulation, tagged)
+    };
+    let changes: [fn(&mut PaymentRecord); 5] = [
+        |it| it.address_lines[0] = "Shrike Embargo Trading Ltd".into(),
+        |it| it.address_lines.clear(),
+        |it| it.other_names = std::mem::take(&mut it.address_lines),
+        |it| it.creditor_agent = Some("AGENT".into()),
+        |it| {
+            (it.debtor_agent, it.creditor, it.creditor_agent) =
+                (None, "AGENT".into(), Some("CREDITOR".into()))
+        },
+    ];
+    for (index, edit) in changes.into_iter().enumerate() {
+        assert_eq!(admit_edited(edit), Err(Rejection::Conflict(0)), "change {index}");
+    }
+    let spellings: [fn(&mut PaymentRecord); 3] = [
+        |it| it.address_lines = vec!["1 QUAY STREET".into(), "birch timber, ltd.".into()],
+        |it| it.debtor = " debtor".into(),
+        |it| it.creditor_agent = Some("N/A".into()),
+    ];
+    for (index, edit) in spellings.into_iter().enumerate() {
+        assert_eq!(admit_edited(edit), Ok(state), "spelling {index}");
+    }
+}
+
+#[test]
+fn payment_with_the_content_tag_of_an_earlier_release_is_a_repetition_of_itself() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    let (record, fixture) = (create_record(&simulation, "a"), simulation.fixture());
+    let current = tag_payment(&simulation, &record);
+    let (mut payment, keys) = (current.payment.clone(), &current.payment.screening_keys);
+    payment.screening_keys = PaymentKeys::from_parts(keys, keys.exact_keys().len(), None).unwrap();
+    let earlier =
+        TaggedPayment::new(&fixture.network, &fixture.get_member_keys(MEMBER), "a", payment);
+    assert_ne!(earlier.content_tag, current.content_tag);
+    admit_payment(&mut simulation, earlier).unwrap();
+    simulation.run_for(2000);
+    assert_eq!(admit_payment(&mut simulation, current).unwrap().get_position(), Some(1));
+}
