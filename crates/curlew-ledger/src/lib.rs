@@ -7,6 +7,7 @@
 //! A ledger node has three parts: the [`Replica`] that consensus drives, the [`server`] for auditors,
 //! gateways and operators, and the [`witness`].
 
+mod activation;
 mod assignment;
 mod audience;
 mod batch;
@@ -36,13 +37,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_crypto::Digest;
+use curlew_messages::activation::ReleaseAttestation;
 use curlew_messages::block::{BlockResult, Event, Header, PolicyAdoption, PolicyId};
-use curlew_messages::codec::{DecodeError, Stored};
+use curlew_messages::codec::{self, DecodeError, Stored};
 use curlew_messages::entry::{Entry, EntryBody, TransactionRecord};
 use curlew_messages::maintenance::Status;
 use curlew_messages::roster::{RosterChange, RosterChanges};
 use curlew_messages::witness::{MAX_EXPIRED_BATCH_COUNT, Seal, list_witnesses};
-use curlew_messages::{LaneDraws, Network};
+use curlew_messages::{FirmId, LaneDraws, Network};
 use curlew_rules::MemberId;
 use serde::{Deserialize, Serialize};
 
@@ -109,11 +111,13 @@ impl State {
 }
 
 impl Stored<'_> for State {
-    const FORMAT_VERSION: u8 = 2;
+    const FORMAT_VERSION: u8 = 3;
 
     fn from_earlier_version(version: u8, record: &[u8]) -> Option<Result<Self, DecodeError>> {
-        (version == 1).then(|| {
-            curlew_messages::codec::decode_idle::<version_1::State>(record).map(Self::from)
+        codec::omit_added_fields(|| match version {
+            1 => Some(codec::decode_idle::<version_1::State>(record).map(Self::from)),
+            2 => Some(codec::decode(record)),
+            _ => None,
         })
     }
 }
@@ -124,6 +128,7 @@ pub struct Ledger {
     state: State,
     /// The entries of the latest proposal, each with its body if it is well formed and signed.
     prepared: Vec<(Bytes, Option<EntryBody>)>,
+    release_attestations: BTreeMap<FirmId, ReleaseAttestation>,
 }
 
 impl Ledger {
@@ -147,7 +152,7 @@ impl Ledger {
             outdated_epoch: 0,
             segments: Segments::default(),
         };
-        Self { network, state, prepared: Vec::new() }
+        Self { network, state, prepared: Vec::new(), release_attestations: BTreeMap::new() }
     }
 
     /// Authenticates the `entries` of a block that may be executed next. It changes no result: it
@@ -173,6 +178,7 @@ impl Ledger {
 
         let mut events = Vec::new();
         let (mut submissions, mut liveness_reports) = (Vec::new(), Vec::new());
+        let mut activations = Vec::new();
         let mut reported = ReportedBatches::default();
         let mut maintenance_entries = MaintenanceEntries::default();
         self.prepare(block.entries);
@@ -206,6 +212,7 @@ impl Ledger {
                 Some(EntryBody::Approval(approval)) => maintenance_entries.approvals.push(approval),
                 Some(EntryBody::Time(attestation)) => maintenance_entries.times.push(attestation),
                 Some(EntryBody::SegmentReport(report)) => self.state.segments.apply_report(*report),
+                Some(EntryBody::Activation(activation)) => activations.push(activation),
                 Some(EntryBody::CutOffV1(..)) | None => {}
             }
         }
@@ -230,6 +237,7 @@ impl Ledger {
         events.extend(settlements);
         let State { segments, maintenance, now, .. } = &mut self.state;
         events.extend(segments.advance(&self.network, *now, maintenance.block_retention()));
+        activations.into_iter().for_each(|activation| self.apply_activation(activation));
         BlockResult { header: self.create_header(previous_maintenance_height), events }
     }
 

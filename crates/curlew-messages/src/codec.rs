@@ -1,7 +1,9 @@
 //! The binary encoding of messages, ledger entries and stored records.
 
+use std::cell::Cell;
+
 use curlew_crypto::Digest;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// Bounds the encodings that are made for every transaction, such as its leaf and its index row.
 const SHORT_LENGTH: usize = 64;
@@ -78,6 +80,27 @@ pub fn decode_idle<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeE
     })
 }
 
+thread_local! {
+    /// Whether the thread is inside [`omit_added_fields`].
+    static OMITS_ADDED_FIELDS: Cell<bool> = const { Cell::new(false) };
+}
+
+/// For `#[serde(deserialize_with)]`: a field that the records of releases 0.1.0 and 0.2.0 lack. Inside
+/// [`omit_added_fields`] it reads no byte, and has its default value.
+pub fn deserialize_added<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    source: D,
+) -> Result<T, D::Error> {
+    if OMITS_ADDED_FIELDS.get() { Ok(T::default()) } else { T::deserialize(source) }
+}
+
+/// Runs `decode` on a record that has none of the fields with [`deserialize_added`].
+pub fn omit_added_fields<T>(decode: impl FnOnce() -> T) -> T {
+    let previous = OMITS_ADDED_FIELDS.replace(true);
+    let value = decode();
+    OMITS_ADDED_FIELDS.set(previous);
+    value
+}
+
 /// Hashes the encoding of `value` in `domain`.
 pub fn hash<T: Serialize + ?Sized>(domain: &'static str, value: &T) -> Digest {
     match postcard::to_slice(value, &mut [0; SHORT_LENGTH]) {
@@ -144,6 +167,15 @@ mod tests {
 
     impl Stored<'_> for (u16, bool) {
         const FORMAT_VERSION: u8 = 3;
+    }
+
+    #[test]
+    fn added_field_has_its_default_only_in_an_earlier_record() {
+        #[derive(Debug, PartialEq, Deserialize)]
+        struct Record(u8, #[serde(deserialize_with = "deserialize_added")] u8, u8);
+
+        assert_eq!(omit_added_fields(|| decode(&[1, 3])), Ok(Record(1, 0, 3)));
+        assert_eq!(decode(&[1, 2, 3]), Ok(Record(1, 2, 3)));
     }
 
     #[test]

@@ -6,6 +6,7 @@ use curlew_crypto::{Digest, Hasher, InvalidSignature, Keystore, Secret, Signatur
 use curlew_rules::{MAX_POLICY_BYTES, MemberId, PublicTerms, SettlementDate, TransactionKind};
 use serde::{Deserialize, Serialize};
 
+use crate::activation::Activation;
 use crate::block::PolicyId;
 use crate::liveness::LivenessReport;
 use crate::maintenance::day::TimeAttestation;
@@ -171,6 +172,8 @@ pub enum EntryBody {
     SegmentReport(Box<SegmentReport>),
     /// From a ledger node.
     Liveness(LivenessReport),
+    /// From a ledger node.
+    Activation(Activation),
 }
 
 impl EntryBody {
@@ -187,6 +190,7 @@ impl EntryBody {
             Self::Seal(seal) => NodeId::Ledger(seal.firm),
             Self::SegmentReport(report) => NodeId::Ledger(report.firm),
             Self::Liveness(report) => NodeId::Ledger(report.firm),
+            Self::Activation(activation) => NodeId::Ledger(activation.firm),
             Self::Post(post) => NodeId::Auditor(post.auditor),
             Self::Approval(approval) => NodeId::Operator(approval.firm),
             &Self::CutOffV1(firm, _) | &Self::Time(TimeAttestation { firm, .. }) => {

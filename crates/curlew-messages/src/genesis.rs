@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::codec;
 use crate::maintenance::{BlockRetention, DayWindows, Schedule, Setting};
 
-/// The format version of a new genesis file. Version 1 lacks [`Parameters::day_windows`].
-pub const GENESIS_VERSION: u32 = 2;
+/// The format version of a new genesis file. Version 1 lacks [`Parameters::day_windows`]. Versions 1
+/// and 2 start without the [revised rules](crate::Network::has_revised_rules).
+pub const GENESIS_VERSION: u32 = 3;
 /// The most audit firms that a network can have.
 pub const MAX_FIRM_COUNT: usize = 32;
 /// The most auditors that a network can have, retired ones included.

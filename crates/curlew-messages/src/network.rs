@@ -135,6 +135,13 @@ impl Network {
         self.roster.has_lanes
     }
 
+    /// Whether the ledger executes blocks under the rules of this release. Every rule that differs from
+    /// release 0.2.0 depends on it, so stored blocks keep their results. It holds from the genesis of a
+    /// new network, and from the block after the [activation](crate::activation) in an upgraded one.
+    pub fn has_revised_rules(&self) -> bool {
+        self.roster.has_revised_rules
+    }
+
     /// Returns the identity key of the ledger node of `firm` in the epoch that last started.
     pub(crate) fn get_running_ledger_key(&self, firm: FirmId) -> Option<PublicKey> {
         Some(self.roster.epoch.nodes.iter().find(|node| node.firm == firm)?.ledger_key)

@@ -137,6 +137,8 @@ pub enum RosterChange {
     RemoveMember(MemberId),
     /// Makes a leaving member a retired one. Only the ledger makes this change.
     RetireMember(MemberId),
+    /// Starts the [revised rules](crate::Network::has_revised_rules). Only the ledger makes this change.
+    StartRevisedRules,
 }
 
 /// Consecutive changes, of a length that is bounded when they are decoded.
@@ -226,6 +228,7 @@ pub(crate) struct Roster {
     pub(crate) member_directory: Arc<MemberDirectory>,
     pub(crate) epoch: Epoch,
     pub(crate) has_lanes: bool,
+    pub(crate) has_revised_rules: bool,
     /// The firms whose addresses a change has set.
     addressed_firms: BTreeSet<FirmId>,
     /// Every name and key there has been.
@@ -246,6 +249,7 @@ impl Roster {
                 .into(),
             epoch: Epoch::default(),
             has_lanes: genesis.version > 1,
+            has_revised_rules: genesis.version > 2,
             addressed_firms: BTreeSet::new(),
             labels: genesis.list_labels().collect(),
         };
@@ -293,6 +297,7 @@ impl Roster {
             }
             RosterChange::StartEpoch(number) => self.start_epoch(*number),
             RosterChange::StartLanes => self.has_lanes = true,
+            RosterChange::StartRevisedRules => self.has_revised_rules = true,
             RosterChange::AddMember { member, first_date } => {
                 self.add_member(member, *first_date)?
             }

@@ -78,18 +78,19 @@ impl Identity {
     /// Creates `directory` for this node, or checks that an existing one is this node's. If it is of
     /// the previous release, waits until the ledger is upgraded. The caller may then migrate it.
     pub(crate) fn claim_data_directory(&self, directory: &Path) -> anyhow::Result<()> {
-        self.claim_data_directory_with(directory, || pass_barrier(self, None))
+        self.claim_data_directory_with(directory, |_| pass_barrier(self, None))
     }
 
-    /// Like [`Self::claim_data_directory`], with `prepare_upgrade` in place of the wait.
+    /// Like [`Self::claim_data_directory`], with `prepare_upgrade` in place of the wait. It gets the
+    /// version of the data.
     pub(crate) fn claim_data_directory_with(
         &self,
         directory: &Path,
-        prepare_upgrade: impl FnOnce() -> anyhow::Result<()>,
+        prepare_upgrade: impl FnOnce(u32) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let [previous_owner, owner] = [DATA_VERSION - 1, DATA_VERSION].map(|version| {
-            format!("curlew-data-{version} {} {}", self.network.id(), self.get_name())
-        });
+        let format_owner =
+            |version| format!("curlew-data-{version} {} {}", self.network.id(), self.get_name());
+        let owner = format_owner(DATA_VERSION);
         let path = directory.join("owner");
         let claim = || {
             let content = match fs::read(&path) {
@@ -97,8 +98,11 @@ impl Identity {
                 result => result?,
             };
             match decode_marker(&content) {
-                Some(actual) if actual == previous_owner => {
-                    prepare_upgrade()?;
+                Some(actual)
+                    if let Some(version) =
+                        (1..DATA_VERSION).find(|&it| actual == format_owner(it)) =>
+                {
+                    prepare_upgrade(version)?;
                     // From here on, the previous release refuses the directory.
                     write_durably(&path, encode_marker(&owner).as_bytes())?;
                 }

@@ -82,7 +82,9 @@ impl Membership {
         if changes.iter().any(|change| matches!(change, RosterChange::RetireAuditor(_))) {
             return Err(MembershipError::EarlyRetirement);
         }
-        if changes.iter().any(|change| matches!(change, RosterChange::StartEpoch(_))) {
+        if changes.iter().any(|change| {
+            matches!(change, RosterChange::StartEpoch(_) | RosterChange::StartRevisedRules)
+        }) {
             return Err(MembershipError::EarlyEpoch);
         }
         if changes.iter().any(|change| {

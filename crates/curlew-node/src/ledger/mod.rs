@@ -1,5 +1,6 @@
 //! The ledger process.
 
+mod activation;
 mod host;
 mod metrics;
 mod peers;
@@ -9,6 +10,7 @@ mod upgrade;
 mod wall_clock;
 mod witness;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,14 +23,16 @@ use curlew_crypto::Digest;
 use curlew_ledger::server::Server;
 use curlew_ledger::witness::LedgerView;
 use curlew_ledger::{BlockInput, Replica};
+use curlew_messages::activation::ReleaseAttestation;
 use curlew_messages::announcement::AnnouncementFrames;
 use curlew_messages::genesis::MAX_FIRM_COUNT;
 use curlew_messages::maintenance::Status;
-use curlew_messages::{Network, NodeId};
+use curlew_messages::{FirmId, Network, NodeId};
 use prometheus_client::registry::Registry;
 use tokio::sync::{mpsc, watch};
 use tracing::info;
 
+use self::activation::request_activation;
 use self::host::{ProcessHost, run_server};
 use self::peers::{configure_consensus, describe_peer};
 use self::policies::PolicyFiles;
@@ -54,8 +58,9 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
         return Err(identity.create_role_error("a ledger node"));
     };
     let directory = &config.node.data_directory;
-    identity
-        .claim_data_directory_with(directory, || upgrade::prepare_upgrade(&config, &identity))?;
+    identity.claim_data_directory_with(directory, |version| {
+        upgrade::prepare_upgrade(&config, &identity, version)
+    })?;
     info!(name = identity.get_name(), "starting");
     let mut consensus_config = configure_consensus(&config, &identity, firm);
     consensus_config.min_block_interval = Duration::from_millis(config.block_interval_ms);
@@ -72,7 +77,9 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
     let (status_sender, status) = watch::channel(ledger.get_status());
     let (view_sender, views) = watch::channel(Arc::new(ledger.create_view()));
     let (announcement_sender, announcements) = watch::channel(AnnouncementFrames::default());
+    let (attestation_sender, attestations) = watch::channel(BTreeMap::new());
     let state_machine = ReplicaAdapter {
+        release_attestations: attestation_sender,
         announcements: announcement_sender,
         views: view_sender,
         replica,
@@ -108,6 +115,13 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
             genesis,
             keystore.clone(),
             status.clone(),
+            consensus.clone(),
+        ));
+        tokio::spawn(request_activation(
+            firm,
+            network.clone(),
+            keystore.clone(),
+            attestations,
             consensus.clone(),
         ));
         let host = ProcessHost {
@@ -185,6 +199,7 @@ struct ReplicaAdapter {
     policies: PolicyFiles,
     segments: Arc<SegmentStore>,
     announcements: watch::Sender<AnnouncementFrames>,
+    release_attestations: watch::Sender<BTreeMap<FirmId, ReleaseAttestation>>,
 }
 
 impl ReplicaAdapter {
@@ -197,6 +212,10 @@ impl ReplicaAdapter {
         self.segments.set_latest_segment(self.replica.ledger.get_latest_segment());
         if self.network.borrow().roster_id() != self.replica.ledger.network().roster_id() {
             self.network.send_replace(self.replica.ledger.network().clone());
+        }
+        if !self.replica.ledger.network().has_revised_rules() {
+            let attestations = self.replica.ledger.release_attestations();
+            self.release_attestations.send_replace(attestations.clone());
         }
     }
 }

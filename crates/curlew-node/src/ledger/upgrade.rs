@@ -1,5 +1,7 @@
-//! Checks, without a write, that the previous release left the ledger idle.
+//! Checks, without a write, that release 0.1.0 left the ledger idle.
 
+#[cfg(test)]
+mod replay_tests;
 #[cfg(test)]
 mod tests;
 
@@ -15,9 +17,16 @@ use crate::config::LedgerConfig;
 use crate::process::Identity;
 use crate::upgrade::pass_barrier;
 
-/// Returns when this node and a quorum have found their data idle.
-pub(super) fn prepare_upgrade(config: &LedgerConfig, identity: &Identity) -> anyhow::Result<()> {
-    check_idle_ledger(&identity.network, &config.node.data_directory.join("consensus"))?;
+/// Returns when this node and a quorum can continue from their data. This release has all rules of
+/// `data_version` 2, so such a ledger need not be idle.
+pub(super) fn prepare_upgrade(
+    config: &LedgerConfig,
+    identity: &Identity,
+    data_version: u32,
+) -> anyhow::Result<()> {
+    if data_version == 1 {
+        check_idle_ledger(&identity.network, &config.node.data_directory.join("consensus"))?;
+    }
     pass_barrier(identity, Some(config.listen_address))
 }
 

@@ -22,12 +22,12 @@ use crate::membership::load_roster;
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/0.1.0");
 
 /// The data of one ledger node.
-struct Fixture {
+pub(super) struct Fixture {
     _root: TempDir,
     data_directory: PathBuf,
-    consensus_directory: PathBuf,
-    network: Arc<Network>,
-    states: Vec<StoredState>,
+    pub(super) consensus_directory: PathBuf,
+    pub(super) network: Arc<Network>,
+    pub(super) states: Vec<StoredState>,
 }
 
 impl Fixture {
@@ -37,7 +37,7 @@ impl Fixture {
         fixture
     }
 
-    fn extract_from(directory: &str, cluster: &str) -> Self {
+    pub(super) fn extract_from(directory: &str, cluster: &str) -> Self {
         let (root, path) =
             (tempfile::tempdir().unwrap(), format!("{cluster}/nodes/f01-ledger/data"));
         let archive = format!("{FIXTURE_DIRECTORY}/{directory}/clusters.tar.xz");
