@@ -124,3 +124,13 @@ pub struct Page {
     /// The number of verdicts of all re-audits, at any position. The page reflects at least these.
     pub reaudit_verdict_count: u64,
 }
+
+impl Page {
+    /// Marks a page that was read at `from` without a proof of recency. Returns `None` if it states an
+    /// absence: the end of the listing, or that no re-audit has failed a payment that `filter` omits.
+    pub fn into_incomplete(mut self, from: u64, filter: ListingFilter) -> Option<Self> {
+        self.transactions.iter_mut().for_each(|listed| listed.reaudits.incomplete = true);
+        let is_beyond_filter = filter.last_position.is_some_and(|last| from > last);
+        (is_beyond_filter || self.next > from && !filter.omits_passes).then_some(self)
+    }
+}

@@ -1,6 +1,7 @@
 //! The application's access to a running ledger node.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use commonware_runtime::Metrics as _;
@@ -79,6 +80,15 @@ impl Handle {
     /// node installs a snapshot, and starts from 0 again in a new process.
     pub fn watch_height(&self) -> watch::Receiver<u64> {
         self.node.height.subscribe()
+    }
+
+    /// Returns the highest height that is certified or whose block this node has stored, or `None` until
+    /// it has the beacon key. A node stores a block durably before it votes to finalize it, so this covers
+    /// its votes also after a power loss, which can lower the certified height.
+    pub fn get_stored_height(&self) -> Option<u64> {
+        let stored_height = self.node.stored_height.load(Ordering::SeqCst);
+        let chain_height = stored_height.max(self.node.chain.get_executed_height());
+        Some(chain_height.saturating_sub(self.node.beacon.get()?.height_offset))
     }
 
     /// Returns `None` for a height that is not certified, or that this node has yet to backfill.

@@ -84,6 +84,8 @@ pub struct Node {
     pub beacon: OnceLock<BeaconSetup>,
     /// The highest certified application height.
     pub height: watch::Sender<u64>,
+    /// The highest chain height of a block that this node has stored, in this process or an earlier one.
+    pub stored_height: AtomicU64,
     /// The latest proposal that this node voted for.
     pub proposal: watch::Sender<Option<Arc<HashedBlock>>>,
     pub completeness: sync::Completeness,
@@ -112,11 +114,13 @@ impl Node {
         chain.enter_epoch(&committee);
         chain.set_executed_height(snapshot.as_ref().map_or(0, |snapshot| snapshot.height));
         let scan_start = snapshot.as_ref().map(|snapshot| snapshot.scan_start).unwrap_or_default();
+        let stored_height = AtomicU64::default();
         let archive = Archive::open(
             &config.data_directory.join("archive"),
             scan_start,
             |location, block| {
-                chain.insert(Candidate::from_stored(location, block));
+                let candidate = chain.insert(Candidate::from_stored(location, block));
+                stored_height.fetch_max(candidate.header.height, Ordering::SeqCst);
             },
         )?;
         let node = Self {
@@ -137,6 +141,7 @@ impl Node {
             key_message: Mutex::default(),
             beacon: OnceLock::new(),
             height: watch::Sender::new(0),
+            stored_height,
             completeness: sync::Completeness::new(),
             proposal: watch::Sender::new(None),
             floor_height: AtomicU64::default(),

@@ -41,7 +41,7 @@ impl Follower {
     }
 
     /// An entry causes a block, which only a sparse feed may omit.
-    fn expect_block(&mut self, now_ms: u64) {
+    pub(crate) fn expect_block(&mut self, now_ms: u64) {
         if !self.omissions.is_requested {
             self.stall_due_ms.get_or_insert(now_ms + STALL_TIMEOUT_MS);
         }

@@ -10,6 +10,7 @@ pub mod confirmation;
 mod entries;
 mod omissions;
 pub mod pacing;
+pub mod recency;
 mod roster_tracker;
 mod sources;
 pub mod stages;
@@ -158,7 +159,8 @@ impl Follower {
         oldest_ms.is_some_and(|oldest_ms| now_ms - oldest_ms <= MAX_BLOCK_AGE_MS)
     }
 
-    /// Whether [`Self::poll_block`] has returned the latest block that the follower knows of.
+    /// Whether [`Self::poll_block`] has returned the latest block that the sources claim. Only a
+    /// [`recency::ReadBarrier`] shows that the ledger has no later one.
     pub fn is_at_latest_block(&self) -> bool {
         self.backlog_count == 0 && self.queue.is_empty()
     }

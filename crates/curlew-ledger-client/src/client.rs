@@ -111,6 +111,21 @@ impl LedgerClient {
         let first_node_index = &self.first_node_indices[selection as usize];
         let step = usize::from(selection == NodeSelection::RoundRobin);
         nodes.rotate_left(first_node_index.fetch_add(step, Ordering::Relaxed) % nodes.len());
+        self.create_query(requests, timeout, nodes)
+    }
+
+    /// Returns the network at the latest roster.
+    pub(crate) fn get_network(&self) -> Arc<Network> {
+        self.network.borrow().clone()
+    }
+
+    /// Like [`Self::start_query`], for `nodes` with their indices among the ledger nodes.
+    pub(crate) fn create_query(
+        &self,
+        requests: &[Message<'_>],
+        timeout: Duration,
+        nodes: VecDeque<(usize, NodeId)>,
+    ) -> Query<'_> {
         let encode = |request: &Message<'_>| {
             (ReplyKey::from_message(request).expect("the message is a request"), request.to_frame())
         };

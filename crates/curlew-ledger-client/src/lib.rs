@@ -8,6 +8,7 @@ mod client;
 mod queries;
 mod segments;
 mod session;
+mod status;
 
 use curlew_messages::genesis::FirmId;
 use curlew_messages::{Network, NodeId};

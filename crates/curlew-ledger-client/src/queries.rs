@@ -7,11 +7,10 @@ use std::time::Duration;
 use curlew_beacon::BeaconVerifier;
 use curlew_crypto::Digest;
 use curlew_messages::block::{CertifiedBlock, CertifiedEvent, SignedResult};
+use curlew_messages::codec;
 use curlew_messages::evidence::Evidence;
-use curlew_messages::maintenance::Status;
 use curlew_messages::maintenance::reaudit::{Recorded, SignedVerdicts, VoteRequest};
 use curlew_messages::message::{EvidenceRequest, Message};
-use curlew_messages::{NodeId, codec};
 
 use crate::LedgerClient;
 
@@ -98,15 +97,6 @@ impl LedgerClient {
                 leaves.extend(block.verify(&verifier, first_position + leaves.len() as u64)?);
             }
             (!leaves.is_empty()).then_some(leaves)
-        })
-        .await
-    }
-
-    /// Returns the first status of at least `min_height`, and its sender. It cannot be verified.
-    pub async fn fetch_status(&self, min_height: u64) -> Option<(NodeId, Box<Status>)> {
-        self.fetch_reply(Message::GetStatus, REPLY_TIMEOUT, |node, reply| match reply {
-            Message::Status(status) if status.height >= min_height => Some((node, status)),
-            _ => None,
         })
         .await
     }

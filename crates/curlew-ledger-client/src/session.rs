@@ -6,13 +6,14 @@ use std::time::Duration;
 use anyhow::Context;
 use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
 use curlew_crypto::Keystore;
+use curlew_follower::recency::{ReadBarrier, Recency};
 use curlew_follower::{FIRST_HEIGHT, FollowedBlock, Follower, LoadedPolicy};
 use curlew_indexer::index::BatchRecord;
 use curlew_messages::block::{CertifiedBlock, CertifiedEvent, Header};
 use curlew_messages::evidence::Evidence;
 use curlew_messages::maintenance::Status;
 use curlew_messages::maintenance::reaudit::{ReauditCertificate, Recorded, VoteRequest};
-use curlew_messages::message::Outbox;
+use curlew_messages::message::{Message, Outbox};
 use curlew_messages::{Network, NodeId, codec};
 use curlew_rules::PublicTerms;
 use curlew_transport::{Config, Endpoint, Event, Events};
@@ -49,6 +50,9 @@ pub struct QueryContext {
 /// node answers, so callers set a timeout.
 pub struct LedgerSession {
     follower: Follower,
+    barrier: ReadBarrier,
+    /// The query of `barrier` that a synchronization waits for.
+    query_id: u64,
     start_time: Instant,
     outbox: Outbox,
     endpoint: Endpoint<NodeId>,
@@ -79,8 +83,11 @@ impl LedgerSession {
         let client = Arc::new(LedgerClient::new(endpoint.clone(), networks, NodeSelection::Sticky));
         let mut follower = Follower::new(network, 0, FIRST_HEIGHT);
         follower.set_skip_limit(u64::MAX);
+        let mut barrier = ReadBarrier::default();
         Ok(Self {
             follower,
+            query_id: barrier.request_query(),
+            barrier,
             start_time: Instant::now(),
             outbox: Outbox::default(),
             endpoint,
@@ -96,12 +103,50 @@ impl LedgerSession {
         self.follower.network()
     }
 
-    /// Follows the ledger to its latest block, and returns that height.
+    /// Follows the ledger until a quorum of its nodes confirms that the session has every block that was
+    /// final at its start or at the last [`Self::discard_recency`]. Returns the session's height.
     pub async fn synchronize(&mut self) -> u64 {
-        while !self.follower.is_at_latest_block() {
+        while !self.follower.is_at_latest_block() || !self.barrier.is_completed(self.query_id) {
             self.poll().await;
         }
         self.header().height
+    }
+
+    /// Like [`Self::synchronize`], but returns at most `timeout` after the session has a block. Without
+    /// [`Self::check_recency`], the session then shows only what is final.
+    pub async fn try_synchronize(&mut self, timeout: Duration) {
+        while self.latest_block.is_none() {
+            self.poll().await;
+        }
+        let _ = tokio::time::timeout(timeout, self.synchronize()).await;
+    }
+
+    /// Makes the next synchronization cover every block that is final now.
+    pub fn discard_recency(&mut self) {
+        self.query_id = self.barrier.request_query();
+        self.advance_barrier();
+    }
+
+    /// Returns the proof that the last synchronization has completed.
+    pub fn check_recency(&self) -> anyhow::Result<Recency> {
+        self.barrier.recency().filter(|it| it.covers_query(self.query_id)).with_context(|| {
+            let (height, network) = (self.get_height(), self.network());
+            format!(
+                "{} ledger nodes confirm that block {height} is the latest, expected {}: the ledger \
+                 is stalled, or its other nodes are unreachable",
+                self.barrier.count_confirmations(height, network),
+                network.voting_quorum()
+            )
+        })
+    }
+
+    fn get_height(&self) -> u64 {
+        self.latest_block.as_ref().map_or(0, |block| block.result.header.height)
+    }
+
+    fn advance_barrier(&mut self) {
+        let (now_ms, height) = (self.now_ms(), self.get_height());
+        self.barrier.advance(now_ms, height, &mut self.follower, &mut self.outbox);
     }
 
     /// The header of the latest block received.
@@ -148,8 +193,9 @@ impl LedgerSession {
         }
     }
 
-    /// Returns a ledger node's status, which is at least as recent as the session's latest block.
+    /// Returns the status on which f + 1 ledger nodes agree. It covers every block that is final now.
     pub async fn get_status(&mut self) -> Status {
+        self.discard_recency();
         let height = self.synchronize().await;
         *self
             .retry_query(|context| async move { context.client.fetch_status(height).await })
@@ -274,9 +320,10 @@ impl LedgerSession {
             Either::Right((event, _)) => event.ok().flatten(),
         };
         let (now_ms, roster) = (self.now_ms(), self.network().roster_id());
-        let Self { follower, outbox, client, .. } = self;
+        let Self { follower, barrier, outbox, client, .. } = self;
         match event {
             Some(Event::Connected(NodeId::Ledger(firm))) => {
+                barrier.handle_connection(firm, outbox);
                 follower.handle_connection(firm, true, outbox)
             }
             Some(Event::Disconnected(NodeId::Ledger(firm))) => {
@@ -285,6 +332,9 @@ impl LedgerSession {
             Some(Event::Message(sender @ NodeId::Ledger(firm), frame)) => {
                 if let Ok(message) = codec::decode(&frame) {
                     client.handle_message(sender, &message, &frame);
+                    if let Message::Height { request_id, height } = message {
+                        barrier.handle_reply(firm, request_id, height);
+                    }
                     follower.handle_message(now_ms, firm, message, outbox);
                 }
             }
@@ -296,6 +346,7 @@ impl LedgerSession {
         if let Some(FollowedBlock { block, .. }) = latest {
             self.latest_block = Some(block);
         }
+        self.advance_barrier();
         if self.network().roster_id() != roster {
             let _ = self.endpoint.set_peers(list_ledger_peers(self.network()));
             self.network_sender.send_replace(self.network().clone());

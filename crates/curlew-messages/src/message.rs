@@ -124,7 +124,7 @@ pub enum Message<'a> {
         #[serde(deserialize_with = "deserialize_bounded::<MAX_BLOCK_COUNT, _, _>")]
         Vec<SignedResult>,
     ),
-    /// From a gateway to a ledger node: asks for the height of its last executed block.
+    /// To a ledger node: asks for the height of the last block that it has stored, final or not.
     GetHeight {
         /// Repeated in the reply.
         request_id: u64,

@@ -111,6 +111,16 @@ impl Network {
         self.roster.list_ledger_nodes()
     }
 
+    /// The firms whose ledger nodes vote in [`Self::ledger_epoch`]. A joining firm is not among them yet.
+    pub fn voting_firms(&self) -> impl ExactSizeIterator<Item = FirmId> {
+        self.roster.epoch.nodes.iter().map(|node| node.firm)
+    }
+
+    /// The number of [`Self::voting_firms`] that finalize a block.
+    pub fn voting_quorum(&self) -> usize {
+        self.voting_firms().len() - curlew_beacon::get_fault_tolerance(self.voting_firms().len())
+    }
+
     /// The epoch of consensus that last started.
     pub fn ledger_epoch(&self) -> u64 {
         self.roster.epoch.number

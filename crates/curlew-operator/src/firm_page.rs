@@ -6,17 +6,18 @@ use std::time::{Duration, Instant};
 
 use curlew_api::{DayReport, HolderSnapshot, Overview, Status, VerdictPage, VerdictQuery};
 use curlew_http::{BackendError, PageBackend, Server, serve_firm_page};
-use curlew_indexer::day_reports::read_report;
 use curlew_indexer::holder_reports::count_holders;
 use curlew_indexer::overview::{read_violations, summarize_maintenance};
 use curlew_messages::NodeId;
 use curlew_rules::SettlementDate;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, MutexGuard};
 
 use crate::ledger_reader::LedgerReader;
 
 /// The longest time that a request waits while the session receives blocks.
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a request waits for the proof of recency.
+const RECENCY_TIMEOUT: Duration = Duration::from_secs(2);
 /// An idle ledger makes a block each second.
 const MAX_BLOCK_AGE: Duration = Duration::from_secs(5);
 const HOLDER_COUNT_INTERVAL: Duration = Duration::from_secs(10);
@@ -64,6 +65,16 @@ struct Backend {
     state: Mutex<State>,
 }
 
+impl Backend {
+    /// Returns the state, after an attempt to reach every block that is final now.
+    async fn lock_state(&self) -> MutexGuard<'_, State> {
+        let mut state = self.state.lock().await;
+        state.reader.session.discard_recency();
+        state.reader.session.try_synchronize(RECENCY_TIMEOUT).await;
+        state
+    }
+}
+
 struct State {
     reader: LedgerReader,
     /// The latest height, and when it was first seen.
@@ -109,7 +120,8 @@ impl State {
                 suspended_auditors: suspended,
                 ..Status::default()
             },
-            is_current: last_block.1.elapsed() < MAX_BLOCK_AGE,
+            is_current: last_block.1.elapsed() < MAX_BLOCK_AGE
+                && reader.session.check_recency().is_ok(),
             next_position: header.next_position,
             totals,
             violations,
@@ -131,25 +143,21 @@ fn convert_error(error: anyhow::Error) -> BackendError {
 
 impl PageBackend for Backend {
     async fn get_overview(&self) -> Result<Overview, BackendError> {
-        self.state.lock().await.read_overview(self.firm_name.clone()).await.map_err(convert_error)
+        self.lock_state().await.read_overview(self.firm_name.clone()).await.map_err(convert_error)
     }
 
     async fn list_verdicts(&self, query: VerdictQuery) -> Result<VerdictPage, BackendError> {
-        self.state.lock().await.reader.list_verdicts(&query).await.map_err(convert_error)
+        self.lock_state().await.reader.list_verdicts(&query).await.map_err(convert_error)
     }
 
     async fn get_certificate(&self, position: u64) -> Result<serde_json::Value, BackendError> {
-        let certificate = self.state.lock().await.reader.get_certificate(position).await;
+        let certificate = self.lock_state().await.reader.get_certificate(position).await;
         Ok(serde_json::json!(
             certificate.map_err(convert_error)?.ok_or(BackendError::VerdictPending)?
         ))
     }
 
     async fn get_day_report(&self, date: SettlementDate) -> Result<DayReport, BackendError> {
-        let reader = &mut self.state.lock().await.reader;
-        reader
-            .read_index(move |index, network| read_report(index, network, date, None))
-            .await
-            .map_err(convert_error)
+        self.lock_state().await.reader.get_day_report(date, None).await.map_err(convert_error)
     }
 }

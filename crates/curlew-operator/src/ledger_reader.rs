@@ -2,6 +2,8 @@
 //!
 //! It applies the verified blocks after the latest certified segment to an index in memory, and reads
 //! that index with the gateway's functions. Older rows come from the segments, with their proofs.
+//!
+//! Without [`LedgerSession::check_recency`], it answers only with final facts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -11,8 +13,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use curlew_api::{
-    DayReport, ExposurePage, ListedTransaction, ListingFilter, MAX_PAGE_LENGTH, PaymentState,
-    Transaction, TransactionHolders, VerdictPage, VerdictQuery,
+    DayReport, DayStatus, ExposurePage, ListedTransaction, ListingFilter, MAX_PAGE_LENGTH,
+    PaymentState, Transaction, TransactionHolders, VerdictPage, VerdictQuery,
 };
 use curlew_indexer::day_reports;
 use curlew_indexer::holder_reports::{CLOSING_TIMEOUT, count_holders, get_holders};
@@ -31,8 +33,12 @@ use curlew_messages::maintenance::reaudit::{ReauditCertificate, Recording};
 use curlew_messages::message::MAX_BLOCK_COUNT;
 use curlew_messages::segment::{Floor, MAX_SEGMENT_BLOCK_COUNT};
 use curlew_messages::{Network, NodeId};
+use curlew_node::config::OperatorConfig;
 use curlew_rules::{MemberId, Outcome, SettlementDate};
 use curlew_segments::History;
+
+use crate::progress;
+use crate::session::Session;
 
 /// With more blocks after its segment, the reader asks for a later segment.
 const USUAL_BLOCK_COUNT: u64 = 2 * MAX_SEGMENT_BLOCK_COUNT;
@@ -40,6 +46,8 @@ const USUAL_BLOCK_COUNT: u64 = 2 * MAX_SEGMENT_BLOCK_COUNT;
 const MAX_APPLIED_BLOCK_COUNT: u64 = 64 * MAX_SEGMENT_BLOCK_COUNT;
 /// How long new blocks are awaited before a read is repeated.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a new reader waits for the proof of recency before it reads only final facts.
+const RECENCY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A session with the index that its last query read.
 pub struct LedgerReader {
@@ -51,7 +59,22 @@ pub struct LedgerReader {
 }
 
 impl LedgerReader {
-    /// Wraps a `session` that is synchronized.
+    /// Connects with the key of `config`. Unlike a [`Session`], it needs only one ledger node, which must
+    /// send a block within `timeout`.
+    pub async fn connect(config: OperatorConfig, timeout: Duration) -> anyhow::Result<Self> {
+        let (_spinner, configs) = (progress::create_spinner("connecting to the ledger"), [config]);
+        let connection = Session::connect_with_timeout(&configs, RECENCY_TIMEOUT);
+        let session =
+            tokio::time::timeout(timeout, connection).await.ok().with_context(|| {
+                format!(
+                    "no ledger node sent a block within {timeout:?}: the ledger is down or \
+                 unreachable, or its roster lacks the operator's key"
+                )
+            })??;
+        Ok(Self::new(session.ledger))
+    }
+
+    /// Wraps a `session` that has a block.
     pub fn new(session: LedgerSession) -> Self {
         Self {
             blobs: RemoteBlobs::new(session.client().clone()),
@@ -84,6 +107,9 @@ impl LedgerReader {
     /// Returns the member called `name`.
     pub fn find_member(&self, name: &str) -> anyhow::Result<MemberId> {
         let member = self.network().find_member(name);
+        if member.is_none() {
+            self.session.check_recency()?;
+        }
         member.with_context(|| format!("{name:?} is not a member of the network"))
     }
 
@@ -92,8 +118,17 @@ impl LedgerReader {
         self.session.follow_ledger(duration).await;
     }
 
-    /// Calls `read` with the index of all history up to the session's latest block.
+    /// Calls `read` with the index of all history up to the ledger's latest block.
     pub async fn read_index<T: Send + 'static>(
+        &mut self,
+        read: impl FnOnce(&Index, &Network) -> io::Result<T> + Send + 'static,
+    ) -> anyhow::Result<T> {
+        self.session.check_recency()?;
+        self.read_prefix(read).await
+    }
+
+    /// Like [`Self::read_index`], but the ledger may have later blocks.
+    async fn read_prefix<T: Send + 'static>(
         &mut self,
         read: impl FnOnce(&Index, &Network) -> io::Result<T> + Send + 'static,
     ) -> anyhow::Result<T> {
@@ -107,8 +142,12 @@ impl LedgerReader {
         limit: usize,
         filter: ListingFilter,
     ) -> anyhow::Result<VerdictPage> {
-        let page =
-            self.read_index(move |index, _| read_filtered_page(index, from, limit, filter)).await?;
+        let mut page = self
+            .read_prefix(move |index, _| read_filtered_page(index, from, limit, filter))
+            .await?;
+        if let Err(error) = self.session.check_recency() {
+            page = page.into_incomplete(from, filter).ok_or(error)?;
+        }
         let transactions = page.transactions.into_iter().map(|it| self.describe_transaction(it));
         Ok(VerdictPage { transactions: transactions.collect(), next: page.next })
     }
@@ -130,7 +169,7 @@ impl LedgerReader {
         &mut self,
         positions: Vec<u64>,
     ) -> anyhow::Result<Vec<ListedTransaction>> {
-        self.read_index(move |index, _| read_transactions(index, &positions)).await
+        self.read_prefix(move |index, _| read_transactions(index, &positions)).await
     }
 
     /// Returns the verified certificate of the payment at `position`, or `None` while its verdict
@@ -146,7 +185,10 @@ impl LedgerReader {
             Some((_, PaymentState::WrittenOff { .. })) => {
                 bail!("position {position} was written off without a verdict")
             }
-            _ => bail!("no accepted transaction has position {position}"),
+            _ => {
+                self.session.check_recency()?;
+                bail!("no accepted transaction has position {position}")
+            }
         };
         let fetch = |QueryContext { client, network, beacon_key, .. }| async move {
             let assemble = |evidence: Evidence| {
@@ -188,7 +230,7 @@ impl LedgerReader {
         while self.get_next_position() < positions.end {
             self.follow_ledger(POLL_INTERVAL).await;
         }
-        self.read_index(move |index, _| index.list_senders(positions)).await
+        self.read_prefix(move |index, _| index.list_senders(positions)).await
     }
 
     /// Returns the verified certificate of the re-audit verdict that `recording` has for `position`.
@@ -234,11 +276,11 @@ impl LedgerReader {
 
     /// Returns the latest verdicts of `date`, of all members or of `member`.
     pub async fn get_day_report(
-        mut self,
+        &mut self,
         date: SettlementDate,
         member: Option<MemberId>,
     ) -> anyhow::Result<DayReport> {
-        self.read_index(move |index, network| {
+        self.read_day(date, move |index, network| {
             day_reports::read_report(index, network, date, member)
         })
         .await
@@ -251,7 +293,7 @@ impl LedgerReader {
         member: Option<MemberId>,
         from: u64,
     ) -> anyhow::Result<ExposurePage> {
-        self.read_index(move |index, network| {
+        self.read_day(date, move |index, network| {
             day_reports::read_exposure_page(index, network, date, member, from)
         })
         .await
@@ -263,17 +305,33 @@ impl LedgerReader {
         group: Group,
         checkpoint: Option<u64>,
     ) -> anyhow::Result<DailyCertificate> {
-        let events =
-            self.read_index(move |index, _| day_reports::read_events(index, group, checkpoint));
-        let [selection, completion] = events
-            .await?
-            .context("the member has no such verdict in this currency on this date")?;
+        let read = move |index: &_, _: &_| day_reports::read_events(index, group, checkpoint);
+        let events = match self.read_prefix(read).await? {
+            Some(events) if checkpoint.is_some() => Some(events),
+            _ => self.read_day(group.date, read).await?,
+        };
+        let [selection, completion] =
+            events.context("the member has no such verdict in this currency on this date")?;
         let beacon_key = self.session.beacon_key();
         Ok(DailyCertificate::assemble(self.network(), beacon_key, selection, completion, group)?)
     }
 
+    /// Calls `read`, which reads about `date`. Only a closed day needs no proof of recency.
+    async fn read_day<T: Send + 'static>(
+        &mut self,
+        date: SettlementDate,
+        read: impl FnOnce(&Index, &Network) -> io::Result<T> + Send + 'static,
+    ) -> anyhow::Result<T> {
+        if let Err(error) = self.session.check_recency()
+            && self.read_prefix(move |index, _| index.get_day(date)).await?.0 != DayStatus::Closed
+        {
+            return Err(error);
+        }
+        self.read_prefix(read).await
+    }
+
     async fn get_batch(&mut self, position: u64) -> anyhow::Result<Option<BatchRecord>> {
-        self.read_index(move |index, _| index.get_batch(position)).await
+        self.read_prefix(move |index, _| index.get_batch(position)).await
     }
 
     /// Returns whether the batches at `positions` close within [`CLOSING_TIMEOUT`].
@@ -281,6 +339,7 @@ impl LedgerReader {
         &mut self,
         Range { start, end }: Range<u64>,
     ) -> anyhow::Result<bool> {
+        self.session.check_recency()?;
         let deadline = Instant::now() + CLOSING_TIMEOUT;
         while self.read_replay(move |replay, _| Ok(replay.has_open_batch(start..end))).await? {
             if Instant::now() >= deadline {

@@ -36,8 +36,8 @@ impl<C: Cluster> Operators<C> {
         let session = tokio::time::timeout(timeout, Session::connect(configs)).await;
         let session = session.ok().with_context(|| {
             format!(
-                "no ledger node sent a block within {timeout:?}: the ledger is down or \
-                 unreachable, or its roster lacks the operator's key"
+                "no quorum of ledger nodes confirmed the latest block within {timeout:?}: the ledger \
+                 is down, stalled or unreachable, or its roster lacks the operator's key"
             )
         })??;
         Ok(Self { session, cluster: None, timeout })

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail};
 use curlew_crypto::{Digest, Keystore, SoftwareKeystore};
@@ -36,6 +36,14 @@ impl Session {
     /// Loads the keys of `operators`, connects with the first, and follows the ledger to its latest
     /// block. The keys are looked up in that block's roster, so they may have been rotated.
     pub async fn connect(operators: &[OperatorConfig]) -> anyhow::Result<Self> {
+        Self::connect_with_timeout(operators, Duration::MAX).await
+    }
+
+    /// Like [`Self::connect`], with the `timeout` of [`LedgerSession::try_synchronize`].
+    pub(crate) async fn connect_with_timeout(
+        operators: &[OperatorConfig],
+        timeout: Duration,
+    ) -> anyhow::Result<Self> {
         let first = operators.first().context("no operator configuration was given")?;
         let network = Arc::new(load_network(&first.genesis_file)?);
         let open_keystore = |config: &OperatorConfig| {
@@ -50,7 +58,7 @@ impl Session {
         };
         let keystores = operators.iter().map(open_keystore).collect::<Result<Vec<_>, _>>()?;
         let mut ledger = LedgerSession::connect(network.clone(), keystores[0].clone(), 0).await?;
-        ledger.synchronize().await;
+        ledger.try_synchronize(timeout).await;
         store_ledger_nodes(ledger.network(), &network, &first.genesis_file);
         let mut approvers = Vec::new();
         for (keystore, config) in keystores.into_iter().zip(operators) {

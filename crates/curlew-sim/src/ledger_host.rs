@@ -187,6 +187,10 @@ impl Archive for SimulatedHost {
 }
 
 impl Host for SimulatedHost {
+    fn get_stored_height(&self) -> Option<u64> {
+        Some(self.get_height())
+    }
+
     fn send_frame(&self, peer: NodeId, frame: Bytes) {
         self.output.lock().frames.push((peer, frame));
     }

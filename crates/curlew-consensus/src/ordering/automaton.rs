@@ -1,6 +1,7 @@
 //! Builds, checks, stores and relays the blocks whose digests Simplex orders.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use commonware_actor::Feedback;
@@ -49,6 +50,7 @@ fn spawn_request<T: Send + 'static>(
 
 /// Makes `candidate` durable. A second call waits for the first and syncs nothing.
 async fn persist_block(node: Arc<Node>, candidate: Arc<Candidate>) -> Option<()> {
+    node.stored_height.fetch_max(candidate.header.height, Ordering::SeqCst);
     let task_node = node.clone();
     let outcome = run_blocking(move || {
         task_node.archive.sync_through(task_node.chain.store(&candidate, &task_node.archive)?)

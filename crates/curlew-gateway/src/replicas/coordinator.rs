@@ -154,7 +154,7 @@ impl Gateway {
         self.replicas.connectivity?;
         if now_ms >= open.deadline_ms {
             return Err(TIMEOUT_REASON);
-        } else if open.barrier_id > self.replicas.barrier.completed_id {
+        } else if !self.replicas.barrier.is_completed(open.barrier_id) {
             return Ok(None);
         }
         let select_owner =
@@ -187,7 +187,8 @@ impl Gateway {
     }
 
     fn send_call(&mut self, replica: ReplicaId, round: u64, open: &OpenRequest, call: Call) {
-        let (min_height, is_synchronized) = (self.replicas.barrier.height, open.barrier_id > 0);
+        let min_height = self.replicas.barrier.recency().map_or(0, |recency| recency.height());
+        let is_synchronized = open.barrier_id > 0;
         self.send_to_replica(
             replica,
             ReplicaMessage::Call { round, min_height, is_synchronized, call },

@@ -4,7 +4,6 @@
 //! See docs/gateway-replicas.md and journal/gateway-replicas.md.
 
 mod advices;
-mod barrier;
 mod coordinator;
 mod failover;
 mod forwarded;
@@ -15,13 +14,13 @@ mod records;
 use std::collections::VecDeque;
 
 use curlew_api::PaymentState;
+use curlew_follower::recency::ReadBarrier;
 use curlew_messages::entry::Tag;
 use curlew_messages::shards::{ReplicaId, Shard, ShardClaim, ShardSet};
 use curlew_messages::{FirmId, NodeId, codec};
 
 use self::advices::Grants;
 pub use self::advices::{AdviceCommand, Presentation};
-use self::barrier::ReadBarrier;
 use self::coordinator::Coordinator;
 pub(crate) use self::failover::Takeover;
 use self::failover::{Availability, Failover, Heartbeat};
@@ -150,6 +149,11 @@ impl Gateway {
         Ok(())
     }
 
+    /// The read barrier. [`Self::handle_timeout`] sends the requests of its queries.
+    pub fn read_barrier_mut(&mut self) -> &mut ReadBarrier {
+        &mut self.replicas.barrier
+    }
+
     /// Asks the member's other processes to take over the shards. Requests are still answered.
     pub fn start_draining(&mut self) {
         (self.replicas.is_draining, self.tick_due_ms) = (true, 0);
@@ -253,7 +257,7 @@ impl Gateway {
         }
         loop {
             let height = self.height();
-            if self.replicas.barrier.advance(now_ms, height, &self.network, &mut self.outbox) {
+            if self.replicas.barrier.advance(now_ms, height, &mut self.follower, &mut self.outbox) {
                 self.retry_requests(now_ms);
             }
             let Some(message) = self.replicas.loopback.pop_front() else { return Ok(()) };

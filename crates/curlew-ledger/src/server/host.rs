@@ -51,6 +51,10 @@ pub trait Archive: Send + Sync {
 
 /// The links, the mempool and the executor of a ledger node.
 pub trait Host: Archive + 'static {
+    /// Returns at least the height of every block that this node has voted to finalize, or `None` while
+    /// it cannot tell.
+    fn get_stored_height(&self) -> Option<u64>;
+
     /// Queues `frame`, or drops it if `peer` is disconnected or its queue is full.
     fn send_frame(&self, peer: NodeId, frame: Bytes);
 

@@ -201,8 +201,9 @@ impl<H: Host> Server<H> {
                 host.send_frame(peer, Message::Status(Box::new(host.get_status())).to_frame());
             }
             Message::GetHeight { request_id } => {
-                let reply = Message::Height { request_id, height: host.get_height() };
-                host.send_frame(peer, reply.to_frame());
+                if let Some(height) = host.get_stored_height() {
+                    host.send_frame(peer, Message::Height { request_id, height }.to_frame());
+                }
             }
             Message::GetEntries { height, indices } => {
                 self.spawn_reply(peer, replies::read_own_entries(host, peer, height, indices));

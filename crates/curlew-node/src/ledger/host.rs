@@ -94,6 +94,10 @@ impl Archive for ProcessHost {
 }
 
 impl Host for ProcessHost {
+    fn get_stored_height(&self) -> Option<u64> {
+        self.consensus.get_stored_height()
+    }
+
     fn send_frame(&self, peer: NodeId, frame: Bytes) {
         let _ = self.endpoint.send(peer, frame);
     }

@@ -59,8 +59,10 @@ impl TargetArguments {
 
     /// Loads a member's credentials, or connects to the ledger with an operator's.
     pub async fn open_source(&self) -> anyhow::Result<Source> {
-        Ok(match self.connect_operator().await? {
-            Some(operator) => Source::Ledger(LedgerReader::new(operator.session.ledger).into()),
+        Ok(match self.load_operator_config() {
+            Some(config) => {
+                Source::Ledger(LedgerReader::connect(config, CONNECTION_TIMEOUT).await?.into())
+            }
             None => Source::Gateways(self.open_gateways().await?.into()),
         })
     }

@@ -89,7 +89,7 @@ pub async fn run_day_command(command: DayCommand, output: Option<Format>) -> any
         DayCommand::Report(ReportArguments { date, target, member }) => {
             let report = match target.open_source().await? {
                 Source::Gateways(gateways) => fetch_report(&gateways, date, member).await?,
-                Source::Ledger(reader) => {
+                Source::Ledger(mut reader) => {
                     let member = member.map(|name| reader.find_member(&name)).transpose()?;
                     let _spinner = progress::create_spinner("reading the ledger");
                     reader.get_day_report(date, member).await?
