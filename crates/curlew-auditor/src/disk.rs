@@ -1,10 +1,12 @@
-//! Tells the ledger about the state of the auditor's disk, until it has recorded that.
+//! Tells the ledger about the state of the auditor's disk, until it has recorded that, and has the
+//! store compared with what the ledger attributes to the auditor.
 
 use std::ops::Range;
 
 use curlew_messages::codec;
 use curlew_messages::entry::EntryBody;
-use curlew_messages::maintenance::{DiskCounter, DiskFinding, DiskReport};
+use curlew_messages::maintenance::{DiskCounter, DiskFinding, DiskReport, Holdings};
+use curlew_store::vault::HoldingsCheck;
 
 use crate::Auditor;
 
@@ -25,6 +27,11 @@ pub(crate) struct DiskReporter {
     retry_due_ms: Option<u64>,
     /// The finding that the ledger has recorded, until the store writer is told.
     pub(crate) recorded: Option<DiskFinding>,
+    /// Whether the auditor has seen the block that records its start. The store can be ahead of any
+    /// earlier block.
+    has_recorded_start: bool,
+    /// The acknowledged shares that this process has archived.
+    pub(crate) archived_share_count: u64,
 }
 
 impl DiskReporter {
@@ -40,7 +47,7 @@ impl DiskReporter {
     pub(crate) fn handle_event(&mut self, report: &DiskReport) {
         if report.nonce == self.nonce && self.pending.take().is_some() {
             (self.nonce, self.retry_due_ms) = (self.nonce.wrapping_add(1), None);
-            self.recorded = Some(report.finding.clone());
+            (self.recorded, self.has_recorded_start) = (Some(report.finding.clone()), true);
         }
     }
 }
@@ -56,6 +63,21 @@ impl Auditor {
             nonce,
             ..DiskReporter::default()
         };
+    }
+
+    /// Returns what the store must have after the block with `holdings`, which was just applied.
+    pub(crate) fn create_holdings_check(&self, holdings: &Holdings) -> Option<HoldingsCheck> {
+        let Holdings { share_counts, unsettled, open_batches } = holdings;
+        let own_batches = open_batches.iter().filter(|(id, _)| *id == self.id).flat_map(|it| &it.1);
+        let is_missing = |positions: &&Range<u64>| {
+            self.batches.get(&positions.start).is_none_or(|tracked| tracked.shares.is_none())
+        };
+        self.disk.has_recorded_start.then(|| HoldingsCheck {
+            expected_count: share_counts.get(usize::from(self.id.0)).copied().unwrap_or(0),
+            inserted_count: self.disk.archived_share_count,
+            unsettled: unsettled.clone(),
+            missing_batches: own_batches.filter(is_missing).cloned().collect(),
+        })
     }
 
     /// Handles a new durable value of the store's counter.

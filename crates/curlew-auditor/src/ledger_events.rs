@@ -183,7 +183,12 @@ impl Auditor {
         {
             shares.retain(verdicts.indices());
             let command = match is_closed && !shares.header.indices.is_empty() {
-                true => StoreCommand::Archive(shares.to_archive_record(missing, verdicts)),
+                true => {
+                    let own_missing = missing.iter().filter(|(auditor, _)| *auditor == self.id);
+                    let held = own_missing.fold(shares.header.indices, |held, it| held - it.1);
+                    self.disk.archived_share_count += held.len() as u64;
+                    StoreCommand::Archive(shares.to_archive_record(missing, verdicts))
+                }
                 false => StoreCommand::Remove,
             };
             self.store_commands.push((batch, command));

@@ -1,6 +1,7 @@
 //! What the auditor passes on to its job runner, which works on the settled shares.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use curlew_messages::maintenance::{DiskCounter, JobId, MaintenanceEvent};
 use curlew_messages::message::JobFragment;
 use curlew_messages::{Network, NodeId};
 use curlew_rules::Policy;
+use curlew_store::vault::HoldingsCheck;
 
 use crate::Auditor;
 
@@ -31,6 +33,10 @@ pub struct MaintenanceBlock {
     /// Whether the auditor takes part in the jobs that start here. The ledger must have checked its
     /// disk, and after a long backlog such a job is probably over.
     pub may_start_jobs: bool,
+    /// What the store must have once the block's events are applied, if the block says so.
+    pub holdings_check: Option<HoldingsCheck>,
+    /// The shares of unsettled batches that the auditor holds in the range of the block's census.
+    pub open_positions: Vec<u64>,
 }
 
 /// An input of the job runner.
@@ -119,13 +125,28 @@ impl Auditor {
         self.follower.resubmit_entry(now_ms, entry, &mut self.outbox);
     }
 
+    fn list_open_positions(&self, range: &Range<u64>) -> impl Iterator<Item = u64> {
+        let held = (self.batches.range(..range.end))
+            .filter_map(|(&batch, tracked)| Some((batch, tracked.shares.as_ref()?.header.indices)));
+        held.flat_map(|(batch, indices)| indices.iter().map(move |index| batch + index as u64))
+            .filter(|position| range.contains(position))
+    }
+
     pub(crate) fn forward_block(&mut self, followed: &FollowedBlock, follows_gap: bool) {
         let FollowedBlock { block, network, .. } = followed;
+        let (mut holdings_check, mut open_positions) = (None, Vec::new());
         for event in block.result.list_maintenance_events() {
-            if let MaintenanceEvent::DiskRecorded(report) = event
-                && report.auditor == self.id
-            {
-                self.disk.handle_event(report);
+            match event {
+                MaintenanceEvent::DiskRecorded(report) if report.auditor == self.id => {
+                    self.disk.handle_event(report);
+                }
+                MaintenanceEvent::HoldingsListed(holdings) => {
+                    holdings_check = self.create_holdings_check(holdings);
+                }
+                MaintenanceEvent::Census(_, start) => {
+                    open_positions.extend(self.list_open_positions(&start.range));
+                }
+                _ => {}
             }
         }
         let height = block.result.header.height;
@@ -146,6 +167,8 @@ impl Auditor {
                     .map_or(height, |it| it.min(height)),
                 verifier: Box::new(verifier.clone()),
                 may_start_jobs: self.follower.is_last_block_recent() && self.disk.is_checked(),
+                holdings_check,
+                open_positions,
             });
         }
     }

@@ -32,7 +32,11 @@ impl RowKind {
             Table::Batches | Table::Moves | Table::Sessions => Self::Bulk,
             Table::Days if days::is_checkpoint_key(key) => Self::Bulk,
             Table::Reaudits if key.first() != Some(&reaudits::STATUS_PREFIX) => Self::Bulk,
-            Table::Payments | Table::Statements | Table::Groups | Table::MovedRanges => Self::Local,
+            Table::Payments
+            | Table::Statements
+            | Table::Groups
+            | Table::MovedRanges
+            | Table::WrittenOffRanges => Self::Local,
             _ => {
                 assert!(Self::STATE_TABLES.contains(&table), "{table:?} has no kind of row");
                 Self::State

@@ -119,7 +119,10 @@ impl HolderReader<'_> {
         };
         let mut changed: BTreeSet<_> =
             corrupt.chain([expired]).filter(|it| !it.is_empty()).flat_map(list_ranges).collect();
-        for moved in self.index.scan_rows(Table::MovedRanges, &later_heights.start.to_be_bytes()) {
+        let first_key = later_heights.start.to_be_bytes();
+        let written_off = (self.index.scan_rows(Table::WrittenOffRanges, &first_key))
+            .filter(|_| self.network.has_revised_rules());
+        for moved in self.index.scan_rows(Table::MovedRanges, &first_key).chain(written_off) {
             let MovedRanges(moved) = moved?;
             changed.extend(moved.into_iter().filter(|&index| index < total.range_count));
         }

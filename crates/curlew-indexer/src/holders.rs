@@ -17,6 +17,7 @@ use curlew_messages::maintenance::{
     DiskFinding, DiskReport, MaintenanceEvent, PositionSet, TOTALS_START,
 };
 use curlew_messages::{Draw, Network, NodeId};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::index::{Index, Row, Table};
@@ -54,7 +55,7 @@ impl Stored<'_> for MoveRecord {
     const FORMAT_VERSION: u8 = 1;
 }
 
-/// The indices of the ranges in which one [`Commit`] has moved a position.
+/// The indices of the ranges in which one [`Commit`] or write-off has changed the holders.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct MovedRanges(pub(crate) Vec<u64>);
 
@@ -110,6 +111,14 @@ pub(crate) fn build_rows(
             };
             let moved_row = (Table::MovedRanges, order.clone(), moved.to_stored());
             return records.into_iter().map(build_row).chain([moved_row]).collect();
+        }
+        MaintenanceEvent::WrittenOff(ref positions) => {
+            let ranges = positions.iter().map(|position| position / RANGE_LENGTH).dedup();
+            return vec![(
+                Table::WrittenOffRanges,
+                order,
+                MovedRanges(ranges.collect()).to_stored(),
+            )];
         }
         MaintenanceEvent::Expired(position) => {
             return vec![(
@@ -178,23 +187,29 @@ struct PreparedDraw {
     gaps: Vec<(AuditorId, Range<u64>)>,
 }
 
+/// The seats of a payment's latest draw that have no share, whatever losses are recorded.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Missing {
+    Seat(Option<AuditorId>),
+    /// The payment was written off without a verdict, so its holders have erased it.
+    AllSeats,
+}
+
 impl PreparedDraw {
-    fn list_live(
-        &self,
-        position: u64,
-        missing: Option<AuditorId>,
-    ) -> impl Iterator<Item = AuditorId> {
+    fn list_live(&self, position: u64, missing: Missing) -> impl Iterator<Item = AuditorId> {
         let holders = self.draw.get_committee(position).seats().map(|(_, auditor)| auditor);
         holders.filter(move |&auditor| {
-            Some(auditor) != missing
+            matches!(missing, Missing::Seat(seat) if seat != Some(auditor))
                 && !self.gaps.iter().any(|(id, gap)| *id == auditor && gap.contains(&position))
         })
     }
 
-    fn count_live(&self, position: u64, missing: Option<AuditorId>) -> usize {
-        match self.gaps.is_empty() {
-            true => COMMITTEE_SIZE - usize::from(missing.is_some()),
-            false => self.list_live(position, missing).count(),
+    fn count_live(&self, position: u64, missing: Missing) -> usize {
+        match missing {
+            Missing::Seat(seat) if self.gaps.is_empty() => {
+                COMMITTEE_SIZE - usize::from(seat.is_some())
+            }
+            _ => self.list_live(position, missing).count(),
         }
     }
 }
@@ -293,12 +308,12 @@ impl<'a> HolderReader<'a> {
             .collect()
     }
 
-    /// Calls `visit` with the latest draw and the missing holder of each payment at `positions`,
+    /// Calls `visit` with the latest draw and the missing seats of each payment at `positions`,
     /// which are in one range. Returns whether the index has a batch at or after them.
     fn visit_payments(
         &mut self,
         positions: Range<u64>,
-        visit: &mut impl FnMut(&PreparedDraw, u64, Option<AuditorId>),
+        visit: &mut impl FnMut(&PreparedDraw, u64, Missing),
     ) -> io::Result<bool> {
         let (moves, start) = (self.read_moves(positions.start)?, positions.start);
         let mut latest_moves = vec![None; (positions.end - start) as usize];
@@ -343,6 +358,11 @@ impl<'a> HolderReader<'a> {
                         let missing = batch.missing.iter().find(|(_, at)| at.contains(index));
                         (&batch_draw, missing.map(|&(auditor, _)| auditor))
                     }
+                };
+                // The tallies of earlier segments count written-off payments, and never change.
+                let missing = match batch.written_off.contains(index) {
+                    true if self.network.has_revised_rules() => Missing::AllSeats,
+                    _ => Missing::Seat(missing),
                 };
                 draw.iter().for_each(|draw| visit(draw, position, missing));
             }

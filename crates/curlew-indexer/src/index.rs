@@ -50,6 +50,8 @@ pub enum Table {
     Policies,
     /// The ranges of positions that each commit of resharing has changed, in ledger order.
     MovedRanges,
+    /// The same for each write-off.
+    WrittenOffRanges,
 }
 
 pub(crate) const CURSOR_KEY: &[u8] = b"cursor";

@@ -1,4 +1,4 @@
-//! An auditor's part in a census: it posts the positions of the rows that it holds.
+//! An auditor's part in a census: it posts the positions of the shares that it holds.
 
 use std::io;
 
@@ -7,9 +7,12 @@ use curlew_messages::maintenance::{CensusStart, PostBody};
 use crate::job::Job;
 use crate::vault::{Columns, RowInfo};
 
-/// Answers the census that `start` begins.
-pub(crate) async fn run_job(job: Job, start: CensusStart) -> io::Result<()> {
-    let mut positions = Vec::new();
+/// Answers the census that `start` begins. `positions` are the shares that are not in the vault yet.
+pub(crate) async fn run_job(
+    job: Job,
+    start: CensusStart,
+    mut positions: Vec<u64>,
+) -> io::Result<()> {
     let mut record_position = |info: &RowInfo| {
         let is_held = info.get_live_seats(&start.losses).any(|(_, holder)| holder == job.auditor);
         positions.extend(is_held.then_some(info.position));

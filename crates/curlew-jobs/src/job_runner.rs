@@ -62,7 +62,7 @@ pub struct JobRunner {
 }
 
 /// Returns the task that `event` starts, if it starts one.
-fn create_task(job: Job, event: &MaintenanceEvent) -> Option<Task> {
+fn create_task(job: Job, event: &MaintenanceEvent, open_positions: &[u64]) -> Option<Task> {
     match event {
         MaintenanceEvent::Reshare(_, ReshareEvent::Started(start)) => {
             Some(Box::pin(reshare::run_job(job, (**start).clone())))
@@ -77,7 +77,7 @@ fn create_task(job: Job, event: &MaintenanceEvent) -> Option<Task> {
             Some(Box::pin(reaudit::run_job(job, (**start).clone(), options.clone())))
         }
         MaintenanceEvent::Census(_, start) => {
-            Some(Box::pin(census::run_job(job, (**start).clone())))
+            Some(Box::pin(census::run_job(job, (**start).clone(), open_positions.to_vec())))
         }
         _ => None,
     }
@@ -156,7 +156,11 @@ impl JobRunner {
     pub fn handle_input(&mut self, now_ms: u64, input: MaintenanceInput) -> io::Result<()> {
         self.shared.borrow_mut().now_ms = now_ms;
         match input {
-            MaintenanceInput::Block(block) => self.chain.add_block(block),
+            MaintenanceInput::Block(mut block) => {
+                let replay_height = self.vault.take_replay_height().unwrap_or(u64::MAX);
+                block.replay_height = block.replay_height.min(replay_height);
+                self.chain.add_block(block);
+            }
             MaintenanceInput::FetchedBlocks(results) => {
                 self.chain.add_fetched(&results);
                 self.add_past_blocks(&results);
@@ -251,10 +255,12 @@ impl JobRunner {
         followed: Option<MaintenanceBlock>,
     ) -> io::Result<()> {
         let (height, stored_height) = (block.result.header.height, self.vault.get_height());
-        let changes: Vec<_> =
-            block.result.list_maintenance_events().flat_map(get_changes).collect();
+        let check = followed.as_ref().and_then(|block| block.holdings_check.clone());
+        let changes = block.result.list_maintenance_events().flat_map(get_changes);
+        let changes: Vec<_> = changes.chain(check.map(Change::CheckHoldings)).collect();
         let may_start =
             followed.as_ref().is_some_and(|block| block.may_start_jobs) && height > stored_height;
+        let open_positions = followed.as_ref().map_or(Vec::new(), |it| it.open_positions.clone());
         let mut has_new_task = false;
         if let Some(MaintenanceBlock { network, policy, verifier, .. }) = followed {
             self.verifier = Some(verifier);
@@ -266,7 +272,8 @@ impl JobRunner {
         for event in block.result.list_maintenance_events() {
             if let Some(job) = event.get_job().filter(|&job| job > self.last_job) {
                 self.last_job = job;
-                if let Some(task) = create_task(self.create_job(job), event).filter(|_| may_start) {
+                let task = create_task(self.create_job(job), event, &open_positions);
+                if let Some(task) = task.filter(|_| may_start) {
                     self.tasks.insert(job, task);
                     has_new_task = true;
                 }

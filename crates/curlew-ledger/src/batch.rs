@@ -9,7 +9,7 @@ use curlew_messages::block::Acceptance;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::report::{Acknowledgement, Vote};
 use curlew_messages::substitution::Attestation;
-use curlew_messages::witness::get_witness_quorum;
+use curlew_messages::witness::{ReceiptReport, get_witness_quorum};
 use curlew_messages::{IndexSet, Outcomes};
 use curlew_rules::MemberId;
 use serde::{Deserialize, Serialize};
@@ -55,7 +55,7 @@ pub(crate) struct OpenBatch {
 /// What the end of a batch's acknowledgements shows.
 pub(crate) struct Closing {
     pub(crate) refused_count: usize,
-    /// Refused transactions that suspended holders do not account for.
+    /// Refused transactions that suspended or lost holders do not account for.
     pub(crate) abandoned_count: usize,
     pub(crate) missing: Vec<(AuditorId, IndexSet)>,
     /// For each holder of an accepted transaction, whether it acknowledged all of those.
@@ -120,6 +120,24 @@ impl OpenBatch {
         }
     }
 
+    /// Counts the acknowledgements of lost holders for the transactions of `report`, and returns whether
+    /// any needed them.
+    pub(crate) fn apply_receipt_report(&mut self, report: &ReceiptReport) -> bool {
+        let is_unsealed = self.seals.as_ref().is_some_and(|seals| !seals.contains(&report.firm));
+        if self.is_closed || !is_unsealed || !self.witnesses.contains(&report.firm) {
+            return false;
+        }
+        let indices = report.indices & self.verifications.get_revoked();
+        self.verifications.irrevocable |= indices;
+        !indices.is_empty()
+    }
+
+    /// Returns the transactions that are not refused, and whose shares `auditor` must have.
+    pub(crate) fn get_held(&self, auditor: AuditorId) -> IndexSet {
+        let held = self.verifications.get_held(auditor);
+        if self.is_closed { held & self.verifications.get_accepted() } else { held }
+    }
+
     /// Whether closing the batch would refuse a transaction that is not barred.
     pub(crate) fn has_undecided_transaction(&self) -> bool {
         !self.is_closed && self.verifications.get_accepted() != self.verifications.admitted
@@ -182,6 +200,11 @@ impl OpenBatch {
 
     pub(crate) fn is_fully_acknowledged(&self) -> bool {
         self.verifications.list_missing_holders(self.verifications.admitted).next().is_none()
+            && self.verifications.get_revoked().is_empty()
+    }
+
+    pub(crate) fn has_missing_seat(&self) -> bool {
+        self.verifications.list_missing_holders(self.verifications.get_accepted()).next().is_some()
     }
 
     pub(crate) fn is_settled(&self) -> bool {
@@ -198,14 +221,14 @@ impl OpenBatch {
         if !self.is_closed || undecided.is_empty() {
             return Vec::new();
         }
-        let missing = BTreeMap::from_iter(self.verifications.list_missing_holders(undecided));
         let describe = |index: usize| {
-            let holders = self.verifications.assignment.committees[index].auditors().into_iter();
-            let has_acknowledged = |id: &_| missing.get(id).is_none_or(|set| !set.contains(index));
+            let committee = self.verifications.assignment.committees[index];
+            let is_holder = |&id: &_| self.verifications.get_held(id).contains(index);
             UndecidedTransaction {
                 position: first_position + index as u64,
                 generation: self.ordered_at.height,
-                holders: holders.filter(has_acknowledged).collect(),
+                committee,
+                holders: committee.auditors().into_iter().filter(is_holder).collect(),
             }
         };
         undecided.iter().map(describe).collect()
@@ -230,7 +253,8 @@ impl OpenBatch {
         let excused = excused - IndexSet::find_common(unexcused, SPARE_SEAT_COUNT + 1);
         let mut closing = Closing {
             refused_count: self.size - accepted.len(),
-            abandoned_count: (admitted - accepted - excused).len(),
+            abandoned_count: (admitted - accepted - excused - self.verifications.get_revoked())
+                .len(),
             missing: self.verifications.list_missing_holders(accepted).collect(),
             participation: self.verifications.list_backers().map(|id| (id, true)).collect(),
         };

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_messages::Network;
+use curlew_messages::witness::ReceiptReport;
 
 use crate::batch::OpenBatch;
 use crate::{MAX_EXPIRED_BATCH_COUNT, State};
@@ -16,8 +17,25 @@ const OVERDUE_TIMEOUT_DIVISOR: u64 = 8;
 /// A holder is absent only after this many times the delay of the batch's first acceptance, so that
 /// the slowest holders of a congested network are not.
 const DELAY_FACTOR: u64 = 3;
+/// A [`ReceiptReport`] counts after this many times the acceptance timeout.
+const RECEIPT_TIMEOUT_FACTOR: u64 = 2;
 
 impl State {
+    /// Applies `report` if the other witnesses have had the time to seal its batch. Their seals would
+    /// have shown that no holder has a quorum of receipts. The witness repeats an earlier report.
+    /// Returns whether the batch has changed.
+    pub(crate) fn apply_receipt_report(
+        &mut self,
+        network: &Network,
+        report: &ReceiptReport,
+    ) -> bool {
+        let timeout_ms = network.genesis().parameters.acceptance_timeout_ms;
+        self.batches.get_mut(&report.batch).is_some_and(|batch| {
+            let age_ms = self.now.confirmed_ms - batch.ordered_at.confirmed_ms;
+            age_ms >= RECEIPT_TIMEOUT_FACTOR * timeout_ms && batch.apply_receipt_report(report)
+        })
+    }
+
     /// Marks batches as expiring and suspends absent holders. Returns the batches to close with missing
     /// acknowledgements.
     pub(crate) fn expire_batches(&mut self, network: &Network) -> BTreeSet<u64> {

@@ -14,6 +14,7 @@ mod batch;
 mod clock;
 mod deadline;
 mod governance;
+mod holdings;
 mod load;
 mod maintenance;
 mod member;
@@ -54,6 +55,7 @@ use self::clock::Clock;
 pub(crate) use self::clock::Instant;
 use self::governance::Governance;
 pub use self::governance::{MAX_DAILY_LIMIT_CHANGE_COUNT, create_policy_entries};
+use self::holdings::ShareCounts;
 use self::member::MemberState;
 use self::parallel::map_items;
 pub use self::replica::{Execution, Replica};
@@ -100,6 +102,8 @@ struct State {
     outdated_epoch: u64,
     maintenance: Maintenance,
     segments: Segments,
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    share_counts: ShareCounts,
 }
 
 impl State {
@@ -151,6 +155,7 @@ impl Ledger {
             is_epoch_request_due: false,
             outdated_epoch: 0,
             segments: Segments::default(),
+            share_counts: ShareCounts::default(),
         };
         Self { network, state, prepared: Vec::new(), release_attestations: BTreeMap::new() }
     }
@@ -201,6 +206,10 @@ impl Ledger {
                         self.state.batches.entry(batch).and_modify(|batch| batch.apply_seal(firm));
                     }
                 }
+                Some(EntryBody::ReceiptReport(report)) => {
+                    let is_applied = self.state.apply_receipt_report(&self.network, &report);
+                    reported.batches.extend(is_applied.then_some(report.batch));
+                }
                 Some(EntryBody::PolicyProposal(proposal)) => {
                     self.state.governance.apply_proposal(&self.network, self.state.now, proposal);
                 }
@@ -229,8 +238,9 @@ impl Ledger {
             let _ = self.apply_roster_changes(&[RosterChange::StartLanes]);
         }
         let previous_maintenance_height = self.state.maintenance.event_height;
-        let maintenance_events = self.execute_maintenance(maintenance_entries);
-        let settlements = self.state.apply_write_offs(&maintenance_events);
+        let mut maintenance_events = self.execute_maintenance(maintenance_entries);
+        let settlements = self.state.apply_write_offs(&self.network, &maintenance_events);
+        maintenance_events.extend(self.state.update_holdings(&self.network, &maintenance_events));
         events.extend(
             maintenance_events.into_iter().map(|event| Event::Maintenance(Box::new(event))),
         );

@@ -119,7 +119,7 @@ impl Ledger {
                 suspensions.penalize(auditor, *now);
                 events.push(Event::FalseVote { batch: first_position, auditor });
             }
-            events.extend(self.state.settle_batch(first_position));
+            events.extend(self.state.settle_batch(&self.network, first_position));
         }
     }
 }

@@ -13,6 +13,7 @@ impl State {
             Vec::from_iter(self.batches.iter().map(|(&first_position, batch)| UnsettledBatch {
                 positions: first_position..first_position + batch.size as u64,
                 ordered_at: batch.ordered_at,
+                has_missing_seat: batch.has_missing_seat(),
             }));
         let undecided = (unsettled.iter().zip(self.batches.values()))
             .take_while(|(unsettled, _)| unsettled.is_stuck(self.now))
@@ -32,9 +33,15 @@ impl State {
     }
 
     /// Removes the batch at `first_position` if it is settled, and returns the event that says so.
-    pub(crate) fn settle_batch(&mut self, first_position: u64) -> Option<Event> {
+    pub(crate) fn settle_batch(&mut self, network: &Network, first_position: u64) -> Option<Event> {
         let batch = self.batches.get(&first_position).filter(|batch| batch.is_settled())?;
         self.maintenance.settle_batch(first_position, batch.size, &batch.verdicts);
+        if network.has_revised_rules() {
+            for &(holder, _) in &batch.verifications.assignment.holders {
+                let archived = batch.get_held(holder) & batch.verdicts.indices();
+                self.share_counts.add_shares(holder, archived.len() as u64);
+            }
+        }
         self.batches.remove(&first_position);
         Some(Event::Settled { batch: first_position })
     }
@@ -42,6 +49,7 @@ impl State {
     /// Applies the write-offs among `maintenance_events` to the unsettled batches, and returns the events.
     pub(crate) fn apply_write_offs(
         &mut self,
+        network: &Network,
         maintenance_events: &[MaintenanceEvent],
     ) -> Vec<Event> {
         let mut events = Vec::new();
@@ -55,7 +63,7 @@ impl State {
                     let indices = IndexSet::from_iter([(position - first_position) as usize]);
                     batch.written_off |= indices;
                     events.push(Event::WrittenOff { batch: first_position, indices });
-                    events.extend(self.settle_batch(first_position));
+                    events.extend(self.settle_batch(network, first_position));
                 }
             }
         }

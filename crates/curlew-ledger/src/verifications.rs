@@ -32,7 +32,7 @@ struct Candidate {
     verified: HolderSets,
     /// The transactions with at least 6 acknowledgements.
     stored: IndexSet,
-    /// The stored transactions that lack no verifier.
+    /// The stored transactions that lack no verifier, whether or not their holders are lost.
     accepted: IndexSet,
 }
 
@@ -43,11 +43,47 @@ pub(crate) struct Verifications {
     pub(crate) admitted: IndexSet,
     /// Once a candidate has a stored transaction, it is the only one.
     candidates: Vec<Candidate>,
+    /// The holders whose shares the ledger has recorded as lost. They still count as verifiers.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub(crate) lost_holders: BTreeSet<AuditorId>,
+    /// The transactions for which those holders' acknowledgements count, because they were accepted or
+    /// receipted before the loss was known.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub(crate) irrevocable: IndexSet,
 }
 
 impl Verifications {
     pub(crate) fn new(assignment: Arc<IndexedAssignment>, admitted: IndexSet) -> Self {
-        Self { assignment, admitted, candidates: Vec::new() }
+        Self { assignment, admitted, ..Self::default() }
+    }
+
+    /// Stops counting the acknowledgements of `auditor` toward further acceptances.
+    pub(crate) fn record_loss(&mut self, auditor: AuditorId) {
+        if self.assignment.find_holder(auditor).is_some() {
+            self.irrevocable |= self.get_accepted();
+            self.lost_holders.insert(auditor);
+        }
+    }
+
+    /// Returns the transactions that `holder` has acknowledged under the root that most auditors back,
+    /// unless it has lost them.
+    pub(crate) fn get_held(&self, holder: AuditorId) -> IndexSet {
+        match self.find_best_candidate().zip(self.assignment.find_holder(holder)) {
+            Some((best, (holder_index, _))) if !self.lost_holders.contains(&holder) => {
+                best.acknowledged[holder_index]
+            }
+            _ => IndexSet::default(),
+        }
+    }
+
+    /// Returns the transactions that have 6 acknowledgements only with some that no longer count.
+    pub(crate) fn get_revoked(&self) -> IndexSet {
+        if self.lost_holders.is_empty() {
+            return IndexSet::default();
+        }
+        let missing = self.assignment.holders.iter().map(|&(id, seats)| seats - self.get_held(id));
+        (self.get_stored() & IndexSet::find_common(missing, SPARE_SEAT_COUNT + 1))
+            - self.irrevocable
     }
 
     /// Counts the seats of `holder`, and returns whether any was new.
@@ -166,6 +202,7 @@ impl Verifications {
 
     pub(crate) fn get_accepted(&self) -> IndexSet {
         self.get_chosen_candidate().map(|chosen| chosen.accepted).unwrap_or_default()
+            - self.get_revoked()
     }
 
     pub(crate) fn get_acceptance(&self) -> Option<Acceptance> {

@@ -57,6 +57,7 @@ impl From<State> for super::State {
             is_epoch_request_due: false,
             outdated_epoch: 0,
             segments: Default::default(),
+            share_counts: Default::default(),
             maintenance: old.maintenance.into(),
         }
     }

@@ -15,7 +15,7 @@ use crate::report::Report;
 use crate::segment::SegmentReport;
 use crate::shards::ShardClaim;
 use crate::substitution::SubstituteReport;
-use crate::witness::Seal;
+use crate::witness::{ReceiptReport, Seal};
 use crate::{FirmId, IndexSet, Network, NodeId, codec};
 
 /// The most transactions in one submission.
@@ -174,6 +174,8 @@ pub enum EntryBody {
     Liveness(LivenessReport),
     /// From a ledger node.
     Activation(Activation),
+    /// From a ledger node.
+    ReceiptReport(ReceiptReport),
 }
 
 impl EntryBody {
@@ -188,6 +190,7 @@ impl EntryBody {
             Self::DiskReport(report) => NodeId::Auditor(report.auditor),
             Self::SubstituteReport(report) => NodeId::Auditor(report.auditor),
             Self::Seal(seal) => NodeId::Ledger(seal.firm),
+            Self::ReceiptReport(report) => NodeId::Ledger(report.firm),
             Self::SegmentReport(report) => NodeId::Ledger(report.firm),
             Self::Liveness(report) => NodeId::Ledger(report.firm),
             Self::Activation(activation) => NodeId::Ledger(activation.firm),
@@ -273,6 +276,7 @@ impl Entry {
         let public_key = match &self.body {
             // A node keeps its previous key until the next epoch, and that epoch waits for seals.
             EntryBody::Seal(seal) => network.get_running_ledger_key(seal.firm),
+            EntryBody::ReceiptReport(report) => network.get_running_ledger_key(report.firm),
             EntryBody::Liveness(report) => network.get_running_ledger_key(report.firm),
             body => network.get_public_key(body.author()),
         }?;

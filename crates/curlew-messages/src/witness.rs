@@ -3,7 +3,7 @@
 use curlew_crypto::bounded::deserialize_bounded;
 use serde::{Deserialize, Serialize};
 
-use crate::{FirmId, Network};
+use crate::{FirmId, IndexSet, Network};
 
 /// The most batches that expire in one block; the others follow. With the next limit, it keeps a
 /// block's result within what followers decode.
@@ -18,6 +18,18 @@ pub struct Seal {
     /// The first positions of expiring batches.
     #[serde(deserialize_with = "deserialize_bounded::<MAX_EXPIRED_BATCH_COUNT, _, _>")]
     pub batches: Vec<u64>,
+}
+
+/// States that a witness cannot seal `batch`: it receipted some transactions before it knew that a
+/// holder had lost its shares.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReceiptReport {
+    /// The witness's firm.
+    pub firm: FirmId,
+    /// The first position of an expiring batch.
+    pub batch: u64,
+    /// The transactions that the witness has receipted.
+    pub indices: IndexSet,
 }
 
 /// Returns the witnesses of the batches that are ordered under the roster of `network`.

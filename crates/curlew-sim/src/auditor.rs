@@ -18,7 +18,7 @@ use crate::maintenance::MEMORY_CANNOT_FAIL;
 use crate::scheduler::Input;
 use crate::store::{Disk, SimulatedStore};
 use crate::vault::ObservedVault;
-use crate::{DiskState, PlantedBug, Simulation};
+use crate::{DiskState, Invariant, PlantedBug, Simulation};
 
 pub(crate) struct AuditorNode {
     id: AuditorId,
@@ -108,6 +108,36 @@ impl Simulation {
         (node.backup, node.is_backup_fixed) = (node.writer.store().open_copy(), true);
     }
 
+    /// Removes the open batches from the disk of `id`, which is down. Its counter stays.
+    pub fn erase_open_batches(&mut self, id: AuditorId) {
+        self.record_file_loss(id).writer.store_mut().disk.open.clear();
+    }
+
+    /// Replaces only the vault of `id`, which is down, with that of [`Self::back_up_disk`].
+    pub fn restore_vault(&mut self, id: AuditorId) {
+        let node = self.record_file_loss(id);
+        node.writer.store_mut().vault = node.backup.vault.clone();
+        node.writer = StoreWriter::new(node.writer.store().open_copy());
+    }
+
+    fn record_file_loss(&mut self, id: AuditorId) -> &mut AuditorNode {
+        let (now_ms, height) = (self.now_ms(), self.blocks().len() as u64);
+        let node = &mut self.auditors[usize::from(id.0)];
+        (node.disk_loss_ms, node.loss_height) = (Some(now_ms), Some(height));
+        node
+    }
+
+    /// Requires that the comparison with the ledger finds nothing missing on an intact disk.
+    fn check_missing_shares(&mut self, id: AuditorId) {
+        if self.auditors[usize::from(id.0)].loss_height.is_none()
+            && let Some(positions) = self.get_vault(id).get_corrupt_positions()
+            && self.is_honest(id)
+        {
+            let description = format!("{id:?} lacks shares at {positions:?} without a disk fault");
+            self.report_violation(Invariant::JustifiedBlame, description);
+        }
+    }
+
     /// Makes the rows of `id` at `positions` unreadable. Its scrub finds that at once.
     pub(crate) fn corrupt_rows(&mut self, id: AuditorId, positions: Range<u64>) {
         let height = self.blocks().len() as u64;
@@ -186,8 +216,15 @@ impl Simulation {
         for (_, frame) in &frames {
             self.check_sent_votes(id, frame);
         }
-        let (job_frames, job_timeout_ms) = self.run_job_runner(id, now_ms);
+        let (mut job_frames, job_timeout_ms) = self.run_job_runner(id, now_ms);
+        // Only this behaviour extends to jobs: a census finds no share.
+        if let Some(filter) = &self.auditors[usize::from(id.0)].filter
+            && self.config.faulty_auditors.get(&id) == Some(&AuditorBehaviour::DiscardedShares)
+        {
+            job_frames = filter.filter_frames(job_frames);
+        }
         frames.extend(job_frames);
+        self.check_missing_shares(id);
         // A job may have asked for the disk counter.
         self.run_store_writer(id, now_ms);
         if !self.auditors[usize::from(id.0)].job_queue.is_empty() {

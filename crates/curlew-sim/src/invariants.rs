@@ -45,7 +45,8 @@ pub enum Invariant {
     HoldersRestored,
     /// After the faults end, no honest disk keeps an old generation, a staged row or a folded flow.
     OldSharesErased,
-    /// No honest auditor is evicted, no tag fails and no row is unverified without a cause.
+    /// No honest auditor is evicted or finds shares missing, no tag fails and no row is unverified
+    /// without a cause.
     JustifiedBlame,
     /// Within the bounds, every campaign, checkpoint, day close, re-audit and drain finishes.
     JobsFinish,

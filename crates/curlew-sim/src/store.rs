@@ -139,11 +139,12 @@ impl Store for SimulatedStore {
     }
 
     fn get_corrupt_positions(&self) -> Option<Range<u64>> {
-        self.disk.corruption.clone()
+        self.disk.corruption.clone().or_else(|| self.vault.get_corrupt_positions())
     }
 
-    fn clear_corruption(&mut self, _positions: Range<u64>) -> io::Result<()> {
-        self.disk.corruption = None;
+    fn clear_corruption(&mut self, positions: Range<u64>) -> io::Result<()> {
+        self.disk.corruption.take_if(|corrupt| *corrupt == positions);
+        self.vault.clear_corruption(positions);
         Ok(())
     }
 }

@@ -36,7 +36,11 @@ impl Directory {
     /// Creates whatever is missing of an empty store.
     pub(crate) fn initialize(&self) -> Result<()> {
         match self.check_keystore() {
-            Err(error) if error.is_not_found() => {
+            Err(error)
+                if error.is_not_found()
+                    || matches!(error, StoreError::WrongKeystore(_))
+                        && self.has_readable_segment() =>
+            {
                 SegmentWriter::create(self, self.get_path(IDENTITY), Label::default())?;
             }
             result => result?,
@@ -55,6 +59,14 @@ impl Directory {
         let path = self.get_path(IDENTITY);
         let reader = SegmentReader::open(self, path.clone())?;
         reader.get_label().map(drop).ok_or(StoreError::WrongKeystore(path))
+    }
+
+    /// Whether the keystore decrypts an intake file, so that an unreadable identity file is corrupt.
+    fn has_readable_segment(&self) -> bool {
+        self.list_file_numbers(INTAKE).into_iter().flatten().any(|number| {
+            let reader = SegmentReader::open(self, self.get_numbered_path(INTAKE, number));
+            reader.is_ok_and(|reader| reader.get_label().is_some())
+        })
     }
 
     /// Returns, in ascending order, the parsed names in a subdirectory. Other files are ignored.

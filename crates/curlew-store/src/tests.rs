@@ -3,6 +3,7 @@
 mod attachments;
 mod corruption;
 mod crash;
+mod holdings;
 mod vault;
 mod vault_model;
 

@@ -34,11 +34,11 @@ use parking_lot::Mutex;
 pub(crate) use self::inspection::inspect_rows;
 pub use self::inspection::{RowStatus, inspect_vault, list_vault_ranges};
 pub use self::interface::{
-    Change, Columns, MAX_RECORD_WORD_COUNT, MemoryVault, Row, RowInfo, Vault, get_covering_range,
-    read_settled_rows,
+    Change, Columns, HoldingsCheck, MAX_RECORD_WORD_COUNT, MemoryVault, Row, RowInfo, Vault,
+    get_covering_range, read_settled_rows,
 };
 pub(crate) use self::layout::Layout;
-use self::root::Root;
+use self::root::{Root, cover_corrupt_positions};
 use self::row::StoredRow;
 use self::scan::{PositionCursor, Query, Snapshot};
 use self::writer::Writer;
@@ -64,6 +64,8 @@ struct Memory {
     stage_count: u64,
     corruption: Vec<Corruption>,
     corrupt_positions: Option<Range<u64>>,
+    /// The root's, until [`Vault::take_replay_height`].
+    replay_height: Option<u64>,
 }
 
 /// The [`Vault`] of a [`ShareStore`](crate::ShareStore). After an I/O error in a write, every call
@@ -192,7 +194,10 @@ impl DiskVault {
         let result = operation(writer);
         let mut memory = self.memory.lock();
         memory.corruption.append(&mut writer.corruption);
-        memory.corrupt_positions = writer.root.get_corrupt_positions();
+        memory.corrupt_positions = cover_corrupt_positions(&writer.root.corrupt_positions);
+        if std::mem::take(&mut writer.has_new_replay_height) {
+            memory.replay_height = writer.root.replay_height;
+        }
         result.inspect_err(|error| *state = Err(error.to_string()))
     }
 
@@ -214,7 +219,7 @@ impl DiskVault {
         snapshot: &Snapshot,
         corrupt_positions: &[Range<u64>],
     ) -> Result<()> {
-        if corrupt_positions.is_empty() && !snapshot.has_invalid_copy {
+        if corrupt_positions.is_empty() && !snapshot.needs_update {
             return Ok(());
         }
         self.run_operation(|writer| {
@@ -254,11 +259,20 @@ impl DiskVault {
     }
 
     fn apply_changes(&self, writer: &mut Writer, height: u64, changes: &[Change]) -> Result<()> {
+        if height > writer.root.height {
+            writer.root.tally.record_commits(changes);
+        }
         if !changes.is_empty() {
             let open_positions = self.list_open_positions();
             self.write_inserted_rows(writer)?;
             writer.root.deferred_changes.retain(|at, _| open_positions.binary_search(at).is_ok());
             changes.iter().try_for_each(|change| writer.apply_change(change, &open_positions))?;
+        }
+        if changes.iter().any(|change| matches!(change, Change::CheckHoldings(_)))
+            && !writer.has_new_replay_height
+            && self.memory.lock().replay_height.is_none()
+        {
+            writer.root.replay_height = None;
         }
         writer.root.height = writer.root.height.max(height);
         writer.write_root()?;
@@ -324,5 +338,9 @@ impl Vault for DiskVault {
 
     fn get_height(&self) -> u64 {
         self.memory.lock().height
+    }
+
+    fn take_replay_height(&self) -> Option<u64> {
+        self.memory.lock().replay_height.take()
     }
 }

@@ -7,6 +7,7 @@ use curlew_crypto::Keystore;
 use curlew_messages::byzantine::AuditorBehaviour;
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::{PositionSet, Post, PostBody};
 use curlew_messages::message::{Answer, Message};
 use curlew_messages::report::{Report, SignedVote, Vote};
 use curlew_messages::{Network, NodeId, Outcomes, codec};
@@ -101,6 +102,13 @@ impl FaultyAuditor {
             (_, Message::Entry(entry)) => match codec::decode::<Entry>(entry).ok()?.body {
                 EntryBody::Report(report) => {
                     Some(Message::Entry(&codec::encode(&self.rewrite_report(report))).to_frame())
+                }
+                EntryBody::Post(post @ Post { body: PostBody::Census(_), .. })
+                    if self.behaviour == DiscardedShares =>
+                {
+                    let post = Post { body: PostBody::Census(PositionSet::default()), ..post };
+                    let entry = EntryBody::Post(post).sign(&self.network, &*self.keystore);
+                    Some(Message::Entry(&codec::encode(&entry)).to_frame())
                 }
                 EntryBody::SubstituteReport(_) if self.behaviour == WithheldAcknowledgements => {
                     None

@@ -18,7 +18,7 @@ fn transaction_that_a_declared_loss_leaves_with_three_honest_holders_is_reported
             faulty_auditors: [1, 2, 3]
                 .map(|id| (AuditorId(id), AuditorBehaviour::WrongAnswers))
                 .into(),
-            spare_auditor_firms: vec![FirmId(0)],
+            spare_auditor_firms: vec![FirmId(0), FirmId(1), FirmId(2), FirmId(3)],
             ..Config::new(0, 7)
         });
         simulation.run_for(1500);
@@ -42,6 +42,14 @@ fn transaction_that_a_declared_loss_leaves_with_three_honest_holders_is_reported
         simulation.set_frame_filter(|_, _, _| true);
         simulation.run_for(60_000);
         assert_eq!(simulation.batches()[&1].is_settled, !is_declared);
+        if is_declared {
+            // The liars claim their shares, like holders that only do not reach each other.
+            let blockage = simulation.get_status().blockage;
+            assert_eq!((blockage.waiting, blockage.lost), ([1].into(), [].into()));
+            let liars = [1, 2, 3].map(AuditorId);
+            simulation.change_auditors(3, &liars, Departure::Loss { is_forced: true });
+            simulation.run_for(20_000);
+        }
         assert_eq!(
             simulation.get_status().blockage.lost,
             is_declared.then_some(1).into_iter().collect()

@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use curlew_crypto::THRESHOLD;
-use curlew_messages::Network;
 use curlew_messages::block::PolicyId;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::{JobId, MaintenanceEvent, Schedule};
+use curlew_messages::{Committee, Network};
 
 use super::faults::{FailureDetector, FaultTable};
 use super::jobs::{Access, Jobs};
@@ -20,6 +20,8 @@ const STUCK_BATCH_AGE_MS: u64 = 30_000;
 pub(crate) struct UnsettledBatch {
     pub(crate) positions: Range<u64>,
     pub(crate) ordered_at: Instant,
+    /// Whether an accepted transaction has only 6 acknowledgements.
+    pub(crate) has_missing_seat: bool,
 }
 
 /// An accepted transaction of a stuck batch that has no verdict.
@@ -27,6 +29,7 @@ pub(crate) struct UndecidedTransaction {
     pub(crate) position: u64,
     /// The height of the block that ordered it.
     pub(crate) generation: u64,
+    pub(crate) committee: Committee,
     /// The auditors that acknowledged its shares.
     pub(crate) holders: Vec<AuditorId>,
 }

@@ -34,6 +34,9 @@ pub(crate) struct Jobs {
     waiting: Vec<Lock>,
     /// The auditors whose start was recorded while a job ran.
     restarts: BTreeSet<(JobId, AuditorId)>,
+    /// The heights at which the ledger recorded that an auditor may have lost what a job had staged.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    losses: BTreeMap<(JobId, AuditorId), u64>,
 }
 
 impl Jobs {
@@ -80,9 +83,24 @@ impl Jobs {
         self.restarts.contains(&(job, auditor))
     }
 
+    /// Records that `auditor` has lost its shares at `positions` of the generations below `height`.
+    pub(super) fn record_loss(&mut self, auditor: AuditorId, positions: Range<u64>, height: u64) {
+        // A checkpoint stages its totals after all positions that it locks.
+        let is_unbounded = positions.end == u64::MAX;
+        let lost = (Access::Read, vec![positions]);
+        let jobs = self.locks.iter().filter(|(_, lock)| is_unbounded || is_conflict(lock, &lost));
+        self.losses.extend(jobs.map(|(&job, _)| ((job, auditor), height)));
+    }
+
+    /// Whether the rows of `generation` that `auditor` has acknowledged to `job` count as lost.
+    pub(super) fn has_lost_rows(&self, job: JobId, auditor: AuditorId, generation: u64) -> bool {
+        self.losses.get(&(job, auditor)).is_some_and(|&height| generation < height)
+    }
+
     pub(super) fn end(&mut self, job: JobId) {
         self.locks.remove(&job);
         self.restarts.retain(|&(other, _)| other != job);
+        self.losses.retain(|&(other, _), _| other != job);
     }
 }
 

@@ -122,7 +122,7 @@ impl Membership {
         let next = network.apply_changes(&changes)?;
         if let Departure::Loss { is_forced } = departure {
             if !is_forced {
-                check_loss(&network, resharing, &leavers)?;
+                check_loss(context, &network, resharing, &leavers)?;
             }
             self.stage_changes(context, &changes)?;
             return Ok(Some(resharing.record_loss(context, leavers, u64::MAX)));
@@ -196,16 +196,25 @@ impl Membership {
     }
 }
 
-/// Each firm with a loss costs a transaction at most one holder, of the 6 or 7 that it has.
+/// Each firm with a loss or with corruption costs a transaction at most one holder, of the 6 or 7 that
+/// it has.
 fn check_loss(
+    context: &Context<'_>,
     network: &Network,
     resharing: &Resharing,
     leavers: &[AuditorId],
 ) -> Result<(), MembershipError> {
     let lost = resharing.losses.iter().map(|(auditor, _)| auditor).chain(leavers.iter().copied());
-    let firm_count = count_firms(network, lost);
-    let holder_count =
-        (COMMITTEE_SIZE - usize::from(resharing.has_missing_seats())).saturating_sub(firm_count);
+    let corrupt = resharing.list_corrupt();
+    let (firm_count, has_missing_seat) = if network.has_revised_rules() {
+        let has_missing_seat = context.unsettled.iter().any(|batch| batch.has_missing_seat);
+        (count_firms(network, lost.chain(corrupt)), has_missing_seat)
+    } else {
+        (count_firms(network, lost), !corrupt.is_empty())
+    };
+    let seat_count =
+        COMMITTEE_SIZE - usize::from(has_missing_seat || resharing.has_unacknowledged_seats());
+    let holder_count = seat_count.saturating_sub(firm_count);
     if holder_count < THRESHOLD {
         return Err(MembershipError::TooFewHolders { firm_count, holder_count });
     }

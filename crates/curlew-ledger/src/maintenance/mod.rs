@@ -160,6 +160,10 @@ impl Maintenance {
             for attestation in entries.times {
                 services.days.apply_attestation(context, attestation);
             }
+            let losses = context.events.iter().filter_map(MaintenanceEvent::get_loss);
+            for (auditor, positions) in losses.filter(|_| main_path.network.has_revised_rules()) {
+                context.jobs.record_loss(auditor, positions, main_path.now.height);
+            }
         });
         (events, std::mem::take(&mut self.services.membership.roster_changes))
     }

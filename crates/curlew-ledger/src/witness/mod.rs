@@ -6,6 +6,9 @@
 //! has accepted all that it receipted. A holder acts on n - f receipts. The two quorums share n - 2f
 //! nodes, so a refused transaction never had enough receipts, even if f nodes lie and, of 12, 2 more
 //! lose their disks. See journal/witnessed-acceptance.md.
+//!
+//! The acknowledgements of a disk that is recorded as lost count only for earlier receipts, which a
+//! node then reports in place of its seal.
 
 mod escrow;
 mod log;
@@ -22,7 +25,7 @@ use curlew_messages::codec::DecodeError;
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::message::{MAX_REQUESTED_BATCH_COUNT, Message, Outbox};
-use curlew_messages::witness::Seal;
+use curlew_messages::witness::{ReceiptReport, Seal};
 use curlew_messages::{Network, NodeId, codec};
 
 pub use self::log::LogWrite;
@@ -130,7 +133,7 @@ impl Witness {
     pub fn handle_view(&mut self, now_ms: u64, view: Arc<LedgerView>) {
         self.batches.retain(|batch, _| view.batches.contains_key(batch));
         for (&batch, undecided) in &view.batches {
-            self.batches.entry(batch).or_insert_with(|| WitnessedBatch {
+            let witnessed = self.batches.entry(batch).or_insert_with(|| WitnessedBatch {
                 verifications: Verifications::new(undecided.assignment.clone(), undecided.admitted),
                 start_ms: now_ms,
                 late_ms: None,
@@ -138,6 +141,8 @@ impl Witness {
                 submission_due_ms: 0,
                 deposits: BTreeMap::new(),
             });
+            witnessed.verifications.lost_holders.clone_from(&undecided.lost_holders);
+            witnessed.verifications.irrevocable = undecided.accepted;
         }
         self.obligations.retain_batches(|batch| !view.is_decided(batch));
         self.view = view;
@@ -276,8 +281,17 @@ impl Witness {
             if !undecided.awaits_seal(self.firm) || now_ms < witnessed.submission_due_ms {
                 continue;
             }
-            if self.obligations.get_receipt(batch).is_some_and(|it| undecided.awaits_evidence(it)) {
+            if let Some(receipt) = self.obligations.get_receipt(batch)
+                && undecided.awaits_evidence(receipt)
+            {
                 unaccepted_batches.push(batch);
+                let indices = receipt.indices & undecided.revoked;
+                if !indices.is_empty() {
+                    let report = ReceiptReport { firm: self.firm, batch, indices };
+                    let entry = EntryBody::ReceiptReport(report);
+                    let entry = entry.sign(&self.view.network, &*self.keystore);
+                    self.entries.push(codec::encode(&entry).into());
+                }
             } else {
                 witnessed.submission_due_ms = now_ms + SUBMISSION_INTERVAL_MS;
                 self.obligations.add_seal(batch);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use curlew_crypto::Digest;
 use curlew_messages::block::Acceptance;
-use curlew_messages::genesis::FirmId;
+use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::shards::ReplicaId;
 use curlew_messages::{IndexSet, Network, NodeId};
 
@@ -24,6 +24,9 @@ pub(super) struct UndecidedBatch {
     pub(super) assignment: Arc<IndexedAssignment>,
     pub(super) admitted: IndexSet,
     pub(super) accepted: IndexSet,
+    pub(super) lost_holders: BTreeSet<AuditorId>,
+    /// The transactions that need the acknowledgements of `lost_holders`.
+    pub(super) revoked: IndexSet,
     proof_root: Option<Digest>,
     pub(super) witnesses: Vec<FirmId>,
     /// Present once the batch is expiring.
@@ -62,6 +65,8 @@ impl Ledger {
                 assignment: batch.verifications.assignment.clone(),
                 admitted: batch.verifications.admitted,
                 accepted: batch.verifications.get_accepted(),
+                lost_holders: batch.verifications.lost_holders.clone(),
+                revoked: batch.verifications.get_revoked(),
                 proof_root: batch.verifications.get_proof_root(),
                 witnesses: batch.witnesses.clone(),
                 seals: batch.seals.clone(),

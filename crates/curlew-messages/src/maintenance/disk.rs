@@ -42,3 +42,17 @@ pub struct DiskReport {
     /// The content.
     pub finding: DiskFinding,
 }
+
+/// What the ledger attributes to the auditors after a block. Each compares its store with that.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Holdings {
+    /// By auditor, the shares that it has received from settled batches and committed jobs since its
+    /// last loss. Shares that have since moved or expired still count.
+    pub share_counts: Vec<u64>,
+    /// From the first unsettled batch to the next position.
+    pub unsettled: Range<u64>,
+    /// Each auditor whose start the block records, with the positions of the oldest unsettled batches
+    /// that it has acknowledged.
+    pub open_batches: Vec<(AuditorId, Vec<Range<u64>>)>,
+}

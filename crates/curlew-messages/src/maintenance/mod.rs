@@ -29,7 +29,7 @@ use self::checkpoint::{
     CheckpointEvent, CheckpointPost, CheckpointStatus, Completion, FixedTotals,
 };
 use self::day::{DayEvent, DaysStatus};
-pub use self::disk::{DiskCounter, DiskFinding, DiskReport};
+pub use self::disk::{DiskCounter, DiskFinding, DiskReport, Holdings};
 pub use self::jobs::JobId;
 pub use self::losses::Losses;
 pub use self::membership::{AuditorChange, Departure};
@@ -116,9 +116,24 @@ pub enum MaintenanceEvent {
     WrittenOff(PositionSet),
     /// A range of transactions got verdicts under a later policy.
     ReauditSummarized(Box<SignedSummary>),
+    /// The shares that each auditor must have. It is the last event of its block that concerns them.
+    HoldingsListed(Box<Holdings>),
 }
 
 impl MaintenanceEvent {
+    /// The auditor whose earlier shares at some positions count as gone from this event on.
+    pub fn get_loss(&self) -> Option<(AuditorId, Range<u64>)> {
+        match self {
+            Self::Lost(auditor, _) => Some((*auditor, 0..u64::MAX)),
+            Self::DiskRecorded(DiskReport {
+                auditor,
+                finding: DiskFinding::Corruption(positions),
+                ..
+            }) => Some((*auditor, positions.clone())),
+            _ => None,
+        }
+    }
+
     /// The job whose task receives the event.
     pub fn get_job(&self) -> Option<JobId> {
         match *self {

@@ -48,4 +48,8 @@ impl<F: Fn() -> bool + Send + Sync> Vault for LyingVault<F> {
     fn get_height(&self) -> u64 {
         self.vault.get_height()
     }
+
+    fn take_replay_height(&self) -> Option<u64> {
+        self.vault.take_replay_height()
+    }
 }

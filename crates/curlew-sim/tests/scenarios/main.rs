@@ -21,6 +21,7 @@ mod late_deals;
 mod ledger;
 mod ledger_server;
 mod liveness;
+mod lost_acknowledgements;
 mod membership;
 mod policy_approvals;
 mod policy_recovery;

@@ -17,7 +17,7 @@ use crate::{CorruptionKind, DiskVault};
 
 const POSITION_COUNT: u64 = 384;
 
-fn insert_rows(vault: &DiskVault, positions: Range<u64>) {
+pub(super) fn insert_rows(vault: &DiskVault, positions: Range<u64>) {
     let rng = &mut StdRng::seed_from_u64(positions.start);
     let indices = (0..positions.end - positions.start).map(|index| index as usize).collect();
     let record = generate_archive_record(rng, 1, indices, 40, &SizeClass::ALL[..1]);
@@ -25,7 +25,7 @@ fn insert_rows(vault: &DiskVault, positions: Range<u64>) {
 }
 
 /// A commit that moves `positions` to other auditors.
-fn create_move(positions: impl IntoIterator<Item = u64>) -> Change {
+pub(super) fn create_move(positions: impl IntoIterator<Item = u64>) -> Change {
     let (positions, unverified) = (positions.into_iter().collect(), PositionSet::default());
     Change::Commit { job: JobId(1), generation: 2, positions, missing: Vec::new(), unverified }
 }
@@ -40,7 +40,7 @@ fn create_populated_disk() -> (SimulatedDisk, Vec<PlainRow>) {
     (disk, rows)
 }
 
-fn list_vault_paths(disk: &SimulatedDisk) -> Vec<PathBuf> {
+pub(super) fn list_vault_paths(disk: &SimulatedDisk) -> Vec<PathBuf> {
     disk.list_paths().into_iter().filter(|path| path.starts_with("/store/vault")).collect()
 }
 

@@ -15,7 +15,9 @@ use crate::DiskVault;
 use crate::testing::{
     OWNER, PlainRow, generate_archive_record, generate_successor, scan_rows, to_plain_row,
 };
-use crate::vault::{Change, Columns, MemoryVault, Row, RowInfo, Vault};
+use crate::vault::{
+    Change, Columns, HoldingsCheck, MemoryVault, Row, RowInfo, Vault, read_settled_rows,
+};
 
 const BATCH_SIZE: u64 = 40;
 
@@ -44,6 +46,8 @@ struct Driver {
     jobs: BTreeMap<u64, Vec<u64>>,
     past_changes: Vec<Change>,
     height: u64,
+    /// The shares that this process of the disk vault has inserted.
+    inserted_count: u64,
 }
 
 impl Driver {
@@ -61,6 +65,7 @@ impl Driver {
             jobs: BTreeMap::new(),
             past_changes: Vec::new(),
             height: 1,
+            inserted_count: 0,
         }
     }
 
@@ -154,6 +159,9 @@ impl Driver {
             Operation::Insert(batches) => {
                 batches.iter().for_each(|batch| self.vault.register_open_batch(batch.0));
                 self.open_batches.extend(batches.iter().cloned());
+                for (batch, record) in batches {
+                    self.inserted_count += read_settled_rows(*batch, record)?.len() as u64;
+                }
             }
             &Operation::Sync { releases_batches } => {
                 self.vault.sync_rows().map_err(io::Error::other)?;
@@ -181,7 +189,8 @@ impl Driver {
         self.disk.set_remaining_operations(None);
         let batches = self.open_batches.clone().into_iter().collect();
         let insertion = Operation::Insert(batches);
-        run_operation(&self.vault, &insertion).unwrap();
+        self.inserted_count = 0;
+        self.run_on_disk(&insertion).unwrap();
         run_operation(&self.model, &insertion).unwrap();
     }
 
@@ -238,6 +247,9 @@ impl Driver {
             scan_rows(&self.vault, 0..u64::MAX) == scan_rows(&self.model, 0..u64::MAX),
             "seed {seed}"
         );
+        let (expected_count, inserted_count) = (self.model.get_share_count(), self.inserted_count);
+        let check = HoldingsCheck { expected_count, inserted_count, ..Default::default() };
+        self.vault.apply(0, &[Change::CheckHoldings(check)]).unwrap();
         assert_eq!(self.vault.take_corruption(), [], "seed {seed}");
         self.vault.sync_rows().unwrap();
         let disk = self.disk.copy_disk();

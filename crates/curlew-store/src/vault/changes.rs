@@ -33,6 +33,9 @@ struct Commit {
 impl Writer {
     /// Adds the rows of settled batches, unless their positions have rows or were erased.
     pub(super) fn insert_rows(&mut self, mut rows: Vec<StoredRow>) -> Result<()> {
+        let (owner, tally) = (self.owner, self.root.tally.clone());
+        self.inserted_count +=
+            rows.iter().filter(|row| row.entry.info.has_holder(owner)).count() as u64;
         rows.sort_by_cached_key(StoredRow::position);
         rows.dedup_by_key(|row| row.position());
         let changes = &self.root.deferred_changes;
@@ -47,6 +50,9 @@ impl Writer {
                     RowEdit::Keep
                 })?;
                 rows.retain(|row| !existing.contains(&row.position()));
+                let counted =
+                    rows.iter().filter(|it| tally.counts_insertion(owner, &it.entry.info));
+                update.added_share_count += counted.count() as u64;
                 update.append_rows(&rows, None)
             })?;
         }
@@ -105,6 +111,7 @@ impl Writer {
                 self.root.staged_partitions.remove(job);
             }
             Change::DropFlows(position) => self.drop_flows(*position)?,
+            Change::CheckHoldings(check) => self.check_holdings(check)?,
             Change::Erase(range) => {
                 self.erase_range(range)?;
                 self.defer_erasure(open_positions, |at| range.contains(&at));
@@ -201,6 +208,7 @@ impl Commit {
                 RowEdit::Erase
             }
         })?;
+        let mut activated_count = 0;
         update.edit_chunks(
             |chunk| chunk.job == Some(self.job),
             |chunk, files, writer| {
@@ -219,9 +227,12 @@ impl Commit {
                         }
                     },
                 )?;
+                activated_count += chunk.live_row_count as u64;
                 Ok(true)
             },
-        )
+        )?;
+        update.added_share_count += activated_count;
+        Ok(())
     }
 
     fn activate_row(&self, entry: &Entry, owner: AuditorId) -> RowEdit {

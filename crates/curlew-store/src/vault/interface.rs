@@ -2,6 +2,7 @@
 
 mod memory;
 mod row;
+mod tally;
 
 use std::io;
 use std::ops::Range;
@@ -11,8 +12,10 @@ use curlew_messages::maintenance::{JobId, PositionSet};
 
 pub use self::memory::MemoryVault;
 pub use self::row::{MAX_RECORD_WORD_COUNT, Row, RowInfo, read_settled_rows};
+pub use self::tally::HoldingsCheck;
+pub(super) use self::tally::ShareTally;
 
-/// A durable change. Applying one again, even after later ones, has no further effect.
+/// A durable change. Applying a change of rows again, even after later ones, has no further effect.
 #[derive(Clone, Debug)]
 pub enum Change {
     /// Makes `generation` the current one of the `positions`. It erases their rows of lower
@@ -38,6 +41,8 @@ pub enum Change {
     DropFlows(u64),
     /// Erases every row in the range.
     Erase(Range<u64>),
+    /// Records as corrupt the shares that the ledger attributes to the owner, and that the store lacks.
+    CheckHoldings(HoldingsCheck),
 }
 
 /// Which words a scan reads.
@@ -93,4 +98,10 @@ pub trait Vault: Send + Sync {
 
     /// The greatest height that was passed to [`Self::apply`], or 0 for a new vault.
     fn get_height(&self) -> u64;
+
+    /// Returns the height from which all changes must be applied again, because a file is an old copy.
+    /// The caller does so before its next [`Change::CheckHoldings`].
+    fn take_replay_height(&self) -> Option<u64> {
+        None
+    }
 }

@@ -3,13 +3,15 @@
 //!
 //! Each file is a segment header, whose label is a sequence number and a length, and the encrypted
 //! value. Of two valid copies the *earlier* one counts: the later one was begun only after the
-//! earlier one was synced, and may itself be readable without being durable.
+//! earlier one was synced, and may itself be readable without being durable. Their sequence numbers are
+//! consecutive, unless the earlier one is an old copy of its file, which is then invalid.
 
 use std::io;
 use std::path::PathBuf;
 
 use aws_lc_rs::aead::{Aad, Nonce};
 use curlew_disk::BLOCK_BYTES;
+use curlew_messages::codec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -52,6 +54,9 @@ impl Mirror {
             }
         }
         copies.sort_by_key(|copy| copy.0);
+        if matches!(copies[..], [(earlier, ..), (later, ..)] if later - earlier > 1) {
+            copies.remove(0);
+        }
         mirror.has_invalid_copy = copies.len() < 2;
         match (copies.first(), unsupported_version) {
             (Some(&(sequence, index, _)), _) => {
@@ -71,7 +76,7 @@ impl Mirror {
 
     /// Durably replaces both copies. After an error, the mirror must be opened again.
     pub(super) fn write(&mut self, directory: &Directory, value: &impl Serialize) -> Result<()> {
-        let plaintext = SecretBytes(curlew_messages::codec::encode(value));
+        let plaintext = SecretBytes(codec::encode(value));
         for (path, sequence) in self.paths.iter().zip(self.sequence + 1..) {
             let label = Label(sequence, plaintext.len() as u64);
             let (cipher, mut bytes) = generate_header(&directory.wrapping_key, label);
@@ -116,7 +121,10 @@ impl Mirror {
         let mut bytes = SecretBytes(bytes.map_err(classify)?);
         let (nonce, aad) = self.get_nonce_and_aad();
         let plaintext = header.cipher.open_in_place(nonce, aad, &mut bytes).ok();
-        let value = plaintext.and_then(|bytes| curlew_messages::codec::decode(bytes).ok());
+        // The value of an earlier release ends before the added fields.
+        let value = plaintext.and_then(|bytes| {
+            codec::decode(bytes).or_else(|_| codec::omit_added_fields(|| codec::decode(bytes))).ok()
+        });
         Ok((sequence, value.ok_or(ReadError::Corrupt)?))
     }
 

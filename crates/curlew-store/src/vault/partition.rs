@@ -31,6 +31,18 @@ pub(super) struct Manifest {
     pub(super) table: FileTable,
     /// By first position.
     pub(super) chunks: Vec<Chunk>,
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub(super) version: ManifestVersion,
+}
+
+/// Increases with each update of a partition.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct ManifestVersion {
+    /// The manifest has every change up to this height.
+    pub(super) height: u64,
+    pub(super) update_count: u64,
+    /// The shares that the partition has received, erased ones included.
+    pub(super) share_count: u64,
 }
 
 pub(super) struct Partition {
@@ -90,6 +102,8 @@ pub(super) struct Update<'a> {
     pub(super) files: BlobReader,
     pub(super) writer: BlobWriter<'a>,
     pub(super) is_changed: bool,
+    /// What the update adds to [`ManifestVersion::share_count`].
+    pub(super) added_share_count: u64,
     /// The positions of the chunks that were removed because they are corrupt.
     pub(super) corrupt_positions: Vec<Range<u64>>,
 }
@@ -135,13 +149,13 @@ impl Update<'_> {
     }
 
     /// Syncs the new blobs, and returns the manifest that commits them.
-    pub(super) fn finish(mut self, process_id: u64) -> Result<Manifest> {
+    pub(super) fn finish(mut self, process_id: u64, version: ManifestVersion) -> Result<Manifest> {
         let mut table = self.writer.finish()?;
         let blobs = self.chunks.iter().flat_map(Chunk::list_blobs);
         let used_files: BTreeSet<_> = blobs.map(|blob| blob.file_number).collect();
         table.files.retain(|number, _| used_files.contains(number));
         self.chunks.sort_by_key(|chunk| chunk.positions.start);
-        Ok(Manifest { process_id, table, chunks: self.chunks })
+        Ok(Manifest { process_id, table, chunks: self.chunks, version })
     }
 }
 

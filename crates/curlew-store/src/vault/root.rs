@@ -7,9 +7,10 @@ use curlew_messages::maintenance::{JobId, TOTALS_START};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
+use super::interface::ShareTally;
 use super::layout::list_partition_directories;
 use super::mirror::Mirror;
-use super::partition::Partition;
+use super::partition::{ManifestVersion, Partition};
 use crate::directory::{Directory, VAULT};
 use crate::error::{Corruption, CorruptionKind, Result};
 
@@ -40,6 +41,14 @@ pub(super) struct Root {
     pub(super) corrupt_positions: RangeSet<u64>,
     /// The scrub continues at this partition.
     pub(super) scrub_partition: u64,
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub(super) tally: ShareTally,
+    /// By partition, the durable manifest whose shares `tally` includes. Its manifest may be later.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub(super) manifest_versions: BTreeMap<u64, ManifestVersion>,
+    /// An old copy of a manifest lacks the changes from this height on.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub(super) replay_height: Option<u64>,
 }
 
 impl Root {
@@ -69,16 +78,16 @@ impl Root {
         Ok((mirror, root))
     }
 
-    /// Returns one range that covers the corrupt transactions, or else the corrupt totals.
-    pub(super) fn get_corrupt_positions(&self) -> Option<Range<u64>> {
-        let start = self.corrupt_positions.first()?.start;
-        let mut ranges = self.corrupt_positions.iter();
-        Some(start..ranges.rfind(|range| range.start < TOTALS_START || start >= TOTALS_START)?.end)
-    }
-
     /// Returns the first existing partition in `partitions`.
     pub(super) fn find_partition(&self, partitions: Range<u64>) -> Option<u64> {
         let existing = self.partitions.overlapping(&partitions).next()?;
         Some(existing.start.max(partitions.start)).filter(|first| partitions.contains(first))
     }
+}
+
+/// Returns one range that covers the transactions among `positions`, or else the totals.
+pub(super) fn cover_corrupt_positions(positions: &RangeSet<u64>) -> Option<Range<u64>> {
+    let start = positions.first()?.start;
+    let mut ranges = positions.iter();
+    Some(start..ranges.rfind(|range| range.start < TOTALS_START || start >= TOTALS_START)?.end)
 }

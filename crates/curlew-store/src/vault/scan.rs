@@ -12,8 +12,9 @@ pub(super) struct Snapshot {
     /// By first position.
     pub(super) chunks: Vec<Chunk>,
     pub(super) files: BlobReader,
-    /// Whether a copy of the manifest is invalid. If both are, there are no chunks.
-    pub(super) has_invalid_copy: bool,
+    /// Whether a copy of the manifest is invalid, or the root names another version. If both copies
+    /// are invalid, there are no chunks.
+    pub(super) needs_update: bool,
 }
 
 /// Ascending positions, of which those below the last query are dropped.

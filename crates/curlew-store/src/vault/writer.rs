@@ -1,18 +1,19 @@
 //! The state behind the vault's lock, and the durable update of a partition.
 
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use curlew_messages::genesis::AuditorId;
 
-use super::Layout;
 use super::blob::{BlobReader, BlobWriter};
 use super::compaction::Compaction;
 use super::mirror::Mirror;
-use super::partition::{Manifest, Partition, Update};
+use super::partition::{Manifest, ManifestVersion, Partition, Update};
 use super::root::Root;
 use super::scan::Snapshot;
-use crate::directory::Directory;
+use super::{HoldingsCheck, Layout};
+use crate::directory::{Directory, VAULT};
 use crate::error::{Corruption, CorruptionKind, IoContext, Result};
 use crate::segment::generate_random_bytes;
 
@@ -27,6 +28,11 @@ pub(super) struct Writer {
     process_id: u64,
     /// The corruption that was found since the last call took it.
     pub(super) corruption: Vec<Corruption>,
+    /// The acknowledged shares that this process has inserted, new or not.
+    pub(super) inserted_count: u64,
+    has_checked_manifests: bool,
+    /// Whether [`Root::replay_height`] is new since the last call took this flag.
+    pub(super) has_new_replay_height: bool,
 }
 
 impl Writer {
@@ -38,14 +44,45 @@ impl Writer {
         let mut corruption = Vec::new();
         let (root_mirror, root) = Root::open(&directory, &mut corruption)?;
         let process_id = u64::from_le_bytes(generate_random_bytes());
-        let mut writer =
-            Self { directory, layout, owner, root, root_mirror, process_id, corruption };
+        let mut writer = Self {
+            directory,
+            layout,
+            owner,
+            has_new_replay_height: root.replay_height.is_some(),
+            root,
+            root_mirror,
+            process_id,
+            corruption,
+            inserted_count: 0,
+            has_checked_manifests: false,
+        };
         writer.write_root()?;
         Ok(writer)
     }
 
     pub(super) fn write_root(&mut self) -> Result<()> {
         self.root_mirror.write(&self.directory, &self.root)
+    }
+
+    /// Records the shares that `check` shows to be missing. The first call of a process reads every
+    /// manifest, so that the root's count is that of the files. The scrub repeats that.
+    pub(super) fn check_holdings(&mut self, check: &HoldingsCheck) -> Result<()> {
+        if !std::mem::replace(&mut self.has_checked_manifests, true) {
+            for index in self.root.partitions.clone().into_iter().flatten() {
+                if self.open_snapshot(index)?.needs_update {
+                    self.update_partition(index, |_| Ok(()))?;
+                }
+            }
+        }
+        for positions in self.root.tally.compare_holdings(check, self.inserted_count) {
+            self.record_corruption(self.directory.get_path(VAULT), positions);
+        }
+        Ok(())
+    }
+
+    fn record_corruption(&mut self, path: PathBuf, positions: Range<u64>) {
+        self.root.corrupt_positions.insert(positions.clone());
+        self.corruption.push(Corruption { path, kind: CorruptionKind::Rows { positions } });
     }
 
     /// Creates partition `index` if it does not exist.
@@ -91,7 +128,20 @@ impl Writer {
         let Partition { path, mirror, manifests } = Partition::open(&self.directory, index)?;
         let manifest = manifests.into_iter().next().unwrap_or_default();
         let files = BlobReader::open(&self.directory, &path, &manifest.table)?;
-        Ok(Snapshot { chunks: manifest.chunks, files, has_invalid_copy: mirror.has_invalid_copy() })
+        let needs_update = mirror.has_invalid_copy()
+            || self.root.manifest_versions.get(&index) != Some(&manifest.version);
+        Ok(Snapshot { chunks: manifest.chunks, files, needs_update })
+    }
+
+    /// Requests the changes that `manifest`, an old copy, has missed. They erase the rows of partition
+    /// `index` that have moved since. Its other rows stay, because a repair may need them.
+    fn request_replay(&mut self, index: u64, manifest: &Manifest) {
+        let (root, height) = (&mut self.root, manifest.version.height + 1);
+        root.replay_height = Some(root.replay_height.map_or(height, |known| known.min(height)));
+        self.has_new_replay_height = true;
+        for job in manifest.chunks.iter().filter_map(|chunk| chunk.job) {
+            root.staged_partitions.entry(job).or_default().insert(index);
+        }
     }
 
     /// Returns the manifest if it was written and has chunks.
@@ -108,17 +158,24 @@ impl Writer {
         let path = partition.path.clone();
         let mut corrupt_positions = Vec::new();
         let previous = std::mem::take(&mut partition.manifests).into_iter().next();
-        if previous.is_none() {
+        let counted = self.root.manifest_versions.get(&index).copied().unwrap_or_default();
+        if previous.as_ref().is_none_or(|manifest| manifest.version < counted) {
             corrupt_positions.push(self.layout.get_positions(index));
-            directory.disk.create_directory(&path).context("create", &path)?;
+            match &previous {
+                Some(manifest) => self.request_replay(index, manifest),
+                None => directory.disk.create_directory(&path).context("create", &path)?,
+            }
         }
-        let Manifest { process_id, table, chunks } = previous.unwrap_or_default();
+        let Manifest { process_id, table, chunks, version } = previous.unwrap_or_default();
         let mut update = Update {
             layout: &self.layout,
             chunks,
             files: BlobReader::open(directory, &path, &table)?,
             writer: BlobWriter::new(directory, &self.layout, path.clone(), table),
-            is_changed: process_id != self.process_id || partition.mirror.has_invalid_copy(),
+            is_changed: process_id != self.process_id
+                || partition.mirror.has_invalid_copy()
+                || version != counted,
+            added_share_count: 0,
             corrupt_positions,
         };
         edit(&mut update)?;
@@ -126,24 +183,28 @@ impl Writer {
             return Ok(None);
         }
         let corrupt_positions = std::mem::take(&mut update.corrupt_positions);
-        let manifest = update.finish(self.process_id)?;
+        let version = ManifestVersion {
+            height: version.height.max(counted.height).max(self.root.height),
+            update_count: version.update_count.max(counted.update_count) + 1,
+            share_count: version.share_count.max(counted.share_count) + update.added_share_count,
+        };
+        let manifest = update.finish(self.process_id, version)?;
         // The loss is durable before the manifest that removes its evidence.
         if !corrupt_positions.is_empty() {
             for positions in corrupt_positions {
-                self.root.corrupt_positions.insert(positions.clone());
-                self.corruption.push(Corruption {
-                    path: path.clone(),
-                    kind: CorruptionKind::Rows { positions },
-                });
+                self.record_corruption(path.clone(), positions);
             }
             self.write_root()?;
         }
         partition.mirror.write(directory, &manifest)?;
+        self.root.tally.share_count += version.share_count - counted.share_count;
+        self.root.manifest_versions.insert(index, version);
         partition.remove_unused_files(directory, &manifest.table)?;
         if !manifest.chunks.is_empty() {
             return Ok(Some(manifest));
         }
         self.root.partitions.remove(index..index + 1);
+        self.root.manifest_versions.remove(&index);
         self.write_root()?;
         partition.remove(directory).map(|()| None)
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_api::{StatementCheck, Verdicts, Wait};
+use curlew_indexer::holder_reports::count_holders;
 use curlew_indexer::listing::read_page;
 use curlew_messages::NodeId;
 use curlew_messages::byzantine::{AuditorBehaviour, MemberBehaviour};
@@ -104,6 +105,10 @@ fn assert_gateways_serve_write_offs(harness: &mut Harness, positions: &[u64]) {
             assert!(
                 listed.iter().filter(|it| it.is_written_off).map(|it| &it.position).eq(positions)
             );
+            let (index, network) =
+                (harness.simulation.get_index(member), harness.simulation.network());
+            let holder_counts = count_holders(&index, None, network, &BTreeSet::new()).unwrap();
+            assert_eq!(holder_counts.get(&0), Some(&(positions.len() as u64)));
             let totals = harness.simulation.get_gateway(member).unwrap().summary().totals;
             let expected = [listed.len(), positions.len()].map(|count| count as u64);
             assert_eq!([totals.accepted_count, totals.written_off_count], expected);
@@ -140,6 +145,37 @@ fn day_closes_after_the_write_off_of_payments_that_accomplices_discarded() {
     assert_receiver_is_hidden(&mut harness, &verdicts);
     let rows = harness.simulation.list_rows();
     assert!(!undecided.iter().any(|position| rows.contains_key(position)));
+}
+
+#[test]
+fn payment_without_a_verdict_is_lost_only_if_its_holders_lack_their_shares() {
+    for erased_count in [0, 2, 3] {
+        let mut harness = Harness::start(create_config(0, 7));
+        // Six holders reach the ledger, but not each other.
+        harness.simulation.set_frame_filter(|sender, recipient, _| match (sender, recipient) {
+            (NodeId::Auditor(_), NodeId::Auditor(_)) => false,
+            (NodeId::Gateway(_), NodeId::Auditor(auditor)) => auditor != AuditorId(6),
+            _ => true,
+        });
+        harness.submit_payment(GROUP, 1, 1);
+        harness.run_for(5000);
+        let erased = Vec::from_iter((0..erased_count).map(AuditorId));
+        let crash = crash_auditors(&mut harness.simulation, &erased);
+        erased.iter().for_each(|&auditor| harness.simulation.erase_open_batches(auditor));
+        harness.simulation.end_fault(crash);
+        let outage = crash_auditors(&mut harness.simulation, &[AuditorId(5)]);
+        for is_lost in [false, erased_count == 3] {
+            harness.run_for(70_000);
+            let blockage = harness.simulation.get_status().blockage;
+            let actual = [blockage.lost.contains(&1), blockage.waiting.contains(&1)];
+            assert_eq!(actual, [is_lost, !is_lost], "erased_count {erased_count}");
+            assert_eq!(write_off(&mut harness, &[1]).is_ok(), is_lost);
+            harness.simulation.end_fault(outage);
+        }
+        harness.simulation.set_frame_filter(|_, _, _| true);
+        harness.wait_until(|it| it.simulation.batches()[&1].is_settled);
+        assert_eq!(harness.simulation.batches()[&1].verdicts.get(0).is_some(), erased_count < 3);
+    }
 }
 
 #[test]

@@ -19,9 +19,9 @@ use super::holders::assert_index_matches_vaults;
 use super::support::*;
 use crate::support::{TIMEOUT_MS, crash_auditors};
 
-const AUDITOR: AuditorId = AuditorId(4);
+pub const AUDITOR: AuditorId = AuditorId(4);
 
-fn restart_auditor(simulation: &mut Simulation, disk_state: DiskState, run_ms: u64) {
+pub fn restart_auditor(simulation: &mut Simulation, disk_state: DiskState, run_ms: u64) {
     let crash = simulation.begin_fault(Fault::Crash(vec![NodeId::Auditor(AUDITOR)], disk_state));
     simulation.end_fault(crash);
     simulation.run_for(run_ms);
@@ -51,13 +51,13 @@ fn add_finding(simulation: &mut Simulation, finding: DiskFinding) {
     add_report(simulation, DiskReport { auditor: AUDITOR, height, nonce: u64::MAX, finding });
 }
 
-fn add_payments(simulation: &mut Simulation) {
+pub fn add_payments(simulation: &mut Simulation) {
     simulation.submit_payments(MemberId(0), 20, 3);
     simulation.run_for(2000);
 }
 
 #[track_caller]
-fn assert_repaired(network: &mut Network, positions: Range<u64>) {
+pub fn assert_repaired(network: &mut Network, positions: Range<u64>) {
     network.simulation.run_for(10_000);
     assert!(network.wait_for_campaigns(TIMEOUT_MS));
     network.assert_unchanged(7, &[]);
@@ -104,7 +104,7 @@ fn copy_from_before_a_loss_is_a_loss_although_its_count_is_higher() {
 /// Runs a refresh up to the acknowledgement of [`AUDITOR`], which has a backup from before it, and
 /// returns that entry. Neither the entry nor a later report has left the auditor, which is down.
 /// The acknowledgement of `straggler` is withheld too.
-fn crash_at_acknowledgement(
+pub fn crash_at_acknowledgement(
     network: &mut Network,
     straggler: Option<AuditorId>,
 ) -> (Bytes, FaultId) {

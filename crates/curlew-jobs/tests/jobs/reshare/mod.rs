@@ -6,6 +6,7 @@ mod campaigns;
 pub mod collusion;
 mod disks;
 mod holders;
+mod holdings;
 mod ledger_nodes;
 mod lifecycle;
 mod masks;

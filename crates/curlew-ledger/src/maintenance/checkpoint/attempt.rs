@@ -205,7 +205,9 @@ impl JobProtocol for Attempt {
                 if !is_over && round.posts.len() < ACCEPTANCE_QUORUM {
                     return None;
                 }
-                let stored = count_votes(&self.plan, &self.list_members(context), &round.posts);
+                let mut posts = round.posts.clone();
+                posts.retain(|&id, _| !context.jobs.has_lost_rows(job.id, id, self.draw_height));
+                let stored = count_votes(&self.plan, &self.list_members(context), &posts);
                 if is_over {
                     let outcome = stored.unwrap_or_else(|| self.record_failure(context));
                     return Some(Transition::End(outcome));

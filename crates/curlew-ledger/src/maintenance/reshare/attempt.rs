@@ -132,7 +132,7 @@ impl JobProtocol for Attempt {
                 let reports: Vec<_> = stored.iter().map(|(&id, post)| (id, &post.blame)).collect();
                 self.evidence.reports = suspects.record_blame(context, start_height, &reports);
                 let tagged = self.list_reported(context, &stored, |post| &post.tagged);
-                let seats = NewSeats::new(context.network, &self.assignment, &stored);
+                let seats = NewSeats::new(context, job.id, &self.assignment, &stored);
                 let positions = seats.select_complete(&tagged);
                 if positions.is_empty() {
                     let progress = self.commit_rows(
@@ -154,7 +154,7 @@ impl JobProtocol for Attempt {
             Step::CheckingTags { stored, tagged, round } if round.is_closed(context) => {
                 let (stored, tagged) = (std::mem::take(stored), std::mem::take(tagged));
                 let results = std::mem::take(&mut round.posts);
-                let seats = NewSeats::new(context.network, &self.assignment, &stored);
+                let seats = NewSeats::new(context, job.id, &self.assignment, &stored);
                 let progress =
                     self.commit_rows(context, job.id, &seats, &stored, &tagged, &results);
                 return Some(Transition::End(progress));

@@ -308,10 +308,14 @@ impl Resharing {
 
     /// Whether some rows may lack a holder for another reason than a recorded loss.
     pub(super) fn has_missing_seats(&self) -> bool {
+        self.has_unacknowledged_seats() || !self.list_corrupt().is_empty()
+    }
+
+    /// Whether some rows may have only 6 acknowledgements.
+    pub(super) fn has_unacknowledged_seats(&self) -> bool {
         let mut purposes = self.campaigns.values().map(|campaign| &campaign.status.purpose);
         self.missing_seats.iter().any(Option::is_some)
-            || purposes
-                .any(|purpose| matches!(purpose, Purpose::MissingSeats | Purpose::Corruption(_)))
+            || purposes.any(|purpose| *purpose == Purpose::MissingSeats)
     }
 
     /// The auditors whose corrupt rows are being repaired.

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
+use curlew_messages::ACCEPTANCE_QUORUM;
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::maintenance::PositionSet;
 use curlew_messages::maintenance::reshare::{Placement, Stored};
-use curlew_messages::{ACCEPTANCE_QUORUM, Network};
+use curlew_messages::maintenance::{JobId, PositionSet};
 
 use super::planning::{Assignment, PLAN_HAS_SEED};
+use crate::maintenance::Context;
 use crate::maintenance::faults::{MAX_SAMPLE_COUNT, sample_evenly};
 
 pub(super) struct NewSeats {
@@ -18,13 +19,17 @@ pub(super) struct NewSeats {
 }
 
 impl NewSeats {
-    /// Compares the `stored` posts with the committees of the planned rows.
+    /// Compares the `stored` posts of `job` with the committees of the planned rows. The post of an
+    /// auditor that has lost its rows since does not count.
     pub(super) fn new(
-        network: &Network,
-        Assignment { positions, excluded, seed, .. }: &Assignment,
+        context: &Context<'_>,
+        job: JobId,
+        Assignment { positions, excluded, seed, generation, .. }: &Assignment,
         stored: &BTreeMap<AuditorId, Stored>,
     ) -> Self {
-        let seed = seed.expect(PLAN_HAS_SEED);
+        let (network, seed) = (context.network, seed.expect(PLAN_HAS_SEED));
+        let mut stored = BTreeMap::from_iter(stored.iter().map(|(&id, post)| (id, post)));
+        stored.retain(|&id, _| !context.jobs.has_lost_rows(job, id, *generation));
         let (placement, mut absences) = (Placement::new(network, seed, excluded), BTreeMap::new());
         let has_stored_all = |auditor| {
             excluded.binary_search(&auditor).is_ok()

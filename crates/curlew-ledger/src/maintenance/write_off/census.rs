@@ -1,6 +1,7 @@
-//! Counts the holders of the rows that a checkpoint needs: of the latest totals, then of the flows.
+//! Counts the holders of what a checkpoint needs: of the latest totals, of the transactions without a
+//! verdict, and then of the flows.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
@@ -11,11 +12,11 @@ use curlew_messages::maintenance::{
 use curlew_messages::{ACCEPTANCE_QUORUM, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::maintenance::Context;
 use crate::maintenance::checkpoint::Checkpoints;
 use crate::maintenance::driver::{JobDriver, JobHeader, JobProtocol, Transition};
 use crate::maintenance::jobs::Access;
 use crate::maintenance::round::Round;
+use crate::maintenance::{Context, UndecidedTransaction};
 
 /// The most positions in one job. A claim of all of them fits in an entry.
 const MAX_JOB_LENGTH: u64 = 1 << 20;
@@ -57,15 +58,26 @@ pub(super) struct Census {
     remaining: Range<u64>,
     has_counted_totals: bool,
     pub(super) blockage: Blockage,
-    /// The transactions without a verdict that wait for no absent holder.
+    /// The counted transactions without a verdict. Before the revised rules, only those that wait for
+    /// no absent holder.
     pub(super) attended: BTreeSet<u64>,
+    /// Whether `remaining` covers the transactions without a verdict.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    is_counting_undecided: bool,
 }
 
 impl Census {
     pub(super) fn new(checkpoints: &Checkpoints) -> Self {
         let (attempts, has_counted_totals, blockage, attended) = Default::default();
         let remaining = checkpoints.get_inputs(false).totals;
-        Self { attempts, remaining, has_counted_totals, blockage, attended }
+        Self {
+            attempts,
+            remaining,
+            has_counted_totals,
+            blockage,
+            attended,
+            is_counting_undecided: false,
+        }
     }
 
     /// Starts or ends a job, and returns whether the census is complete.
@@ -91,6 +103,11 @@ impl Census {
         let Some(Attempt(round)) = ended else { return false };
         self.remaining.start = range.end;
         self.blockage.absent.extend(round.list_absent());
+        if self.is_counting_undecided {
+            self.count_undecided(context, losses, &round, &range);
+            self.select_remaining(context, checkpoints, range.end);
+            return self.remaining.is_empty();
+        }
         let mut short_rows = list_short_rows(context, &round, range.clone());
         if self.has_counted_totals {
             let skipped = checkpoints.get_inputs(self.blockage.are_totals_lost).skipped;
@@ -107,12 +124,50 @@ impl Census {
         self.blockage.are_totals_lost |= short_rows.any(|(_, is_lost)| is_lost);
         if self.remaining.is_empty() {
             self.has_counted_totals = true;
-            self.classify_undecided(context, losses, previously_attended);
-            if checkpoints.is_stalled() {
-                self.remaining = checkpoints.get_inputs(self.blockage.are_totals_lost).flows;
+            if !context.network.has_revised_rules() {
+                self.classify_undecided(context, losses, previously_attended);
             }
+            self.select_remaining(context, checkpoints, 0);
         }
         self.remaining.is_empty()
+    }
+
+    /// Continues with the transactions without a verdict from position `start` on, or else with the flows.
+    fn select_remaining(&mut self, context: &Context<'_>, checkpoints: &Checkpoints, start: u64) {
+        let positions = context.undecided.iter().map(|transaction| transaction.position);
+        let bounds = positions.clone().find(|&position| position >= start).zip(positions.max());
+        let bounds = bounds.filter(|_| context.network.has_revised_rules());
+        self.is_counting_undecided = bounds.is_some();
+        if let Some((first, last)) = bounds {
+            self.remaining = first..last + 1;
+        } else if checkpoints.is_stalled() {
+            self.remaining = checkpoints.get_inputs(self.blockage.are_totals_lost).flows;
+        }
+    }
+
+    /// Classifies the transactions without a verdict in `range`. A missing verdict is no evidence of a
+    /// loss, since the holders may not reach each other. A share counts as gone only by its auditor's
+    /// own post, or by a recorded loss if the auditor is absent.
+    fn count_undecided(
+        &mut self,
+        context: &Context<'_>,
+        losses: &Losses,
+        round: &Round<PositionSet>,
+        range: &Range<u64>,
+    ) {
+        let mut claims =
+            BTreeMap::from_iter(round.posts.iter().map(|(id, held)| (id, held.to_cursor())));
+        for transaction in context.undecided.iter().filter(|it| range.contains(&it.position)) {
+            let UndecidedTransaction { position, generation, committee, ref holders } =
+                *transaction;
+            let has_claim = |id: &_| claims.get_mut(id).is_some_and(|contains| contains(position));
+            let claim_count = committee.auditors().into_iter().filter(has_claim).count();
+            // Even one holder can have stored the votes of a verdict that a gateway has served.
+            let has_absent_holder = (round.list_absent())
+                .any(|auditor| holders.contains(&auditor) && !losses.contains(auditor, generation));
+            self.attended.insert(position);
+            self.blockage.add_position(position, claim_count < THRESHOLD && !has_absent_holder);
+        }
     }
 
     fn start_job(&mut self, context: &mut Context<'_>, start: CensusStart) {
@@ -125,7 +180,7 @@ impl Census {
         );
     }
 
-    /// Four honest holders that run give a verdict, and 7 holders include 4 honest ones.
+    /// The classification before the revised rules, which infers a loss from the missing verdict.
     fn classify_undecided(
         &mut self,
         context: &Context<'_>,

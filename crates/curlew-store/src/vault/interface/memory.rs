@@ -7,8 +7,10 @@ use std::ops::Range;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::JobId;
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 
-use super::{Change, Columns, Row, RowInfo, Vault, read_settled_rows};
+use super::{Change, Columns, Row, RowInfo, ShareTally, Vault, read_settled_rows};
+use crate::vault::root::cover_corrupt_positions;
 
 #[derive(Clone, Default)]
 struct State {
@@ -17,6 +19,10 @@ struct State {
     staged: BTreeMap<JobId, BTreeMap<u64, Row>>,
     /// The positions that [`Vault::insert_batch`] has been given.
     inserted_positions: BTreeSet<u64>,
+    /// The acknowledged shares that this process has given it.
+    inserted_count: u64,
+    tally: ShareTally,
+    corrupt_positions: RangeSet<u64>,
     stage_count: u64,
     flow_start: u64,
     height: u64,
@@ -28,9 +34,11 @@ pub struct MemoryVault {
     state: Mutex<State>,
 }
 
+/// The copy is the vault as a new process opens it.
 impl Clone for MemoryVault {
     fn clone(&self) -> Self {
-        Self { owner: self.owner, state: Mutex::new(self.state.lock().clone()) }
+        let state = State { inserted_count: 0, ..self.state.lock().clone() };
+        Self { owner: self.owner, state: Mutex::new(state) }
     }
 }
 
@@ -55,6 +63,23 @@ impl MemoryVault {
         self.state.lock().stage_count
     }
 
+    /// Like [`DiskVault::get_corrupt_positions`](crate::DiskVault::get_corrupt_positions).
+    pub fn get_corrupt_positions(&self) -> Option<Range<u64>> {
+        cover_corrupt_positions(&self.state.lock().corrupt_positions)
+    }
+
+    /// Like [`DiskVault::clear_corruption`](crate::DiskVault::clear_corruption).
+    pub fn clear_corruption(&self, positions: Range<u64>) {
+        if !positions.is_empty() {
+            self.state.lock().corrupt_positions.remove(positions);
+        }
+    }
+
+    #[cfg(test)]
+    pub(crate) fn get_share_count(&self) -> u64 {
+        self.state.lock().tally.share_count
+    }
+
     /// Returns everything that is stored: current, superseded and staged rows.
     pub fn list_all_rows(&self) -> Vec<Row> {
         let State { current, superseded, staged, .. } = &*self.state.lock();
@@ -70,12 +95,15 @@ fn drop_flow(row: &mut Row, flow_start: u64) {
 }
 
 impl State {
-    fn insert_row(&mut self, mut row: Row) {
+    /// Returns whether `row` is new.
+    fn insert_row(&mut self, mut row: Row) -> bool {
         let RowInfo { position, generation, .. } = row.info;
-        if self.current.get(&position).is_none_or(|known| known.info.generation < generation) {
+        let is_new = self.current.get(&position).is_none_or(|it| it.info.generation < generation);
+        if is_new {
             drop_flow(&mut row, self.flow_start);
             self.current.insert(position, row);
         }
+        is_new
     }
 
     fn apply_change(&mut self, owner: AuditorId, change: &Change) {
@@ -106,8 +134,13 @@ impl State {
                     if self.current.get(&position).is_some_and(is_old) {
                         self.current.remove(&position);
                     }
-                    staged.remove(&position).into_iter().for_each(|row| self.insert_row(row));
+                    let is_new = staged.remove(&position).is_some_and(|row| self.insert_row(row));
+                    self.tally.share_count += u64::from(is_new);
                 }
+            }
+            Change::CheckHoldings(check) => {
+                let missing = self.tally.compare_holdings(check, self.inserted_count);
+                self.corrupt_positions.extend(missing);
             }
             Change::Discard(job) => drop(self.staged.remove(job)),
             Change::DropFlows(position) => {
@@ -127,9 +160,11 @@ impl Vault for MemoryVault {
     fn insert_batch(&self, batch: u64, record: &[u8]) -> io::Result<()> {
         let mut state = self.state.lock();
         for (info, share) in read_settled_rows(batch, record)? {
-            if state.inserted_positions.insert(info.position) {
-                state.insert_row(Row::expand(info, &share));
-            }
+            let is_counted = state.inserted_positions.insert(info.position)
+                && state.insert_row(Row::expand(info, &share))
+                && state.tally.counts_insertion(self.owner, &info);
+            state.tally.share_count += u64::from(is_counted);
+            state.inserted_count += u64::from(info.has_holder(self.owner));
         }
         Ok(())
     }
@@ -165,6 +200,9 @@ impl Vault for MemoryVault {
 
     fn apply(&self, height: u64, changes: &[Change]) -> io::Result<()> {
         let mut state = self.state.lock();
+        if height > state.height {
+            state.tally.record_commits(changes);
+        }
         changes.iter().for_each(|change| state.apply_change(self.owner, change));
         state.height = state.height.max(height);
         Ok(())

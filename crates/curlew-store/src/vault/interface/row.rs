@@ -45,6 +45,11 @@ pub struct RowInfo {
 }
 
 impl RowInfo {
+    /// Whether `auditor` has a seat, and has acknowledged its share.
+    pub fn has_holder(&self, auditor: AuditorId) -> bool {
+        self.committee.find_seat(auditor).is_some_and(|seat| self.holders.contains(seat))
+    }
+
     /// Returns the acknowledged seats whose shares are not lost, with their holders.
     pub fn get_live_seats(&self, losses: &Losses) -> impl Iterator<Item = (Seat, AuditorId)> {
         self.committee.seats().filter(move |&(seat, auditor)| {

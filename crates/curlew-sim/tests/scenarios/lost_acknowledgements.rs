@@ -1,0 +1,77 @@
+//! Acknowledgements of disks that the ledger records as lost before the acceptance.
+
+use curlew_api::Wait;
+use curlew_messages::entry::EntryBody;
+use curlew_messages::genesis::FirmId;
+use curlew_messages::maintenance::MaintenanceEvent;
+use curlew_messages::message::Message;
+use curlew_messages::witness::ReceiptReport;
+use curlew_messages::{NodeId, codec};
+use curlew_sim::{Config, DiskState, Fault, Simulation};
+
+use crate::support::*;
+
+/// Restarts `nodes` with empty disks, and runs until the ledger has recorded that.
+fn lose_disks(simulation: &mut Simulation, nodes: &[NodeId]) {
+    let crash = simulation.begin_fault(Fault::Crash(nodes.to_vec(), DiskState::Empty));
+    simulation.end_fault(crash);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| {
+        it.list_maintenance_events().filter_map(MaintenanceEvent::get_loss).count() == nodes.len()
+    }));
+}
+
+#[test]
+fn lost_disks_do_not_count_toward_an_acceptance_or_a_receipt() {
+    // The first 5 holders acknowledge in time, and `late_count` more after the losses.
+    for (lost_count, late_count, expected) in [(3, 1, 0), (1, 1, 0), (2, 2, 0), (1, 2, 1)] {
+        let mut simulation = start_simulation(Config::new(0, 7));
+        simulation.run_for(1500);
+        let auditors = Vec::from_iter(simulation.network().auditors().map(NodeId::Auditor));
+        let pauses = [5, 6].map(|index| simulation.begin_fault(Fault::Pause(auditors[index])));
+        let payment = submit_payment(&mut simulation, MEMBER);
+        simulation.run_for(200);
+        let lost = &auditors[..lost_count];
+        simulation.begin_fault(Fault::OneWayPartition(vec![GATEWAY], lost.to_vec()));
+        lose_disks(&mut simulation, lost);
+        assert!(!simulation.batches()[&1].is_closed);
+        pauses[..late_count].iter().for_each(|&pause| simulation.end_fault(pause));
+        // The false report of one ledger node does not precede the seals of the others.
+        while !simulation.batches()[&1].is_closed {
+            let report = ReceiptReport { firm: FirmId(0), batch: 1, indices: (0..1).collect() };
+            simulation.add_entry(simulation.fixture().sign_entry(EntryBody::ReceiptReport(report)));
+            simulation.run_for(20);
+        }
+        let actual = simulation.batches()[&1].get_accepted().len();
+        assert_eq!(actual, expected, "lost_count {lost_count}, late_count {late_count}");
+        simulation.end_all_faults();
+        assert!(wait_for_state(&mut simulation, payment, Wait::Verdict).get_outcome().is_some());
+        assert_eq!(simulation.get_status().abandoned_draw_counts[0], 0);
+        assert_clean(simulation);
+    }
+}
+
+#[test]
+fn transaction_with_receipts_from_before_the_losses_is_accepted() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    simulation.run_for(1500);
+    let auditors = Vec::from_iter(simulation.network().auditors().map(NodeId::Auditor));
+    complete_payment(&mut simulation, MEMBER);
+    simulation.run_for(500);
+    let payment = submit_payment(&mut simulation, MEMBER);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| it.batches().contains_key(&2)));
+    let stall = simulation.begin_fault(Fault::LedgerStall);
+    assert!(wait_for_state(&mut simulation, payment, Wait::Verdict).get_outcome().is_some());
+    // From here on, only the witnesses' logs have the acknowledgements.
+    simulation.set_frame_filter(|_, _, frame| {
+        !decode_entry(frame).is_some_and(|entry| entry.is_evidence())
+            && !matches!(codec::decode(frame), Ok(Message::Deal(_)))
+    });
+    simulation.run_for(300);
+    simulation.clear_mempool();
+    simulation.end_fault(stall);
+    lose_disks(&mut simulation, &auditors[..2]);
+    assert_eq!(count_accepted(&simulation), 1);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| it.batches()[&2].is_closed));
+    assert!(simulation.batches()[&2].get_accepted().contains(0));
+    assert_clean(simulation);
+}

@@ -1,0 +1,122 @@
+//! The comparison with the ledger's count, on vaults with old files.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use curlew_disk::Disk;
+use curlew_messages::maintenance::JobId;
+
+use super::vault::{create_move, insert_rows, list_vault_paths};
+use super::{SimulatedDisk, TestStore, open_vault};
+use crate::DiskVault;
+use crate::testing::scan_rows;
+use crate::vault::{Change, Columns, HoldingsCheck, Vault};
+
+const POSITION_COUNT: u64 = 256;
+
+/// Applies the ledger's count after the first `expected_count` positions, of which this process has
+/// inserted `inserted_count`.
+fn check_holdings(vault: &DiskVault, expected_count: u64, inserted_count: u64) {
+    let unsettled = expected_count..expected_count;
+    let check = HoldingsCheck { expected_count, inserted_count, unsettled, ..Default::default() };
+    vault.apply(vault.get_height() + 1, &[Change::CheckHoldings(check)]).unwrap();
+}
+
+/// Copies the files of `backup` below `prefix` over those of `disk`.
+fn restore_files(disk: &SimulatedDisk, backup: &SimulatedDisk, prefix: &Path) {
+    for path in list_vault_paths(backup).iter().filter(|path| path.starts_with(prefix)) {
+        disk.open_for_writing(path).unwrap();
+        let content = backup.edit_file(path, |content| content.clone());
+        disk.edit_file(path, |replaced| *replaced = content);
+    }
+}
+
+#[test]
+fn old_copy_of_any_file_or_directory_is_reported_once_or_loses_nothing() {
+    let (original_disk, mut backups) = (SimulatedDisk::default(), Vec::new());
+    let vault = open_vault(&original_disk, BTreeSet::new()).unwrap();
+    for end in (32..=POSITION_COUNT).step_by(32) {
+        insert_rows(&vault, end - 32..end);
+        vault.sync_rows().unwrap();
+        // The root is not written after the last two insertions.
+        if end % 96 == 0 {
+            check_holdings(&vault, end, end);
+        }
+        backups.push(original_disk.copy_disk());
+    }
+    let (expected, mut loss_count) = (scan_rows(&vault, 0..u64::MAX), 0);
+    for (backup_index, backup) in backups.iter().enumerate() {
+        let paths = list_vault_paths(backup);
+        for prefix in BTreeSet::from_iter(paths.iter().flat_map(|path| path.ancestors().take(2))) {
+            let disk = original_disk.copy_disk();
+            restore_files(&disk, backup, prefix);
+            let vault = open_vault(&disk, BTreeSet::new()).unwrap();
+            check_holdings(&vault, POSITION_COUNT, 0);
+            let actual = scan_rows(&vault, 0..u64::MAX);
+            let reported = vault.get_corrupt_positions().unwrap_or_default();
+            assert!(
+                expected
+                    .iter()
+                    .all(|row| actual.contains(row) || reported.contains(&row.0.position)),
+                "{prefix:?} of backup {backup_index}: only {reported:?} is reported"
+            );
+            assert!(backup_index + 1 < backups.len() || reported.is_empty(), "{prefix:?}");
+            loss_count += usize::from(actual.len() < expected.len());
+            vault.clear_corruption(reported).unwrap();
+            let vault = open_vault(&disk, BTreeSet::new()).unwrap();
+            check_holdings(&vault, POSITION_COUNT, 0);
+            assert_eq!(vault.get_corrupt_positions(), None, "{prefix:?} of backup {backup_index}");
+        }
+    }
+    assert!(loss_count > 20, "only {loss_count} cases lost a row");
+}
+
+#[test]
+fn scrub_finds_a_rollback_of_a_running_vault_and_requests_the_missed_changes() {
+    let disk = SimulatedDisk::default();
+    let vault = open_vault(&disk, BTreeSet::new()).unwrap();
+    insert_rows(&vault, 0..POSITION_COUNT);
+    vault.apply(5, &[]).unwrap();
+    vault.sync_rows().unwrap();
+    let backup = disk.copy_disk();
+    vault.apply(9, &[create_move([130])]).unwrap();
+    restore_files(&disk, &backup, "/store/vault/0000/0000001".as_ref());
+    while vault.scrub_next_partition(|_| {}).unwrap() {}
+    assert_eq!(vault.get_corrupt_positions(), Some(128..256));
+    assert_eq!([vault.take_replay_height(), vault.take_replay_height()], [Some(6), None]);
+    for expected in [Some(6), None] {
+        let vault = open_vault(&disk, BTreeSet::new()).unwrap();
+        assert_eq!(vault.take_replay_height(), expected);
+        check_holdings(&vault, POSITION_COUNT, 0);
+    }
+}
+
+#[test]
+fn shares_of_later_blocks_do_not_hide_lost_staged_rows() {
+    for has_staged_rows in [true, false] {
+        let vault = open_vault(&SimulatedDisk::default(), BTreeSet::new()).unwrap();
+        insert_rows(&vault, 0..10);
+        check_holdings(&vault, 10, 10);
+        let mut rows = Vec::new();
+        vault.scan(3..5, Columns::All, &mut |_| has_staged_rows, &mut |it| rows.push(it)).unwrap();
+        rows.iter_mut().for_each(|row| row.info.generation = 2);
+        vault.stage(JobId(1), rows).unwrap();
+        insert_rows(&vault, 10..20);
+        let (expected_count, inserted_count, unsettled) = (12, 10, 10..10);
+        let check =
+            HoldingsCheck { expected_count, inserted_count, unsettled, ..Default::default() };
+        vault.apply(2, &[create_move(3..5), Change::CheckHoldings(check)]).unwrap();
+        check_holdings(&vault, 22, 20);
+        assert_eq!(vault.get_corrupt_positions(), (!has_staged_rows).then_some(3..5));
+    }
+}
+
+#[test]
+fn truncated_identity_file_is_written_again() {
+    let disk = SimulatedDisk::default();
+    let (mut store, _) = TestStore::open(&disk).unwrap();
+    store.intake.put(1, b"share").unwrap();
+    store.intake.commit().unwrap();
+    disk.edit_file("/store/identity".as_ref(), Vec::clear);
+    assert_eq!(TestStore::open(&disk).unwrap().1.open_items, [(1, b"share".to_vec())]);
+}
