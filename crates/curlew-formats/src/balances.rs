@@ -1,10 +1,11 @@
 //! Balance files: tables and camt.053 statements.
 
 mod camt053;
+mod combination;
 mod csv_reader;
+mod pages;
 mod period;
 
-use std::collections::HashMap;
 use std::io::Read;
 
 pub use csv_reader::BALANCE_COLUMNS;
@@ -34,6 +35,12 @@ pub struct BalanceFile {
     /// One statement for each member, currency and date. Repetitions are left out, and camt.053
     /// statements that continue one another are combined.
     pub statements: Vec<(u64, StatementRecord)>,
+    /// The further days on which a camt.053 shows an unchanged balance, such as a weekend. The member
+    /// owes such a statement only if the network has payments on that day.
+    pub idle_statements: Vec<(u64, StatementRecord)>,
+    /// The `statements` that may also cover an earlier day, each with that day: their opening balance
+    /// has its date, and their entries are incomplete.
+    pub ambiguous_statements: Vec<((u64, StatementRecord), SettlementDate)>,
     /// Whether the file holds ISO 20022 messages, which name no member.
     pub is_camt053: bool,
     /// What a user should know about the file.
@@ -42,6 +49,8 @@ pub struct BalanceFile {
 
 #[derive(Clone)]
 struct BalanceRow {
+    /// The index in the file, which [`read_balances`] sets. One line may have several statements.
+    index: usize,
     line: u64,
     member: String,
     currency: Currency,
@@ -52,6 +61,20 @@ struct BalanceRow {
     is_intermediate: [bool; 2],
     /// The identifier of the account; a table has none.
     account: Option<String>,
+    /// What orders the statements of one day, most significant first: the start of the period, the
+    /// electronic and the legal sequence number, the page number and the creation time.
+    sequence: [Option<i64>; 5],
+    idle_days: Option<IdleDays>,
+    /// An earlier day that the row may also cover.
+    ambiguous_date: Option<SettlementDate>,
+}
+
+/// The days without entries that directly precede a row's date.
+#[derive(Clone, Copy)]
+struct IdleDays {
+    first_date: SettlementDate,
+    /// Whether the statement covers several days, and not only follows an earlier balance.
+    is_within_period: bool,
 }
 
 /// Whether the text of `reader` starts like a balance file rather than a payments file.
@@ -71,10 +94,9 @@ pub fn read_balances(
     let (mut rows, mut warnings) = (Vec::new(), Vec::new());
     let add_row = |row: BalanceRow| {
         if rows.len() == MAX_ROW_COUNT {
-            let cause = format!("the file has more than {MAX_ROW_COUNT} statements");
-            return Err(InputError::new(cause).with_line(row.line));
+            return Err(build_row_count_error(row.line));
         }
-        rows.push(row);
+        rows.push(BalanceRow { index: rows.len(), ..row });
         Ok(())
     };
     let is_camt053 = source.is_xml();
@@ -85,54 +107,30 @@ pub fn read_balances(
     if rows.is_empty() {
         return Err(InputError::new("the file has no balances"));
     }
-    let statements = combine_rows(&rows, &mut warnings)?;
-    let [rows, statements] =
-        [rows, statements].map(|rows| rows.iter().map(BalanceRow::to_record).collect());
-    Ok(BalanceFile { rows, statements, is_camt053, warnings })
+    let mut statements = combination::combine_rows(&rows, &mut warnings)?;
+    let [business_days, other_days] = combination::list_idle_days(&statements)?;
+    let ambiguous_statements = statements
+        .iter()
+        .filter_map(|it| it.ambiguous_date.map(|date| (it.to_record(), date)))
+        .collect();
+    rows.extend_from_slice(&business_days);
+    statements.extend(business_days);
+    let [rows, statements, idle_statements] = [rows, statements, other_days].map(|mut rows| {
+        rows.sort_by_key(|row| (row.index, row.date));
+        rows.iter().map(BalanceRow::to_record).collect()
+    });
+    Ok(BalanceFile {
+        rows,
+        statements,
+        idle_statements,
+        ambiguous_statements,
+        is_camt053,
+        warnings,
+    })
 }
 
-fn combine_rows(
-    rows: &[BalanceRow],
-    warnings: &mut Vec<String>,
-) -> Result<Vec<BalanceRow>, InputError> {
-    let mut statements: Vec<BalanceRow> = Vec::new();
-    let mut indices_by_key = HashMap::new();
-    for row in rows {
-        let key = (row.member.to_ascii_lowercase(), row.currency, row.date);
-        let index = *indices_by_key.entry(key).or_insert(statements.len());
-        let Some(first) = statements.get_mut(index) else {
-            let mut row = row.clone();
-            if let Some(previous) =
-                statements.last_mut().filter(|it| it.has_page_break_before(&row))
-            {
-                (previous.is_intermediate[1], row.is_intermediate[0]) = (false, false);
-            }
-            statements.push(row);
-            continue;
-        };
-        let (line, first_line) = (row.line, first.line);
-        let is_same_account = first.account == row.account;
-        if is_same_account && row.account.is_some() && first.balances[1] == row.balances[0] {
-            (first.balances[1], first.is_intermediate[1]) =
-                (row.balances[1], row.is_intermediate[1]);
-            warnings.push(format!(
-                "line {line}: the statement continues the one on line {first_line}; they are \
-                 submitted as one"
-            ));
-        } else if !is_same_account || first.balances != row.balances {
-            let difference = if is_same_account { "other balances" } else { "another account" };
-            let cause =
-                format!("line {first_line} has {difference} for this member, currency and date");
-            return Err(InputError::new(cause).with_line(line));
-        }
-    }
-    match statements.iter().find(|statement| statement.is_intermediate.contains(&true)) {
-        Some(partial) => Err(InputError::new(
-            "the statement has several pages, and the file lacks the first or the last",
-        )
-        .with_line(partial.line)),
-        None => Ok(statements),
-    }
+fn build_row_count_error(line: u64) -> InputError {
+    InputError::new(format!("the file has more than {MAX_ROW_COUNT} statements")).with_line(line)
 }
 
 impl BalanceRow {

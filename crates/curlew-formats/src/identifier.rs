@@ -42,6 +42,43 @@ pub(crate) fn classify_identifier(code: &str) -> Option<Scheme> {
     }
 }
 
+fn split_words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|character: char| !character.is_alphanumeric())
+}
+
+/// Whether `text` is or contains a BIC or an LEI beyond reasonable doubt. Words such as `SUPPLIER` have
+/// the syntax of a BIC. One in 97 numbers or random tokens has the check digits of an LEI, so one
+/// in lower case also needs the numeric prefix of an issuer.
+pub(crate) fn contains_institution_code(text: &str) -> bool {
+    let is_code = |word: &str| {
+        let code = compact_identifier(word);
+        match classify_identifier(&code) {
+            Some(Scheme::Bic) => code.len() == 11 && code.ends_with("XXX"),
+            Some(Scheme::Lei) => {
+                let has_numeric_prefix = code.bytes().take(4).all(|byte| byte.is_ascii_digit());
+                code.contains(|character| ('G'..='Z').contains(&character))
+                    && (has_numeric_prefix || !word.contains(char::is_lowercase))
+            }
+            _ => false,
+        }
+    };
+    is_code(text) || split_words(text).filter(|word| matches!(word.len(), 11 | 20)).any(is_code)
+}
+
+/// Whether `text` has the address of an Ethereum or a SegWit wallet. Other wallet addresses cannot be
+/// told from random references.
+pub(crate) fn contains_wallet_address(text: &str) -> bool {
+    split_words(text).any(|word| match word.as_bytes() {
+        [b'0', b'x' | b'X', digits @ ..] => {
+            digits.len() == 40 && digits.iter().all(u8::is_ascii_hexdigit)
+        }
+        [b'b', b'c', b'1', b'q' | b'p', ..] | [b'B', b'C', b'1', b'Q' | b'P', ..] => {
+            matches!(word.len(), 42 | 62)
+        }
+        _ => false,
+    })
+}
+
 /// Whether `code` has 7 digits, the last of which is the check digit of a ship's IMO number.
 pub(crate) fn is_imo_number(code: &str) -> bool {
     let digits = code.bytes().map(|byte| u32::from(byte - b'0'));
@@ -49,6 +86,13 @@ pub(crate) fn is_imo_number(code: &str) -> bool {
         && code.bytes().all(|byte| byte.is_ascii_digit())
         && digits.zip([7, 6, 5, 4, 3, 2, 9]).map(|(digit, weight)| digit * weight).sum::<u32>() % 10
             == 0
+}
+
+/// Whether `code` has the 9 digits and the check digit of a US routing number.
+pub(crate) fn is_aba_routing_number(code: &str) -> bool {
+    let products = code.chars().zip([3, 7, 1].into_iter().cycle());
+    let sum: Option<u32> = products.map(|(digit, weight)| Some(digit.to_digit(10)? * weight)).sum();
+    code.len() == 9 && sum.is_some_and(|sum| sum % 10 == 0)
 }
 
 /// ISO 7064 MOD 97-10, with the letters as the numbers 10 to 35.

@@ -1,6 +1,9 @@
 //! The data types that all ISO 20022 messages share.
 
+mod envelope;
+
 use curlew_rules::{Currency, PartyKind, SettlementDate};
+pub(crate) use envelope::{MessageFinder, MessageStart, MessageType, check_no_nested_message};
 
 use crate::InputError;
 use crate::xml::Element;

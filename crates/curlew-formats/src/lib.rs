@@ -19,7 +19,10 @@ pub use balances::{BALANCE_COLUMNS, BalanceFile, BalanceOptions, is_balance_file
 pub use error::InputError;
 pub use limits::read_limits;
 pub use member_codes::{MemberCodes, read_member_codes};
-pub use payments::{PAYMENT_COLUMNS, PaymentOptions, PaymentReader, PaymentWriter, read_payments};
+pub use payments::{
+    LocatedPayment, PAYMENT_COLUMNS, PaymentOptions, PaymentOrigin, PaymentReader, PaymentWriter,
+    format_list_cell, read_payments,
+};
 pub use sanctions::{
     Coverage, ListDifference, ListEntry, ListFormat, SanctionsList, read_exemptions, read_sanctions,
 };

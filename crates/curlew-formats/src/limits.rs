@@ -31,7 +31,8 @@ fn read_rows(source: Source, directory: &MemberDirectory) -> Result<Vec<LimitRow
     let mut table = Table::new(source, header)?;
     let (mut rows, mut first_rows_by_scope) = (Vec::new(), HashMap::new());
     while let Some((line, row)) = table.read_row(|row| {
-        Ok((row.line, parse_row(indices.map(|index| row.get(index)), directory, &mut amounts)?))
+        let cells = indices.map(|index| row.get(index));
+        Ok((row.line, parse_row(row.line, cells, directory, &mut amounts)?))
     })? {
         let (first_line, first_row) =
             *first_rows_by_scope.entry(row.scope()).or_insert((line, row));
@@ -55,13 +56,14 @@ fn read_rows(source: Source, directory: &MemberDirectory) -> Result<Vec<LimitRow
 }
 
 fn parse_row(
+    line: u64,
     [member, counterparty, currency, transaction_limit, daily_limit]: [&str; 5],
     directory: &MemberDirectory,
     amounts: &mut AmountReader,
 ) -> Result<LimitRow, InputError> {
     let currency = parse_currency_cell(currency)?;
     let mut parse_limit = |cell, field| {
-        (amounts.read_cell(cell, currency))
+        (amounts.read_cell(line, cell, currency))
             .and_then(|text| parse_amount(&text, currency).map_err(InputError::new))
             .map_err(|error| error.with_field(field))
     };

@@ -3,12 +3,14 @@
 mod csv_reader;
 mod csv_writer;
 mod iso20022;
+mod list_cells;
 
 use std::io::Read;
 
 pub use csv_reader::PAYMENT_COLUMNS;
 pub use csv_writer::PaymentWriter;
 use curlew_rules::PaymentRecord;
+pub use list_cells::format_list_cell;
 
 use crate::source::Source;
 use crate::{InputError, MemberCodes};
@@ -23,6 +25,18 @@ pub struct PaymentOptions {
     pub member_codes: Option<MemberCodes>,
 }
 
+/// What an ISO 20022 message says about the identity of a payment besides its id. It is empty for CSV.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PaymentOrigin {
+    /// The payment id that releases up to 0.2.0 derived, if that differs.
+    pub former_id: Option<String>,
+    /// `InstrId`, `TxId` and `UETR`. Two transactions that differ in them are not one payment.
+    pub references: String,
+}
+
+/// A payment with the line on which it starts, and its origin.
+pub type LocatedPayment = ((u64, PaymentRecord), PaymentOrigin);
+
 /// Starts to read payments from `reader`, which needs no buffering.
 pub fn read_payments<'a>(
     reader: impl Read + Send + 'a,
@@ -32,7 +46,8 @@ pub fn read_payments<'a>(
 }
 
 /// Yields each payment of a file with the line on which it starts, and ends after an error. A file
-/// without payments yields an error.
+/// without payments yields an error. An error may refute the payments before it, as the totals of a long
+/// message do, so a caller reads the file to its end before it submits any.
 ///
 /// Amounts and dates are rewritten in the spelling that [`PaymentRecord`] requires. The caller
 /// validates each record, and locates a failure with [`InputError::from_payment_error`].
@@ -74,9 +89,21 @@ impl<'a> PaymentReader<'a> {
         }
     }
 
-    fn read_payment(&mut self) -> Result<Option<(u64, PaymentRecord)>, InputError> {
+    /// Like [`Iterator::next`], with the payment's origin.
+    pub fn read_with_origin(&mut self) -> Option<Result<LocatedPayment, InputError>> {
+        if self.is_finished {
+            return None;
+        }
+        let result = self.read_payment();
+        self.is_finished = !matches!(result, Ok(Some(_)));
+        result.transpose()
+    }
+
+    fn read_payment(&mut self) -> Result<Option<LocatedPayment>, InputError> {
         let payment = match &mut self.format {
-            Format::Csv(payments) => payments.read_payment()?,
+            Format::Csv(payments) => {
+                payments.read_payment()?.map(|row| (row, PaymentOrigin::default()))
+            }
             Format::Iso20022(payments) => payments.read_payment()?,
         };
         self.has_payment |= payment.is_some();
@@ -92,11 +119,6 @@ impl Iterator for PaymentReader<'_> {
     type Item = Result<(u64, PaymentRecord), InputError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        if self.is_finished {
-            return None;
-        }
-        let result = self.read_payment();
-        self.is_finished = !matches!(result, Ok(Some(_)));
-        result.transpose()
+        Some(self.read_with_origin()?.map(|(row, _)| row))
     }
 }

@@ -42,8 +42,9 @@ fn has_official_name(path: &Path) -> bool {
 }
 
 fn read_list(path: &Path) -> Result<SanctionsList, InputError> {
-    if let Some(primary_path) = ofac_csv::find_primary_file(path)? {
-        return ofac_csv::read_list(&primary_path);
+    let primary_paths = ofac_csv::find_primary_files(path)?;
+    if !primary_paths.is_empty() {
+        return ofac_csv::read_list(&primary_paths);
     }
     let source = Source::open(path)?;
     if source.is_xml() {

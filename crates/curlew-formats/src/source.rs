@@ -1,7 +1,7 @@
 //! A text stream whose beginning can be inspected before it is read.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Cursor, Read};
+use std::io::{self, BufRead, BufReader, Cursor, Read};
 use std::path::Path;
 
 use encoding_rs::{Encoding, UTF_8};
@@ -17,12 +17,20 @@ const BUFFER_BYTES: usize = 64 << 10;
 
 pub(crate) const NOT_UTF8: &str = "text is not UTF-8; save the file with the UTF-8 encoding";
 
+pub(crate) const MIXED_ENCODINGS: &str = "text is not in the encoding that the file starts with; \
+    save all of it as UTF-8, or use one file for each encoding";
+
+/// The bytes at the end of a file by which UTF-8 is told from UTF-16.
+const TAIL_BYTES: usize = 8;
+
 /// The bytes of a source, as UTF-8 without a byte order mark.
 pub(crate) type Stream<'a> = Box<dyn BufRead + Send + 'a>;
 
 pub(crate) struct Source<'a> {
     prefix: Vec<u8>,
     remainder: Box<dyn Read + Send + 'a>,
+    /// The encoding of the first XML declaration, if the whole text is decoded with it.
+    pub(crate) declared_encoding: Option<&'static Encoding>,
 }
 
 impl<'a> Source<'a> {
@@ -33,11 +41,18 @@ impl<'a> Source<'a> {
     pub(crate) fn new(mut reader: impl Read + Send + 'a) -> Result<Self, InputError> {
         let mut raw_prefix = Vec::new();
         reader.by_ref().take(PREFIX_BYTES).read_to_end(&mut raw_prefix)?;
+        let declared_encoding = find_declared_encoding(&raw_prefix);
+        let is_utf16 = Encoding::for_bom(&raw_prefix).is_some_and(|(it, _)| it != UTF_8);
+        let bytes = Cursor::new(raw_prefix).chain(reader);
+        let bytes: Box<dyn Read + Send> = match is_utf16 {
+            true => Box::new(Utf16Reader { bytes, tail: Vec::new() }),
+            false => Box::new(bytes),
+        };
         let mut remainder = DecodeReaderBytesBuilder::new()
-            .encoding(find_declared_encoding(&raw_prefix))
+            .encoding(declared_encoding)
             .utf8_passthru(true)
             .strip_bom(true)
-            .build(Cursor::new(raw_prefix).chain(reader));
+            .build(bytes);
         let mut prefix = Vec::new();
         remainder.by_ref().take(PREFIX_BYTES).read_to_end(&mut prefix)?;
         if prefix.trim_ascii().is_empty() {
@@ -48,7 +63,7 @@ impl<'a> Source<'a> {
                 "the file is a workbook or ZIP archive, expected CSV or XML",
             ));
         }
-        Ok(Self { prefix, remainder: Box::new(remainder) })
+        Ok(Self { prefix, remainder: Box::new(remainder), declared_encoding })
     }
 
     /// The first lines of the text.
@@ -67,6 +82,28 @@ impl<'a> Source<'a> {
     pub(crate) fn into_stream(self) -> Stream<'a> {
         let remainder = BufReader::with_capacity(BUFFER_BYTES, self.remainder);
         Box::new(Cursor::new(self.prefix).chain(remainder))
+    }
+}
+
+/// Fails at the end of a UTF-16 file to which UTF-8 was appended, which decodes without an error.
+struct Utf16Reader<R> {
+    bytes: R,
+    /// The last [`TAIL_BYTES`] that were read.
+    tail: Vec<u8>,
+}
+
+impl<R: Read> Read for Utf16Reader<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.bytes.read(buffer)?;
+        self.tail.extend(&buffer[length.saturating_sub(TAIL_BYTES)..length]);
+        self.tail.drain(..self.tail.len().saturating_sub(TAIL_BYTES));
+        // In UTF-16, ASCII has zero bytes, and most other alphabets have control bytes.
+        let is_utf8 = self.tail.iter().all(|it| !it.is_ascii_control() || b"\r\n".contains(it))
+            && (self.tail.is_ascii() || self.tail.ends_with(b"\n"));
+        if length == 0 && !buffer.is_empty() && is_utf8 {
+            return Err(io::Error::other(MIXED_ENCODINGS));
+        }
+        Ok(length)
     }
 }
 

@@ -8,7 +8,7 @@ mod rows;
 use std::borrow::Cow;
 
 pub(crate) use amounts::AmountReader;
-pub(crate) use dates::DateReader;
+pub(crate) use dates::{DateReader, is_date};
 pub(crate) use rows::{Row, RowReader};
 
 use curlew_rules::Currency;
@@ -20,6 +20,11 @@ const SEPARATORS: [u8; 4] = *b",;\t|";
 
 /// The most rows that are searched for the header.
 const MAX_HEADER_ROW_COUNT: usize = 50;
+
+/// The fewest values in a payment, a balance or a limit.
+const MIN_RECORD_VALUE_COUNT: usize = 5;
+
+pub(crate) const UNCLOSED_QUOTE: &str = "a quoted cell spans other rows; a quote is not closed";
 
 /// The column names of a table and how its cells are separated.
 pub(crate) struct Header {
@@ -93,8 +98,51 @@ impl Header {
         }
     }
 
+    /// Returns the number of columns up to the last one that has a title.
+    fn count_titled_columns(&self) -> usize {
+        self.titles.iter().rposition(|title| !title.is_empty()).unwrap_or(0) + 1
+    }
+
+    /// Fails if the lines of `row` have the separators of a second row, or if a further line of a cell
+    /// has the values of one.
+    fn check_quotes(&self, row: Row) -> Result<(), InputError> {
+        let surplus_count = row.cell_count().saturating_sub(self.titles.len());
+        let holds_row = |index| {
+            let cell = row.get_untrimmed(index);
+            let Some((_, further_lines)) = cell.split_once(['\r', '\n']) else { return false };
+            let is_record = |line: &str| {
+                let values = split_values(line, self.separator);
+                has_record_values(&values) && values.iter().any(|it| it.parse::<Currency>().is_ok())
+            };
+            cell.split(char::from(self.separator)).count() + surplus_count
+                >= self.count_titled_columns()
+                || further_lines.split(['\r', '\n']).any(is_record)
+        };
+        if row.is_multiline && (0..row.cell_count()).any(holds_row) {
+            return Err(InputError::new(UNCLOSED_QUOTE).with_line(row.line));
+        }
+        Ok(())
+    }
+
+    /// Whether `row`, which precedes the header, may be a record: it has the values of one under any
+    /// separator, or a currency and a number in their columns.
+    fn resembles_record(&self, row: Row) -> bool {
+        let values = Vec::from_iter(row.iter().filter(|cell| !cell.is_empty()));
+        let has_value = |endings: &[&str], is_valid: fn(&str) -> bool| {
+            self.titles.iter().zip(row.iter()).any(|(title, cell)| {
+                let title = String::from_iter(normalize_title(title));
+                endings.iter().any(|ending| title.ends_with(ending)) && is_valid(cell)
+            })
+        };
+        let line = values.join(&char::from(self.separator).to_string());
+        let mut other_separators = SEPARATORS.into_iter().filter(|&it| it != self.separator);
+        has_record_values(&values)
+            || other_separators.any(|separator| has_record_values(&split_values(&line, separator)))
+            || (has_value(&["currency"], |cell| cell.parse::<Currency>().is_ok())
+                && has_value(&["amount", "balance", "limit"], amounts::is_amount))
+    }
+
     fn check_row(&self, row: Row) -> Result<(), InputError> {
-        let column_count = self.titles.len();
         let is_untitled = |index: usize| self.titles.get(index).is_none_or(String::is_empty);
         // Data frame libraries write row numbers in an untitled first column.
         let is_row_number = |index: usize| index == 0 && row.get(0).parse::<u64>().is_ok();
@@ -107,14 +155,8 @@ impl Header {
                 char::from(self.separator)
             )));
         }
-        let holds_row = |cell: &str| {
-            cell.contains(['\r', '\n'])
-                && cell.bytes().filter(|&byte| byte == self.separator).count() + 1 >= column_count
-        };
-        if row.is_multiline && row.iter().any(holds_row) {
-            return Err(InputError::new("a quoted cell spans other rows; a quote is not closed"));
-        }
-        let titled_count = self.titles.iter().rposition(|title| !title.is_empty()).unwrap_or(0) + 1;
+        self.check_quotes(row)?;
+        let titled_count = self.count_titled_columns();
         if row.cell_count() < titled_count {
             return Err(InputError::new(format!(
                 "expected {titled_count} cells, found {}; the row is not data or is truncated",
@@ -125,6 +167,16 @@ impl Header {
     }
 }
 
+/// Returns the values of `line` that are not empty, whatever its quotes.
+fn split_values(line: &str, separator: u8) -> Vec<&str> {
+    let values = line.split(char::from(separator)).map(|value| value.trim_matches([' ', '"']));
+    values.filter(|value| !value.is_empty()).collect()
+}
+
+fn has_record_values(values: &[&str]) -> bool {
+    values.len() >= MIN_RECORD_VALUE_COUNT && values.iter().copied().any(amounts::is_amount)
+}
+
 /// The rows below a header.
 pub(crate) struct Table<'a> {
     header: Header,
@@ -132,16 +184,30 @@ pub(crate) struct Table<'a> {
 }
 
 impl<'a> Table<'a> {
-    /// Skips the title rows and the header.
+    /// Skips the title rows and the header of a table of payments, balances or limits.
     pub(crate) fn new(source: Source<'a>, header: Header) -> Result<Self, InputError> {
+        // A record with an invalid amount still has its currency and most of its other values.
+        let [currency_index] = header.get_indices(["currency"])?;
+        Self::with_record_predicate(source, header, |row| {
+            row.get(currency_index).parse::<Currency>().is_ok()
+                && row.count_values() >= MIN_RECORD_VALUE_COUNT
+        })
+    }
+
+    /// Skips the title rows and the header. Fails if a row above the header may be a record, which
+    /// `is_record` recognizes by the columns of this table.
+    pub(crate) fn with_record_predicate(
+        source: Source<'a>,
+        header: Header,
+        is_record: impl Fn(Row) -> bool,
+    ) -> Result<Self, InputError> {
         let mut rows = RowReader::new(source.into_stream(), header.separator);
-        while let Some(row) = rows.read_row()?
-            && row.line < header.line
-        {
-            let value_count = row.iter().filter(|cell| !cell.is_empty()).count();
-            if value_count >= header.titles.len().clamp(3, 5)
-                && row.iter().any(|cell| cell.parse::<f64>().is_ok())
-            {
+        while let Some(row) = rows.read_row()? {
+            header.check_quotes(row)?;
+            if row.line >= header.line {
+                break;
+            }
+            if is_record(row) || header.resembles_record(row) {
                 let cause = format!("a data row precedes the header on line {}", header.line);
                 return Err(InputError::new(cause).with_line(row.line));
             }
@@ -175,17 +241,21 @@ pub(crate) fn normalize_title(title: &str) -> impl Iterator<Item = char> {
     title.chars().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase)
 }
 
+/// Whether `title` has one of `terms` as a word. A capital after a lower-case letter starts a word.
+pub(crate) fn has_title_word(title: &str, terms: &[&str]) -> bool {
+    let words = title.split(|character: char| !character.is_alphabetic()).flat_map(|word| {
+        (word.as_bytes())
+            .chunk_by(|left, right| !(left.is_ascii_lowercase() && right.is_ascii_uppercase()))
+    });
+    words.into_iter().any(|word| terms.iter().any(|it| word.eq_ignore_ascii_case(it.as_bytes())))
+}
+
 fn is_title_of(title: &str, column: &str) -> bool {
     normalize_title(title).eq(normalize_title(column))
 }
 
 pub(crate) const ROUNDED_NUMBER: &str = "is in a spreadsheet's scientific notation, which drops \
     digits; format the column as text and enter the value again";
-
-/// Whether `cell` is like `1.23457E+11`, as a spreadsheet saves a long number.
-pub(crate) fn is_rounded_number(cell: &str) -> bool {
-    matches!(cell.as_bytes(), [b'1'..=b'9', b'.' | b',', .., b'E', b'+', b'0'..=b'9', b'0'..=b'9'])
-}
 
 fn resembles_formula(text: &str) -> bool {
     text.trim_start_matches('\'').starts_with(['=', '+', '-', '@', '\t', '\r'])

@@ -2,18 +2,28 @@
 
 use std::io::{self, BufRead, Read};
 
+use encoding_rs::Encoding;
 use quick_xml::escape::resolve_predefined_entity;
 use quick_xml::events::{BytesStart, Event};
 use quick_xml::{Reader, XmlVersion};
 
 use crate::InputError;
-use crate::source::{LineCounter, NOT_UTF8, Source, Stream};
+use crate::source::{LineCounter, MIXED_ENCODINGS, NOT_UTF8, Source, Stream};
 
 /// The deepest nesting of elements.
 const MAX_DEPTH: usize = 64;
 
 /// The most bytes in one record, such as a transaction or a list entry, or between two tags.
 const MAX_RECORD_BYTES: usize = 8 << 20;
+
+/// Longer text in an envelope may be an encoded record.
+const MAX_SKIPPED_TEXT_BYTES: usize = 256;
+
+/// An element with one of these terms in its name holds a signature or a credential, of any length.
+const CREDENTIAL_TERMS: [&str; 7] = ["sign", "sgntr", "cert", "x509", "modulus", "token", "key"];
+
+/// Text with one of these holds XML, JSON or a SWIFT MT message.
+const PAYLOAD_MARKS: [&str; 5] = ["</", "/>", "{\"", "{4:", ":32A:"];
 
 /// An element with its local name.
 pub(crate) struct Element {
@@ -73,41 +83,72 @@ pub(crate) struct XmlReader<'a> {
     reader: Reader<MeteredStream<'a>>,
     buffer: Vec<u8>,
     depth: usize,
+    /// The name of the element that was entered last, until its first child or its end.
+    leaf_name: Option<String>,
+    transcoding: Option<Transcoding>,
+}
+
+/// The state of a file that is decoded with the encoding of its first declaration.
+struct Transcoding {
+    encoding: &'static Encoding,
+    /// Whether the latest declaration names `encoding` too.
+    is_declared: bool,
+}
+
+impl Transcoding {
+    /// Whether `text` was written in another encoding, as in concatenated files. Text in a single-byte
+    /// encoding is hardly ever valid UTF-8.
+    fn is_misdecoded(&self, text: &str) -> bool {
+        let is_utf8 = || str::from_utf8(&self.encoding.encode(text).0).is_ok();
+        !text.is_ascii()
+            && (!self.is_declared
+                || text.contains(char::REPLACEMENT_CHARACTER)
+                || (self.encoding.is_single_byte() && is_utf8()))
+    }
 }
 
 impl<'a> XmlReader<'a> {
     pub(crate) fn new(source: Source<'a>) -> Self {
+        let transcoding =
+            source.declared_encoding.map(|encoding| Transcoding { encoding, is_declared: true });
         let lines = LineCounter::default();
         let stream = MeteredStream { stream: source.into_stream(), lines, record_length: 0 };
         let mut reader = Reader::from_reader(stream);
         reader.config_mut().expand_empty_elements = true;
-        Self { reader, buffer: Vec::new(), depth: 0 }
+        Self { reader, buffer: Vec::new(), depth: 0, leaf_name: None, transcoding }
     }
 
     /// Enters the next element at any depth and returns it without content, or `None` at the end of
     /// a complete file.
     pub(crate) fn enter_element(&mut self) -> Result<Option<Element>, InputError> {
         loop {
-            self.reader.get_mut().record_length = 0;
-            match self.read_tag(&mut String::new())? {
-                Tag::Start(element) => return Ok(Some(element)),
+            match self.skip_to_tag()? {
+                Tag::Start(element) => {
+                    self.leaf_name = Some(element.name.clone());
+                    return Ok(Some(element));
+                }
                 Tag::End => {}
                 Tag::EndOfFile => return Ok(None),
             }
         }
     }
 
-    /// Returns the next child of the open element with its content, or `None` at the end tag.
-    pub(crate) fn read_child(&mut self) -> Result<Option<Element>, InputError> {
-        self.reader.get_mut().record_length = 0;
-        match self.read_tag(&mut String::new())? {
-            Tag::Start(element) => self.read_content(element).map(Some),
+    /// Enters the next child of the open element, or returns `None` at the end tag.
+    pub(crate) fn enter_child(&mut self) -> Result<Option<Element>, InputError> {
+        match self.skip_to_tag()? {
+            Tag::Start(element) => Ok(Some(element)),
             Tag::End | Tag::EndOfFile => Ok(None),
         }
     }
 
+    /// Like [`Self::enter_child`], and returns the child with its content.
+    pub(crate) fn read_child(&mut self) -> Result<Option<Element>, InputError> {
+        self.enter_child()?.map(|element| self.read_content(element)).transpose()
+    }
+
     /// Completes `element`, which was entered last.
     pub(crate) fn read_content(&mut self, mut element: Element) -> Result<Element, InputError> {
+        self.leaf_name = None;
         while let Tag::Start(child) = self.read_tag(&mut element.text)? {
             element.children.push(self.read_content(child)?);
         }
@@ -115,6 +156,22 @@ impl<'a> XmlReader<'a> {
         element.text.truncate(element.text.trim_end().len());
         element.text.drain(..element.text.len() - element.text.trim_start().len());
         Ok(element)
+    }
+
+    /// Returns the next tag. The only text that may precede it is the value of an envelope's field.
+    fn skip_to_tag(&mut self) -> Result<Tag, InputError> {
+        self.reader.get_mut().record_length = 0;
+        let (mut text, line) = (String::new(), self.reader.get_ref().lines.get_line());
+        let tag = self.read_tag(&mut text)?;
+        let error = match (self.leaf_name.take(), &tag) {
+            _ if !text.contains(char::is_alphanumeric) => return Ok(tag),
+            (Some(name), Tag::End) if !may_be_payload(&name, text.trim()) => return Ok(tag),
+            (Some(name), Tag::End) => {
+                InputError::new("holds a message as text, expected XML elements").with_field(&name)
+            }
+            _ => InputError::new("is followed by text that is not XML or has another encoding"),
+        };
+        Err(error.with_line(line))
     }
 
     /// Appends the text before the next tag to `text` and returns the tag.
@@ -125,7 +182,17 @@ impl<'a> XmlReader<'a> {
             let line = self.reader.get_ref().lines.get_line();
             let fail = |cause: &str| Err(InputError::new(cause).with_line(line));
             let convert_error = |error| convert_xml_error(error).with_line(line);
-            match event.map_err(convert_error)? {
+            let event = event.map_err(convert_error)?;
+            if let Some(transcoding) = &mut self.transcoding {
+                if let Event::Decl(declaration) = &event {
+                    let label = declaration.encoding().and_then(Result::ok).unwrap_or_default();
+                    transcoding.is_declared =
+                        Encoding::for_label(label.as_bytes()) == Some(transcoding.encoding);
+                } else if transcoding.is_misdecoded(&event) {
+                    return fail(MIXED_ENCODINGS);
+                }
+            }
+            match event {
                 Event::Start(_) if self.depth == MAX_DEPTH => {
                     return fail(&format!("elements are nested more than {MAX_DEPTH} deep"));
                 }
@@ -157,6 +224,13 @@ impl<'a> XmlReader<'a> {
             }
         }
     }
+}
+
+fn may_be_payload(element_name: &str, text: &str) -> bool {
+    let name = element_name.to_ascii_lowercase();
+    PAYLOAD_MARKS.iter().any(|mark| text.contains(mark))
+        || (text.len() > MAX_SKIPPED_TEXT_BYTES
+            && !CREDENTIAL_TERMS.iter().any(|it| name.contains(it)))
 }
 
 fn build_element(start: &BytesStart, line: u64) -> Result<Element, quick_xml::Error> {

@@ -95,6 +95,55 @@ fn separate_sign_column_is_rejected() {
 }
 
 #[test]
+fn debit_mark_in_an_ignored_column_is_rejected_under_any_title() {
+    let read_column =
+        |title, cell| read_file(&format!("{HEADER},{title}\nm01,EUR,2027-01-08,1,2,{cell}"));
+    for (title, cell) in [
+        ("CdtDbtInd", "DBIT"),
+        ("Debit/Credit flag", "1"),
+        ("side", "Debit"),
+        ("D/C", "D"),
+        ("S/H", "S"),
+        ("+/-", "-"),
+        ("type", "Dr."),
+    ] {
+        assert_error(read_column(title, cell), "seems to hold the sign");
+    }
+    for (title, cell) in [("total_debits", "5"), ("credit_limit", "5"), ("note", "-"), ("D/C", "C")]
+    {
+        assert!(read_column(title, cell).is_ok(), "{title}");
+    }
+}
+
+#[test]
+fn balance_above_the_header_is_an_error() {
+    let row = "m01;EUR;08.01.2027;1,50;(2,50)";
+    let text = format!("{row}\n{}\n{row}", HEADER.replace(',', ";"));
+    assert_error(read_file(&text), "line 1: a data row precedes the header");
+}
+
+#[test]
+fn statement_in_another_form_is_not_skipped() {
+    for (text, expected) in [
+        (format!("{CAMT053}:20:1\n:60F:C270108EUR1,00\n"), "text that is not XML"),
+        (format!("<a>{CAMT053}<b><![CDATA[{CAMT053}]]></b></a>"), "holds a message as text"),
+        (format!("{CAMT053}<Document><BkToCstmrAcctRpt/></Document>"), "expected camt.053"),
+        (CAMT053.replace("</BkToCstmrStmt>", "<Rpt/></BkToCstmrStmt>"), "Rpt: is not part"),
+    ] {
+        assert_error(read_file(&text), expected);
+    }
+}
+
+#[test]
+fn addressee_applies_only_to_its_own_message() {
+    let message = CAMT053.replace("MsgRcpt", "AddtlInf");
+    let header = "<AppHdr><To><BICFI>BBBBDEFF</BICFI></To></AppHdr>";
+    let file = read_file(&format!("<a>{header}{message}</a>{message}")).unwrap();
+    let members = Vec::from_iter(file.statements.iter().map(|(_, record)| &record.member));
+    assert_eq!(members, ["BBBBDEFF", "ACCOUNT-1"]);
+}
+
+#[test]
 fn pages_of_a_statement_are_combined() {
     let file = read_file(CAMT053).unwrap();
     assert_eq!(

@@ -47,3 +47,13 @@ fn invalid_rows_name_the_line_and_field() {
         assert_error(read_rows(rows), expected);
     }
 }
+
+#[test]
+fn limits_are_sampled_like_amounts_and_none_is_taken_for_a_title() {
+    let header = "member,counterparty,currency,transaction_limit,daily_limit";
+    let row = "*,*,EUR,EUR 1.000,\"EUR 2.000,50\"";
+    let directory = MemberDirectory::new(["m01"]).unwrap();
+    let read_text = |text: String| read_limits(write_file(text), &directory);
+    assert_eq!(read_text(format!("{header}\n{row}")).unwrap()[0].transaction_limit, 100_000);
+    assert_error(read_text(format!("{row}\n{header}\n{row}")), "line 1: a data row precedes");
+}

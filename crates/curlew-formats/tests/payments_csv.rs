@@ -180,6 +180,89 @@ fn writer_keeps_formulas_as_text() {
     assert!(String::from_utf8(writer.finish().unwrap()).unwrap().contains("\n'=1+1,m01"));
 }
 
+#[test]
+fn every_spelling_of_an_amount_shows_the_decimal_mark() {
+    for evidence in ["EUR 1.250,50", "1250,50 eur", "+1250,50", "'+1250,50", "1,2505e3"] {
+        let amounts = read_amounts(",", &["EUR 250.000", evidence]);
+        assert_eq!(amounts, Ok(vec![25_000_000, 125_050]), "{evidence}");
+    }
+}
+
+#[test]
+fn decimal_mark_beyond_the_sample_refutes_an_earlier_reading() {
+    let amounts = [&["250.000"][..], &["1"; 10_000], &["1250,50"]].concat();
+    assert_error(
+        read_amounts(",", &amounts),
+        "line 10003: amount: has the decimal mark ',', so the value on line 2 is ambiguous",
+    );
+}
+
+#[test]
+fn payment_above_the_header_is_an_error_in_any_spelling() {
+    let table = format!("{HEADER}\n{ROW}\n").replace(',', ";");
+    for amount in ["10,50", "EUR 1 250,50", "1'250.50", "€5", ""] {
+        let text = format!("p0;m01;m02;D1;C1;{amount};EUR;08.01.2027\n{table}");
+        assert_error(read_records(text), "line 1: a data row precedes the header");
+    }
+    assert_error(read_records(format!("{ROW}\n{table}")), "line 1: a data row precedes");
+    for title in ["Payments, January 8, 2027", "Total;;;;;1.250,50", "Id;From;To;Payer;Payee;Sum"] {
+        assert_eq!(read_records(format!("{title}\n{table}")).unwrap().len(), 1, "{title}");
+    }
+}
+
+#[test]
+fn unclosed_quote_never_merges_two_rows() {
+    let header = format!("{HEADER},debtor_name,creditor_name");
+    for text in [
+        format!("{header}\n{ROW},A,\"B\n{ROW},OOO \"C\",\n"),
+        format!("{header}\n{ROW},A,\"B\n{ROW},C 12\",\n"),
+        format!("{header},,\n{ROW},A,\"B\n{ROW},C,D\"\n"),
+        format!("{header}\n{ROW},A,\"B\n{ROW}\"\n"),
+        format!("{HEADER},\"note\n{ROW},12\"\n{ROW},x\n"),
+        format!("\"Title\n{ROW}\"\n{HEADER}\n{ROW}\n"),
+    ] {
+        assert_error(read_records(text), "a quote is not closed");
+    }
+    let text = format!("{HEADER},note\n{ROW},\"Unit 1, Quay Street\n12, Leeds, West, UK, LS1\"\n");
+    assert_eq!(read_records(text).unwrap().len(), 1);
+}
+
+#[test]
+fn party_in_an_ignored_column_is_found_in_any_spelling() {
+    let read_column = |title, cell| read_records(format!("{HEADER},{title}\n{ROW},{cell}"));
+    for title in
+        ["beneficiary_wallet_address", "Name and address", "swift_address", "instdAgt", "Pay to"]
+    {
+        assert_error(read_column(title, "x"), "would not be screened");
+    }
+    for cell in [
+        "DE89 3704 0044 0532 0130 00",
+        "de89-3704-0044-0532-0130-00",
+        "IBAN: DE 89 370 400 44 0532013000",
+        "shrk gb 2l xxx",
+        "via SHRKGB2LXXX",
+        "LEI TEST00SHRIKE00000119",
+        "0x5a1b5a1b5a1b5a1b5a1b5a1b5a1b5a1b5a1b5a1b",
+    ] {
+        assert_error(read_column("extra", cell), "would not be screened");
+    }
+    for (title, cell) in
+        [("debtor_address", "1 Quay Street"), ("extra", "SUPPLIER RF18 5390 0754 7034")]
+    {
+        assert!(read_column(title, cell).is_ok(), "{title}");
+    }
+}
+
+#[test]
+fn rounded_number_is_an_error_in_every_party_column() {
+    for title in ["creditor_agent", "other_identifier_1", "other_names"] {
+        for cell in ["1.0277E+12", "\"1,0277E+012\"", "1.0277e+12", "1E+12", "1.0277E12"] {
+            assert_error(read_records(format!("{HEADER},{title}\n{ROW},{cell}")), "scientific");
+        }
+    }
+    assert!(read_records(format!("{HEADER},other_identifiers\n{ROW},1E12;1.E-TRADE+12")).is_ok());
+}
+
 const TEXT: &str = "[a-z'=@\"é-]([a-zé ,;'\"\n]{0,8}[a-z\"])?";
 
 proptest! {
@@ -199,6 +282,17 @@ proptest! {
             records.push(record);
         }
         prop_assert_eq!(read_records(writer.finish().unwrap()), Ok(records));
+    }
+
+    #[test]
+    fn list_values_with_separators_read_back(
+        values in collection::vec("[a\";|]([a\";|\n ]{0,4}[a\";|])?", 0..4),
+    ) {
+        let mut record = read_records(format!("{HEADER}\n{ROW}")).unwrap().remove(0);
+        [record.other_identifiers, record.other_names, record.address_lines] = [(); 3].map(|()| values.clone());
+        let mut writer = PaymentWriter::new(Vec::new()).unwrap();
+        writer.write_payment(&record).unwrap();
+        prop_assert_eq!(read_records(writer.finish().unwrap()), Ok(vec![record]));
     }
 
     #[test]

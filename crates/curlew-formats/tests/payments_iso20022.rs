@@ -62,7 +62,8 @@ fn every_message_of_a_batch_is_read_or_reported() {
         read_records(format!("<Batch>{COVER}{status}</Batch>")),
         "unsupported message type",
     );
-    assert_error(read_records(format!("<a><![CDATA[{COVER}]]></a>")), "holds no pacs.008");
+    assert_error(read_records(format!("<a><![CDATA[{COVER}]]></a>")), "a: holds a message as text");
+    assert_error(read_records("<a>text</a>"), "holds no pacs.008");
 }
 
 #[test]
@@ -174,4 +175,125 @@ fn declared_encoding_gives_the_same_payments_as_utf_8() {
         assert_eq!(read_records(bytes).unwrap(), expected, "{label}");
         assert_eq!(read_records(&text).unwrap(), expected, "{label} saved as UTF-8");
     }
+}
+
+#[test]
+fn message_in_another_form_is_not_skipped() {
+    let mt103 = "{1:F01ALFADEFFAXXX}{4:\n:20:1\n:32A:270108EUR1,00\n-}";
+    let escaped = COVER.replace('<', "&lt;");
+    let transaction = "<CdtTrfTxInf><IntrBkSttlmAmt>1</IntrBkSttlmAmt></CdtTrfTxInf>";
+    let supplement = format!("<SplmtryData>{COVER}</SplmtryData></FIToFICstmrCdtTrf>");
+    for (text, expected) in [
+        (format!("{COVER}{mt103}"), "text that is not XML"),
+        (format!("{COVER}p1,m01,m02,1.00\n{COVER}"), "text that is not XML"),
+        (format!("<a>{mt103}{COVER}</a>"), "text that is not XML"),
+        (TRANSFERS.replace("</GrpHdr>", &format!("</GrpHdr>{mt103}")), "text that is not XML"),
+        (format!("<a>{COVER}<b>{mt103}</b></a>"), "b: holds a message as text"),
+        (format!("<a>{COVER}<b><![CDATA[{COVER}]]></b></a>"), "b: holds a message as text"),
+        (format!("<a>{COVER}<b>{escaped}</b></a>"), "b: holds a message as text"),
+        (format!("<a>{COVER}<b>{}</b></a>", "PERvY3Vt".repeat(90)), "b: holds a message as text"),
+        (format!("<a>{COVER}{transaction}</a>"), "CdtTrfTxInf: unsupported"),
+        (format!("<a>{COVER}<LqdtyCdtTrf><Amt Ccy='EUR'>1</Amt></LqdtyCdtTrf></a>"), "unsupported"),
+        (format!("<a><AppHdr/>{TRANSFERS}</a><a><AppHdr/><b href='2'/></a>"), "AppHdr: occurs 2"),
+        (TRANSFERS.replace("</FIToFICstmrCdtTrf>", &supplement), "is nested in SplmtryData"),
+    ] {
+        assert_error(read_records(text), expected);
+    }
+    let signature = format!("<SignatureValue>{}</SignatureValue>", "QUJD".repeat(200));
+    let envelope = format!("<a><Ref>R-1</Ref>{signature}{COVER}</a>");
+    assert_eq!(read_records(format!("{envelope}\n$\n\u{feff}{envelope}\x1a")).unwrap().len(), 2);
+}
+
+#[test]
+fn second_encoding_in_a_file_is_an_error() {
+    let encode_message = |label: &str, name: &str| {
+        let text = TRANSFERS.replace("UTF-8", label).replace("Godwit", name);
+        encoding_rs::Encoding::for_label(label.as_bytes()).unwrap().encode(&text).0.into_owned()
+    };
+    let latin = encode_message("ISO-8859-1", "Hêtre");
+    let undeclared = TRANSFERS.split_once("?>").unwrap().1.replace("Godwit", "Möwe");
+    let utf16 =
+        Vec::from_iter(format!("\u{feff}{COVER}").encode_utf16().flat_map(u16::to_le_bytes));
+    for parts in [
+        [&latin, &encode_message("UTF-8", "Möwe")],
+        [&latin, &encode_message("windows-1251", "Кулик")],
+        [&latin, &undeclared.into()],
+        [&encode_message("Shift_JIS", "千鳥"), &encode_message("UTF-8", "千鳥")],
+        [&utf16, &COVER.into()],
+    ] {
+        assert_error(read_records([&parts[0][..], parts[1]].concat()), "encoding");
+    }
+    for second in [&latin, &encode_message("UTF-8", "Godwit")] {
+        assert_eq!(read_records([&latin[..], second].concat()).unwrap().len(), 4);
+    }
+}
+
+#[test]
+fn long_message_is_streamed_and_still_checked() {
+    let start = TRANSFERS.rfind("<CdtTrfTxInf>").unwrap();
+    let end = TRANSFERS.find("</FIToFICstmrCdtTrf>").unwrap();
+    let text =
+        [&TRANSFERS[..start], &TRANSFERS[start..end].repeat(10_000), &TRANSFERS[end..]].concat();
+    let mut input = std::io::Cursor::new(&text);
+    let first = read_payments(&mut input, PaymentOptions::default()).unwrap().next();
+    assert!(input.position() < text.len() as u64 / 2 && first.unwrap().is_ok());
+    assert_error(read_records(text), "NbOfTxs is 2, but the transaction count is 10001");
+}
+
+#[test]
+fn party_is_identified_by_any_of_its_values() {
+    let absent_id = "<Id><OrgId><Othr><Id>NOTPROVIDED</Id></Othr></OrgId></Id>";
+    let account = "<CdtrAcct><Id><IBAN>NL91ABNA0417164300</IBAN></Id></CdtrAcct>";
+    let address = "<PstlAdr><AdrLine>1/Stilt Ltd</AdrLine><AdrLine>Leeds</AdrLine></PstlAdr>";
+    for (creditor, expected) in [
+        (format!("{absent_id}</Cdtr>{account}"), ("NL91ABNA0417164300", None)),
+        (format!("{address}</Cdtr>"), ("", Some("Stilt Ltd"))),
+        (format!("<Nm>NOTPROVIDED</Nm>{address}</Cdtr>"), ("", Some("Stilt Ltd"))),
+    ] {
+        let records = read_records(TRANSFERS.replace("<Nm>Godwit Inc</Nm></Cdtr>", &creditor));
+        let record = records.unwrap().remove(1);
+        assert_eq!((&*record.creditor, record.creditor_name.as_deref()), expected);
+    }
+}
+
+#[test]
+fn directory_code_matches_as_a_spreadsheet_saves_it_or_is_an_error() {
+    let directory = "member,bic,routing_number\nm01,ALFADEFF,N/A\nm02,BETAGB2L,N/A\nm03,";
+    for number in ["11000099", "11000099.0", "'011000099", "0110-0009-9"] {
+        assert_eq!(read_members(&format!("{directory},{number}")).unwrap()[1], ["m01", "m03"]);
+    }
+    for (cells, expected) in [
+        (",1.1E+07", "line 4: routing_number: is in a spreadsheet's"),
+        (",#N/A", "routing_number: expected one"),
+        (",011000099 021000021", "routing_number: expected one"),
+        ("GAMMFRPP;GAMMDEFF,", "bic: expected one"),
+        ("GAMMFRP,", "bic: expected one"),
+    ] {
+        assert_error(read_members(&format!("{directory}{cells}")), expected);
+    }
+    assert_error(read_members("m01,ALFADEFF\nmember,bic\nm02,BETAGB2L"), "line 1: a data row");
+    assert_error(read_members("member,bic,ABA\nm01,ALFADEFF,011000099"), "line 2: ABA: the column");
+    let titled = "Members, January 2027\nExported,2027-01-08\nmember,bic,name\nm01,ALFADEFF,Alfa";
+    assert!(read_member_codes(write_file(titled)).is_ok());
+}
+
+#[test]
+fn number_of_another_clearing_system_selects_no_member() {
+    let read_counterparties = |rows: &str, number: &str, systems: &[&str]| {
+        let directory =
+            write_file(format!("member,identifier\nm01,ALFADEFF\nm02,BETAGB2L\n{rows}"));
+        let text = String::from_iter(systems.iter().map(|system| {
+            let code = format!("<ClrSysId><Cd>{system}</Cd></ClrSysId><MmbId>{number}");
+            TRANSFERS.replace("<MmbId>011000099", &code)
+        }));
+        let options = PaymentOptions { member_codes: Some(read_member_codes(directory)?) };
+        let payments = read_payments(text.as_bytes(), options)?;
+        Result::<Vec<_>, InputError>::from_iter(payments.map(|it| Ok(it?.1.counterparty)))
+    };
+    assert_error(read_counterparties("m03,021000021", "021000021", &["RUCBC"]), "is ambiguous");
+    assert_error(read_counterparties("m03,400515", "400515", &["GBDSC", "AUBSB"]), "is ambiguous");
+    assert_eq!(read_counterparties("m03,021000021", "021000021", &["USABA"]).unwrap()[1], "m03");
+    let members =
+        read_counterparties("m03,GBDSC400515\nm04,AUBSB400515", "400515", &["GBDSC", "AUBSB"]);
+    assert_eq!(members.unwrap(), ["m02", "m03", "m02", "m04"]);
 }

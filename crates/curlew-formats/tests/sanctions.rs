@@ -146,6 +146,44 @@ fn other_files_are_not_plain_lists() {
 }
 
 #[test]
+fn directory_loses_no_list() {
+    let directory = tempfile::tempdir().unwrap();
+    let write_list = |file_name: &str, uid: u32, name: &str| {
+        let row = format!("{uid},{name}{}\n\x1a", ",-0-".repeat(10));
+        fs::write(directory.path().join(file_name), row).unwrap();
+    };
+    write_list("sdn.csv", 1, "SHRIKE");
+    write_list("CONS_PRIM.CSV", 2, "SKUA");
+    write_list("README.txt", 3, "SNIPE");
+    let list = read_sanctions(directory.path()).unwrap();
+    assert!(list.find_entry("Shrike").is_some() && list.find_entry("Skua").is_some());
+    write_list("internal.csv", 4, "STILT");
+    assert_error(read_sanctions(directory.path()), "internal.csv, which would not be loaded");
+}
+
+#[test]
+fn entry_outside_the_layout_is_not_skipped() {
+    assert_error(read_text(&(read_fixture("un.xml") + "Skua Ltd\n")), "text that is not XML");
+    let table = read_fixture("opensanctions.csv");
+    let text = format!("{}\n{table}", table.lines().nth(1).unwrap().replace("\"1", "\"Q"));
+    assert_error(read_text(&text), "a data row precedes the header");
+    let cells = ",-0-".repeat(9);
+    assert_error(
+        read_text(&format!("1,A{cells},\"x\n2,B{cells},y\"\n\x1a")),
+        "quote is not closed",
+    );
+    let utf16 = |text: &str| Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+    for line in ["Skua Trading", "Skua Limited\r\n", "Кулик\n"] {
+        let bytes = [utf16("\u{feff}Shrike Bank\r\n"), line.into()].concat();
+        assert_error(read_sanctions(write_file(bytes)), "not in the encoding");
+    }
+    for name in ["Кулик", "上海千鳥有限公司"] {
+        let list = read_sanctions(write_file(utf16(&format!("\u{feff}{name}")))).unwrap();
+        assert!(list.find_entry(name).is_some());
+    }
+}
+
+#[test]
 fn difference_counts_added_and_removed_keys() {
     let [current, proposed] = ["A1\nB2\nC3", "C3\nD4"].map(|text| read_text(text).unwrap());
     let expected = ListDifference { added_key_count: 1, removed_key_count: 2 };

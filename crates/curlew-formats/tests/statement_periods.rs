@@ -67,7 +67,10 @@ fn pages_of_several_days_are_combined_wherever_they_break() {
     let period = format_period("04T00:00", "08T23:59");
     let format_break =
         |code| format_balance(code, 8, 520).replace("</Tp>", "<SubTp><Cd>INTM</Cd></SubTp></Tp>");
-    for (day, expected) in [(4, ["04 500 530", "08 530 530"]), (8, ["04 500 520", "08 520 530"])] {
+    for (day, expected) in [
+        (4, ["04 500 530", "05 530 530", "08 530 530"]),
+        (8, ["04 500 520", "05 520 520", "08 520 530"]),
+    ] {
         let pages = [
             [format_balance("OPBD", 4, 500), format_break("CLBD"), format_entry(4, 20)],
             [format_break("OPBD"), format_balance("CLBD", 8, 530), format_entry(day, 10)],
@@ -116,10 +119,94 @@ fn one_business_day_may_start_on_an_earlier_date() {
         (format_statement(&format_period("08T00:00", "09T00:00"), "PRCD", 1, &[]), 0),
         (format_statement("", "OPBD", 1, &[(8, 30)]), 0),
         (format_statement("", "PRCD", 5, &[]), 0),
-        (format_statement("", "OPBD", 7, &[]), 1),
+        (format_statement("", "OPBD", 7, &[(8, 29)]), 2),
     ] {
         let file = read_statements(std::slice::from_ref(&statement)).unwrap();
         assert_eq!(format_days(&file), ["08 500 530"], "{statement}");
         assert_eq!(file.warnings.len(), expected_warning_count, "{statement}");
+    }
+}
+
+#[test]
+fn day_without_entries_has_unchanged_balances() {
+    let expected = ["02 500 500", "03 500 530", "04 530 530", "05 530 530", "08 530 530"];
+    for start in ["02T00:00", "01T19:00"] {
+        let statement = format_statement(&format_period(start, "08T23:59"), "OPBD", 2, &[(3, 30)]);
+        let file = read_statements(&[statement]).unwrap();
+        assert_eq!(format_days(&file), expected, "{start}");
+        let weekend = BalanceFile { statements: file.idle_statements, ..BalanceFile::default() };
+        assert_eq!(format_days(&weekend), ["06 530 530", "07 530 530"]);
+    }
+    let statement = format_statement(&format_period("05T00:00", "08T23:59"), "OPBD", 5, &[(8, 30)]);
+    assert_eq!(format_days(&read_statements(&[statement]).unwrap()), ["05 500 500", "08 500 530"]);
+}
+
+#[test]
+fn two_business_days_are_never_read_as_one() {
+    let entries = [(7, 20), (8, 10)];
+    let statement = format_statement(&format_period("07T08:00", "08T09:00"), "OPBD", 7, &entries);
+    assert_eq!(format_days(&read_statements(&[statement]).unwrap()), ["07 500 520", "08 520 530"]);
+    for statement in [
+        format_statement("", "OPBD", 7, &[]),
+        format_statement("", "OPBD", 5, &[]),
+        format_statement(&format_period("07T08:00", "08T07:00"), "OPBD", 7, &[]),
+        format_statement(&format_period("07T13:00", "08T13:00"), "OPBD", 7, &entries),
+    ] {
+        assert_error(read_statements(&[statement]), "Stmt: the statement's period");
+    }
+}
+
+/// Returns the balances of day 8, after `header`.
+fn format_page(header: &str, codes: [&str; 2], [opening, closing]: [u32; 2]) -> String {
+    [header, &format_balance(codes[0], 8, opening), &format_balance(codes[1], 8, closing)].concat()
+}
+
+#[test]
+fn every_announced_page_is_required() {
+    for element in ["MsgPgntn", "StmtPgntn"] {
+        let read_pages = |numbers: &[u32]| {
+            let text = String::from_iter(numbers.iter().map(|&number| {
+                let is_last = number == 3;
+                let pagination = format!(
+                    "<{element}><PgNb>{number}</PgNb><LastPgInd>{is_last}</LastPgInd></{element}>"
+                );
+                let page = format_page(&pagination, ["OPBD", "CLBD"], [number, number + 1]);
+                format!(
+                    "<BkToCstmrStmt><GrpHdr><MsgId>1</MsgId>{pagination}</GrpHdr>\
+                     <Stmt>{page}</Stmt></BkToCstmrStmt>"
+                )
+            }));
+            let options = BalanceOptions { member: Some("m01".into()), member_codes: None };
+            read_balances(text.as_bytes(), &options)
+        };
+        for numbers in [&[1, 2, 3][..], &[3, 1, 2], &[1, 2, 3, 1, 2, 3]] {
+            assert_eq!(format_days(&read_pages(numbers).unwrap()), ["08 1 4"]);
+        }
+        for numbers in [&[1][..], &[2], &[3], &[1, 2], &[2, 3], &[1, 3]] {
+            assert_error(read_pages(numbers), &format!("{element}: this is page"));
+        }
+    }
+}
+
+#[test]
+fn page_may_end_with_an_interim_balance() {
+    let pages = [
+        format_page("", ["OPBD", "ITBD"], [1, 2]),
+        format_page("", ["ITBD", "ITBD"], [2, 3]),
+        format_page("", ["ITBD", "CLBD"], [3, 4]),
+    ];
+    assert_eq!(format_days(&read_statements(&pages).unwrap()), ["08 1 4"]);
+    assert_error(read_statements(&pages[..2]), "lacks the first or the last");
+}
+
+#[test]
+fn statements_of_one_day_join_in_the_order_of_their_sequence() {
+    for headers in [
+        [9, 10].map(|number| format!("<ElctrncSeqNb>{number}</ElctrncSeqNb>")),
+        ["12:00:00+02:00", "11:00:00Z"].map(|time| format!("<CreDtTm>2027-03-08T{time}</CreDtTm>")),
+    ] {
+        let earlier = format_page(&headers[0], ["OPBD", "CLBD"], [500, 530]);
+        let later = format_page(&headers[1], ["OPBD", "CLBD"], [530, 500]);
+        assert_eq!(format_days(&read_statements(&[later, earlier]).unwrap()), ["08 500 500"]);
     }
 }

@@ -53,7 +53,7 @@ pub use statement::{
 };
 pub use statement_record::StatementRecord;
 pub use variants::{
-    EntryKind, MAX_IBAN_WORD_COUNT, PartyKeys, expand_exemption, expand_listed_identifier,
-    expand_listed_name, has_business_term, is_distinctive_name, is_identifier_label,
-    is_incomplete_name,
+    EntryKind, MAX_IBAN_WORD_COUNT, PartyKeys, contains_iban, expand_exemption,
+    expand_listed_identifier, expand_listed_name, has_business_term, is_distinctive_name,
+    is_identifier_label, is_incomplete_name, is_rounded_number,
 };

@@ -10,7 +10,7 @@ mod words;
 
 use arrayvec::ArrayVec;
 use identifiers::Identifiers;
-pub use identifiers::{MAX_IBAN_WORD_COUNT, is_identifier_label};
+pub use identifiers::{MAX_IBAN_WORD_COUNT, contains_iban, is_identifier_label, is_rounded_number};
 pub use names::{EntryKind, has_business_term, is_distinctive_name, is_incomplete_name};
 
 use crate::{MAX_PARTY_LENGTH, PartyKind, ScreeningKey};

@@ -1,24 +1,51 @@
 //! Reads balances from a table.
 
-use curlew_rules::{AmountError, PaymentFault, parse_balance};
+use curlew_rules::{PaymentFault, parse_balance};
 
 use super::BalanceRow;
 use crate::InputError;
 use crate::source::Source;
 use crate::table::{
-    AmountReader, DateReader, Header, Table, normalize_title, parse_currency_cell,
-    unescape_spreadsheet_text,
+    AmountReader, DateReader, Header, Table, has_title_word, normalize_title, parse_currency_cell,
 };
 
 /// The columns of a balance file.
 pub const BALANCE_COLUMNS: [&str; 5] =
     ["member", "currency", "settlement_date", "opening_balance", "closing_balance"];
 
-/// The hyphen, the minus sign and the en dash.
-const MINUS_SIGNS: [char; 3] = ['-', '\u{2212}', '\u{2013}'];
+/// An ignored column whose title ends with one of these may hold the sign of a balance.
+const SIGN_ENDINGS: [&str; 4] = ["debit", "credit", "sign", "indicator"];
 
-/// An ignored column with one of these in its title may hold the sign of a balance.
-const SIGN_STEMS: [&str; 7] = ["debit", "credit", "drcr", "crdr", "cdtdbt", "sign", "indicator"];
+/// So may one whose title contains one of these.
+const SIGN_STEMS: &str =
+    "drcr crdr cdtdbt dbtcdt debitcredit creditdebit debitflag creditflag negative overdrawn";
+
+/// In an ignored column of any title, these cells mark a debit balance.
+const DEBIT_WORDS: &str = "dr db dbt dbit deb debit débit debet debito débito debe dare soll neg \
+    negative minus od overdrawn";
+
+/// These do too, except in a column with one of [`DESCRIPTION_WORDS`] in its title.
+const DEBIT_SYMBOLS: [&str; 6] = ["d", "s", "-", "\u{2212}", "\u{2013}", "-1"];
+
+const DESCRIPTION_WORDS: [&str; 14] = [
+    "note",
+    "notes",
+    "comment",
+    "comments",
+    "remark",
+    "remarks",
+    "memo",
+    "description",
+    "reference",
+    "frequency",
+    "rating",
+    "total",
+    "net",
+    "difference",
+];
+
+const SIGN_COLUMN: &str = "the column seems to hold the sign of a balance; write a debit balance \
+    as a negative number, and remove the column";
 
 pub(super) fn has_balance_column(source: &Source) -> bool {
     let has_column = |column| Header::find(source, &[column]).is_ok();
@@ -33,24 +60,30 @@ pub(super) fn read_rows(
     let header = Header::find(&source, &BALANCE_COLUMNS)?;
     let indices = header.get_indices(BALANCE_COLUMNS)?;
     let titles = header.titles.iter().enumerate();
-    for (_, title) in titles.filter(|(index, title)| !title.is_empty() && !indices.contains(index))
-    {
-        let normalized_title: String = normalize_title(title).collect();
-        if SIGN_STEMS.iter().any(|stem| normalized_title.ends_with(stem)) {
-            let cause = "the column seems to hold the sign of a balance; write a debit balance \
-                as a negative number, and remove the column";
-            return Err(InputError::new(cause).with_line(header.line).with_field(title));
+    let ignored_columns = titles
+        .filter(|(index, title)| !title.is_empty() && !indices.contains(index))
+        .map(|(index, title)| (index, title.clone()));
+    let ignored_columns = Vec::from_iter(ignored_columns);
+    for (_, title) in &ignored_columns {
+        if is_sign_title(title) {
+            return Err(InputError::new(SIGN_COLUMN).with_line(header.line).with_field(title));
         }
         warnings.push(format!("column {title:?} is ignored"));
     }
     let (mut amounts, mut dates) = (AmountReader::new(header.separator), DateReader::default());
     header.sample_rows(&source, |row| {
-        let [_, code, date, balances @ ..] = indices.map(|index| row.get(index));
+        let [_, _, date, balances @ ..] = indices.map(|index| row.get(index));
         dates.observe_cell(date);
-        balances.iter().for_each(|cell| amounts.observe_cell(split_sign(cell, code).1));
+        balances.iter().for_each(|cell| amounts.observe_cell(cell));
     });
     let mut table = Table::new(source, header)?;
     while let Some(row) = table.read_row(|row| {
+        let mut columns = ignored_columns.iter();
+        if let Some((_, title)) =
+            columns.find(|(index, title)| is_debit_mark(row.get(*index), title))
+        {
+            return Err(InputError::new(SIGN_COLUMN).with_field(title));
+        }
         parse_row(row.line, indices.map(|index| row.get(index)), &mut amounts, &mut dates)
     })? {
         add_row(row)?;
@@ -73,12 +106,8 @@ fn parse_row(
         .and_then(|text| text.parse().map_err(InputError::new))
         .map_err(|error| error.with_field("settlement_date"))?;
     let mut parse_cell = |cell| {
-        let (sign, magnitude) = split_sign(cell, code);
-        if split_sign(magnitude, code) != (1, magnitude) {
-            return Err(InputError::new(AmountError::NotDecimal));
-        }
-        let text = amounts.read_cell(magnitude, currency)?;
-        Ok(sign * parse_balance(&text, currency).map_err(InputError::new)?)
+        parse_balance(&amounts.read_signed_cell(line, cell, currency)?, currency)
+            .map_err(InputError::new)
     };
     let balances = [
         parse_cell(opening).map_err(|error| error.with_field("opening_balance"))?,
@@ -93,25 +122,23 @@ fn parse_row(
         balances,
         is_intermediate: [false; 2],
         account: None,
+        index: 0,
+        sequence: Default::default(),
+        idle_days: None,
+        ambiguous_date: None,
     })
 }
 
-/// Removes the currency `code` and one mark of the sign: `-5`, `5-`, `(5)`, `5 DR` or `5 CR`.
-fn split_sign<'a>(cell: &'a str, code: &str) -> (i128, &'a str) {
-    let remove_code =
-        |text: &'a str| text.strip_prefix(code).or(strip_word(text, code)).unwrap_or(text).trim();
-    let text = remove_code(unescape_spreadsheet_text(cell));
-    let debit = (text.strip_prefix(MINUS_SIGNS).or(text.strip_suffix(MINUS_SIGNS)))
-        .or(text.strip_prefix('(').and_then(|inner| inner.strip_suffix(')')))
-        .or(strip_word(text, "DR"));
-    match debit {
-        Some(magnitude) => (-1, remove_code(magnitude.trim())),
-        None => (1, remove_code(strip_word(text, "CR").unwrap_or(text).trim())),
-    }
+fn is_sign_title(title: &str) -> bool {
+    let normalized_title: String = normalize_title(title).collect();
+    SIGN_ENDINGS.iter().any(|ending| normalized_title.ends_with(ending))
+        || SIGN_STEMS.split(' ').any(|stem| normalized_title.contains(stem))
 }
 
-/// Removes `word` from the end of `text`, ignoring case, unless it ends a longer word.
-fn strip_word<'a>(text: &'a str, word: &str) -> Option<&'a str> {
-    let (rest, suffix) = text.split_at_checked(text.len().checked_sub(word.len())?)?;
-    (suffix.eq_ignore_ascii_case(word) && !rest.ends_with(char::is_alphabetic)).then_some(rest)
+/// Whether `cell`, in the ignored column `title`, may make a balance negative.
+fn is_debit_mark(cell: &str, title: &str) -> bool {
+    let cell = cell.to_lowercase();
+    let cell = cell.trim_end_matches("balance").trim_matches(['.', '(', ')', '\'', ' ']);
+    DEBIT_WORDS.split(' ').any(|word| word == cell)
+        || (DEBIT_SYMBOLS.contains(&cell) && !has_title_word(title, &DESCRIPTION_WORDS))
 }

@@ -10,8 +10,8 @@ use curlew_rules::{Currency, MAX_BALANCE, SettlementDate};
 use jiff::SignedDuration;
 use jiff::civil::{Date, DateTime, Weekday};
 
-use super::BalanceRow;
 use super::camt053::parse_signed_amount;
+use super::{BalanceRow, IdleDays};
 use crate::InputError;
 use crate::iso20022::parse_date_element;
 use crate::xml::Element;
@@ -21,6 +21,13 @@ const MAX_DATE_COUNT: usize = 366;
 
 /// The length of the day on which daylight saving time ends.
 const MAX_DAY_DURATION: SignedDuration = SignedDuration::from_hours(25);
+
+/// A period that starts before this hour includes that date's business day. Later hours are midnight in
+/// some time zone, if the statement writes UTC.
+const FIRST_MIDNIGHT_HOUR: i8 = 11;
+
+/// A period that starts at this hour or later belongs to the next date's business day.
+const FIRST_EVENING_HOUR: i8 = 16;
 
 /// The sums of a statement's booked entries.
 #[derive(Default)]
@@ -92,6 +99,7 @@ fn find_date(parent: &Element, paths: &[&str]) -> Option<SettlementDate> {
 /// The `FrToDt` of a statement.
 struct Period {
     first_date: SettlementDate,
+    start_hour: i8,
     is_one_day: bool,
 }
 
@@ -103,14 +111,24 @@ impl Period {
             find_date(statement, &[path]).zip(local_time.ok())
         });
         let ((first_date, start), (last_date, end)) = (start?, end?);
-        // A period from 00:00 has all of its first date, whatever time its end states.
-        let has_earlier_day = first_date < closing_date && start == start.start_of_day();
-        let is_one_day = end.duration_since(start) <= MAX_DAY_DURATION && !has_earlier_day;
-        (first_date..=last_date).contains(&closing_date).then_some(Self { first_date, is_one_day })
+        let start_hour = start.hour();
+        let mut period = Self { first_date, start_hour, is_one_day: false };
+        let is_afternoon_start = first_date < closing_date && start_hour < FIRST_EVENING_HOUR;
+        let max_duration =
+            if is_afternoon_start { SignedDuration::from_hours(24) } else { MAX_DAY_DURATION };
+        period.is_one_day = end.duration_since(start) <= max_duration
+            && period.get_first_business_date() >= closing_date;
+        (first_date..=last_date).contains(&closing_date).then_some(period)
+    }
+
+    fn get_first_business_date(&self) -> SettlementDate {
+        let is_next_date = self.start_hour >= FIRST_MIDNIGHT_HOUR;
+        SettlementDate(self.first_date.0.saturating_add(is_next_date.into()))
     }
 }
 
-/// Returns one row for each day of `statement`, whose balances and closing date are in `row`.
+/// Returns one row for each day of `statement` that has entries, and for its last day. Its balances and
+/// closing date are in `row`.
 pub(super) fn split_into_days(
     statement: &Element,
     opening: &Element,
@@ -129,8 +147,30 @@ pub(super) fn split_into_days(
     let has_other_dates = entry_dates().any(|date| date != closing_date);
     let is_unchanged = entries.amounts_by_date.is_empty() && row.balances[0] == row.balances[1];
 
+    // An opening balance with an earlier date may be that of the end of that day.
+    let first_covered_date =
+        period.as_ref().map_or(first_date.0.saturating_add(1), |it| it.get_first_business_date().0);
+    let earliest_date = closing_date.0.saturating_sub(MAX_DATE_COUNT as u16);
+    let idle_days = IdleDays {
+        first_date: SettlementDate(first_covered_date.max(earliest_date)),
+        is_within_period: period.is_some() || has_other_dates,
+    };
+    let row = BalanceRow { idle_days: (is_itemized || is_unchanged).then_some(idle_days), ..row };
+    let build_ambiguity_error = |date| {
+        let cause = format!(
+            "the statement's period is ambiguous: it may or may not include the business day \
+             {date}; expected FrToDt from a morning or an evening, or the balances of each day as CSV"
+        );
+        Err(statement.build_error("Stmt", cause))
+    };
+
     let is_one_day = match period {
-        Some(Period { is_one_day: true, first_date: period_start }) => {
+        Some(Period { is_one_day: true, first_date: period_start, start_hour }) => {
+            let has_earlier_entries =
+                period_start < closing_date && entry_dates().any(|date| date == period_start);
+            if has_earlier_entries && start_hour < FIRST_EVENING_HOUR {
+                return build_ambiguity_error(period_start);
+            }
             !entry_dates().any(|date| (first_date..period_start).contains(&date))
         }
         _ if has_other_dates => false,
@@ -139,10 +179,14 @@ pub(super) fn split_into_days(
         None if has_weekday_between(first_date, closing_date) => false,
         None => {
             if opening.get_text("Tp/CdOrPrtry/Cd") == "OPBD" {
+                if entry_dates().next().is_none() {
+                    return build_ambiguity_error(first_date);
+                }
                 warnings.push(format!(
                     "line {line}: the statement has no period (FrToDt); its opening balance of \
                      {first_date} is taken as the balance at the start of {closing_date}"
                 ));
+                return Ok(vec![BalanceRow { ambiguous_date: Some(first_date), ..row }]);
             }
             true
         }
@@ -184,7 +228,10 @@ fn compute_daily_rows(entries: &EntrySums, row: &BalanceRow) -> Vec<BalanceRow> 
 }
 
 fn has_weekday_between(start: SettlementDate, end: SettlementDate) -> bool {
-    let mut dates = (start.0..end.0).skip(1).map(|day| SettlementDate(day).to_string().parse());
+    (start.0..end.0).skip(1).map(SettlementDate).any(is_weekday)
+}
+
+pub(super) fn is_weekday(date: SettlementDate) -> bool {
     let is_weekend = |date: Date| matches!(date.weekday(), Weekday::Saturday | Weekday::Sunday);
-    !dates.all(|date| date.is_ok_and(is_weekend))
+    !date.to_string().parse().is_ok_and(is_weekend)
 }

@@ -1,13 +1,16 @@
 //! Reads payments from a table.
 
-use curlew_rules::{PaymentFault, PaymentRecord};
+use curlew_rules::{
+    MAX_PARTY_LENGTH, PaymentFault, PaymentRecord, contains_iban, is_rounded_number,
+};
 
+use super::list_cells::{find_wrapped_values, split_values};
 use crate::InputError;
-use crate::identifier::{Scheme, classify_identifier};
+use crate::identifier::{contains_institution_code, contains_wallet_address};
 use crate::source::Source;
 use crate::table::{
-    AmountReader, DateReader, Header, ROUNDED_NUMBER, Row, Table, is_rounded_number,
-    normalize_title, parse_currency_cell, unescape_spreadsheet_text,
+    AmountReader, DateReader, Header, ROUNDED_NUMBER, Row, Table, has_title_word, normalize_title,
+    parse_currency_cell, unescape_spreadsheet_text,
 };
 
 /// The columns of a payments file, in the order that they are written.
@@ -33,9 +36,6 @@ pub const PAYMENT_COLUMNS: [&str; 15] = [
 const COLUMNS: [&str; 12] = *PAYMENT_COLUMNS.first_chunk().unwrap();
 const REQUIRED_COLUMN_COUNT: usize = 8;
 
-/// Separate the values in a cell of `other_identifiers`, `other_names` or `address_lines`.
-pub(super) const LIST_SEPARATORS: [char; 3] = [';', '|', '\n'];
-
 /// An unknown column whose title contains one of these may name a party.
 const PARTY_STEMS: &str = "debtor creditor dbtr cdtr name agent swift iban account acct bank \
     benef payer payee originator party intermediar ultimate remitter recipient sender receiver \
@@ -48,9 +48,15 @@ const PARTY_STEMS: &str = "debtor creditor dbtr cdtr name agent swift iban accou
 /// Like [`PARTY_STEMS`], for abbreviations that also occur inside other words.
 const PARTY_WORDS: [&str; 8] = ["bic", "bicfi", "lei", "aba", "agt", "imo", "mmsi", "ubo"];
 
+/// Like [`PARTY_STEMS`], for terms that end the title.
+const PARTY_ENDINGS: &str = "payto paidto paidby billto shipto soldto careof";
+
 /// A title with one of these endings describes a party or a file, and does not name a party.
-const ATTRIBUTE_ENDINGS: &str = "address street city town country postcode zip type date \
+const ATTRIBUTE_ENDINGS: &str = "street city town country postcode zip type date \
     currency amount fee fees charges ref reference status note notes filename batchname";
+
+/// A title with one of these terms names a party even if it ends with `address`.
+const NON_POSTAL_TERMS: &str = "name wallet crypto chain coin token swift iban proxy";
 
 /// A payments table whose header has been read.
 pub(super) struct CsvPayments<'a> {
@@ -127,13 +133,13 @@ impl RowConverter {
         let [debtor_name, creditor_name, debtor_agent, creditor_agent] =
             optional.map(|cell| (!cell.is_empty()).then(|| cell.to_owned()));
         let currency = parse_currency_cell(code)?;
-        Ok(PaymentRecord {
+        let mut record = PaymentRecord {
             payment_id: payment_id.to_owned(),
             member: member.to_owned(),
             counterparty: counterparty.to_owned(),
             debtor: debtor.to_owned(),
             creditor: creditor.to_owned(),
-            amount: (self.amounts.read_cell(amount, currency))
+            amount: (self.amounts.read_cell(row.line, amount, currency))
                 .map_err(|error| error.with_field("amount"))?,
             currency: code.to_ascii_uppercase(),
             settlement_date: (self.dates.read_cell(date))
@@ -145,7 +151,17 @@ impl RowConverter {
             other_identifiers: split_lists(row, &self.other_identifier_indices),
             other_names: split_lists(row, &self.other_name_indices),
             address_lines: split_lists(row, &self.address_line_indices),
-        })
+        };
+        if let Some((field, ..)) = record.iter_parties().find(|(.., text)| is_rounded_number(text))
+        {
+            return Err(InputError::new(ROUNDED_NUMBER).with_field(field));
+        }
+        // A line break may separate two values or wrap one, so both readings are screened.
+        let list_indices = self.other_identifier_indices.iter().chain(&self.other_name_indices);
+        let wrapped_values = list_indices.flat_map(|&index| find_wrapped_values(row.get(index)));
+        let wrapped_values = wrapped_values.filter(|it| it.chars().count() <= MAX_PARTY_LENGTH);
+        record.address_lines.extend(wrapped_values.map(str::to_owned));
+        Ok(record)
     }
 
     fn check_cells(&self, row: Row, cells: &[&str; COLUMNS.len()]) -> Result<(), InputError> {
@@ -157,7 +173,7 @@ impl RowConverter {
             if cell.is_empty() && is_required {
                 return Err(InputError::new(PaymentFault::Empty).with_field(field));
             }
-            if field != "amount" && is_rounded_number(cell) {
+            if field == "payment_id" && is_rounded_number(cell) {
                 return Err(InputError::new(ROUNDED_NUMBER).with_field(field));
             }
         }
@@ -170,27 +186,24 @@ impl RowConverter {
 
 fn split_lists(row: Row, indices: &[usize]) -> Vec<String> {
     let cells = indices.iter().map(|&index| unescape_spreadsheet_text(row.get(index)));
-    let values = cells.flat_map(|cell| cell.split(LIST_SEPARATORS)).map(str::trim);
-    values.filter(|value| !value.is_empty()).map(str::to_owned).collect()
+    cells.flat_map(split_values).map(String::from).collect()
 }
 
 fn is_party_title(title: &str, normalized_title: &str) -> bool {
-    let mut words = title.split(|character: char| !character.is_alphabetic());
-    let has_party_term = PARTY_STEMS.split(' ').any(|stem| normalized_title.contains(stem))
-        || words.any(|word| PARTY_WORDS.iter().any(|term| word.eq_ignore_ascii_case(term)));
-    has_party_term && !ATTRIBUTE_ENDINGS.split(' ').any(|ending| normalized_title.ends_with(ending))
+    let contains_any = |terms: &str| terms.split(' ').any(|term| normalized_title.contains(term));
+    if normalized_title.ends_with("address") {
+        return contains_any(NON_POSTAL_TERMS) || has_title_word(title, &["bic"]);
+    }
+    let ends_with_any = |terms: &str| terms.split(' ').any(|term| normalized_title.ends_with(term));
+    (contains_any(PARTY_STEMS)
+        || ends_with_any(PARTY_ENDINGS)
+        || has_title_word(title, &PARTY_WORDS))
+        && !ends_with_any(ATTRIBUTE_ENDINGS)
 }
 
-/// Whether `cell` is an identifier beyond reasonable doubt. Words such as `SUPPLIER` have the
-/// syntax of a BIC, and one in 97 numbers of 20 digits has the check digits of an LEI.
+/// Whether `cell` holds an identifier beyond reasonable doubt.
 fn is_party_identifier(cell: &str) -> bool {
-    match classify_identifier(cell) {
-        Some(Scheme::Bic) => cell.ends_with("XXX"),
-        Some(Scheme::Lei) => cell.contains(|character: char| character > 'F' && character <= 'Z'),
-        // An ISO 11649 creditor reference has the check digits of an IBAN.
-        Some(Scheme::Iban) => !cell.starts_with("RF"),
-        None => false,
-    }
+    contains_iban(cell) || contains_institution_code(cell) || contains_wallet_address(cell)
 }
 
 fn build_unscreened_error(title: &str) -> InputError {

@@ -4,7 +4,8 @@ use std::io::{self, Write};
 
 use curlew_rules::PaymentRecord;
 
-use super::csv_reader::{LIST_SEPARATORS, PAYMENT_COLUMNS};
+use super::csv_reader::PAYMENT_COLUMNS;
+use super::list_cells::format_list_cell;
 use crate::escape_spreadsheet_text;
 
 /// Writes a CSV file, with every column, that [`read_payments`](crate::read_payments) reads back.
@@ -18,18 +19,8 @@ impl<W: Write> PaymentWriter<W> {
         Ok(Self(writer))
     }
 
-    /// Writes one row. Fails if one of `other_identifiers` contains `;`, `|` or a line break.
+    /// Writes one row.
     pub fn write_payment(&mut self, record: &PaymentRecord) -> io::Result<()> {
-        if record.other_identifiers.iter().any(|identifier| identifier.contains(LIST_SEPARATORS)) {
-            let cause = "other_identifiers: a value contains `;`, `|` or a line break";
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, cause));
-        }
-        // Names are screened without their punctuation and spaces.
-        let [other_names, address_lines] =
-            [&record.other_names, &record.address_lines].map(|names| {
-                Vec::from_iter(names.iter().map(|name| name.replace(LIST_SEPARATORS, " ")))
-                    .join(";")
-            });
         let cells: [&str; PAYMENT_COLUMNS.len()] = [
             &record.payment_id,
             &record.member,
@@ -43,9 +34,9 @@ impl<W: Write> PaymentWriter<W> {
             record.creditor_name.as_deref().unwrap_or_default(),
             record.debtor_agent.as_deref().unwrap_or_default(),
             record.creditor_agent.as_deref().unwrap_or_default(),
-            &record.other_identifiers.join(";"),
-            &other_names,
-            &address_lines,
+            &format_list_cell(&record.other_identifiers),
+            &format_list_cell(&record.other_names),
+            &format_list_cell(&record.address_lines),
         ];
         for cell in cells {
             self.0.write_field(escape_spreadsheet_text(cell).as_bytes())?;

@@ -1,42 +1,68 @@
 //! Reads ISO 20022 credit transfers between institutions: pacs.008 and pacs.009.
 
+mod ids;
+mod members;
 mod parties;
 mod totals;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 
-use curlew_rules::{Currency, MAX_PAYMENT_ID_LENGTH, PaymentRecord, parse_amount};
+use curlew_rules::{Currency, PaymentRecord, parse_amount};
+use ids::PaymentIds;
+use members::MemberResolver;
 use totals::Totals;
 
+use super::LocatedPayment;
 use crate::iso20022::{
-    check_header_size, check_text_length, get_required, parse_currency, parse_date_element,
+    MessageFinder, MessageStart, MessageType, check_header_size, check_no_nested_message,
+    get_required, parse_currency, parse_date_element,
 };
 use crate::source::Source;
 use crate::xml::{Element, XmlReader};
 use crate::{InputError, MemberCodes};
 
-/// The message elements of pacs.008, pacs.009 and the early versions of pacs.009.
-const MESSAGE_ELEMENTS: [&str; 3] = ["FIToFICstmrCdtTrf", "FICdtTrf", "FinInstnCdtTrf"];
+/// The early versions of pacs.009 have the element `FinInstnCdtTrf`.
+const MESSAGE_TYPE: MessageType = MessageType {
+    description: "pacs.008 or pacs.009",
+    element_names: &["FIToFICstmrCdtTrf", "FICdtTrf", "FinInstnCdtTrf"],
+};
 
-/// The most transactions in one message. They are held until the group header has been checked.
+/// The most transactions in one message, whose references are counted in memory.
 const MAX_TRANSACTION_COUNT: usize = 500_000;
 
-/// A payment id also has a `/` and at least 1 character of `EndToEndId`.
-const MAX_MESSAGE_ID_LENGTH: usize = MAX_PAYMENT_ID_LENGTH - 2;
+/// The most payments that are held until their message has been checked.
+const MAX_BUFFERED_COUNT: usize = 1024;
 
 /// The messages of one file.
 pub(super) struct IsoPayments<'a> {
     reader: XmlReader<'a>,
-    member_codes: Option<MemberCodes>,
-    checked_payments: VecDeque<(u64, PaymentRecord)>,
-    has_message: bool,
+    finder: MessageFinder,
+    members: MemberResolver,
+    open_message: Option<OpenMessage>,
+    buffered_payments: VecDeque<LocatedPayment>,
     undated_count: usize,
+}
+
+/// A message whose group header has been read.
+struct OpenMessage {
+    element: Element,
+    header: Element,
+    ids: PaymentIds,
+    totals: Totals,
+    /// The error of the first invalid payment.
+    payment_error: Option<InputError>,
 }
 
 impl<'a> IsoPayments<'a> {
     pub(super) fn new(source: Source<'a>, member_codes: Option<MemberCodes>) -> Self {
-        let (reader, checked_payments) = (XmlReader::new(source), VecDeque::new());
-        Self { reader, member_codes, checked_payments, has_message: false, undated_count: 0 }
+        Self {
+            reader: XmlReader::new(source),
+            finder: MessageFinder::new(MESSAGE_TYPE),
+            members: MemberResolver::new(member_codes),
+            open_message: None,
+            buffered_payments: VecDeque::new(),
+            undated_count: 0,
+        }
     }
 
     /// The payments so far that have no settlement date.
@@ -44,75 +70,78 @@ impl<'a> IsoPayments<'a> {
         self.undated_count
     }
 
-    pub(super) fn read_payment(&mut self) -> Result<Option<(u64, PaymentRecord)>, InputError> {
-        while self.checked_payments.is_empty()
-            && let Some(message) = self.enter_message()?
+    pub(super) fn read_payment(&mut self) -> Result<Option<LocatedPayment>, InputError> {
+        while self.buffered_payments.is_empty()
+            && let Some(message) = self.take_message()?
         {
-            self.has_message = true;
-            self.read_message(&message)?;
+            self.open_message = self.read_message(message)?;
         }
-        if !self.has_message {
-            return Err(InputError::new("the XML holds no pacs.008 or pacs.009 message"));
-        }
-        Ok(self.checked_payments.pop_front())
+        Ok(self.buffered_payments.pop_front())
     }
 
-    /// Skips envelopes and application headers up to the next message element.
-    fn enter_message(&mut self) -> Result<Option<Element>, InputError> {
-        let mut is_in_document = false;
-        while let Some(element) = self.reader.enter_element()? {
-            let name = element.name.as_str();
-            if MESSAGE_ELEMENTS.contains(&name) {
-                return Ok(Some(element));
-            }
-            if name == "GrpHdr" || (is_in_document && !matches!(name, "AppHdr" | "Document")) {
-                let cause = "unsupported message type, expected pacs.008 or pacs.009";
-                return Err(element.build_error(name, cause));
-            }
-            is_in_document = name == "Document";
+    /// Returns the message that is partly read, or else the next one.
+    fn take_message(&mut self) -> Result<Option<OpenMessage>, InputError> {
+        if self.open_message.is_some() {
+            return Ok(self.open_message.take());
         }
-        Ok(None)
-    }
-
-    fn read_message(&mut self, message: &Element) -> Result<(), InputError> {
+        let Some(MessageStart { element, application_header }) =
+            self.finder.enter_message(&mut self.reader)?
+        else {
+            return Ok(None);
+        };
         let header = (self.reader.read_child()?)
             .filter(|child| child.name == "GrpHdr")
-            .ok_or_else(|| message.build_error("GrpHdr", "is missing"))?;
+            .ok_or_else(|| element.build_error("GrpHdr", "is missing"))?;
         // Every payment gets a copy of the header's id and parties.
         check_header_size(&header)?;
+        check_no_nested_message(&header)?;
         parties::check_header_parties(&header)?;
-        let message_id = get_required(&header, "MsgId")?.text();
-        check_text_length(&header, "MsgId", message_id, MAX_MESSAGE_ID_LENGTH)?;
-        let mut totals = Totals::default();
-        let mut payment_error = None;
-        let mut counts_by_reference = HashMap::new();
+        let ids = PaymentIds::new(&header, application_header.as_ref())?;
+        Ok(Some(OpenMessage {
+            element,
+            header,
+            ids,
+            totals: Totals::default(),
+            payment_error: None,
+        }))
+    }
+
+    /// Buffers the next payments of `message`, and returns it unless it has ended.
+    fn read_message(
+        &mut self,
+        mut message: OpenMessage,
+    ) -> Result<Option<OpenMessage>, InputError> {
         while let Some(transaction) = self.reader.read_child()? {
+            check_no_nested_message(&transaction)?;
             match transaction.name.as_str() {
                 "CdtTrfTxInf" => {}
                 "SplmtryData" => continue,
                 name => return Err(transaction.build_error(name, "is not part of the message")),
             }
-            if self.checked_payments.len() == MAX_TRANSACTION_COUNT {
+            let OpenMessage { element, header, ids, totals, payment_error } = &mut message;
+            if totals.transaction_count == MAX_TRANSACTION_COUNT {
                 let cause = format!("has more than {MAX_TRANSACTION_COUNT} transactions");
-                return Err(message.build_error(&message.name, cause));
+                return Err(element.build_error(&element.name, cause));
             }
-            let mut record = self.convert_transaction(&header, &transaction, &mut totals)?;
-            // An EndToEndId may repeat, often as NOTPROVIDED.
-            let reference = get_required(&transaction, "PmtId/EndToEndId")?.text();
-            let count = counts_by_reference.entry(reference.to_owned()).or_insert(0);
-            *count += 1;
-            record.payment_id = match count {
-                1 => format!("{message_id}/{reference}"),
-                _ => format!("{message_id}/{reference}//{count}"),
-            };
-            if let (None, Err(error)) = (&payment_error, record.validate()) {
-                payment_error = Some(InputError::from_payment_error(transaction.line, error));
+            let record = self.convert_transaction(header, &transaction, totals)?;
+            let (payment_id, origin) = ids.derive_id(&transaction)?;
+            let record = PaymentRecord { payment_id, ..record };
+            if payment_error.is_none() {
+                match record.parse_fields() {
+                    Ok(_) => self.buffered_payments.push_back(((transaction.line, record), origin)),
+                    Err(error) => {
+                        *payment_error =
+                            Some(InputError::from_payment_error(transaction.line, error));
+                    }
+                }
             }
-            self.checked_payments.push_back((transaction.line, record));
+            if self.buffered_payments.len() == MAX_BUFFERED_COUNT {
+                return Ok(Some(message));
+            }
         }
         // A mismatch is reported first: it means that the message is corrupt or incomplete.
-        totals.check_header(&header)?;
-        payment_error.map_or(Ok(()), Err)
+        message.totals.check_header(&message.header)?;
+        message.payment_error.map_or(Ok(None), Err)
     }
 
     /// Returns the payment without its id, and adds it to `totals`.
@@ -132,8 +161,7 @@ impl<'a> IsoPayments<'a> {
             None => get_required(header, "CreDtTm")?,
         })?;
         totals.add_transaction(minor_units, currency, date);
-        let get_member =
-            |roles| parties::resolve_member(header, transaction, roles, self.member_codes.as_ref());
+        let mut get_member = |roles| self.members.resolve_member(header, transaction, roles);
         Ok(PaymentRecord {
             member: get_member(["InstgAgt", "DbtrAgt", "Dbtr"])?,
             counterparty: get_member(["InstdAgt", "CdtrAgt", "Cdtr"])?,

@@ -84,6 +84,12 @@ pub(super) fn split_line(line: &str) -> LineValues {
             result.possible_values.extend(values.into_iter().chain(possible_values));
         }
     }
+    // A family name before a comma may have the syntax of a BIC, and so may a cell of a table.
+    let parts = text.split(',').map(str::trim);
+    if parts.clone().any(is_code) {
+        let is_value = |part: &&str| is_code(part) || (has_business_term(part) && is_name(part));
+        result.possible_values.extend(parts.filter(is_value).map(str::to_owned));
+    }
     result.possible_values.extend(find_name_before_remark(&text).map(str::to_owned));
     let mut seen_values: HashSet<_> = result.values.iter().cloned().collect();
     result.possible_values.retain(|value| seen_values.insert(value.clone()));
@@ -201,7 +207,7 @@ fn split_possible_bics(words: &[&str]) -> Vec<String> {
         return Vec::new();
     }
     let name = Vec::from_iter(others.into_iter().map(|(_, word)| word)).join(" ");
-    let is_institution = has_business_term(&name) || name.to_uppercase().contains("BANK");
+    let is_institution = is_institution(&name);
     let bics = bics.into_iter().filter(|&(index, word)| {
         index == 0
             || is_institution
@@ -211,6 +217,10 @@ fn split_possible_bics(words: &[&str]) -> Vec<String> {
     });
     let bics = bics.map(|(_, word)| trim_word(word).to_owned());
     bics.chain((is_institution && is_name(&name)).then(|| name.clone())).collect()
+}
+
+pub(super) fn is_institution(name: &str) -> bool {
+    has_business_term(name) || name.to_uppercase().contains("BANK")
 }
 
 fn is_capitalized(word: &str) -> bool {

@@ -4,13 +4,14 @@ use std::collections::{HashMap, HashSet};
 
 use curlew_rules::{
     EntryKind, MAX_SANCTIONS_KEY_COUNT, ScreeningKey, expand_listed_identifier, expand_listed_name,
+    has_business_term, is_placeholder,
 };
 
-use super::annotations::{LineValues, is_word, split_line};
+use super::annotations::{LineValues, is_institution, is_word, split_line};
 use super::entry::{Entry, MIN_NUMBER_DIGIT_COUNT, is_number};
 use super::{Coverage, ListEntry, ListFormat, SanctionsList};
 use crate::InputError;
-use crate::identifier::{Scheme, classify_identifier, compact_identifier};
+use crate::identifier::{Scheme, classify_identifier, compact_identifier, get_institution_bic};
 
 /// Bounds memory while a list is read. Entries may repeat keys, so it exceeds the key limit.
 const MAX_INDEX_LENGTH: usize = 10 * MAX_SANCTIONS_KEY_COUNT;
@@ -41,6 +42,10 @@ pub(super) struct ListBuilder {
 impl ListBuilder {
     /// Adds the `text` on `line` of a plain list.
     pub(super) fn add_line(&mut self, line: u64, text: &str) -> Result<(), InputError> {
+        if is_placeholder(text) {
+            self.add_warning(format!("line {line}: is a placeholder, which matches no party"));
+            return Ok(());
+        }
         let entry_index = self.entries.len() as u32;
         self.entries.push(ListEntry { reference: String::new(), name: text.to_owned() });
         let LineValues { values, possible_values } = split_line(text);
@@ -53,10 +58,22 @@ impl ListBuilder {
                 "line {line}: is ambiguous, and is also listed as {readings}"
             ));
         }
+        let may_be_person = text.split_once(", ").is_some_and(|(_, given_names)| {
+            classify_identifier(given_names).is_none() && !is_institution(text)
+        });
         for value in values.iter().chain(&possible_values) {
+            // A family name with the syntax of a BIC covers no longer name as a branch.
+            if may_be_person && is_word(value) && get_institution_bic(value) == Some(value) {
+                self.add_keys(entry_index, &[ScreeningKey::from_name(value)]);
+                continue;
+            }
             self.add_identifier(entry_index, value);
             let has_word = !value.is_ascii() || value.split_whitespace().any(is_word);
-            if has_word && !value.split_whitespace().any(is_number) {
+            // One word beside a number is its prefix, unless it is a legal form.
+            let is_code = value.split_whitespace().any(is_number)
+                && value.split_whitespace().filter(|word| is_word(word)).count() < 2
+                && !has_business_term(value);
+            if has_word && !is_code {
                 self.add_keys(entry_index, &expand_listed_name(value, EntryKind::Unknown));
             }
         }

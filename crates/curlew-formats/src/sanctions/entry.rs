@@ -9,11 +9,35 @@ use crate::identifier::{Scheme, classify_identifier, compact_identifier, is_imo_
 
 /// A label that contains one of these introduces a description and not an identifier.
 const DESCRIPTIVE_LABEL_TERMS: &str = "date|year|sanction|executive order|directive|information|\
-    determination|prohibited|type|flag|model|operator|gender|website|email|phone|fax|nationality of|\
+    determination|prohibited|type|flag|model|operator|gender|nationality of|\
     country|citizen |dob|pob|linked to|locode|http";
 
+/// A label that contains one of these introduces what may be the proxy of an account.
+pub(super) const CONTACT_LABEL_TERMS: [&str; 4] = ["website", "email", "phone", "fax"];
+
+/// A shorter telephone number lacks its country and area codes, and unrelated accounts have it too.
+const MIN_PHONE_DIGIT_COUNT: usize = 9;
+
+/// An email address, a web address or a telephone number.
+static CONTACT: LazyLock<Regex> = LazyLock::new(|| {
+    let host = r"[\w-]+(?:\.[\w-]+)*\.\p{L}[\w-]+";
+    let phone = r"\+?\(?\+?\d(?:[ .-]{0,2}(?:\d\)?|\(\d\d+\)|\(0\)))+";
+    Regex::new(&format!(
+        r#"[\w.+%'-]+@{host}|(?:https?://)?{host}(?:/[^\s;,"]*)?|(?<phone>{phone})"#
+    ))
+    .expect("valid pattern")
+});
+
 /// A label that contains one of these introduces an identifier that may have no digit.
-const CODE_LABEL_TERMS: [&str; 4] = ["currency address", "wallet", "call sign", "tail number"];
+const CODE_LABEL_TERMS: [&str; 7] = [
+    "currency address",
+    "wallet",
+    "call sign",
+    "tail number",
+    "ticker",
+    "micex code",
+    "alpha code",
+];
 
 /// A word of this many letters is a wallet address under any label.
 const MIN_ADDRESS_LENGTH: usize = 25;
@@ -113,6 +137,9 @@ impl Entry {
     /// label says is added with a warning.
     pub(super) fn add_labeled_identifier(&mut self, label: &str, value: &str) {
         let lowercase_label = label.to_lowercase();
+        if CONTACT_LABEL_TERMS.iter().any(|term| lowercase_label.contains(term)) {
+            return self.add_contacts(value);
+        }
         if DESCRIPTIVE_LABEL_TERMS.split('|').any(|term| lowercase_label.contains(term)) {
             return;
         }
@@ -152,6 +179,17 @@ impl Entry {
                 self.add_identifier(number);
             }
             self.add_numbers(value);
+        }
+    }
+
+    /// Adds the email addresses, web addresses and telephone numbers in `text`.
+    pub(super) fn add_contacts(&mut self, text: &str) {
+        for contact in CONTACT.captures_iter(text) {
+            let digit_count = contact[0].bytes().filter(u8::is_ascii_digit).count();
+            if contact.name("phone").is_none() || digit_count >= MIN_PHONE_DIGIT_COUNT {
+                // The trunk prefix is not dialled after a country code.
+                self.identifiers.push(contact[0].replace("(0)", ""));
+            }
         }
     }
 

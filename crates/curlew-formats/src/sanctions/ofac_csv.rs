@@ -7,17 +7,23 @@ use std::path::{Path, PathBuf};
 use curlew_rules::EntryKind;
 
 use super::builder::ListBuilder;
-use super::entry::Entry;
+use super::entry::{CONTACT_LABEL_TERMS, Entry};
 use super::{ListFormat, SanctionsList};
 use crate::InputError;
 use crate::source::Source;
-use crate::table::{Row, RowReader};
+use crate::table::{Row, RowReader, UNCLOSED_QUOTE};
 
 /// The names of the primary, alias, address and comment files of the SDN and non-SDN lists.
 pub(super) const FILE_SETS: [[&str; 4]; 2] = [
     ["sdn.csv", "alt.csv", "add.csv", "sdn_comments.csv"],
     ["cons_prim.csv", "cons_alt.csv", "cons_add.csv", "cons_comments.csv"],
 ];
+
+/// Another file with one of these extensions may be a list.
+const LIST_EXTENSIONS: [&str; 4] = ["csv", "tsv", "txt", "xml"];
+
+/// A file with one of these terms in its name describes the others.
+const METADATA_TERMS: [&str; 6] = ["readme", "licen", "checksum", "sha256", "md5", "updated"];
 
 const PRIMARY_CELL_COUNT: usize = 12;
 
@@ -34,15 +40,35 @@ struct PrimaryRow {
     remarks: String,
 }
 
-/// Returns the primary file for a `path` that is a directory or another file of a set.
-pub(super) fn find_primary_file(path: &Path) -> Result<Option<PathBuf>, InputError> {
-    if path.is_dir() {
-        let primary_path = FILE_SETS.iter().find_map(|names| find_file(path, names[0]));
-        let cause = "is a directory without OFAC's sdn.csv or cons_prim.csv";
-        return primary_path.map(Some).ok_or_else(|| InputError::new(cause));
+/// Returns the primary files for a `path` that is a directory or another file of a set.
+pub(super) fn find_primary_files(path: &Path) -> Result<Vec<PathBuf>, InputError> {
+    if !path.is_dir() {
+        let sets = FILE_SETS.iter().filter(|names| names[1..].iter().any(|it| has_name(path, it)));
+        return Ok(sets.filter_map(|names| find_file(get_directory(path), names[0])).collect());
     }
-    let names = FILE_SETS.iter().find(|names| names[1..].iter().any(|name| has_name(path, name)));
-    Ok(names.and_then(|names| find_file(get_directory(path), names[0])))
+    let sets = FILE_SETS.map(|names| names.map(|name| find_file(path, name)));
+    let sets = Vec::from_iter(sets.into_iter().filter(|paths| paths[0].is_some()));
+    if sets.is_empty() {
+        return Err(InputError::new("is a directory without OFAC's sdn.csv or cons_prim.csv"));
+    }
+    for file in fs::read_dir(path)? {
+        let other_path = file?.path();
+        if may_be_list(&other_path) && !sets.iter().flatten().flatten().any(|it| *it == other_path)
+        {
+            return Err(InputError::new(format!(
+                "the directory also holds {}, which would not be loaded; name each list's file",
+                other_path.display()
+            )));
+        }
+    }
+    Ok(sets.into_iter().filter_map(|[primary_path, ..]| primary_path).collect())
+}
+
+fn may_be_list(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
+    let has_extension = name.rsplit_once('.').is_some_and(|it| LIST_EXTENSIONS.contains(&it.1));
+    (has_extension && !name.starts_with('.') && !METADATA_TERMS.iter().any(|it| name.contains(it)))
+        || FILE_SETS.iter().any(|names| find_file(path, names[0]).is_some())
 }
 
 pub(super) fn is_primary_file(source: &Source) -> bool {
@@ -53,13 +79,24 @@ pub(super) fn is_primary_file(source: &Source) -> bool {
     })
 }
 
-pub(super) fn read_list(path: &Path) -> Result<SanctionsList, InputError> {
-    (Source::open(path).and_then(|source| read_source(source, path)))
-        .map_err(|error| error.with_path(path))
+/// Reads the sets of `primary_paths` as one list.
+pub(super) fn read_list(primary_paths: &[PathBuf]) -> Result<SanctionsList, InputError> {
+    let mut builder = ListBuilder::default();
+    for path in primary_paths {
+        (Source::open(path).and_then(|source| add_file_set(source, path, &mut builder)))
+            .map_err(|error| error.with_path(path))?;
+    }
+    builder.finish(ListFormat::OfacCsv)
 }
 
-/// Reads the primary file `source`, and the other files in the directory of its `path`.
+/// Reads the primary file `source`, and the other files of its set in the directory of its `path`.
 pub(super) fn read_source(source: Source, path: &Path) -> Result<SanctionsList, InputError> {
+    let mut builder = ListBuilder::default();
+    add_file_set(source, path, &mut builder)?;
+    builder.finish(ListFormat::OfacCsv)
+}
+
+fn add_file_set(source: Source, path: &Path, builder: &mut ListBuilder) -> Result<(), InputError> {
     let mut primary_rows = BTreeMap::new();
     let has_end_mark = read_rows(source, PRIMARY_CELL_COUNT, |uid, row| {
         let btree_map::Entry::Vacant(slot) = primary_rows.entry(uid) else {
@@ -93,7 +130,6 @@ pub(super) fn read_source(source: Source, path: &Path) -> Result<SanctionsList, 
     // An editor may drop the end mark. The address file then shows whether entries are missing.
     check_complete(has_end_mark || read_companion(address_name, 6, |_, _| {})?)?;
 
-    let mut builder = ListBuilder::default();
     if !has_aliases {
         builder.add_warning(format!("{alias_name} is not beside the file, so aliases are missing"));
     }
@@ -103,10 +139,7 @@ pub(super) fn read_source(source: Source, path: &Path) -> Result<SanctionsList, 
             "{comment_name} is not beside the file, so identifiers in long remarks are missing"
         ));
     }
-    for (uid, row) in primary_rows {
-        builder.add_entry(convert_row(uid, &row))?;
-    }
-    builder.finish(ListFormat::OfacCsv)
+    primary_rows.into_iter().try_for_each(|(uid, row)| builder.add_entry(convert_row(uid, &row)))
 }
 
 fn check_complete(is_complete: bool) -> Result<(), InputError> {
@@ -122,6 +155,13 @@ fn read_rows(
 ) -> Result<bool, InputError> {
     let mut rows = RowReader::new(source.into_stream(), b',');
     while let Some(row) = rows.read_row()? {
+        let holds_row = |cell: &str| {
+            let mut starts = cell.split(['\r', '\n']).skip(1).filter_map(|it| it.split_once(','));
+            starts.any(|(uid, _)| uid.parse::<u32>().is_ok())
+        };
+        if row.is_multiline && row.iter().any(holds_row) {
+            return Err(InputError::new(UNCLOSED_QUOTE).with_line(row.line));
+        }
         let uid = row.get(0).parse().ok().filter(|_| row.cell_count() == cell_count);
         let cause = || {
             format!("expected an entry number and {cell_count} cells; the file may be truncated")
@@ -143,6 +183,8 @@ fn convert_row(uid: u32, row: &PrimaryRow) -> Entry {
         // Weak aliases are in the remarks and not in the alias file.
         if let Some((_, alias)) = remark.split_once(".k.a. '") {
             names.push(alias.strip_suffix('\'').unwrap_or(alias));
+        } else if CONTACT_LABEL_TERMS.iter().any(|term| remark.to_lowercase().starts_with(term)) {
+            entry.add_contacts(remark);
         } else if let Some((label, value)) = split_remark(remark) {
             entry.add_labeled_identifier(label, value);
         }

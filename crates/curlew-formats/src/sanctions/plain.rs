@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
-use curlew_rules::{MAX_EXEMPT_KEY_COUNT, MAX_PARTY_LENGTH, ScreeningKey, expand_exemption};
+use curlew_rules::{
+    MAX_EXEMPT_KEY_COUNT, MAX_PARTY_LENGTH, ScreeningKey, expand_exemption, is_placeholder,
+    is_rounded_number,
+};
 use regex::Regex;
 
 use super::annotations::{remove_comment, split_line};
@@ -12,7 +15,7 @@ use super::{ListFormat, SanctionsList};
 use crate::InputError;
 use crate::identifier::{classify_identifier, compact_identifier};
 use crate::source::Source;
-use crate::table::{ROUNDED_NUMBER, Row, RowReader, is_rounded_number};
+use crate::table::{ROUNDED_NUMBER, Row, RowReader};
 
 /// Column titles that are not entries when they are on the first line.
 const TITLES: [&str; 5] = ["identifier", "identifiers", "id", "name", "names"];
@@ -72,13 +75,22 @@ fn read_lines(
         let is_title =
             row.line == 1 && TITLES.iter().any(|title| title.eq_ignore_ascii_case(&text));
         if !is_title && text.contains(char::is_alphanumeric) {
-            entry_count += 1;
-            if entry_count <= MAX_ERROR_LINE_COUNT
+            let is_entry = !is_placeholder(&text);
+            entry_count += usize::from(is_entry);
+            if is_entry
+                && entry_count <= MAX_ERROR_LINE_COUNT
                 && ERROR_TEXT.is_match(text.trim_end_matches(['.', '!']))
             {
                 error_line.get_or_insert(row.line);
             }
-            handle_entry(row.line, &text).map_err(|error| error.with_line(row.line))?;
+            // These start a comment, and also occur within names.
+            let whole_line = Some(row.get(0)).filter(|line| {
+                line.strip_prefix(&text)
+                    .is_some_and(|it| it.starts_with(" -- ") || it.starts_with('#'))
+            });
+            for text in [&*text].into_iter().chain(whole_line) {
+                handle_entry(row.line, text).map_err(|error| error.with_line(row.line))?;
+            }
         }
     }
     match error_line {
@@ -118,12 +130,12 @@ fn get_entry_text(row: Row) -> Result<String, InputError> {
     Ok(text.to_owned())
 }
 
-/// Whether `text` is like `Acme, Ltd.` or `Doe, Jane`, and not several values.
+/// Whether `text` is like `Acme, Ltd.` or `Doe, Jane`, and not several values. A family name and a
+/// given name may have the syntax of a BIC.
 fn is_name_with_commas(text: &str) -> bool {
-    let is_identifier = |part: &str| {
-        !part.contains(' ')
-            && (part.contains(char::is_numeric) || classify_identifier(part).is_some())
-    };
+    let parts = || text.split(',').map(str::trim);
+    let is_identifier = |part: &str| !part.contains(' ') && part.contains(char::is_numeric);
     text.split(',').skip(1).all(|part| part.starts_with(char::is_whitespace))
-        && !text.split(',').map(str::trim).any(is_identifier)
+        && !parts().any(is_identifier)
+        && parts().filter_map(classify_identifier).count() <= 2
 }

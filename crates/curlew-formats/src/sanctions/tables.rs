@@ -9,11 +9,17 @@ use super::entry::Entry;
 use super::{ListFormat, SanctionsList};
 use crate::InputError;
 use crate::source::Source;
-use crate::table::{Header, RowReader, Table};
+use crate::table::{Header, Row, RowReader, Table};
 
 /// The sections of OFSI's `Other Information` that hold identifiers, up to the next section.
 static OFSI_NUMBER_SECTION: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"(?s)\((?:Business Reg No|IMO number)\):(.*?)(?:\([^()]+\):|$)")
+        .expect("valid pattern")
+});
+
+/// Like [`OFSI_NUMBER_SECTION`], for what may be the proxy of an account.
+static OFSI_CONTACT_SECTION: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"\((?:Phone number|Email address|Website)\):((?:[^(]|\([^()A-Za-z]*\))*)")
         .expect("valid pattern")
 });
 
@@ -25,13 +31,15 @@ pub(super) enum Layout {
     OpenSanctions,
 }
 
-const OPENSANCTIONS_COLUMNS: [&str; 5] = ["id", "schema", "name", "aliases", "identifiers"];
+/// The last two are optional.
+const OPENSANCTIONS_COLUMNS: [&str; 7] =
+    ["id", "schema", "name", "aliases", "identifiers", "phones", "emails"];
 
 pub(super) fn find_layout(source: &Source) -> Option<(Layout, Header)> {
     let layouts: [(Layout, &[&str]); 3] = [
         (Layout::UkSanctionsList, &["Unique ID", "Name 6", "Name 1", "Other Information"]),
         (Layout::Ofsi, &["Group ID", "Name 6", "Name 1", "Other Information"]),
-        (Layout::OpenSanctions, &OPENSANCTIONS_COLUMNS),
+        (Layout::OpenSanctions, &OPENSANCTIONS_COLUMNS[..5]),
     ];
     layouts
         .into_iter()
@@ -67,6 +75,9 @@ pub(super) fn read_list(
         reference,
         name_type,
         kind_name,
+        "Phone number",
+        "Email address",
+        "Website",
         "Name 1",
         "Name 2",
         "Name 3",
@@ -93,7 +104,9 @@ fn read_entries<const COUNT: usize>(
     convert_row: fn([&str; COUNT]) -> Result<Entry, InputError>,
 ) -> Result<SanctionsList, InputError> {
     let indices = header.get_indices(columns)?;
-    let mut table = Table::new(source, header)?;
+    // Each entry has its reference, a type and a name.
+    let is_entry = |row: Row| !row.get(indices[0]).is_empty() && row.count_values() >= 3;
+    let mut table = Table::with_record_predicate(source, header, is_entry)?;
     let mut builder = ListBuilder::default();
     while (table
         .read_row(|row| builder.add_entry(convert_row(indices.map(|index| row.get(index)))?))?)
@@ -103,8 +116,8 @@ fn read_entries<const COUNT: usize>(
 }
 
 /// The UK lists have one row for each combination of an entry's names, addresses and numbers.
-fn convert_uk_row(cells: [&str; 16]) -> Result<Entry, InputError> {
-    let [reference, name_type, kind_name, rest @ ..] = cells;
+fn convert_uk_row(cells: [&str; 19]) -> Result<Entry, InputError> {
+    let [reference, name_type, kind_name, phones, emails, websites, rest @ ..] = cells;
     let [given_names @ .., family_name, non_latin_name, remarks, id_details, _, _, _, _] = rest;
     let mut entry = Entry::new(reference, kind_name);
     entry.is_alias = !name_type.eq_ignore_ascii_case("primary name");
@@ -115,6 +128,8 @@ fn convert_uk_row(cells: [&str; 16]) -> Result<Entry, InputError> {
     for section in OFSI_NUMBER_SECTION.captures_iter(remarks) {
         entry.add_numbers(&section[1]);
     }
+    let sections = OFSI_CONTACT_SECTION.captures_iter(remarks).map(|it| it.extract::<1>().1[0]);
+    sections.chain([phones, emails, websites]).for_each(|text| entry.add_contacts(text));
     for numbers in &rest[rest.len() - 4..] {
         entry.add_identifier(numbers);
     }
@@ -122,7 +137,7 @@ fn convert_uk_row(cells: [&str; 16]) -> Result<Entry, InputError> {
 }
 
 fn convert_target(
-    [id, schema, name, aliases, identifiers]: [&str; 5],
+    [id, schema, name, aliases, identifiers, phones, emails]: [&str; 7],
 ) -> Result<Entry, InputError> {
     let mut entry = Entry::new(id, schema);
     entry.add_name(name);
@@ -139,6 +154,8 @@ fn convert_target(
     {
         entry.add_identifier(&value);
     }
+    entry.add_contacts(phones);
+    entry.add_contacts(emails);
     Ok(entry)
 }
 

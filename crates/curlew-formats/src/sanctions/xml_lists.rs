@@ -40,7 +40,7 @@ pub(super) fn read_list(source: Source) -> Result<SanctionsList, InputError> {
                 // An unknown element that contains others may be an entry under a new name.
                 lines_by_unknown_name.entry(name.to_owned()).or_insert(element.line);
                 let element = reader.read_content(element)?;
-                if element.children.is_empty() {
+                if element.children.is_empty() && !element.text().contains('<') {
                     continue;
                 }
                 let cause =
@@ -106,6 +106,13 @@ fn convert_eu_entry(element: &Element) -> Entry {
         let label = identification.get_attribute("identificationTypeDescription");
         entry.add_labeled_identifier(label, identification.get_attribute("number"));
         entry.add_identifier(identification.get_attribute("latinNumber"));
+    }
+    for contact in element
+        .get_children("address")
+        .chain([element])
+        .flat_map(|it| it.get_children("contactInfo"))
+    {
+        entry.add_contacts(contact.get_attribute("value"));
     }
     element.visit_descendants(&mut |_, descendant| {
         if descendant.name == "remark" {

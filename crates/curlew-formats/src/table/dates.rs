@@ -64,10 +64,9 @@ impl DateReader {
         self.observe_cell(cell);
         let text = remove_time(cell);
         match (parse_in_both_orders(text), self.order) {
-            ([None, None], _) => (UNAMBIGUOUS_FORMATS.iter())
-                .chain((text.len() == 8).then_some(&"%Y%m%d"))
-                .find_map(|format| parse_date(format, text))
-                .ok_or_else(|| InputError::new(DateError)),
+            ([None, None], _) => {
+                parse_unambiguous_date(text).ok_or_else(|| InputError::new(DateError))
+            }
             ([Some(date), Some(other_date)], _) if date == other_date => Ok(date),
             ([Some(date), _], Convention::Known(FieldOrder::DayFirst))
             | ([_, Some(date)], Convention::Known(FieldOrder::MonthFirst)) => Ok(date),
@@ -77,6 +76,18 @@ impl DateReader {
             )),
         }
     }
+}
+
+/// Whether `cell` is a date in any accepted spelling.
+pub(crate) fn is_date(cell: &str) -> bool {
+    let text = remove_time(cell);
+    parse_in_both_orders(text) != [None, None] || parse_unambiguous_date(text).is_some()
+}
+
+fn parse_unambiguous_date(text: &str) -> Option<SettlementDate> {
+    (UNAMBIGUOUS_FORMATS.iter())
+        .chain((text.len() == 8).then_some(&"%Y%m%d"))
+        .find_map(|format| parse_date(format, text))
 }
 
 /// Removes a time of day, such as the `00:00:00` that database exports append.

@@ -14,6 +14,8 @@ use crate::source::{LineCounter, NOT_UTF8};
 /// The most bytes in a row, separators included.
 const MAX_ROW_BYTES: usize = 1 << 20;
 
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
 /// The end-of-file mark of DOS.
 const END_MARK: u8 = 0x1A;
 
@@ -32,6 +34,11 @@ pub(crate) struct Row<'a> {
 impl<'a> Row<'a> {
     pub(crate) fn cell_count(self) -> usize {
         self.cell_ends.len()
+    }
+
+    /// Returns the number of cells that are not empty.
+    pub(crate) fn count_values(self) -> usize {
+        self.iter().filter(|cell| !cell.is_empty()).count()
     }
 
     /// Returns cell `index` with the spaces inside its quotes, or an empty string beyond the last cell.
@@ -74,7 +81,7 @@ impl<R: BufRead> RowReader<R> {
         }
     }
 
-    /// Whether a line with only [`END_MARK`] has been read.
+    /// Whether a line with only [`END_MARK`] follows the last row.
     pub(crate) fn has_end_mark(&self) -> bool {
         self.has_end_mark
     }
@@ -83,6 +90,12 @@ impl<R: BufRead> RowReader<R> {
     pub(crate) fn read_row(&mut self) -> Result<Option<Row<'_>>, InputError> {
         loop {
             self.skip_bytes(|byte| byte == b'\r' || byte == b'\n' || byte == b' ')?;
+            // Each of several concatenated files may start with one.
+            if self.input.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
+                self.lines.count_bytes(BYTE_ORDER_MARK);
+                self.input.consume(BYTE_ORDER_MARK.len());
+                continue;
+            }
             if self.input.fill_buf()?.is_empty() {
                 return Ok(None);
             }
@@ -99,6 +112,7 @@ impl<R: BufRead> RowReader<R> {
             if content.iter().all(is_filler) {
                 continue;
             }
+            self.has_end_mark = false;
             let text = str::from_utf8(&self.buffer[..length])
                 .map_err(|_| InputError::new(NOT_UTF8).with_line(line))?;
             let is_multiline = self.lines.get_line() > line + 1;

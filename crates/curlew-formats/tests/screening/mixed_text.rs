@@ -3,7 +3,7 @@
 use curlew_formats::read_exemptions;
 
 use crate::common::{assert_error, write_file};
-use crate::{CSV_HEADER, assert_matches, read_list, read_payment};
+use crate::{CSV_HEADER, assert_matches, format_id, read_list, read_ofac_entries, read_payment};
 
 #[test]
 fn iban_or_bic_matches_beside_other_text() {
@@ -103,5 +103,68 @@ fn error_page_placeholder_or_party_column_of_another_program_is_refused() {
     }
     for title in ["Empfänger", "Bénéficiaire", "on_behalf_of", "UBO"] {
         assert_error(read_row(title, "B2"), "would not be screened");
+    }
+}
+
+#[test]
+fn plain_list_takes_names_that_resemble_identifiers_or_comments() {
+    for (line, listed) in [
+        ("EXAMPLOV, Ivan Petrovich", "EXAMPLOV, Ivan|Ivan Examplov"),
+        ("MARTINEZ, GABRIELA", "Martinez, Gabriela"),
+        ("Shrike Bank, SHRKDEFF, Bonn", "SHRKDEFF|Shrike Bank"),
+        ("2904977 Avocet Ltd", "2904977 Avocet Limited|2904977 Avocet"),
+        ("Avocet -- Dunlin Works", "Avocet -- Dunlin Works|Avocet"),
+    ] {
+        assert_matches(&read_list(line).unwrap(), listed, "");
+        assert!(read_exemptions(write_file(line)).is_ok(), "{line}");
+    }
+    assert_matches(&read_list("MARTINEZ, Ivo").unwrap(), "Ivo Martinez", "Marti Nezana");
+    assert_matches(&read_list("SHRKGB2L\nN/A\nNULL").unwrap(), "SHRKGB2L", "N/A|null");
+}
+
+#[test]
+fn listed_contact_matches_as_the_proxy_of_an_account() {
+    let (phone, email) = ("+44 (0) 7700 900-123", "pay@shrike.example");
+    let ids = format_id("Phone Number", phone) + &format_id("Email Address", email);
+    let lists = [
+        format!("1,A{},Email Address {email}; alt. Phone Number {phone}.\n\x1a", ",-0-".repeat(9)),
+        format!(
+            "<export><sanctionEntity logicalId='1'><nameAlias wholeName='A'/><address>\
+             <contactInfo value='{phone}; 555 0001'/><contactInfo value='{email}'/>\
+             </address></sanctionEntity></export>"
+        ),
+        format!(
+            "Group ID,Name 6,Name 1,Other Information\n\
+             1,A,,(Phone number):(1) {phone} (2) 5550001 (Email address):{email}"
+        ),
+        format!(
+            "Unique ID,Name 6,Name 1,Other Information,Phone number,Email address\n1,A,,,{phone},{email}"
+        ),
+        format!("id,schema,name,aliases,identifiers,phones,emails\n1,Company,A,,,{phone},{email}"),
+    ];
+    let lists = lists.iter().map(|text| read_list(text).unwrap());
+    for list in lists.chain([read_ofac_entries(&[("Entity", "A", &ids)])]) {
+        assert_matches(&list, "+447700900123|447700900123|Pay@Shrike.example", "5550001");
+    }
+}
+
+#[test]
+fn recipient_in_an_address_or_a_wrapped_name_is_screened() {
+    let list = read_list("Avocet Shipping Ltd").unwrap();
+    let format_message = |address| {
+        include_str!("../fixtures/pacs008.xml")
+            .replace("Plover Ltd</Nm>", &format!("Plover Ltd</Nm><PstlAdr>{address}</PstlAdr>"))
+    };
+    for text in [
+        format_message("<CareOf>Avocet Shipping Ltd</CareOf>"),
+        format_message("<CareOf>c/o Avocet Shipping Ltd</CareOf>"),
+        format_message("<AdrLine>2/C/O AVOCET SHIPPING LTD</AdrLine>"),
+        format_message("<AdrLine>Care of: Avocet Shipping Ltd</AdrLine>"),
+        format!(
+            "{CSV_HEADER},creditor,other_name\np,m01,m02,1,EUR,2027-01-08,A1,B2,\"Avocet\nShipping Ltd\""
+        ),
+    ] {
+        let keys = read_payment(&text).unwrap().validate().unwrap().screening_keys;
+        assert!(keys.iter().any(|key| list.keys().contains(key)), "{text}");
     }
 }

@@ -1,5 +1,9 @@
 //! The identifier inside a labeled or decorated value, and the bank that an IBAN names.
 
+use std::ops::RangeInclusive;
+
+use smallvec::SmallVec;
+
 use crate::ScreeningKey;
 use crate::normalization::{NormalizedText, is_bic, is_country_code};
 
@@ -40,6 +44,8 @@ const ATTACHED_LABELS: [&str; 2] = ["IBAN", "IMO"];
 /// A shorter code identifies nobody without its label.
 const MIN_CODE_LENGTH: usize = 5;
 
+const IBAN_LENGTHS: RangeInclusive<usize> = 15..=34;
+
 /// An IBAN of 34 characters has this many groups of 4.
 pub const MAX_IBAN_WORD_COUNT: usize = 9;
 
@@ -47,6 +53,18 @@ pub const MAX_IBAN_WORD_COUNT: usize = 9;
 pub fn is_identifier_label(word: &str) -> bool {
     let is_label = |part: &str| LABEL_WORDS.iter().any(|label| label.eq_ignore_ascii_case(part));
     is_label(word) || word.split('/').all(is_label)
+}
+
+/// Whether `text` is like `1.23457E+11`, as a spreadsheet or a program writes a long number after it
+/// has dropped digits. `1E12` may be a hexadecimal identifier.
+pub fn is_rounded_number(text: &str) -> bool {
+    let Some((mantissa, exponent)) = text.trim().split_once(['E', 'e']) else { return false };
+    let is_mantissa = match mantissa.as_bytes() {
+        [b'1'..=b'9'] => exponent.starts_with('+'),
+        [b'1'..=b'9', b'.' | b',', fraction @ ..] => fraction.iter().all(u8::is_ascii_digit),
+        _ => false,
+    };
+    is_mantissa && exponent.parse::<u8>().is_ok()
 }
 
 /// Returns `text` after its first label word and the separator.
@@ -141,6 +159,49 @@ fn split_iban(text: &str) -> Option<(NormalizedText, String)> {
     })
 }
 
+/// Returns every valid IBAN among the words of `text`, and the other words if there is an IBAN.
+pub(super) fn split_all_ibans(text: &str) -> (Vec<NormalizedText>, Option<String>) {
+    let words = text.split(|character: char| !character.is_alphanumeric());
+    let words = SmallVec::<[&str; 16]>::from_iter(words.filter(|word| !word.is_empty()));
+    let (mut ibans, mut other_words) = (Vec::new(), SmallVec::<[&str; 16]>::new());
+    let mut remaining_words = &words[..];
+    while let [word, ..] = *remaining_words {
+        let (iban, word_count) = parse_leading_iban(remaining_words).unzip();
+        other_words.extend(iban.is_none().then_some(word));
+        ibans.extend(iban);
+        remaining_words = &remaining_words[word_count.unwrap_or(1)..];
+    }
+    let other_words = (!ibans.is_empty()).then(|| {
+        other_words.retain(|word| !is_identifier_label(word));
+        other_words.join(" ")
+    });
+    (ibans, other_words)
+}
+
+/// Returns the valid IBAN that the first of `words` form, in any grouping, and their number.
+fn parse_leading_iban(words: &[&str]) -> Option<(NormalizedText, usize)> {
+    let mut bytes = words.iter().flat_map(|word| word.bytes()).map(|it| it.to_ascii_uppercase());
+    if !is_country_code([bytes.next()?, bytes.next()?]) || !bytes.next()?.is_ascii_digit() {
+        return None;
+    }
+    let mut code = String::new();
+    for (word, word_count) in words.iter().zip(1..) {
+        code += &word.to_ascii_uppercase();
+        if code.len() > *IBAN_LENGTHS.end() {
+            break;
+        }
+        if IBAN_LENGTHS.contains(&code.len()) && code.parse::<iban::Iban>().is_ok() {
+            return Some((NormalizedText::from_bytes(code.as_bytes()), word_count));
+        }
+    }
+    None
+}
+
+/// Whether `text` is or contains a valid IBAN, in any grouping and letter case.
+pub fn contains_iban(text: &str) -> bool {
+    !split_all_ibans(text).0.is_empty()
+}
+
 /// Returns the first word of `text` that is a BIC, or else `text` if it is a punctuated BIC. A BIC
 /// without a digit or the branch code `XXX` may be a word of a name, and is not returned.
 fn find_bic(text: &str) -> Option<NormalizedText> {
@@ -155,7 +216,7 @@ fn find_bic(text: &str) -> Option<NormalizedText> {
 
 /// Whether `code` has the syntax of ISO 13616, whatever its check digits.
 fn has_iban_syntax(code: &[u8]) -> bool {
-    (15..=34).contains(&code.len())
+    IBAN_LENGTHS.contains(&code.len())
         && is_country_code([code[0], code[1]])
         && code[2..4].iter().all(u8::is_ascii_digit)
         && code.iter().filter(|byte| byte.is_ascii_digit()).count() >= 10

@@ -223,7 +223,10 @@ fn add_person(name: &str, keys: &mut Vec<ScreeningKey>) {
     let (given_names, family_name) = split_person_name(name);
     let [first_name, middle_names @ ..] = &given_names[..] else { return };
     let is_initial = |part: &&str| Words::new(part).count_characters() < 2;
-    if middle_names.is_empty() || [*first_name, &family_name].iter().any(is_initial) {
+    // Only a comma shows that a name of two parts has its family name first.
+    if (middle_names.is_empty() && !name.contains(','))
+        || [*first_name, &family_name].iter().any(is_initial)
+    {
         return;
     }
     let mut add_parts =

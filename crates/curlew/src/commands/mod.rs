@@ -26,6 +26,7 @@ mod rotation;
 mod schedule;
 mod screen;
 mod statement;
+mod statement_periods;
 mod verdicts;
 mod verify;
 mod web;

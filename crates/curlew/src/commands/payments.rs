@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use curlew_client::api::Wait;
-use curlew_formats::{PAYMENT_COLUMNS, is_balance_file};
+use curlew_formats::{PAYMENT_COLUMNS, format_list_cell, is_balance_file};
 use curlew_rules::{PaymentRecord, format_amount};
 
 use super::arguments::{PaymentFileArguments, TargetArguments, parse_rate, parse_seconds};
@@ -155,9 +155,9 @@ pub fn write_payment_row(writer: &mut RowWriter, record: &PaymentRecord) -> std:
         record.creditor_name.as_deref().into(),
         record.debtor_agent.as_deref().into(),
         record.creditor_agent.as_deref().into(),
-        record.other_identifiers.join(";").as_str().into(),
-        record.other_names.join(";").as_str().into(),
-        record.address_lines.join(";").as_str().into(),
+        format_list_cell(&record.other_identifiers).as_str().into(),
+        format_list_cell(&record.other_names).as_str().into(),
+        format_list_cell(&record.address_lines).as_str().into(),
     ])
 }
 

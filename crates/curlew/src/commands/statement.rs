@@ -15,6 +15,7 @@ use curlew_rules::{Currency, MemberId, SettlementDate};
 use futures::future::try_join_all;
 
 use super::arguments::{PaymentFileArguments, TargetArguments, parse_seconds};
+use super::statement_periods::{check_ambiguous_statements, select_owed_statements};
 use crate::cluster::lock_file;
 use crate::day_phases::wait_for_gateway;
 use crate::gateways::Gateways;
@@ -68,8 +69,8 @@ pub async fn run_statement_command(
     let own_name = gateways.get_only_member().and_then(|id| gateways.members().get_name(id));
     let member = member.or(own_name.map(str::to_owned));
     if dry_run {
-        return print_checks(&gateways, read_groups(&gateways, &file, member)?, timeout, format)
-            .await;
+        let groups = read_groups(&gateways, &file, read_file(&file, member)?).await?;
+        return print_checks(&gateways, groups, timeout, format).await;
     }
     let results = submit_file(&gateways, &file, member, timeout).await?;
     let column_count =
@@ -106,9 +107,12 @@ pub async fn submit_file(
     member: Option<String>,
     timeout: Duration,
 ) -> anyhow::Result<Vec<(MemberId, StatementResult)>> {
-    let groups = read_groups(gateways, file, member)?;
+    let mut content = read_file(file, member)?;
+    let ambiguous_statements = std::mem::take(&mut content.ambiguous_statements);
+    let groups = read_groups(gateways, file, content).await?;
     let records = groups.values().flat_map(|(_, records)| records);
     cut_off_local_dates(gateways, list_dates(records.clone()), timeout).await?;
+    check_ambiguous_statements(gateways, file, ambiguous_statements, timeout).await?;
     let bar = progress::create_bar("submitting", records.count() as u64);
     send_groups(gateways, groups, "submit", timeout, async |client, chunk| {
         client.submit_statements(chunk, timeout).await.inspect(|_| bar.inc(chunk.len() as u64))
@@ -207,12 +211,16 @@ fn print_discrepancies<'a>(
     }
 }
 
-fn read_groups(
+async fn read_groups(
     gateways: &Gateways,
     file: &PaymentFile,
-    member: Option<String>,
+    BalanceFile { mut statements, idle_statements, is_camt053, .. }: BalanceFile,
 ) -> anyhow::Result<Groups> {
-    let BalanceFile { statements, is_camt053, .. } = read_file(file, member)?;
+    let owed_statements = select_owed_statements(gateways, idle_statements).await?;
+    if !owed_statements.is_empty() {
+        statements.extend(owed_statements);
+        statements.sort_by_cached_key(|(line, record)| (*line, record.settlement_date.clone()));
+    }
     group_by_member(gateways, file, statements).inspect_err(|_| {
         if is_camt053 {
             print_notice!("--member or --member-codes gives the member of a camt.053 statement.");

@@ -1,21 +1,26 @@
-//! Finds the parties, agents and members of a transaction.
+//! Finds the parties and agents of a transaction.
 
 use std::collections::HashSet;
+use std::sync::LazyLock;
 
 use curlew_rules::{
     GUARANTEED_PARTY_COUNT, PartyKind, PaymentRecord, is_incomplete_name, is_placeholder,
 };
+use regex::Regex;
 
-use crate::identifier::get_institution_bic;
+use crate::InputError;
 use crate::iso20022::collect_texts;
 use crate::xml::Element;
-use crate::{InputError, MemberCodes};
 
 /// The most bytes in the party values of a group header together.
 const MAX_HEADER_PARTY_BYTES: usize = 2048;
 
 /// The most party values in a group header, repetitions included.
 const MAX_HEADER_PARTY_COUNT: usize = 2 * GUARANTEED_PARTY_COUNT;
+
+/// What precedes the name of a recipient in an address line.
+static CARE_OF: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r"(?i)\bc/o|\b(?:c ?/ ?o|care of)\b|℅").expect("valid pattern"));
 
 /// Bounds what [`collect_parties`] copies from `header` to each payment.
 pub(super) fn check_header_parties(header: &Element) -> Result<(), InputError> {
@@ -39,17 +44,18 @@ pub(super) fn check_header_parties(header: &Element) -> Result<(), InputError> {
 /// Returns a record with only its party fields set.
 pub(super) fn collect_parties(header: &Element, transaction: &Element) -> PaymentRecord {
     use PartyKind::{Identifier, Name};
-    let get_first = |roles: &[&str], kind| {
-        let mut texts = roles.iter().flat_map(|role| collect_texts(transaction.find(role), kind));
-        texts.next().map(str::to_owned)
+    let get_agent = |role| {
+        collect_texts(transaction.find(role), Identifier).first().map(|&code| code.to_owned())
     };
+    let (debtor, debtor_name) = identify_party(transaction, ["Dbtr", "DbtrAcct"]);
+    let (creditor, creditor_name) = identify_party(transaction, ["Cdtr", "CdtrAcct"]);
     let record = PaymentRecord {
-        debtor: get_first(&["Dbtr", "DbtrAcct"], Identifier).unwrap_or_default(),
-        creditor: get_first(&["Cdtr", "CdtrAcct"], Identifier).unwrap_or_default(),
-        debtor_name: get_first(&["Dbtr"], Name),
-        creditor_name: get_first(&["Cdtr"], Name),
-        debtor_agent: get_first(&["DbtrAgt"], Identifier),
-        creditor_agent: get_first(&["CdtrAgt"], Identifier),
+        debtor,
+        creditor,
+        debtor_name,
+        creditor_name,
+        debtor_agent: get_agent("DbtrAgt"),
+        creditor_agent: get_agent("CdtrAgt"),
         ..PaymentRecord::default()
     };
     let [other_identifiers, other_names] = [Identifier, Name].map(|kind| {
@@ -68,10 +74,32 @@ pub(super) fn collect_parties(header: &Element, transaction: &Element) -> Paymen
     PaymentRecord { other_identifiers, other_names, address_lines, ..record }
 }
 
-/// Returns the address lines of `party` that may be a name: those after `c/o`, and all of them if the
-/// party has no name. A conversion from MT numbers the lines, and continues a long name on the second.
+/// Returns the first identifier and the first name of the party in `role`. If neither identifies it,
+/// a later identifier does, or else its first address line.
+fn identify_party(transaction: &Element, [role, account]: [&str; 2]) -> (String, Option<String>) {
+    let party = transaction.find(role);
+    let identifiers = [party, transaction.find(account)]
+        .map(|it| collect_texts(it, PartyKind::Identifier))
+        .concat();
+    let mut identifier = identifiers.first().copied().unwrap_or_default();
+    let mut name = collect_texts(party, PartyKind::Name).first().map(|&name| name.to_owned());
+    if is_placeholder(identifier) && name.as_deref().is_none_or(is_placeholder) {
+        match identifiers.iter().find(|text| !is_placeholder(text)) {
+            Some(later_identifier) => identifier = later_identifier,
+            None => {
+                let mut lines = party.into_iter().flat_map(collect_address_names);
+                name = lines.find(|line| !is_placeholder(line)).or(name);
+            }
+        }
+    }
+    (identifier.to_owned(), name)
+}
+
+/// Returns the parts of the address of `party` that may be a name: `CareOf`, what follows `c/o`, and all
+/// lines if the party has no name. A conversion from MT numbers the lines, and continues a long name on
+/// the second.
 fn collect_address_names(party: &Element) -> Vec<String> {
-    let Some(address) = party.find("PstlAdr") else { return Vec::new() };
+    let Some(address) = party.find("PstlAdr").or(party.find("Adr")) else { return Vec::new() };
     let lines = address.get_children("AdrLine").map(|line| line.text().trim_start_matches("1/"));
     let lines: Vec<_> = lines.filter(|line| !line.is_empty()).collect();
     let mut names = Vec::new();
@@ -83,32 +111,9 @@ fn collect_address_names(party: &Element) -> Vec<String> {
     {
         names.push(format!("{name} {line}"));
     }
-    let parts = lines.iter().filter_map(|line| line.split_at_checked("c/o".len()));
-    let recipients = parts.filter(|(mark, _)| mark.eq_ignore_ascii_case("c/o"));
-    names.extend(recipients.map(|(_, name)| name.trim().to_owned()));
+    let recipients = lines.iter().flat_map(|line| CARE_OF.split(line).skip(1));
+    let recipients =
+        recipients.chain(address.get_children("CareOf").flat_map(|it| CARE_OF.split(it.text())));
+    names.extend(recipients.map(str::trim).filter(|name| !name.is_empty()).map(str::to_owned));
     names
-}
-
-/// Returns the member of the first institution among `roles` that `member_codes` has. Without
-/// `member_codes`, the first institution's code is the member's name.
-pub(super) fn resolve_member(
-    header: &Element,
-    transaction: &Element,
-    roles: [&str; 3],
-    member_codes: Option<&MemberCodes>,
-) -> Result<String, InputError> {
-    let mut codes = (roles.iter())
-        .filter_map(|role| transaction.find(role).or(header.find(role))?.find("FinInstnId"))
-        .flat_map(|institution| collect_texts(Some(institution), PartyKind::Identifier));
-    let (member, cause) = match member_codes {
-        Some(member_codes) => (
-            codes.find_map(|code| member_codes.get_member(code)),
-            "none has a code that is in the member directory",
-        ),
-        None => (
-            codes.next().map(|code| get_institution_bic(code).unwrap_or(code)),
-            "none is an institution with a code",
-        ),
-    };
-    member.map(str::to_owned).ok_or_else(|| transaction.build_error(&roles.join(", "), cause))
 }

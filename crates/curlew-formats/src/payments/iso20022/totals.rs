@@ -14,7 +14,7 @@ const FINEST_CURRENCY: Currency = Currency(*b"CLF");
 
 #[derive(Default)]
 pub(super) struct Totals {
-    transaction_count: usize,
+    pub(super) transaction_count: usize,
     sum: u128,
     currencies: BTreeSet<Currency>,
     dates: BTreeSet<SettlementDate>,

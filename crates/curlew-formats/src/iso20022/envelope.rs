@@ -1,0 +1,86 @@
+//! Finds the messages of a file among envelopes and application headers, and refuses whatever else may
+//! hold a payment or a balance.
+
+use crate::InputError;
+use crate::xml::{Element, XmlReader};
+
+/// The parts of a business message, which no envelope has.
+const CONTENT_ELEMENTS: [&str; 6] = ["GrpHdr", "CdtTrfTxInf", "PmtId", "Stmt", "Bal", "Ntry"];
+
+/// The messages that a reader takes.
+#[derive(Clone, Copy)]
+pub(crate) struct MessageType {
+    pub(crate) description: &'static str,
+    pub(crate) element_names: &'static [&'static str],
+}
+
+/// A message element that the reader has entered.
+pub(crate) struct MessageStart {
+    pub(crate) element: Element,
+    pub(crate) application_header: Option<Element>,
+}
+
+pub(crate) struct MessageFinder {
+    message_type: MessageType,
+    message_count: usize,
+    header_count: usize,
+}
+
+impl MessageFinder {
+    pub(crate) fn new(message_type: MessageType) -> Self {
+        Self { message_type, message_count: 0, header_count: 0 }
+    }
+
+    /// Skips envelopes and application headers up to the next message element.
+    pub(crate) fn enter_message(
+        &mut self,
+        reader: &mut XmlReader,
+    ) -> Result<Option<MessageStart>, InputError> {
+        let MessageType { description, element_names } = self.message_type;
+        let (mut is_in_document, mut application_header) = (false, None);
+        while let Some(element) = reader.enter_element()? {
+            let name = element.name.as_str();
+            if element_names.contains(&name) {
+                self.message_count += 1;
+                return Ok(Some(MessageStart { element, application_header }));
+            }
+            if CONTENT_ELEMENTS.contains(&name)
+                || (!element.get_attribute("Ccy").is_empty() && !name.starts_with("Ttl"))
+                || (is_in_document && !matches!(name, "AppHdr" | "Document"))
+            {
+                let cause = format!("unsupported message type, expected {description}");
+                return Err(element.build_error(name, cause));
+            }
+            is_in_document = name == "Document";
+            if name == "AppHdr" {
+                self.header_count += 1;
+                let header = reader.read_content(element)?;
+                check_no_nested_message(&header)?;
+                application_header = Some(header);
+            }
+        }
+        if self.message_count == 0 {
+            return Err(InputError::new(format!("the XML holds no {description} message")));
+        }
+        if self.header_count > self.message_count {
+            let Self { header_count, message_count, .. } = self;
+            let cause = format!(
+                "occurs {header_count} times, but the file has {message_count} {description} messages"
+            );
+            return Err(InputError::new(cause).with_field("AppHdr"));
+        }
+        Ok(None)
+    }
+}
+
+/// Fails if a message, a transaction or a statement is nested in `parent`, where it would not be read.
+pub(crate) fn check_no_nested_message(parent: &Element) -> Result<(), InputError> {
+    let mut result = Ok(());
+    parent.visit_descendants(&mut |_, element| {
+        if result.is_ok() && matches!(element.name.as_str(), "GrpHdr" | "CdtTrfTxInf" | "Stmt") {
+            result =
+                Err(element.build_error(&element.name, format!("is nested in {}", parent.name)));
+        }
+    });
+    result
+}

@@ -1,0 +1,114 @@
+//! Derives a payment id that differs for any two transactions.
+
+use std::collections::HashMap;
+
+use curlew_crypto::Digest;
+use curlew_rules::{MAX_PAYMENT_ID_LENGTH, is_placeholder};
+
+use crate::iso20022::{check_text_length, get_required};
+use crate::xml::Element;
+use crate::{InputError, PaymentOrigin};
+
+/// A payment id also has a `/` and at least 1 character of `EndToEndId`.
+const MAX_MESSAGE_ID_LENGTH: usize = MAX_PAYMENT_ID_LENGTH - 2;
+
+/// What messages write for an absent reference besides the placeholders, without punctuation.
+const ABSENT_REFERENCES: [&str; 5] = ["NONREF", "NOREF", "NOREFERENCE", "NOTUSED", "NOTAPPLICABLE"];
+
+/// The hexadecimal digits of the hash that replaces the end of an id that is too long.
+const HASH_DIGIT_COUNT: usize = 32;
+
+/// The ids of one message's transactions.
+pub(super) struct PaymentIds {
+    message_id: String,
+    /// `BizMsgIdr` and `CreDtTm`.
+    message_references: [String; 2],
+    /// By a hash of `EndToEndId`, which may repeat, often as `NOTPROVIDED`.
+    counts_by_reference: HashMap<[u8; 16], u32>,
+}
+
+impl PaymentIds {
+    pub(super) fn new(
+        header: &Element,
+        application_header: Option<&Element>,
+    ) -> Result<Self, InputError> {
+        let message_id = get_required(header, "MsgId")?.text();
+        let business_id = application_header.map_or("", |header| header.get_text("BizMsgIdr"));
+        let creation_time = header.get_text("CreDtTm");
+        for (field, text) in
+            [("MsgId", message_id), ("BizMsgIdr", business_id), ("CreDtTm", creation_time)]
+        {
+            check_text_length(header, field, text, MAX_MESSAGE_ID_LENGTH)?;
+        }
+        Ok(Self {
+            message_id: message_id.to_owned(),
+            message_references: [business_id, creation_time].map(str::to_owned),
+            counts_by_reference: HashMap::new(),
+        })
+    }
+
+    /// Returns the payment id and the origin of the message's next `transaction`.
+    pub(super) fn derive_id(
+        &mut self,
+        transaction: &Element,
+    ) -> Result<(String, PaymentOrigin), InputError> {
+        let (message_id, reference) =
+            (&self.message_id, get_required(transaction, "PmtId/EndToEndId")?.text());
+        let count = self.counts_by_reference.entry(hash_text(reference)).or_insert(0);
+        *count += 1;
+        let suffix = if *count == 1 { String::new() } else { format!("//{count}") };
+        let former_id = format!("{message_id}/{reference}{suffix}");
+
+        let own_references @ [.., uetr] =
+            ["PmtId/InstrId", "PmtId/TxId", "PmtId/UETR"].map(|path| transaction.get_text(path));
+        // The first `/` ends the `MsgId`, and the last `//` starts the suffix.
+        let mut payment_id =
+            format!("{}/{}", escape_separator(message_id, "/"), escape_separator(reference, "//"));
+        // A `MsgId` without a serial number or a time may be a constant of the sending program.
+        let may_be_constant = !message_id.contains(|digit| ('1'..='9').contains(&digit));
+        if is_absent(message_id) || (may_be_constant && is_absent(reference)) {
+            let message_references = self.message_references.iter().filter(|_| uetr.is_empty());
+            let references =
+                own_references.into_iter().chain(message_references.map(String::as_str));
+            payment_id += &format!("//{count}/{}", join_references(references));
+        } else {
+            payment_id += &suffix;
+        }
+        let has_changed = payment_id != former_id;
+        if has_changed && payment_id.chars().count() > MAX_PAYMENT_ID_LENGTH {
+            let start = payment_id.chars().take(MAX_PAYMENT_ID_LENGTH - HASH_DIGIT_COUNT);
+            let hash = u128::from_be_bytes(hash_text(&payment_id));
+            payment_id = format!("{}{hash:0HASH_DIGIT_COUNT$x}", String::from_iter(start));
+        }
+        let origin = PaymentOrigin {
+            former_id: (has_changed && former_id.chars().count() <= MAX_PAYMENT_ID_LENGTH)
+                .then_some(former_id),
+            references: join_references(own_references),
+        };
+        Ok((payment_id, origin))
+    }
+}
+
+fn is_absent(reference: &str) -> bool {
+    let letters = reference.replace(|character: char| !character.is_alphanumeric(), "");
+    is_placeholder(reference)
+        || letters.bytes().all(|byte| byte == b'0')
+        || ABSENT_REFERENCES.iter().any(|text| text.eq_ignore_ascii_case(&letters))
+}
+
+/// Joins the `references` that are not empty by `/`.
+fn join_references<'a>(references: impl IntoIterator<Item = &'a str>) -> String {
+    let references = references.into_iter().filter(|text| !text.is_empty());
+    Vec::from_iter(references.map(|text| escape_separator(text, "/"))).join("/")
+}
+
+/// Percent-encodes `separator`, which consists of slashes, and any `%` that would be read as the start
+/// of an encoded character.
+fn escape_separator(text: &str, separator: &str) -> String {
+    let text = text.replace("%25", "%2525").replace("%2F", "%252F");
+    text.replace(separator, &"%2F".repeat(separator.len()))
+}
+
+fn hash_text(text: &str) -> [u8; 16] {
+    *Digest::compute("curlew/payment-id", text).0.first_chunk().expect("a digest has 32 bytes")
+}

@@ -1,0 +1,73 @@
+//! Finds the sending and the receiving member of a transaction.
+
+use std::collections::HashMap;
+
+use curlew_rules::PartyKind;
+
+use crate::identifier::{get_institution_bic, is_aba_routing_number};
+use crate::iso20022::collect_texts;
+use crate::member_codes::normalize_code;
+use crate::xml::Element;
+use crate::{InputError, MemberCodes};
+
+pub(super) struct MemberResolver {
+    member_codes: Option<MemberCodes>,
+    /// The clearing system in which each code of the directory was first used.
+    systems_by_code: HashMap<String, String>,
+}
+
+impl MemberResolver {
+    pub(super) fn new(member_codes: Option<MemberCodes>) -> Self {
+        Self { member_codes, systems_by_code: HashMap::new() }
+    }
+
+    /// Returns the member of the first institution among `roles` that the directory has. Without a
+    /// directory, the first institution's code is the member's name.
+    pub(super) fn resolve_member(
+        &mut self,
+        header: &Element,
+        transaction: &Element,
+        roles: [&str; 3],
+    ) -> Result<String, InputError> {
+        let institutions = (roles.iter())
+            .filter_map(|role| transaction.find(role).or(header.find(role))?.find("FinInstnId"));
+        for institution in institutions {
+            if let Some(member) = self.find_member(institution)? {
+                return Ok(member);
+            }
+        }
+        let cause = match self.member_codes {
+            Some(_) => "none has a code that is in the member directory",
+            None => "none is an institution with a code",
+        };
+        Err(transaction.build_error(&roles.join(", "), cause))
+    }
+
+    fn find_member(&mut self, institution: &Element) -> Result<Option<String>, InputError> {
+        let codes = collect_texts(Some(institution), PartyKind::Identifier);
+        let Some(directory) = &self.member_codes else {
+            return Ok(codes.first().map(|code| get_institution_bic(code).unwrap_or(code).into()));
+        };
+        for code in codes {
+            let system = match code == institution.get_text("ClrSysMmbId/MmbId") {
+                true => institution.get_text("ClrSysMmbId/ClrSysId/Cd"),
+                false => "",
+            };
+            if let Some(member) = directory.get_member(&format!("{system}{code}")) {
+                return Ok(Some(member.to_owned()));
+            }
+            let Some(member) = directory.get_member(code) else { continue };
+            let first_system =
+                self.systems_by_code.entry(normalize_code(code)).or_insert_with(|| system.into());
+            // The code of a clearing system starts with its country.
+            if first_system != system || (is_aba_routing_number(code) && !system.starts_with("US"))
+            {
+                let cause = "is ambiguous: the member directory may have this number for another \
+                    clearing system; write it there after its ClrSysId, as in USABA011000099";
+                return Err(institution.build_error("ClrSysMmbId/MmbId", cause));
+            }
+            return Ok(Some(member.to_owned()));
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,84 @@
+//! Decides with the network's data which days a camt.053 covers, where the file alone does not.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use curlew_client::Client;
+use curlew_client::api::{DayQuery, VerdictQuery};
+use curlew_rules::{Currency, DayStatus, SettlementDate, StatementRecord};
+
+use crate::day_phases::wait_for_gateway;
+use crate::gateways::Gateways;
+use crate::payment_file::{PaymentFile, fail_on_errors};
+
+/// A statement and the line on which it starts.
+type Row = (u64, StatementRecord);
+
+/// Returns the `idle_statements` whose date needs a statement in their currency.
+pub(super) async fn select_owed_statements(
+    gateways: &Gateways,
+    idle_statements: Vec<Row>,
+) -> anyhow::Result<Vec<Row>> {
+    let mut rows_by_date = BTreeMap::<SettlementDate, Vec<_>>::new();
+    for row in idle_statements {
+        let currency: Currency = row.1.currency.parse()?;
+        rows_by_date.entry(row.1.settlement_date.parse()?).or_default().push((currency, row));
+    }
+    let mut owed_rows = Vec::new();
+    for (date, mut rows) in rows_by_date {
+        let reader = gateways.select_reader().await?;
+        let report = reader.get_day_report(date, &DayQuery::default()).await?;
+        let takes_statements = match report.status {
+            DayStatus::CutOff | DayStatus::TotalsFixed => true,
+            // The command itself cuts off the dates of a local cluster, perhaps before their first verdict.
+            DayStatus::Open if gateways.cluster().is_some() => has_payment(&reader, date).await?,
+            DayStatus::Open => !report.verdicts.is_empty(),
+            _ => false,
+        };
+        rows.retain(|(currency, _)| {
+            (report.statement_currencies.as_ref())
+                .map_or(takes_statements, |it| it.contains(currency))
+        });
+        owed_rows.extend(rows.into_iter().map(|(_, row)| row));
+    }
+    Ok(owed_rows)
+}
+
+/// Fails if one of `ambiguous_statements` disagrees with the totals of its date, and payments of its
+/// earlier day may be the cause. Filing it would fail both days for good.
+pub(super) async fn check_ambiguous_statements(
+    gateways: &Gateways,
+    file: &PaymentFile,
+    ambiguous_statements: Vec<(Row, SettlementDate)>,
+    timeout: Duration,
+) -> anyhow::Result<()> {
+    let mut errors = Vec::new();
+    for ((line, record), earlier_date) in ambiguous_statements {
+        let client = gateways.get_client(gateways.find_member(&record.member)?)?;
+        let date = record.settlement_date.parse()?;
+        wait_for_gateway(client, date, timeout, |status| status != DayStatus::CutOff).await;
+        let checks = client.check_statements(&[record]).await?;
+        if !checks.iter().all(|it| it.matches_totals) && has_payment(client, earlier_date).await? {
+            let cause = format!(
+                "Stmt: the statement's period is ambiguous: it disagrees with the totals of {date} and \
+                 may include {earlier_date}; expected FrToDt, or the balances of each day as CSV"
+            );
+            errors.push(file.locate_error(line, cause));
+        }
+    }
+    fail_on_errors(errors)
+}
+
+async fn has_payment(client: &Client, date: SettlementDate) -> anyhow::Result<bool> {
+    if !client.get_day_report(date, &DayQuery::default()).await?.verdicts.is_empty() {
+        return Ok(true);
+    }
+    let mut query = VerdictQuery { date: Some(date), limit: Some(1), ..VerdictQuery::default() };
+    loop {
+        let page = client.list_verdicts(&query).await?;
+        if !page.transactions.is_empty() || page.next == query.from {
+            return Ok(!page.transactions.is_empty());
+        }
+        query.from = page.next;
+    }
+}
