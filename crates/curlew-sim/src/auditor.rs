@@ -132,6 +132,7 @@ impl Simulation {
         if self.auditors[usize::from(id.0)].loss_height.is_none()
             && let Some(positions) = self.get_vault(id).get_corrupt_positions()
             && self.is_honest(id)
+            && self.is_honest_in_jobs(id)
         {
             let description = format!("{id:?} lacks shares at {positions:?} without a disk fault");
             self.report_violation(Invariant::JustifiedBlame, description);
