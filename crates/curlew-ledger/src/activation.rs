@@ -23,8 +23,10 @@ impl Ledger {
         let valid = activation.attestations.into_iter().filter(|it| it.is_valid(&self.network));
         let attestations = BTreeMap::from_iter(valid.map(|it| (it.firm, it)));
         if attestations.len() > self.network.max_faulty_firm_count() {
+            let change =
+                RosterChange::StartRevisedRules { first_position: self.state.next_position };
             // Only a roster at its limit of changes refuses.
-            let _ = self.apply_roster_changes(&[RosterChange::StartRevisedRules]);
+            let _ = self.apply_roster_changes(&[change]);
         }
         self.release_attestations.extend(attestations);
     }

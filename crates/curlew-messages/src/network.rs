@@ -149,7 +149,18 @@ impl Network {
     /// release 0.2.0 depends on it, so stored blocks keep their results. It holds from the genesis of a
     /// new network, and from the block after the [activation](crate::activation) in an upgraded one.
     pub fn has_revised_rules(&self) -> bool {
-        self.roster.has_revised_rules
+        self.roster.first_revised_position.is_some()
+    }
+
+    /// The transactions before this position may be those of an earlier release. It is 0 in a new
+    /// network, and `None` before the activation.
+    pub fn first_revised_position(&self) -> Option<u64> {
+        self.roster.first_revised_position
+    }
+
+    /// Whether an earlier release may have submitted the transaction at `position`.
+    pub fn may_precede_upgrade(&self, position: u64) -> bool {
+        self.first_revised_position().is_none_or(|first_position| position < first_position)
     }
 
     /// Returns the identity key of the ledger node of `firm` in the epoch that last started.

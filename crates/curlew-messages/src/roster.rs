@@ -138,7 +138,10 @@ pub enum RosterChange {
     /// Makes a leaving member a retired one. Only the ledger makes this change.
     RetireMember(MemberId),
     /// Starts the [revised rules](crate::Network::has_revised_rules). Only the ledger makes this change.
-    StartRevisedRules,
+    StartRevisedRules {
+        /// The first position that is ordered under them.
+        first_position: u64,
+    },
 }
 
 /// Consecutive changes, of a length that is bounded when they are decoded.
@@ -228,7 +231,7 @@ pub(crate) struct Roster {
     pub(crate) member_directory: Arc<MemberDirectory>,
     pub(crate) epoch: Epoch,
     pub(crate) has_lanes: bool,
-    pub(crate) has_revised_rules: bool,
+    pub(crate) first_revised_position: Option<u64>,
     /// The firms whose addresses a change has set.
     addressed_firms: BTreeSet<FirmId>,
     /// Every name and key there has been.
@@ -249,7 +252,7 @@ impl Roster {
                 .into(),
             epoch: Epoch::default(),
             has_lanes: genesis.version > 1,
-            has_revised_rules: genesis.version > 2,
+            first_revised_position: (genesis.version > 2).then_some(0),
             addressed_firms: BTreeSet::new(),
             labels: genesis.list_labels().collect(),
         };
@@ -297,7 +300,9 @@ impl Roster {
             }
             RosterChange::StartEpoch(number) => self.start_epoch(*number),
             RosterChange::StartLanes => self.has_lanes = true,
-            RosterChange::StartRevisedRules => self.has_revised_rules = true,
+            RosterChange::StartRevisedRules { first_position } => {
+                self.first_revised_position = Some(*first_position)
+            }
             RosterChange::AddMember { member, first_date } => {
                 self.add_member(member, *first_date)?
             }

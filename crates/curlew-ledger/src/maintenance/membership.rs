@@ -83,7 +83,7 @@ impl Membership {
             return Err(MembershipError::EarlyRetirement);
         }
         if changes.iter().any(|change| {
-            matches!(change, RosterChange::StartEpoch(_) | RosterChange::StartRevisedRules)
+            matches!(change, RosterChange::StartEpoch(_) | RosterChange::StartRevisedRules { .. })
         }) {
             return Err(MembershipError::EarlyEpoch);
         }
