@@ -29,7 +29,8 @@ pub use day::{
 pub use jiff::Timestamp;
 pub use listing::{ListedTransaction, ListingFilter, Page};
 pub use network::{
-    HolderCounts, HolderQuery, MemberList, PolicySummary, PolicyVersion, Status, TransactionHolders,
+    HolderCounts, HolderQuery, MemberList, MemberQuery, PolicySummary, PolicyVersion, Status,
+    TransactionHolders,
 };
 pub use overview::{
     ActivityInterval, ActivitySeries, FirmHealth, HolderSnapshot, MAX_VIEWER_TOKEN_SECONDS,
@@ -74,6 +75,9 @@ pub const JSON: &str = "application/json";
 
 /// The media type of streams: one JSON document a line.
 pub const NDJSON: &str = "application/x-ndjson";
+
+/// The response header that marks an answer from a gateway which may lack the ledger's latest block.
+pub const INCOMPLETE_HEADER: &str = "curlew-incomplete";
 
 /// The response header that names the version of an encoded policy.
 pub const POLICY_VERSION_HEADER: &str = "curlew-policy-version";

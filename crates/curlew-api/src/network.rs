@@ -13,6 +13,8 @@ pub struct Status {
     pub member: String,
     /// The height of the last ledger block that the gateway has applied.
     pub ledger_height: u64,
+    /// The first position that this block has not ordered.
+    pub next_position: u64,
     /// The highest ordered position whose acceptance this gateway does not know yet. Its sender may
     /// know it already. A listing has all ordered transactions once its `next` is above this.
     pub last_undecided_position: Option<u64>,
@@ -22,6 +24,9 @@ pub struct Status {
     pub suspended_auditors: Vec<String>,
     /// The number of this member's payments that are neither accepted nor refused.
     pub pending_payment_count: u64,
+    /// Present if the gateway cannot confirm that it has the ledger's latest block.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub incomplete: bool,
 }
 
 /// The members of the network.
@@ -29,6 +34,19 @@ pub struct Status {
 pub struct MemberList {
     /// The member names, in the order of their indices on the ledger.
     pub members: Vec<String>,
+    /// Present if the gateway cannot confirm that no further member has joined.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub incomplete: bool,
+}
+
+/// The parameters of the member list.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct MemberQuery {
+    /// Whether to return an `incomplete` list instead of status 503.
+    #[serde(default)]
+    pub allow_incomplete: bool,
 }
 
 /// A summary of the policy in force.

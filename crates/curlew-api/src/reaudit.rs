@@ -88,7 +88,7 @@ pub struct LatestReaudits {
     /// Whether no named party is listed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sanctions: Option<LatestReaudit>,
-    /// Present if the gateway has not followed the ledger to its end since its start, and so may
+    /// Present if the gateway cannot confirm that it has the ledger's latest block, and so may
     /// lack a re-audit verdict.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub incomplete: bool,

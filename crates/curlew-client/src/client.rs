@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use curlew_api::{
-    HolderCounts, HolderQuery, ItemOutcome, MemberList, Overview, OverviewQuery,
+    HolderCounts, HolderQuery, ItemOutcome, MemberList, MemberQuery, Overview, OverviewQuery,
     POLICY_VERSION_HEADER, PaymentLookup, PaymentQuery, PaymentState, PolicySummary, PolicyVersion,
     Problem, ProblemKind, Status, TimeRange, TransactionHolders, VerdictPage, VerdictQuery,
     ViewerToken, ViewerTokenQuery,
@@ -25,6 +25,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 ///
 /// Submissions go to each process in turn, and other calls to one until it fails. Submissions and the
 /// verdict stream retry by themselves. Every other call tries each process once, within 60 s.
+///
+/// A result is marked `incomplete` only if no process can confirm that it has the ledger's latest block.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) transport: Arc<Transport>,
@@ -130,6 +132,12 @@ impl Client {
     /// Returns the member names, in the order of their indices on the ledger.
     pub async fn list_members(&self) -> Result<Vec<String>, ClientError> {
         Ok(self.fetch_json::<MemberList>("/v1/members", None).await?.members)
+    }
+
+    /// Like [`Self::list_members`], but without the ledger it returns a list that is marked `incomplete`.
+    pub async fn list_known_members(&self) -> Result<MemberList, ClientError> {
+        let query = MemberQuery { allow_incomplete: true };
+        self.fetch_json(&format_target("/v1/members", &query), None).await
     }
 
     /// Returns the genesis document, against which certificates are verified.

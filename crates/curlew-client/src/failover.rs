@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use curlew_api::INCOMPLETE_HEADER;
 use http::{Response, StatusCode};
 use hyper::body::Incoming;
 
@@ -83,7 +84,8 @@ impl Endpoints {
 
 impl Transport {
     /// Sends a POST request with the JSON `body`, or a GET request if there is none. After a failed
-    /// connection or a 503, it sends the request to the next gateway at once.
+    /// connection or a 503, it sends the request to the next gateway at once. It returns an incomplete
+    /// response only if no gateway has a complete one.
     pub async fn send_request(
         self: &Arc<Self>,
         routing: Routing,
@@ -92,7 +94,7 @@ impl Transport {
         body: Option<Bytes>,
     ) -> Result<Response<Incoming>, ClientError> {
         self.probe_failed_endpoints();
-        let mut last_error = None;
+        let (mut last_error, mut incomplete) = (None, None);
         for index in self.endpoints.select_indices(routing) {
             let endpoint = &self.endpoints.list[index];
             if routing != Routing::RoundRobin {
@@ -101,7 +103,11 @@ impl Transport {
             let error = match self.send_to(endpoint, target, accept, body.clone()).await {
                 Ok(mut response) => {
                     response.extensions_mut().insert(endpoint.clone());
-                    return Ok(response);
+                    if !response.headers().contains_key(INCOMPLETE_HEADER) {
+                        return Ok(response);
+                    }
+                    incomplete.get_or_insert((index, response));
+                    continue;
                 }
                 Err(error) => error,
             };
@@ -115,7 +121,10 @@ impl Transport {
             // A gateway's reason says more than a failed connection to another.
             last_error = last_error.filter(|_| status.is_none()).or(Some(error));
         }
-        Err(last_error.expect("a configuration has a URL"))
+        let (index, response) =
+            incomplete.ok_or_else(|| last_error.expect("a configuration has a URL"))?;
+        self.endpoints.sticky_index.store(index, Ordering::Relaxed);
+        Ok(response)
     }
 
     /// Probes in the background, because a request to a paused process takes a whole timeout.

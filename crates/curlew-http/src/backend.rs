@@ -121,6 +121,15 @@ pub enum BackendError {
     Internal(String),
 }
 
+/// Which query of the ledger nodes a check of recency waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RecencyQuery {
+    /// One that starts for this check. It shows the ledger nodes when the member reads, but not what.
+    Immediate,
+    /// The next one that starts in any case, so that the check sends nothing.
+    Periodic,
+}
+
 /// The result of each item of a request in order, or the error of the whole request.
 pub type ItemResults<T> = Result<Vec<Result<T, BackendError>>, BackendError>;
 
@@ -136,6 +145,16 @@ pub trait GatewayBackend: Send + Sync + 'static {
 
     /// Returns a channel that changes when [`Self::list_transactions`] may have changed.
     fn watch_changes(&self) -> watch::Receiver<u64>;
+
+    /// Waits until the gateway has every block that is final now, or fails with `Unavailable`.
+    ///
+    /// Only after it are the member directory, [`Self::get_policy`], [`Self::get_status`],
+    /// [`Self::get_overview`], [`Self::get_payments`] and [`Self::list_transactions`] complete. The other
+    /// reads check it themselves, unless their result is final.
+    fn check_recency(
+        &self,
+        query: RecencyQuery,
+    ) -> impl Future<Output = Result<(), BackendError>> + Send;
 
     /// Makes the first states of later submissions at least those that any of the member's gateway
     /// processes has reported. It precedes a submission whose response shows pending payments.

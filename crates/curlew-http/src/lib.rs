@@ -19,6 +19,7 @@ mod openapi;
 mod parsing;
 mod query;
 mod quota;
+mod recency;
 mod routes;
 mod tls;
 mod viewer_token;
@@ -26,7 +27,8 @@ mod web_page;
 mod wire;
 
 pub use backend::{
-    AdviceProof, BackendError, GatewayBackend, ItemResults, NewPayment, Submission, VerifiedAdvice,
+    AdviceProof, BackendError, GatewayBackend, ItemResults, NewPayment, RecencyQuery, Submission,
+    VerifiedAdvice,
 };
 pub use config::{ApiConfig, Limits};
 pub use connection::Server;

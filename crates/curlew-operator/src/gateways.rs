@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use curlew_client::{Client, ClientConfig};
 use curlew_messages::Network;
 use curlew_messages::roster::{MemberRecord, Status};
@@ -12,12 +12,18 @@ use futures::future::join_all;
 
 use crate::Cluster;
 
-/// The time after which a gateway is passed over as a reader.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time after which a gateway is passed over as a reader. It exceeds a gateway's wait for the ledger.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// Why a gateway marks a response as `incomplete`.
+pub const INCOMPLETE_CAUSE: &str =
+    "the ledger is stalled, or the gateway is catching up or cut off from it";
 
 /// Every gateway of a local cluster, or those that client configurations name.
 pub struct Gateways<C> {
     members: MemberDirectory,
+    /// Whether the network may have further members.
+    are_members_incomplete: bool,
     /// Indexed by member.
     clients: Vec<Option<Client>>,
     /// The removed members of a local cluster, whose gateways can stop at any time.
@@ -45,7 +51,13 @@ impl<C: Cluster> Gateways<C> {
             leavers.extend((*status != Status::Active).then(|| name.clone()));
         }
         let members = MemberDirectory::clone(network.member_directory());
-        Ok(Self { members, clients, leavers, cluster: Some(cluster) })
+        Ok(Self {
+            members,
+            are_members_incomplete: false,
+            clients,
+            leavers,
+            cluster: Some(cluster),
+        })
     }
 
     /// Loads the credentials in `config_files`, and asks the first gateway for the membership.
@@ -53,10 +65,12 @@ impl<C: Cluster> Gateways<C> {
         let clients: Vec<_> =
             config_files.iter().map(|file| load_client(file)).collect::<Result<_, _>>()?;
         let first_client = clients.first().context("no client configuration")?;
-        let members = MemberDirectory::new(first_client.list_members().await?)?;
+        let list = first_client.list_known_members().await?;
+        let members = MemberDirectory::new(list.members)?;
         let mut gateways = Self {
             clients: vec![None; members.member_count()],
             members,
+            are_members_incomplete: list.incomplete,
             leavers: Vec::new(),
             cluster: None,
         };
@@ -72,6 +86,15 @@ impl<C: Cluster> Gateways<C> {
         &self.members
     }
 
+    /// Fails if [`Self::members`] may lack a member.
+    pub fn check_members(&self) -> anyhow::Result<()> {
+        ensure!(
+            !self.are_members_incomplete,
+            "the member list may be incomplete: {INCOMPLETE_CAUSE}"
+        );
+        Ok(())
+    }
+
     /// The local cluster, if the gateways are in one.
     pub fn cluster(&self) -> Option<&C> {
         self.cluster.as_ref()
@@ -79,9 +102,11 @@ impl<C: Cluster> Gateways<C> {
 
     /// Returns the id of the member called `name`.
     pub fn find_member(&self, name: &str) -> anyhow::Result<MemberId> {
-        self.members
-            .get_id(name)
-            .with_context(|| format!("{name:?} is not a member of the network"))
+        let member = self.members.get_id(name);
+        if member.is_none() {
+            self.check_members().with_context(|| format!("cannot find the member {name:?}"))?;
+        }
+        member.with_context(|| format!("{name:?} is not a member of the network"))
     }
 
     /// Returns the member of the only client configuration, or `None` on a local cluster.
@@ -111,11 +136,11 @@ impl<C: Cluster> Gateways<C> {
     pub async fn select_reader(&self) -> anyhow::Result<Client> {
         let results = join_all(self.iter_clients().map(async |client| {
             let status = tokio::time::timeout(STATUS_TIMEOUT, client.get_status()).await??;
-            anyhow::Ok((status.ledger_height, client))
+            anyhow::Ok(((!status.incomplete, status.ledger_height), client))
         }))
         .await;
-        let reader = results.iter().flatten().max_by_key(|(height, client)| {
-            (self.leavers.iter().all(|name| name != client.get_member()), height)
+        let reader = results.iter().flatten().max_by_key(|(progress, client)| {
+            (self.leavers.iter().all(|name| name != client.get_member()), progress)
         });
         if let Some(&(_, client)) = reader {
             return Ok(client.clone());

@@ -40,7 +40,7 @@ pub(crate) async fn create_advices<B: GatewayBackend>(
     let validate = |config: &ApiConfig, record: PaymentRecord| {
         Ok((record.clone(), convert_own_payment(config, 0, record)?))
     };
-    let (items, payments) = parse_items(&gateway, body, "payment", validate).await?;
+    let (items, payments) = parse_items(&gateway, body, "payment", |it| it, validate).await?;
     let proofs = gateway.await_backend(gateway.backend.create_advices(payments, compact)).await?;
     let mut advices = join_results(items.records, proofs, |payment, proof| {
         let version = get_version(&proof);
@@ -75,7 +75,8 @@ pub(crate) async fn verify_advices<B: GatewayBackend>(
         let problem = Problem::new(ProblemKind::MalformedRequest, "idempotency_key is empty");
         return Err(problem.with_field("idempotency_key").into());
     }
-    let (items, advices) = parse_items(&gateway, body, "advice", validate_advice).await?;
+    let (items, advices) =
+        parse_items(&gateway, body, "advice", |it: &Advice| &it.payment, validate_advice).await?;
     let results =
         gateway.await_backend(gateway.backend.verify_advices(advices, idempotency_key)).await?;
     let mut receipts = join_results(items.records, results, |(position, member), verified| {
@@ -137,20 +138,28 @@ fn validate_advice(
 /// inputs of the valid ones.
 async fn parse_items<
     B: GatewayBackend,
-    T: DeserializeOwned + 'static,
+    T: DeserializeOwned + Send + 'static,
     Context: Send + 'static,
     Input: Send + 'static,
 >(
     gateway: &Arc<Gateway<B>>,
     body: JsonBody,
     name: &'static str,
+    get_payment: fn(&T) -> &PaymentRecord,
     validate: fn(&ApiConfig, T) -> Validation<Context, Input>,
 ) -> Validation<RecordList<Result<Context, ApiError>>, Vec<Input>> {
+    let describe_panic = |error| BackendError::Internal(format!("validation failed: {error}"));
+    let parse = move || (parse_records(&body.text, name, MAX_PAYMENT_COUNT), body);
+    let (list, body) = tokio::task::spawn_blocking(parse).await.map_err(describe_panic)?;
+    let RecordList { records, is_array } = list?;
+    let names = Vec::from_iter(
+        records.iter().map(get_payment).flat_map(|it| [&*it.member, &it.counterparty]),
+    );
+    gateway.wait_for_members(&names).await?;
     let gateway = gateway.clone();
-    let parse = move || {
+    let validate_items = move || {
         // The whole of `body` moves here, so that its memory stays reserved.
-        let (body, mut inputs) = (body, Vec::new());
-        let RecordList { records, is_array } = parse_records(&body.text, name, MAX_PAYMENT_COUNT)?;
+        let (_body, mut inputs) = (body, Vec::new());
         let split_item = |item| {
             let (context, input) = validate(&gateway.config, item)?;
             inputs.push(input);
@@ -161,8 +170,7 @@ async fn parse_items<
             inputs,
         ))
     };
-    let result = tokio::task::spawn_blocking(parse).await;
-    result.map_err(|error| BackendError::Internal(format!("validation failed: {error}")))?
+    tokio::task::spawn_blocking(validate_items).await.map_err(describe_panic)?
 }
 
 /// Pairs the valid items among `contexts` with the backend's `results`.

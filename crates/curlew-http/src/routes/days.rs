@@ -8,7 +8,7 @@ use curlew_api::{
 };
 use curlew_rules::SettlementDate;
 
-use super::verdicts::resolve_member;
+use super::verdicts::{parse_member, resolve_member};
 use super::{GatewayState, QueryResult};
 use crate::GatewayBackend;
 use crate::error::ApiError;
@@ -28,10 +28,7 @@ pub(crate) async fn get_day_report<B: GatewayBackend>(
     query: QueryResult<DayQuery>,
 ) -> Result<Json<DayReport>, ApiError> {
     let (Path(date), Query(query)) = (date?, query?);
-    let member = query
-        .member
-        .map(|name| resolve_member(&gateway.config.get_directory(), &name))
-        .transpose()?;
+    let member = parse_member(&gateway, &query.member).await?;
     Ok(Json(gateway.await_backend(gateway.backend.get_day_report(date, member)).await?))
 }
 
@@ -46,10 +43,7 @@ pub(crate) async fn list_exposure_verdicts<B: GatewayBackend>(
     query: QueryResult<ExposureQuery>,
 ) -> Result<Json<ExposurePage>, ApiError> {
     let (Path(date), Query(query)) = (date?, query?);
-    let member = query
-        .member
-        .map(|name| resolve_member(&gateway.config.get_directory(), &name))
-        .transpose()?;
+    let member = parse_member(&gateway, &query.member).await?;
     let page = gateway.backend.list_exposure_verdicts(date, member, query.from);
     Ok(Json(gateway.await_backend(page).await?))
 }
@@ -70,7 +64,7 @@ pub(crate) async fn get_daily_certificate<B: GatewayBackend>(
     query: QueryResult<DailyCertificateQuery>,
 ) -> Result<Json<serde_json::Value>, ApiError> {
     let (Path(date), Query(query)) = (date?, query?);
-    let account = (resolve_member(&gateway.config.get_directory(), &query.member)?, query.currency);
+    let account = (resolve_member(&gateway, &query.member).await?, query.currency);
     let certificate = gateway.backend.get_daily_certificate(date, account, query.checkpoint);
     let detail = "the member has no such verdict in this currency on this date";
     let certificate = gateway.await_backend(certificate).await?;

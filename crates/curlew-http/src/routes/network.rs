@@ -5,13 +5,14 @@ use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, Query, State};
 use axum::response::IntoResponse;
 use curlew_api::{
-    HolderCounts, HolderQuery, MemberList, POLICY_VERSION_HEADER, PolicySummary, PolicyVersion,
-    Status, TransactionHolders,
+    HolderCounts, HolderQuery, MemberList, MemberQuery, POLICY_VERSION_HEADER, PolicySummary,
+    PolicyVersion, Status, TransactionHolders,
 };
 
 use super::{GatewayState, QueryResult};
 use crate::error::ApiError;
-use crate::{BackendError, GatewayBackend};
+use crate::recency::View;
+use crate::{BackendError, GatewayBackend, RecencyQuery};
 
 /// Get a summary of the policy in force
 #[utoipa::path(get, path = "/v1/policy", tag = "network",
@@ -19,6 +20,7 @@ use crate::{BackendError, GatewayBackend};
 pub(crate) async fn get_policy_summary<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
 ) -> Result<Json<PolicySummary>, ApiError> {
+    gateway.open_view(RecencyQuery::Immediate).await.require_complete()?;
     let (version, policy) = gateway.backend.get_policy()?;
     Ok(Json(PolicySummary::new(version, &policy)))
 }
@@ -32,6 +34,7 @@ pub(crate) async fn get_policy_summary<B: GatewayBackend>(
 pub(crate) async fn get_encoded_policy<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
 ) -> Result<impl IntoResponse, ApiError> {
+    gateway.open_view(RecencyQuery::Immediate).await.require_complete()?;
     let (version, policy) = gateway.backend.get_policy()?;
     let encoding = (tokio::task::spawn_blocking(move || policy.encode()).await)
         .map_err(|error| BackendError::Internal(format!("policy encoding failed: {error}")))?;
@@ -48,12 +51,20 @@ pub(crate) async fn list_policy_versions<B: GatewayBackend>(
 }
 
 /// List the members
-#[utoipa::path(get, path = "/v1/members", tag = "network",
+#[utoipa::path(get, path = "/v1/members", tag = "network", params(MemberQuery),
     responses((status = 200, description = "The member names", body = MemberList)))]
 pub(crate) async fn list_members<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
-) -> Json<MemberList> {
-    Json(MemberList { members: gateway.config.get_directory().names().to_vec() })
+    query: QueryResult<MemberQuery>,
+) -> Result<(View, Json<MemberList>), ApiError> {
+    let Query(MemberQuery { allow_incomplete }) = query?;
+    let view = gateway.open_view(RecencyQuery::Immediate).await;
+    if !allow_incomplete {
+        view.require_complete()?;
+    }
+    let members = gateway.config.get_directory().names().to_vec();
+    let list = MemberList { members, incomplete: view.is_incomplete() };
+    Ok((view, Json(list)))
 }
 
 /// Get the genesis document
@@ -71,8 +82,11 @@ pub(crate) async fn get_genesis<B: GatewayBackend>(
     responses((status = 200, description = "The status", body = Status)))]
 pub(crate) async fn get_status<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
-) -> Result<Json<Status>, ApiError> {
-    Ok(Json(gateway.await_backend(gateway.backend.get_status()).await?))
+) -> Result<(View, Json<Status>), ApiError> {
+    let view = gateway.open_view(RecencyQuery::Immediate).await;
+    let mut status = gateway.await_backend(gateway.backend.get_status()).await?;
+    status.incomplete = view.is_incomplete();
+    Ok((view, Json(status)))
 }
 
 /// Count transactions by their number of live holders

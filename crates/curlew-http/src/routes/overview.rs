@@ -8,9 +8,10 @@ use curlew_api::{
 };
 
 use super::{GatewayState, QueryResult};
-use crate::GatewayBackend;
 use crate::error::ApiError;
+use crate::recency::View;
 use crate::viewer_token::get_unix_seconds;
+use crate::{GatewayBackend, RecencyQuery};
 
 /// Get an overview of the network
 ///
@@ -20,9 +21,13 @@ use crate::viewer_token::get_unix_seconds;
 pub(crate) async fn get_overview<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
     query: QueryResult<OverviewQuery>,
-) -> Result<Json<Overview>, ApiError> {
+) -> Result<(View, Json<Overview>), ApiError> {
     let Query(OverviewQuery { range }) = query?;
-    Ok(Json(gateway.await_backend(gateway.backend.get_overview(range)).await?))
+    let view = gateway.open_view(RecencyQuery::Immediate).await;
+    let mut overview = gateway.await_backend(gateway.backend.get_overview(range)).await?;
+    overview.status.incomplete = view.is_incomplete();
+    overview.is_current &= !view.is_incomplete();
+    Ok((view, Json(overview)))
 }
 
 /// Create a read-only token for the web page

@@ -9,8 +9,9 @@ use axum::http::HeaderMap;
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use curlew_api::{
-    ItemOutcome, MAX_PAYMENT_COUNT, MAX_WAIT, NDJSON, PaymentLookup, PaymentQuery, PaymentRecord,
-    PaymentResult, PaymentUpdate, Problem, ProblemKind, RefusalReason, SubmitQuery, Wait,
+    ItemOutcome, LatestReaudits, MAX_PAYMENT_COUNT, MAX_WAIT, NDJSON, PaymentLookup, PaymentQuery,
+    PaymentRecord, PaymentResult, PaymentUpdate, Problem, ProblemKind, RefusalReason, SubmitQuery,
+    Wait,
 };
 use curlew_rules::{MemberId, Policy};
 use tokio::sync::mpsc;
@@ -22,7 +23,8 @@ use crate::error::{ApiError, describe_outcomes};
 use crate::gateway::Gateway;
 use crate::openapi::{PaymentLookups, PaymentResults, Payments};
 use crate::parsing::{RecordList, parse_payments, parse_records};
-use crate::{ApiConfig, BackendError, GatewayBackend, NewPayment, Submission};
+use crate::recency::View;
+use crate::{ApiConfig, BackendError, GatewayBackend, NewPayment, RecencyQuery, Submission};
 
 const DEFAULT_WAIT: Duration = Duration::from_secs(60);
 
@@ -86,9 +88,10 @@ pub(crate) async fn submit_payments<B: GatewayBackend>(
 pub(crate) async fn get_payment<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
     query: QueryResult<PaymentQuery>,
-) -> Result<Json<PaymentLookup>, ApiError> {
+) -> Result<(View, Json<PaymentLookup>), ApiError> {
     let Query(PaymentQuery { payment_id }) = query?;
-    Ok(Json(find_payments(&gateway, vec![payment_id]).await?.remove(0)?))
+    let (view, mut results) = find_payments(&gateway, vec![payment_id]).await?;
+    Ok((view, Json(results.remove(0)?)))
 }
 
 /// Get the states of many payments
@@ -99,27 +102,32 @@ pub(crate) async fn get_payment<B: GatewayBackend>(
 pub(crate) async fn look_up_payments<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
     request: Request,
-) -> Result<Json<Vec<ItemOutcome<PaymentLookup>>>, ApiError> {
+) -> Result<(View, Json<Vec<ItemOutcome<PaymentLookup>>>), ApiError> {
     let body = gateway.body_reader.read_json(request).await?;
     let payment_ids = parse_records(&body.text, "payment_id", MAX_PAYMENT_COUNT)?.records;
-    Ok(Json(describe_outcomes(find_payments(&gateway, payment_ids).await?)))
+    let (view, results) = find_payments(&gateway, payment_ids).await?;
+    Ok((view, Json(describe_outcomes(results))))
 }
 
 async fn find_payments<B: GatewayBackend>(
     gateway: &Gateway<B>,
     payment_ids: Vec<String>,
-) -> Result<Vec<Result<PaymentLookup, ApiError>>, ApiError> {
+) -> Result<(View, Vec<Result<PaymentLookup, ApiError>>), ApiError> {
+    let view = gateway.open_view(RecencyQuery::Immediate).await;
     let results = gateway.await_backend(gateway.backend.get_payments(&payment_ids)).await?;
     let describe = |(payment_id, result)| match result {
         Ok((state, reaudits)) => {
+            let reaudits = LatestReaudits { incomplete: view.is_incomplete(), ..reaudits };
             Ok(PaymentLookup { result: PaymentResult { payment_id, state }, reaudits })
         }
         Err(BackendError::NotFound) => {
+            view.require_complete()?;
             Err(ApiError::new(ProblemKind::NotFound, "no known payment has this payment_id"))
         }
         Err(error) => Err(error.into()),
     };
-    Ok(payment_ids.into_iter().zip(results).map(describe).collect())
+    let results = payment_ids.into_iter().zip(results).map(describe).collect();
+    Ok((view, results))
 }
 
 pub(super) fn parse_wait_timeout(timeout_ms: Option<u64>) -> Result<Duration, ApiError> {

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::{Query, State};
 use curlew_api::{ProblemKind, ReauditCertificateQuery, ReauditPage, ReauditQuery, ReauditSummary};
 
-use super::verdicts::resolve_member;
+use super::verdicts::parse_member;
 use super::{GatewayState, QueryResult};
 use crate::GatewayBackend;
 use crate::error::ApiError;
@@ -31,8 +31,7 @@ pub(crate) async fn list_reaudit_verdicts<B: GatewayBackend>(
     query: QueryResult<ReauditQuery>,
 ) -> Result<Json<ReauditPage>, ApiError> {
     let Query(ReauditQuery { rule, policy_version, from, member }) = query?;
-    let member =
-        member.map(|name| resolve_member(&gateway.config.get_directory(), &name)).transpose()?;
+    let member = parse_member(&gateway, &member).await?;
     let page = gateway.backend.list_reaudit_verdicts(rule, policy_version, member, from);
     let detail = "no re-audit of this rule under this policy version was requested";
     gateway

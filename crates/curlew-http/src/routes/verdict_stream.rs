@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_api::{KEEP_ALIVE_INTERVAL, ListingFilter, VerdictEvent};
-use futures::Stream;
+use futures::{Stream, StreamExt};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::verdicts::describe_transaction;
 use crate::gateway::Gateway;
-use crate::{BackendError, GatewayBackend, ListedTransaction, Page};
+use crate::recency::View;
+use crate::{BackendError, GatewayBackend, ListedTransaction, Page, RecencyQuery};
 
 const PAGE_LENGTH: usize = 2048;
 
@@ -25,9 +26,13 @@ const MIN_RECHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// pending verdicts cannot make a stream occupy the backend.
 const RECHECK_IDLE_FACTOR: u32 = 4;
 
+const RECENCY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
 /// The position of one client in the listing.
 pub(super) struct Follower<B> {
     gateway: Arc<Gateway<B>>,
+    /// As of the stream's start.
+    view: View,
     filter: ListingFilter,
     /// The first position that has not been read.
     next_position: u64,
@@ -41,9 +46,10 @@ pub(super) struct Follower<B> {
 }
 
 impl<B: GatewayBackend> Follower<B> {
-    pub fn new(gateway: Arc<Gateway<B>>, from: u64, filter: ListingFilter) -> Self {
+    pub fn new(gateway: Arc<Gateway<B>>, view: View, from: u64, filter: ListingFilter) -> Self {
         Self {
             gateway,
+            view,
             filter,
             next_position: from,
             unchecked_positions: VecDeque::new(),
@@ -52,8 +58,35 @@ impl<B: GatewayBackend> Follower<B> {
         }
     }
 
-    /// Yields non-empty batches of events until the backend fails or stops.
-    pub fn into_stream(mut self) -> impl Stream<Item = Result<Vec<VerdictEvent>, BackendError>> {
+    /// Yields non-empty batches of events until the backend fails or stops. It also fails once the gateway
+    /// loses the ledger, since keep-alives would then hide new transactions.
+    pub fn into_stream(self) -> impl Stream<Item = Result<Vec<VerdictEvent>, BackendError>> {
+        let (gateway, is_incomplete) = (self.gateway.clone(), self.view.is_incomplete());
+        let watch_recency = async move {
+            // An incomplete stream fails at the end of the listing.
+            if is_incomplete {
+                return std::future::pending().await;
+            }
+            loop {
+                let view = gateway.open_view(RecencyQuery::Periodic).await;
+                if let Err(error) = view.require_complete() {
+                    return error;
+                }
+                tokio::time::sleep(RECENCY_CHECK_INTERVAL).await;
+            }
+        };
+        async_stream::stream! {
+            let mut batches = Box::pin(self.read_batches()).take_until(Box::pin(watch_recency));
+            while let Some(batch) = batches.next().await {
+                yield batch;
+            }
+            if let Some(error) = batches.take_result() {
+                yield Err(error);
+            }
+        }
+    }
+
+    fn read_batches(mut self) -> impl Stream<Item = Result<Vec<VerdictEvent>, BackendError>> {
         async_stream::try_stream! {
             let mut changes = self.gateway.backend.watch_changes();
             let (mut recheck_time, mut keep_alive_time) = (Instant::now(), Instant::now());
@@ -108,8 +141,7 @@ impl<B: GatewayBackend> Follower<B> {
     async fn list_page(&self, from: u64, limit: usize) -> Result<Page, BackendError> {
         // A backend that answers from memory never suspends this task.
         tokio::task::coop::consume_budget().await;
-        let call = self.gateway.backend.list_transactions(from, limit, ListingFilter::default());
-        self.gateway.await_backend(call).await
+        self.gateway.read_page(&self.view, from, limit, ListingFilter::default()).await
     }
 
     /// Reads the transactions that follow those already sent.

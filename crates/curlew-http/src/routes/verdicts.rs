@@ -16,8 +16,10 @@ use futures::{StreamExt, TryStreamExt};
 use super::verdict_stream::Follower;
 use super::{GatewayState, QueryResult, encode_lines};
 use crate::error::ApiError;
+use crate::gateway::Gateway;
 use crate::quota::attach_permit;
-use crate::{BackendError, GatewayBackend, ListedTransaction};
+use crate::recency::View;
+use crate::{BackendError, GatewayBackend, ListedTransaction, RecencyQuery};
 
 const DEFAULT_PAGE_LENGTH: usize = 1000;
 
@@ -33,14 +35,14 @@ const MAX_SCANNED_PAGE_COUNT: usize = 16;
 pub(crate) async fn list_verdicts<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
     query: QueryResult<VerdictQuery>,
-) -> Result<Json<VerdictPage>, ApiError> {
+) -> Result<(View, Json<VerdictPage>), ApiError> {
     let Query(query) = query?;
-    let filter = query.to_filter(parse_member(&gateway.config.get_directory(), &query.member)?);
+    let filter = query.to_filter(parse_member(&gateway, &query.member).await?);
     let limit = parse_page_length(&query)?;
+    let view = gateway.open_view(RecencyQuery::Immediate).await;
     let (mut transactions, mut next) = (Vec::new(), query.from);
     for _ in 0..MAX_SCANNED_PAGE_COUNT {
-        let call = gateway.backend.list_transactions(next, limit - transactions.len(), filter);
-        let page = match gateway.await_backend(call).await {
+        let page = match gateway.read_page(&view, next, limit - transactions.len(), filter).await {
             Err(BackendError::Unavailable(_)) if next > query.from => break,
             result => result?,
         };
@@ -53,7 +55,7 @@ pub(crate) async fn list_verdicts<B: GatewayBackend>(
     }
     let directory = &gateway.config.get_directory();
     let transactions = transactions.iter().map(|entry| describe_transaction(directory, entry));
-    Ok(Json(VerdictPage { transactions: transactions.collect(), next }))
+    Ok((view, Json(VerdictPage { transactions: transactions.collect(), next })))
 }
 
 /// Stream verdicts
@@ -73,18 +75,17 @@ pub(crate) async fn stream_verdicts<B: GatewayBackend>(
     query: QueryResult<VerdictStreamQuery>,
 ) -> Result<Response, ApiError> {
     let Query(query) = query?;
-    let member = parse_member(&gateway.config.get_directory(), &query.member)?;
+    let member = parse_member(&gateway, &query.member).await?;
     let filter = ListingFilter { member, ..ListingFilter::default() };
     let permit = gateway.verdict_streams.reserve_units(1)?;
+    let view = gateway.open_view(RecencyQuery::Immediate).await;
     // A backend that cannot list fails here, while the status code can still report it.
-    gateway
-        .await_backend(gateway.backend.list_transactions(query.from, 1, ListingFilter::default()))
-        .await?;
+    gateway.read_page(&view, query.from, 1, ListingFilter::default()).await?;
     let drain_signal = gateway.drain_signal.clone();
-    let batches = (Follower::new(gateway, query.from, filter).into_stream())
+    let batches = (Follower::new(gateway, view.clone(), query.from, filter).into_stream())
         .take_until(async move { *drain_signal.wait().await });
     let chunks = batches.map_ok(|events| encode_lines(events.into_iter()));
-    let response = ([(CONTENT_TYPE, NDJSON)], Body::from_stream(chunks)).into_response();
+    let response = (view, [(CONTENT_TYPE, NDJSON)], Body::from_stream(chunks)).into_response();
     Ok(attach_permit(response, permit))
 }
 
@@ -123,21 +124,24 @@ pub(crate) fn parse_page_length(query: &VerdictQuery) -> Result<usize, ApiError>
     Ok(limit)
 }
 
-fn parse_member(
-    directory: &MemberDirectory,
+/// Like [`resolve_member`], for an optional parameter.
+pub(super) async fn parse_member<B: GatewayBackend>(
+    gateway: &Gateway<B>,
     name: &Option<String>,
 ) -> Result<Option<MemberId>, ApiError> {
-    name.as_ref().map(|name| resolve_member(directory, name)).transpose()
+    let Some(name) = name else { return Ok(None) };
+    resolve_member(gateway, name).await.map(Some)
 }
 
 /// Returns the member that the query parameter `member` names.
-pub(super) fn resolve_member(
-    directory: &MemberDirectory,
+pub(super) async fn resolve_member<B: GatewayBackend>(
+    gateway: &Gateway<B>,
     name: &str,
 ) -> Result<MemberId, ApiError> {
+    gateway.wait_for_members(&[name]).await?;
     let problem =
         Problem::new(ProblemKind::MalformedRequest, "member: is not a member of the network");
-    directory.get_id(name).ok_or_else(|| problem.with_field("member").into())
+    gateway.config.get_directory().get_id(name).ok_or_else(|| problem.with_field("member").into())
 }
 
 pub(super) fn describe_transaction(

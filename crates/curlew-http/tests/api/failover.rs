@@ -1,7 +1,8 @@
 //! A client of several gateway processes, and a server that drains.
 
-use curlew_api::{PaymentState, VerdictStreamQuery, Wait};
+use curlew_api::{PaymentState, VerdictQuery, VerdictStreamQuery, Wait};
 use curlew_client::{Client, ClientConfig};
+use curlew_rules::{MemberId, Outcome};
 use futures::TryStreamExt;
 use tokio::net::TcpListener;
 
@@ -58,6 +59,44 @@ async fn read_fails_over_from_a_paused_or_stopped_gateway() {
     server.stop().await;
     client.list_members().await.unwrap();
     assert_eq!(client.get_url(), fixture.client_config.url);
+}
+
+#[tokio::test]
+async fn read_returns_an_incomplete_answer_only_if_no_gateway_is_current() {
+    let fixture = Fixture::start().await;
+    let (_server, stale, url) = fixture.start_replica().await;
+    for backend in [&stale, &fixture.backend, &fixture.backend] {
+        backend.add_transaction(MemberId(0), Some(Outcome::PASS));
+    }
+    stale.lock_state().is_stale = true;
+    let list_marks = async |from| {
+        let query = VerdictQuery { from, ..VerdictQuery::default() };
+        let page = create_client(&fixture, &url).list_verdicts(&query).await;
+        page.map(|page| Vec::from_iter(page.transactions.iter().map(|it| it.reaudits.incomplete)))
+    };
+    assert_eq!(list_marks(0).await.unwrap(), [false, false]);
+
+    fixture.backend.lock_state().is_stale = true;
+    assert_eq!(list_marks(0).await.unwrap(), [true]);
+    assert_eq!(list_marks(2).await.unwrap(), [true]);
+    assert_eq!(expect_problem(list_marks(4).await).status, 503);
+}
+
+#[tokio::test]
+async fn stream_leaves_a_gateway_that_loses_the_ledger() {
+    let fixture = Fixture::start().await;
+    let (_server, stale, url) = fixture.start_replica().await;
+    for backend in [&stale, &fixture.backend, &fixture.backend] {
+        backend.add_transaction(MemberId(0), Some(Outcome::PASS));
+    }
+    let query = VerdictStreamQuery { from: 0, member: None };
+    let mut batches = create_client(&fixture, &url).stream_verdicts(query);
+    for expected_position in [0, 2] {
+        let batch = tokio::time::timeout(TIMEOUT, batches.try_next()).await;
+        let event = batch.unwrap().unwrap().unwrap().remove(0);
+        assert_eq!(event.transaction.unwrap().position, expected_position);
+        stale.lock_state().is_stale = true;
+    }
 }
 
 #[tokio::test]

@@ -140,6 +140,7 @@ async fn every_described_response_matches_server() {
         (get("/v1/reaudits/certificate?rule=counterparty_limit&policy_version=2&position=3"), 404),
         (get("/v1/holders?unavailable_auditors=f01-a1"), 200),
         (get("/v1/holders/0"), 200),
+        (get("/v1/members?allow_incomplete=true"), 200),
     ] {
         checker.check_exchange(request, status).await;
     }

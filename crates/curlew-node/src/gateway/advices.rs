@@ -12,7 +12,9 @@ use curlew_api::PaymentState;
 use curlew_beacon::BeaconKeyCertificate;
 use curlew_crypto::{Digest, merkle};
 use curlew_gateway::{AdviceCommand, Presentation, Request, Response};
-use curlew_http::{AdviceProof, BackendError, GatewayBackend, ItemResults, VerifiedAdvice};
+use curlew_http::{
+    AdviceProof, BackendError, GatewayBackend, ItemResults, RecencyQuery, VerifiedAdvice,
+};
 use curlew_indexer::index::{BatchRecord, Index};
 use curlew_messages::certificate::TransactionCertificate;
 use curlew_messages::certificate::advice::{AdviceError, AdvisedTransaction};
@@ -157,7 +159,15 @@ async fn locate_advice(
     indexed: &IndexedVerdicts,
 ) -> Result<LocatedAdvice, BackendError> {
     let AdviceProof { position, ref inclusion, .. } = advice.proof;
-    let indexed = indexed.get(&position).cloned().transpose()?;
+    let is_recorded = advice.certificate.as_ref().is_some_and(|it| !it.claims().provisional);
+    let indexed = match indexed.get(&position).cloned().transpose() {
+        Err(BackendError::VerdictPending | BackendError::NotAccepted) if is_recorded => {
+            return Err(create_unavailable_error(
+                "the gateway lacks the block of the advice's certificate so far",
+            ));
+        }
+        result => result?,
+    };
     let (transaction, outcome) = match (&advice.certificate, indexed) {
         // The verdict in the gateway's own copy of the ledger is final even if the certificate is not.
         (Some(certificate), Some((_, outcome))) => {
@@ -236,8 +246,10 @@ pub(super) async fn wait_for_verdicts(
     mut positions: BTreeSet<u64>,
 ) -> Result<IndexedVerdicts, BackendError> {
     let (mut changes, deadline) = (backend.watch_changes(), Instant::now() + ADVICE_TIMEOUT);
+    let query_id = backend.select_query(RecencyQuery::Periodic).await?;
     let mut verdicts = IndexedVerdicts::new();
     loop {
+        let recency = backend.get_recency(query_id);
         let (recovery, readiness) = (backend.driver.get_recovery(), backend.get_policy().map(drop));
         let get_verdict = move |position, batch: Option<Arc<BatchRecord>>| {
             let batch = batch.filter(|batch| !batch.is_statement(position));
@@ -254,8 +266,7 @@ pub(super) async fn wait_for_verdicts(
                 Some((PaymentState::Pending, _)) => {
                     readiness.clone().and(Err(BackendError::VerdictPending))
                 }
-                // Only a gateway that has followed the ledger to its end can deny an acceptance.
-                _ => readiness.clone().and(Err(BackendError::NotAccepted)),
+                _ => recency.clone().and(Err(BackendError::NotAccepted)),
             }
         };
         let read_verdicts = move |index: &Index| {

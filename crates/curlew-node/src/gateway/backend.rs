@@ -1,6 +1,6 @@
 //! The operations behind the gateway's HTTP API.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -14,8 +14,8 @@ pub(super) use curlew_gateway::recovery::INCOMPLETE_INDEX_REASON;
 use curlew_gateway::recovery::Recovery;
 use curlew_gateway::{GatewayError, MemberKeys, Request, Response, TaggedPayment, derive_id_tag};
 use curlew_http::{
-    AdviceProof, BackendError, GatewayBackend, ItemResults, NewPayment, Page, PaymentState, Status,
-    Submission, VerifiedAdvice,
+    AdviceProof, BackendError, GatewayBackend, ItemResults, NewPayment, Page, PaymentState,
+    RecencyQuery, Status, Submission, VerifiedAdvice,
 };
 use curlew_indexer::day_reports;
 use curlew_indexer::holder_reports::get_holders;
@@ -36,7 +36,7 @@ use tokio::sync::watch;
 
 use super::commitment_copy::CommitmentCopy;
 use super::driver::{Driver, DriverHandle};
-use super::holders::wait_until_closed;
+use super::holders::{count_holders, wait_until_closed};
 use super::overview::OverviewCaches;
 use super::policy_archive::PolicyArchive;
 use super::{advices, certificates, reaudits};
@@ -93,22 +93,28 @@ impl Backend {
         run_blocking(move || function(&index)).await
     }
 
-    /// Reads about `date`. An incomplete index may lack verdicts that the gateway has served before,
-    /// so it serves only a closed day.
+    /// Calls `read`, which reads about `date`. Only a closed day needs no proof of recency.
     async fn read_day<T: Send + 'static>(
         &self,
         date: SettlementDate,
-        function: impl Fn(&Index) -> io::Result<T> + Send + 'static,
+        read: impl Fn(&Index, &Network) -> io::Result<T> + Copy + Send + 'static,
     ) -> Result<T, BackendError> {
-        let has_complete_index = *self.driver.has_complete_index.borrow();
-        let value = self.read_history(move |index, _| {
-            // An import writes the calendar before the verdicts.
-            let is_current = has_complete_index
-                || index.get_day(date)?.0 == DayStatus::Closed
-                    && !index.get_coverage()?.is_importing;
-            is_current.then(|| function(index)).transpose()
+        let network = self.driver.get_network();
+        let final_value = self.read_history(move |index, _| {
+            // An import writes the calendar before the verdicts, and those before the roster.
+            let was_importing = index.get_coverage()?.is_importing;
+            let (status, verdicts) = index.get_day(date)?;
+            let is_final = status == DayStatus::Closed
+                && !(was_importing || index.get_coverage()?.is_importing)
+                && verdicts
+                    .keys()
+                    .all(|(member, _)| usize::from(member.0) < network.member_count());
+            is_final.then(|| read(index, &network)).transpose()
         });
-        value.await?.ok_or_else(|| create_unavailable_error(INCOMPLETE_INDEX_REASON))
+        match final_value.await? {
+            Some(value) => Ok(value),
+            None => self.read_current(read).await,
+        }
     }
 
     /// Returns the beacon key, and a roster that is at least that of any event read before.
@@ -195,6 +201,10 @@ impl GatewayBackend for Backend {
         Ok(self.execute_submission(Request::SubmitPayments(payments)).await?.1)
     }
 
+    async fn check_recency(&self, query: RecencyQuery) -> Result<(), BackendError> {
+        self.prove_recency(query).await.map(drop)
+    }
+
     async fn synchronize_states(&self) -> Result<(), BackendError> {
         self.execute_request(Request::Synchronize, |_, _| Some(())).await
     }
@@ -210,7 +220,6 @@ impl GatewayBackend for Backend {
         &self,
         payment_ids: &[String],
     ) -> ItemResults<(PaymentState, LatestReaudits)> {
-        let incomplete = self.driver.get_recovery().check_absence().is_err();
         let derive_tag = |id: &String| derive_id_tag(&self.identity.network, &self.keys, id);
         let states = self.find_payments(payment_ids.iter().map(derive_tag).collect()).await?;
         let get_audited_position =
@@ -222,8 +231,7 @@ impl GatewayBackend for Backend {
         );
         let listed =
             self.read_history(move |index, _| add_reaudits(index, audited.clone())).await?;
-        let mut reaudits =
-            listed.into_iter().map(|it| LatestReaudits { incomplete, ..it.reaudits });
+        let mut reaudits = listed.into_iter().map(|it| it.reaudits);
         let mut join_reaudits = |state| {
             (state, get_audited_position(&state).and_then(|_| reaudits.next()).unwrap_or_default())
         };
@@ -231,7 +239,7 @@ impl GatewayBackend for Backend {
     }
 
     async fn list_policy_versions(&self) -> Result<Vec<PolicyVersion>, BackendError> {
-        self.driver.get_recovery().check_absence().map_err(create_unavailable_error)?;
+        self.prove_recency(RecencyQuery::Immediate).await?;
         let network = self.driver.get_network();
         self.read_index(move |index| list_policy_versions(index, &network)).await
     }
@@ -243,10 +251,6 @@ impl GatewayBackend for Backend {
         filter: ListingFilter,
     ) -> Result<Page, BackendError> {
         let recovery = self.driver.get_recovery();
-        // An incomplete index would omit a payment whose failure in a re-audit it lacks.
-        if filter.omits_passes {
-            recovery.check_absence().map_err(create_unavailable_error)?;
-        }
         let page = self
             .read_history(move |index, _| read_filtered_page(index, from, limit, filter))
             .await?;
@@ -268,9 +272,10 @@ impl GatewayBackend for Backend {
         date: SettlementDate,
         member: Option<MemberId>,
     ) -> Result<DayReport, BackendError> {
-        let network = self.driver.get_network();
-        self.read_day(date, move |index| day_reports::read_report(index, &network, date, member))
-            .await
+        self.read_day(date, move |index, network| {
+            day_reports::read_report(index, network, date, member)
+        })
+        .await
     }
 
     async fn get_totals(&self, date: SettlementDate) -> Result<MemberTotals, BackendError> {
@@ -283,9 +288,8 @@ impl GatewayBackend for Backend {
         member: Option<MemberId>,
         from: u64,
     ) -> Result<ExposurePage, BackendError> {
-        let network = self.driver.get_network();
-        self.read_day(date, move |index| {
-            day_reports::read_exposure_page(index, &network, date, member, from)
+        self.read_day(date, move |index, network| {
+            day_reports::read_exposure_page(index, network, date, member, from)
         })
         .await
     }
@@ -297,9 +301,12 @@ impl GatewayBackend for Backend {
         checkpoint: Option<u64>,
     ) -> Result<Option<serde_json::Value>, BackendError> {
         let group = Group { date, currency, member };
-        let events =
-            self.read_day(date, move |index| day_reports::read_events(index, group, checkpoint));
-        let Some([selection, completion]) = events.await? else { return Ok(None) };
+        let read = move |index: &_| day_reports::read_events(index, group, checkpoint);
+        let events = match self.read_history(move |index, _| read(index)).await? {
+            Some(events) if checkpoint.is_some() => Some(events),
+            _ => self.read_day(date, move |index, _| read(index)).await?,
+        };
+        let Some([selection, completion]) = events else { return Ok(None) };
         let (network, beacon_key) = self.get_beacon_key().await?;
         match DailyCertificate::assemble(&network, &beacon_key, selection, completion, group) {
             Ok(certificate) => Ok(Some(serde_json::json!(certificate))),
@@ -356,12 +363,14 @@ impl GatewayBackend for Backend {
             Ok(Status {
                 member,
                 ledger_height: gateway.height(),
+                next_position: gateway.next_position(),
                 last_undecided_position: gateway.get_last_undecided_position(),
                 policy_version,
                 suspended_auditors: suspended
                     .map(|&id| network.get_name(NodeId::Auditor(id)))
                     .collect(),
                 pending_payment_count: gateway.pending_count() as u64,
+                incomplete: false,
             })
         });
         status.await
@@ -375,20 +384,12 @@ impl GatewayBackend for Backend {
         &self,
         unavailable_auditors: Vec<String>,
     ) -> Result<BTreeMap<u8, u64>, BackendError> {
-        self.driver.get_recovery().check_absence().map_err(create_unavailable_error)?;
-        // While the ledger is stalled, the counts are those of the closed batches.
-        wait_until_closed(self, 0..u64::MAX).await?;
-        let network = self.driver.get_network();
-        let lost = unavailable_auditors.iter().map(|name| {
-            let auditor = network.find_auditor(name);
-            auditor.ok_or_else(|| BackendError::Mismatch(format!("no auditor is named {name}")))
-        });
-        let lost = lost.collect::<Result<BTreeSet<_>, _>>()?;
-        self.read_holder_counts(network, lost).await
+        self.prove_recency(RecencyQuery::Immediate).await?;
+        count_holders(self, &unavailable_auditors).await
     }
 
     async fn get_holders(&self, position: u64) -> Result<TransactionHolders, BackendError> {
-        self.driver.get_recovery().check_absence().map_err(create_unavailable_error)?;
+        self.prove_recency(RecencyQuery::Immediate).await?;
         if !wait_until_closed(self, position..position.saturating_add(1)).await? {
             return Err(create_unavailable_error("the ledger has not recorded the holders yet"));
         }

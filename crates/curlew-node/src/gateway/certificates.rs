@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use curlew_api::{PaymentState, Wait};
 use curlew_gateway::AssemblyError;
-use curlew_http::{BackendError, GatewayBackend};
+use curlew_http::{BackendError, RecencyQuery};
 use curlew_indexer::index::Index;
 use curlew_messages::certificate::TransactionCertificate;
 
@@ -21,9 +21,9 @@ pub(super) async fn get_certificate(
     position: u64,
     recording_timeout: Duration,
 ) -> Result<TransactionCertificate, BackendError> {
-    // The client may have the position from another of the member's processes.
+    // The client may have the position from a gateway that is ahead of this one.
     if backend.find_batch(position).await?.is_none() {
-        backend.synchronize_states().await?;
+        backend.prove_recency(RecencyQuery::Immediate).await?;
     }
     let mut wait = IndexWait::start(&backend.driver.change_time, recording_timeout);
     loop {

@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use curlew_follower::recency::Recency;
 use curlew_gateway::recovery::Recovery;
 use curlew_gateway::{AdviceCommand, Gateway, GatewayError, Job, JobOutput};
 use curlew_ledger_client::{LedgerClient, NodeSelection};
@@ -14,6 +15,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use super::recency::QUERY_INTERVAL_MS;
 use super::requests::Clients;
 use crate::behaviour::Hooks;
 use crate::links::send_frames;
@@ -56,6 +58,7 @@ pub(super) struct Driver {
     readiness: watch::Sender<Readiness>,
     has_complete_index: watch::Sender<bool>,
     recovery: watch::Sender<Recovery>,
+    recency: watch::Sender<Option<Recency>>,
     changes: watch::Sender<u64>,
     change_time: watch::Sender<Instant>,
     jobs: JoinSet<JobOutput>,
@@ -69,6 +72,8 @@ pub(super) struct DriverHandle {
     /// Turns true once, when the index has all that the ledger recorded before this process started.
     pub(super) has_complete_index: watch::Receiver<bool>,
     recovery: watch::Receiver<Recovery>,
+    /// The latest proof. It changes after the index, the roster and the readiness do.
+    pub(super) recency: watch::Receiver<Option<Recency>>,
     /// Changes after the index does.
     pub(super) changes: watch::Receiver<u64>,
     /// When `changes` last changed.
@@ -130,6 +135,7 @@ impl Driver {
             readiness: watch::Sender::new(Err("the gateway is starting")),
             has_complete_index: watch::Sender::new(false),
             recovery: watch::Sender::default(),
+            recency: watch::Sender::default(),
             changes: watch::Sender::new(0),
             change_time: watch::Sender::new(Instant::now()),
             jobs: JoinSet::new(),
@@ -140,6 +146,7 @@ impl Driver {
             readiness: driver.readiness.subscribe(),
             has_complete_index: driver.has_complete_index.subscribe(),
             recovery: driver.recovery.subscribe(),
+            recency: driver.recency.subscribe(),
             changes: driver.changes.subscribe(),
             change_time: driver.change_time.subscribe(),
         };
@@ -152,12 +159,12 @@ impl Driver {
         mut monitor: Monitor,
         poll_interval: Option<PollInterval>,
     ) -> Result<(), GatewayError> {
-        let mut cleanup_due_ms = 0;
+        let (mut cleanup_due_ms, mut query_due_ms) = (0, 0);
         // Registering a timer wakes the thread that polls the sockets, so one that is due earlier
         // than necessary is kept.
         let (mut timer, mut timer_due_ms) = (pin!(self.clock.sleep_until(0)), 0);
         loop {
-            let due_ms = self.gateway.poll_timeout();
+            let due_ms = self.gateway.poll_timeout().min(query_due_ms);
             if due_ms < timer_due_ms {
                 timer.set(self.clock.sleep_until(due_ms));
                 timer_due_ms = due_ms;
@@ -175,6 +182,10 @@ impl Driver {
                 () = &mut timer => timer_due_ms = u64::MAX,
             }
             let now_ms = self.clock.now_ms();
+            if now_ms >= query_due_ms {
+                query_due_ms = now_ms + QUERY_INTERVAL_MS;
+                self.gateway.read_barrier_mut().request_query();
+            }
             self.gateway.handle_timeout(now_ms)?;
             self.publish_output(now_ms);
             if let Some(poll_interval) = &poll_interval {
@@ -256,6 +267,10 @@ impl Driver {
             let readiness =
                 policy.map(|policy| (policy.id.version, policy.compiled.policy().clone()));
             drop(self.readiness.send_replace(readiness));
+        }
+        let recency = self.gateway.read_barrier_mut().recency();
+        if *self.recency.borrow() != recency {
+            self.recency.send_replace(recency);
         }
     }
 }

@@ -17,6 +17,7 @@ mod keys;
 mod overview;
 mod policy_archive;
 mod reaudits;
+mod recency;
 mod replica_links;
 mod requests;
 mod storage;

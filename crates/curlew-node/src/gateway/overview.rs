@@ -63,8 +63,10 @@ pub(super) async fn get_overview(
 fn get_holders(backend: &Backend, firms: &[FirmHealth]) -> Option<HolderSnapshot> {
     backend.driver.get_recovery().check_absence().ok()?;
     let auditors = firms.iter().flat_map(|firm| &firm.auditors);
-    let unavailable_auditors: Vec<_> =
-        auditors.filter(|node| !node.is_connected).map(|node| node.name.clone()).collect();
+    let unavailable_auditors: Vec<_> = auditors
+        .filter(|node| !node.is_connected || node.is_suspended)
+        .map(|node| node.name.clone())
+        .collect();
     let cache = &backend.overview_caches.holders;
     let snapshot = cache.get_value().map(|(value, age_ms)| HolderSnapshot { age_ms, ..value });
     let is_current =
@@ -72,7 +74,7 @@ fn get_holders(backend: &Backend, firms: &[FirmHealth]) -> Option<HolderSnapshot
     let factor = if is_current { HOLDER_INTERVAL_FACTOR } else { CHANGED_HOLDER_INTERVAL_FACTOR };
     let backend = backend.clone();
     cache.refresh_if_due(factor, async move {
-        let counts = backend.count_holders(unavailable_auditors.clone()).await;
+        let counts = super::holders::count_holders(&backend, &unavailable_auditors).await;
         let transactions_by_live_holder_count =
             counts.inspect_err(|error| warn!(%error, "cannot count holders")).ok()?;
         Some(HolderSnapshot { transactions_by_live_holder_count, unavailable_auditors, age_ms: 0 })

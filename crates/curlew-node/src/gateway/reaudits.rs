@@ -1,7 +1,5 @@
 //! The verdicts of re-audits from the gateway's index, and their certificates.
 
-use std::io;
-
 use curlew_api::{
     MAX_PAGE_LENGTH, ReauditCertificateQuery, ReauditPage, ReauditRule, ReauditSummary,
     ReauditVerdict,
@@ -13,21 +11,10 @@ use curlew_messages::NodeId;
 use curlew_messages::maintenance::reaudit::{ReauditCertificate, Recording, Verdict};
 use curlew_rules::MemberId;
 
-use super::backend::{Backend, INCOMPLETE_INDEX_REASON, create_unavailable_error};
-
-/// An incomplete index may lack verdicts that the gateway has served before.
-async fn read_complete_index<T: Send + 'static>(
-    backend: &Backend,
-    function: impl Fn(&Index) -> io::Result<T> + Send + 'static,
-) -> Result<T, BackendError> {
-    if !*backend.driver.has_complete_index.borrow() {
-        return Err(create_unavailable_error(INCOMPLETE_INDEX_REASON));
-    }
-    backend.read_history(move |index, _| function(index)).await
-}
+use super::backend::{Backend, create_unavailable_error};
 
 pub(super) async fn list_reaudits(backend: &Backend) -> Result<Vec<ReauditSummary>, BackendError> {
-    let statuses = read_complete_index(backend, Index::list_reaudits).await?;
+    let statuses = backend.read_current(|index, _| index.list_reaudits()).await?;
     Ok(statuses.iter().map(summarize_reaudit).collect())
 }
 
@@ -38,10 +25,10 @@ pub(super) async fn list_verdicts(
     member: Option<MemberId>,
     from: u64,
 ) -> Result<Option<ReauditPage>, BackendError> {
-    let read = move |index: &Index| {
+    let read = move |index: &Index, _: &_| {
         index.list_reaudit_verdicts(rule, policy_version, from, MAX_PAGE_LENGTH)
     };
-    let Some((verdicts, next)) = read_complete_index(backend, read).await? else { return Ok(None) };
+    let Some((verdicts, next)) = backend.read_current(read).await? else { return Ok(None) };
     let network = backend.driver.get_network();
     let describe =
         |Verdict { position, member, passes, is_unverified, is_unauthenticated }| ReauditVerdict {
@@ -60,13 +47,18 @@ pub(super) async fn get_certificate(
     backend: &Backend,
     ReauditCertificateQuery { rule, policy_version, position }: ReauditCertificateQuery,
 ) -> Result<Option<serde_json::Value>, BackendError> {
+    backend.driver.get_recovery().check_absence().map_err(create_unavailable_error)?;
     let find = move |index: &Index| index.find_reaudit_recording(rule, policy_version, position);
-    let Some(recording) = read_complete_index(backend, find).await? else { return Ok(None) };
+    let recording = match backend.read_history(move |index, _| find(index)).await? {
+        None => backend.read_current(move |index, _| find(index)).await?,
+        recording => recording,
+    };
+    let Some(recording) = recording else { return Ok(None) };
     let (network, beacon_key) = backend.get_beacon_key().await?;
     if let Some(Recording::Summarized(signed)) = Recording::from_event(&recording.event) {
         let chunk = signed.summary.get_sender_chunk(position);
         let senders =
-            read_complete_index(backend, move |index| index.list_senders(chunk.clone())).await?;
+            backend.read_history(move |index, _| index.list_senders(chunk.clone())).await?;
         let certificate =
             ReauditCertificate::from_summary(&network, &beacon_key, &recording, &senders, position);
         let describe =

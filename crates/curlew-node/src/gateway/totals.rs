@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use curlew_gateway::TotalsError;
-use curlew_http::BackendError;
+use curlew_http::{BackendError, RecencyQuery};
 use curlew_rules::{MemberTotals, SettlementDate};
 use tokio::time::{Instant, timeout_at};
 
@@ -12,14 +12,28 @@ use super::backend::{Backend, create_unavailable_error};
 /// How long a request waits for totals that the gateway is fetching, as it is after a cut-off or a start.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Whether no later block changes the response for `result`. After a start, the totals can have a member
+/// that the roster lacks.
+fn is_final(backend: &Backend, result: &Result<MemberTotals, TotalsError>) -> bool {
+    let member_count = backend.driver.get_network().member_count();
+    match result {
+        Ok(totals) => totals.currencies.values().all(|row| row.len() <= member_count),
+        Err(error) => !matches!(error, TotalsError::NotFixed),
+    }
+}
+
 pub(super) async fn get_totals(
     backend: &Backend,
     date: SettlementDate,
 ) -> Result<MemberTotals, BackendError> {
     let (deadline, mut changes) = (Instant::now() + FETCH_TIMEOUT, backend.driver.changes.clone());
+    let mut recency = None;
     loop {
         changes.mark_unchanged();
         match backend.call_driver(move |driver| Ok(driver.gateway.get_totals(date))).await? {
+            result if recency.is_none() && !is_final(backend, &result) => {
+                recency = Some(backend.prove_recency(RecencyQuery::Periodic).await?);
+            }
             Ok(totals) => return Ok(totals),
             Err(TotalsError::NotFixed) => return Err(BackendError::TotalsNotFixed(date)),
             Err(TotalsError::NotHeld) => return Err(BackendError::TotalsNotHeld(date)),

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use clap::Args;
 use curlew_client::api::{
-    ProblemKind, ReauditCertificateQuery, ReauditRule, Transaction, VerdictQuery, Verdicts,
+    ProblemKind, ReauditCertificateQuery, ReauditRule, Transaction, VerdictPage, VerdictQuery,
+    Verdicts,
 };
 use curlew_messages::certificate::{Claims, TransactionCertificate};
 use curlew_operator::ledger_reader::LedgerReader;
@@ -17,6 +18,7 @@ use futures::{StreamExt, TryStreamExt};
 use super::arguments::{Source, TargetArguments};
 use super::reaudit::{fetch_reaudit_certificate, parse_rule};
 use super::verdicts::FilterArguments;
+use super::verdicts::listing::Listing;
 use crate::bulk::ArrayWriter;
 use crate::gateways::Gateways;
 use crate::output::{Format, print_object};
@@ -72,22 +74,16 @@ pub async fn run_export(arguments: ExportArguments, format: Format) -> anyhow::R
 }
 
 /// Prints the certificates of the transactions that `query` selects, up to the end of the listing.
-async fn export_listing(mut source: Source, mut query: VerdictQuery) -> anyhow::Result<()> {
+async fn export_listing(mut source: Source, query: VerdictQuery) -> anyhow::Result<()> {
     let mut writer = ArrayWriter::open_stdout();
     let mut write_certificate = |certificate: TransactionCertificate| {
         warn_if_provisional(certificate.claims());
         writer.write_document(&certificate)
     };
-    // The listing ends first, or it would never end while payments arrive faster than certificates.
     let mut positions = Vec::<Range<u64>>::new();
-    loop {
-        let page = match &mut source {
-            Source::Gateways(gateways) => {
-                gateways.select_reader().await?.list_verdicts(&query).await?
-            }
-            Source::Ledger(reader) => reader.list_verdicts(&query).await?,
-        };
-        for Transaction { position, verdicts, .. } in page.transactions {
+    let mut listing = Listing::open(&mut source, query).await?;
+    while let Some(transactions) = listing.read_page().await? {
+        for Transaction { position, verdicts, .. } in transactions {
             match positions.last_mut() {
                 _ if verdicts == Verdicts::WRITTEN_OFF => {
                     print_notice!(
@@ -97,9 +93,6 @@ async fn export_listing(mut source: Source, mut query: VerdictQuery) -> anyhow::
                 Some(last) if last.end == position => last.end += 1,
                 _ => positions.push(position..position + 1),
             }
-        }
-        if std::mem::replace(&mut query.from, page.next) == page.next {
-            break;
         }
     }
     let positions = positions.into_iter().flatten();
@@ -134,7 +127,12 @@ pub async fn fetch_certificate(
     let reader = gateways.select_reader().await?;
     // The sender's gateway has the votes even while the ledger is stalled.
     let query = VerdictQuery { from: position, limit: Some(1), ..VerdictQuery::default() };
-    let mut page = reader.list_verdicts(&query).await?;
+    let mut page = match reader.list_verdicts(&query).await {
+        Err(error) if error.is_transient() => {
+            VerdictPage { transactions: Vec::new(), next: position }
+        }
+        result => result?,
+    };
     // A listing does not name the sender of a position whose acceptance is undecided.
     let is_undecided = page.next == position;
     let pending =

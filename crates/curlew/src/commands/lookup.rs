@@ -3,15 +3,18 @@
 use std::io::{BufRead, BufReader};
 use std::pin::pin;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use clap::Args;
 use curlew_client::Client;
 use curlew_client::api::{ListingFilter, PaymentLookup, PaymentState, ProblemKind};
+use curlew_operator::gateways::INCOMPLETE_CAUSE;
+use curlew_rules::MemberId;
 use futures::stream::{self, LocalBoxStream};
 use futures::{StreamExt, TryStreamExt};
 
 use super::arguments::{PaymentFileArguments, TargetArguments};
 use crate::bulk::{CHUNK_CONCURRENCY, send_by_member};
+use crate::gateways::Gateways;
 use crate::output::{Cell, Format, RowWriter};
 use crate::payment_file::PaymentFile;
 
@@ -47,18 +50,18 @@ pub struct LookupArguments {
 
 /// The name of a member, and one of its payment ids.
 type PaymentKey = (String, String);
-type KeyChunks = LocalBoxStream<'static, anyhow::Result<Vec<PaymentKey>>>;
+type KeyChunks<'a> = LocalBoxStream<'a, anyhow::Result<Vec<PaymentKey>>>;
 
 pub async fn run_lookup(arguments: LookupArguments, format: Format) -> anyhow::Result<()> {
     let LookupArguments { file, ids, member, failed, target } = arguments;
     let (file, gateways) = (file.open_file()?, target.open_gateways().await?);
     let member =
         member.map(|name| gateways.find_member(&name)).transpose()?.or(gateways.get_only_member());
-    let member =
+    let name =
         member.map(|id| gateways.get_client(id)).transpose()?.map(|it| it.get_member().to_owned());
     let chunks = match ids {
-        true => read_id_lines(&file, member.context("--ids needs --member")?)?,
-        false => read_payment_keys(&file, member)?,
+        true => read_id_lines(&file, name.context("--ids needs --member")?)?,
+        false => read_payment_keys(&file, &gateways, member)?,
     };
     let look_up = async |client: &Client, keys: Vec<&PaymentKey>| {
         client.get_payments(&Vec::from_iter(keys.iter().map(|key| key.1.as_str()))).await
@@ -69,6 +72,7 @@ pub async fn run_lookup(arguments: LookupArguments, format: Format) -> anyhow::R
         RowWriter::open_stdout(format, &COLUMNS)?,
         ListingFilter { omits_passes: failed, ..Default::default() },
     );
+    let mut is_incomplete = false;
     while let Some(chunk) = results.try_next().await? {
         for ((member, payment_id), result) in chunk {
             let (state, reaudits) = match result {
@@ -76,6 +80,7 @@ pub async fn run_lookup(arguments: LookupArguments, format: Format) -> anyhow::R
                 Err(problem) if problem.kind == ProblemKind::NotFound => Default::default(),
                 Err(problem) => bail!("cannot look up {payment_id:?}: {}", problem.detail),
             };
+            is_incomplete |= reaudits.incomplete;
             if !filter.matches_result(None, state.and_then(PaymentState::get_outcome), reaudits) {
                 continue;
             }
@@ -94,20 +99,41 @@ pub async fn run_lookup(arguments: LookupArguments, format: Format) -> anyhow::R
             ])?;
         }
     }
-    Ok(rows.finish()?)
+    rows.finish()?;
+    ensure!(
+        !is_incomplete,
+        "the result may lack verdicts and re-audit failures: {INCOMPLETE_CAUSE}"
+    );
+    Ok(())
 }
 
-fn read_payment_keys(file: &PaymentFile, member: Option<String>) -> anyhow::Result<KeyChunks> {
+/// Returns the keys of the rows of `member`, or of all rows. A row whose sender is no member is an error,
+/// since it may be one of them under another name.
+fn read_payment_keys<'a>(
+    file: &'a PaymentFile,
+    gateways: &'a Gateways,
+    member: Option<MemberId>,
+) -> anyhow::Result<KeyChunks<'a>> {
     let mut receiver = file.read_chunks()?;
-    let chunks = stream::poll_fn(move |context| receiver.poll_recv(context)).map_ok(move |rows| {
-        let keys = rows.into_iter().map(|(_, record)| (record.member, record.payment_id));
-        keys.filter(|key| member.as_ref().is_none_or(|name| key.0.eq_ignore_ascii_case(name)))
-            .collect()
+    let chunks = stream::poll_fn(move |context| receiver.poll_recv(context)).map(move |rows| {
+        let mut keys = Vec::new();
+        for (line, record) in rows? {
+            let hint =
+                "member: expected a member's name, or a code that --member-codes maps to one";
+            let Some(sender) = gateways.members().get_id(&record.member) else {
+                gateways.check_members()?;
+                bail!(file.locate_error(line, hint));
+            };
+            if member.is_none_or(|member| member == sender) {
+                keys.push((record.member, record.payment_id));
+            }
+        }
+        Ok(keys)
     });
     Ok(chunks.boxed_local())
 }
 
-fn read_id_lines(file: &PaymentFile, member: String) -> anyhow::Result<KeyChunks> {
+fn read_id_lines(file: &PaymentFile, member: String) -> anyhow::Result<KeyChunks<'static>> {
     let context = format!("cannot read {}", file.path().display());
     let lines = BufReader::new(file.open_source()?).lines();
     let keys =

@@ -1,17 +1,20 @@
 //! `curlew verdicts`.
 
+pub(super) mod listing;
+
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use clap::Args;
 use curlew_client::api::{
-    LatestReaudits, ListingFilter, MAX_PAGE_LENGTH, Transaction, VerdictPage, VerdictQuery,
-    VerdictStreamQuery,
+    LatestReaudits, ListingFilter, MAX_PAGE_LENGTH, Transaction, VerdictQuery, VerdictStreamQuery,
 };
+use curlew_operator::gateways::INCOMPLETE_CAUSE;
 use curlew_rules::SettlementDate;
 use futures::{Stream, TryStreamExt};
 
+use self::listing::{Listing, PENDING_DELAY};
 use super::arguments::{Source, TargetArguments};
 use super::wait_for_signal;
 use crate::ledger_listing::LedgerListing;
@@ -34,14 +37,6 @@ const COLUMNS: [&str; 13] = [
 ];
 /// Only JSON has the columns from this index on.
 const FIRST_JSON_COLUMN: usize = 10;
-
-/// How long a transaction is held back before it is printed as pending. Its sender learns the
-/// verdict from the auditors, slightly before the ledger records it for everyone else.
-const PENDING_DELAY: Duration = Duration::from_secs(2);
-
-/// How long a listing waits for the decision on positions that were ordered before it began. Their
-/// senders may have been told of the acceptance. It exceeds the default acceptance deadline.
-const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(5);
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -89,26 +84,16 @@ impl FilterArguments {
 struct TransactionWriter {
     rows: RowWriter,
     column_count: usize,
-    has_reported_incomplete_reaudits: bool,
 }
 
 impl TransactionWriter {
     fn open_stdout(format: Format) -> std::io::Result<Self> {
         let column_count = if format == Format::Json { COLUMNS.len() } else { FIRST_JSON_COLUMN };
-        Ok(Self {
-            rows: RowWriter::open_stdout(format, &COLUMNS[..column_count])?,
-            column_count,
-            has_reported_incomplete_reaudits: false,
-        })
+        Ok(Self { rows: RowWriter::open_stdout(format, &COLUMNS[..column_count])?, column_count })
     }
 
     fn write_transaction(&mut self, transaction: &Transaction) -> std::io::Result<()> {
-        let LatestReaudits { counterparty_limit, sanctions, incomplete } = transaction.reaudits;
-        if incomplete && !std::mem::replace(&mut self.has_reported_incomplete_reaudits, true) {
-            print_notice!(
-                "The gateway is rebuilding its index, so re-audit verdicts may be missing."
-            );
-        }
+        let LatestReaudits { counterparty_limit, sanctions, .. } = transaction.reaudits;
         let date = transaction.settlement_date.map(|date| date.to_string());
         let currency = transaction.currency.map(|currency| currency.to_string());
         let time = transaction.time.map(|time| time.to_string());
@@ -134,84 +119,44 @@ impl TransactionWriter {
 pub async fn run_verdicts(arguments: VerdictArguments, format: Format) -> anyhow::Result<()> {
     let VerdictArguments { target, filter, follow } = arguments;
     let query = filter.into_query()?;
-    let (from, last) = (query.from, query.to.unwrap_or(u64::MAX));
-    match target.open_source().await? {
+    let (from, mut source) = (query.from, target.open_source().await?);
+    match source {
+        _ if !follow => print_pages(Listing::open(&mut source, query).await?, format).await,
         Source::Gateways(gateways) => {
             query.member.as_deref().map(|name| gateways.find_member(name)).transpose()?;
             let client = gateways.select_reader().await?;
-            if follow {
-                let batches = client
-                    .stream_verdicts(VerdictStreamQuery { from, member: query.member.clone() });
-                let batches = batches.err_into().map_ok(|events| {
-                    events.into_iter().filter_map(|event| event.transaction).collect()
-                });
-                return print_stream(batches, query.to_filter(None), format).await;
-            }
-            let read_page = async |from| {
-                Ok(client.list_verdicts(&VerdictQuery { from, ..query.clone() }).await?)
-            };
-            let awaited_position = client.get_status().await?.last_undecided_position;
-            print_pages(read_page, from, awaited_position.map(|it| it.min(last)), format).await
+            let batches =
+                client.stream_verdicts(VerdictStreamQuery { from, member: query.member.clone() });
+            let batches = batches.err_into().map_ok(|events| {
+                events.into_iter().filter_map(|event| event.transaction).collect()
+            });
+            print_stream(batches, query.to_filter(None), format).await
         }
         Source::Ledger(reader) => {
             let member =
                 query.member.as_deref().map(|name| reader.find_member(name)).transpose()?;
-            if follow {
-                let listing =
-                    LedgerListing::new(*reader, ListingFilter { member, ..Default::default() });
-                let batches =
-                    futures::stream::try_unfold((listing, from), async |(mut listing, from)| {
-                        let page = listing.read_changes(from).await?;
-                        Ok(Some((page.transactions, (listing, page.next))))
-                    });
-                return print_stream(batches, query.to_filter(None), format).await;
-            }
-            let mut listing = LedgerListing::new(*reader, query.to_filter(member));
-            let awaited_position = listing.get_last_position().map(|it| it.min(last));
-            let read_page = async |from| listing.read_page(from).await;
-            print_pages(read_page, from, awaited_position, format).await
+            let listing =
+                LedgerListing::new(*reader, ListingFilter { member, ..Default::default() });
+            let batches =
+                futures::stream::try_unfold((listing, from), async |(mut listing, from)| {
+                    let page = listing.read_changes(from).await?;
+                    Ok(Some((page.transactions, (listing, page.next))))
+                });
+            print_stream(batches, query.to_filter(None), format).await
         }
     }
 }
 
-/// Prints the listing from position `from`, and waits until it extends beyond `awaited_position`.
-async fn print_pages(
-    mut read_page: impl AsyncFnMut(u64) -> anyhow::Result<VerdictPage>,
-    mut from: u64,
-    awaited_position: Option<u64>,
-    format: Format,
-) -> anyhow::Result<()> {
+async fn print_pages(mut listing: Listing<'_>, format: Format) -> anyhow::Result<()> {
+    let mut page = Ok(listing.read_page().await?);
     let mut writer = TransactionWriter::open_stdout(format)?;
-    let (mut pending_deadline, mut acceptance_deadline) = (None, None);
-    'pages: loop {
-        let page = read_page(from).await?;
-        for transaction in &page.transactions {
-            if transaction.is_pending()
-                && Instant::now() < *pending_deadline.get_or_insert(Instant::now() + PENDING_DELAY)
-            {
-                from = transaction.position;
-                tokio::time::sleep(POLL_INTERVAL).await;
-                continue 'pages;
-            }
-            writer.write_transaction(transaction)?;
-        }
-        if std::mem::replace(&mut from, page.next) != page.next {
-            continue;
-        }
-        if awaited_position.is_none_or(|position| position < from) {
-            break;
-        }
-        if Instant::now() >= *acceptance_deadline.get_or_insert(Instant::now() + ACCEPTANCE_TIMEOUT)
-        {
-            print_notice!(
-                "The listing ends before position {}, which the ledger has not decided yet.",
-                from.max(1)
-            );
-            break;
-        }
-        tokio::time::sleep(POLL_INTERVAL).await;
+    while let Ok(Some(transactions)) = &page {
+        transactions.iter().try_for_each(|transaction| writer.write_transaction(transaction))?;
+        page = listing.read_page().await;
     }
-    Ok(writer.rows.finish()?)
+    // The verdicts before an error are final.
+    writer.rows.finish()?;
+    page.map(drop)
 }
 
 /// Prints `batches` until they end or a signal arrives.
@@ -222,7 +167,7 @@ async fn print_stream(
 ) -> anyhow::Result<()> {
     let mut writer = TransactionWriter::open_stdout(format)?;
     let (mut batches, mut signal) = (pin!(batches), pin!(wait_for_signal()));
-    let mut buffer = OrderBuffer::default();
+    let (mut buffer, mut has_warned) = (OrderBuffer::default(), false);
     loop {
         tokio::select! {
             result = &mut signal => break result?,
@@ -236,6 +181,9 @@ async fn print_stream(
         }
         while let Some(transaction) = buffer.pop_transaction(Instant::now()) {
             let Transaction { settlement_date, verdicts, reaudits, .. } = transaction;
+            if reaudits.incomplete && !std::mem::replace(&mut has_warned, true) {
+                print_notice!("warning: re-audit verdicts may be missing: {INCOMPLETE_CAUSE}");
+            }
             if filter.matches_result(settlement_date, verdicts.to_outcome(), reaudits) {
                 writer.write_transaction(&transaction)?;
             }

@@ -28,6 +28,8 @@ pub struct State {
     pub overload_count: usize,
     /// Whether `get_status` never returns.
     pub is_stalled: bool,
+    /// Whether `check_recency` fails.
+    pub is_stale: bool,
     /// The payment count of every call of `submit_payments`.
     pub request_lengths: Vec<usize>,
     entries: Vec<Entry>,

@@ -35,6 +35,13 @@ impl GatewayBackend for TestBackend {
         }
     }
 
+    async fn check_recency(&self, _: curlew_http::RecencyQuery) -> Result<(), BackendError> {
+        match self.lock_state().is_stale {
+            true => Err(BackendError::Unavailable("the gateway is cut off".into())),
+            false => Ok(()),
+        }
+    }
+
     fn get_genesis(&self) -> Value {
         json!({"network": "test"})
     }
