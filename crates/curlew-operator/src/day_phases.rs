@@ -1,5 +1,7 @@
 //! Cuts off and closes settlement dates, and waits for the ledger and the gateways to follow.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
@@ -57,21 +59,50 @@ impl<C: Cluster> Operators<C> {
     pub async fn close_day(&mut self, date: SettlementDate) -> anyhow::Result<()> {
         self.approve_once(Motion::CloseDay(date)).await?;
         let spinner = progress::create_spinner("waiting for the day's verdicts");
-        let (start, mut window) = (Instant::now(), None);
-        while let Some(status) = self.find_date_status(date).await? {
-            if let (None, Some(remaining_ms @ 1..), Some(count @ 1..)) =
-                (window, status.remaining_window_ms, status.missing_statement_count)
-            {
-                let remaining = *window.insert(Duration::from_secs(remaining_ms.div_ceil(1000)));
-                let remaining = humantime::format_duration(remaining);
-                spinner.suspend(|| {
-                    print_notice!(
-                        "The close waits up to {remaining} for missing statements: {count}"
-                    )
-                });
+        let (start, mut windows, mut named_dates) = (Instant::now(), BTreeMap::new(), Vec::new());
+        loop {
+            let days = self.get_status().await?.days;
+            if days.dates.iter().all(|status| status.date != date) {
+                break;
+            }
+            let blocking_dates = days.list_blocking_dates(date);
+            if !blocking_dates.is_empty() {
+                let list =
+                    Vec::from_iter(blocking_dates.iter().map(ToString::to_string)).join(", ");
+                ensure!(
+                    start.elapsed() < self.timeout,
+                    "{date} is not closed after {:?}: earlier dates with payments or statements close \
+                     first. Run `curlew day close` for {list}; this close then continues",
+                    self.timeout
+                );
+                if std::mem::replace(&mut named_dates, blocking_dates) != named_dates {
+                    spinner
+                        .suspend(|| print_notice!("The close waits until the firms close {list}."));
+                }
+            }
+            for status in days.dates.iter().filter(|it| it.date <= date && it.is_close_requested) {
+                if let (Entry::Vacant(window), Some(remaining_ms @ 1..), Some(count @ 1..)) = (
+                    windows.entry(status.date),
+                    status.remaining_window_ms,
+                    status.missing_statement_count,
+                ) {
+                    let remaining =
+                        *window.insert(Duration::from_secs(remaining_ms.div_ceil(1000)));
+                    let remaining = humantime::format_duration(remaining);
+                    let suffix = if status.date == date {
+                        String::new()
+                    } else {
+                        format!(" of {}", status.date)
+                    };
+                    spinner.suspend(|| {
+                        print_notice!(
+                            "The close waits up to {remaining} for missing statements{suffix}: {count}"
+                        )
+                    });
+                }
             }
             ensure!(
-                start.elapsed().saturating_sub(window.unwrap_or_default()) < self.timeout,
+                start.elapsed().saturating_sub(windows.values().sum()) < self.timeout,
                 "{date} is closing, but has no final verdicts after {:.0?}: they need working \
                  auditors in 7 firms. The close continues",
                 start.elapsed()

@@ -58,6 +58,9 @@ pub struct Config {
     pub day_windows: Option<DayWindows>,
     /// The ledger's first block retention. With `None`, the ledger nodes build no segment.
     pub block_retention_ms: Option<u64>,
+    /// With `false`, the genesis is of version 2, and the ledger has the rules of release 0.2.0 until
+    /// [`Simulation::activate_revised_rules`](crate::Simulation::activate_revised_rules).
+    pub has_revised_rules: bool,
     /// Set only to show that a check can fail.
     pub planted_bug: Option<PlantedBug>,
 }
@@ -87,6 +90,7 @@ impl Config {
             schedule: Schedule::default(),
             day_windows: None,
             block_retention_ms: None,
+            has_revised_rules: true,
             planted_bug: None,
         }
     }

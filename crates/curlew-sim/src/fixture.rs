@@ -87,7 +87,8 @@ impl Fixture {
         let mut parameters = Parameters { schedule, day_windows, ..Parameters::default() };
         let retention_ms = &mut parameters.block_retention_ms.0;
         *retention_ms = config.block_retention_ms.or(*retention_ms);
-        let genesis = Genesis { version: GENESIS_VERSION, firms, auditors, members, parameters };
+        let version = if config.has_revised_rules { GENESIS_VERSION } else { 2 };
+        let genesis = Genesis { version, firms, auditors, members, parameters };
         let network = Arc::new(Network::new(genesis).expect("config describes a valid network"));
         let attesters = network.firms().take(network.max_faulty_firm_count() + 1);
         let attesters: Vec<_> = attesters.map(|firm| &*keystores[&NodeId::Ledger(firm)]).collect();

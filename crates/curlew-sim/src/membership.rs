@@ -6,6 +6,8 @@
 use std::sync::Arc;
 
 use curlew_history::{Event as HistoryEvent, Fault as HistoryFault};
+use curlew_messages::activation::{Activation, ReleaseAttestation};
+use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::{AuditorChange, Departure, MaintenanceEvent, Motion};
 use curlew_messages::roster::Status;
@@ -17,6 +19,18 @@ impl Simulation {
     /// The network at the roster of the latest block.
     pub fn network(&self) -> &Arc<Network> {
         self.consensus.replica.ledger.network()
+    }
+
+    /// Starts the revised rules as upgraded ledger nodes do, and waits until they are in force.
+    pub fn activate_revised_rules(&mut self) {
+        let attestations = Vec::from_iter(self.network().firms().map(|firm| {
+            let keystore = self.fixture.get_keystore(NodeId::Ledger(firm));
+            ReleaseAttestation::sign(self.network(), firm, &*keystore)
+        }));
+        let activation = Activation { firm: attestations[0].firm, attestations };
+        self.add_entry(self.fixture.sign_entry(EntryBody::Activation(activation)));
+        let is_active = self.run_until(10_000, |it| it.network().has_revised_rules());
+        assert!(is_active, "the revised rules are not in force after 10,000 ms");
     }
 
     /// Has a quorum of firms approve that the next `joiner_count` spare auditors join and that

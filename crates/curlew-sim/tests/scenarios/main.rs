@@ -1,5 +1,6 @@
 //! Scripted scenarios over the production state machines, most of them in the simulator.
 
+mod activation;
 mod announcements;
 mod answer_requests;
 mod archiver_reads;

@@ -134,6 +134,7 @@ pub fn describe_days(status: &DaysStatus) -> serde_json::Value {
             "settlement_date": date.date,
             "phase": date.phase,
             "close_requested": date.is_close_requested,
+            "waits_for": date.is_close_requested.then(|| status.list_blocking_dates(date.date)),
             "missing_statements": date.missing_statement_count,
             "statement_window_remaining_ms": date.remaining_window_ms,
         })

@@ -29,7 +29,7 @@ fn upgraded_cluster_keeps_and_extends_its_history() {
 
     // The first re-audit and the close read the rows and totals as release 0.1.0 wrote them.
     cluster.run_command("policy set --sanctions fixture/inputs/sanctions-3.txt").expect_success();
-    check_reaudit(&cluster, &[2, 3, 5]);
+    check_reaudit(&cluster, &[2, 3, 5], read_answer);
     let new_payment_count = close_open_day(&cluster);
 
     let refresh = cluster.run_command("refresh --wait").expect_json();
@@ -41,7 +41,7 @@ fn upgraded_cluster_keeps_and_extends_its_history() {
     }
     wait_for_holders(&cluster, payment_count);
     cluster.run_command("policy set --sanctions fixture/inputs/sanctions-1.txt").expect_success();
-    check_reaudit(&cluster, &[5]);
+    check_reaudit(&cluster, &[5], read_answer);
     check_next_snapshots(&cluster);
 }
 
@@ -157,7 +157,7 @@ fn check_certificates(cluster: &TestCluster, is_pruned: bool) {
 }
 
 /// Re-audits under the list in force, which names a party in the `listed_rows` of each payments file.
-fn check_reaudit(cluster: &TestCluster, listed_rows: &[usize]) {
+pub fn check_reaudit(cluster: &TestCluster, listed_rows: &[usize], read_answer: fn(&str) -> Value) {
     let rows = cluster.run_command("reaudit --rule sanctions --wait").expect_rows();
     for name in PAYMENT_FILES {
         let payments = read_answer(&format!("submit-{name}"));

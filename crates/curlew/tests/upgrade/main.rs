@@ -1,4 +1,4 @@
-//! Starts the cluster that release 0.1.0 filled, in `fixtures/0.1.0`, under the current executable.
+//! Starts the clusters that earlier releases filled, in `fixtures/`, under the current executable.
 
 mod fixture;
 #[path = "../harness/mod.rs"]
@@ -7,4 +7,5 @@ mod history;
 mod interruptions;
 mod lost_payments;
 mod members;
+mod release_0_2;
 mod stuck_reaudits;

@@ -214,7 +214,7 @@ fn changed_balance_fails_conservation_without_an_evaluation() {
     // The low parts of the opening and of the closing balance.
     const OPENING_INDEX: usize = 0;
     const CLOSING_INDEX: usize = 4;
-    let get_next = |group| Group { date: SettlementDate(DATE.0 + 1), ..group };
+    let get_next = |group| Group { date: SettlementDate(DATE.0 + 2), ..group };
     let mut harness = Harness::start(create_config(2, 7));
     harness.unauthenticated_members = vec![MemberId(0), MemberId(1)];
     let groups = [0, 1, 2].map(get_group);

@@ -9,6 +9,7 @@ use curlew_messages::maintenance::Motion;
 use curlew_messages::maintenance::day::{Group, TimeAttestation, WallTime};
 use curlew_messages::message::Message;
 use curlew_rules::{BalanceStatement, Currency, MemberId, SettlementDate};
+use curlew_sim::Config;
 
 use super::harness::*;
 
@@ -104,8 +105,8 @@ fn close_waits_for_pending_transactions_and_refuses_later_ones() {
 }
 
 #[test]
-fn closing_a_date_leaves_earlier_ones_open() {
-    let mut harness = Harness::start(create_config(5, 7));
+fn date_that_an_earlier_release_left_open_closes_after_a_later_one() {
+    let mut harness = Harness::start(Config { has_revised_rules: false, ..create_config(5, 7) });
     let state_balance = |harness: &mut Harness, offset, opening_balance| {
         harness.state_balances(&[harness.create_statement(get_group(0, offset), opening_balance)]);
     };
@@ -113,6 +114,7 @@ fn closing_a_date_leaves_earlier_ones_open() {
     assert_eq!(list_conservations(&mut harness, DATE), [true]);
     state_balance(&mut harness, 2, 10);
     assert_eq!(list_conservations(&mut harness, get_date(2)), [true]);
+    harness.simulation.activate_revised_rules();
     harness.pay([(get_group(0, 1), 1, 4)]);
     state_balance(&mut harness, 1, 10);
     assert_eq!(list_conservations(&mut harness, get_date(1)), [true, false, false]);

@@ -247,9 +247,10 @@ impl Harness {
         verdicts.map(|verdict| (verdict.group, *verdict)).collect()
     }
 
-    /// Forces a checkpoint by closing an unused date, and returns its report.
+    /// Forces a checkpoint by closing the next date, which must be unused, and returns its report.
     pub fn run_checkpoint(&mut self) -> DailyReport {
-        self.close_day(SettlementDate(self.reports.len() as u16));
+        let next_dates = self.reports.iter().filter_map(|report| Some(report.closed_date?.0 + 1));
+        self.close_day(SettlementDate(next_dates.fold(self.reports.len() as u16, u16::max)));
         self.run_for(200);
         self.reports.last().unwrap().clone()
     }

@@ -1,6 +1,7 @@
 //! Checkpoints and days, compared with the plaintext evaluation.
 
 mod authenticators;
+mod close_order;
 mod days;
 mod dealings;
 mod delays;

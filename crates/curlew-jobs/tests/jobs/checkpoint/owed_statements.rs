@@ -37,6 +37,7 @@ fn currencies_of_one_member_bar_no_statement_or_payment_of_another() {
     let statements = Vec::from_iter(list_groups(1).map(|group| harness.create_statement(group, 0)));
     harness.state_balances(&statements);
     assert_eq!(find_refusal(&mut harness, get_group(1, 3)), None);
+    (0..2).for_each(|offset| drop(harness.close_day(get_date(offset))));
     let verdicts = harness.close_day(get_date(2));
     let mut groups = list_groups(1).filter(|group| group.date == get_date(2));
     assert!(groups.all(|group| verdicts[&group].conservation == Some(true)));
@@ -55,6 +56,8 @@ fn totals_wait_for_an_earlier_close_while_members_owe_too_many_statements() {
     decide_motion(&mut harness.simulation, &Motion::CutOffDay(get_date(2))).unwrap();
     harness.run_for(20_000);
     assert_eq!(harness.list_attempts().len(), attempt_count);
+    harness.close_day(DATE);
+    assert!(!harness.simulation.has_fixed_totals(get_date(2)));
     harness.close_day(get_date(1));
     harness.wait_until(|harness| harness.simulation.has_fixed_totals(get_date(2)));
 }

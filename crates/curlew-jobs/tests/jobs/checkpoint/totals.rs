@@ -176,7 +176,7 @@ fn totals_outlast_the_close_later_checkpoints_a_refresh_and_restarts() {
     let mut harness = Harness::start(create_config(4, 8));
     harness.pay([(GROUP, 1, 5)]);
     harness.close_day(DATE);
-    harness.pay([(Group { date: SettlementDate(DATE.0 + 1), ..GROUP }, 1, 6)]);
+    harness.pay([(Group { date: SettlementDate(DATE.0 + 4), ..GROUP }, 1, 6)]);
     (0..3).for_each(|_| drop(harness.run_checkpoint()));
     harness.simulation.approve_motion(&Motion::Refresh);
     harness

@@ -2,6 +2,7 @@
 //! statements count, and the phase of each date.
 
 mod clock;
+mod close_order;
 mod closings;
 mod group;
 mod members;
@@ -68,6 +69,9 @@ pub(crate) struct Days {
     members: MemberChanges,
     /// Whether the state comes from a version 1 snapshot, and the blocks since can all be that release's.
     pub(super) is_replaying_version_1: bool,
+    /// Whether a close waits for every earlier date, as it does under the revised rules.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    has_total_close_order: bool,
 }
 
 fn get_group_limit(member_count: usize) -> usize {

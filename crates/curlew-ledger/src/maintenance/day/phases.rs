@@ -59,17 +59,18 @@ impl Days {
         if self.calendar.get_phase(date).is_some() {
             return Ok(());
         }
-        let tomorrow = self.clock.time.map(|it| SettlementDate(it.to_date().0.saturating_add(1)));
-        if let Some(tomorrow) = tomorrow.filter(|&tomorrow| date > tomorrow) {
-            return Err(format!("the date is {date}, expected {tomorrow} (tomorrow) or earlier"));
-        }
+        self.check_cut_off_date(date)?;
         // Later dates close after this one, so its totals could not wait for them.
         let later_count: usize = self.progress.range(date..).map(|it| it.1.currency_count).sum();
         let currency_count = self.count_currencies(date);
         if currency_count > 0 && later_count + currency_count > MAX_OWED_STATEMENT_COUNT {
+            let remedy = match self.has_total_close_order {
+                true => "close the date instead",
+                false => "close those dates first",
+            };
             return Err(format!(
                 "each member would owe {} statements for {date} and the later dates that are cut off, \
-                 expected at most {MAX_OWED_STATEMENT_COUNT}; close those dates first",
+                 expected at most {MAX_OWED_STATEMENT_COUNT}; {remedy}",
                 later_count + currency_count
             ));
         }
@@ -77,7 +78,17 @@ impl Days {
         Ok(())
     }
 
-    fn bar_payments(&mut self, context: &mut Context<'_>, date: SettlementDate) {
+    fn check_cut_off_date(&self, date: SettlementDate) -> Result<(), String> {
+        let tomorrow = self.clock.time.map(|it| SettlementDate(it.to_date().0.saturating_add(1)));
+        match tomorrow.filter(|&tomorrow| date > tomorrow) {
+            Some(tomorrow) => {
+                Err(format!("the date is {date}, expected {tomorrow} (tomorrow) or earlier"))
+            }
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn bar_payments(&mut self, context: &mut Context<'_>, date: SettlementDate) {
         if self.calendar.get_phase(date).is_none() {
             self.progress.entry(date).or_default().currency_count = self.count_currencies(date);
             self.enter_phase(context, date, DayEvent::PaymentsBarred(date));
@@ -100,7 +111,9 @@ impl Days {
         let is_deferred = *phase == Phase::CutOff
             && self.progress.range(..date).any(|(_, earlier)| earlier.currency_count > 0)
             && owing.map(|it| it.1.currency_count).sum::<usize>() > MAX_OWED_STATEMENT_COUNT;
-        (!is_deferred).then_some(date)
+        // The rules of release 0.2.0 can have begun this close before that of an earlier date.
+        let is_early = *phase == Phase::Closing && self.list_preceding_dates(date).next().is_some();
+        (!is_deferred && !is_early).then_some(date)
     }
 
     /// Cuts off `date`, and lets it close after its statements.
@@ -109,18 +122,24 @@ impl Days {
         context: &mut Context<'_>,
         date: SettlementDate,
     ) -> Result<(), String> {
-        self.cut_off_date(context, date)?;
+        if !self.has_total_close_order {
+            self.cut_off_date(context, date)?;
+        } else if self.calendar.get_phase(date).is_none() {
+            // No date can be cut off before this one afterwards, so the owed statements stay bounded.
+            self.check_cut_off_date(date)?;
+        }
         self.start_close(context, date);
         Ok(())
     }
 
-    fn start_close(&mut self, context: &mut Context<'_>, date: SettlementDate) {
+    pub(super) fn start_close(&mut self, context: &mut Context<'_>, date: SettlementDate) {
         self.bar_payments(context, date);
         self.progress.entry(date).and_modify(|progress| progress.is_close_requested = true);
     }
 
     /// Takes every step that needs no checkpoint.
     pub(in crate::maintenance) fn advance(&mut self, context: &mut Context<'_>) {
+        self.has_total_close_order = context.network.has_revised_rules();
         if self.is_replaying_version_1 {
             return;
         }
@@ -128,8 +147,11 @@ impl Days {
             self.move_window(context, time.to_date());
             self.apply_scheduled_cut_off(context, time);
         }
-        // An opening balance is compared with the latest earlier closing balance, so dates whose
-        // close is requested close in ascending order.
+        if self.has_total_close_order {
+            self.cut_off_preceding_dates(context);
+        }
+        // An opening balance is compared with the latest earlier closing balance, so dates close in
+        // ascending order.
         let mut is_earlier_date_waiting = false;
         for date in Vec::from_iter(self.progress.keys().copied()) {
             if self.calendar.get_phase(date) == Some(&Phase::CutOff)
@@ -138,6 +160,7 @@ impl Days {
                 self.fix_totals(context, date);
             }
             if !self.progress[&date].is_close_requested {
+                is_earlier_date_waiting |= self.has_total_close_order;
                 continue;
             }
             if !is_earlier_date_waiting && self.is_filing_over(context, date) {
@@ -204,6 +227,10 @@ impl Days {
 
     fn apply_scheduled_cut_off(&mut self, context: &mut Context<'_>, time: WallTime) {
         let date = context.schedule.find_cut_off_date(time);
+        if let Some(date) = date.filter(|_| self.has_total_close_order) {
+            // The close of a later date can have cut these off.
+            self.progress.range_mut(..=date).for_each(|(_, it)| it.is_close_requested = true);
+        }
         if let Some(date) = date.filter(|_| date > self.calendar.cut_off_date) {
             self.close_active_dates(context, ..date);
             self.start_close(context, date);
@@ -258,7 +285,7 @@ impl Days {
         self.emit_event(context, event);
     }
 
-    fn emit_event(&mut self, context: &mut Context<'_>, event: DayEvent) {
+    pub(super) fn emit_event(&mut self, context: &mut Context<'_>, event: DayEvent) {
         self.calendar.apply_event(&event);
         context.emit(MaintenanceEvent::Day(event));
     }

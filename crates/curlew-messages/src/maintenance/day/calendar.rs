@@ -16,8 +16,8 @@ use crate::codec::Stored;
 pub enum DayEvent {
     /// The date enters [`Phase::Closing`].
     Closing(SettlementDate),
-    /// The scheduled cut-off of this date has passed. It and all earlier dates are closed, unless
-    /// they have a [`Phase`].
+    /// The scheduled cut-off of this date has passed, or its close is requested. It and all earlier dates
+    /// are closed, unless they have a [`Phase`].
     CutOff(SettlementDate),
     /// The date enters [`Phase::CutOff`].
     PaymentsBarred(SettlementDate),

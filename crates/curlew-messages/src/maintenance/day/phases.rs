@@ -23,6 +23,14 @@ pub struct DaysStatus {
     pub dates: Vec<DateStatus>,
 }
 
+impl DaysStatus {
+    /// The dates before `date` whose close nobody has requested. The close of `date` waits for them.
+    pub fn list_blocking_dates(&self, date: SettlementDate) -> Vec<SettlementDate> {
+        let blocking = self.dates.iter().filter(|it| it.date < date && !it.is_close_requested);
+        blocking.map(|it| it.date).collect()
+    }
+}
+
 /// The progress of a date that lacks final verdicts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DateStatus {

@@ -1,0 +1,37 @@
+//! Makes the predecessor of a closing date final.
+//!
+//! An opening balance is compared with the previous closing balance, so no earlier date may gain a
+//! payment or a statement once a date has its verdicts.
+
+use curlew_messages::maintenance::day::DayEvent;
+use curlew_rules::SettlementDate;
+
+use super::Days;
+use crate::maintenance::Context;
+
+impl Days {
+    /// Cuts off every date before the latest one whose close is requested, and closes those without
+    /// transactions. No member can then add a date that the close waits for.
+    pub(super) fn cut_off_preceding_dates(&mut self, context: &mut Context<'_>) {
+        let Some(last_date) = self.list_closing_dates().last() else { return };
+        if Some(last_date) > self.calendar.cut_off_date {
+            for &date in self.list_dates().range(..last_date) {
+                self.bar_payments(context, date);
+            }
+            self.emit_event(context, DayEvent::CutOff(last_date));
+        }
+        for date in Vec::from_iter(self.list_preceding_dates(last_date)) {
+            if self.list_groups(date).next().is_none() {
+                self.start_close(context, date);
+            }
+        }
+    }
+
+    /// The dates that must have their final verdicts before `date`, whose close is requested.
+    pub(super) fn list_preceding_dates(
+        &self,
+        date: SettlementDate,
+    ) -> impl Iterator<Item = SettlementDate> {
+        self.progress.range(..date).map(|(&date, _)| date).filter(|_| self.has_total_close_order)
+    }
+}

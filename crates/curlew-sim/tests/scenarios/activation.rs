@@ -1,0 +1,30 @@
+//! The start of the revised rules in an upgraded network.
+
+use curlew_messages::activation::{Activation, ReleaseAttestation};
+use curlew_messages::entry::EntryBody;
+use curlew_messages::{FirmId, NodeId};
+use curlew_sim::Config;
+
+use crate::support::start_simulation;
+
+#[test]
+fn revised_rules_need_the_attestations_of_more_than_f_ledger_nodes_in_one_entry() {
+    let mut simulation =
+        start_simulation(Config { has_revised_rules: false, ..Config::new(0, 10) });
+    // Each pair is the named firm and the signer.
+    for (pairs, expected) in [
+        ([(0, 0), (1, 1), (2, 2), (2, 2)], false),
+        ([(4, 4), (5, 5), (6, 6), (3, 6)], false),
+        ([(0, 0), (1, 1), (2, 2), (3, 3)], true),
+    ] {
+        let fixture = simulation.fixture();
+        let attestations = Vec::from(pairs.map(|(firm, signer)| {
+            let keystore = fixture.get_keystore(NodeId::Ledger(FirmId(signer)));
+            ReleaseAttestation::sign(&fixture.network, FirmId(firm), &*keystore)
+        }));
+        let body = EntryBody::Activation(Activation { firm: FirmId(0), attestations });
+        simulation.add_entry(fixture.sign_entry(body));
+        simulation.run_for(1000);
+        assert_eq!(simulation.network().has_revised_rules(), expected, "{pairs:?}");
+    }
+}
