@@ -7,15 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use curlew_crypto::{Signature, SignedDigest};
+use curlew_crypto::SignedDigest;
 use curlew_indexer::index::BatchRecord;
 use curlew_messages::block::{Batch, Event};
 use curlew_messages::entry::{Entry, EntryBody, TransactionRecord};
 use curlew_messages::evidence::extract_records;
-use curlew_messages::report::Report;
 use curlew_messages::{Network, codec};
 
 use crate::builder::{BlockSource, read_block, read_entries};
+use crate::votes::EntryVotes;
 
 /// The capacity of the cache. A block that does not fit is read again.
 const MAX_CACHED_BYTES: usize = 256 << 20;
@@ -30,7 +30,7 @@ pub(crate) struct OrderedBatch {
 pub(crate) struct DecodedBlock {
     pub(crate) batches: Vec<Arc<OrderedBatch>>,
     /// The reports that have a vote and a valid signature.
-    pub(crate) reports: Vec<(Report, Signature)>,
+    pub(crate) reports: Vec<EntryVotes>,
 }
 
 impl DecodedBlock {
@@ -55,9 +55,8 @@ impl DecodedBlock {
     /// Drops the parts that concern none of the batches at `first_positions`.
     fn retain_batches(&mut self, first_positions: &BTreeSet<u64>) {
         self.batches.retain(|ordered| first_positions.contains(&ordered.batch.first_position));
-        (self.reports).retain(|(report, _)| {
-            report.votes.iter().any(|it| first_positions.contains(&it.batch))
-        });
+        (self.reports)
+            .retain(|report| report.votes().iter().any(|it| first_positions.contains(&it.batch)));
         self.batches.shrink_to_fit();
         self.reports.shrink_to_fit();
     }
@@ -66,20 +65,31 @@ impl DecodedBlock {
     fn count_bytes(&self) -> usize {
         let batches = (self.batches.iter())
             .map(|ordered| size_of::<OrderedBatch>() + size_of_val(&ordered.records[..]));
-        let reports = self.reports.iter().map(|(report, _)| {
-            size_of_val(&report.votes[..]) + size_of_val(&report.acknowledgements[..])
+        let reports = self.reports.iter().map(|votes| match votes {
+            EntryVotes::Report(report, _) => {
+                size_of_val(&report.votes[..]) + size_of_val(&report.acknowledgements[..])
+            }
+            EntryVotes::Relayed(signed) => {
+                size_of_val(&**signed) + size_of_val(&signed.siblings[..])
+            }
         });
         size_of::<Self>() + size_of_val(&self.reports[..]) + batches.chain(reports).sum::<usize>()
     }
 }
 
-/// Returns the report in the entry `bytes` with its unverified claim, if it has a vote.
-fn decode_report(network: &Network, bytes: &[u8]) -> Option<((Report, Signature), SignedDigest)> {
-    let has_vote = |it: &Entry| matches!(&it.body, EntryBody::Report(it) if !it.votes.is_empty());
+/// Returns the votes in the entry `bytes` with their unverified claim, if it has any.
+fn decode_report(network: &Network, bytes: &[u8]) -> Option<(EntryVotes, SignedDigest)> {
+    let has_vote = |entry: &Entry| match &entry.body {
+        EntryBody::Report(report) => !report.votes.is_empty(),
+        body => matches!(body, EntryBody::RelayedVote(_)),
+    };
     let entry = codec::decode(bytes).ok().filter(has_vote)?;
     let claim = entry.to_claim(network)?;
-    let EntryBody::Report(report) = entry.body else { return None };
-    Some(((report, entry.signature), claim))
+    match entry.body {
+        EntryBody::Report(report) => Some((EntryVotes::Report(report, entry.signature), claim)),
+        EntryBody::RelayedVote(signed) => Some((EntryVotes::Relayed(signed), claim)),
+        _ => None,
+    }
 }
 
 /// The parts of blocks that concern unsettled batches. A hit and a miss give the same segment.

@@ -51,10 +51,7 @@ impl Settlement {
                         orderings.insert(position, ordered.clone());
                     }
                 }
-                block
-                    .reports
-                    .iter()
-                    .for_each(|(report, signature)| votes.add_report(report, *signature));
+                block.reports.iter().for_each(|report| votes.add_votes(report));
             })?;
         }
         if orderings.len() != batches.len() {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use curlew_crypto::{Signature, THRESHOLD};
 use curlew_messages::certificate::HolderSignature;
 use curlew_messages::codec::Stored;
-use curlew_messages::report::{Report, SeatSet, SignedVotes, Vote};
+use curlew_messages::report::{Report, SeatSet, SignedVote, SignedVotes, Vote};
 use curlew_messages::segment::{Endorsement, EndorsementRequest, RowVerdict, SettledBatch};
 use curlew_messages::{AuditorId, Committee, IndexSet, Network};
 use curlew_segments::{compress_blob, create_data_error, decompress_blob};
@@ -140,6 +140,21 @@ fn check_signer_count(position: u64, count: usize) -> io::Result<()> {
     })
 }
 
+/// The votes of one ledger entry.
+pub(crate) enum EntryVotes {
+    Report(Report, Signature),
+    Relayed(Box<SignedVote>),
+}
+
+impl EntryVotes {
+    pub(crate) fn votes(&self) -> &[Vote] {
+        match self {
+            Self::Report(report, _) => &report.votes,
+            Self::Relayed(signed) => std::slice::from_ref(&signed.vote),
+        }
+    }
+}
+
 /// Selects the first 4 valid votes for each verdict of some batches from the reports of blocks.
 pub(crate) struct VoteCollector<'a> {
     batches: &'a [SettledBatch],
@@ -159,8 +174,19 @@ impl<'a> VoteCollector<'a> {
         Ok(Self { batches, committees, signers, complete, reports: Vec::new() })
     }
 
-    /// Adds the votes of `report`, whose `signature` is valid.
-    pub(crate) fn add_report(&mut self, report: &Report, signature: Signature) {
+    /// Adds `votes`, whose signature is valid.
+    pub(crate) fn add_votes(&mut self, votes: &EntryVotes) {
+        match votes {
+            EntryVotes::Report(report, signature) => self.add_report(report, *signature),
+            EntryVotes::Relayed(signed) => {
+                if self.count_vote(signed.auditor, &signed.vote) {
+                    self.reports.push(SignedVote::clone(signed).into());
+                }
+            }
+        }
+    }
+
+    fn add_report(&mut self, report: &Report, signature: Signature) {
         let is_counted = |&index: &usize| self.count_vote(report.auditor, &report.votes[index]);
         let indices = Vec::from_iter((0..report.votes.len()).filter(is_counted));
         if !indices.is_empty() {

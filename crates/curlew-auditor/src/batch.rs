@@ -10,6 +10,7 @@ use curlew_messages::substitution::Attestation;
 use curlew_messages::witness::get_witness_quorum;
 use curlew_messages::{IndexSet, NodeId, Outcomes};
 
+use crate::StoreCommand;
 use crate::encrypted_answers::EncryptedAnswers;
 use crate::shares::{Ordering, ShareSet};
 use crate::substitute::Substitution;
@@ -29,6 +30,8 @@ pub(crate) struct TrackedBatch {
     pub(crate) substitution: Substitution,
     pub(crate) shares: Option<ShareSet>,
     pub(crate) is_durable: bool,
+    /// The writes of the open record that the store has yet to commit.
+    pub(crate) pending_put_count: usize,
     /// Each witness's latest receipt.
     pub(crate) receipts: BTreeMap<FirmId, Acceptance>,
     pub(crate) encrypted_answers: EncryptedAnswers,
@@ -39,7 +42,7 @@ pub(crate) struct TrackedBatch {
     pub(crate) missing: Vec<(AuditorId, IndexSet)>,
     /// The verdicts that the ledger recorded.
     pub(crate) verdicts: Outcomes,
-    /// Whether the member relayed an acceptance that the ledger did not certify.
+    /// Whether the member relayed an acceptance, a beacon key or a vote that fails verification.
     pub(crate) has_forged_relay: bool,
     /// When the batch last finished a stage.
     pub(crate) stage_start_ms: u64,
@@ -52,6 +55,13 @@ pub(crate) struct TrackedBatch {
 impl TrackedBatch {
     pub(crate) fn recover(shares: ShareSet) -> Self {
         Self { shares: Some(shares), has_deal: true, is_durable: true, ..Self::default() }
+    }
+
+    /// Returns the command that writes the open record of `batch`, if the auditor has shares of it.
+    pub(crate) fn start_put(&mut self, batch: u64) -> Option<(u64, StoreCommand)> {
+        let record = self.shares.as_ref()?.to_open_record();
+        self.pending_put_count += 1;
+        Some((batch, StoreCommand::Put(record)))
     }
 
     /// The held transactions that were accepted under the proof root that this auditor verified.

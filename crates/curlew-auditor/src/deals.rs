@@ -13,7 +13,7 @@ use curlew_rules::MemberId;
 use tracing::warn;
 
 use crate::shares::{DealError, Ordering, ShareSet};
-use crate::{Auditor, AuditorStatistics, StoreCommand};
+use crate::{Auditor, AuditorStatistics};
 
 /// The most bytes of one member's deals that wait for their block; the oldest are dropped.
 const MAX_EARLY_DEAL_BYTES: usize = 8 << 20;
@@ -28,10 +28,8 @@ impl Auditor {
         };
         for batch in self.schedule.unstored.poll_batches(now, is_complete) {
             // A closed batch's record is written at its closing.
-            let tracked = self.batches.get(&batch).filter(|tracked| !tracked.is_closed);
-            if let Some(shares) = tracked.and_then(|tracked| tracked.shares.as_ref()) {
-                self.store_commands.push((batch, StoreCommand::Put(shares.to_open_record())));
-            }
+            let tracked = self.batches.get_mut(&batch).filter(|tracked| !tracked.is_closed);
+            self.store_commands.extend(tracked.and_then(|tracked| tracked.start_put(batch)));
         }
     }
 

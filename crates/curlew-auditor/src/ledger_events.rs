@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use curlew_beacon::BeaconKeyCertificate;
 use curlew_follower::FollowedBlock;
 use curlew_messages::block::{Acceptance, Batch, CertifiedEvent, Event};
 use curlew_messages::genesis::{AuditorId, FirmId};
@@ -127,6 +128,25 @@ impl Auditor {
         }
     }
 
+    /// An auditor that has reached no ledger node since its start needs the key for
+    /// [`Self::handle_relayed_event`]. A forgery counts as the failed attempt of each batch of `member`.
+    pub(crate) fn handle_relayed_beacon_key(
+        &mut self,
+        member: MemberId,
+        certificate: BeaconKeyCertificate,
+    ) {
+        if self.follower.beacon_key().is_some() {
+            return;
+        }
+        let own_batches = Vec::from_iter(self.batches.values_mut().filter(|tracked| {
+            !tracked.has_forged_relay
+                && tracked.shares.as_ref().is_some_and(|shares| shares.header.member == member)
+        }));
+        if !own_batches.is_empty() && !self.follower.load_beacon_key(certificate) {
+            own_batches.into_iter().for_each(|tracked| tracked.has_forged_relay = true);
+        }
+    }
+
     /// Verification takes a pairing, so a member gets at most one failed attempt for each own batch.
     pub(crate) fn handle_relayed_event(
         &mut self,
@@ -163,7 +183,7 @@ impl Auditor {
         match &mut tracked.shares {
             Some(shares) if !accepted.is_empty() => {
                 if shares.retain(accepted) || !tracked.is_durable {
-                    self.store_commands.push((batch, StoreCommand::Put(shares.to_open_record())));
+                    self.store_commands.extend(tracked.start_put(batch));
                 }
             }
             shares => {

@@ -29,6 +29,7 @@ mod reports;
 mod schedule;
 mod shares;
 mod store_writer;
+mod stored_votes;
 mod substitute;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -38,7 +39,7 @@ use bytes::Bytes;
 use curlew_crypto::Keystore;
 use curlew_follower::pacing::Now;
 use curlew_follower::stages::StageTimes;
-use curlew_follower::{FIRST_HEIGHT, Follower};
+use curlew_follower::{FIRST_HEIGHT, Follower, VoteRelay};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::message::{Message, Outbox};
 use curlew_messages::segment::SegmentReply;
@@ -94,6 +95,7 @@ pub struct Auditor {
     /// The batches in which the auditor has a seat, and whose deal has not arrived.
     awaited_deals: BTreeSet<u64>,
     schedule: Schedule,
+    vote_relay: VoteRelay,
     tick_due_ms: u64,
     heartbeat_due_ms: u64,
     outbox: Outbox,
@@ -127,6 +129,7 @@ impl Auditor {
             early_deals: BTreeMap::new(),
             awaited_deals: BTreeSet::new(),
             schedule: Schedule::default(),
+            vote_relay: VoteRelay::default(),
             tick_due_ms: 0,
             heartbeat_due_ms: 0,
             outbox: Outbox::default(),
@@ -239,6 +242,15 @@ impl Auditor {
             (NodeId::Gateway(member), Message::Acceptance(event)) => {
                 self.handle_relayed_event(member, sender, &event);
             }
+            (NodeId::Gateway(member), Message::BeaconKey(certificate)) => {
+                self.handle_relayed_beacon_key(member, certificate);
+            }
+            (NodeId::Gateway(member), Message::StoreVotes(batch, votes)) => {
+                self.store_votes(member, sender, batch, votes);
+            }
+            (NodeId::Gateway(member), Message::GetHeldBatches { request_ms }) => {
+                self.send_held_batches(member, sender, request_ms);
+            }
             (NodeId::Auditor(sender), Message::Answers(answers)) => {
                 self.handle_answers(sender, &answers);
             }
@@ -262,8 +274,11 @@ impl Auditor {
     /// Handles the completion of a [`StoreCommand::Put`].
     pub fn handle_stored(&mut self, batch: u64) {
         if let Some(tracked) = self.batches.get_mut(&batch) {
-            tracked.is_durable = true;
-            self.schedule.acknowledged.insert(batch);
+            tracked.pending_put_count = tracked.pending_put_count.saturating_sub(1);
+            if !std::mem::replace(&mut tracked.is_durable, true) {
+                self.schedule.acknowledged.insert(batch);
+            }
+            self.confirm_stored_votes(batch);
         }
     }
 
@@ -277,6 +292,7 @@ impl Auditor {
             self.tick_due_ms = now_ms + TICK_INTERVAL_MS;
             self.follower.handle_timeout(now_ms, &mut self.outbox);
             self.start_retries(now);
+            self.relay_stored_votes(now_ms);
         }
         self.send_heartbeats(now_ms);
         self.store_deals(now);

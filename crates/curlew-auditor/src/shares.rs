@@ -2,13 +2,15 @@
 
 use std::sync::{Arc, OnceLock};
 
-use curlew_crypto::{Digest, Keystore, Seat, merkle};
+use curlew_crypto::{Digest, InvalidSignature, Keystore, Seat, merkle};
 use curlew_follower::LoadedPolicy;
 use curlew_messages::block::Batch;
 use curlew_messages::codec::{DecodeError, Stored};
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::message::{Answer, Deal, DealtBundle};
-use curlew_messages::{Assignment, Committee, IndexSet, Outcomes, entry};
+use curlew_messages::report::SignedVote;
+use curlew_messages::verdict_votes::VerdictVotes;
+use curlew_messages::{Assignment, Committee, IndexSet, Network, Outcomes, codec, entry};
 use curlew_proof::{
     AnswerError, BUNDLE_SIZE, Evaluation, HeldSeat, HolderChallenge, HolderPolicy, Holding,
     ShareError, Statement, verify_bundle,
@@ -104,6 +106,8 @@ pub(crate) struct ShareSet {
     /// By ascending index.
     shares: Vec<HeldShare>,
     pub(crate) outcomes: Outcomes,
+    /// The votes that the gateway has asked the auditor to store.
+    pub(crate) verdict_votes: VerdictVotes,
 }
 
 impl ShareSet {
@@ -170,7 +174,8 @@ impl ShareSet {
             proof_root,
             indices: shares.iter().map(|share| share.index).collect(),
         };
-        Ok(Self { header, shares, outcomes: Outcomes::default() })
+        let (outcomes, verdict_votes) = Default::default();
+        Ok(Self { header, shares, outcomes, verdict_votes })
     }
 
     /// Loads the output of [`Self::to_open_record`].
@@ -181,14 +186,20 @@ impl ShareSet {
             Some(HeldShare::new(index, committee, terms, Holding::read(&mut bytes).ok()?))
         });
         let shares = (shares.collect::<Option<Vec<_>>>())
-            .filter(|shares| shares.len() == header.indices.len() && bytes.is_empty())
+            .filter(|shares| shares.len() == header.indices.len())
             .ok_or(StoredSharesError::Share)?;
-        Ok(Self { header, shares, outcomes: Outcomes::default() })
+        let verdict_votes =
+            if bytes.is_empty() { VerdictVotes::default() } else { codec::decode(bytes)? };
+        Ok(Self { header, shares, outcomes: Outcomes::default(), verdict_votes })
     }
 
     /// Encodes all that the auditor needs to answer and vote after a restart.
     pub(crate) fn to_open_record(&self) -> Vec<u8> {
-        self.encode(Holding::write, Vec::new(), Outcomes::default())
+        let mut bytes = self.encode_holdings(Holding::write);
+        if !self.verdict_votes.indices.is_empty() {
+            bytes = codec::append(&self.verdict_votes, bytes);
+        }
+        self.encode(&bytes, Vec::new(), Outcomes::default())
     }
 
     /// Encodes what the auditor keeps after the verdicts.
@@ -199,20 +210,41 @@ impl ShareSet {
     ) -> Vec<u8> {
         let is_failure = |&index: &usize| verdicts.get(index) != Some(Outcome::PASS);
         let failures = verdicts.select(self.header.indices.iter().filter(is_failure).collect());
-        self.encode(Holding::write_retained, missing, failures)
+        self.encode(&self.encode_holdings(Holding::write_retained), missing, failures)
+    }
+
+    fn encode_holdings(&self, write_holding: impl Fn(&Holding, &mut Vec<u8>)) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(self.shares.len() * 1024);
+        self.shares.iter().for_each(|share| write_holding(&share.holding, &mut bytes));
+        bytes
     }
 
     fn encode(
         &self,
-        write_holding: impl Fn(&Holding, &mut Vec<u8>),
+        shares: &[u8],
         missing: Vec<(AuditorId, IndexSet)>,
         failures: Outcomes,
     ) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(self.shares.len() * 1024);
-        self.shares.iter().for_each(|share| write_holding(&share.holding, &mut bytes));
         let transactions = self.shares.iter().map(|share| (share.terms, share.committee)).collect();
-        StoredShares { header: self.header, transactions, missing, failures, shares: &bytes }
-            .to_stored()
+        StoredShares { header: self.header, transactions, missing, failures, shares }.to_stored()
+    }
+
+    /// Adds those `votes` on `batch` that make a verdict for a further held transaction, and returns whether
+    /// there is one.
+    pub(crate) fn add_verdict_votes(
+        &mut self,
+        network: &Network,
+        batch: u64,
+        mut votes: Vec<SignedVote>,
+    ) -> Result<bool, InvalidSignature> {
+        let ShareSetHeader { proof_root, policy_version, indices, .. } = self.header;
+        votes.retain(|SignedVote { vote, .. }| {
+            (vote.batch, vote.proof_root, vote.policy_version)
+                == (batch, proof_root, policy_version)
+        });
+        let find_seat =
+            |index, voter| self.shares[indices.find_rank(index)?].committee.find_seat(voter);
+        self.verdict_votes.add_votes(network, votes, find_seat)
     }
 
     /// Drops the shares outside `indices`, and returns whether there were any.

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use curlew_messages::NodeId;
+use curlew_messages::entry::Entry;
 use curlew_messages::message::{Message, Outbox};
+use curlew_messages::report::SignedVote;
+use curlew_messages::{NodeId, codec};
 
 use crate::sources::SOURCE_COUNT;
 use crate::{Follower, STALL_TIMEOUT_MS};
@@ -44,6 +46,39 @@ impl Follower {
     pub(crate) fn expect_block(&mut self, now_ms: u64) {
         if !self.omissions.is_requested {
             self.stall_due_ms.get_or_insert(now_ms + STALL_TIMEOUT_MS);
+        }
+    }
+}
+
+/// Submits holders' signed votes that the ledger lacks, within a quarter of an auditor's entry quota.
+#[derive(Default)]
+pub struct VoteRelay {
+    due_ms: u64,
+    /// The number of votes sent so far, which selects the next ones if not all fit in one round.
+    sent_count: usize,
+}
+
+impl VoteRelay {
+    const INTERVAL_MS: u64 = 500;
+    const MAX_ROUND_VOTE_COUNT: usize = 128;
+
+    /// Submits the next of `votes` if a round is due.
+    pub fn submit_due_votes<'a>(
+        &mut self,
+        now_ms: u64,
+        votes: impl Iterator<Item = &'a SignedVote>,
+        follower: &mut Follower,
+        outbox: &mut Outbox,
+    ) {
+        if now_ms < self.due_ms {
+            return;
+        }
+        let votes = Vec::from_iter(votes);
+        for _ in 0..votes.len().min(Self::MAX_ROUND_VOTE_COUNT) {
+            let entry = Entry::from(votes[self.sent_count % votes.len()].clone());
+            follower.resubmit_entry(now_ms, &codec::encode(&entry), outbox);
+            self.sent_count += 1;
+            self.due_ms = now_ms + Self::INTERVAL_MS;
         }
     }
 }

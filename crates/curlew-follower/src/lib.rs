@@ -31,6 +31,7 @@ use curlew_rules::{MemberId, Policy};
 
 use self::announcements::Announcements;
 pub use self::blocks::FollowedBlock;
+pub use self::entries::VoteRelay;
 use self::omissions::Omissions;
 use self::sources::{SOURCE_COUNT, Sources};
 pub use self::wait::WaitTimer;
@@ -146,6 +147,15 @@ impl Follower {
     /// The verified beacon key, once a ledger node has sent it.
     pub fn beacon_key(&self) -> Option<(&BeaconKeyCertificate, &BeaconVerifier)> {
         self.beacon_key.as_ref().map(|(certificate, verifier)| (certificate, verifier))
+    }
+
+    /// Verifies and keeps `certificate` unless the follower has the key. Returns whether it has one then.
+    pub fn load_beacon_key(&mut self, certificate: BeaconKeyCertificate) -> bool {
+        if self.beacon_key.is_none() {
+            let verifier = self.network().verify_beacon_key(&certificate).ok();
+            self.beacon_key = verifier.map(|verifier| (certificate, verifier));
+        }
+        self.beacon_key.is_some()
     }
 
     /// The policy of the block that [`Self::poll_block`] returned last.
@@ -276,11 +286,7 @@ impl Follower {
     /// Returns `false` if `message` fails verification.
     fn apply_message(&mut self, now_ms: u64, message: Message<'_>, outbox: &mut Outbox) -> bool {
         match message {
-            Message::BeaconKey(certificate) if self.beacon_key.is_none() => {
-                let verifier = self.network().verify_beacon_key(&certificate).ok();
-                self.beacon_key = verifier.map(|verifier| (certificate, verifier));
-                self.beacon_key.is_some()
-            }
+            Message::BeaconKey(certificate) => self.load_beacon_key(certificate),
             Message::Block(item) => {
                 let latest_height = item.latest_height;
                 let is_valid = self.handle_block(now_ms, item, outbox);

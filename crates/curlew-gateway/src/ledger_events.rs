@@ -2,7 +2,6 @@
 
 use curlew_follower::FollowedBlock;
 use curlew_follower::pacing::Now;
-use curlew_follower::stages::Stage;
 use curlew_messages::block::{Batch, CertifiedBlock, Event};
 use curlew_messages::{LaneDraws, Network};
 
@@ -85,7 +84,7 @@ impl Gateway {
         }
         self.suspended.clone_from(&header.suspended);
         self.index_writer.finish_block(&block);
-        // Only verdicts from votes wait. A delayed acceptance or refusal could reach a client after
+        // Only changes from votes wait. A delayed acceptance or refusal could reach a client after
         // a lookup has shown it a later state.
         self.publication_due_ms = 0;
         self.index_writer.write_changes()?;
@@ -132,21 +131,13 @@ impl Gateway {
         Ok(())
     }
 
+    /// Reports the acceptances that the counted verdicts imply. The verdicts themselves are served only
+    /// once they are [durable](crate::unrecorded_verdicts).
     pub(crate) fn apply_counted_verdicts(&mut self, now: Now, batch: u64) {
         let Some(own_batch) = self.own_batches.get_mut(&batch) else { return };
         if let Some(change) = self.index_writer.add_acceptances(batch, &own_batch.count.verdicts) {
             own_batch.discard_deals_if_complete(change.record.accepted);
             self.payments.pipeline.record_delay(change.indices.len(), own_batch.ordered_at, now);
-            self.activity.record_change(&change);
-            self.payments.apply_change(now.time_ms, change, Some(own_batch));
-        }
-        if let Some(change) = self.index_writer.add_verdicts(batch, &own_batch.count.verdicts) {
-            let duration_ms = now.time_ms - own_batch.dealt_ms;
-            self.payments.pipeline.stage_times.record(
-                Stage::Audit,
-                change.indices.len(),
-                duration_ms,
-            );
             self.activity.record_change(&change);
             self.payments.apply_change(now.time_ms, change, Some(own_batch));
         }

@@ -27,6 +27,8 @@ mod statistics;
 mod substitutes;
 mod tags;
 mod totals;
+mod unrecorded_verdicts;
+mod verdict_queries;
 mod votes;
 mod window;
 
@@ -38,7 +40,7 @@ use bytes::Bytes;
 use curlew_api::{PaymentState, RefusalReason};
 use curlew_beacon::BeaconKeyCertificate;
 use curlew_follower::stages::Stage;
-use curlew_follower::{FIRST_HEIGHT, Follower, LoadedPolicy};
+use curlew_follower::{FIRST_HEIGHT, Follower, LoadedPolicy, VoteRelay};
 use curlew_indexer::activity::Activity;
 use curlew_indexer::index::Index;
 use curlew_indexer::{IndexWriter, SessionId};
@@ -87,7 +89,8 @@ pub struct Gateway {
     session: Session,
     ownership: Ownership,
     replicas: Replicas,
-    recording_wait: Option<recovery::RecordingWait>,
+    verdict_queries: verdict_queries::VerdictQueries,
+    vote_relay: VoteRelay,
     follower: Follower,
     catch_up: catch_up::CatchUp,
     index_writer: IndexWriter,
@@ -139,7 +142,8 @@ impl Gateway {
             session: Session::Opening,
             ownership: Ownership::default(),
             replicas: Replicas::new(replicas, node_index),
-            recording_wait: None,
+            verdict_queries: Default::default(),
+            vote_relay: VoteRelay::default(),
             follower,
             catch_up: catch_up::CatchUp::new(&index_writer, node_index)?,
             index_writer,
@@ -269,6 +273,12 @@ impl Gateway {
             (NodeId::Auditor(auditor), Message::Votes(votes)) => {
                 self.queue_votes(now_ms, auditor, votes);
             }
+            (NodeId::Auditor(holder), Message::VotesStored(batch, indices)) => {
+                self.handle_votes_stored(holder, batch, indices);
+            }
+            (NodeId::Auditor(auditor), Message::HeldBatches { request_ms, height, batches }) => {
+                self.handle_held_batches(auditor, request_ms, height, batches);
+            }
             _ => {}
         }
         Ok(())
@@ -311,9 +321,10 @@ impl Gateway {
         self.follower.handle_block_timeout(now_ms, &mut self.outbox);
         self.apply_blocks(now_ms)?;
         let now = self.follower.get_now(now_ms);
+        self.advance_verdict_queries(now_ms)?;
         if now_ms >= self.tick_due_ms {
             self.tick_due_ms = now_ms + TICK_INTERVAL_MS;
-            self.advance_recording_wait(now_ms);
+            self.advance_unrecorded_verdicts(now);
             if !self.follower.is_synchronized(now_ms) {
                 self.activity.suspend_measurement();
             }
@@ -322,8 +333,10 @@ impl Gateway {
             for entry in self.payments.pipeline.poll_resubmissions(now) {
                 self.follower.broadcast_entry(now_ms, entry, &mut self.outbox);
             }
-            for batch in self.own_batches.values_mut() {
-                batch.relay_acceptance(now_ms, &mut self.outbox);
+            if let Some((beacon_key, _)) = self.follower.beacon_key() {
+                for batch in self.own_batches.values_mut() {
+                    batch.relay_acceptance(now_ms, beacon_key, &mut self.outbox);
+                }
             }
             self.handle_catch_up_tick(now_ms)?;
             self.handle_replica_tick(now_ms)?;

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use curlew_beacon::BeaconKeyCertificate;
 use curlew_crypto::Digest;
 use curlew_follower::pacing::Now;
 use curlew_messages::block::{CertifiedBlock, CertifiedEvent};
@@ -17,6 +18,7 @@ use curlew_messages::{Assignment, Committee, IndexSet, NodeId, Outcomes};
 use crate::dealer::{Dealer, group_seats_by_holder};
 use crate::jobs::Dealt;
 use crate::substitutes::Substitutes;
+use crate::unrecorded_verdicts::UnrecordedVerdicts;
 
 /// How long an accepted transaction may lack its verdict before the gateway tells the holders of
 /// the acceptance itself, and how often it repeats that.
@@ -70,11 +72,12 @@ pub(crate) struct OwnBatch {
     /// Kept while a transaction is undecided, for substitutes and for holders that reconnect.
     pub(crate) dealer: Option<Box<Dealer>>,
     pub(crate) substitutes: Substitutes,
-    votes: Vec<SignedVote>,
+    pub(crate) votes: Vec<SignedVote>,
     /// The events that recorded verdicts, with their transactions.
     recordings: Vec<(EventReference, IndexSet)>,
     /// The count of `votes`, with the ledger's verdicts. Votes can arrive before the acceptance does.
     pub(crate) count: VoteCount,
+    pub(crate) unrecorded: Option<UnrecordedVerdicts>,
     relay_due_ms: Option<u64>,
 }
 
@@ -102,6 +105,7 @@ impl OwnBatch {
             votes: Vec::new(),
             recordings: Vec::new(),
             count: VoteCount { tallies, verdicts: Outcomes::default() },
+            unrecorded: None,
             relay_due_ms: None,
         }
     }
@@ -166,8 +170,13 @@ impl OwnBatch {
     }
 
     /// Sends the acceptance to the holders of overdue transactions, so that they vote even if they
-    /// cannot reach the ledger.
-    pub(crate) fn relay_acceptance(&mut self, now_ms: u64, outbox: &mut Outbox) {
+    /// cannot reach the ledger. One that has restarted meanwhile lacks `beacon_key`.
+    pub(crate) fn relay_acceptance(
+        &mut self,
+        now_ms: u64,
+        beacon_key: &BeaconKeyCertificate,
+        outbox: &mut Outbox,
+    ) {
         let Some((event, accepted)) = &self.acceptance else { return };
         if now_ms < *self.relay_due_ms.get_or_insert(now_ms + RELAY_INTERVAL_MS) {
             return;
@@ -177,14 +186,22 @@ impl OwnBatch {
         let committees = overdue.iter().filter_map(|index| self.assignment.committees.get(index));
         let holders: BTreeSet<_> =
             committees.flat_map(Committee::seats).map(|(_, holder)| holder).collect();
+        let key_frame = Message::BeaconKey(beacon_key.clone()).to_frame();
         let frame = Message::Acceptance(Box::new(event.prove())).to_frame();
         for holder in holders {
+            outbox.send_frame(NodeId::Auditor(holder), key_frame.clone());
             outbox.send_frame(NodeId::Auditor(holder), frame.clone());
         }
     }
 
     pub(crate) fn add_recording(&mut self, event: EventReference, recorded: IndexSet) {
         self.recordings.extend((!recorded.is_empty()).then_some((event, recorded)));
+    }
+
+    /// The transactions that have a verdict by `votes`, and none on the ledger.
+    pub(crate) fn get_unrecorded(&self) -> IndexSet {
+        let counted = self.count.verdicts.indices();
+        self.recordings.iter().fold(counted, |indices, &(_, recorded)| indices - recorded)
     }
 
     pub(crate) fn collect_evidence(&self, index: usize) -> Evidence {

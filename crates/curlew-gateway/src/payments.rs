@@ -1,6 +1,7 @@
 //! The admission of a member's payments, the lookup of their states, and the changes to publish.
 
 use curlew_api::{PaymentState, RefusalReason, Wait};
+use curlew_follower::stages::Stage;
 use curlew_indexer::Change;
 use curlew_messages::entry::{Tag, TransactionRecord};
 use curlew_messages::maintenance::day::{BarReason, Calendar};
@@ -67,10 +68,11 @@ impl Payments {
                 }
                 PaymentState::Accepted { .. } => {
                     self.statistics.verdict_count += 1;
+                    self.pipeline.stage_times.record(Stage::Audit, 1, now_ms - own_batch.dealt_ms);
                     let latency_ms = now_ms - own_batch.admission_times_ms[index];
                     self.pipeline.stage_times.verdict_latencies.record_latency(latency_ms);
                 }
-                PaymentState::WrittenOff { .. } | PaymentState::VerdictUnknown { .. } => {}
+                PaymentState::WrittenOff { .. } => {}
                 PaymentState::Refused(reason) if !reason.is_transient() => {
                     self.statistics.refused_count += 1;
                     self.pipeline.remove_payment(id_tag);

@@ -1,40 +1,22 @@
 //! What a gateway may answer after a start.
 //!
-//! An earlier process may have served more than this disk holds: the ledger's results since the last
-//! flush, and verdicts that it counted from votes that the ledger lacks. No disk shows whether it did,
-//! so only the session that ordered a payment calls its verdict pending. A later one gives no answer
-//! while the ledger is likely to record the verdict, and then calls it unknown.
-
-use std::collections::VecDeque;
+//! Another process of the member may have served more than this index holds: the ledger's results since
+//! the last flush, and verdicts that the ledger lacks. No disk shows whether it did, so a process calls the
+//! verdict of a payment that it did not deal pending only after it has
+//! [asked the holders](crate::verdict_queries).
 
 use curlew_api::{Page, PaymentState};
 use curlew_messages::block::CertifiedBlock;
 use curlew_rules::MemberId;
 
-use crate::{Gateway, GatewayError, TICK_INTERVAL_MS};
+use crate::{Gateway, GatewayError};
 
 /// Why the gateway gives no answer that is not final.
 pub const INCOMPLETE_INDEX_REASON: &str = "the gateway is rebuilding its index";
 /// Why the gateway does not call a verdict pending.
-pub const UNRECORDED_VERDICT_REASON: &str = "the gateway has restarted, and waits for the ledger to record the verdict of an earlier payment";
-/// Holders resend their votes until the ledger has them, so a verdict that it lacks after this long
-/// has fewer than 4 reachable holders. It must not hide later verdicts for the 60 s within which
-/// those are promised. The timeout only decides between an error and an unknown verdict.
-const RECORDING_TIMEOUT_MS: u64 = 30_000;
-const RECORDING_TICK_COUNT: usize = (RECORDING_TIMEOUT_MS / TICK_INTERVAL_MS) as usize;
+pub const UNRECORDED_VERDICT_REASON: &str = "an earlier or another gateway process may have served a verdict that the ledger lacks; the gateway waits for the payment's holders";
 /// Ledger nodes finalize a block at slightly different times, so a backlog this short is no lag.
 const MAX_CURRENT_BACKLOG_COUNT: u64 = 4;
-
-/// The wait for the ledger to record the verdicts that an earlier process may have counted.
-#[derive(Default)]
-pub(crate) struct RecordingWait {
-    /// The first position after the block that opened this process's session.
-    first_position: u64,
-    /// The first position after the latest block.
-    next_position: u64,
-    /// The `next_position` at each counted tick of the last [`RECORDING_TIMEOUT_MS`], latest first.
-    tick_positions: VecDeque<u64>,
-}
 
 /// How far a gateway has caught up with its earlier processes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -48,15 +30,15 @@ pub enum Recovery {
         member: MemberId,
         /// The first position that was ordered after this process's session opened.
         first_position: u64,
-        /// Whether those verdicts are reported as unknown, instead of failing the request.
-        has_timed_out: bool,
+        /// No earlier process has served a missing verdict below this position.
+        verified_position: u64,
     },
     /// The index is complete, but another process of `member` may have served any verdict.
     Replicated {
         /// The gateway's member.
         member: MemberId,
-        /// The missing verdicts below this position are reported as unknown.
-        timed_out_position: u64,
+        /// No process has served a verdict below this position that the ledger lacks.
+        verified_position: u64,
     },
 }
 
@@ -74,9 +56,12 @@ impl Recovery {
         position: u64,
     ) -> Result<(), &'static str> {
         match self {
-            Self::CompleteIndex { member, first_position, .. }
-                if sender == member && position < first_position =>
+            Self::CompleteIndex { member, first_position, verified_position }
+                if sender == member && (verified_position..first_position).contains(&position) =>
             {
+                Err(UNRECORDED_VERDICT_REASON)
+            }
+            Self::Replicated { verified_position, .. } if position >= verified_position => {
                 Err(UNRECORDED_VERDICT_REASON)
             }
             _ => self.check_absence(),
@@ -91,31 +76,25 @@ impl Recovery {
                 _,
             ) => Ok(state),
             (
-                PaymentState::Accepted { position, policy_version, .. },
+                PaymentState::Accepted { position, .. },
                 Self::CompleteIndex { member, .. } | Self::Replicated { member, .. },
-            ) if self.is_verdict_unknown(member, position)? => {
-                Ok(PaymentState::VerdictUnknown { position, policy_version })
-            }
+            ) => self.check_pending_verdict(member, position).map(|()| state),
             _ => self.check_absence().map(|()| state),
         }
     }
 
     /// Cuts `page`, which starts at position `from` and was read after `self`, before the first entry
-    /// that the gateway may not serve. Fails with the reason if it then covers no position. It marks
-    /// unknown verdicts and, with an incomplete index, incomplete re-audit verdicts.
+    /// that the gateway may not serve. Fails with the reason if it then covers no position. With an
+    /// incomplete index, it marks the re-audit verdicts as incomplete.
     pub fn truncate_page(self, mut page: Page, from: u64) -> Result<Page, &'static str> {
         let mut result = self.check_absence();
         for listed in &mut page.transactions {
             listed.reaudits.incomplete |= self == Self::IncompleteIndex;
-            if !listed.is_pending() {
-                continue;
-            }
-            match self.is_verdict_unknown(listed.member, listed.position) {
-                Ok(is_unknown) => listed.is_verdict_unknown = is_unknown,
-                Err(reason) => {
-                    (page.next, result) = (listed.position, Err(reason));
-                    break;
-                }
+            if listed.is_pending()
+                && let Err(reason) = self.check_pending_verdict(listed.member, listed.position)
+            {
+                (page.next, result) = (listed.position, Err(reason));
+                break;
             }
         }
         let served_count = page.transactions.partition_point(|it| it.position < page.next);
@@ -124,38 +103,19 @@ impl Recovery {
         let is_error = page.next <= from && !matches!(self, Self::Replicated { .. });
         if is_error { result.map(|()| page) } else { Ok(page) }
     }
-
-    /// Returns whether a verdict that the index lacks is unknown rather than pending, or the reason
-    /// why the gateway states neither.
-    fn is_verdict_unknown(self, sender: MemberId, position: u64) -> Result<bool, &'static str> {
-        match (self.check_pending_verdict(sender, position), self) {
-            (Err(_), Self::CompleteIndex { has_timed_out: true, .. }) => Ok(true),
-            (_, Self::Replicated { timed_out_position, .. }) => {
-                (position < timed_out_position).then_some(true).ok_or(UNRECORDED_VERDICT_REASON)
-            }
-            (result, _) => result.map(|()| false),
-        }
-    }
 }
 
 impl Gateway {
-    /// Returns the limits on the answers from the index. They only ever loosen.
+    /// Returns the limits on the answers from the index, as of the last [`Self::handle_timeout`].
     pub fn get_recovery(&self) -> Recovery {
-        let Some(wait) = self.recording_wait.as_ref().filter(|_| self.has_complete_index()) else {
-            return Recovery::IncompleteIndex;
-        };
-        let (member, first_position) = (self.member, wait.first_position);
-        let timed_out_position = wait.tick_positions.get(RECORDING_TICK_COUNT - 1).copied();
-        if self.is_replicated() {
-            return Recovery::Replicated {
-                member,
-                timed_out_position: timed_out_position.unwrap_or(0),
-            };
-        }
-        Recovery::CompleteIndex {
-            member,
-            first_position,
-            has_timed_out: timed_out_position.is_some(),
+        let (member, verified_position) = (self.member, self.verdict_queries.verified_position);
+        if !self.has_complete_index() {
+            Recovery::IncompleteIndex
+        } else if self.is_replicated() {
+            Recovery::Replicated { member, verified_position }
+        } else {
+            let first_position = self.ownership.first_position;
+            Recovery::CompleteIndex { member, first_position, verified_position }
         }
     }
 
@@ -164,16 +124,6 @@ impl Gateway {
         matches!(self.session, super::Session::Open(_))
             && self.follower.is_synchronized(now_ms)
             && self.follower.count_outstanding_blocks() <= MAX_CURRENT_BACKLOG_COUNT
-    }
-
-    /// Counts one tick if the ledger runs. Neither its stall nor a pause of the process counts.
-    pub(crate) fn advance_recording_wait(&mut self, now_ms: u64) {
-        if let Some(wait) = &mut self.recording_wait
-            && self.follower.is_synchronized(now_ms)
-        {
-            wait.tick_positions.truncate(RECORDING_TICK_COUNT - 1);
-            wait.tick_positions.push_front(wait.next_position);
-        }
     }
 
     /// Applies the blocks that have arrived. While the index's disk is behind, they wait in the
@@ -190,11 +140,6 @@ impl Gateway {
                 continue;
             }
             self.apply_block(now_ms, followed)?;
-            if let super::Session::Open(_) = self.session {
-                let first_position = block.result.header.next_position;
-                let wait = RecordingWait { first_position, ..RecordingWait::default() };
-                self.recording_wait.get_or_insert(wait).next_position = first_position;
-            }
         }
         Ok(())
     }
@@ -229,7 +174,7 @@ mod tests {
         let complete = |member, first_position| Recovery::CompleteIndex {
             member: MemberId(member),
             first_position,
-            has_timed_out: false,
+            verified_position: 0,
         };
         let page = create_page(&transactions, 5);
         for recovery in [Recovery::IncompleteIndex, complete(0, 4)] {

@@ -23,7 +23,7 @@ pub(crate) enum Session {
 #[derive(Default)]
 pub(crate) struct Ownership {
     /// The first position after the block that opened this process's first session.
-    first_position: u64,
+    pub first_position: u64,
     /// The block that opened its latest session.
     opening_height: u64,
     /// The shards that were writable just before that block.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use curlew_api::{PaymentState, PaymentStatus, Transaction, VerdictPage, Verdicts};
+use curlew_api::{PaymentState, PaymentStatus, Transaction, VerdictPage};
 use curlew_messages::certificate::{Claims, FinalVerdict, TransactionCertificate};
 use curlew_messages::genesis::{Auditor, Genesis};
 use curlew_rules::{
@@ -65,8 +65,6 @@ pub(crate) struct Observation<'a> {
     pub member: &'a str,
     pub policy_version: u64,
     pub outcome: Option<Outcome>,
-    /// Whether the gateway states that it cannot tell whether it has served a verdict.
-    pub is_unknown: bool,
 }
 
 pub(crate) struct Listing<'a> {
@@ -196,13 +194,12 @@ impl<'a> Facts<'a> {
                 self.payments.entry((member, payment_id)).or_default().states.push((time, *state));
                 if let Some(
                     state @ (PaymentState::Accepted { position, policy_version, .. }
-                    | PaymentState::VerdictUnknown { position, policy_version }),
+                    | PaymentState::WrittenOff { position, policy_version }),
                 ) = *state
                 {
-                    let (gateway, outcome) = (member, state.get_outcome());
-                    let is_unknown = state.get_verdicts() == Verdicts::UNKNOWN;
+                    let outcome = state.get_outcome();
                     let observation =
-                        Observation { time, gateway, member, policy_version, outcome, is_unknown };
+                        Observation { time, gateway: member, member, policy_version, outcome };
                     self.add_observation(position, observation);
                 }
             }
@@ -235,14 +232,8 @@ impl<'a> Facts<'a> {
                     certificate.claims();
                 let outcome = Some(get_claimed_outcome(claims));
                 // A certificate counts whoever serves it, and says nothing about a listing.
-                let observation = Observation {
-                    time,
-                    gateway: "",
-                    member,
-                    policy_version,
-                    outcome,
-                    is_unknown: false,
-                };
+                let observation =
+                    Observation { time, gateway: "", member, policy_version, outcome };
                 self.add_observation(position, observation);
             }
         }
@@ -252,10 +243,10 @@ impl<'a> Facts<'a> {
 
     fn add_transaction(&mut self, time: Interval, gateway: &'a str, transaction: &'a Transaction) {
         let &Transaction { position, ref member, policy_version, verdicts, .. } = transaction;
-        let (outcome, is_unknown) = (verdicts.to_outcome(), verdicts == Verdicts::UNKNOWN);
+        let outcome = verdicts.to_outcome();
         self.add_observation(
             position,
-            Observation { time, gateway, member, policy_version, outcome, is_unknown },
+            Observation { time, gateway, member, policy_version, outcome },
         );
     }
 

@@ -2,7 +2,7 @@
 
 use curlew_rules::Outcome;
 
-use crate::facts::{Facts, Interval, Observation};
+use crate::facts::{Facts, Observation};
 use crate::{PROMISED_THRESHOLD, Promise, Report};
 
 pub(crate) fn check_agreement(facts: &Facts<'_>, report: &mut Report) {
@@ -18,18 +18,8 @@ pub(crate) fn check_agreement(facts: &Facts<'_>, report: &mut Report) {
             let description = format!("position {position} is {reference:?} and {conflict:?}");
             report.add_violation(Promise::NoConflict, description);
         }
-        // Like an error, an unknown verdict denies nothing. It may follow a verdict only at the sender's
-        // gateway, and only if that has restarted in between.
-        let is_excused = |earlier: &Observation<'_>, later: &Observation<'_>| {
-            let interval = Interval { start_ms: earlier.time.start_ms, ..later.time };
-            later.is_unknown
-                && later.gateway == later.member
-                && facts.has_restarted(later.gateway, interval)
-        };
         let is_regression = |earlier: &Observation<'_>, later: &Observation<'_>| {
-            earlier.gateway == later.gateway
-                && earlier.time.precedes(later.time)
-                && !is_excused(earlier, later)
+            earlier.gateway == later.gateway && earlier.time.precedes(later.time)
         };
         let mut pending = observations.iter().filter(|seen| seen.outcome.is_none());
         if let Some(later) = pending.find(|later| decided().any(|seen| is_regression(seen, later)))

@@ -198,6 +198,9 @@ impl Ledger {
                     submissions.push((entry_index, submission))
                 }
                 Some(EntryBody::Report(report)) => self.apply_report(&report, &mut reported),
+                Some(EntryBody::RelayedVote(signed)) => {
+                    self.apply_relayed_vote(&signed, &mut reported)
+                }
                 Some(EntryBody::SubstituteReport(report)) => {
                     self.apply_attestations(&report, &mut reported);
                 }

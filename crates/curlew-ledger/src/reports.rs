@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use curlew_messages::NodeId;
 use curlew_messages::block::Event;
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::report::Report;
+use curlew_messages::report::{Report, SignedVote};
 use curlew_messages::substitution::SubstituteReport;
 use curlew_rules::Outcome;
 
@@ -45,6 +45,19 @@ impl Ledger {
                     *count < MAX_REPEATED_EVENT_COUNT && reported.batches.insert(vote.batch),
                 );
             }
+        }
+    }
+
+    pub(crate) fn apply_relayed_vote(
+        &mut self,
+        signed: &SignedVote,
+        reported: &mut ReportedBatches,
+    ) {
+        if self.network.has_revised_rules()
+            && let Some(batch) = self.state.batches.get_mut(&signed.vote.batch)
+        {
+            batch.apply_vote(signed.auditor, &signed.vote);
+            reported.batches.insert(signed.vote.batch);
         }
     }
 

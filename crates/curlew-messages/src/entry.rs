@@ -11,7 +11,7 @@ use crate::block::PolicyId;
 use crate::liveness::LivenessReport;
 use crate::maintenance::day::TimeAttestation;
 use crate::maintenance::{Approval, DiskReport, Post};
-use crate::report::Report;
+use crate::report::{Report, SignedVote};
 use crate::segment::SegmentReport;
 use crate::shards::ShardClaim;
 use crate::substitution::SubstituteReport;
@@ -176,6 +176,8 @@ pub enum EntryBody {
     Activation(Activation),
     /// From a ledger node.
     ReceiptReport(ReceiptReport),
+    /// One vote of an auditor's report, which a gateway or another holder submits.
+    RelayedVote(Box<SignedVote>),
 }
 
 impl EntryBody {
@@ -194,6 +196,7 @@ impl EntryBody {
             Self::SegmentReport(report) => NodeId::Ledger(report.firm),
             Self::Liveness(report) => NodeId::Ledger(report.firm),
             Self::Activation(activation) => NodeId::Ledger(activation.firm),
+            Self::RelayedVote(signed) => NodeId::Auditor(signed.auditor),
             Self::Post(post) => NodeId::Auditor(post.auditor),
             Self::Approval(approval) => NodeId::Operator(approval.firm),
             &Self::CutOffV1(firm, _) | &Self::Time(TimeAttestation { firm, .. }) => {
@@ -250,6 +253,12 @@ pub struct Entry {
     pub signature: Signature,
 }
 
+impl From<SignedVote> for Entry {
+    fn from(signed: SignedVote) -> Self {
+        Self { signature: signed.signature, body: EntryBody::RelayedVote(signed.into()) }
+    }
+}
+
 impl Entry {
     /// Checks that the author is or was in the network and signed the body.
     pub fn verify(&self, network: &Network) -> Result<(), InvalidSignature> {
@@ -274,6 +283,9 @@ impl Entry {
     /// Returns what the signature must cover, or `None` if the author is unknown.
     pub fn to_claim(&self, network: &Network) -> Option<SignedDigest> {
         let public_key = match &self.body {
+            EntryBody::RelayedVote(signed) => {
+                return signed.to_claim(network).filter(|claim| claim.signature == self.signature);
+            }
             // A node keeps its previous key until the next epoch, and that epoch waits for seals.
             EntryBody::Seal(seal) => network.get_running_ledger_key(seal.firm),
             EntryBody::ReceiptReport(report) => network.get_running_ledger_key(report.firm),

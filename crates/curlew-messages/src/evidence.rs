@@ -106,12 +106,18 @@ impl Evidence {
 
     fn add_votes(&mut self, network: &Network, batch: u64, index: usize, entries: &[Bytes]) {
         for entry in entries.iter().filter_map(|bytes| codec::decode::<Entry>(bytes).ok()) {
-            let EntryBody::Report(report) = &entry.body else { continue };
             let is_relevant =
                 |vote: &Vote| vote.batch == batch && vote.outcomes.get(index).is_some();
-            if report.votes.iter().any(is_relevant) && entry.verify(network).is_ok() {
-                let votes = report.detach_votes(entry.signature);
-                self.votes.extend(votes.filter(|signed| is_relevant(&signed.vote)));
+            let is_valid = || entry.verify(network).is_ok();
+            match &entry.body {
+                EntryBody::Report(report) if report.votes.iter().any(is_relevant) && is_valid() => {
+                    let votes = report.detach_votes(entry.signature);
+                    self.votes.extend(votes.filter(|signed| is_relevant(&signed.vote)));
+                }
+                EntryBody::RelayedVote(signed) if is_relevant(&signed.vote) && is_valid() => {
+                    self.votes.push(SignedVote::clone(signed));
+                }
+                _ => {}
             }
         }
     }

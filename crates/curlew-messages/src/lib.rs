@@ -28,6 +28,7 @@ pub mod roster;
 pub mod segment;
 pub mod shards;
 pub mod substitution;
+pub mod verdict_votes;
 pub mod witness;
 
 pub use self::certificate::{Certificate, CertificateError};

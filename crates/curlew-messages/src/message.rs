@@ -22,6 +22,7 @@ use crate::report::SignedVote;
 use crate::roster::RosterChanges;
 use crate::segment::{Endorsement, EndorsementRequest, SegmentReply, SegmentRequest};
 use crate::substitution::SeatMap;
+use crate::verdict_votes::HeldBatch;
 use crate::{IndexSet, Network, NodeId, codec};
 
 /// A message, borrowing its bulk data from the frame that it was decoded from.
@@ -38,7 +39,8 @@ pub enum Message<'a> {
     },
     /// From a gateway to a ledger node: asks for the parts of a certificate.
     GetEvidence(EvidenceRequest),
-    /// From a ledger node: the first message of each subscription.
+    /// From a ledger node: the first message of each subscription. From a gateway: precedes
+    /// [`Self::Acceptance`].
     BeaconKey(BeaconKeyCertificate),
     /// From a ledger node: the next block of a subscription.
     Block(FeedItem<'a>),
@@ -100,6 +102,25 @@ pub enum Message<'a> {
     ),
     /// From an auditor to a gateway: its votes on that member's transactions.
     Votes(Vec<SignedVote>),
+    /// From a gateway to a holder: the [votes to store](crate::verdict_votes) with the batch at this
+    /// position.
+    StoreVotes(u64, Vec<SignedVote>),
+    /// From a holder: the transactions of a batch for which 4 matching votes are durable.
+    VotesStored(u64, IndexSet),
+    /// From a gateway to an auditor: asks for its unsettled batches of that member.
+    GetHeldBatches {
+        /// The sender's local time, repeated in the reply.
+        request_ms: u64,
+    },
+    /// From an auditor: the reply to [`Self::GetHeldBatches`], unverified.
+    HeldBatches {
+        /// The time of the request.
+        request_ms: u64,
+        /// The last block that the auditor has processed.
+        height: u64,
+        /// The batches.
+        batches: Vec<HeldBatch>,
+    },
     /// To a ledger node: asks for the changes that lead from one roster version to a later one.
     GetRoster {
         /// The version that the sender has.

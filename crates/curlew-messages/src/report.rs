@@ -144,6 +144,14 @@ impl SignedVote {
     }
 }
 
+impl From<SignedVote> for SignedVotes {
+    fn from(signed: SignedVote) -> Self {
+        let SignedVote { auditor, vote_count, siblings, remainder_digest, signature, .. } = signed;
+        let votes = vec![(signed.vote_index, signed.vote)];
+        Self { auditor, votes, vote_count, siblings, remainder_digest, signature }
+    }
+}
+
 fn create_claim(
     network: &Network,
     auditor: AuditorId,

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use curlew_api::{ListedTransaction, VerdictPage};
 use curlew_gateway::byzantine::FaultyMember;
+use curlew_gateway::recovery::Recovery;
 use curlew_gateway::{AdviceCommand, Gateway, Presentation, ReplicaConfig, ReplicaFrame};
 use curlew_indexer::index::{Index, KeyValueStore, Row, Scan, Table};
 use curlew_indexer::listing::read_page;
@@ -241,6 +242,14 @@ impl Simulation {
             page.transactions.extend(further.transactions);
             page.next = further.next;
         }
+        // This models the read barrier, which a replica passes only once it has every final block.
+        let is_behind = self.get_replica(gateway)?.height() < self.blocks().len() as u64;
+        let recovery = match recovery {
+            Recovery::Replicated { member, .. } if is_behind => {
+                Recovery::Replicated { member, verified_position: 0 }
+            }
+            recovery => recovery,
+        };
         let page = recovery.truncate_page(page, from).ok()?;
         let omits_pending = self.config.has_bug(PlantedBug::OmittedPending);
         let lists_passes = gateway == NodeId::Gateway(MemberId(0))

@@ -116,24 +116,26 @@ fn transaction_without_seven_holders_is_detected() {
 }
 
 #[test]
-fn unknown_verdict_after_a_served_one_needs_a_restart_in_between() {
+fn no_restart_excuses_the_loss_of_a_served_verdict() {
     let find_verdict = |record: &Record| match record.event.clone() {
         Event::State {
             member,
             payment_id,
             state: Some(PaymentState::Accepted { position, policy_version, outcome: Some(_) }),
         } => {
-            let state = Some(PaymentState::VerdictUnknown { position, policy_version });
+            let state = Some(PaymentState::WrittenOff { position, policy_version });
             let restart = Event::Fault(Fault::Crash(member.clone()));
             Some([record.event.clone(), restart, Event::State { member, payment_id, state }])
         }
         _ => None,
     };
-    let [served, restart, unknown] = &HISTORY.iter().find_map(find_verdict).unwrap();
+    let [served, restart, lost] = &HISTORY.iter().find_map(find_verdict).unwrap();
     let end_ms = HISTORY.iter().map(|record| record.end_ms).max().unwrap();
-    for (events, is_violation) in
-        [([served, restart, unknown], false), ([restart, served, unknown], true)]
-    {
+    for (events, is_violation) in [
+        ([served, restart, served], false),
+        ([served, restart, lost], true),
+        ([restart, served, lost], true),
+    ] {
         let mut records = HISTORY.clone();
         for (event, time_ms) in events.into_iter().zip((end_ms + 10..).step_by(10)) {
             records.push(Record { start_ms: time_ms, end_ms: time_ms, event: event.clone() });

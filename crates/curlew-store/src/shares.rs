@@ -34,7 +34,8 @@ pub struct StoredShares<'a> {
     /// Once archived, the outcomes of the transactions that fail a rule.
     pub failures: Outcomes,
     /// For each of the header's indices, a `Holding` while the batch is open, and a
-    /// `RetainedShare` once it is archived.
+    /// `RetainedShare` once it is archived. The holdings of an open batch may be followed by its
+    /// `VerdictVotes`.
     #[serde(with = "serde_bytes")]
     pub shares: &'a [u8],
 }

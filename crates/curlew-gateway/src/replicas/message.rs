@@ -178,7 +178,6 @@ enum StateLayout {
     Refused(RefusalReason),
     Accepted { position: u64, policy_version: u64, outcome: Option<Outcome> },
     WrittenOff { position: u64, policy_version: u64 },
-    VerdictUnknown { position: u64, policy_version: u64 },
 }
 
 fn serialize_keys<S: Serializer>(keys: &PaymentKeys, sink: S) -> Result<S::Ok, S::Error> {

@@ -122,7 +122,7 @@ impl Gateway {
             ReplicaMessage::Heartbeat(it) => replicas.failover.handle_heartbeat(sender, it),
             ReplicaMessage::Call { round, min_height, is_synchronized, call } => {
                 let result = match self.height() >= min_height {
-                    true if !is_synchronized && self.repeats_unfinished_payment(&call) => {
+                    true if !is_synchronized && self.repeats_unfinished_payment(&call)? => {
                         Some(Err(Denial::Unsynchronized))
                     }
                     true => self.execute_call(now_ms, (sender, round), call)?,

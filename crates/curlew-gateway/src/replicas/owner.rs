@@ -11,7 +11,7 @@ use foldhash::HashMap;
 
 use super::message::{Call, Denial, Progress, ReplicaMessage, Reply, WirePayment, WireState};
 use crate::payments::CheckedPayment;
-use crate::{Admission, Gateway, GatewayError, MAX_PENDING_COUNT, TaggedPayment};
+use crate::{Admission, Attempt, Gateway, GatewayError, MAX_PENDING_COUNT, TaggedPayment};
 
 /// The payments of rounds that are neither committed nor aborted.
 #[derive(Default)]
@@ -105,9 +105,18 @@ impl Gateway {
         }))
     }
 
-    pub(super) fn repeats_unfinished_payment(&self, call: &Call) -> bool {
-        let (Call::Reserve(payments) | Call::Submit(payments)) = call else { return false };
-        payments.iter().any(|payment| self.replicas.subscriptions.contains_key(&payment.0.id_tag))
+    pub(super) fn repeats_unfinished_payment(&self, call: &Call) -> Result<bool, GatewayError> {
+        let (Call::Reserve(payments) | Call::Submit(payments)) = call else { return Ok(false) };
+        let is_unfinished = |attempt: Attempt| !attempt.state.satisfies(Wait::Verdict);
+        for WirePayment(TaggedPayment { id_tag, .. }) in payments {
+            if self.replicas.subscriptions.contains_key(id_tag)
+                || self.verdict_queries.has_batches()
+                    && self.find_payment(*id_tag)?.is_some_and(is_unfinished)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Continues `payments`, of which the client knows that they are queued.

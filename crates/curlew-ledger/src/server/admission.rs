@@ -1,7 +1,7 @@
 //! Which entries a peer may submit, and how many.
 
 use curlew_messages::NodeId;
-use curlew_messages::entry::Entry;
+use curlew_messages::entry::{Entry, EntryBody};
 use curlew_ordering::EntrySource;
 
 /// What one peer may submit in a second. An operator's quota covers the largest policy.
@@ -53,10 +53,16 @@ impl EntryQuota {
     }
 }
 
-/// Whether `peer` may submit `entry`. An operator may deliver the approvals of other firms.
+/// Whether `peer` may submit `entry`. An operator may deliver the approvals of other firms, and a
+/// gateway or an auditor the votes of any holder.
 pub(super) fn is_author(peer: NodeId, entry: &Entry) -> bool {
     match (entry.body.author(), peer.to_identity()) {
         (NodeId::Operator(_), NodeId::Operator(_)) => true,
+        (_, NodeId::Gateway(_) | NodeId::Auditor(_))
+            if matches!(entry.body, EntryBody::RelayedVote(_)) =>
+        {
+            true
+        }
         (author, peer) => author == peer,
     }
 }

@@ -1,58 +1,21 @@
 //! What a gateway serves after a restart, and how it treats its index.
 
+mod served_verdicts;
+
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use curlew_api::{Verdicts, Wait};
 use curlew_gateway::{Gateway, GatewayError};
 use curlew_indexer::index::{Index, KeyValueStore, Row, Scan, Table};
 use curlew_indexer::memory_store::MemoryStore;
-use curlew_messages::entry::{Entry, EntryBody, Tag};
+use curlew_messages::entry::Tag;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::message::Message;
 use curlew_messages::{NodeId, codec};
 use curlew_sim::{Config, DiskState, Fault, Simulation};
 
 use crate::support::*;
-
-#[test]
-fn served_verdict_that_the_ledger_lacks_is_never_pending_again() {
-    for disk_state in [DiskState::Current, DiskState::Old, DiskState::Empty] {
-        let mut simulation = start_simulation(Config::new(0, 7));
-        capture_frames(&mut simulation, false, |message| {
-            matches!(message, Message::Entry(entry) if matches!(codec::decode(entry),
-                Ok(Entry { body: EntryBody::Report(report), .. }) if !report.votes.is_empty()))
-        });
-        let payment = submit_payment(&mut simulation, MEMBER);
-        let served = wait_for_state(&mut simulation, payment, Wait::Verdict);
-        let position = served.get_position().unwrap();
-        let request_verdicts = |simulation: &mut Simulation, gateway| {
-            Some(simulation.request_listing(gateway, position)?.transactions[0].verdicts)
-        };
-        let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], disk_state));
-        simulation.end_fault(crash);
-        simulation.run_for(5000);
-        assert!(simulation.is_gateway_ready(MEMBER));
-        assert!(simulation.request_listing(MEMBER, position + 1).is_some());
-        let stored = request_verdicts(&mut simulation, MEMBER);
-        assert!(stored.is_none_or(|verdicts| verdicts == served.get_verdicts()));
-        simulation.run_for(30_000);
-        let expected = stored.unwrap_or(Verdicts::UNKNOWN);
-        assert_eq!(request_verdicts(&mut simulation, MEMBER), Some(expected));
-        assert_eq!(request_verdicts(&mut simulation, OTHER_MEMBER), Some(None.into()));
-        let lookup = simulation.look_up_payment(MEMBER, simulation.get_payment(payment).id_tag);
-        let state = lookup.unwrap().unwrap();
-        assert_eq!((state.get_position(), state.get_verdicts()), (Some(position), expected));
-        simulation.resubmit_payment(payment);
-        assert_eq!(simulation.get_state(payment), Some(state));
-        deliver_all_frames(&mut simulation);
-        simulation.run_for(20_000);
-        assert_eq!(simulation.get_state(payment), Some(served));
-        assert_eq!(request_verdicts(&mut simulation, MEMBER), Some(served.get_verdicts()));
-        assert_clean(simulation);
-    }
-}
 
 #[test]
 fn verdict_that_never_comes_hides_no_later_one_after_a_restart() {

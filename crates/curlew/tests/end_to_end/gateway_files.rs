@@ -233,13 +233,7 @@ async fn verdict_is_not_pending_again_after_a_kill() {
     cluster
         .run_command(&format!("cluster start {}", Vec::from_iter(names).join(" ")))
         .expect_success();
-    // The auditors are down, so the ledger has the verdict only if it recorded it before the kill.
-    match cluster.create_client("m01").get_payment("a").await {
-        Ok(state) => assert_eq!(state, Some(expected[0])),
-        Err(error) => {
-            assert!(error.to_string().contains("waits for the ledger to record"), "{error}")
-        }
-    }
+    assert_eq!(cluster.create_client("m01").get_payment("a").await.unwrap(), Some(expected[0]));
     cluster.run_command("cluster up").expect_success();
     assert_eq!(submit().await.unwrap(), expected);
 }

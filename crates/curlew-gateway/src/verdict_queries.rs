@@ -1,0 +1,213 @@
+//! Asks the holders whether another process of the member, earlier or concurrent, may have served a
+//! verdict that the ledger lacks.
+//!
+//! That process had 4 of the 7 seats [store the votes](crate::unrecorded_verdicts) first. So it served
+//! none if 4 holders lack them, or if every seat that is still in the roster does.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use curlew_crypto::THRESHOLD;
+use curlew_indexer::index::BatchRecord;
+use curlew_messages::message::Message;
+use curlew_messages::report::SignedVote;
+use curlew_messages::verdict_votes::{HeldBatch, VerdictVotes, select_votes};
+use curlew_messages::{AuditorId, Committee, Draw, IndexSet, Network, NodeId};
+
+use crate::{Gateway, GatewayError};
+
+/// How often the holders are asked, and their replies evaluated.
+const QUERY_INTERVAL_MS: u64 = 250;
+/// While another process runs, it can have votes stored at any time. An evaluation then uses only
+/// replies to queries of at most this age.
+const MAX_QUERY_AGE_MS: u64 = 1000;
+/// How long the result of such an evaluation is used.
+const RESULT_LIFETIME_MS: u64 = 500;
+/// The longest time from a query to a `pending` verdict that rests on it.
+pub(crate) const QUERY_LEASE_MS: u64 = MAX_QUERY_AGE_MS + RESULT_LIFETIME_MS;
+/// The most rows of the index that one evaluation scans for further batches.
+const MAX_SCANNED_BATCH_COUNT: usize = 16_384;
+
+/// A batch of the member that another process dealt, and that lacks a verdict.
+struct QueriedBatch {
+    committees: Vec<Committee>,
+    /// The payments that are neither refused nor written off, and lack a verdict.
+    unfinished: IndexSet,
+    /// The transactions that each auditor holds, by its latest reply.
+    holdings: BTreeMap<AuditorId, IndexSet>,
+    /// What the holders have stored.
+    votes: VerdictVotes,
+}
+
+#[derive(Clone, Copy)]
+struct Reply {
+    request_ms: u64,
+    /// The auditor omits the batches that were settled up to this block.
+    height: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct VerdictQueries {
+    /// By first position.
+    batches: BTreeMap<u64, QueriedBatch>,
+    replies: BTreeMap<AuditorId, Reply>,
+    /// The auditors that have sent a vote with an invalid signature.
+    forgers: BTreeSet<AuditorId>,
+    /// `batches` has all that qualify below this position.
+    scanned_position: u64,
+    /// The ledger's next position at the last two evaluations, in that order. Most batches are settled
+    /// by then, and need no query.
+    earlier_positions: [u64; 2],
+    due_ms: u64,
+    /// No other process has served a verdict below this position that the ledger lacks.
+    pub(crate) verified_position: u64,
+    expiry_ms: u64,
+}
+
+fn get_unfinished(record: &BatchRecord) -> IndexSet {
+    let unrefused = if record.is_closed { record.accepted } else { (0..record.size).collect() };
+    unrefused - record.statements - record.verdicts.indices() - record.written_off
+}
+
+impl QueriedBatch {
+    fn new(network: &Network, record: &BatchRecord) -> Self {
+        let roster = network.to_version(record.roster_version);
+        let roster = roster.expect("a complete index is not ahead of the roster");
+        let draw = Draw::for_lane(&roster, record.beacon, &record.suspended, record.lane);
+        let committees = draw.assign_batch(record.first_position, record.size).committees;
+        let (holdings, votes) = Default::default();
+        Self { committees, unfinished: get_unfinished(record), holdings, votes }
+    }
+
+    /// Whether the verdict of the transaction at `index` may have been served.
+    fn may_be_served(
+        &self,
+        network: &Network,
+        index: usize,
+        has_replied: impl Fn(&AuditorId) -> bool,
+    ) -> bool {
+        let seats = self.committees[index].auditors();
+        let is_holder = |it: &&AuditorId| {
+            has_replied(it) && self.holdings.get(it).is_some_and(|held| held.contains(index))
+        };
+        let is_awaited =
+            |it: &AuditorId| network.is_current(NodeId::Auditor(*it)) && !has_replied(it);
+        self.votes.indices.contains(index)
+            || seats.iter().filter(is_holder).count() < THRESHOLD && seats.iter().any(is_awaited)
+    }
+}
+
+impl VerdictQueries {
+    pub(crate) fn has_batches(&self) -> bool {
+        !self.batches.is_empty()
+    }
+
+    pub(crate) fn list_unrecorded_votes(&self) -> impl Iterator<Item = &SignedVote> {
+        self.batches.values().flat_map(|QueriedBatch { votes, unfinished, .. }| {
+            select_votes(&votes.votes, votes.indices & *unfinished)
+        })
+    }
+}
+
+impl Gateway {
+    /// Handles the reply of `auditor`, which had processed the block at `height`.
+    pub(crate) fn handle_held_batches(
+        &mut self,
+        auditor: AuditorId,
+        request_ms: u64,
+        height: u64,
+        held_batches: Vec<HeldBatch>,
+    ) {
+        let VerdictQueries { batches, replies, forgers, .. } = &mut self.verdict_queries;
+        replies.insert(auditor, Reply { request_ms, height });
+        batches.values_mut().for_each(|queried| _ = queried.holdings.remove(&auditor));
+        for HeldBatch { batch, indices, votes } in held_batches {
+            let Some(queried) = batches.get_mut(&batch) else { continue };
+            let find_seat =
+                |index, voter| Committee::find_seat(queried.committees.get(index)?, voter);
+            if !forgers.contains(&auditor)
+                && queried.votes.add_votes(&self.network, votes, find_seat).is_ok()
+            {
+                queried.holdings.insert(auditor, indices);
+            } else {
+                forgers.insert(auditor);
+            }
+        }
+    }
+
+    /// Updates [`VerdictQueries::verified_position`], and asks the holders again if that is due.
+    pub(crate) fn advance_verdict_queries(&mut self, now_ms: u64) -> Result<(), GatewayError> {
+        let is_replicated = self.is_replicated();
+        if is_replicated && now_ms >= self.verdict_queries.expiry_ms {
+            self.verdict_queries.verified_position = 0;
+        }
+        if now_ms < self.verdict_queries.due_ms || !self.has_complete_index() {
+            return Ok(());
+        }
+        self.update_queried_batches()?;
+        let (height, queries) = (self.height(), &mut self.verdict_queries);
+        let has_replied = |auditor: &AuditorId| {
+            queries.replies.get(auditor).is_some_and(|reply| {
+                let is_recent = now_ms.saturating_sub(reply.request_ms) <= MAX_QUERY_AGE_MS;
+                reply.height <= height && (is_recent || !is_replicated)
+            })
+        };
+        let first_unverified = queries.batches.iter().find_map(|(batch, queried)| {
+            let may_be_served =
+                |&index: &usize| queried.may_be_served(&self.network, index, has_replied);
+            Some(batch + queried.unfinished.iter().find(may_be_served)? as u64)
+        });
+        let position = first_unverified.unwrap_or(queries.scanned_position);
+        if is_replicated {
+            queries.verified_position = position;
+        } else {
+            // The earlier processes have ended, so the result is permanent.
+            queries.verified_position = position.max(queries.verified_position);
+            queries.batches.retain(|batch, it| batch + it.committees.len() as u64 > position);
+        }
+        queries.due_ms = now_ms + QUERY_INTERVAL_MS;
+        queries.expiry_ms = now_ms + RESULT_LIFETIME_MS;
+        let seats = queries.batches.values().flat_map(|queried| {
+            queried.unfinished.iter().flat_map(|index| queried.committees[index].auditors())
+        });
+        for auditor in &BTreeSet::from_iter(seats) & &self.connected_auditors {
+            let query = Message::GetHeldBatches { request_ms: now_ms };
+            self.outbox.send(NodeId::Auditor(auditor), &query);
+        }
+        Ok(())
+    }
+
+    /// Removes the batches that the ledger has finished, and adds further ones from the index.
+    fn update_queried_batches(&mut self) -> Result<(), GatewayError> {
+        let (index, [older, newer]) =
+            (self.index_writer.index(), self.verdict_queries.earlier_positions);
+        let end_position = if self.is_replicated() { older } else { self.ownership.first_position };
+        let queries = &mut self.verdict_queries;
+        queries.earlier_positions = [newer, self.index_writer.cursor.next_position];
+        for (&batch, queried) in &mut queries.batches {
+            queried.unfinished = self.index_writer.read_batch(batch, get_unfinished)?;
+        }
+        queries.batches.retain(|_, queried| !queried.unfinished.is_empty());
+        if queries.scanned_position >= end_position {
+            return Ok(());
+        }
+        // Every batch below a segment's highest possible floor is settled.
+        let latest_segment = index.get_coverage()?.latest;
+        let floor_position = latest_segment.map_or(0, |it| it.header.max_floor.position);
+        let records = index.scan_batches(queries.scanned_position.max(floor_position));
+        queries.scanned_position = end_position;
+        for (scanned_count, record) in records.enumerate() {
+            let record @ BatchRecord { first_position, .. } = &record?;
+            if *first_position >= end_position || scanned_count == MAX_SCANNED_BATCH_COUNT {
+                queries.scanned_position = end_position.min(*first_position);
+                break;
+            }
+            if record.member == self.member
+                && !self.own_batches.contains_key(first_position)
+                && !get_unfinished(record).is_empty()
+            {
+                queries.batches.insert(*first_position, QueriedBatch::new(&self.network, record));
+            }
+        }
+        Ok(())
+    }
+}

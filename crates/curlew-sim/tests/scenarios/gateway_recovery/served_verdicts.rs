@@ -1,0 +1,211 @@
+//! A verdict that a gateway has served is final, also if the ledger lacked it at that time.
+
+use curlew_api::{PaymentState, Wait};
+use curlew_gateway::{Request, Response};
+use curlew_messages::entry::{Entry, EntryBody};
+use curlew_messages::message::Message;
+use curlew_messages::report::SignedVote;
+use curlew_messages::{AuditorId, NodeId, codec};
+use curlew_rules::Outcome;
+use curlew_sim::{Config, DiskState, Fault, FaultId, Simulation};
+
+use crate::support::*;
+
+fn list_auditors(ids: std::ops::Range<u16>) -> Vec<NodeId> {
+    ids.map(AuditorId).map(NodeId::Auditor).collect()
+}
+
+fn restart_nodes(simulation: &mut Simulation, nodes: Vec<NodeId>, disk_state: DiskState) {
+    let crash = simulation.begin_fault(Fault::Crash(nodes, disk_state));
+    simulation.end_fault(crash);
+}
+
+/// Drops the holders' own reports of votes, and also the relayed votes if `drops_relayed_votes`.
+fn drop_vote_entries(simulation: &mut Simulation, drops_relayed_votes: bool) {
+    simulation.set_frame_filter(move |_, _, frame| match decode_entry(frame) {
+        Some(EntryBody::Report(report)) => report.votes.is_empty(),
+        Some(EntryBody::RelayedVote(_)) => !drops_relayed_votes,
+        _ => true,
+    });
+}
+
+fn is_recorded(simulation: &Simulation) -> bool {
+    !simulation.batches()[&1].verdicts.indices().is_empty()
+}
+
+/// Returns the index and the state of the payment at position 1, whose verdict the ledger lacks.
+fn serve_unrecorded_verdict(simulation: &mut Simulation) -> (usize, PaymentState) {
+    drop_vote_entries(simulation, true);
+    let payment = submit_payment(simulation, MEMBER);
+    let served = wait_for_state(simulation, payment, Wait::Verdict);
+    assert!(served.get_outcome().is_some() && !is_recorded(simulation));
+    (payment, served)
+}
+
+/// Returns `None` if `gateway` gives no answer.
+fn look_up_state(
+    simulation: &mut Simulation,
+    gateway: NodeId,
+    payment: usize,
+) -> Option<PaymentState> {
+    let request = Request::FindPayment(simulation.get_payment(payment).id_tag);
+    match simulation.execute_request(gateway, request).ok()? {
+        Response::Found(Some(state)) => Some(state),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn disconnect_auditors_from_ledger(simulation: &mut Simulation) -> [FaultId; 2] {
+    let (auditors, nodes) = (list_auditors(0..7), list_ledger_nodes(simulation));
+    [(auditors.clone(), nodes.clone()), (nodes, auditors)].map(|(senders, recipients)| {
+        simulation.begin_fault(Fault::OneWayPartition(senders, recipients))
+    })
+}
+
+#[track_caller]
+fn assert_final(mut simulation: Simulation, payment: usize, served: PaymentState) {
+    assert_eq!(look_up_state(&mut simulation, GATEWAY, payment), Some(served));
+    for member in [MEMBER, OTHER_MEMBER] {
+        let page = simulation.request_listing(member, 1).unwrap();
+        assert_eq!(page.transactions[0].verdicts, served.get_verdicts());
+        let certificate = simulation.request_certificate(member, 1).unwrap();
+        assert!(!certificate.verify(simulation.network().genesis()).unwrap().provisional);
+    }
+    assert_clean(simulation);
+}
+
+#[test]
+fn verdict_whose_votes_reach_only_the_gateway_is_served_after_every_restart() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    drop_vote_entries(&mut simulation, false);
+    let payment = submit_payment(&mut simulation, MEMBER);
+    let served = wait_for_state(&mut simulation, payment, Wait::Verdict);
+    simulation.begin_fault(Fault::Crash(list_auditors(0..7), DiskState::Current));
+    for disk_state in [DiskState::Current, DiskState::Old, DiskState::Empty] {
+        restart_nodes(&mut simulation, vec![GATEWAY], disk_state);
+        simulation.run_for(2000);
+        assert_eq!(look_up_state(&mut simulation, GATEWAY, payment), Some(served));
+    }
+    assert_final(simulation, payment, served);
+}
+
+#[test]
+fn one_surviving_holder_has_the_ledger_record_a_served_verdict() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    let (payment, served) = serve_unrecorded_verdict(&mut simulation);
+    simulation.run_for(100);
+    let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Empty));
+    simulation.begin_fault(Fault::Crash(list_auditors(1..7), DiskState::Current));
+    restart_nodes(&mut simulation, list_auditors(0..1), DiskState::Current);
+    simulation.run_for(500);
+    deliver_all_frames(&mut simulation);
+    assert!(simulation.run_until(5000, is_recorded));
+    simulation.end_fault(crash);
+    simulation.run_for(2000);
+    assert_final(simulation, payment, served);
+}
+
+#[test]
+fn restarted_gateway_withholds_a_served_verdict_until_a_holder_returns_its_votes() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    let (payment, served) = serve_unrecorded_verdict(&mut simulation);
+    let crash = simulation.begin_fault(Fault::Crash(list_auditors(0..7), DiskState::Current));
+    restart_nodes(&mut simulation, vec![GATEWAY], DiskState::Empty);
+    disconnect_auditors_from_ledger(&mut simulation);
+    simulation.run_for(40_000);
+    deliver_all_frames(&mut simulation);
+    assert!(simulation.is_gateway_ready(MEMBER));
+    assert_eq!(look_up_state(&mut simulation, GATEWAY, payment), None);
+    assert_eq!(simulation.request_listing(MEMBER, 1), None);
+    assert!(simulation.request_listing(MEMBER, 2).is_some());
+    assert!(simulation.request_listing(OTHER_MEMBER, 1).unwrap().transactions[0].is_pending());
+    simulation.end_fault(crash);
+    simulation.run_for(5000);
+    assert_final(simulation, payment, served);
+}
+
+#[test]
+fn verdict_that_the_ledger_lacks_is_served_only_after_four_holders_have_stored_its_votes() {
+    for (storing_count, expected) in [(3, false), (4, true)] {
+        let mut simulation = start_simulation(Config::new(0, 7));
+        let storing = list_auditors(0..storing_count);
+        simulation.set_frame_filter(move |_, recipient, frame| {
+            !matches!(codec::decode(frame), Ok(Message::StoreVotes(..)))
+                || storing.contains(&recipient)
+        });
+        let (payment, _) = crate::witnesses::order_and_stall(&mut simulation, 1);
+        simulation.run_for(10_000);
+        assert_eq!(simulation.get_state(payment).unwrap().get_outcome().is_some(), expected);
+        assert_clean(simulation);
+    }
+}
+
+#[test]
+fn restarted_gateway_calls_a_verdict_pending_once_four_holders_lack_its_votes() {
+    for (absent_count, has_answer) in [(3, true), (4, false)] {
+        let mut simulation = start_simulation(Config::new(0, 7));
+        let (payment, _) = accept_without_verdict(&mut simulation);
+        let expected = simulation.get_state(payment).filter(|_| has_answer);
+        simulation.begin_fault(Fault::Crash(list_auditors(0..absent_count), DiskState::Current));
+        restart_nodes(&mut simulation, vec![GATEWAY], DiskState::Current);
+        simulation.run_for(3000);
+        assert_eq!(look_up_state(&mut simulation, GATEWAY, payment), expected);
+        assert_clean(simulation);
+    }
+}
+
+#[test]
+fn no_replica_calls_a_verdict_pending_after_another_has_served_it_without_the_ledger() {
+    let config = Config { replica_count: 3, ..Config::new(0, 7) };
+    let (replicas, mut simulation) = (config.list_replicas(MEMBER), start_simulation(config));
+    simulation.run_for(5000);
+    let count_pending_listings = |simulation: &mut Simulation| {
+        let lists_pending = |&&replica: &&NodeId| {
+            simulation.prefer_replica(Some(replica));
+            let page = simulation.request_listing(MEMBER, 1);
+            page.is_some_and(|page| page.transactions.iter().any(|it| it.is_pending()))
+        };
+        replicas.iter().filter(lists_pending).count()
+    };
+    let (payment, _) = accept_without_verdict(&mut simulation);
+    simulation.begin_fault(Fault::LedgerStall);
+    simulation.run_for(2000);
+    assert_eq!(count_pending_listings(&mut simulation), 3);
+    deliver_all_frames(&mut simulation);
+    wait_for_state(&mut simulation, payment, Wait::Verdict);
+    assert_eq!(count_pending_listings(&mut simulation), 0);
+    assert_clean(simulation);
+}
+
+#[test]
+fn forged_votes_are_neither_stored_nor_recorded() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    accept_without_verdict(&mut simulation);
+    let frames = capture_frames(&mut simulation, false, |message| {
+        matches!(message, Message::Answers(_) | Message::VotesStored(..))
+    });
+    let vote = create_vote(&simulation.batches()[&1], Outcome::IllFormed);
+    let (_, genuine) = sign_vote(&simulation, simulation.network(), AuditorId(0), vote);
+    let votes =
+        Vec::from_iter((1..5).map(|id| SignedVote { auditor: AuditorId(id), ..genuine.clone() }));
+    for signed in &votes {
+        simulation.add_entry(codec::encode(&Entry::from(signed.clone())).into());
+    }
+    let holder = NodeId::Auditor(AuditorId(6));
+    simulation.send_frame(GATEWAY, holder, Message::StoreVotes(1, votes).to_frame());
+    simulation.run_for(2000);
+    assert!(frames.borrow().iter().all(|&(_, recipient, _)| recipient != GATEWAY));
+    assert!(!is_recorded(&simulation));
+    assert_clean(simulation);
+}
+
+#[test]
+fn holders_that_restart_without_the_ledger_give_the_verdict() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    let (payment, _) = accept_without_verdict(&mut simulation);
+    simulation.begin_fault(Fault::Crash(list_ledger_nodes(&simulation), DiskState::Current));
+    restart_nodes(&mut simulation, list_auditors(0..7), DiskState::Current);
+    deliver_all_frames(&mut simulation);
+    assert!(wait_for_state(&mut simulation, payment, Wait::Verdict).get_outcome().is_some());
+    assert_clean(simulation);
+}
