@@ -1,9 +1,9 @@
 //! The steps from a date's cut-off to its close, and the window of dates.
 
 use curlew_api::{DayStatus, PaymentState, RefusalReason};
-use curlew_messages::maintenance::day::WallTime;
+use curlew_messages::maintenance::day::{Group, WallTime};
 use curlew_messages::maintenance::{DayWindows, Motion, Setting};
-use curlew_rules::{BalanceStatement, MemberId, SettlementDate};
+use curlew_rules::{BalanceStatement, Currency, MemberId, SettlementDate};
 use curlew_sim::Config;
 
 use super::days::{find_refusal, get_date, get_group, list_conservations};
@@ -120,6 +120,31 @@ fn dates_close_in_ascending_order_as_soon_as_every_member_has_filed() {
     harness.state_balances(&create_statements(&harness, 0, [0; 3]));
     assert_eq!(list_conservations(&mut harness, get_date(1)), [true, true, false]);
     assert!(harness.simulation.now_ms() - start_ms < WINDOW_MS, "in virtual time");
+}
+
+#[test]
+fn date_keeps_the_daily_limits_of_its_cut_off() {
+    let dollars = Group { currency: Currency(*b"USD"), ..GROUP };
+    for has_fixed_totals in [false, true] {
+        let mut harness = start_on(DATE);
+        harness.set_policy(create_policy(3, &[EUR, dollars.currency], 100));
+        harness.pay([(GROUP, 1, 101), (dollars, 1, 100), (get_group(0, 1), 1, 101)]);
+        harness.simulation.approve_motion(&Motion::CutOffDay(DATE));
+        harness.wait_until(|it| match has_fixed_totals {
+            true => it.simulation.has_fixed_totals(DATE),
+            false => get_status(it, DATE) != DayStatus::Open,
+        });
+        harness.set_policy(create_policy(3, &[EUR], 200));
+        harness.pay([(get_group(1, 1), 0, 201)]);
+        let verdicts = harness.close_day(DATE);
+        assert_eq!([GROUP, dollars].map(|group| verdicts[&group].exposure), [false, true]);
+        harness.run_for(5000);
+        let find_exposure = |group| {
+            let verdicts = harness.reports.iter().flat_map(|report| &report.verdicts);
+            verdicts.rev().find(|verdict| verdict.group == group).unwrap().exposure
+        };
+        assert_eq!([0, 1].map(|member| find_exposure(get_group(member, 1))), [true, false]);
+    }
 }
 
 #[test]

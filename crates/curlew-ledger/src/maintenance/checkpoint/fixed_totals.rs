@@ -30,6 +30,11 @@ impl HeldTotals {
         [&self.open[..], &self.closed].concat()
     }
 
+    /// Whether a date's vectors are tagged, and the next checkpoint must copy them.
+    pub(super) fn has_tagged(&self) -> bool {
+        self.tagged.is_some()
+    }
+
     /// Has the vectors of a date that is not fixed yet computed again.
     pub(super) fn discard_tagged(&mut self) {
         self.tagged = None;

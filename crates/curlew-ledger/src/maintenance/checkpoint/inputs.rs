@@ -91,7 +91,10 @@ impl Checkpoints {
         self.attempts.cancel_all_jobs(context);
         retry.cancel_repair(resharing);
         self.held_totals.discard_tagged();
-        let task = self.create_task(context, days, plan.positions, plan.policy);
+        // The plan can have the earlier policy of a date that is cut off.
+        let policy =
+            context.policy.filter(|_| context.network.has_revised_rules()).unwrap_or(plan.policy);
+        let task = self.create_task(context, days, plan.positions, policy);
         self.task = Some(Task { uses_fallback, ..task });
     }
 }

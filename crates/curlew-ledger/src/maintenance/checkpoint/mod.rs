@@ -178,10 +178,17 @@ impl Checkpoints {
             context.next_position > self.fallback.end.position
                 || policy.version != self.policy_version && days.has_payments()
         };
+        // The checkpoint of a date with an earlier policy has left out the verdicts of the open dates.
+        let is_outdated = |policy: PolicyId| {
+            context.network.has_revised_rules()
+                && (1..policy.version).contains(&self.policy_version)
+                && days.has_payments()
+        };
         let age_ms = context.now.time_ms - self.sealed_ms;
         let is_due = self.task.is_none()
             && context.policy.is_some_and(|policy| {
                 days.is_awaiting_checkpoint()
+                    || is_outdated(policy)
                     || age_ms >= context.schedule.checkpoint_interval_ms && has_work(policy)
             });
         if self.windows.needs_seal(context.next_position, age_ms, is_due) {
@@ -210,6 +217,7 @@ impl Checkpoints {
             positions,
             policy,
             policy.version != self.policy_version,
+            self.held_totals.has_tagged(),
         );
         Task {
             plan,

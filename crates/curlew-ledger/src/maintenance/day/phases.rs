@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeBounds;
 
 use curlew_messages::Network;
+use curlew_messages::block::PolicyId;
 use curlew_messages::maintenance::MaintenanceEvent;
 use curlew_messages::maintenance::day::{
     DateStatus, DayEvent, DaysStatus, Filing, Group, Phase, TimeAttestation, WallTime,
@@ -30,6 +31,10 @@ pub(super) struct Progress {
     pub(super) is_close_requested: bool,
     /// The number of currencies of the payments that were accepted or pending at the cut-off.
     pub(super) currency_count: usize,
+    /// The policy at the cut-off, whose daily limits hold for the date from then on. With `None`, those of
+    /// the policy in force do.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub(super) policy: Option<PolicyId>,
 }
 
 impl Days {
@@ -149,6 +154,7 @@ impl Days {
         }
         if self.has_total_close_order {
             self.cut_off_preceding_dates(context);
+            self.progress.values_mut().for_each(|it| it.policy = it.policy.or(context.policy));
         }
         // An opening balance is compared with the latest earlier closing balance, so dates close in
         // ascending order.

@@ -24,18 +24,29 @@ impl Days {
 
     /// Plans the checkpoint that adds the settled `positions` to the totals. It fixes the totals of
     /// at most one date, and closes at most one.
+    ///
+    /// A checkpoint has one policy, so a date that was cut off under an earlier one has its own
+    /// checkpoints. Those alternate with the ones of `latest_policy`, except while `is_fixing_totals`,
+    /// which takes two in a row.
     pub(in crate::maintenance) fn create_plan(
         &self,
         member_count: usize,
         checkpoint: u64,
         positions: Range<u64>,
-        policy: PolicyId,
+        latest_policy: PolicyId,
         is_policy_new: bool,
+        is_fixing_totals: bool,
     ) -> Plan {
         let Range { start, end } = positions;
         let genesis_width = member_count - self.members.added_count();
-        let [fixed_date, closed_date] =
-            [Phase::CutOff, Phase::Closing].map(|phase| self.find_settled_date(&phase, end));
+        let get_policy =
+            |date| self.progress.get(&date).and_then(|it| it.policy).unwrap_or(latest_policy);
+        let is_due =
+            |&date: &_| !is_policy_new || is_fixing_totals || get_policy(date) == latest_policy;
+        let [fixed_date, closed_date] = [Phase::CutOff, Phase::Closing]
+            .map(|phase| self.find_settled_date(&phase, end).filter(is_due));
+        let policy = closed_date.or(fixed_date).map_or(latest_policy, get_policy);
+        let fixed_date = fixed_date.filter(|&date| get_policy(date) == policy);
         let (mut payments, mut payment_counts, mut intraday) = (Vec::new(), Vec::new(), Vec::new());
         let mut statements: Vec<_> = self.closings.list_statements().collect();
         for (&group, state) in &self.groups {
@@ -47,7 +58,9 @@ impl Days {
                     });
                 payment_counts.push(flow_counts.collect());
                 let has_changed = is_policy_new || count > state.count_payments(start);
-                intraday.extend((has_changed && Some(group.date) != closed_date).then_some(group));
+                let is_subject =
+                    get_policy(group.date) == policy && Some(group.date) != closed_date;
+                intraday.extend((has_changed && is_subject).then_some(group));
             }
             statements.extend(state.statements.iter().filter_map(|(&revision, parts)| {
                 let parts = parts.map(|part| part.filter(|&position| position < end));

@@ -89,7 +89,7 @@ fn plan_counts_only_the_well_formed_payments_below_its_end() {
     }
     let policy = PolicyId { version: 1, digest: Digest([0; 32]) };
     for (start, expected) in [(1, (2, 1)), (101, (2, 0)), (201, (4, 1)), (301, (4, 0))] {
-        let plan = days.create_plan(MEMBER_COUNT, 1, start..start + 100, policy, false);
+        let plan = days.create_plan(MEMBER_COUNT, 1, start..start + 100, policy, false, false);
         assert_eq!(
             (plan.payment_counts[0][0].count, plan.intraday.len()),
             expected,
@@ -171,7 +171,7 @@ fn incomplete_revisions_are_bounded_and_never_replace_a_complete_one() {
     days.calendar.apply_event(&DayEvent::Closing(PAYMENT.settlement_date));
     days.progress.insert(PAYMENT.settlement_date, Progress::default());
     let policy = PolicyId { version: 1, digest: Digest([0; 32]) };
-    let plan = days.create_plan(MEMBER_COUNT, 1, 1..100, policy, false);
+    let plan = days.create_plan(MEMBER_COUNT, 1, 1..100, policy, false, false);
     assert!(plan.statements.iter().map(|(id, _)| id.revision).eq([1, 47, 48, 49]));
     assert_eq!(plan.statements[0].1, [1, 2, 3, 4].map(Some));
     assert!(plan.finals.iter().map(|check| check.revision).eq([Some(1)]));

@@ -88,6 +88,7 @@ impl From<Days> for super::Days {
                 phase_start_position,
                 is_close_requested: true,
                 currency_count,
+                policy: None,
             };
             days.progress.insert(date, progress);
         }
