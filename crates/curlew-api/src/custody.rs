@@ -5,7 +5,7 @@ use utoipa::ToSchema;
 
 use crate::ReauditSummary;
 
-/// What one ledger node reports about that work. Nothing certifies it.
+/// What more ledger nodes than may be faulty report about that work.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct CustodySnapshot {
     /// The ledger node.

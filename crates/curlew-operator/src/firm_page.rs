@@ -118,6 +118,8 @@ impl State {
                 ledger_height,
                 policy_version: header.policy.map_or(0, |policy| policy.version),
                 suspended_auditors: suspended,
+                next_position: header.next_position,
+                incomplete: reader.session.check_recency().is_err(),
                 ..Status::default()
             },
             is_current: last_block.1.elapsed() < MAX_BLOCK_AGE

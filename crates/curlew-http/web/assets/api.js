@@ -100,11 +100,11 @@ import { getToken } from "./token.js";
  * @property {ReauditSummary[]} reaudits
  *
  * @typedef {"daily_exposure" | "daily_conservation"} DailyRule
- * @typedef {Record<DailyRule, Verdict> & Record<`${DailyRule}_marks`, string[]> & { member: string, currency: string }} DailyVerdicts
+ * @typedef {Record<DailyRule, Verdict> & Record<`${DailyRule}_marks`, string[]> & { member: string, currency: string, last_position: number }} DailyVerdicts
  *
  * @typedef {object} Overview
  * @property {number} next_position
- * @property {{ member: string, ledger_height: number, policy_version: number, suspended_auditors: string[] }} status
+ * @property {{ member: string, ledger_height: number, policy_version: number, suspended_auditors: string[], incomplete?: boolean }} status
  * @property {string | null} not_ready_reason
  * @property {number} ledger_quorum
  * @property {boolean} is_current

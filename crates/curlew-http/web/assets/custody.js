@@ -119,7 +119,7 @@ function createCheckpoints(checkpoints) {
       : `number ${formatCount(checkpoint_count)}, ${formatAge(latest_age_ms)}`;
   return createFacts([
     ["Latest", latest],
-    ["Covers", formatQuantity(end_position, "position")],
+    ["Covers", formatQuantity(Math.max(end_position - 1, 0), "position")],
     ["Next", describeAttempt(checkpoints)],
     ["Open days", formatDates(checkpoints.open_dates)],
     ["Closing days", formatDates(checkpoints.closing_dates)],
@@ -136,7 +136,7 @@ export function renderCustody(custody) {
     return;
   }
   const age = custody.age_ms >= STALE_AGE_MS ? ` ${formatAge(custody.age_ms)}` : "";
-  getElement("custody-source").textContent = `reported by ${custody.source}${age}`;
+  getElement("custody-source").textContent = `reported by ${custody.source} and other ledger nodes${age}`;
   const tasks = [...createCampaigns(custody.campaigns), ...createReaudits(custody.reaudits)];
   const omittedCount = custody.campaigns.length + custody.reaudits.length - tasks.length;
   const omission = omittedCount > 0 ? [createNote("Earlier finished ones are not listed.")] : [];

@@ -1,6 +1,6 @@
 // The violations and the daily verdicts of one settlement date.
 
-import { describeError, fetchDayReport, fetchListing } from "./api.js";
+import { ApiError, describeError, fetchDayReport, fetchListing, fetchOverview } from "./api.js";
 import { createElement, createNote, createTable, getElement, getValue } from "./dom.js";
 import { formatCount, formatDateTime, formatQuantity } from "./format.js";
 import { showLookup } from "./lookup.js";
@@ -12,6 +12,9 @@ const PAGE_LENGTH = 50;
 const EXPORT_PAGE_LENGTH = 10_000;
 /** The file is built in the browser's memory. */
 const MAX_EXPORT_ROW_COUNT = 1_000_000;
+/** The latest payments get their acceptance and their verdicts within a few blocks. */
+const MAX_POLL_COUNT = 25;
+const POLL_INTERVAL_MS = 200;
 
 /** The columns of `curlew verdicts --output csv`. @type {Record<string, (row: Transaction) => unknown>} */
 const CSV_COLUMNS = {
@@ -27,7 +30,6 @@ const CSV_COLUMNS = {
   time: (row) => row.time,
 };
 
-let endPosition = 1;
 /** The query of the rows that are shown. @type {Record<string, string>} */
 let filter = {};
 /** The first position of each page up to the one that is shown, and of the next one if it exists. */
@@ -35,11 +37,6 @@ let pageStarts = [0];
 let pageIndex = 0;
 /** Actions run one after another, so that a slow one cannot replace the result of a later one. */
 let lastAction = Promise.resolve();
-
-/** @param {number} position The first position that is not ordered yet. */
-export function setEndPosition(position) {
-  endPosition = Math.max(position, 1);
-}
 
 /** @param {string} text */
 function showNote(text) {
@@ -54,17 +51,44 @@ function queueAction(action) {
     .catch((error) => showNote(`No result: ${describeError(error)}.`));
 }
 
-/** Returns `count` rows, or fewer at the end of the listing. @param {number} from @param {number} count */
+/** @param {Transaction} transaction */
+function isPending({ verdicts }) {
+  return ["pending", "unknown"].includes(verdicts.well_formed);
+}
+
+/**
+ * Returns `count` rows, or fewer at the end of the listing or before an undecided position.
+ * @param {number} from @param {number} count
+ */
 async function fetchRows(from, count) {
   /** @type {Transaction[]} */
   const rows = [];
-  while (rows.length < count && from <= Number(filter.to)) {
-    const { transactions, next } = await fetchListing(from, count - rows.length, filter);
-    if (next === from) break;
-    rows.push(...transactions);
+  let remainingPollCount = MAX_POLL_COUNT;
+  while (rows.length < count && Math.max(from, 1) <= Number(filter.to)) {
+    const page = await fetchListing(from, count - rows.length, filter);
+    const pending = remainingPollCount > 0 ? page.transactions.find(isPending) : undefined;
+    const next = pending?.position ?? page.next;
+    rows.push(...page.transactions.filter((row) => row.position < next));
+    if (next === from) {
+      if (remainingPollCount-- === 0) break;
+      await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
+    }
     from = next;
   }
   return { rows, next: from };
+}
+
+/** Describes a listing that ends before position `next`. @param {number} next */
+function describeEnd(next) {
+  const last = Math.max(next - 1, 0);
+  return last < Number(filter.to)
+    ? `up to position ${last}. Incomplete: the ledger has not decided position ${last + 1}.`
+    : `up to position ${last}.`;
+}
+
+function readForm() {
+  const [date, member] = [getValue("day-date"), getValue("day-member").trim()];
+  return { date, member };
 }
 
 /** @param {Transaction} transaction */
@@ -76,7 +100,9 @@ function createViolationRow(transaction) {
     member,
     currency ?? "–",
     time ? formatDateTime(Date.parse(time)) : "–",
-    isAudited ? createFailures(transaction) : createVerdict(verdicts.well_formed),
+    isAudited
+      ? createFailures(transaction)
+      : createVerdict(verdicts.well_formed, isPending(transaction) ? "no verdict yet" : undefined),
   ];
 }
 
@@ -94,8 +120,7 @@ async function showPage(index) {
   getElement("day-violations").scrollTop = 0;
   getElement("day-previous").toggleAttribute("disabled", index === 0);
   getElement("day-next").toggleAttribute("disabled", nextStart.length === 0);
-  const extent =
-    nextStart.length > 0 ? "More follow." : `No more up to position ${Math.max(next - 1, 0)}.`;
+  const extent = nextStart.length > 0 ? "More follow." : `No more ${describeEnd(next)}`;
   showNote(`Page ${formatCount(index + 1)}: ${formatQuantity(rows.length, "row")}. ${extent}`);
 }
 
@@ -111,9 +136,18 @@ function createDailyVerdict(row, rule) {
 }
 
 async function showDay() {
-  const [date, member] = [getValue("day-date"), getValue("day-member").trim()];
+  const { date, member } = readForm();
   getElement("day-result").hidden = true;
-  filter = { date, failed: "true", to: String(endPosition - 1), ...(member ? { member } : {}) };
+  const overview = await fetchOverview("5m");
+  if (overview.status.incomplete) {
+    throw new ApiError(503, "the ledger is stalled, or its latest blocks have not arrived");
+  }
+  filter = {
+    date,
+    failed: "true",
+    to: String(Math.max(overview.next_position - 1, 0)),
+    ...(member ? { member } : {}),
+  };
   pageStarts = [0];
   const { status, verdicts } = await fetchDayReport(date);
   const rows = verdicts
@@ -123,12 +157,13 @@ async function showDay() {
       row.currency,
       createDailyVerdict(row, "daily_exposure"),
       createDailyVerdict(row, "daily_conservation"),
+      String(row.last_position),
     ]);
   const finality = status === "closed" ? "final" : `${status.replace("_", " ")}, not final`;
   getElement("day-status").textContent = `Daily verdicts of ${date} (${finality})`;
   getElement("day-verdicts").replaceChildren(
     rows.length > 0
-      ? createTable(["Member", "Currency", "Exposure", "Conservation"], rows)
+      ? createTable(["Member", "Currency", "Exposure", "Conservation", "Up to position"], rows)
       : createNote("None."),
   );
   await showPage(0);
@@ -142,6 +177,8 @@ function formatCsvField(value) {
 }
 
 async function exportRows() {
+  const { date, member } = readForm();
+  if (date !== filter.date || member !== (filter.member ?? "")) await showDay();
   const lines = [Object.keys(CSV_COLUMNS).join(",")];
   let page = { rows: /** @type {Transaction[]} */ ([]), next: 0 };
   do {
@@ -163,9 +200,7 @@ async function exportRows() {
   const download = `${["violations", filter.date, filter.member].filter(Boolean).join("-")}.csv`;
   createElement("a", { href, download }).click();
   URL.revokeObjectURL(href);
-  showNote(
-    `Exported ${formatQuantity(lines.length - 1, "row")}, up to position ${Math.max(page.next - 1, 0)}.`,
-  );
+  showNote(`Exported ${formatQuantity(lines.length - 1, "row")}, ${describeEnd(page.next)}`);
 }
 
 getElement("day-date").setAttribute("value", new Date().toISOString().slice(0, 10));

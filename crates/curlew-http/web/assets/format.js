@@ -37,7 +37,7 @@ export function formatTime(unixMs) {
   return new Date(unixMs).toLocaleTimeString("en-GB");
 }
 
-/** Formats a date and a time in the browser's time zone. @param {number} unixMs */
+/** Formats a date and a time in the browser's time zone, which it names. @param {number} unixMs */
 export function formatDateTime(unixMs) {
-  return new Date(unixMs).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" });
+  return new Date(unixMs).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" });
 }

@@ -8,6 +8,8 @@ import { formatAge, formatCount, formatQuantity } from "./format.js";
 
 const COMMITTEE_SIZE = 7;
 const ACCEPTANCE_QUORUM = 6;
+/** With this many firms, a seventh one must verify each payment. */
+const MIN_VERIFYING_FIRM_COUNT = 10;
 const THRESHOLD = 4;
 
 const SYMBOLS = { connected: "✓", leaving: "→", suspended: "‖", unreachable: "✕", faulty: "!" };
@@ -52,11 +54,17 @@ function listOutages({ firms, holders, ledger_quorum, not_ready_reason }) {
   if (ledgerCount < ledger_quorum) {
     outages.push(`Reachable ledger nodes: ${ledgerCount}; the ledger needs ${ledger_quorum}.`);
   }
-  const firmCount = firms.filter((firm) => firm.auditors.some((node) => node.is_connected)).length;
+  /** @param {(node: NodeHealth) => boolean} predicate */
+  const countFirms = (predicate) => firms.filter((firm) => firm.auditors.some(predicate)).length;
+  const isLarge = countFirms((node) => !node.is_leaving) >= MIN_VERIFYING_FIRM_COUNT;
+  const [firmCount, quorum] = [
+    countFirms(isAvailable),
+    isLarge ? COMMITTEE_SIZE : ACCEPTANCE_QUORUM,
+  ];
   // A firm's own page has no list of firms, since it reaches no auditor.
-  if (firms.length > 0 && firmCount < ACCEPTANCE_QUORUM) {
+  if (firms.length > 0 && firmCount < quorum) {
     outages.push(
-      `Firms with a reachable auditor: ${firmCount}; acceptance needs ${ACCEPTANCE_QUORUM}.`,
+      `Firms with a reachable auditor that is not suspended: ${firmCount}; acceptance needs ${quorum}.`,
     );
   }
   const transactionCount = countTransactionsBelow(holders, THRESHOLD);

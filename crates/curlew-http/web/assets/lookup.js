@@ -74,7 +74,7 @@ function createTransaction(transaction) {
   ]);
   if (!reaudits?.incomplete) return [facts];
   return [
-    createWarning("The gateway is rebuilding its index, so a re-audit verdict may be missing."),
+    createWarning("The latest blocks are not confirmed, so a re-audit verdict may be missing."),
     facts,
   ];
 }
@@ -196,7 +196,9 @@ async function* describePositionText(text) {
   const digits = trimPastedText(text).replace(/(?<=\d)[\s,](?=\d{3}(?!\d))/g, "");
   // Positions of up to 15 digits are exact as numbers.
   if (/^\d{1,15}$/.test(digits)) return yield* describePosition(Number(digits));
-  yield createMessage("A position is a whole number. For other text, select Payment ID.");
+  yield createMessage(
+    `A position is a whole number.${ownMember ? " For other text, select Payment ID." : ""}`,
+  );
 }
 
 /** A `payment_id` can itself have spaces or quotes, so the exact text is first. @param {string} text */

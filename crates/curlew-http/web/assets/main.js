@@ -2,7 +2,7 @@
 
 import { ApiError, describeError, fetchOverview } from "./api.js";
 import { renderCustody } from "./custody.js";
-import { setEndPosition } from "./day.js";
+import "./day.js";
 import { getElement, getValue } from "./dom.js";
 import { formatCount, formatDateTime } from "./format.js";
 import { renderBanner, renderHealth } from "./health.js";
@@ -52,7 +52,6 @@ function renderOverview(overview) {
   const isGateway = overview.firms.length > 0;
   for (const part of document.querySelectorAll("[data-gateway-only]"))
     part.toggleAttribute("hidden", !isGateway);
-  setEndPosition(overview.next_position);
   const facts = [
     `${isGateway ? "Gateway of" : "Audit firm"} ${member}`,
     `block ${formatCount(ledger_height)}`,

@@ -94,6 +94,105 @@ test("gateway's page lists and exports a day", async () => {
   await checkDay(await cluster.runCommand("web"));
 });
 
+/**
+ * Opens a gateway's page with the date filled in.
+ * @param {import("node:test").TestContext} context @param {number} width
+ */
+async function openDayForm(context, width = 1280) {
+  const page = await browser.newPage({ viewport: { width, height: 700 } });
+  context.after(async () => {
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    await page.close();
+  });
+  page.setDefaultTimeout(TIMEOUT_MS);
+  await page.goto(await cluster.runCommand("web", "--member", "m01"));
+  await page.getByLabel("Settlement date").fill(DATE);
+  /** Returns the note once the action has ended. */
+  const showDay = async () => {
+    await page.getByRole("button", { name: "Show day" }).click();
+    await waitForText(page.locator("#day-note"), /Page|No result/);
+    return page.locator("#day-note").innerText();
+  };
+  return { page, showDay };
+}
+
+test("export has the rows of the edited form", async (context) => {
+  const { page, showDay } = await openDayForm(context);
+  await showDay();
+  await page.getByLabel("Settlement date").fill("2025-01-09");
+  await page.getByRole("button", { name: "Export all as CSV" }).click();
+  await waitForText(page.locator("#day-note"), "Exported");
+  assert.match(await page.locator("#day-note").innerText(), /Exported 10 rows/);
+});
+
+test("daily verdict names the last position that it covers", async (context) => {
+  const { page, showDay } = await openDayForm(context);
+  await showDay();
+  const [expected] = JSON.parse(
+    await cluster.runCommand("day", "report", DATE, "--output", "json"),
+  );
+  const actual = await page.locator("#day-verdicts td:last-child").first().innerText();
+  assert.equal(actual, String(expected.last_position));
+});
+
+test("failed rule of a day is in view on a narrow screen", async (context) => {
+  for (const width of [390, 320]) {
+    const { page, showDay } = await openDayForm(context, width);
+    await page.getByLabel("Sender").fill("m02");
+    await showDay();
+    for (const id of ["#day-violations", "#day-verdicts"]) {
+      assert.equal(await page.locator(id).evaluate((it) => it.scrollWidth - it.clientWidth), 0);
+    }
+  }
+});
+
+test("payment whose verdict is about to arrive is no violation", async (context) => {
+  const { page, showDay } = await openDayForm(context);
+  await page.route(
+    /v1\/verdicts/,
+    async (route) => {
+      const json = await (await route.fetch()).json();
+      const verdicts = {
+        well_formed: "pending",
+        counterparty_limit: "pending",
+        sanctions: "pending",
+      };
+      const last = json.transactions.at(-1);
+      json.transactions.push({ ...last, position: last.position + 1, verdicts, reaudits: {} });
+      await route.fulfill({ json });
+    },
+    { times: 1 },
+  );
+  await page.getByLabel("Sender").fill("m02");
+  assert.match(await showDay(), /Page 1: 35 rows/);
+});
+
+test("paused auditors are no holders, and too many are an outage", async (context) => {
+  const { page } = await openDayForm(context);
+  /** @type {{ nodes: { name: string, pid: number }[] }} */
+  const { nodes } = JSON.parse(await cluster.runCommand("cluster", "status", "--output", "json"));
+  for (const { pid } of nodes.filter((node) => ["f05-a1", "f06-a1"].includes(node.name))) {
+    process.kill(pid, "SIGSTOP");
+    context.after(() => process.kill(pid, "SIGCONT"));
+  }
+  await waitForText(page.getByRole("status"), /Outage.*not suspended: 5; acceptance needs 6/);
+  await waitForText(page.locator("#holders .bar"), /^7 holders0$/);
+});
+
+test("gateway that is catching up shows no day", async (context) => {
+  const ledgerNodes = ["f01-ledger", "f02-ledger", "f03-ledger"];
+  await cluster.runCommand("cluster", "stop", "m01", ...ledgerNodes);
+  context.after(() => cluster.runCommand("cluster", "start", ...ledgerNodes));
+  await cluster.runCommand("cluster", "start", "m01");
+  const { page, showDay } = await openDayForm(context);
+  // The overview of an index that has no payment yet.
+  await page.route(/v1\/overview/, async (route) => {
+    await route.fulfill({ json: { ...(await (await route.fetch()).json()), next_position: 1 } });
+  });
+  await page.waitForResponse(async (response) => (await response.json()).next_position === 1);
+  assert.match(await showDay(), /No result/);
+});
+
 test("firm's page does the same without any gateway, and needs its token", async (context) => {
   await cluster.runCommand("cluster", "stop", "m01", "m02", "m03");
   const server = spawn(EXECUTABLE, ["web", ...operator]);
