@@ -161,6 +161,9 @@ pub fn run_command_line() -> ExitCode {
         CommandLine::command().error(clap::error::ErrorKind::ArgumentConflict, message).exit();
     }
     raise_open_file_limit();
+    // The exit status of a verification covers the documents after the last row that was read.
+    let is_verification =
+        matches!(command, Command::Verify(_) | Command::Advice(advice::AdviceCommand::Verify(_)));
     let result = match command {
         Command::Auditor(AuditorCommand::Node(command)) => node::run_node(Role::Auditor, command),
         Command::Ledger(command) => node::run_node(Role::Ledger, command),
@@ -173,7 +176,9 @@ pub fn run_command_line() -> ExitCode {
     match result {
         Ok(()) => ExitCode::SUCCESS,
         // The reader of stdout, such as `head`, has what it needs.
-        Err(error) if error.downcast_ref().is_some_and(is_broken_pipe) => ExitCode::SUCCESS,
+        Err(error) if !is_verification && error.downcast_ref().is_some_and(is_broken_pipe) => {
+            ExitCode::SUCCESS
+        }
         Err(error) => {
             print_notice!("error: {error:#}");
             ExitCode::FAILURE

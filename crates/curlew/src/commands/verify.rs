@@ -1,5 +1,7 @@
 //! `curlew verify`.
 
+mod document;
+
 use std::path::PathBuf;
 use std::pin::pin;
 
@@ -16,6 +18,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
+use self::document::Document;
 use crate::bulk::{Documents, read_documents};
 use crate::output::{Format, RowWriter, print_object};
 
@@ -52,7 +55,8 @@ struct Verification {
 
 pub async fn run_verify(arguments: &VerifyArguments, format: Format) -> anyhow::Result<()> {
     let genesis = load_genesis(&arguments.genesis)?;
-    let verify = |document| verify_certificate(document, &genesis, arguments.require_final);
+    let verify =
+        |Document(document)| verify_certificate(document, &genesis, arguments.require_final);
     let chunks = match read_documents(&arguments.file, "certificate").await? {
         Documents::Many(chunks) => chunks,
         Documents::Single(document) => {

@@ -70,6 +70,14 @@ fn certificate_verifies_offline_and_every_alteration_is_rejected() {
     });
     cluster.run_command("cluster down").expect_success();
 
+    let arguments = "verify altered.json --genesis cluster/genesis.json";
+    let false_claims = r#"{"claims":{"counterparty_limit":"pass"},"#;
+    cluster.write_file("altered.json", certificate.to_string().replacen('{', false_claims, 1));
+    cluster.run_offline(arguments).expect_error(&[r#"duplicate key "claims""#]);
+    cluster.write_file("altered.json", json!([certificate, {}]).to_string());
+    let (_, closed_pipe) = std::io::pipe().unwrap();
+    Execution::from_command(cluster.build_command(arguments).stdout(closed_pipe)).expect_error(&[]);
+
     for document in [&certificate, &ledger_copy.expect_json()] {
         let claims = run_verify(&cluster, document).expect_json();
         assert_eq!(RULES.map(|rule| &claims[rule]), ["pass", "fail", "pass"]);
