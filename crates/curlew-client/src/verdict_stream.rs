@@ -3,7 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_api::{KEEP_ALIVE_INTERVAL, NDJSON, VerdictEvent, VerdictStreamQuery};
+use curlew_api::{
+    INCOMPLETE_HEADER, KEEP_ALIVE_INTERVAL, NDJSON, Problem, ProblemKind, VerdictEvent,
+    VerdictStreamQuery,
+};
 use foldhash::HashSet;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
@@ -30,7 +33,25 @@ impl Client {
         &self,
         query: VerdictStreamQuery,
     ) -> BoxStream<'static, Result<Vec<VerdictEvent>, ClientError>> {
+        self.open_stream(query, false)
+    }
+
+    /// Like [`Self::stream_verdicts`], but waits instead of returning a transaction whose re-audit verdicts
+    /// are `incomplete`.
+    pub fn stream_complete_verdicts(
+        &self,
+        query: VerdictStreamQuery,
+    ) -> BoxStream<'static, Result<Vec<VerdictEvent>, ClientError>> {
+        self.open_stream(query, true)
+    }
+
+    fn open_stream(
+        &self,
+        query: VerdictStreamQuery,
+        requires_complete: bool,
+    ) -> BoxStream<'static, Result<Vec<VerdictEvent>, ClientError>> {
         let follower = Follower {
+            requires_complete,
             transport: self.transport.clone(),
             next_position: query.from,
             query,
@@ -46,6 +67,7 @@ impl Client {
 
 struct Follower {
     transport: Arc<Transport>,
+    requires_complete: bool,
     /// `query.from` is the last cursor.
     query: VerdictStreamQuery,
     /// The position after the highest that was reported.
@@ -80,6 +102,11 @@ impl Follower {
                 let target = format_target("/v1/verdicts/stream", &self.query);
                 let response =
                     self.transport.send_request(Routing::Sticky, &target, NDJSON, None).await?;
+                if self.requires_complete && response.headers().contains_key(INCOMPLETE_HEADER) {
+                    let detail = "the gateway may lack the ledger's latest block";
+                    let problem = Problem::new(ProblemKind::Unavailable, detail).into();
+                    return Err(ClientError::Rejected { problem, retry_after: None });
+                }
                 LineReader::new(response)
             }
         };

@@ -1,9 +1,9 @@
 //! Fault tests of real clusters, described in `docs/fault-tests.md`.
 
-mod disk;
+pub mod disk;
 mod operator;
 pub mod phases;
-mod proxy;
+pub mod proxy;
 pub mod readings;
 pub mod recorder;
 pub mod records;

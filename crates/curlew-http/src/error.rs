@@ -57,6 +57,12 @@ impl ApiError {
         Problem::new(kind, detail).into()
     }
 
+    /// Whether a later roster or policy could make the rejected payment valid.
+    pub fn depends_on_ledger(&self) -> bool {
+        self.0.kind == ProblemKind::InvalidPayment
+            && matches!(self.0.field.as_deref(), Some("counterparty" | "currency"))
+    }
+
     pub fn from_payment_error(index: usize, error: PaymentError) -> Self {
         BackendError::Invalid { index, error }.into()
     }

@@ -1,7 +1,7 @@
 //! The gateways that a command has credentials for.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use curlew_client::{Client, ClientConfig};
@@ -14,6 +14,7 @@ use crate::Cluster;
 
 /// The time after which a gateway is passed over as a reader. It exceeds a gateway's wait for the ledger.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(6);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Why a gateway marks a response as `incomplete`.
 pub const INCOMPLETE_CAUSE: &str =
@@ -92,6 +93,27 @@ impl<C: Cluster> Gateways<C> {
             !self.are_members_incomplete,
             "the member list may be incomplete: {INCOMPLETE_CAUSE}"
         );
+        Ok(())
+    }
+
+    /// Waits for up to `timeout` until [`Self::members`] is complete.
+    pub async fn wait_for_members(&mut self, timeout: Duration) -> anyhow::Result<()> {
+        let deadline = Instant::now() + timeout;
+        if let Err(error) = self.check_members() {
+            print_notice!("waiting for up to {timeout:?}: {error}");
+        }
+        while self.are_members_incomplete {
+            let client = self.iter_clients().next().context("no client configuration")?;
+            match client.list_members().await {
+                Err(error) if error.is_transient() && Instant::now() < deadline => {
+                    tokio::time::sleep(POLL_INTERVAL).await;
+                }
+                names => {
+                    (self.members, self.are_members_incomplete) =
+                        (MemberDirectory::new(names?)?, false);
+                }
+            }
+        }
         Ok(())
     }
 

@@ -57,7 +57,7 @@ pub(crate) async fn submit_payments<B: GatewayBackend>(
     let body = gateway.body_reader.read_json(request).await?;
     let Query(query) = query?;
     let timeout = parse_wait_timeout(query.timeout_ms)?;
-    let (payments, is_array) = prepare_payments(&gateway, body).await?;
+    let (payments, is_array) = prepare_current_payments(&gateway, body.into()).await?;
     if query.wait == Wait::None {
         gateway.await_backend(gateway.backend.synchronize_states()).await?;
     }
@@ -170,17 +170,29 @@ fn accepts_stream(headers: &HeaderMap) -> bool {
         .any(|media_range| is_media_type(media_range, NDJSON))
 }
 
+/// Like [`prepare_payments`], but rejects no payment because of an outdated roster or policy.
+async fn prepare_current_payments<B: GatewayBackend>(
+    gateway: &Arc<Gateway<B>>,
+    body: Arc<JsonBody>,
+) -> Result<(Vec<NewPayment>, bool), ApiError> {
+    match prepare_payments(gateway, body.clone()).await {
+        Err(error) if error.depends_on_ledger() => {
+            gateway.open_view(RecencyQuery::Periodic).await.require_complete()?;
+            prepare_payments(gateway, body).await
+        }
+        result => result,
+    }
+}
+
 /// Returns the valid payments of `body`, and whether it is an array.
 async fn prepare_payments<B: GatewayBackend>(
     gateway: &Arc<Gateway<B>>,
-    body: JsonBody,
+    body: Arc<JsonBody>,
 ) -> Result<(Vec<NewPayment>, bool), ApiError> {
     let (_, policy) = gateway.backend.get_policy()?;
     let is_small = body.text.len() <= MAX_INLINE_BODY_BYTES;
     let gateway = gateway.clone();
     let prepare = move || {
-        // The whole of `body` moves here, so that its memory stays reserved.
-        let body = body;
         let RecordList { records, is_array } = parse_payments(&body.text)?;
         Ok((validate_payments(&gateway.config, &policy, records)?, is_array))
     };

@@ -58,10 +58,11 @@ pub async fn run_submit(arguments: SubmitArguments, format: Format) -> anyhow::R
         "{} holds balances, expected payments; `curlew statement submit` takes balances",
         file.path().display()
     );
-    let gateways = Arc::new(arguments.target.open_gateways().await?);
+    let mut gateways = arguments.target.open_gateways().await?;
+    gateways.wait_for_members(arguments.timeout).await?;
     let wait = if arguments.wait { Wait::Verdict } else { Wait::Accepted };
     let options = SubmitOptions { wait, rate: arguments.rate, timeout: arguments.timeout };
-    submit_and_print(gateways, &file, options, format).await.map(drop)
+    submit_and_print(gateways.into(), &file, options, format).await.map(drop)
 }
 
 /// Checks and submits `file`, prints a row for each payment, and returns the last position.

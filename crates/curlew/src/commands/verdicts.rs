@@ -2,7 +2,7 @@
 
 pub(super) mod listing;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
@@ -125,14 +125,22 @@ pub async fn run_verdicts(arguments: VerdictArguments, format: Format) -> anyhow
         Source::Gateways(gateways) => {
             query.member.as_deref().map(|name| gateways.find_member(name)).transpose()?;
             let client = gateways.select_reader().await?;
-            let batches =
-                client.stream_verdicts(VerdictStreamQuery { from, member: query.member.clone() });
+            let stream_query = VerdictStreamQuery { from, member: query.member.clone() };
+            // An incomplete pass may have failed a re-audit, and the stream does not repeat it.
+            let batches = match query.failed {
+                true => client.stream_complete_verdicts(stream_query),
+                false => client.stream_verdicts(stream_query),
+            };
             let batches = batches.err_into().map_ok(|events| {
                 events.into_iter().filter_map(|event| event.transaction).collect()
             });
             print_stream(batches, query.to_filter(None), format).await
         }
-        Source::Ledger(reader) => {
+        Source::Ledger(mut reader) => {
+            if let (true, Err(error)) = (query.failed, reader.session_mut().check_recency()) {
+                print_notice!("waiting for the ledger: {error}");
+                reader.session_mut().synchronize().await;
+            }
             let member =
                 query.member.as_deref().map(|name| reader.find_member(name)).transpose()?;
             let listing =
@@ -167,6 +175,7 @@ async fn print_stream(
 ) -> anyhow::Result<()> {
     let mut writer = TransactionWriter::open_stdout(format)?;
     let (mut batches, mut signal) = (pin!(batches), pin!(wait_for_signal()));
+    let mut selection = StreamSelection { filter, pending_positions: BTreeSet::new() };
     let (mut buffer, mut has_warned) = (OrderBuffer::default(), false);
     loop {
         tokio::select! {
@@ -180,17 +189,33 @@ async fn print_stream(
             () = tokio::time::sleep(POLL_INTERVAL) => {}
         }
         while let Some(transaction) = buffer.pop_transaction(Instant::now()) {
-            let Transaction { settlement_date, verdicts, reaudits, .. } = transaction;
-            if reaudits.incomplete && !std::mem::replace(&mut has_warned, true) {
+            if transaction.reaudits.incomplete && !std::mem::replace(&mut has_warned, true) {
                 print_notice!("warning: re-audit verdicts may be missing: {INCOMPLETE_CAUSE}");
             }
-            if filter.matches_result(settlement_date, verdicts.to_outcome(), reaudits) {
+            if selection.select_transaction(&transaction) {
                 writer.write_transaction(&transaction)?;
             }
         }
         writer.rows.flush()?;
     }
     Ok(writer.rows.finish()?)
+}
+
+/// Selects the rows of a stream: those that match, and the verdicts of each that was selected as pending.
+struct StreamSelection {
+    filter: ListingFilter,
+    pending_positions: BTreeSet<u64>,
+}
+
+impl StreamSelection {
+    fn select_transaction(&mut self, transaction: &Transaction) -> bool {
+        let &Transaction { position, settlement_date, verdicts, reaudits, .. } = transaction;
+        let is_selected = self.pending_positions.remove(&position)
+            || self.filter.matches_result(settlement_date, verdicts.to_outcome(), reaudits);
+        self.pending_positions
+            .extend((is_selected && transaction.is_pending()).then_some(position));
+        is_selected
+    }
 }
 
 /// Releases streamed transactions in ledger order, each once its verdicts are in. One that stays
@@ -216,6 +241,21 @@ mod tests {
     use curlew_rules::{MemberId, Outcome};
 
     use super::*;
+
+    #[test]
+    fn stream_of_failures_resolves_a_pending_row_that_passes() {
+        let filter = ListingFilter { omits_passes: true, ..ListingFilter::default() };
+        let mut selection = StreamSelection { filter, pending_positions: BTreeSet::new() };
+        for (position, outcome, expected) in
+            [(1, None, true), (2, Some(Outcome::PASS), false), (1, Some(Outcome::PASS), true)]
+        {
+            let listed = ListedTransaction::new(position, MemberId(0), 1, outcome);
+            assert_eq!(
+                selection.select_transaction(&listed.to_transaction("m01".into())),
+                expected
+            );
+        }
+    }
 
     #[test]
     fn pending_transaction_delays_later_ones_only_briefly() {
