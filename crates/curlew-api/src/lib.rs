@@ -46,7 +46,7 @@ pub use reaudit::{
     LatestReaudit, LatestReaudits, ReauditCertificateQuery, ReauditPage, ReauditQuery,
     ReauditSummary, ReauditVerdict,
 };
-pub use statement::{StatementQuery, StatementResult};
+pub use statement::{Revision, StatementQuery, StatementResult};
 pub use totals::{AuditedTotal, DayTotals, MarkedSender, StatementCheck};
 pub use verdict::{
     Transaction, Verdict, VerdictEvent, VerdictPage, VerdictQuery, VerdictStreamQuery, Verdicts,
@@ -78,6 +78,10 @@ pub const NDJSON: &str = "application/x-ndjson";
 
 /// The response header that marks an answer from a gateway which may lack the ledger's latest block.
 pub const INCOMPLETE_HEADER: &str = "curlew-incomplete";
+
+/// The header of the response to a submission in which a payment is refused without a new attempt. Its
+/// value serves as [`SubmitQuery::as_of`].
+pub const NEXT_POSITION_HEADER: &str = "curlew-next-position";
 
 /// The response header that names the version of an encoded policy.
 pub const POLICY_VERSION_HEADER: &str = "curlew-policy-version";

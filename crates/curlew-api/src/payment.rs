@@ -47,7 +47,7 @@ impl PaymentState {
         if let Self::Refused(reason) = self { Some(reason) } else { None }
     }
 
-    /// Whether the payment is refused, and submitting it again unchanged can succeed.
+    /// Whether the payment is refused, and a new attempt with the same content can succeed.
     pub fn is_transient_refusal(self) -> bool {
         self.get_refusal_reason().is_some_and(RefusalReason::is_transient)
     }
@@ -278,6 +278,9 @@ pub struct SubmitQuery {
     /// The time after which the response ends with the states reached so far.
     #[param(default = 60_000, maximum = 600_000)]
     pub timeout_ms: Option<u64>,
+    /// The `next_position` of the gateway's status, read just before the request's first transmission.
+    /// Payments that were refused before that time get a new attempt. Without it they stay refused.
+    pub as_of: Option<u64>,
 }
 
 /// The parameters of a payment lookup.

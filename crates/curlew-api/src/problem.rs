@@ -35,6 +35,7 @@ problem_kinds! {
     MethodNotAllowed = ("/problems/method-not-allowed", 405, "The method is not allowed"),
     RequestTimeout = ("/problems/request-timeout", 408, "The request body did not arrive in time"),
     PaymentConflict = ("/problems/payment-conflict", 409, "The payment_id has other content"),
+    StatementOutdated = ("/problems/statement-outdated", 409, "A later revision of the statement exists"),
     NotAccepted = ("/problems/not-accepted", 409, "The transaction is not accepted"),
     VerdictPending = ("/problems/verdict-pending", 409, "The verdict is pending"),
     WrittenOff = ("/problems/written-off", 409, "The transaction is written off"),

@@ -14,6 +14,19 @@ pub struct StatementQuery {
     /// The time after which the response ends with the states reached so far.
     #[param(default = 60_000, maximum = 600_000)]
     pub timeout_ms: Option<u64>,
+    /// The `next_position` of the gateway's status, read just before the request's first transmission.
+    /// The statements then replace exactly the revisions from before that time, also with balances that
+    /// an earlier revision had. Without it, such balances are a repetition of that revision.
+    pub as_of: Option<u64>,
+}
+
+/// The revision that a gateway selects for a statement.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revision {
+    /// [`StatementResult::revision`].
+    pub number: u16,
+    /// [`StatementResult::replaced_by`].
+    pub replaced_by: Option<u16>,
 }
 
 /// The state of one balance statement.
@@ -27,6 +40,9 @@ pub struct StatementResult {
     pub settlement_date: SettlementDate,
     /// 0 for the first statement of this currency and day, and one more for each correction.
     pub revision: u16,
+    /// The later revision with other balances, if there is one that is not refused.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub replaced_by: Option<u16>,
     /// An accepted statement replaces the lower revisions.
     pub status: PaymentStatus,
     /// Why the statement is refused.
@@ -42,7 +58,7 @@ impl StatementResult {
     pub fn new(
         currency: Currency,
         settlement_date: SettlementDate,
-        revision: u16,
+        Revision { number: revision, replaced_by }: Revision,
         parts: &[PaymentState],
     ) -> Self {
         let status = [PaymentStatus::Refused, PaymentStatus::Pending]
@@ -51,6 +67,6 @@ impl StatementResult {
             .unwrap_or(PaymentStatus::Accepted);
         let reasons = parts.iter().filter_map(|part| part.get_refusal_reason());
         let reason = reasons.min_by_key(|reason| reason.is_transient());
-        Self { currency, settlement_date, revision, status, reason, check: None }
+        Self { currency, settlement_date, revision, replaced_by, status, reason, check: None }
     }
 }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use curlew_api::{PaymentStatus, StatementCheck, StatementQuery, StatementRecord, StatementResult};
+use curlew_api::{
+    PaymentStatus, ProblemKind, StatementCheck, StatementQuery, StatementRecord, StatementResult,
+};
 
 use crate::retry::Backoff;
 use crate::transport::{encode_json, format_target};
@@ -24,18 +26,19 @@ impl Client {
     /// accepted or refused. After a lost connection, a gateway restart, a 429 or a 503, they are
     /// submitted again; the gateway recognizes those that it already has.
     ///
+    /// The statements replace the revisions from before the call. No request of this call replaces a
+    /// revision from after it, however late it reaches a gateway.
+    ///
     /// After [`ClientError::Timeout`] they may still be accepted, and submitting them again is safe.
     pub async fn submit_statements(
         &self,
         statements: &[StatementRecord],
         timeout: Duration,
     ) -> Result<Vec<StatementResult>, ClientError> {
-        let query = StatementQuery { timeout_ms: Some(ATTEMPT_TIMEOUT_MS) };
-        let (target, body) = (format_target("/v1/statements", &query), encode_json(&statements));
-        let (mut backoff, mut last_error) = (Backoff::default(), None);
+        let (mut backoff, mut last_error, mut as_of) = (Backoff::default(), None, None);
         let attempts = async {
             loop {
-                match self.fetch_json::<Vec<StatementResult>>(&target, Some(body.clone())).await {
+                match self.send_statements(statements, &mut as_of).await {
                     Ok(results) if results.len() != statements.len() => {
                         let (actual, expected) = (results.len(), statements.len());
                         return Err(ClientError::from_response(format!(
@@ -47,7 +50,8 @@ impl Client {
                     {
                         last_error = None;
                     }
-                    Err(error) if error.is_transient() => {
+                    Err(error) if error.is_transient() || is_outdated(&error) => {
+                        as_of.take_if(|_| is_outdated(&error));
                         let delay = backoff.compute_delay(&error);
                         last_error = Some(Box::new(error));
                         tokio::time::sleep(delay).await;
@@ -59,4 +63,22 @@ impl Client {
         let result = tokio::time::timeout(timeout, attempts).await;
         result.unwrap_or(Err(ClientError::Timeout { timeout, last_error }))
     }
+
+    /// Sends `statements` once, and first reads `as_of` if it is `None`.
+    async fn send_statements(
+        &self,
+        statements: &[StatementRecord],
+        as_of: &mut Option<u64>,
+    ) -> Result<Vec<StatementResult>, ClientError> {
+        if as_of.is_none() {
+            *as_of = Some(self.get_status().await?.next_position);
+        }
+        let query = StatementQuery { timeout_ms: Some(ATTEMPT_TIMEOUT_MS), as_of: *as_of };
+        let target = format_target("/v1/statements", &query);
+        self.fetch_json(&target, Some(encode_json(&statements))).await
+    }
+}
+
+fn is_outdated(error: &ClientError) -> bool {
+    error.get_problem().is_some_and(|problem| problem.kind == ProblemKind::StatementOutdated)
 }

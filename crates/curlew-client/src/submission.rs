@@ -3,9 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use curlew_api::{MAX_WAIT, NDJSON, PaymentRecord, PaymentState, PaymentUpdate, SubmitQuery, Wait};
+use curlew_api::{
+    MAX_WAIT, NDJSON, NEXT_POSITION_HEADER, PaymentRecord, PaymentState, PaymentUpdate,
+    SubmitQuery, Wait,
+};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use http::Response;
+use hyper::body::Incoming;
 use tokio::time::{sleep, timeout as run_with_timeout};
 
 use crate::failover::Routing;
@@ -25,6 +30,9 @@ impl Client {
     /// submitted again; the gateway recognizes those that it already has. Each change is reported
     /// once, and every index, also in a problem document, refers to `payments`.
     ///
+    /// A payment that was refused before the call gets a new attempt. A refusal that the stream reports
+    /// is final: no request of this call overturns it, however late it reaches a gateway.
+    ///
     /// An error is the last item. It is [`ClientError::Timeout`] if `timeout` passes first; the
     /// payments may then still be accepted, and submitting them again is safe.
     pub fn stream_submission(
@@ -40,6 +48,7 @@ impl Client {
             states: vec![None; payments.len()],
             unfinished_count: payments.len(),
             payments,
+            as_of: None,
             attempt: None,
             backoff: Backoff::default(),
             last_error: None,
@@ -83,6 +92,7 @@ struct Submission {
     /// The furthest state of each payment; `None` until the gateway reports one.
     states: Vec<Option<PaymentState>>,
     unfinished_count: usize,
+    as_of: Option<u64>,
     attempt: Option<Attempt>,
     backoff: Backoff,
     last_error: Option<ClientError>,
@@ -139,22 +149,34 @@ impl Submission {
 
     async fn start_attempt(&mut self) -> Result<Attempt, ClientError> {
         let indices: Vec<_> = (0..self.payments.len()).filter(|&i| !self.is_finished(i)).collect();
-        let payments: Vec<_> = indices.iter().map(|&index| &self.payments[index]).collect();
-        let query = SubmitQuery { wait: self.wait, timeout_ms: Some(MAX_WAIT.as_millis() as u64) };
-        let target = format_target("/v1/payments", &query);
-        match self
-            .transport
-            .send_request(Routing::RoundRobin, &target, NDJSON, Some(encode_json(&payments)))
-            .await
-        {
-            Ok(response) => Ok(Attempt { indices, reader: LineReader::new(response) }),
-            Err(mut error) => {
-                if let ClientError::Rejected { problem, .. } = &mut error {
-                    problem.index = problem.index.and_then(|index| indices.get(index).copied());
-                }
-                Err(error)
-            }
+        let mut response = self.send_payments(&indices).await?;
+        // No refusal of these payments has been reported, so a new attempt contradicts no result.
+        let header = response.headers().get(NEXT_POSITION_HEADER);
+        let next_position = header.and_then(|value| value.to_str().ok()?.parse().ok());
+        if next_position > self.as_of {
+            drop(response);
+            self.as_of = next_position;
+            response = self.send_payments(&indices).await?;
         }
+        Ok(Attempt { indices, reader: LineReader::new(response) })
+    }
+
+    async fn send_payments(
+        &mut self,
+        indices: &[usize],
+    ) -> Result<Response<Incoming>, ClientError> {
+        let payments: Vec<_> = indices.iter().map(|&index| &self.payments[index]).collect();
+        let timeout_ms = Some(MAX_WAIT.as_millis() as u64);
+        let query = SubmitQuery { wait: self.wait, timeout_ms, as_of: self.as_of };
+        let (target, body) = (format_target("/v1/payments", &query), encode_json(&payments));
+        let response =
+            self.transport.send_request(Routing::RoundRobin, &target, NDJSON, Some(body));
+        response.await.map_err(|mut error| {
+            if let ClientError::Rejected { problem, .. } = &mut error {
+                problem.index = problem.index.and_then(|index| indices.get(index).copied());
+            }
+            error
+        })
     }
 
     fn is_finished(&self, index: usize) -> bool {

@@ -1,6 +1,7 @@
 //! The admission of a member's payments, the lookup of their states, and the changes to publish.
 
-use curlew_api::{PaymentState, RefusalReason, Wait};
+use curlew_api::{PaymentState, Wait};
+use curlew_follower::LoadedPolicy;
 use curlew_follower::stages::Stage;
 use curlew_indexer::Change;
 use curlew_messages::entry::{Tag, TransactionRecord};
@@ -16,6 +17,7 @@ use crate::tags::TaggedPayment;
 use crate::{Admission, Gateway, GatewayError, GatewayStatistics, PUBLICATION_INTERVAL_MS};
 
 const FOREIGN_SHARD_REASON: &str = "another gateway process owns the payment's shard";
+pub(crate) const FUTURE_POSITION_REASON: &str = "as_of exceeds the gateway's next_position";
 
 /// The reason that none of a request's payments is admitted.
 #[derive(Debug, PartialEq, Eq)]
@@ -24,6 +26,10 @@ pub enum Rejection {
     NotReady(&'static str),
     /// The payment at this index reuses a payment id with other content.
     Conflict(usize),
+    /// The payment at this index [is invalid](TaggedPayment::is_repetition_only), and repeats no attempt.
+    Invalid(usize),
+    /// The statement at this index would replace a revision that is later than its request.
+    OutdatedStatement(usize),
     /// The statement at this index has been corrected too often.
     RevisionLimit(usize),
     /// The request would exceed [`MAX_PENDING_COUNT`].
@@ -61,6 +67,7 @@ impl Payments {
             let state = state.explain_refusal(|| {
                 self.calendar.check_admission(terms.kind, terms.settlement_date)
             });
+            let is_superseded = || self.pipeline.is_superseded(id_tag, position);
             match state {
                 PaymentState::Accepted { outcome: None, .. } => {
                     self.statistics.accepted_count += 1;
@@ -73,13 +80,14 @@ impl Payments {
                     self.pipeline.stage_times.verdict_latencies.record_latency(latency_ms);
                 }
                 PaymentState::WrittenOff { .. } => {}
-                PaymentState::Refused(reason) if !reason.is_transient() => {
+                PaymentState::Refused(reason) if !reason.is_transient() && !is_superseded() => {
                     self.statistics.refused_count += 1;
                     self.pipeline.remove_payment(id_tag);
                 }
                 PaymentState::Pending | PaymentState::Refused(_) => {
                     self.statistics.refused_count += 1;
-                    if self.pipeline.retry_payment(id_tag, record.is_orphaned) {
+                    let is_counted = !record.is_orphaned && !is_superseded();
+                    if self.pipeline.retry_payment(id_tag, is_counted) {
                         continue;
                     }
                 }
@@ -95,6 +103,8 @@ pub struct Attempt {
     pub(crate) content_tag: Tag,
     /// The state by this process's index.
     pub state: PaymentState,
+    /// Its position and policy version, unless this process still pursues the payment.
+    pub(crate) ordering: Option<(u64, u64)>,
     /// Whether this process made it.
     is_own: bool,
     /// Whether it was refused because its process had failed. Its coordinator may still resume it.
@@ -102,6 +112,15 @@ pub struct Attempt {
 }
 
 impl Attempt {
+    /// Whether it was refused, and a client may have been told so.
+    pub(crate) fn is_refused(&self) -> bool {
+        self.state.get_refusal_reason().is_some() && !self.is_interrupted
+    }
+
+    pub(crate) fn is_ordered_before(&self, position: u64) -> bool {
+        self.ordering.is_some_and(|(own_position, _)| own_position < position)
+    }
+
     /// Returns the state to serve. The process that made the attempt may have served a later one.
     fn filter_state(&self, recovery: Recovery) -> Result<PaymentState, &'static str> {
         match self.state {
@@ -116,16 +135,8 @@ impl Attempt {
 pub(crate) struct CheckedPayment {
     state: PaymentState,
     is_queued: bool,
-    /// The refusal that a new attempt would follow.
-    final_refusal: Option<PaymentState>,
-}
-
-impl CheckedPayment {
-    pub(crate) fn keep_final_refusal(&mut self) {
-        if let Some(refusal) = self.final_refusal {
-            (self.state, self.is_queued) = (refusal, false);
-        }
-    }
+    /// Whether it starts a new attempt after a refusal of the same content.
+    pub(crate) follows_refusal: bool,
 }
 
 impl Gateway {
@@ -148,55 +159,85 @@ impl Gateway {
         capacity: usize,
     ) -> Result<Result<Vec<CheckedPayment>, Rejection>, GatewayError> {
         let policy = match self.check_admission(now_ms) {
-            Ok(loaded) => loaded.compiled.policy(),
+            Ok(policy) => policy,
             Err(reason) => return Ok(Err(Rejection::NotReady(reason))),
         };
         let (recovery, shards) = (self.get_recovery(), self.get_writable_shards());
-        let mut checked = Vec::with_capacity(payments.len());
-        let mut new_contents = HashMap::with_capacity(payments.len());
+        let mut checked: Vec<CheckedPayment> = Vec::with_capacity(payments.len());
+        let mut first_indices = HashMap::with_capacity(payments.len());
+        let mut pending_count = self.pending_count();
         for (index, payment) in payments.iter().enumerate() {
-            if !shards.contains(payment.get_shard()) {
-                return Ok(Err(Rejection::NotReady(FOREIGN_SHARD_REASON)));
-            }
-            // A permanent refusal frees the payment id for other content.
-            let known = self.find_attempt(payment)?.filter(|attempt| {
-                attempt.state.get_refusal_reason().is_none_or(RefusalReason::is_transient)
-            });
-            let (kind, date) = (payment.payment.kind, payment.payment.settlement_date);
-            let admission = self.payments.calendar.check_admission(kind, date).and_then(|()| {
-                policy.check_eligibility(&payment.payment).or(Err(BarReason::MemberNotEligible))
-            });
-            let (previous_count, mut final_refusal) = (new_contents.len(), None);
-            let (content_tag, state) = match (known, admission) {
-                (Some(known), _) if !known.state.is_transient_refusal() => {
-                    // No response shows the verdicts of a statement's parts.
-                    let is_decided_part =
-                        kind != TransactionKind::Payment && known.state != PaymentState::Pending;
-                    let state = known.filter_state(recovery);
-                    (known.content_tag, if is_decided_part { Ok(known.state) } else { state })
-                }
-                (_, Err(reason)) => (payment.content_tag, Ok(PaymentState::Refused(reason.into()))),
-                (refused, Ok(())) => {
-                    final_refusal = refused.filter(|it| !it.is_interrupted).map(|it| it.state);
-                    let tag = refused.map_or(payment.content_tag, |it| it.content_tag);
-                    (*new_contents.entry(payment.id_tag).or_insert(tag), Ok(PaymentState::Pending))
-                }
+            let first_index = *first_indices.entry(payment.id_tag).or_insert(index);
+            let result = if !shards.contains(payment.get_shard()) {
+                Err(Rejection::NotReady(FOREIGN_SHARD_REASON))
+            } else if payment.as_of > self.next_position() {
+                Err(Rejection::NotReady(FUTURE_POSITION_REASON))
+            } else if first_index == index {
+                self.check_payment(policy, recovery, index, payment, self.find_attempt(payment)?)
+            } else if payments[first_index].content_tag == payment.content_tag {
+                Ok(CheckedPayment { is_queued: false, ..checked[first_index] })
+            } else {
+                Err(Rejection::Conflict(index))
             };
-            let state = match state {
-                _ if content_tag != payment.content_tag => Err(Rejection::Conflict(index)),
-                Err(reason) => Err(Rejection::NotReady(reason)),
-                _ if self.pending_count() + new_contents.len() > capacity => {
-                    Err(Rejection::Overloaded)
-                }
-                Ok(state) => Ok(state),
-            };
-            let is_queued = new_contents.len() > previous_count;
-            match state {
-                Ok(state) => checked.push(CheckedPayment { state, is_queued, final_refusal }),
+            pending_count += usize::from(result.as_ref().is_ok_and(|it| it.is_queued));
+            match result {
+                Ok(_) if pending_count > capacity => return Ok(Err(Rejection::Overloaded)),
+                Ok(payment) => checked.push(payment),
                 Err(rejection) => return Ok(Err(rejection)),
             }
         }
         Ok(Ok(checked))
+    }
+
+    /// Decides the admission of `payment`, which has `index` in its request. The result of its latest
+    /// `attempt` takes precedence over any check against the present policy.
+    fn check_payment(
+        &self,
+        loaded: &LoadedPolicy,
+        recovery: Recovery,
+        index: usize,
+        payment: &TaggedPayment,
+        attempt: Option<Attempt>,
+    ) -> Result<CheckedPayment, Rejection> {
+        let (kind, date) = (payment.payment.kind, payment.payment.settlement_date);
+        let policy = loaded.compiled.policy();
+        let report = |state| Ok(CheckedPayment { state, is_queued: false, follows_refusal: false });
+        // The index has no counterparty, so any member that has lost its eligibility since may be that one.
+        let may_be_ineligible = |attempt: &Attempt| {
+            attempt.ordering.is_some_and(|(_, version)| version < loaded.id.version)
+                && policy.eligibilities().iter().any(|it| !it.includes(date))
+        };
+        let frees_id = |attempt: &Attempt| {
+            let reason = attempt.state.get_refusal_reason();
+            reason.is_some_and(|reason| !reason.is_transient() || may_be_ineligible(attempt))
+        };
+        let refused = match attempt {
+            Some(other) if other.content_tag != payment.content_tag => {
+                frees_id(&other).then_some(None).ok_or(Rejection::Conflict(index))?
+            }
+            // No response shows the verdicts of a statement's parts.
+            Some(known)
+                if kind != TransactionKind::Payment && known.state.get_position().is_some() =>
+            {
+                return report(known.state);
+            }
+            Some(known) if known.state.get_refusal_reason().is_none() => {
+                return report(known.filter_state(recovery).map_err(Rejection::NotReady)?);
+            }
+            attempt => attempt.filter(Attempt::is_refused),
+        };
+        let admission = self.payments.calendar.check_admission(kind, date).and_then(|()| {
+            policy.check_eligibility(&payment.payment).or(Err(BarReason::MemberNotEligible))
+        });
+        match (refused.filter(|it| !it.is_ordered_before(payment.as_of)), admission) {
+            (None, _) if payment.is_repetition_only => Err(Rejection::Invalid(index)),
+            (_, Err(reason)) => report(PaymentState::Refused(reason.into())),
+            (Some(outcome), Ok(())) => report(outcome.state),
+            (None, Ok(())) => {
+                let (state, follows_refusal) = (PaymentState::Pending, refused.is_some());
+                Ok(CheckedPayment { state, is_queued: true, follows_refusal })
+            }
+        }
     }
 
     /// Admits `payments` as [`Self::check_payments`] has just decided.
@@ -212,6 +253,8 @@ impl Gateway {
         {
             if is_queued {
                 self.payments.pipeline.add_payment(now_ms, payment);
+            } else if state == PaymentState::Pending {
+                self.payments.pipeline.join_repetition(&payment);
             } else if let Some(position) = state.get_position()
                 && !state.satisfies(Wait::Verdict)
                 && self.find_own_batch(position).is_none()
@@ -279,17 +322,26 @@ impl Gateway {
     pub fn find_payment(&self, id_tag: Tag) -> Result<Option<Attempt>, GatewayError> {
         if let Some(content_tag) = self.payments.pipeline.get_content_tag(id_tag) {
             let state = PaymentState::Pending;
-            return Ok(Some(Attempt { content_tag, state, is_own: true, is_interrupted: false }));
+            return Ok(Some(Attempt {
+                content_tag,
+                state,
+                ordering: None,
+                is_own: true,
+                is_interrupted: false,
+            }));
         }
         let Some(row) = self.index_writer.index().get_payment(id_tag)? else { return Ok(None) };
-        let (state, is_orphaned) = (self.index_writer)
-            .read_batch(row.position, |batch| (batch.get_state(row.position), batch.is_orphaned))?;
+        let (state, is_orphaned, policy_version) = (self.index_writer)
+            .read_batch(row.position, |batch| {
+                (batch.get_state(row.position), batch.is_orphaned, batch.policy_version)
+            })?;
         let state = state.explain_refusal(|| {
             self.payments.calendar.check_admission(TransactionKind::Payment, row.settlement_date)
         });
         Ok(Some(Attempt {
             content_tag: row.content_tag,
             state,
+            ordering: Some((row.position, policy_version)),
             is_own: row.session.nonce == self.nonce,
             is_interrupted: is_orphaned && state.is_transient_refusal(),
         }))

@@ -89,15 +89,27 @@ impl Pipeline {
         );
     }
 
+    /// Makes the [`TaggedPayment::as_of`] of a pending payment at least that of its `repetition`.
+    pub(crate) fn join_repetition(&mut self, repetition: &TaggedPayment) {
+        if let Some(PendingPayment { tagged, .. }) = self.payments.get_mut(&repetition.id_tag) {
+            tagged.as_of = tagged.as_of.max(repetition.as_of);
+        }
+    }
+
+    /// Whether a request for the pending payment asks for a later attempt than that at `position`.
+    pub(crate) fn is_superseded(&self, id_tag: Tag, position: u64) -> bool {
+        self.payments.get(&id_tag).is_some_and(|pending| position < pending.tagged.as_of)
+    }
+
     pub(crate) fn remove_payment(&mut self, id_tag: Tag) {
         self.payments.remove(&id_tag);
     }
 
     /// Queues a refused payment for a new attempt, or releases it. If the refusal is final, it removes the
-    /// payment and returns `false`. That of an orphaned batch never is.
-    pub(crate) fn retry_payment(&mut self, id_tag: Tag, is_orphaned: bool) -> bool {
+    /// payment and returns `false`. Only one that `is_counted` can be.
+    pub(crate) fn retry_payment(&mut self, id_tag: Tag, is_counted: bool) -> bool {
         let Some(pending) = self.payments.get_mut(&id_tag) else { return false };
-        pending.refusal_count += u8::from(!is_orphaned);
+        pending.refusal_count += u8::from(is_counted);
         let is_owned = self.shards.contains(pending.tagged.get_shard());
         if is_owned && pending.refusal_count < MAX_ATTEMPT_COUNT {
             self.queue.push_front(id_tag);

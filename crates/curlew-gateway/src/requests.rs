@@ -1,7 +1,7 @@
 //! The requests of the member's systems. A sole gateway answers them from its own state, and one of
 //! several [coordinates](crate::replicas) them.
 
-use curlew_api::PaymentState;
+use curlew_api::{PaymentState, Revision};
 use curlew_messages::entry::Tag;
 use curlew_rules::BalanceStatement;
 
@@ -14,11 +14,12 @@ pub struct RequestId(pub(crate) u64);
 /// The input of [`Gateway::start_request`].
 pub enum Request {
     /// Admits all of the payments or none. A payment that is already known keeps its state, except
-    /// that a refused one starts again. Any other is refused at once if its date does not admit it.
+    /// that one refused below its [`TaggedPayment::as_of`] starts again. Any other is refused at once if its
+    /// date does not admit it.
     SubmitPayments(Vec<TaggedPayment>),
-    /// Admits all of the statements, which differ in currency or date, or none. One that equals its
-    /// latest revision is that revision again, and any other is the next revision.
-    SubmitStatements(Vec<BalanceStatement>),
+    /// Admits all of the statements, which differ in currency or date, or none. The position is
+    /// [`StatementQuery::as_of`](curlew_api::StatementQuery::as_of).
+    SubmitStatements(Vec<BalanceStatement>, Option<u64>),
     /// Looks up the payment with this id tag.
     FindPayment(Tag),
     /// Makes the states in later admissions at least those that any of the member's processes has
@@ -38,7 +39,7 @@ impl Request {
     pub(crate) fn count_items(&self) -> usize {
         match self {
             Self::SubmitPayments(payments) => payments.len(),
-            Self::SubmitStatements(statements) => statements.len(),
+            Self::SubmitStatements(statements, _) => statements.len(),
             _ => 1,
         }
     }
@@ -48,7 +49,7 @@ impl Request {
 #[derive(Debug, PartialEq, Eq)]
 pub struct Admission {
     /// The revision of each statement.
-    pub revisions: Vec<u16>,
+    pub revisions: Vec<Revision>,
     /// The id tags of the transactions: one for each payment, and four for each statement.
     pub id_tags: Vec<Tag>,
     /// The states of the transactions.
@@ -92,8 +93,8 @@ impl Gateway {
             Request::SubmitPayments(payments) if is_sole => {
                 self.submit_payments(now_ms, payments)?.map(Response::Admitted)
             }
-            Request::SubmitStatements(statements) if is_sole => {
-                self.submit_statements(now_ms, &statements)?.map(Response::Admitted)
+            Request::SubmitStatements(statements, as_of) if is_sole => {
+                self.submit_statements(now_ms, &statements, as_of)?.map(Response::Admitted)
             }
             Request::FindPayment(id_tag) if is_sole || self.has_verdict(id_tag)? => {
                 self.look_up_payment(id_tag)?.map(Response::Found).map_err(Rejection::NotReady)

@@ -3,26 +3,68 @@
 //! The tags of a transaction depend on its revision, so the gateway recognizes a repeated statement
 //! like a repeated payment, and stores no balance.
 
+use curlew_api::Revision;
 use curlew_rules::BalanceStatement;
 
-use crate::payments::Attempt;
+use crate::payments::FUTURE_POSITION_REASON;
 use crate::{Admission, Gateway, GatewayError, Rejection, TaggedPayment};
 
+/// What the known parts of a revision show about a statement and its request.
+struct KnownRevision {
+    number: u16,
+    /// Whether they are those of the statement.
+    is_equal: bool,
+    /// Whether one of them is refused, so that the revision replaces no other.
+    is_refused: bool,
+    /// Whether all were ordered below the request's `as_of`.
+    is_earlier: bool,
+}
+
+/// Returns the revision of the statement at `index` in its request, given the `known` ones in ascending
+/// order.
+fn select_revision(
+    index: usize,
+    known: &[KnownRevision],
+    as_of: Option<u64>,
+) -> Result<Revision, Rejection> {
+    let current = known.iter().rfind(|revision| !revision.is_refused);
+    if let Some(&KnownRevision { number, is_earlier, .. }) = known.iter().rfind(|it| it.is_equal) {
+        let replaced_by = current.map(|it| it.number).filter(|&current| current > number);
+        // Only a request that follows the correction returns to the balances that it replaced.
+        let is_reversal = replaced_by.is_some() && is_earlier;
+        if !is_reversal {
+            return Ok(Revision { number, replaced_by });
+        }
+    }
+    if as_of.is_some() && current.is_some_and(|current| !current.is_earlier) {
+        return Err(Rejection::OutdatedStatement(index));
+    }
+    let number = known.last().map_or(Some(0), |latest| latest.number.checked_add(1));
+    Ok(Revision { number: number.ok_or(Rejection::RevisionLimit(index))?, replaced_by: None })
+}
+
 impl Gateway {
-    /// Admits all of `statements`, which differ in currency or date, or none. One that equals its
-    /// latest revision is that revision again, and any other is the next revision.
+    /// Admits all of `statements`, which differ in currency or date, or none.
     pub(crate) fn submit_statements(
         &mut self,
         now_ms: u64,
         statements: &[BalanceStatement],
+        as_of: Option<u64>,
     ) -> Result<Result<Admission, Rejection>, GatewayError> {
+        let position = as_of.unwrap_or(0);
+        if position > self.next_position() {
+            return Ok(Err(Rejection::NotReady(FUTURE_POSITION_REASON)));
+        }
         let (mut revisions, mut transactions) = (Vec::new(), Vec::new());
         for (index, statement) in statements.iter().enumerate() {
-            let Some(revision) = self.select_revision(statement)? else {
-                return Ok(Err(Rejection::RevisionLimit(index)));
+            let known = self.compare_with_revisions(statement, position)?;
+            let revision = match select_revision(index, &known, as_of) {
+                Ok(revision) => revision,
+                Err(rejection) => return Ok(Err(rejection)),
             };
             revisions.push(revision);
-            transactions.extend(self.tag_statement(statement, revision));
+            let parts = self.tag_statement(statement, revision.number);
+            transactions.extend(parts.map(|part| TaggedPayment { as_of: position, ..part }));
         }
         let admission = self.submit_payments(now_ms, transactions)?;
         Ok(admission.map(|admission| Admission { revisions, ..admission }))
@@ -37,41 +79,40 @@ impl Gateway {
         statement.to_transactions(revision).map(tag)
     }
 
-    /// Returns `None` if a correction would need a revision above `u16::MAX`.
-    fn select_revision(&self, statement: &BalanceStatement) -> Result<Option<u16>, GatewayError> {
-        // A crash can leave a gap below the highest ordered revision. Above it, the revisions are
-        // pending in memory and consecutive.
-        let index = self.index_writer.index();
-        let ordered = index.get_latest_revision(statement.settlement_date, statement.currency)?;
-        let mut equal_revision = None;
-        for revision in ordered.unwrap_or(0)..=u16::MAX {
-            let Some(is_equal) = self.compare_with_revision(statement, revision)? else {
-                return Ok(equal_revision.or(Some(revision)));
-            };
-            equal_revision = is_equal.then_some(revision);
-        }
-        Ok(equal_revision)
-    }
-
-    /// Returns whether the known parts of `revision` are those of `statement`, or `None` if no part
-    /// is known.
+    /// Compares `statement` with each revision that has a known part, in ascending order.
     ///
     /// A revision that version 1 accepted before the totals were fixed equals no statement while the
     /// date admits them. Otherwise only the receivers of late payments would file a new one.
-    fn compare_with_revision(
+    fn compare_with_revisions(
         &self,
         statement: &BalanceStatement,
-        revision: u16,
-    ) -> Result<Option<bool>, GatewayError> {
+        as_of: u64,
+    ) -> Result<Vec<KnownRevision>, GatewayError> {
+        let index = self.index_writer.index();
+        let ordered = index.get_latest_revision(statement.settlement_date, statement.currency)?;
         let filing = self.payments.calendar.get_filing(statement.settlement_date);
         let is_early = |position| filing.is_some_and(|filing| position < filing.first_position);
-        let mut is_equal = None;
-        for part in self.tag_statement(statement, revision) {
-            if let Some(Attempt { content_tag, state, .. }) = self.find_attempt(&part)? {
-                *is_equal.get_or_insert(true) &=
-                    content_tag == part.content_tag && !state.get_position().is_some_and(is_early);
+        let mut revisions = Vec::new();
+        for number in 0..=u16::MAX {
+            let mut parts = Vec::new();
+            for part in self.tag_statement(statement, number) {
+                parts.extend(self.find_attempt(&part)?.map(|attempt| (part.content_tag, attempt)));
+            }
+            if !parts.is_empty() {
+                revisions.push(KnownRevision {
+                    number,
+                    is_equal: parts.iter().all(|&(tag, it)| {
+                        it.content_tag == tag && !it.state.get_position().is_some_and(is_early)
+                    }),
+                    is_refused: parts.iter().any(|(_, it)| it.is_refused()),
+                    is_earlier: parts.iter().all(|(_, it)| it.is_ordered_before(as_of)),
+                });
+            } else if Some(number) > ordered {
+                // A crash can leave a gap below the highest ordered revision. Above it, the revisions
+                // are pending in memory and consecutive.
+                break;
             }
         }
-        Ok(is_equal)
+        Ok(revisions)
     }
 }

@@ -24,6 +24,11 @@ pub struct TaggedPayment {
     pub content_tag: Tag,
     /// The content.
     pub payment: Payment,
+    /// The request starts a new attempt after the refusal of one below this position. A refusal at or above
+    /// it is the request's outcome, so no copy of the request overturns a refusal that answered it.
+    pub as_of: u64,
+    /// Whether the payment is invalid as a new one, so that it can only repeat an earlier attempt.
+    pub is_repetition_only: bool,
 }
 
 /// Returns the tag of `payment_id`.
@@ -58,7 +63,7 @@ impl TaggedPayment {
 
     fn from_id_tag(keys: &MemberKeys, id_tag: Tag, payment: Payment) -> Self {
         let content_tag = derive_content_tag(&*keys.current, id_tag, &payment.to_identity_bytes());
-        Self { id_tag, content_tag, payment }
+        Self { id_tag, content_tag, payment, as_of: 0, is_repetition_only: false }
     }
 
     /// Returns the randomness of the attempt in submission `sequence` of `session`. Every attempt

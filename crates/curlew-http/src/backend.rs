@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use curlew_api::{
     DayReport, ExposurePage, LatestReaudits, ListingFilter, Overview, Page, PaymentState,
-    PolicyVersion, ReauditCertificateQuery, ReauditPage, ReauditRule, ReauditSummary, Status,
-    TimeRange, TransactionHolders,
+    PolicyVersion, ReauditCertificateQuery, ReauditPage, ReauditRule, ReauditSummary, Revision,
+    Status, TimeRange, TransactionHolders,
 };
 use curlew_rules::{
     Account, BalanceStatement, MemberId, MemberTotals, Outcome, Payment, PaymentError, Policy,
@@ -21,6 +21,8 @@ pub struct NewPayment {
     pub payment_id: String,
     /// The content.
     pub payment: Payment,
+    /// Why it is invalid as a new payment. It may still repeat an earlier one.
+    pub error: Option<PaymentError>,
 }
 
 /// The parts of an advice that tie its payment to the ledger.
@@ -64,7 +66,7 @@ pub enum BackendError {
         /// The index in the request; 0 for a call with one payment.
         index: usize,
     },
-    /// The policy in force rejects the payment at `index` (422).
+    /// The payment at `index` has a [`NewPayment::error`], and repeats no earlier one (422).
     #[error("{error}")]
     Invalid {
         /// The index in the request; 0 for a call with one payment.
@@ -75,6 +77,12 @@ pub enum BackendError {
     /// The statement at `index` has used up its revisions (422).
     #[error("the statement has been corrected {} times, which is the maximum", u16::MAX)]
     RevisionLimit {
+        /// The index in the request.
+        index: usize,
+    },
+    /// The statement at `index` would replace a revision that is later than its request (409).
+    #[error("other balances were submitted for this currency and date after as_of")]
+    OutdatedStatement {
         /// The index in the request.
         index: usize,
     },
@@ -163,22 +171,25 @@ pub trait GatewayBackend: Send + Sync + 'static {
     }
 
     /// Queues all of `payments` (1 to 4,096) or none. A payment whose identifier and content are
-    /// known, from this call or an earlier one, is the same payment.
+    /// known, from this call or an earlier one, is the same payment. One that was refused below the
+    /// position `as_of` gets a new attempt.
     ///
     /// Fails with `Conflict`, `Invalid`, `Overloaded` or `Unavailable`.
     fn submit_payments(
         &self,
         payments: Vec<NewPayment>,
+        as_of: Option<u64>,
     ) -> impl Future<Output = Result<Submission, BackendError>> + Send;
 
     /// Queues all of `statements`, which differ in currency or date, or none. Returns the revision
     /// of each, and the progress of their transactions, four for each statement.
     ///
-    /// Fails with `RevisionLimit`, `Overloaded` or `Unavailable`.
+    /// Fails with `OutdatedStatement`, `RevisionLimit`, `Overloaded` or `Unavailable`.
     fn submit_statements(
         &self,
         statements: Vec<BalanceStatement>,
-    ) -> impl Future<Output = Result<(Vec<u16>, Submission), BackendError>> + Send;
+        as_of: Option<u64>,
+    ) -> impl Future<Output = Result<(Vec<Revision>, Submission), BackendError>> + Send;
 
     /// Returns the state and the latest re-audit verdicts of each of this member's `payment_ids`.
     ///

@@ -98,6 +98,9 @@ impl From<BackendError> for ApiError {
             BackendError::RevisionLimit { index } => {
                 describe(ProblemKind::InvalidStatement).with_index(index)
             }
+            BackendError::OutdatedStatement { index } => {
+                describe(ProblemKind::StatementOutdated).with_index(index)
+            }
             BackendError::Overloaded => describe(ProblemKind::Overloaded),
             BackendError::Unavailable(_) => describe(ProblemKind::Unavailable),
             BackendError::TotalsNotFixed(_) => describe(ProblemKind::TotalsNotFixed),

@@ -1,24 +1,34 @@
-//! A socket that counts its traffic.
+//! A socket that counts its traffic, and closes without resetting an upload.
 
 use std::io::{IoSlice, Result};
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::time::{Instant, Sleep, sleep};
 
 use crate::HttpMetrics;
+
+/// After its shutdown, a socket discards input until the peer closes or is silent for this long. Closing
+/// it with unread input would reset the connection, and an uploading client would lose the response.
+const LINGER_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The longest time for which it does so.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A connection that reports its existence and its bytes to [`HttpMetrics`].
 pub(crate) struct MeteredSocket {
     socket: TcpStream,
     metrics: HttpMetrics,
+    /// The time of the shutdown, and the end of the wait for further input.
+    linger: Option<(Instant, Pin<Box<Sleep>>)>,
 }
 
 impl MeteredSocket {
     pub fn new(socket: TcpStream, metrics: HttpMetrics) -> Self {
         metrics.open_connections.inc();
-        Self { socket, metrics }
+        Self { socket, metrics, linger: None }
     }
 }
 
@@ -70,6 +80,21 @@ impl AsyncWrite for MeteredSocket {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(context)
+        let Self { socket, linger, .. } = &mut *self;
+        if linger.is_none() {
+            ready!(Pin::new(&mut *socket).poll_shutdown(context))?;
+        }
+        let (start, timer) =
+            linger.get_or_insert_with(|| (Instant::now(), Box::pin(sleep(LINGER_IDLE_TIMEOUT))));
+        let mut bytes = [0; 16 << 10];
+        while timer.as_mut().poll(context).is_pending() {
+            let mut buffer = ReadBuf::new(&mut bytes);
+            let result = ready!(Pin::new(&mut *socket).poll_read(context, &mut buffer));
+            if result.is_err() || buffer.filled().is_empty() || start.elapsed() >= LINGER_TIMEOUT {
+                break;
+            }
+            timer.as_mut().reset(Instant::now() + LINGER_IDLE_TIMEOUT);
+        }
+        Poll::Ready(Ok(()))
     }
 }

@@ -244,7 +244,7 @@ impl Simulation {
         let due = self.client.payments.iter_mut().enumerate().skip(first_index);
         let due =
             due.filter(|(_, payment)| payment.is_due && payment.tagged.payment.member == member);
-        let (indices, payments): (Vec<_>, Vec<_>) = due
+        let (indices, mut payments): (Vec<_>, Vec<_>) = due
             .map(|(index, payment)| {
                 if self.config.has_bug(PlantedBug::ForgottenPayments) {
                     payment.tagged.id_tag.0[0] = self.processes[&node].incarnation as u8;
@@ -255,6 +255,13 @@ impl Simulation {
         let Some(gateway) = indices.first().and_then(|_| self.choose_replica(member)) else {
             return;
         };
+        // The client has reported no refusal of a due payment, so each resubmission is deliberate.
+        let next_position = self.get_replica(gateway).map_or(0, |it| it.next_position());
+        for (&index, payment) in indices.iter().zip(&mut payments) {
+            if !self.client.payments[index].submission_times_ms.is_empty() {
+                payment.as_of = next_position;
+            }
+        }
         if self.config.has_bug(PlantedBug::PlaintextInIndex) {
             let content = payments[0].payment.to_canonical_bytes().to_vec();
             let rows = vec![(Table::Progress, b"payment".to_vec(), content)];

@@ -26,10 +26,20 @@ impl Simulation {
     pub fn submit_statement(&mut self, statement: &BalanceStatement) -> Option<StatementResult> {
         let &BalanceStatement { member, currency, settlement_date, .. } = statement;
         let end_ms = self.now_ms() + RETRY_TIMEOUT_MS;
+        let mut is_deliberate = false;
         let admitted = loop {
             let gateway = self.choose_replica(member)?;
-            match self.execute_request(gateway, Request::SubmitStatements(vec![*statement])) {
-                Ok(Response::Admitted(admitted)) => break admitted,
+            let as_of =
+                self.get_replica(gateway).filter(|_| is_deliberate).map(|it| it.next_position());
+            match self.execute_request(gateway, Request::SubmitStatements(vec![*statement], as_of))
+            {
+                Ok(Response::Admitted(admitted)) => {
+                    let needs_as_of = admitted.revisions[0].replaced_by.is_some()
+                        || admitted.states.iter().any(|it| it.get_refusal_reason().is_some());
+                    if !needs_as_of || std::mem::replace(&mut is_deliberate, true) {
+                        break admitted;
+                    }
+                }
                 _ if self.is_replicated(gateway) && self.now_ms() < end_ms => self.run_for(100),
                 _ => return None,
             }

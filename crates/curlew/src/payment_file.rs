@@ -103,6 +103,18 @@ impl PaymentFile {
         &self,
         check_record: impl Fn(&PaymentRecord, &ValidatedFields) -> anyhow::Result<()> + Sync,
     ) -> anyhow::Result<FileSummary> {
+        let parse_record = |record: &PaymentRecord| {
+            let fields = record.validate()?;
+            check_record(record, &fields).map(|()| fields)
+        };
+        self.parse_rows(parse_record).await
+    }
+
+    /// Like [`Self::check_rows`], but `parse_record` replaces [`PaymentRecord::validate`].
+    pub async fn parse_rows(
+        &self,
+        parse_record: impl Fn(&PaymentRecord) -> anyhow::Result<ValidatedFields> + Sync,
+    ) -> anyhow::Result<FileSummary> {
         let spinner = progress::create_spinner("checking the file");
         let hashers = [(); 3].map(|()| RandomState::new());
         let (mut fingerprints, mut errors) = (Vec::new(), Vec::new());
@@ -113,10 +125,8 @@ impl PaymentFile {
             let rows = chunk.map_err(|error| errors.push(format!("{error:#}"))).unwrap_or_default();
             let rows = rows.into_iter().zip(fingerprints.len()..).collect();
             let check_row = |((line, record), index): (Row, usize)| {
-                let result = record.validate().map_err(anyhow::Error::new).and_then(|fields| {
-                    check_record(&record, &fields)?;
-                    Ok(Fingerprint::compute(&hashers, index, line, &record, &fields))
-                });
+                let result = parse_record(&record)
+                    .map(|fields| Fingerprint::compute(&hashers, index, line, &record, &fields));
                 result.map_err(|error| self.locate_error(line, format_args!("{error:#}")))
             };
             for result in map_in_parallel(rows, MIN_ROWS_PER_THREAD, check_row) {

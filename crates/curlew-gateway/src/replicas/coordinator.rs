@@ -122,8 +122,9 @@ impl Gateway {
                         indices.iter().map(|&it| WirePayment(payments[it].clone())).collect();
                     if is_reserving { Call::Reserve(owned) } else { Call::Submit(owned) }
                 }
-                Request::SubmitStatements(statements) => {
-                    Call::SubmitStatements(statements.iter().copied().map(WireStatement).collect())
+                Request::SubmitStatements(statements, as_of) => {
+                    let statements = statements.iter().copied().map(WireStatement).collect();
+                    Call::SubmitStatements(statements, *as_of)
                 }
                 &Request::FindPayment(id_tag) => Call::FindPayment(id_tag),
                 &Request::AcceptAdvice { position, key_tag } => {
@@ -167,7 +168,7 @@ impl Gateway {
                     Some(owners)
                 })
             }
-            Request::SubmitStatements(_) => select_owner(Shard::STATEMENTS),
+            Request::SubmitStatements(..) => select_owner(Shard::STATEMENTS),
             &Request::FindPayment(id_tag) => select_owner(Shard::from_id_tag(id_tag)),
             Request::Synchronize => Some(BTreeMap::new()),
             Request::AcceptAdvice { .. } => {
@@ -212,6 +213,10 @@ impl Gateway {
                 let index = participant.indices.get(index).copied().unwrap_or(index);
                 self.deny_round(round_id, round, Denial::Conflict(index));
             }
+            Err(Denial::Invalid(index)) => {
+                let index = participant.indices[index];
+                self.deny_round(round_id, round, Denial::Invalid(index));
+            }
             Err(denial) => self.deny_round(round_id, round, denial),
         }
     }
@@ -224,6 +229,8 @@ impl Gateway {
         let rejection = match denial {
             Denial::Conflict(index) => Rejection::Conflict(index),
             Denial::RevisionLimit(index) => Rejection::RevisionLimit(index),
+            Denial::Invalid(index) => Rejection::Invalid(index),
+            Denial::OutdatedStatement(index) => Rejection::OutdatedStatement(index),
             // That rejection states that nothing is queued.
             Denial::Overloaded if !open.is_partly_queued => Rejection::Overloaded,
             Denial::Overloaded | Denial::Deferred | Denial::Unsynchronized => {
@@ -252,7 +259,7 @@ impl Gateway {
     fn finish_round(&mut self, round_id: u64, mut round: Round) {
         let replies = round.participants.values().filter_map(|it| it.reply.as_ref());
         let result = match round.open.request {
-            Request::SubmitPayments(_) | Request::SubmitStatements(_) => {
+            Request::SubmitPayments(_) | Request::SubmitStatements(..) => {
                 return self.finish_admission(round);
             }
             Request::Synchronize => Ok(Response::Synchronized),
@@ -309,8 +316,8 @@ impl Gateway {
         results.sort_by_key(|&(index, ..)| index);
         let payments = match open.request {
             Request::SubmitPayments(payments) => payments,
-            Request::SubmitStatements(statements) => (statements.iter().zip(&revisions))
-                .flat_map(|(statement, &revision)| self.tag_statement(statement, revision))
+            Request::SubmitStatements(statements, _) => (statements.iter().zip(&revisions))
+                .flat_map(|(statement, revision)| self.tag_statement(statement, revision.number))
                 .collect(),
             _ => unreachable!("only a submission has an admission"),
         };

@@ -37,7 +37,7 @@ impl ForwardedPayments {
     /// Follows `payment`, which `owner` has admitted in `state`.
     pub(super) fn add_payment(
         &mut self,
-        payment: TaggedPayment,
+        mut payment: TaggedPayment,
         owner: Option<ReplicaId>,
         state: PaymentState,
         outputs: &mut Vec<ClientOutput>,
@@ -54,6 +54,8 @@ impl ForwardedPayments {
             Some(position) => drop(self.accepted.insert(id_tag, position)),
             None => {
                 self.has_unassigned_payment |= owner.is_none();
+                let earlier_as_of = self.pending.get(&id_tag).map_or(0, |(it, _)| it.as_of);
+                payment.as_of = payment.as_of.max(earlier_as_of);
                 self.pending.insert(id_tag, (Box::new(payment), owner));
             }
         }

@@ -3,7 +3,7 @@
 //! They carry payments in plaintext, so they travel only on links that both ends authenticate with
 //! the member's key. This is the only encoding of a [`Payment`] that can be decoded.
 
-use curlew_api::{PaymentState, RefusalReason};
+use curlew_api::{PaymentState, RefusalReason, Revision};
 use curlew_messages::entry::Tag;
 use curlew_rules::{
     BalanceStatement, Currency, MemberId, Outcome, Payment, PaymentKeys, SettlementDate,
@@ -80,7 +80,7 @@ pub(super) enum Call {
     Commit,
     /// Both at once, for a request with one owner.
     Submit(Vec<WirePayment>),
-    SubmitStatements(Vec<WireStatement>),
+    SubmitStatements(Vec<WireStatement>, Option<u64>),
     FindPayment(Tag),
     GrantAdvice {
         position: u64,
@@ -91,7 +91,7 @@ pub(super) enum Call {
 #[derive(Serialize, Deserialize)]
 pub(super) enum Reply {
     Reserved,
-    Admitted { revisions: Vec<u16>, states: Vec<WireState> },
+    Admitted { revisions: Vec<Revision>, states: Vec<WireState> },
     Found(Option<WireState>),
     Granted(Presentation),
 }
@@ -104,7 +104,9 @@ pub(super) enum Denial {
     /// coordinator tries again after a read barrier.
     Unsynchronized,
     Conflict(usize),
+    Invalid(usize),
     RevisionLimit(usize),
+    OutdatedStatement(usize),
     Overloaded,
 }
 
@@ -114,6 +116,8 @@ impl From<Rejection> for Denial {
             Rejection::NotReady(_) => Self::Deferred,
             Rejection::Conflict(index) => Self::Conflict(index),
             Rejection::RevisionLimit(index) => Self::RevisionLimit(index),
+            Rejection::Invalid(index) => Self::Invalid(index),
+            Rejection::OutdatedStatement(index) => Self::OutdatedStatement(index),
             Rejection::Overloaded => Self::Overloaded,
         }
     }
@@ -125,7 +129,8 @@ pub(super) enum Progress {
     State(#[serde(with = "StateLayout")] PaymentState),
     /// The sender does not pursue the payment, so the coordinator resumes it later.
     Returned,
-    /// Other content has taken the payment id since a takeover.
+    /// The payment cannot be resumed, for example because other content has taken its id since a
+    /// takeover. Its client must submit it again.
     Conflict,
 }
 
@@ -145,6 +150,8 @@ struct TaggedPaymentLayout {
     content_tag: Tag,
     #[serde(with = "PaymentLayout")]
     payment: Payment,
+    as_of: u64,
+    is_repetition_only: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -88,9 +88,10 @@ impl Gateway {
                 let capacity = self.get_capacity();
                 self.admit_forwarded(now_ms, coordinator, unwrap_payments(payments), capacity)?
             }
-            Call::SubmitStatements(statements) => {
+            Call::SubmitStatements(statements, as_of) => {
                 let statements = Vec::from_iter(statements.into_iter().map(|it| it.0));
-                let admission = self.submit_statements(now_ms, &statements)?.map_err(Denial::from);
+                let admission =
+                    self.submit_statements(now_ms, &statements, as_of)?.map_err(Denial::from);
                 admission.map(|admission| self.create_reply(coordinator, admission))
             }
             Call::FindPayment(id_tag) => (self.look_up_payment(id_tag)?)
@@ -121,8 +122,8 @@ impl Gateway {
 
     /// Continues `payments`, of which the client knows that they are queued.
     ///
-    /// A refusal stands unless its batch was orphaned, because a lookup may have shown it. The client
-    /// may then have paid under another payment id.
+    /// No attempt follows a refusal unless its batch was orphaned, because a lookup may have shown it. The
+    /// client may then have paid under another payment id.
     pub(super) fn resume_payments(
         &mut self,
         now_ms: u64,
@@ -135,16 +136,16 @@ impl Gateway {
         let mut updates = Vec::new();
         for group in payments.into_iter().map(|payment| vec![payment]).chain([parts]) {
             match self.check_forwarded(now_ms, &group, self.get_capacity())? {
-                Ok(mut checked) => {
-                    checked.iter_mut().for_each(CheckedPayment::keep_final_refusal);
+                Ok(checked) if !checked.iter().any(|it| it.follows_refusal) => {
                     let Admission { id_tags, states, .. } =
                         self.admit_payments(now_ms, group, checked);
                     self.subscribe_coordinator(coordinator, &id_tags, &states);
                     updates
                         .extend(id_tags.into_iter().zip(states.into_iter().map(Progress::State)));
                 }
-                Err(denial) => {
-                    let is_conflict = matches!(denial, Denial::Conflict(_));
+                result => {
+                    let is_conflict =
+                        matches!(result, Ok(_) | Err(Denial::Conflict(_) | Denial::Invalid(_)));
                     let progress =
                         if is_conflict { Progress::Conflict } else { Progress::Returned };
                     updates.extend(group.iter().map(|payment| (payment.id_tag, progress)));

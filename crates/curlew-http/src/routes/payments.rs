@@ -9,9 +9,9 @@ use axum::http::HeaderMap;
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use curlew_api::{
-    ItemOutcome, LatestReaudits, MAX_PAYMENT_COUNT, MAX_WAIT, NDJSON, PaymentLookup, PaymentQuery,
-    PaymentRecord, PaymentResult, PaymentUpdate, Problem, ProblemKind, RefusalReason, SubmitQuery,
-    Wait,
+    ItemOutcome, LatestReaudits, MAX_PAYMENT_COUNT, MAX_WAIT, NDJSON, NEXT_POSITION_HEADER,
+    PaymentLookup, PaymentQuery, PaymentRecord, PaymentResult, PaymentUpdate, Problem, ProblemKind,
+    RefusalReason, SubmitQuery, Wait,
 };
 use curlew_rules::{MemberId, Policy};
 use tokio::sync::mpsc;
@@ -34,7 +34,8 @@ const MAX_INLINE_BODY_BYTES: usize = 32 << 10;
 /// Submit payments
 ///
 /// Queues every payment of the request or none. Submitting a `payment_id` again with the same
-/// content returns the same payment. With `Accept: application/x-ndjson`, the response has a line for
+/// content returns the same payment, also if it is refused: a new attempt needs `as_of`.
+/// With `Accept: application/x-ndjson`, the response has a line for
 /// each state after `pending`, sent as it is reached; with `wait=none` it has every current state.
 #[utoipa::path(post, path = "/v1/payments", tag = "payments", params(SubmitQuery),
     request_body = Payments,
@@ -61,21 +62,27 @@ pub(crate) async fn submit_payments<B: GatewayBackend>(
     if query.wait == Wait::None {
         gateway.await_backend(gateway.backend.synchronize_states()).await?;
     }
-    if is_streamed {
-        let progress =
-            Progress::new(queue_payments(&gateway, payments).await?, query.wait, timeout);
-        return Ok(([(CONTENT_TYPE, NDJSON)], progress.wait_for_stream().await).into_response());
+    let payment_ids =
+        (!is_streamed).then(|| Vec::from_iter(payments.iter().map(|it| it.payment_id.clone())));
+    let submission = queue_payments(&gateway, payments, query.as_of).await?;
+    let mut headers = HeaderMap::new();
+    if submission.states.iter().any(|state| state.get_refusal_reason().is_some()) {
+        let status = gateway.await_backend(gateway.backend.get_status()).await?;
+        headers.insert(NEXT_POSITION_HEADER, status.next_position.into());
     }
-    let payment_ids: Vec<_> = payments.iter().map(|payment| payment.payment_id.clone()).collect();
-    let progress = Progress::new(queue_payments(&gateway, payments).await?, query.wait, timeout);
+    let progress = Progress::new(submission, query.wait, timeout);
+    let Some(payment_ids) = payment_ids else {
+        let body = progress.wait_for_stream().await;
+        return Ok((headers, [(CONTENT_TYPE, NDJSON)], body).into_response());
+    };
     let results: Vec<_> = (payment_ids.into_iter().zip(progress.wait_for_states().await))
         .map(|(payment_id, state)| PaymentResult { payment_id, state })
         .collect();
     if is_array {
-        return Ok(Json(results).into_response());
+        return Ok((headers, Json(results)).into_response());
     }
     reject_closed_day(results[0].state.get_refusal_reason())?;
-    Ok(Json(&results[0]).into_response())
+    Ok((headers, Json(&results[0])).into_response())
 }
 
 /// Get the state of a payment
@@ -212,9 +219,8 @@ fn validate_payments(
     for (index, record) in records.into_iter().enumerate() {
         let placeholder_check = record.check_placeholders();
         let payment = convert_own_payment(config, index, record)?;
-        (placeholder_check.and(policy.get_public_terms(&payment.payment)))
-            .map_err(|error| ApiError::from_payment_error(index, error))?;
-        payments.push(payment);
+        let error = placeholder_check.and(policy.get_public_terms(&payment.payment)).err();
+        payments.push(NewPayment { error, ..payment });
     }
     Ok(payments)
 }
@@ -231,15 +237,16 @@ pub(super) fn convert_own_payment(
         let problem = Problem::new(ProblemKind::InvalidPayment, detail);
         return Err(problem.with_index(index).with_field("member").into());
     }
-    Ok(NewPayment { payment_id: record.payment_id, payment })
+    Ok(NewPayment { payment_id: record.payment_id, payment, error: None })
 }
 
 async fn queue_payments<B: GatewayBackend>(
     gateway: &Gateway<B>,
     payments: Vec<NewPayment>,
+    as_of: Option<u64>,
 ) -> Result<Submission, BackendError> {
     if payments.is_empty() {
         return Ok(Submission { states: Vec::new(), updates: mpsc::unbounded_channel().1 });
     }
-    gateway.await_backend(gateway.backend.submit_payments(payments)).await
+    gateway.await_backend(gateway.backend.submit_payments(payments, as_of)).await
 }

@@ -25,14 +25,14 @@ use crate::{ApiConfig, GatewayBackend};
 ///
 /// Queues every statement of the request or none, and waits until each is accepted or refused.
 /// A day takes statements once its totals are fixed, which follows its cut-off.
-/// Submitting the latest balances of a currency and day again changes nothing. Other balances are
+/// Repeating a request changes nothing. Other balances are
 /// a correction, which replaces the earlier ones until the day closes. Each result has the
 /// comparison with the member's audited totals, which no other party sees.
 #[utoipa::path(post, path = "/v1/statements", tag = "days", params(StatementQuery),
     request_body = Statements,
     responses(
         (status = 200, description = "The states when the wait or its timeout ends", body = StatementResults),
-        (status = 409, description = "The body is one statement, and its day is closed"),
+        (status = 409, description = "Other balances were submitted after `as_of`, or the body is one statement and its day is closed"),
         (status = 422, description = "A statement is invalid"),
     ),
 )]
@@ -44,7 +44,7 @@ pub(crate) async fn submit_statements<B: GatewayBackend>(
     let RecordList { records: statements, is_array } = read_statements(&gateway, request).await?;
     let Query(query) = query?;
     let timeout = parse_wait_timeout(query.timeout_ms)?;
-    let admission = gateway.backend.submit_statements(statements.clone());
+    let admission = gateway.backend.submit_statements(statements.clone(), query.as_of);
     let (revisions, submission) = gateway.await_backend(admission).await?;
     let (states, checks) = tokio::join!(
         Progress::new(submission, Wait::Accepted, timeout).wait_for_states(),

@@ -112,3 +112,19 @@ async fn oversized_http1_request_head_gets_431() {
         assert_eq!(response.unwrap().status(), expected_status);
     }
 }
+
+#[tokio::test]
+async fn http1_client_finishes_its_upload_and_reads_an_early_error() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let address = "127.0.0.1:0".parse().unwrap();
+    let server = curlew_http::serve_monitoring(address, || Ok(()), String::new).await.unwrap();
+    let mut socket = tokio::net::TcpStream::connect(server.get_local_address()).await.unwrap();
+    let body = "x".repeat(20 << 20);
+    let request =
+        format!("POST /ready HTTP/1.1\r\nhost: a\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).await.unwrap();
+    assert!(response.starts_with("HTTP/1.1 405"), "{response}");
+}

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use curlew_api::{
     DayReport, DayStatus, ExposurePage, LatestReaudits, ListedTransaction, ListingFilter, Overview,
-    PolicyVersion, ReauditCertificateQuery, ReauditPage, ReauditRule, ReauditSummary, TimeRange,
-    TransactionHolders,
+    PolicyVersion, ReauditCertificateQuery, ReauditPage, ReauditRule, ReauditSummary, Revision,
+    TimeRange, TransactionHolders,
 };
 use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
 pub(super) use curlew_gateway::recovery::INCOMPLETE_INDEX_REASON;
@@ -134,7 +134,7 @@ impl Backend {
 
     pub(super) fn tag_payment(
         &self,
-        NewPayment { payment_id, payment }: NewPayment,
+        NewPayment { payment_id, payment, .. }: NewPayment,
     ) -> TaggedPayment {
         TaggedPayment::new(&self.identity.network, &self.keys, &payment_id, payment)
     }
@@ -186,8 +186,18 @@ impl GatewayBackend for Backend {
         self.driver.changes.clone()
     }
 
-    async fn submit_payments(&self, payments: Vec<NewPayment>) -> Result<Submission, BackendError> {
-        let payments: Vec<_> = payments.into_iter().map(|new| self.tag_payment(new)).collect();
+    async fn submit_payments(
+        &self,
+        payments: Vec<NewPayment>,
+        as_of: Option<u64>,
+    ) -> Result<Submission, BackendError> {
+        let errors = Vec::from_iter(payments.iter().map(|new| new.error));
+        let tag_payment = |new: NewPayment| TaggedPayment {
+            as_of: as_of.unwrap_or(0),
+            is_repetition_only: new.error.is_some(),
+            ..self.tag_payment(new)
+        };
+        let payments = Vec::from_iter(payments.into_iter().map(tag_payment));
         // The owners of the other shards prefetch for themselves.
         let shards = match self.driver.get_recovery() {
             Recovery::Replicated { .. } => {
@@ -198,7 +208,7 @@ impl GatewayBackend for Backend {
         let owned = payments.iter().filter(|payment| shards.contains(payment.get_shard()));
         let id_tags: Vec<_> = owned.map(|payment| payment.id_tag).collect();
         self.read_index(move |index| index.prefetch_payments(&id_tags)).await?;
-        Ok(self.execute_submission(Request::SubmitPayments(payments)).await?.1)
+        Ok(self.execute_submission(Request::SubmitPayments(payments), &errors).await?.1)
     }
 
     async fn check_recency(&self, query: RecencyQuery) -> Result<(), BackendError> {
@@ -212,8 +222,9 @@ impl GatewayBackend for Backend {
     async fn submit_statements(
         &self,
         statements: Vec<BalanceStatement>,
-    ) -> Result<(Vec<u16>, Submission), BackendError> {
-        self.execute_submission(Request::SubmitStatements(statements)).await
+        as_of: Option<u64>,
+    ) -> Result<(Vec<Revision>, Submission), BackendError> {
+        self.execute_submission(Request::SubmitStatements(statements, as_of), &[]).await
     }
 
     async fn get_payments(

@@ -1,7 +1,9 @@
 //! Passes requests to the state machine, and its outputs to the tasks that wait for them.
 
+use curlew_api::Revision;
 use curlew_gateway::{Admission, ClientOutput, Rejection, Request, RequestId, Response};
 use curlew_http::{BackendError, Submission};
+use curlew_rules::PaymentError;
 use foldhash::HashMap;
 use tokio::sync::oneshot;
 
@@ -31,6 +33,19 @@ impl Clients {
     }
 }
 
+fn convert_rejection(rejection: Rejection, errors: &[Option<PaymentError>]) -> BackendError {
+    match rejection {
+        Rejection::NotReady(reason) => create_unavailable_error(reason),
+        Rejection::Conflict(index) => BackendError::Conflict { index },
+        Rejection::Invalid(index) => {
+            BackendError::Invalid { index, error: errors[index].expect("the payment has an error") }
+        }
+        Rejection::OutdatedStatement(index) => BackendError::OutdatedStatement { index },
+        Rejection::RevisionLimit(index) => BackendError::RevisionLimit { index },
+        Rejection::Overloaded => BackendError::Overloaded,
+    }
+}
+
 impl Backend {
     /// Executes `request`, and returns what `convert` makes of its kind of response.
     pub(super) async fn execute_request<T: Send + 'static>(
@@ -47,6 +62,15 @@ impl Backend {
         requests: Vec<Request>,
         convert: fn(&mut Waiters, Response) -> Option<T>,
     ) -> Vec<Result<T, BackendError>> {
+        let results = self.await_responses(requests, convert).await.into_iter();
+        results.map(|result| result.map_err(|it| convert_rejection(it, &[]))).collect()
+    }
+
+    async fn await_responses<T: Send + 'static>(
+        &self,
+        requests: Vec<Request>,
+        convert: fn(&mut Waiters, Response) -> Option<T>,
+    ) -> Vec<Result<T, Rejection>> {
         let (senders, receivers): (Vec<_>, Vec<_>) =
             requests.iter().map(|_| oneshot::channel()).unzip();
         let start = move |Driver { gateway, clock, clients, .. }: &mut Driver| {
@@ -64,23 +88,20 @@ impl Backend {
         self.driver.send_call(Box::new(start)).await;
         let mut results = Vec::with_capacity(receivers.len());
         for receiver in receivers {
-            let result =
-                receiver.await.unwrap_or(Err(Rejection::NotReady("the gateway is stopping")));
-            results.push(result.map_err(|rejection| match rejection {
-                Rejection::NotReady(reason) => create_unavailable_error(reason),
-                Rejection::Conflict(index) => BackendError::Conflict { index },
-                Rejection::RevisionLimit(index) => BackendError::RevisionLimit { index },
-                Rejection::Overloaded => BackendError::Overloaded,
-            }));
+            results.push(
+                receiver.await.unwrap_or(Err(Rejection::NotReady("the gateway is stopping"))),
+            );
         }
         results
     }
 
     /// Executes a submission, and returns the revisions of its statements and its progress.
+    /// `errors` has the [`NewPayment::error`](curlew_http::NewPayment::error) of each of its payments.
     pub(super) async fn execute_submission(
         &self,
         request: Request,
-    ) -> Result<(Vec<u16>, Submission), BackendError> {
+        errors: &[Option<PaymentError>],
+    ) -> Result<(Vec<Revision>, Submission), BackendError> {
         let convert = |waiters: &mut Waiters, response| {
             let Response::Admitted(Admission { revisions, id_tags, states }) = response else {
                 return None;
@@ -90,6 +111,7 @@ impl Backend {
                 Submission { updates: waiters.add_request(&id_tags, &states), states },
             ))
         };
-        self.execute_request(request, convert).await
+        let result = self.await_responses(vec![request], convert).await.remove(0);
+        result.map_err(|rejection| convert_rejection(rejection, errors))
     }
 }

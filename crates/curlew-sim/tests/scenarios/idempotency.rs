@@ -1,10 +1,12 @@
 //! A request has one outcome, however often and however late it arrives.
 
-use curlew_api::{PaymentState, Wait};
+use curlew_api::{PaymentState, RefusalReason, Wait};
 use curlew_gateway::{Rejection, Request, Response, TaggedPayment};
 use curlew_messages::NodeId;
+use curlew_messages::maintenance::Motion;
+use curlew_messages::message::Message;
 use curlew_rules::{PaymentKeys, PaymentRecord};
-use curlew_sim::{Config, Simulation};
+use curlew_sim::{Config, DiskState, Fault, Simulation};
 
 use crate::support::*;
 
@@ -114,4 +116,87 @@ fn payment_with_the_content_tag_of_an_earlier_release_is_a_repetition_of_itself(
     admit_payment(&mut simulation, earlier).unwrap();
     simulation.run_for(2000);
     assert_eq!(admit_payment(&mut simulation, current).unwrap().get_position(), Some(1));
+}
+
+const REFUSED: PaymentState = PaymentState::Refused(RefusalReason::TooFewAuditors);
+
+pub fn drop_deals(simulation: &mut Simulation) {
+    capture_frames(simulation, false, |message| matches!(message, Message::Deal(_)));
+}
+
+pub fn get_next_position(simulation: &Simulation) -> u64 {
+    simulation.get_gateway(MEMBER).unwrap().next_position()
+}
+
+#[test]
+fn no_copy_of_a_refused_request_starts_a_new_attempt() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    let record = create_record(&simulation, "a");
+    let create_request = |it: &Simulation| TaggedPayment {
+        as_of: get_next_position(it),
+        ..tag_payment(it, &record)
+    };
+    drop_deals(&mut simulation);
+    let mut requests = vec![tag_payment(&simulation, &record)];
+    for index in 0..2 {
+        assert_eq!(
+            admit_payment(&mut simulation, requests[index].clone()),
+            Ok(PaymentState::Pending)
+        );
+        simulation.run_for(15_000);
+        requests.push(create_request(&simulation));
+    }
+    let deliberate = requests.pop().unwrap();
+    deliver_all_frames(&mut simulation);
+    for disk_state in [DiskState::Current, DiskState::Empty] {
+        let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], disk_state));
+        simulation.end_fault(crash);
+        simulation.run_for(3000);
+        for request in &requests {
+            assert_eq!(admit_payment(&mut simulation, request.clone()), Ok(REFUSED));
+        }
+    }
+    let premature = TaggedPayment { as_of: deliberate.as_of + 1, ..deliberate.clone() };
+    assert!(matches!(admit_payment(&mut simulation, premature), Err(Rejection::NotReady(_))));
+    assert_eq!(admit_payment(&mut simulation, deliberate), Ok(PaymentState::Pending));
+    assert!(simulation.run_until(TIMEOUT_MS, |it| count_accepted(it) == 1));
+}
+
+#[test]
+fn request_that_arrives_during_the_last_attempt_has_a_final_refusal() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    drop_deals(&mut simulation);
+    let payment = submit_payment(&mut simulation, MEMBER);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| get_next_position(it) == 4));
+    let request = TaggedPayment { as_of: 4, ..simulation.get_payment(payment).clone() };
+    assert_eq!(admit_payment(&mut simulation, request.clone()), Ok(PaymentState::Pending));
+    assert_eq!(wait_for_state(&mut simulation, payment, Wait::Accepted), REFUSED);
+    assert_eq!(admit_payment(&mut simulation, request), Ok(REFUSED));
+}
+
+#[test]
+fn two_rows_with_one_id_conflict_even_if_one_has_a_barred_date() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    let (open, date) = (create_record(&simulation, "a"), curlew_rules::SettlementDate(20_000));
+    let barred = PaymentRecord { settlement_date: date.to_string(), ..open.clone() };
+    simulation.fix_totals(date);
+    for records in [[&open, &barred], [&barred, &open]] {
+        assert_eq!(submit_once(&mut simulation, GATEWAY, &records), Err(Rejection::Conflict(1)));
+    }
+    assert_eq!(look_up_record(&mut simulation, GATEWAY, &open), Ok(Response::Found(None)));
+}
+
+#[test]
+fn removal_of_its_counterparty_frees_the_id_of_a_refused_payment() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    let record = create_record(&simulation, "a");
+    let counterparty = simulation.fixture().members.names()[2].clone();
+    let corrected = tag_payment(&simulation, &PaymentRecord { counterparty, ..record.clone() });
+    drop_deals(&mut simulation);
+    let payment = simulation.submit_record(record);
+    assert_eq!(wait_for_state(&mut simulation, payment, Wait::Accepted), REFUSED);
+    assert_eq!(admit_payment(&mut simulation, corrected.clone()), Err(Rejection::Conflict(0)));
+    simulation.approve_motion(&Motion::RemoveMember(OTHER_MEMBER));
+    simulation.run_for(2000);
+    assert_eq!(admit_payment(&mut simulation, corrected), Ok(PaymentState::Pending));
 }

@@ -1,6 +1,7 @@
 //! A balance statement takes the main path, and a correction always gets a higher revision.
 
 use curlew_api::{PaymentState, PaymentStatus, RefusalReason, Wait};
+use curlew_gateway::{Rejection, Request, Response};
 use curlew_messages::codec;
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::maintenance::Motion;
@@ -10,6 +11,7 @@ use curlew_rules::{
 };
 use curlew_sim::{Config, DiskState, Fault, Simulation};
 
+use crate::idempotency::{drop_deals, get_next_position};
 use crate::support::*;
 
 /// The policy has no limits in its currency.
@@ -103,5 +105,51 @@ fn transactions_that_the_close_overtakes_are_refused_without_a_retry() {
     assert_eq!(result.reason, Some(RefusalReason::DayClosed));
     let ordered_count: usize = simulation.batches().values().map(|truth| truth.records.len()).sum();
     assert_eq!((ordered_count, count_accepted(&simulation)), (5, 0));
+    assert_clean(simulation);
+}
+
+/// Returns the statement's revision, and the one that has replaced it.
+fn admit_statement(
+    simulation: &mut Simulation,
+    closing_balance: i128,
+    as_of: Option<u64>,
+) -> Result<(u16, Option<u16>), Rejection> {
+    let request = Request::SubmitStatements(vec![create_statement(closing_balance)], as_of);
+    match simulation.execute_request(GATEWAY, request)? {
+        Response::Admitted(it) => Ok((it.revisions[0].number, it.revisions[0].replaced_by)),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn delayed_statement_does_not_replace_its_correction() {
+    let mut simulation = start_filing();
+    let as_of = Some(get_next_position(&simulation));
+    assert_eq!([1, 2].map(|balance| complete_statement(&mut simulation, balance)), [0, 1]);
+    for as_of in [None, as_of] {
+        assert_eq!(admit_statement(&mut simulation, 1, as_of), Ok((0, Some(1))));
+    }
+    assert_eq!(admit_statement(&mut simulation, 3, as_of), Err(Rejection::OutdatedStatement(0)));
+
+    let as_of = Some(get_next_position(&simulation));
+    assert_eq!([1, 2].map(|balance| complete_statement(&mut simulation, balance)), [2, 3]);
+    assert_eq!(admit_statement(&mut simulation, 1, as_of), Ok((2, Some(3))));
+    simulation.run_for(1000);
+    assert_eq!(count_accepted(&simulation), 16);
+    assert_clean(simulation);
+}
+
+#[test]
+fn refused_correction_leaves_the_accepted_statement_its_revision() {
+    let mut simulation = start_filing();
+    assert_eq!(complete_statement(&mut simulation, 1), 0);
+    drop_deals(&mut simulation);
+    assert_eq!(admit_statement(&mut simulation, 2, None), Ok((1, None)));
+    simulation.run_for(15_000);
+    let result = simulation.submit_statement(&create_statement(1)).unwrap();
+    assert_eq!(
+        (result.revision, result.replaced_by, result.status),
+        (0, None, PaymentStatus::Accepted)
+    );
     assert_clean(simulation);
 }

@@ -15,7 +15,7 @@ use crate::gateways::Gateways;
 use crate::output::{Cell, Format, RowWriter, to_milliseconds};
 use crate::payment_file::{FileSummary, PaymentFile};
 use crate::refusals::RefusalCounts;
-use crate::submit::{PaymentReport, SubmitOptions, check_file, submit_file};
+use crate::submit::{PaymentReport, SubmitOptions, check_file, retry_request, submit_file};
 
 const SUBMIT_COLUMNS: [&str; 11] = [
     "member",
@@ -58,7 +58,8 @@ pub async fn run_submit(arguments: SubmitArguments, format: Format) -> anyhow::R
         "{} holds balances, expected payments; `curlew statement submit` takes balances",
         file.path().display()
     );
-    let mut gateways = arguments.target.open_gateways().await?;
+    let open_gateways = async || arguments.target.open_gateways().await;
+    let mut gateways = retry_request(arguments.timeout, open_gateways).await?;
     gateways.wait_for_members(arguments.timeout).await?;
     let wait = if arguments.wait { Wait::Verdict } else { Wait::Accepted };
     let options = SubmitOptions { wait, rate: arguments.rate, timeout: arguments.timeout };

@@ -1,5 +1,6 @@
 //! Submits a file of payments and reports them in file order, in bounded memory.
 
+mod checks;
 mod chunk;
 mod window;
 
@@ -8,12 +9,11 @@ use std::iter::Peekable;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
-use curlew_client::api::{PolicySummary, Wait};
-use curlew_rules::{PaymentError, PaymentFault, PaymentRecord, ValidatedFields};
+use curlew_client::api::Wait;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 
+pub use self::checks::{check_file, retry_request};
 pub use self::chunk::PaymentReport;
 use self::chunk::{ChunkResult, ChunkSender};
 use self::window::Window;
@@ -24,8 +24,6 @@ use crate::payment_file::{
 use crate::progress;
 use crate::schedule::Schedule;
 
-const POLICY_POLL_INTERVAL: Duration = Duration::from_millis(250);
-
 /// The parameters of a submission.
 #[derive(Clone, Copy, Debug)]
 pub struct SubmitOptions {
@@ -35,47 +33,6 @@ pub struct SubmitOptions {
     pub rate: Option<f64>,
     /// The longest wait for each payment.
     pub timeout: Duration,
-}
-
-/// Returns the policy in force. A gateway that has just started has none, so this waits for up to
-/// `timeout`.
-async fn wait_for_policy(gateways: &Gateways, timeout: Duration) -> anyhow::Result<PolicySummary> {
-    let (deadline, mut has_notified) = (Instant::now() + timeout, false);
-    loop {
-        match gateways.select_reader().await?.get_policy_summary().await {
-            Err(error) if error.is_transient() && (!has_notified || Instant::now() < deadline) => {
-                if !std::mem::replace(&mut has_notified, true) {
-                    print_notice!("waiting for up to {timeout:?}: {error}");
-                }
-                tokio::time::sleep(POLICY_POLL_INTERVAL).await;
-            }
-            result => return Ok(result?),
-        }
-    }
-}
-
-/// Checks every row of `file` against the membership, the credentials and the policy in force,
-/// for which it waits for up to `timeout`.
-pub async fn check_file(
-    gateways: &Gateways,
-    file: &PaymentFile,
-    timeout: Duration,
-) -> anyhow::Result<FileSummary> {
-    let summary = wait_for_policy(gateways, timeout).await?;
-    let currencies: Vec<_> = summary.currencies.iter().flat_map(|code| code.parse()).collect();
-    let find_member = |field, name: &str| {
-        gateways.members().get_id(name).ok_or(PaymentError::new(field, PaymentFault::UnknownMember))
-    };
-    let check_record = |record: &PaymentRecord, fields: &ValidatedFields| {
-        gateways.get_client(find_member("member", &record.member)?).context("member")?;
-        find_member("counterparty", &record.counterparty)?;
-        if !currencies.contains(&fields.currency) {
-            let fault = PaymentFault::CurrencyWithoutLimits(fields.currency);
-            return Err(PaymentError::new("currency", fault).into());
-        }
-        Ok(())
-    };
-    file.check_rows(check_record).await
 }
 
 /// Submits the distinct payments of a checked `file`, and passes their reports to `handle_reports`

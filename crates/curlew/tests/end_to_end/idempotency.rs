@@ -1,5 +1,8 @@
 //! A `(member, payment_id)` is accepted once.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
 use crate::harness::{TestCluster, select_columns};
 
 const RESULT_COLUMNS: [&str; 7] = [
@@ -57,4 +60,29 @@ fn resubmission_returns_the_same_results_and_other_content_conflicts() {
 
     assert_eq!(cluster.wait_for_listing(305).len(), 305);
     assert_eq!(cluster.run_command("policy show").expect_json()["version"], 1);
+}
+
+#[test]
+fn resubmission_has_the_same_results_without_its_currency_and_with_a_starting_gateway() {
+    let cluster = TestCluster::start(1);
+    let rows = ["a,m01,m02,D1,C1,5.00,EUR,2027-01-08", "b,m01,m02,D1,C1,5.00,EUR,2027-01-08"];
+    cluster.write_payments("old.csv", &rows[..1]);
+    cluster.write_payments("both.csv", &rows);
+    let expected = cluster.run_command("submit old.csv --wait --output csv").expect_success();
+    let header = "member,counterparty,currency,transaction_limit,daily_limit";
+    cluster.write_file("limits.csv", format!("{header}\n*,*,JPY,100,900\n"));
+    cluster.run_command("policy set --limits limits.csv").expect_success();
+    let execution = cluster.run_command("submit both.csv");
+    assert!(!execution.stderr.contains("line 2"), "{execution:?}");
+    execution.expect_error(&["both.csv: line 3: currency"]);
+
+    cluster.run_command("cluster stop m01").expect_success();
+    let arguments = "submit old.csv --wait --output csv --config cluster/clients/m01.toml";
+    let mut command = cluster.build_command(arguments);
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut notice = String::new();
+    BufReader::new(child.stderr.as_mut().unwrap()).read_line(&mut notice).unwrap();
+    cluster.run_command("cluster start m01").expect_success();
+    let output = child.wait_with_output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stdout), expected, "{notice} {output:?}");
 }

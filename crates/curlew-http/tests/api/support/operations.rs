@@ -50,8 +50,19 @@ impl GatewayBackend for TestBackend {
         self.changes.subscribe()
     }
 
-    async fn submit_payments(&self, payments: Vec<NewPayment>) -> Result<Submission, BackendError> {
+    async fn submit_payments(
+        &self,
+        payments: Vec<NewPayment>,
+        _: Option<u64>,
+    ) -> Result<Submission, BackendError> {
         let state = &mut *self.lock_state();
+        for (index, new) in payments.iter().enumerate() {
+            if let Some(error) =
+                new.error.filter(|_| !state.indices_by_id.contains_key(&new.payment_id))
+            {
+                return Err(BackendError::Invalid { index, error });
+            }
+        }
         state.request_lengths.push(payments.len());
         if state.overload_count > 0 {
             state.overload_count -= 1;
@@ -67,7 +78,8 @@ impl GatewayBackend for TestBackend {
         let (sender, updates) = mpsc::unbounded_channel();
         let sender = Arc::new(sender);
         let mut states = Vec::with_capacity(payments.len());
-        for (row_index, NewPayment { payment_id, payment }) in payments.into_iter().enumerate() {
+        for (row_index, NewPayment { payment_id, payment, .. }) in payments.into_iter().enumerate()
+        {
             let index = *state.indices_by_id.entry(payment_id).or_insert_with(|| {
                 let subscribers = Vec::new();
                 state.entries.push(Entry { payment, state: PaymentState::Pending, subscribers });
@@ -85,14 +97,18 @@ impl GatewayBackend for TestBackend {
     async fn submit_statements(
         &self,
         statements: Vec<BalanceStatement>,
-    ) -> Result<(Vec<u16>, Submission), BackendError> {
+        _: Option<u64>,
+    ) -> Result<(Vec<curlew_api::Revision>, Submission), BackendError> {
         let parts = statements.iter().flat_map(|statement| statement.to_transactions(0));
         let payments = parts.map(|payment| {
             let payment_id =
                 format!("{:?}", (payment.currency, payment.settlement_date, payment.kind));
-            NewPayment { payment_id, payment }
+            NewPayment { payment_id, payment, error: None }
         });
-        Ok((vec![0; statements.len()], self.submit_payments(payments.collect()).await?))
+        Ok((
+            vec![Default::default(); statements.len()],
+            self.submit_payments(payments.collect(), None).await?,
+        ))
     }
 
     async fn get_payments(

@@ -119,6 +119,18 @@ fn coordinator_does_not_resume_a_payment_that_a_lookup_has_shown_as_refused() {
 }
 
 #[test]
+fn delayed_request_at_the_next_owner_does_not_restart_a_refused_payment() {
+    let mut simulation = start_replicas();
+    let record = create_payment(&simulation, REPLICAS[0], "a");
+    capture_frames(&mut simulation, false, |message| matches!(message, Message::Deal(_)));
+    let payment = simulation.submit_record(record.clone());
+    assert!(wait_for_state(&mut simulation, payment, Wait::Accepted).is_transient_refusal());
+    kill_replica(&mut simulation, REPLICAS[0]);
+    submit_once(&mut simulation, REPLICAS[2], &[&record]).unwrap();
+    assert_eq!(heal_and_count_accepted(&mut simulation), 0);
+}
+
+#[test]
 fn lookup_shows_no_refusal_of_a_payment_that_its_coordinator_may_resume() {
     let mut simulation = start_replicas();
     let record = strand_payment_at_coordinator(&mut simulation);
@@ -136,14 +148,14 @@ fn concurrent_statements_get_separate_revisions_and_survive_a_takeover() {
     let stall = simulation.begin_fault(Fault::LedgerStall);
     let handles = [1, 2].map(|index| {
         let statements = vec![create_statement(index as i128)];
-        simulation.send_request(REPLICAS[index], Request::SubmitStatements(statements))
+        simulation.send_request(REPLICAS[index], Request::SubmitStatements(statements, None))
     });
     let mut revisions = handles.map(|handle| match simulation.wait_for_response(handle) {
-        Ok(Response::Admitted(admission)) => admission.revisions,
+        Ok(Response::Admitted(admission)) => admission.revisions[0].number,
         other => panic!("{other:?}"),
     });
     revisions.sort();
-    assert_eq!(revisions, [[0], [1]]);
+    assert_eq!(revisions, [0, 1]);
     kill_replica(&mut simulation, GATEWAY);
     simulation.run_for(1000);
     simulation.end_fault(stall);
