@@ -100,9 +100,10 @@ impl Testbed {
         let mut rows = generate_limit_rows(member_count);
         rows.iter_mut().for_each(|row| row.transaction_limit /= 10);
         let update = PolicyUpdate { limit_rows: Some(rows), ..update };
-        let policy = update.apply_to_synthetic_policy(member_count)?;
+        let update = update.add_synthetic_parts(member_count);
+        let policy = update.apply_to_policy(member_count, None)?;
         let start_ms = self.recorder.now_ms();
-        let version = self.connect_operators().await?.approve_policy(&policy).await?;
+        let version = self.connect_operators().await?.approve_policy(&update).await?;
         self.recorder.add_record(start_ms, Event::Policy { version, content: policy.encode() });
         Ok(version)
     }

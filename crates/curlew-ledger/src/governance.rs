@@ -1,11 +1,12 @@
 //! Policy versions: uploads, approvals and activation by a quorum of firms.
 //!
-//! A firm proposes a whole policy, and thereby approves its difference from the one in force. A
+//! A firm approves the parts that differ from the policy in force. A
 //! version comes into force when a quorum has approved its difference and one firm has uploaded it
 //! whole, so the archive holds its content. After a change of members, the ledger derives the next
 //! version from the one in force and the roster.
 
 mod approvals;
+mod changes;
 pub(crate) mod version_1;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -20,6 +21,8 @@ use curlew_rules::{Policy, PolicyDifference};
 use serde::{Deserialize, Serialize};
 
 use self::approvals::Approvals;
+use self::changes::Changes;
+pub(crate) use self::changes::RuleVersions;
 use crate::Instant;
 
 /// Other daily limits give new verdicts on the same totals, and so one more bit about each. They
@@ -27,25 +30,25 @@ use crate::Instant;
 pub const MAX_DAILY_LIMIT_CHANGE_COUNT: usize = 8;
 const DAILY_LIMIT_WINDOW_MS: u64 = 24 * 3_600_000;
 
-/// Returns the signed entries by which `firm` approves `policy`, and uploads `content` if given.
-pub fn create_policy_entries(
+/// Returns the signed entries by which `firm` uploads the `content` of `policy` after the block at `height`.
+pub fn create_upload_entries(
     network: &Network,
     firm: FirmId,
     keystore: &dyn Keystore,
     policy: PolicyId,
-    revision: u64,
-    content: Option<&[u8]>,
+    height: u64,
+    content: &[u8],
 ) -> Vec<Vec<u8>> {
-    let parts = content.unwrap_or_default().chunks(POLICY_CHUNK_BYTES);
+    let parts = content.chunks(POLICY_CHUNK_BYTES);
     let chunk_count = parts.len() as u16;
     let chunks = (0..).zip(parts).map(|(index, bytes)| {
         Some(PolicyChunk { index, chunk_count, bytes: Bytes::copy_from_slice(bytes) })
     });
     let sign = |chunk| {
-        let proposal = PolicyProposal { firm, revision, policy, chunk };
+        let proposal = PolicyProposal { firm, revision: height, policy, chunk };
         codec::encode(&EntryBody::PolicyProposal(proposal).sign(network, keystore))
     };
-    [None].into_iter().chain(chunks).map(sign).collect()
+    chunks.map(sign).collect()
 }
 
 #[derive(Serialize, Deserialize)]
@@ -67,6 +70,7 @@ struct Proposal {
 pub(crate) struct Governance {
     in_force: Option<(PolicyId, Bytes)>,
     proposals: BTreeMap<FirmId, Proposal>,
+    /// Only before the revised rules.
     approvals: Approvals,
     /// The digest of the daily limits in force.
     daily_limits: Option<Digest>,
@@ -74,6 +78,8 @@ pub(crate) struct Governance {
     change_times_ms: VecDeque<u64>,
     /// Whether the last block added or removed a member.
     pub(crate) has_outdated_members: bool,
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    changes: Changes,
     /// The versions that the block in execution has put in force, with their approvers.
     #[serde(skip)]
     pub(crate) adoptions: Vec<(PolicyId, Vec<FirmId>)>,
@@ -102,6 +108,7 @@ impl Governance {
         // No limit between two earlier members changes, so this reveals nothing about a total.
         self.daily_limits = Some(policy.compute_daily_limits_digest());
         self.approvals.carry_over(&PolicyDifference::default(), now.confirmed_ms);
+        self.changes.keep_leavers_rows(&policy, id.version);
     }
 
     /// Returns the time from `now` until the daily limits can change again.
@@ -118,7 +125,8 @@ impl Governance {
         now: Instant,
     ) -> Vec<(PolicyDifference, Vec<FirmId>)> {
         let groups = self.approvals.group_by_change(network, now.confirmed_ms);
-        groups.into_iter().map(|(difference, firms)| (difference.clone(), firms)).collect()
+        let earlier = groups.into_iter().map(|(difference, firms)| (difference.clone(), firms));
+        earlier.chain(self.changes.list_pending()).collect()
     }
 
     pub(crate) fn apply_proposal(
@@ -127,10 +135,13 @@ impl Governance {
         now: Instant,
         proposal: PolicyProposal,
     ) {
-        let PolicyProposal { firm, revision, policy, chunk } = proposal;
-        if policy.version != self.policy().map_or(1, |(current, _)| current.version + 1) {
+        if proposal.policy.version != self.policy().map_or(1, |(current, _)| current.version + 1) {
             return;
         }
+        if network.has_revised_rules() {
+            return self.apply_upload(network, now, proposal);
+        }
+        let PolicyProposal { firm, revision, policy, chunk } = proposal;
         let create_proposal = || Proposal { revision, policy, upload: Upload::Partial([].into()) };
         let is_uploaded = self.find_upload(policy).is_some();
         let proposal = self.proposals.entry(firm).or_insert_with(create_proposal);

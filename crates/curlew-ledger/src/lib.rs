@@ -8,6 +8,7 @@
 //! gateways and operators, and the [`witness`].
 
 mod activation;
+mod approval_book;
 mod assignment;
 mod audience;
 mod batch;
@@ -42,7 +43,7 @@ use curlew_messages::activation::ReleaseAttestation;
 use curlew_messages::block::{BlockResult, Event, Header, PolicyAdoption, PolicyId};
 use curlew_messages::codec::{self, DecodeError, Stored};
 use curlew_messages::entry::{Entry, EntryBody, TransactionRecord};
-use curlew_messages::maintenance::Status;
+use curlew_messages::maintenance::{Proposal, Status};
 use curlew_messages::roster::{RosterChange, RosterChanges};
 use curlew_messages::witness::{MAX_EXPIRED_BATCH_COUNT, Seal, list_witnesses};
 use curlew_messages::{FirmId, LaneDraws, Network};
@@ -54,7 +55,7 @@ use self::batch::OpenBatch;
 use self::clock::Clock;
 pub(crate) use self::clock::Instant;
 use self::governance::Governance;
-pub use self::governance::{MAX_DAILY_LIMIT_CHANGE_COUNT, create_policy_entries};
+pub use self::governance::{MAX_DAILY_LIMIT_CHANGE_COUNT, create_upload_entries};
 use self::holdings::ShareCounts;
 use self::member::MemberState;
 use self::parallel::map_items;
@@ -180,6 +181,10 @@ impl Ledger {
         *now = clock.advance(&self.network, *now, block.height, block.elapsed_ms);
         self.state.proposals.insert(block.proposer, self.state.now);
         self.state.governance.update_members(&self.network, self.state.now);
+        let has_revised_rules = self.network.has_revised_rules();
+        if has_revised_rules {
+            self.state.governance.advance(&self.network, self.state.now);
+        }
 
         let mut events = Vec::new();
         let (mut submissions, mut liveness_reports) = (Vec::new(), Vec::new());
@@ -221,6 +226,17 @@ impl Ledger {
                 }
                 Some(EntryBody::Liveness(report)) => liveness_reports.push(report),
                 Some(EntryBody::Post(post)) => maintenance_entries.posts.push(post),
+                Some(EntryBody::ApprovalRequest(request)) => match &request.proposal {
+                    _ if !has_revised_rules => {}
+                    Proposal::Motion(_) => maintenance_entries.requests.push(request),
+                    Proposal::Policy(parts) => {
+                        let State { governance, now, .. } = &mut self.state;
+                        governance.apply_request(&self.network, *now, &request, parts);
+                    }
+                },
+                Some(EntryBody::Approval(approval)) if has_revised_rules => {
+                    maintenance_entries.requests.push(approval.into());
+                }
                 Some(EntryBody::Approval(approval)) => maintenance_entries.approvals.push(approval),
                 Some(EntryBody::Time(attestation)) => maintenance_entries.times.push(attestation),
                 Some(EntryBody::SegmentReport(report)) => self.state.segments.apply_report(*report),
@@ -241,6 +257,7 @@ impl Ledger {
             let _ = self.apply_roster_changes(&[RosterChange::StartLanes]);
         }
         let previous_maintenance_height = self.state.maintenance.event_height;
+        maintenance_entries.receipts = self.state.governance.take_receipts();
         let mut maintenance_events = self.execute_maintenance(maintenance_entries);
         let settlements = self.state.apply_write_offs(&self.network, &maintenance_events);
         maintenance_events.extend(self.state.update_holdings(&self.network, &maintenance_events));
@@ -296,6 +313,7 @@ impl Ledger {
             &self.state.describe_main_path(&self.network),
             governance.get_daily_limit_delay_ms(*now),
             governance.list_pending(&self.network, *now),
+            governance.list_uploads(),
             members.iter().map(|member| member.abandoned_count).collect(),
         )
     }

@@ -23,6 +23,7 @@ impl State {
             network,
             now: self.now,
             policy: self.governance.policy().map(|(policy, _)| policy),
+            rule_versions: self.governance.rule_versions(),
             next_position: self.next_position,
             undecided: undecided.take(MAX_WRITE_OFF_COUNT).collect(),
             unsettled,

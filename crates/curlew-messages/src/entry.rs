@@ -10,7 +10,7 @@ use crate::activation::Activation;
 use crate::block::PolicyId;
 use crate::liveness::LivenessReport;
 use crate::maintenance::day::TimeAttestation;
-use crate::maintenance::{Approval, DiskReport, Post};
+use crate::maintenance::{Approval, ApprovalRequest, DiskReport, Post};
 use crate::report::{Report, SignedVote};
 use crate::segment::SegmentReport;
 use crate::shards::ShardClaim;
@@ -108,12 +108,12 @@ pub struct Submission {
     pub records: Vec<TransactionRecord>,
 }
 
-/// A firm's approval of the next policy, or one chunk of that policy's content.
+/// One chunk of the next policy. Before the revised rules it was also the firm's approval.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PolicyProposal {
-    /// The approving firm.
+    /// The uploading firm.
     pub firm: FirmId,
-    /// A firm's proposal replaces its proposals of lower revisions.
+    /// A recent block height. An upload does not replace the firm's upload of a higher revision.
     pub revision: u64,
     /// The proposed version and the digest of its content.
     pub policy: PolicyId,
@@ -178,6 +178,8 @@ pub enum EntryBody {
     ReceiptReport(ReceiptReport),
     /// One vote of an auditor's report, which a gateway or another holder submits.
     RelayedVote(Box<SignedVote>),
+    /// From an operator.
+    ApprovalRequest(ApprovalRequest),
 }
 
 impl EntryBody {
@@ -198,6 +200,7 @@ impl EntryBody {
             Self::Activation(activation) => NodeId::Ledger(activation.firm),
             Self::RelayedVote(signed) => NodeId::Auditor(signed.auditor),
             Self::Post(post) => NodeId::Auditor(post.auditor),
+            Self::ApprovalRequest(request) => NodeId::Operator(request.firm),
             Self::Approval(approval) => NodeId::Operator(approval.firm),
             &Self::CutOffV1(firm, _) | &Self::Time(TimeAttestation { firm, .. }) => {
                 NodeId::Ledger(firm)

@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use curlew_client::Client;
 use curlew_client::api::{DayQuery, DayStatus};
-use curlew_ledger_client::wait_for_response;
 use curlew_messages::maintenance::Motion;
 use curlew_messages::maintenance::day::DateStatus;
 use curlew_rules::SettlementDate;
@@ -25,7 +24,7 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
 impl<C: Cluster> Operators<C> {
     /// Approves the cut-off of `date`, and returns when a quorum has.
     pub async fn approve_cut_off(&mut self, date: SettlementDate) -> anyhow::Result<()> {
-        self.approve_once(Motion::CutOffDay(date)).await
+        self.approve_motion(Motion::CutOffDay(date)).await.map(drop)
     }
 
     /// Waits until the totals of `date`, which is cut off, are fixed, and returns its status. On a
@@ -57,7 +56,7 @@ impl<C: Cluster> Operators<C> {
     /// Approves the close of `date`, and returns when its verdicts are final. On a local cluster, a
     /// running gateway then serves them.
     pub async fn close_day(&mut self, date: SettlementDate) -> anyhow::Result<()> {
-        self.approve_once(Motion::CloseDay(date)).await?;
+        self.approve_motion(Motion::CloseDay(date)).await?;
         let spinner = progress::create_spinner("waiting for the day's verdicts");
         let (start, mut windows, mut named_dates) = (Instant::now(), BTreeMap::new(), Vec::new());
         loop {
@@ -115,14 +114,6 @@ impl<C: Cluster> Operators<C> {
             wait_for_gateway(&reader, date, CATCH_UP_TIMEOUT, |it| it == DayStatus::Closed).await,
             "{date} is closed, but no gateway shows its verdicts"
         );
-        Ok(())
-    }
-
-    /// A firm's approval after the quorum would open a second motion, which never passes.
-    async fn approve_once(&mut self, motion: Motion) -> anyhow::Result<()> {
-        if wait_for_response(self.session.find_passed(&motion)).await?.is_none() {
-            self.approve_motion(motion).await?;
-        }
         Ok(())
     }
 

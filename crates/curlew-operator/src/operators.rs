@@ -2,22 +2,76 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use curlew_ledger_client::wait_for_response;
 use curlew_messages::Network;
 use curlew_messages::genesis::{AuditorId, FirmId};
-use curlew_messages::maintenance::{Motion, Status};
+use curlew_messages::maintenance::{ApprovalOutcome, Intent, Motion, Proposal, Status};
 use curlew_messages::roster::{RosterChange, RosterChanges};
 use curlew_node::config::OperatorConfig;
-use curlew_rules::Policy;
 
-use crate::session::Session;
+use crate::policy::PolicyUpload;
+use crate::session::{ApprovalRun, Session};
 use crate::{Cluster, progress};
 
 /// The reason that the ledger refused a motion which a quorum had approved.
 #[derive(Debug, thiserror::Error)]
 #[error("the ledger refused the motion: {0}")]
 pub struct Refusal(String);
+
+/// A late or repeated run of a command whose subject has changed by this height.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "nothing was approved: this repeats an earlier command, and its subject has changed since; `curlew \
+     status` shows the decisions. To propose the change anew, each firm adds `--supersede {0}`"
+)]
+pub struct SupersededCommand(u64);
+
+/// The ledger's word that all of a proposal is in force.
+#[derive(Clone, Copy, Debug)]
+pub struct Confirmation {
+    /// The identifier of its campaign or its policy version, if any.
+    pub result: Option<u64>,
+    /// Whether it was in force before this run.
+    pub is_unchanged: bool,
+    /// The earlier decision on a refresh or a re-audit that the ledger took this run to mean.
+    pub decision_height: Option<u64>,
+}
+
+impl TryFrom<ApprovalOutcome> for Confirmation {
+    type Error = anyhow::Error;
+
+    fn try_from(outcome: ApprovalOutcome) -> anyhow::Result<Self> {
+        match outcome {
+            ApprovalOutcome::Passed(result) => {
+                Ok(Self { result, is_unchanged: false, decision_height: None })
+            }
+            ApprovalOutcome::Unchanged { result, decision_height } => {
+                Ok(Self { result, is_unchanged: true, decision_height })
+            }
+            ApprovalOutcome::Refused(reason) => Err(Refusal(reason).into()),
+            ApprovalOutcome::Superseded(height) => Err(SupersededCommand(height).into()),
+            ApprovalOutcome::Voided(height) => bail!(
+                "the approval is void: the decision at height {height} changed the same subject meanwhile"
+            ),
+            ApprovalOutcome::Replaced => {
+                bail!(
+                    "the approval is void: a later command of the same firm names the same subject"
+                )
+            }
+            ApprovalOutcome::Expired => {
+                bail!("the approval is void: it is 7 days old, or its key has left the roster")
+            }
+            ApprovalOutcome::LimitReached => bail!(
+                "nothing was approved: the firm has reached its limit of pending approvals. Repeat the \
+                 command when some of those in `curlew status` are decided"
+            ),
+            ApprovalOutcome::NotInForce | ApprovalOutcome::Pending(_) => {
+                bail!("the change is not in force")
+            }
+        }
+    }
+}
 
 /// A connection to the ledger with the keys of some firms' operators.
 pub struct Operators<C> {
@@ -27,6 +81,9 @@ pub struct Operators<C> {
     pub cluster: Option<C>,
     /// The longest wait for the approvals of other firms.
     pub timeout: Duration,
+    /// The `superseded_height` of [`Intent::Approve`]. By default it is 0, or the latest block on a local
+    /// cluster, where no firm can be late.
+    pub superseded_height: Option<u64>,
 }
 
 impl<C: Cluster> Operators<C> {
@@ -40,7 +97,7 @@ impl<C: Cluster> Operators<C> {
                  is down, stalled or unreachable, or its roster lacks the operator's key"
             )
         })??;
-        Ok(Self { session, cluster: None, timeout })
+        Ok(Self { session, cluster: None, timeout, superseded_height: None })
     }
 
     /// Connects with the key of every firm of `cluster`.
@@ -82,60 +139,110 @@ impl<C: Cluster> Operators<C> {
         })
     }
 
-    /// Approves `motion` and waits for a quorum. Returns the identifier of the work that it
-    /// started, if any. A refusal by the ledger is an error.
-    pub async fn approve_motion(&mut self, motion: Motion) -> anyhow::Result<Option<u64>> {
-        let (digest, timeout) = (motion.compute_digest(), self.timeout);
+    /// Approves `motion`, and waits until all of it is in force. Whether it was before is for the ledger
+    /// to say. A refusal by the ledger is an error.
+    pub async fn approve_motion(&mut self, motion: Motion) -> anyhow::Result<Confirmation> {
+        self.approve_proposal(&Proposal::Motion(motion), None).await
+    }
+
+    /// Like [`Self::approve_motion`], if the command's `validation` of `motion` passed. Otherwise that
+    /// error is the result, unless the ledger finds that it is due to the motion being in force.
+    pub async fn approve_validated_motion(
+        &mut self,
+        motion: Motion,
+        validation: anyhow::Result<()>,
+    ) -> anyhow::Result<Confirmation> {
+        match validation {
+            Ok(()) => self.approve_motion(motion).await,
+            Err(error) => self.confirm_motion(motion).await?.ok_or(error),
+        }
+    }
+
+    /// Asks the ledger whether `motion` is in force, without approving it.
+    pub async fn confirm_motion(&mut self, motion: Motion) -> anyhow::Result<Option<Confirmation>> {
+        let outcome = self.run_proposal(&Proposal::Motion(motion), Intent::Confirm, None).await?;
+        Ok(outcome.try_into().ok())
+    }
+
+    pub(crate) async fn approve_proposal(
+        &mut self,
+        proposal: &Proposal,
+        upload: Option<PolicyUpload>,
+    ) -> anyhow::Result<Confirmation> {
+        let default_height = if self.cluster.is_some() { u64::MAX } else { 0 };
+        let superseded_height = self.superseded_height.unwrap_or(default_height);
+        self.run_proposal(proposal, Intent::Approve { superseded_height }, upload).await?.try_into()
+    }
+
+    /// Submits `proposal` for each firm, and `upload` while it is pending. Returns its final outcome.
+    async fn run_proposal(
+        &mut self,
+        proposal: &Proposal,
+        intent: Intent,
+        mut upload: Option<PolicyUpload>,
+    ) -> anyhow::Result<ApprovalOutcome> {
         let _spinner = progress::create_spinner("waiting for the approvals of a quorum of firms");
-        let decision = tokio::time::timeout(timeout, self.session.approve(&motion)).await;
-        let decision = decision.ok().with_context(|| {
-            format!(
-                "motion {digest} is undecided after {timeout:?}: it needs the approval of {} \
-                 firms. The approvals so far stay on the ledger",
-                self.network().firm_quorum()
-            )
-        })?;
+        let (Self { session, timeout, .. }, mut run) = (&mut *self, None);
+        let wait_for_outcome = async {
+            // The first blocks after an upgrade ignore requests.
+            while !session.ledger.network().has_revised_rules()
+                || session.ledger.network().roster_id() != session.ledger.header().roster
+            {
+                session.ledger.poll().await;
+            }
+            let run = run.insert(session.start_run(proposal, intent));
+            loop {
+                if let Some(outcome) = session.poll_run(run).await {
+                    return anyhow::Ok(outcome);
+                }
+                if let Some(upload) = upload.as_mut().filter(|_| run.is_recorded()) {
+                    upload.poll_upload(session).await?;
+                }
+            }
+        };
+        let outcome = tokio::time::timeout(*timeout, wait_for_outcome).await;
+        let outcome = outcome.map_err(|_| self.describe_timeout(proposal, run))??;
         if let Some(cluster) = &mut self.cluster {
             cluster.wait_for_roster(self.session.ledger.network().roster_id().version).await?;
         }
-        decision.result.map_err(|reason| Refusal(reason).into())
+        Ok(outcome)
     }
 
-    /// Approves `policy`, and returns its version when it is in force.
-    pub async fn approve_policy(&mut self, policy: &Policy) -> anyhow::Result<u64> {
-        let _spinner = progress::create_spinner("waiting for the policy to come into force");
-        let timeout = self.timeout;
-        let version = tokio::time::timeout(timeout, self.session.set_policy(policy)).await;
-        version.ok().with_context(|| {
-            format!(
-                "policy {} is not in force after {timeout:?}: it needs a running ledger and the \
-                 approval of over two thirds of the firms. `curlew status` shows the approvals so far",
-                policy.digest()
-            )
-        })?
+    fn describe_timeout(&self, proposal: &Proposal, run: Option<ApprovalRun>) -> anyhow::Error {
+        let (timeout, quorum) = (self.timeout, self.network().firm_quorum());
+        match proposal {
+            _ if !run.is_some_and(|run| run.is_recorded()) => anyhow!(
+                "the ledger has not confirmed the approval after {timeout:?}: it needs a quorum of \
+                 running ledger nodes. The approval may not count, so repeat the command"
+            ),
+            Proposal::Motion(motion) => anyhow!(
+                "motion {} is undecided after {timeout:?}: it needs the approval of {quorum} firms. The \
+                 approvals so far stay on the ledger",
+                motion.compute_digest()
+            ),
+            Proposal::Policy(_) => anyhow!(
+                "the policy is not in force after {timeout:?}: it needs the approval of {quorum} firms, \
+                 and one complete upload. `curlew status` shows the approvals so far"
+            ),
+        }
     }
 
-    /// Fails if the roster refuses `changes`, which the ledger reports only once a quorum has
-    /// approved them. On a local cluster that takes no time, so the check is left to the ledger.
+    /// Fails if the roster refuses those of `changes` that it lacks, which the ledger reports only once a
+    /// quorum has approved them. On a local cluster that takes no time, so the check is left to the ledger.
     pub fn check_changes(&self, changes: &[RosterChange]) -> anyhow::Result<()> {
         if self.cluster.is_none() {
-            self.network().apply_changes(changes).context("the ledger would refuse the change")?;
+            let mut changes = changes.to_vec();
+            changes.retain(|change| !change.is_in_force(self.network()));
+            self.network().apply_changes(&changes).context("the ledger would refuse the change")?;
         }
         Ok(())
     }
 
     /// Approves `changes` as one motion.
     pub async fn change_roster(&mut self, changes: Vec<RosterChange>) -> anyhow::Result<()> {
-        self.check_changes(&changes)?;
-        let known_count = self.network().roster_changes().len();
-        let outcome =
-            self.approve_motion(Motion::ChangeRoster(RosterChanges(changes.clone()))).await;
-        // The approvals of an interrupted run may have passed the motion just before these did.
-        let applied = &self.network().roster_changes()[known_count..];
-        match outcome {
-            Err(_) if changes.iter().all(|change| applied.contains(change)) => Ok(()),
-            outcome => outcome.map(drop),
-        }
+        let validation = self.check_changes(&changes);
+        let motion = Motion::ChangeRoster(RosterChanges(changes));
+        self.approve_validated_motion(motion, validation).await.map(drop)
     }
 
     /// Whether `command` may have made its change before this run: through the approvals of other

@@ -2,8 +2,8 @@
 
 mod preview;
 pub mod synthetic;
+mod upload;
 
-use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use curlew_formats::{SanctionsList, read_sanctions};
 use curlew_ledger::MAX_DAILY_LIMIT_CHANGE_COUNT;
+use curlew_messages::maintenance::Proposal;
 use curlew_rules::{
     LimitRow, MemberDirectory, MemberId, Policy, PolicyDifference, PolicyPart, ScreeningKey,
     SizeClass, format_amount,
@@ -20,9 +21,11 @@ use futures::future::join_all;
 use serde::Serialize;
 
 use self::synthetic::{generate_limit_rows, generate_sanctions_keys};
+pub(crate) use self::upload::PolicyUpload;
 use crate::Cluster;
 use crate::operators::Operators;
 use crate::output::{Format, RowWriter};
+use crate::session::Session;
 
 /// The longest wait for a running gateway to load a policy that is in force.
 const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -47,10 +50,27 @@ pub struct PolicyUpdate {
 impl PolicyUpdate {
     /// Whether the update keeps every part.
     pub fn is_empty(&self) -> bool {
-        self.limit_rows.is_none()
-            && self.sanctions_keys.is_none()
-            && self.exempt_keys.is_none()
-            && self.minimum_size_class.is_none()
+        !PolicyPart::ALL.into_iter().any(|part| self.has_part(part))
+    }
+
+    fn has_part(&self, part: PolicyPart) -> bool {
+        match part {
+            PolicyPart::Limits => self.limit_rows.is_some(),
+            PolicyPart::SanctionsList => self.sanctions_keys.is_some(),
+            PolicyPart::Exemptions => self.exempt_keys.is_some(),
+            PolicyPart::MinimumSizeClass => self.minimum_size_class.is_some(),
+        }
+    }
+
+    /// Returns the policy whose other parts and whose members are those that `session` has in force.
+    fn apply_to_session(&self, Session { ledger, .. }: &Session) -> anyhow::Result<Policy> {
+        let eligibilities = ledger.network().list_eligibilities();
+        let current = ledger.policy().map(|loaded| &**loaded.compiled.policy());
+        let policy = self.apply_to_policy(eligibilities.len(), current)?;
+        match policy.eligibilities() == eligibilities {
+            true => Ok(policy),
+            false => Ok(policy.replace_members(&eligibilities)?),
+        }
     }
 
     /// Returns the policy whose other parts are those of `current`.
@@ -66,7 +86,7 @@ impl PolicyUpdate {
             .zip(keys)
             .context("no policy is in force, so give both --limits and --sanctions")?;
         let size_class = self.minimum_size_class.or(current.map(Policy::minimum_size_class));
-        let kept_rows = current.map(|current| list_leavers_rows(current, limit_rows));
+        let kept_rows = current.map(|current| current.list_leavers_rows(limit_rows));
         let limit_rows = limit_rows.iter().copied().chain(kept_rows.unwrap_or_default());
         let policy =
             Policy::new(member_count, limit_rows, keys, size_class.unwrap_or(SizeClass::Two))?;
@@ -75,28 +95,30 @@ impl PolicyUpdate {
         Ok(policy.replace_exemptions(exempt_keys.unwrap_or_default())?)
     }
 
+    /// Returns the update with synthetic limits and a synthetic list, unless it has its own.
+    pub fn add_synthetic_parts(mut self, member_count: usize) -> Self {
+        self.limit_rows.get_or_insert_with(|| generate_limit_rows(member_count));
+        self.sanctions_keys.get_or_insert_with(generate_sanctions_keys);
+        self
+    }
+
     /// Returns the policy whose other parts are synthetic.
     pub fn apply_to_synthetic_policy(&self, member_count: usize) -> anyhow::Result<Policy> {
-        let mut update = self.clone();
-        update.limit_rows.get_or_insert_with(|| generate_limit_rows(member_count));
-        update.sanctions_keys.get_or_insert_with(generate_sanctions_keys);
-        update.apply_to_policy(member_count, None)
+        self.clone().add_synthetic_parts(member_count).apply_to_policy(member_count, None)
     }
 }
 
-/// Returns the limit rows of `current` that name a removed member and that `new_rows` do not replace.
-/// Its open dates and the re-audits of its payments still read them.
-fn list_leavers_rows(current: &Policy, new_rows: &[LimitRow]) -> Vec<LimitRow> {
-    let is_removed = |member: MemberId| current.eligibilities()[usize::from(member.0)].is_removed;
-    let scopes: BTreeSet<_> = new_rows.iter().map(LimitRow::scope).collect();
-    let currencies: BTreeSet<_> = new_rows.iter().map(|row| row.currency).collect();
-    // A row in a currency that the new limits drop would keep that currency open to payments.
-    let is_kept = |row: &LimitRow| {
-        [row.member, row.counterparty].into_iter().flatten().any(is_removed)
-            && currencies.contains(&row.currency)
-            && !scopes.contains(&row.scope())
-    };
-    current.limit_rows().iter().copied().filter(is_kept).collect()
+impl<C: Cluster> Operators<C> {
+    /// Approves the parts that `update` names, and returns the version in which they are in force. If
+    /// another version comes into force meanwhile, they are proposed on top of it.
+    pub async fn approve_policy(&mut self, update: &PolicyUpdate) -> anyhow::Result<u64> {
+        let policy = update.apply_to_session(&self.session)?;
+        let digests = policy.compute_part_digests().into_iter();
+        let parts = digests.filter(|&(part, _)| update.has_part(part)).collect();
+        let upload = PolicyUpload::new(&self.session, update, &policy);
+        let confirmation = self.approve_proposal(&Proposal::Policy(parts), Some(upload)).await?;
+        confirmation.result.context("the ledger's receipt has no policy version")
+    }
 }
 
 /// The output of `curlew policy set`.
@@ -171,11 +193,7 @@ impl PolicyPlan {
         let previous = operators.session.ledger.policy();
         let previous = previous.map(|loaded| (loaded.id.version, loaded.compiled.policy().clone()));
         let current = previous.as_ref().map(|(_, policy)| &**policy);
-        let eligibilities = operators.network().list_eligibilities();
-        let mut policy = update.apply_to_policy(eligibilities.len(), current)?;
-        if policy.eligibilities() != eligibilities {
-            policy = policy.replace_members(&eligibilities)?;
-        }
+        let policy = update.apply_to_session(&operators.session)?;
         let check_change = |current: &Policy| {
             ensure!(
                 minute_count == 0
@@ -227,7 +245,7 @@ pub async fn change_policy(
         return Err(refusal);
     }
     print_notice!("approving change {}: {}", plan.difference.compute_digest(), plan.difference);
-    let version = operators.approve_policy(&plan.policy).await?;
+    let version = operators.approve_policy(update).await?;
     // Other parts may have changed while the approvals were collected.
     if let Some(loaded) = operators.session.ledger.policy() {
         plan.policy = Policy::clone(loaded.compiled.policy());

@@ -107,7 +107,7 @@ fn measure_time<T>(total: &mut Duration, operation: impl FnOnce() -> T) -> T {
 
 fn run_blocks(fixture: &Fixture, payment_count: usize, block_count: u32) {
     let policy = create_policy(MEMBER_COUNT.into(), &mut ChaCha8Rng::seed_from_u64(0));
-    let mut entries = fixture.approve_policy(fixture.network.firms(), 1, 1, &policy);
+    let mut entries = fixture.approve_policy(fixture.network.firms(), 1, 0, &policy);
     entries.extend((0..MEMBER_COUNT).map(MemberId).map(|member| {
         let opening = SessionOpening { member, session: 1, nonce: Tag([0; 16]) };
         fixture.sign_entry(EntryBody::SessionOpening(opening))

@@ -7,10 +7,11 @@ use bytes::Bytes;
 use curlew_beacon::SimulatedBeacon;
 use curlew_crypto::{Digest, Keystore, SoftwareKeystore};
 use curlew_gateway::MemberKeys;
-use curlew_ledger::create_policy_entries;
+use curlew_ledger::create_upload_entries;
 use curlew_messages::block::PolicyId;
 use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::{AuditorId, FirmId, GENESIS_VERSION, Genesis, Parameters};
+use curlew_messages::maintenance::{ApprovalRequest, Proposal};
 use curlew_messages::roster::RosterChange;
 use curlew_messages::{Network, NodeId, codec, genesis};
 use curlew_rules::{MemberDirectory, MemberId, Policy, SettlementDate};
@@ -119,21 +120,43 @@ impl Fixture {
         codec::encode(&body.sign(&self.network, &*keystore)).into()
     }
 
-    /// Returns the entries by which `firms` approve `policy` as `version`. The first uploads it.
+    /// Returns the entries by which `firms` approve `proposal` after the block at `height`.
+    pub fn approve_proposal(
+        &self,
+        firms: impl IntoIterator<Item = FirmId>,
+        height: u64,
+        proposal: &Proposal,
+    ) -> Vec<Bytes> {
+        let requests =
+            firms.into_iter().map(|it| ApprovalRequest::new(it, height, proposal.clone()));
+        requests.map(|request| self.sign_entry(EntryBody::ApprovalRequest(request))).collect()
+    }
+
+    /// Returns the entries by which `firm` uploads `policy` as `version` after the block at `height`.
+    pub fn upload_policy(
+        &self,
+        firm: FirmId,
+        version: u64,
+        height: u64,
+        policy: &Policy,
+    ) -> Vec<Bytes> {
+        let (id, content) = (PolicyId { version, digest: policy.digest() }, policy.encode());
+        let keystore = &*self.keystores[&NodeId::Operator(firm)];
+        let entries = create_upload_entries(&self.network, firm, keystore, id, height, &content);
+        entries.into_iter().map(Bytes::from).collect()
+    }
+
+    /// Returns the entries by which `firms` approve all parts of `policy`, and the first uploads it.
     pub fn approve_policy(
         &self,
         firms: impl IntoIterator<Item = FirmId>,
         version: u64,
-        revision: u64,
+        height: u64,
         policy: &Policy,
     ) -> Vec<Bytes> {
-        let (id, mut content) =
-            (PolicyId { version, digest: policy.digest() }, Some(policy.encode()));
-        let entries = firms.into_iter().flat_map(|firm| {
-            let keystore = &*self.keystores[&NodeId::Operator(firm)];
-            let upload = content.take();
-            create_policy_entries(&self.network, firm, keystore, id, revision, upload.as_deref())
-        });
-        entries.map(Bytes::from).collect()
+        let firms = Vec::from_iter(firms);
+        let upload = self.upload_policy(firms[0], version, height, policy);
+        let proposal = Proposal::Policy(policy.compute_part_digests().into_iter().collect());
+        [upload, self.approve_proposal(firms, height, &proposal)].concat()
     }
 }

@@ -7,7 +7,9 @@ use curlew_auditor::JobRunnerOutput;
 use curlew_crypto::{Extension, Seat, THRESHOLD, sharing};
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::maintenance::{Approval, MaintenanceEvent, Motion, Post, Status};
+use curlew_messages::maintenance::{
+    Approval, ApprovalRequest, MaintenanceEvent, Motion, Post, Status,
+};
 use curlew_messages::message::{JobFragment, Message};
 use curlew_messages::{NodeId, codec};
 use curlew_store::vault::{Columns, MemoryVault, Row, Vault};
@@ -48,8 +50,11 @@ impl Simulation {
         let (network, height) =
             (self.consensus.replica.ledger.network().clone(), self.blocks().len() as u64);
         for firm in network.firms().take(network.firm_quorum()) {
-            let approval = EntryBody::Approval(Approval { firm, height, motion: motion.clone() });
-            self.add_entry(self.fixture.sign_entry(approval));
+            let approval = Approval { firm, height, motion: motion.clone() };
+            self.add_entry(self.fixture.sign_entry(match network.has_revised_rules() {
+                true => EntryBody::ApprovalRequest(ApprovalRequest::from(approval)),
+                false => EntryBody::Approval(approval),
+            }));
         }
     }
 

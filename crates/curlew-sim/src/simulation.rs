@@ -170,7 +170,15 @@ impl Simulation {
     pub fn set_policy(&mut self, policy: Policy) {
         let version = self.policies.len() as u64 + 1;
         let firms = self.fixture.network.firms().take(self.fixture.network.firm_quorum());
-        for entry in self.fixture.approve_policy(firms, version, 1, &policy) {
+        let height = self.blocks().len() as u64;
+        let entries = match self.network().has_revised_rules() {
+            true => self.fixture.approve_policy(firms, version, height, &policy),
+            // Under the earlier rules an upload is an approval.
+            false => firms
+                .flat_map(|it| self.fixture.upload_policy(it, version, height, &policy))
+                .collect(),
+        };
+        for entry in entries {
             self.add_entry(entry);
         }
         self.record_event(HistoryEvent::Policy { version, content: policy.encode() });

@@ -1,6 +1,6 @@
 //! Adding and removing firms, and rotating their keys.
 //!
-//! As with auditors, a change that has already happened is not an error, and is not approved again.
+//! As with auditors, a change that has already happened is not an error.
 
 use anyhow::{Context, bail, ensure};
 use curlew_client::api::CampaignSummary;
@@ -66,11 +66,11 @@ pub async fn add_firm(
     let firm = admitted.unwrap_or(FirmId(next_index));
     let joiners: Vec<_> = auditors.into_iter().map(|part| part.into_auditor(firm)).collect();
     let name = identity.name.clone();
-    if admitted.is_none() {
-        let additions = joiners.iter().cloned().map(RosterChange::AddAuditor);
-        let changes = [RosterChange::AddFirm(firm, identity)].into_iter().chain(additions);
-        operators.change_roster(changes.collect()).await?;
-    }
+    let additions = joiners.iter().cloned().map(RosterChange::AddAuditor);
+    let changes = [RosterChange::AddFirm(firm, identity)].into_iter().chain(additions);
+    operators.change_roster(changes.collect()).await?;
+    // Another firm may have been admitted meanwhile.
+    let firm = operators.find_firm(&name)?;
     if let Some(operation) = &mut operation {
         operation.release_cluster_lock();
         if operators.network().is_current(NodeId::Ledger(firm)) {
@@ -92,9 +92,7 @@ pub async fn remove_firm(
     wait: bool,
 ) -> anyhow::Result<FirmReport> {
     operators.avoid_key_of(firm).await?;
-    if operators.network().get_status(NodeId::Ledger(firm)) == Some(Status::Active) {
-        operators.change_roster(vec![RosterChange::DrainFirm(firm)]).await?;
-    }
+    operators.change_roster(vec![RosterChange::DrainFirm(firm)]).await?;
     let network = operators.network().clone();
     let is_selected = |campaign: &CampaignStatus| match &campaign.purpose {
         Purpose::Drain(auditors) => auditors.iter().any(|&id| network.get_firm(id) == Some(firm)),
@@ -173,9 +171,6 @@ async fn approve_keys(
     keys: FirmKeys,
 ) -> anyhow::Result<()> {
     let FirmKeys { ledger_keys: [ledger_key, consensus_key], operator_key } = keys;
-    if operators.network().get_public_key(NodeId::Ledger(firm)) == Some(ledger_key) {
-        return Ok(());
-    }
     let mut changes = vec![RosterChange::RotateLedgerKeys { firm, ledger_key, consensus_key }];
     changes.extend(
         operator_key.map(|public_key| RosterChange::RotateOperatorKey { firm, public_key }),

@@ -1,7 +1,7 @@
 //! Adding, removing and replacing auditors.
 //!
 //! On a deployment every firm runs the same command, some after the quorum is complete. A change
-//! that has already happened is therefore not an error, and is not approved again.
+//! that has already happened is therefore not an error.
 
 use std::time::Duration;
 
@@ -10,14 +10,13 @@ use curlew_client::api::CampaignSummary;
 use curlew_messages::genesis::{Auditor, AuditorId, FirmId};
 use curlew_messages::maintenance::reshare::{CampaignStatus, Purpose};
 use curlew_messages::maintenance::{AuditorChange, Departure, Motion};
-use curlew_messages::roster::Status;
 use curlew_messages::{Network, NodeId};
 use serde::Serialize;
 
 use crate::campaigns::follow_campaigns;
 use crate::cluster::{LocalCluster, Operation};
 use crate::deployment::PublicAuditor;
-use crate::operators::{Operators, Refusal};
+use crate::operators::{Operators, Refusal, SupersededCommand};
 use crate::progress;
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -32,6 +31,8 @@ pub struct MembershipChange {
     pub parts: Vec<PublicAuditor>,
     /// The auditors that leave.
     pub leavers: Vec<AuditorId>,
+    /// The firm that the command names instead of `leavers`.
+    pub lost_firm: Option<FirmId>,
     /// Whether their shares are available.
     pub departure: Departure,
     /// Whether to wait until the new auditors report and the shares have moved.
@@ -52,7 +53,8 @@ pub async fn change_membership(
     operators: &mut Operators,
     change: MembershipChange,
 ) -> anyhow::Result<MembershipReport> {
-    let MembershipChange { command, joining_firms, parts, leavers, departure, wait } = change;
+    let MembershipChange { command, joining_firms, parts, leavers, lost_firm, departure, wait } =
+        change;
     let (motion, mut operation) = match &mut operators.cluster {
         Some(cluster) => {
             let create_plan = |cluster: &LocalCluster| {
@@ -70,9 +72,14 @@ pub async fn change_membership(
         }
     };
     let AuditorChange { joiners, leavers, .. } = motion.clone();
-    if let Err(error) = approve_change(operators, motion).await {
+    let validation = operators.check_changes(&motion.list_roster_changes(operators.network()));
+    let motion = match lost_firm {
+        Some(firm) => Motion::DeclareFirmLost(firm, motion),
+        None => Motion::ChangeAuditors(motion),
+    };
+    if let Err(error) = operators.approve_validated_motion(motion, validation).await {
         // After a timeout the motion may still pass, and then needs the plan and the keys.
-        if error.is::<Refusal>()
+        if (error.is::<Refusal>() || error.is::<SupersededCommand>())
             && let Some((operation, cluster)) = operation.zip(operators.cluster.as_ref())
         {
             operation.finish()?;
@@ -111,42 +118,6 @@ pub async fn change_membership(
         removed: leavers.iter().map(|&id| network.get_name(NodeId::Auditor(id))).collect(),
         campaigns,
     })
-}
-
-async fn approve_change(
-    operators: &mut Operators,
-    mut change: AuditorChange,
-) -> anyhow::Result<()> {
-    if has_happened(operators.network(), &change) {
-        return Ok(());
-    }
-    change.joiners.retain(|joiner| !has_joined(operators.network(), joiner));
-    operators.check_changes(&change.list_roster_changes(operators.network()))?;
-    match operators.approve_motion(Motion::ChangeAuditors(change.clone())).await {
-        // The approvals of an interrupted run may have passed the motion just before these did.
-        Err(_) if has_happened(operators.network(), &change) => Ok(()),
-        outcome => outcome.map(drop),
-    }
-}
-
-/// The address is left out, because it can have moved since.
-fn has_joined(network: &Network, joiner: &Auditor) -> bool {
-    network.auditor_records().any(|(_, auditor, _)| {
-        (&auditor.name, auditor.firm, auditor.public_key)
-            == (&joiner.name, joiner.firm, joiner.public_key)
-    })
-}
-
-fn has_happened(network: &Network, change: &AuditorChange) -> bool {
-    let is_drain = change.departure == Departure::Drain;
-    let has_left = |&auditor: &AuditorId| match network.get_status(NodeId::Auditor(auditor)) {
-        Some(Status::Retired) => true,
-        Some(Status::Leaving) => is_drain,
-        // The ledger drains it once its replacement reports.
-        _ => is_drain && !change.joiners.is_empty(),
-    };
-    change.joiners.iter().all(|joiner| has_joined(network, joiner))
-        && change.leavers.iter().all(has_left)
 }
 
 /// Starts the nodes of a local cluster that `names` select.

@@ -76,6 +76,12 @@ impl LocalCluster {
     /// Returns the next key of the ledger node or gateway `node`, which its next start installs
     /// once the roster has it. A member's further gateways get a copy.
     pub fn stage_node_key(&self, node: &Node) -> anyhow::Result<SoftwareKeystore> {
+        // A rotation is unfinished until the last of the gateways has installed its key.
+        for replica in self.layout.list_gateways(&node.name).iter().skip(1) {
+            if let Some(name) = self.open_node_keys(replica)?.find_approved()? {
+                return Ok(SoftwareKeystore::open(&replica.directory.join(name))?);
+            }
+        }
         let keys = self.open_node_keys(node)?;
         let keystore = keys.stage_key()?;
         let [_, staged] = keys.list_previous_and_staged()?;

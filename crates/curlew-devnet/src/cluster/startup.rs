@@ -46,20 +46,31 @@ impl LocalCluster {
     pub async fn start_all_nodes(&self, update: PolicyUpdate) -> anyhow::Result<()> {
         let ledgers = || self.nodes.iter().filter(|node| node.role == Role::Ledger);
         let marker_file = self.layout.policy_marker_file();
-        let is_new = !marker_file.exists() || !ledgers().any(|node| node.data_directory().exists());
+        let may_be_new =
+            !marker_file.exists() || !ledgers().any(|node| node.data_directory().exists());
         let become_ready = async {
             require_probe(ledgers(), Probe::Readiness, "starting the ledger").await?;
             self.publish_addresses().await?;
             let connect = async || {
                 Operators::from_cluster(Self::open(&self.layout.0)?, STARTUP_TIMEOUT).await
             };
-            if is_new {
-                let policy = update.apply_to_synthetic_policy(self.network.member_count())?;
-                connect().await?.approve_policy(&policy).await?;
+            let mut is_applied = update.is_empty();
+            if may_be_new {
+                // The firms may have approved a policy after an interrupted start.
+                let mut operators = connect().await?;
+                if operators.session.ledger.header().policy.is_none() {
+                    let first = update.clone().add_synthetic_parts(self.network.member_count());
+                    match operators.approve_policy(&first).await {
+                        Ok(_) => is_applied = true,
+                        // The policy of an interrupted start came into force first.
+                        Err(_) if operators.session.ledger.header().policy.is_some() => {}
+                        Err(error) => return Err(error),
+                    }
+                }
                 write_file(&marker_file, "")?;
             }
             require_probe(&self.nodes, Probe::Readiness, "starting nodes").await?;
-            if !is_new && !update.is_empty() {
+            if !is_applied {
                 change_policy(&mut connect().await?, &update).await?;
             }
             Ok(())

@@ -1,8 +1,11 @@
 //! Steps that the tests of all jobs share.
 
 use curlew_messages::NodeId;
+use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::maintenance::Motion;
+use curlew_messages::maintenance::{
+    ApprovalOutcome, ApprovalRequest, MaintenanceEvent, Motion, Proposal,
+};
 use curlew_rules::MemberId;
 use curlew_sim::{Config, DiskState, Fault, FaultId, Simulation};
 
@@ -47,6 +50,26 @@ pub fn decide_motion(simulation: &mut Simulation, motion: &Motion) -> Result<(),
     };
     assert!(run_until(simulation, TIMEOUT_MS, |simulation| find_decision(simulation).is_some()));
     find_decision(simulation).unwrap().result.map(drop)
+}
+
+/// Has a quorum approve `motion`, and checks that the ledger answers each firm that it changes nothing.
+#[track_caller]
+pub fn assert_motion_changes_nothing(simulation: &mut Simulation, motion: &Motion) {
+    let (network, before) = (simulation.network().clone(), simulation.get_status());
+    for firm in network.firms().take(network.firm_quorum()) {
+        let request = ApprovalRequest::new(firm, before.height, Proposal::Motion(motion.clone()));
+        let request = ApprovalRequest { run_id: Some(before.height), ..request };
+        simulation.add_entry(simulation.fixture().sign_entry(EntryBody::ApprovalRequest(request)));
+    }
+    let is_answer = |event: &&MaintenanceEvent| {
+        matches!(event, MaintenanceEvent::ApprovalReceipt(receipt)
+            if receipt.run_id == before.height
+                && matches!(receipt.outcome, ApprovalOutcome::Unchanged { .. }))
+    };
+    assert!(run_until(simulation, TIMEOUT_MS, |simulation| {
+        simulation.list_maintenance_events().filter(is_answer).count() == network.firm_quorum()
+    }));
+    assert_eq!(simulation.get_status().decisions, before.decisions);
 }
 
 pub fn crash_auditors(simulation: &mut Simulation, auditors: &[AuditorId]) -> FaultId {

@@ -55,6 +55,7 @@ impl From<Governance> for super::Governance {
             daily_limits: old.daily_limits,
             change_times_ms: old.change_times_ms,
             has_outdated_members: false,
+            changes: Default::default(),
             adoptions: Vec::new(),
         }
     }

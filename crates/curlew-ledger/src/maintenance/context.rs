@@ -12,6 +12,7 @@ use super::faults::{FailureDetector, FaultTable};
 use super::jobs::{Access, Jobs};
 use super::round::count_firms;
 use crate::Instant;
+use crate::governance::RuleVersions;
 
 /// A batch that is unsettled for this long no longer holds up the positions after it.
 const STUCK_BATCH_AGE_MS: u64 = 30_000;
@@ -45,6 +46,7 @@ pub(crate) struct MainPath<'a> {
     pub(crate) network: &'a Network,
     pub(crate) now: Instant,
     pub(crate) policy: Option<PolicyId>,
+    pub(crate) rule_versions: RuleVersions,
     /// The position that the next transaction gets.
     pub(crate) next_position: u64,
     /// By ascending position.

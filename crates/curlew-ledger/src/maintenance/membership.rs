@@ -36,6 +36,8 @@ pub(super) enum MembershipError {
     MemberChange,
     #[error("{0} already waits for its replacement to report")]
     AlreadyReplaced(String),
+    #[error("the replacement {0} is leaving or retired, expected active")]
+    InactiveReplacement(String),
     #[error(
         "with unrepaired losses in {firm_count} firms, a transaction could have {holder_count} \
          holders, expected at least {THRESHOLD}; wait for the repairs, or force the declaration"
@@ -111,12 +113,18 @@ impl Membership {
         &mut self,
         context: &mut Context<'_>,
         resharing: &mut Resharing,
-        change: AuditorChange,
+        mut change: AuditorChange,
     ) -> Result<Option<CampaignId>, MembershipError> {
         let network = context.network.apply_changes(&self.roster_changes)?;
+        let mut admitted = Vec::new();
+        if network.has_revised_rules() {
+            admitted.extend(change.joiners.iter().filter_map(|it| network.find_joiner(it)));
+            change.joiners.retain(|joiner| network.find_joiner(joiner).is_none());
+        }
         let changes = change.list_roster_changes(&network);
         let AuditorChange { joiners, leavers, departure } = change;
-        if leavers.is_empty() || joiners.is_empty() && departure == Departure::Drain {
+        let has_joiner = !(joiners.is_empty() && admitted.is_empty());
+        if leavers.is_empty() || !has_joiner && departure == Departure::Drain {
             return self.change_roster(context, resharing, &changes);
         }
         let next = network.apply_changes(&changes)?;
@@ -127,6 +135,12 @@ impl Membership {
             self.stage_changes(context, &changes)?;
             return Ok(Some(resharing.record_loss(context, leavers, u64::MAX)));
         }
+        let is_leaver = |id: &&_| !has_status(&next, **id, Status::Active);
+        if let Some(&joiner) = admitted.iter().find(is_leaver) {
+            return Err(MembershipError::InactiveReplacement(
+                network.get_name(NodeId::Auditor(joiner)),
+            ));
+        }
         let mut waiting = self.replacements.iter().flat_map(|replacement| &replacement.leavers);
         if let Some(&leaver) = waiting.find(|leaver| leavers.contains(leaver)) {
             return Err(MembershipError::AlreadyReplaced(
@@ -135,9 +149,14 @@ impl Membership {
         }
         self.stage_changes(context, &changes[..joiners.len()])?;
         let added = next.auditor_records().skip(network.auditor_records().len());
-        self.replacements
-            .push(Replacement { joiners: added.map(|(id, ..)| id).collect(), leavers });
+        admitted.extend(added.map(|(id, ..)| id));
+        self.replacements.push(Replacement { joiners: admitted, leavers });
         Ok(None)
+    }
+
+    /// Whether `leaver` is drained as soon as exactly `joiners` report.
+    pub(super) fn is_replaced_by(&self, leaver: AuditorId, joiners: &[AuditorId]) -> bool {
+        self.replacements.iter().any(|it| it.leavers.contains(&leaver) && it.joiners == joiners)
     }
 
     /// Drains the auditors whose replacements report, and retires those that are drained. It runs

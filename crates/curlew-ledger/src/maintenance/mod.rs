@@ -28,7 +28,8 @@ use curlew_crypto::Digest;
 use curlew_messages::genesis::{AuditorId, FirmId, Parameters};
 use curlew_messages::maintenance::day::{BarReason, TimeAttestation, WallTime};
 use curlew_messages::maintenance::{
-    Approval, BlockRetention, DiskCounter, DiskReport, MaintenanceEvent, Post, Schedule, Status,
+    Approval, ApprovalReceipt, ApprovalRequest, BlockRetention, DiskCounter, DiskReport,
+    MaintenanceEvent, Post, Schedule, Status,
 };
 use curlew_messages::roster::RosterChange;
 use curlew_messages::{IndexSet, Network, Outcomes};
@@ -52,7 +53,11 @@ use self::write_off::WriteOffs;
 #[derive(Default)]
 pub(crate) struct MaintenanceEntries {
     pub(crate) posts: Vec<Post>,
+    /// Only before the revised rules.
     pub(crate) approvals: Vec<Approval>,
+    pub(crate) requests: Vec<ApprovalRequest>,
+    /// The answers to the requests for policy changes.
+    pub(crate) receipts: Vec<ApprovalReceipt>,
     pub(crate) disk_reports: Vec<DiskReport>,
     pub(crate) times: Vec<TimeAttestation>,
 }
@@ -157,6 +162,12 @@ impl Maintenance {
             for approval in entries.approvals {
                 services.apply_approval(context, approval);
             }
+            context
+                .events
+                .extend(entries.receipts.into_iter().map(MaintenanceEvent::ApprovalReceipt));
+            if context.network.has_revised_rules() {
+                services.apply_requests(context, entries.requests);
+            }
             for attestation in entries.times {
                 services.days.apply_attestation(context, attestation);
             }
@@ -207,6 +218,7 @@ impl Maintenance {
         main_path: &MainPath<'_>,
         daily_limit_delay_ms: u64,
         pending_policy_changes: Vec<(PolicyDifference, Vec<FirmId>)>,
+        policy_uploads: Vec<Digest>,
         abandoned_draw_counts: Vec<u64>,
     ) -> Status {
         let Services { motions, resharing, .. } = &self.services;
@@ -226,6 +238,7 @@ impl Maintenance {
             reaudits: self.services.reaudits.list_statuses(),
             daily_limit_delay_ms,
             pending_policy_changes,
+            policy_uploads,
             motion_descriptions: motions.describe_motions(main_path.network),
             abandoned_draw_counts,
         }

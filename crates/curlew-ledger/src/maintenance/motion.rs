@@ -1,16 +1,21 @@
 //! Changes that take effect when a quorum of firms has approved them.
+//!
+//! `decisions` counts the approvals. The counting in this file is that of the blocks before the revised rules.
 
+mod decisions;
+mod subjects;
 pub(super) mod version_1;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use curlew_crypto::Digest;
-use curlew_messages::Network;
 use curlew_messages::genesis::FirmId;
 use curlew_messages::maintenance::{Approval, Decision, Motion};
+use curlew_messages::{Network, codec};
 use serde::{Deserialize, Serialize};
 
 use super::Context;
+use crate::approval_book::ApprovalBook;
 
 /// The most undecided approvals of one firm. A further one replaces its oldest.
 const MAX_APPROVAL_COUNT: usize = 16;
@@ -37,6 +42,14 @@ pub(super) struct Motions {
     forgotten_height: u64,
     /// The motions of `approvals` and `decisions`, except those that version 1 recorded.
     contents: BTreeMap<Digest, Motion>,
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    book: ApprovalBook<Motion>,
+    /// The roster that `book` was last compared with, or `None` before the revised rules.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    roster_version: Option<u32>,
+    /// For each firm, the block up to which its commands have reported every refresh.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    confirmation_heights: BTreeMap<FirmId, u64>,
 }
 
 impl Motions {
@@ -85,14 +98,22 @@ impl Motions {
                 .iter()
                 .for_each(|approval| firms.entry(approval.motion).or_default().push(firm));
         }
-        firms.into_iter().collect()
+        let revised = self.iter_pending().map(|(motion, firms)| (motion.compute_digest(), firms));
+        firms.into_iter().chain(revised).collect()
+    }
+
+    /// Returns the shortest wording of each pending change of `book`, with its approvers.
+    fn iter_pending(&self) -> impl Iterator<Item = (&Motion, Vec<FirmId>)> {
+        self.book.group_pending().into_values().filter_map(|approvers| {
+            let (firms, motions): (Vec<_>, Vec<_>) = approvers.into_iter().unzip();
+            Some((motions.into_iter().min_by_key(codec::compute_length)?, firms))
+        })
     }
 
     pub(super) fn describe_motions(&self, network: &Network) -> BTreeMap<Digest, String> {
-        self.contents
-            .iter()
-            .map(|(&digest, motion)| (digest, motion.format_description(network)))
-            .collect()
+        let pending = self.iter_pending().map(|(motion, _)| (motion.compute_digest(), motion));
+        let motions = self.contents.iter().map(|(&digest, motion)| (digest, motion)).chain(pending);
+        motions.map(|(digest, motion)| (digest, motion.format_description(network))).collect()
     }
 
     pub(super) fn list_approvers(&self, context: &Context<'_>, motion: Digest) -> Vec<FirmId> {

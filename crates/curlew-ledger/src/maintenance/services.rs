@@ -37,7 +37,7 @@ impl Services {
     }
 
     /// Returns the [`Decision::result`].
-    fn apply_motion(
+    pub(super) fn apply_motion(
         &mut self,
         context: &mut Context<'_>,
         motion: Motion,
@@ -58,7 +58,7 @@ impl Services {
             Motion::ChangeRoster(changes) => {
                 to_result(self.membership.change_roster(context, &mut self.resharing, &changes.0))
             }
-            Motion::ChangeAuditors(change) => {
+            Motion::ChangeAuditors(change) | Motion::DeclareFirmLost(_, change) => {
                 to_result(self.membership.change_auditors(context, &mut self.resharing, change))
             }
             Motion::AddMember { member, first_date } => {

@@ -4,6 +4,7 @@
 //! therefore a *job* over a range of positions, in which the ledger emits events and the auditors
 //! answer with posts.
 
+mod approval;
 pub mod checkpoint;
 pub mod day;
 mod disk;
@@ -25,6 +26,7 @@ use curlew_crypto::Digest;
 use curlew_rules::PolicyDifference;
 use serde::{Deserialize, Serialize};
 
+pub use self::approval::{ApprovalOutcome, ApprovalReceipt, ApprovalRequest, Intent, Proposal};
 use self::checkpoint::{
     CheckpointEvent, CheckpointPost, CheckpointStatus, Completion, FixedTotals,
 };
@@ -118,6 +120,8 @@ pub enum MaintenanceEvent {
     ReauditSummarized(Box<SignedSummary>),
     /// The shares that each auditor must have. It is the last event of its block that concerns them.
     HoldingsListed(Box<Holdings>),
+    /// The state of a firm's command.
+    ApprovalReceipt(ApprovalReceipt),
 }
 
 impl MaintenanceEvent {
@@ -179,6 +183,8 @@ pub struct Status {
     pub daily_limit_delay_ms: u64,
     /// The changes of the policy that are not in force, with their approving firms.
     pub pending_policy_changes: Vec<(PolicyDifference, Vec<FirmId>)>,
+    /// The digests of the complete uploads for the next policy version.
+    pub policy_uploads: Vec<Digest>,
     /// The motions of `pending_motions` and `decisions` in words, except those that version 1 recorded.
     pub motion_descriptions: BTreeMap<Digest, String>,
     /// By member, the transactions that were ill-formed, or refused although their holders were available.

@@ -1,6 +1,7 @@
 //! Motions, their approvals and the ledger's decisions.
 
 mod description;
+mod in_force;
 
 use curlew_crypto::Digest;
 use curlew_crypto::bounded::deserialize_bounded;
@@ -55,6 +56,8 @@ pub enum Motion {
     /// Ends a member's payments with the next block's policy version. It is retired once the dates that
     /// have transactions by then are closed.
     RemoveMember(MemberId),
+    /// Like [`Self::ChangeAuditors`], where the leavers are all current auditors of the firm.
+    DeclareFirmLost(FirmId, AuditorChange),
 }
 
 impl Motion {
@@ -64,7 +67,8 @@ impl Motion {
     }
 }
 
-/// A firm's approval of a motion.
+/// A firm's approval of a motion in the blocks of earlier releases. The revised rules take it as an
+/// [`ApprovalRequest`](super::ApprovalRequest) without receipts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Approval {
     /// The firm.

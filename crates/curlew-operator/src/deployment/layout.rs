@@ -116,7 +116,7 @@ impl Layout {
         self.0.join("operators").join(format!("{firm}.toml"))
     }
 
-    /// Exists once the ledger has a policy.
+    /// Exists only if the ledger has a policy.
     pub fn policy_marker_file(&self) -> PathBuf {
         self.0.join("policy.initialized")
     }

@@ -22,6 +22,25 @@ pub enum PolicyPart {
     MinimumSizeClass,
 }
 
+impl PolicyPart {
+    /// Every part.
+    pub const ALL: [Self; 4] =
+        [Self::Limits, Self::SanctionsList, Self::Exemptions, Self::MinimumSizeClass];
+}
+
+impl Policy {
+    /// Returns the [`PartDifference::digest`] of each part.
+    pub fn compute_part_digests(&self) -> BTreeMap<PolicyPart, Digest> {
+        let difference = PolicyDifference::compute(None, self);
+        let get_digest = |part| difference.get_part(part).map_or(hash_part(&[]), |it| it.digest);
+        PolicyPart::ALL.map(|part| (part, get_digest(part))).into()
+    }
+}
+
+fn hash_part(encoded_items: &[u8]) -> Digest {
+    Digest::compute("curlew/policy-part", encoded_items)
+}
+
 /// How the rows or keys of one part change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PartDifference {
@@ -58,7 +77,7 @@ impl PartDifference {
             }
         }
         Some(Self {
-            digest: Digest::compute("curlew/policy-part", &bytes),
+            digest: hash_part(&bytes),
             previous_count: previous.len() as u32,
             added_count: next.len() as u32 - kept_count,
             changed_count,
@@ -111,6 +130,11 @@ impl PolicyDifference {
         self.0.get(&part)
     }
 
+    /// Returns each part that changes.
+    pub fn iter_parts(&self) -> impl Iterator<Item = (PolicyPart, &PartDifference)> {
+        self.0.iter().map(|(&part, difference)| (part, difference))
+    }
+
     /// Identifies the change, whatever the other parts are.
     pub fn compute_digest(&self) -> Digest {
         let mut hasher = Hasher::new("policy/difference");
@@ -150,6 +174,12 @@ impl PolicyDifference {
         )?;
         policy.eligibilities.clone_from(&base.eligibilities);
         policy.replace_exemptions(select_policy(PolicyPart::Exemptions).iter_exempt_keys())
+    }
+}
+
+impl FromIterator<(PolicyPart, PartDifference)> for PolicyDifference {
+    fn from_iter<T: IntoIterator<Item = (PolicyPart, PartDifference)>>(parts: T) -> Self {
+        Self(parts.into_iter().collect())
     }
 }
 

@@ -1,6 +1,8 @@
 //! The settlement dates on which each member can be a party to a payment.
 
-use super::{Policy, PolicyError};
+use std::collections::BTreeSet;
+
+use super::{LimitRow, Policy, PolicyError};
 use crate::{MemberId, Payment, PaymentError, PaymentFault, SettlementDate, TransactionKind};
 
 /// The payments that one member can send and receive.
@@ -38,6 +40,21 @@ impl Policy {
         policy.eligibilities = eligibilities.to_vec();
         policy.digest = Self::compute_digest(&policy.encode());
         Ok(policy)
+    }
+
+    /// Returns the limit rows that name a removed member and that `new_rows` do not replace. Its open
+    /// dates and the re-audits of its payments still read them.
+    pub fn list_leavers_rows(&self, new_rows: &[LimitRow]) -> Vec<LimitRow> {
+        let is_removed = |member: MemberId| self.eligibilities[usize::from(member.0)].is_removed;
+        let scopes: BTreeSet<_> = new_rows.iter().map(LimitRow::scope).collect();
+        let currencies: BTreeSet<_> = new_rows.iter().map(|row| row.currency).collect();
+        // A row in a currency that the new limits drop would keep that currency open to payments.
+        let is_kept = |row: &LimitRow| {
+            [row.member, row.counterparty].into_iter().flatten().any(is_removed)
+                && currencies.contains(&row.currency)
+                && !scopes.contains(&row.scope())
+        };
+        self.limit_rows.iter().copied().filter(is_kept).collect()
     }
 
     /// Checks that both members of `payment` are eligible on its settlement date. A part of a

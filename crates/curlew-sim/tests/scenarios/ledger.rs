@@ -41,7 +41,7 @@ impl Chain {
     /// Returns a chain with a policy and the sessions of two members.
     pub fn with_sessions() -> Self {
         let mut chain = Self::new();
-        chain.approve_policy(0..9, 1, 1, &draw_policy(0));
+        chain.approve_policy(0..9, 1, 0, &draw_policy(0));
         let openings = [MEMBER, OTHER_MEMBER].map(|member| {
             let opening = SessionOpening { member, session: 1, nonce: Tag([0; 16]) };
             chain.fixture.sign_entry(EntryBody::SessionOpening(opening))
@@ -62,7 +62,9 @@ impl Chain {
     pub fn create_seals(&self, batches: Vec<u64>) -> Vec<Bytes> {
         let create_seal =
             |firm| EntryBody::Seal(Seal { firm: FirmId(firm), batches: batches.clone() });
-        (0..9).map(|firm| self.fixture.sign_entry(create_seal(firm))).collect()
+        (0..self.fixture.network.firm_quorum() as u8)
+            .map(|firm| self.fixture.sign_entry(create_seal(firm)))
+            .collect()
     }
 
     /// Returns the version and digest in force afterwards.
@@ -70,10 +72,10 @@ impl Chain {
         &mut self,
         firms: Range<u8>,
         version: u64,
-        revision: u64,
+        height: u64,
         policy: &Policy,
     ) -> Option<(u64, Digest)> {
-        let entries = self.fixture.approve_policy(firms.map(FirmId), version, revision, policy);
+        let entries = self.fixture.approve_policy(firms.map(FirmId), version, height, policy);
         self.execute_block(0, &entries).header.policy.map(|policy| (policy.version, policy.digest))
     }
 
@@ -119,14 +121,16 @@ impl Chain {
 #[test]
 fn policy_needs_nine_of_twelve_firms_on_one_content() {
     let (mut chain, [first, second]) = (Chain::new(), [0, 1].map(draw_policy));
-    assert_eq!(chain.approve_policy(0..8, 1, 1, &first), None);
-    assert_eq!(chain.approve_policy(0..8, 1, 2, &first), None, "a firm counts once");
-    assert_eq!(chain.approve_policy(8..12, 1, 1, &second), None);
-    assert_eq!(chain.approve_policy(0..12, 2, 3, &first), None, "versions are consecutive");
-    assert_eq!(chain.approve_policy(8..9, 1, 1, &first), None, "a change needs a new revision");
-    assert_eq!(chain.approve_policy(8..9, 1, 2, &first), Some((1, first.digest())));
-    assert_eq!(chain.approve_policy(0..12, 1, 9, &second), Some((1, first.digest())));
-    assert_eq!(chain.approve_policy(3..12, 2, 1, &second), Some((2, second.digest())));
+    assert_eq!(chain.approve_policy(0..8, 1, 0, &first), None);
+    assert_eq!(chain.approve_policy(0..8, 1, 1, &first), None, "a firm counts once");
+    assert_eq!(chain.approve_policy(8..12, 1, 2, &second), None);
+    assert_eq!(chain.approve_policy(8..9, 1, 1, &first), None, "the firm has a later approval");
+    assert_eq!(chain.approve_policy(8..9, 1, 4, &first), Some((1, first.digest())));
+    for version in [1, 3] {
+        let policy = chain.approve_policy(3..12, version, 5, &second);
+        assert_eq!(policy, Some((1, first.digest())), "versions are consecutive");
+    }
+    assert_eq!(chain.approve_policy(3..12, 2, 5, &second), Some((2, second.digest())));
 }
 
 #[test]
@@ -162,7 +166,7 @@ fn daily_limits_change_eight_times_a_day_and_the_rest_of_a_policy_at_any_time() 
 #[test]
 fn policy_for_another_member_count_never_takes_effect() {
     let policy = create_policy(4, &mut ChaCha8Rng::seed_from_u64(0));
-    assert_eq!(Chain::new().approve_policy(0..12, 1, 1, &policy), None);
+    assert_eq!(Chain::new().approve_policy(0..12, 1, 0, &policy), None);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod activation;
 mod announcements;
 mod answer_requests;
+mod approvals;
 mod archiver_reads;
 mod availability;
 mod certificates;

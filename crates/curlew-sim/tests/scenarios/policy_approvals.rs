@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
-use curlew_rules::{Currency, LimitRow, Policy, ScreeningKey, SizeClass};
+use curlew_messages::FirmId;
+use curlew_messages::block::PolicyId;
+use curlew_messages::maintenance::Proposal;
+use curlew_rules::{Currency, LimitRow, Policy, PolicyDifference, ScreeningKey, SizeClass};
 
 use crate::ledger::Chain;
 
@@ -18,10 +21,21 @@ fn create_policy([limit, list, exemption, size_class]: Parts) -> Policy {
     policy.replace_exemptions(create_keys(exemption)).unwrap()
 }
 
-/// Returns whether `policy` is in force after the approvals of `firms`.
-fn approve_policy(chain: &mut Chain, firms: Range<u8>, policy: &Policy) -> bool {
+/// Returns whether `policy` is in force after `firms` have approved its changed parts at `height`.
+fn approve_at_height(chain: &mut Chain, firms: Range<u8>, height: u64, policy: &Policy) -> bool {
     let version = chain.ledger.policy().map_or(1, |(policy, _)| policy.version + 1);
-    chain.approve_policy(firms, version, chain.height, policy) == Some((version, policy.digest()))
+    let current = chain.ledger.policy().map(|(_, content)| Policy::decode(content).unwrap());
+    let difference = PolicyDifference::compute(current.as_ref(), policy);
+    let proposal =
+        Proposal::Policy(difference.iter_parts().map(|(part, it)| (part, it.digest)).collect());
+    let mut entries = chain.fixture.upload_policy(FirmId(firms.start), version, height, policy);
+    entries.extend(chain.fixture.approve_proposal(firms.map(FirmId), height, &proposal));
+    chain.execute_block(0, &entries).header.policy
+        == Some(PolicyId { version, digest: policy.digest() })
+}
+
+fn approve_policy(chain: &mut Chain, firms: Range<u8>, policy: &Policy) -> bool {
+    approve_at_height(chain, firms, chain.height, policy)
 }
 
 fn approve_parts(chain: &mut Chain, firms: Range<u8>, parts: Parts) -> bool {
@@ -79,7 +93,7 @@ fn later_revision_replaces_an_approval_of_the_same_part_across_versions() {
     let mut chain = create_chain_with_pending([1, 0, 0, 0]);
     assert!(!approve_parts(&mut chain, 0..1, [2, 0, 0, 0]));
     assert!(approve_parts(&mut chain, 0..9, [0, 1, 0, 0]));
-    chain.approve_policy(0..1, 3, 1, &create_policy([1, 1, 0, 0]));
+    approve_at_height(&mut chain, 0..1, 1, &create_policy([1, 1, 0, 0]));
     assert!(!approve_parts(&mut chain, 8..9, [1, 1, 0, 0]));
     assert!(approve_parts(&mut chain, 0..1, [1, 1, 0, 0]));
 }
@@ -103,5 +117,9 @@ fn last_approver_cannot_choose_an_old_encoding() {
     let mut chain = Chain::new();
     assert!(!approve_policy(&mut chain, 0..8, &policy));
     assert!(!approve_policy(&mut chain, 8..9, &Policy::decode(&old_encoding).unwrap()));
+    assert_eq!(chain.ledger.policy().unwrap().0.digest, policy.digest());
+    let mut chain = Chain::new();
+    approve_policy(&mut chain, 0..12, &Policy::decode(&old_encoding).unwrap());
     assert!(approve_policy(&mut chain, 8..9, &policy));
+    assert_eq!(chain.ledger.policy().unwrap().0.version, 1);
 }

@@ -5,6 +5,7 @@ use curlew_ledger::{BlockInput, Ledger};
 use curlew_messages::block::PolicyId;
 use curlew_messages::entry::{EntryBody, PolicyChunk, PolicyProposal};
 use curlew_messages::genesis::FirmId;
+use curlew_messages::maintenance::Proposal;
 use curlew_messages::policy_upload::{ChunkLocation, UploadSearch, decode_chunk};
 use curlew_messages::{NodeId, codec};
 use curlew_rules::{Policy, ScreeningKey, SizeClass};
@@ -24,7 +25,7 @@ fn draw_chunk_entry(
     let bytes = Bytes::copy_from_slice(if rng.random_bool(0.8) { part } else { b"wrong" });
     let chunk =
         Some(PolicyChunk { index: index as u16, chunk_count: rng.random_range(1..5), bytes });
-    let body = EntryBody::PolicyProposal(PolicyProposal { firm, revision: 1, policy, chunk });
+    let body = EntryBody::PolicyProposal(PolicyProposal { firm, revision: 0, policy, chunk });
     let signer = NodeId::Operator(if rng.random_bool(0.8) { firm } else { FirmId(6) });
     codec::encode(&body.sign(&fixture.network, &*fixture.get_keystore(signer))).into()
 }
@@ -35,11 +36,9 @@ fn every_upload_that_the_ledger_accepted_is_found_among_wrong_chunks() {
     let (member_count, keys) =
         (fixture.members.member_count(), [ScreeningKey::from_identifier("A1")]);
     let policy = Policy::new(member_count, [], keys, SizeClass::Two).unwrap();
+    let proposal = Proposal::Policy(policy.compute_part_digests().into_iter().collect());
+    let approvals = fixture.approve_proposal(fixture.network.firms(), 0, &proposal);
     let (content, policy) = (policy.encode(), PolicyId { version: 1, digest: policy.digest() });
-    let approvals = Vec::from_iter(fixture.network.firms().map(|firm| {
-        let proposal = PolicyProposal { firm, revision: 1, policy, chunk: None };
-        fixture.sign_entry(EntryBody::PolicyProposal(proposal))
-    }));
     let mut accepted_count = 0;
     for seed in 0..300 {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);

@@ -95,6 +95,9 @@ pub struct OperatorArguments {
     /// The longest wait for the ledger and the other firms' approvals
     #[arg(long, value_name = "SECONDS", default_value = "120", value_parser = parse_seconds)]
     timeout: Duration,
+    /// Propose a change anew, although a command up to this block has proposed it before
+    #[arg(long, value_name = "HEIGHT")]
+    supersede: Option<u64>,
 }
 
 impl OperatorArguments {
@@ -108,11 +111,14 @@ impl OperatorArguments {
 
     /// Loads the credentials and connects to the ledger.
     pub async fn connect_operators(&self) -> anyhow::Result<Operators> {
-        if let Some(directory) = &self.cluster {
-            return Operators::from_cluster(LocalCluster::open(directory)?, self.timeout).await;
-        }
         let configs = self.config.iter().map(|file| OperatorConfig::load(file));
-        Operators::connect(&configs.collect::<Result<Vec<_>, _>>()?, self.timeout).await
+        let operators = match &self.cluster {
+            Some(path) => Operators::from_cluster(LocalCluster::open(path)?, self.timeout).await?,
+            None => {
+                Operators::connect(&configs.collect::<Result<Vec<_>, _>>()?, self.timeout).await?
+            }
+        };
+        Ok(Operators { superseded_height: self.supersede, ..operators })
     }
 }
 

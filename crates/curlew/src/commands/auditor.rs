@@ -109,6 +109,7 @@ pub async fn run_roster_command(command: RosterCommand, format: Format) -> anyho
                 joining_firms: vec![operators.find_firm(&firm)?],
                 parts,
                 leavers: Vec::new(),
+                lost_firm: None,
                 departure: Departure::Drain,
                 wait: common.wait,
             };
@@ -119,13 +120,7 @@ pub async fn run_roster_command(command: RosterCommand, format: Format) -> anyho
         RosterCommand::Move { name, address, operators } => {
             let mut operators = operators.connect_operators().await?;
             let (auditor, address) = (operators.find_auditor(&name)?, address.to_string());
-            // Even an address equal to the genesis's is recorded: other nodes' files may differ.
-            let change = RosterChange::MoveAuditor { auditor, address };
-            let mut changes = operators.network().roster_changes().iter();
-            let is_move = |it: &&_| matches!(it, RosterChange::MoveAuditor { auditor: id, .. } if *id == auditor);
-            if changes.rfind(is_move) != Some(&change) {
-                operators.change_roster(vec![change]).await?;
-            }
+            operators.change_roster(vec![RosterChange::MoveAuditor { auditor, address }]).await?;
             print_roster_version(&operators, format)
         }
     }
@@ -149,6 +144,7 @@ async fn run_departure(
         joining_firms: parts.iter().map(|_| firm).collect(),
         parts: parts.unwrap_or_default(),
         leavers: vec![auditor],
+        lost_firm: None,
         departure: if lost { Departure::Loss { is_forced: force } } else { Departure::Drain },
         wait: common.wait,
     };

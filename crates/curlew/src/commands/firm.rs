@@ -184,11 +184,14 @@ async fn run_declare_lost(arguments: LossArguments, format: Format) -> anyhow::R
         );
         leavers.extend(members.iter().map(|&(id, ..)| id));
     }
+    // On a local cluster too, a repetition must not retire an auditor that has joined since.
+    operators.superseded_height.get_or_insert(0);
     let change = MembershipChange {
         command,
         joining_firms: vec![firm; if replace { leavers.len() } else { parts.len() }],
         parts,
         leavers,
+        lost_firm: Some(firm),
         departure: Departure::Loss { is_forced: force },
         wait: common.wait,
     };

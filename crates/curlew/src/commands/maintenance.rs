@@ -1,7 +1,6 @@
 //! `curlew status` and `curlew refresh`.
 
 use curlew_indexer::job_summaries::{summarize_campaign, summarize_reaudit};
-use curlew_ledger_client::wait_for_response;
 use curlew_messages::NodeId;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::Motion;
@@ -20,17 +19,20 @@ use crate::output::{Format, print_object};
 
 pub async fn run_refresh(arguments: ChangeArguments, format: Format) -> anyhow::Result<()> {
     let mut operators = arguments.operators.connect_operators().await?;
-    let first_id = match wait_for_response(operators.session.find_missed_refresh()).await? {
-        Some(id) => {
-            print_notice!("refresh {id} already has its quorum, so this approval is not needed");
-            id
-        }
-        None => operators.approve_motion(Motion::Refresh).await?.unwrap_or_default(),
-    };
+    let confirmation = operators.approve_motion(Motion::Refresh).await?;
+    let first_id = confirmation.result.unwrap_or_default();
+    if let Some(height) = confirmation.decision_height {
+        print_notice!(
+            "refresh {first_id} already has its quorum, so this approval is not needed; \
+             `--supersede {height}` approves a further refresh"
+        );
+    }
     // A later refresh replaces one that is running.
     let is_selected = |it: &CampaignStatus| it.purpose == Purpose::Refresh && it.id.0 >= first_id;
     let campaigns = follow_campaigns(&mut operators, arguments.wait, is_selected, |_| true).await?;
-    Ok(print_object(format, &json!({ "campaigns": campaigns }))?)
+    print_object(format, &json!({ "campaigns": campaigns }))?;
+    // This is the last step, so a run that was interrupted before it is repeated for the same refresh.
+    operators.confirm_motion(Motion::Refresh).await.map(drop)
 }
 
 pub async fn run_status(arguments: OperatorArguments, format: Format) -> anyhow::Result<()> {

@@ -1,10 +1,10 @@
 //! `curlew member`.
 //!
-//! As with firms, a change that has already happened is not an error, and is not approved again.
+//! As with firms, a change that has already happened is not an error.
 
 use std::path::PathBuf;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use clap::Subcommand;
 use curlew_messages::genesis::Member;
 use curlew_messages::maintenance::Motion;
@@ -96,18 +96,14 @@ async fn add_member(
     let PublicPart::Member(member) = part else {
         bail!("{} is a firm, expected a member", part.get_name());
     };
-    if find_admitted(operators, &member).is_none() {
-        // The roster accepts any date.
-        let change =
-            RosterChange::AddMember { member: member.clone(), first_date: SettlementDate(0) };
-        operators.check_changes(&[change])?;
-        let motion = Motion::AddMember { member: member.clone(), first_date };
-        let outcome = operators.approve_motion(motion).await;
-        // The approvals of an interrupted run may have passed the motion just before these did.
-        if find_admitted(operators, &member).is_none() {
-            outcome?;
-        }
-    }
+    // The roster accepts any date.
+    let change = RosterChange::AddMember { member: member.clone(), first_date: SettlementDate(0) };
+    let validation = match find_admitted(operators, &member) {
+        Some(_) => Err(anyhow!("{} is a member with another first settlement date", member.name)),
+        None => operators.check_changes(&[change]),
+    };
+    let motion = Motion::AddMember { member: member.clone(), first_date };
+    operators.approve_validated_motion(motion, validation).await?;
     let id = find_admitted(operators, &member).context("the roster lacks the new member")?;
     if let (Some(operation), Some(cluster)) = (&mut operation, &operators.cluster) {
         operation.release_cluster_lock();
@@ -142,16 +138,8 @@ async fn remove_member(
     let member = operators.network().member_directory().get_id(name).with_context(|| {
         format!("the roster has no member {name:?}; `curlew member list` lists them")
     })?;
-    let is_active = |operators: &Operators| {
-        operators.network().get_member_record(member).is_some_and(|it| it.status == Status::Active)
-    };
-    if is_active(operators) {
-        operators.check_changes(&[RosterChange::RemoveMember(member)])?;
-        let outcome = operators.approve_motion(Motion::RemoveMember(member)).await;
-        if is_active(operators) {
-            outcome?;
-        }
-    }
+    let validation = operators.check_changes(&[RosterChange::RemoveMember(member)]);
+    operators.approve_validated_motion(Motion::RemoveMember(member), validation).await?;
     create_report(operators, member, wait).await
 }
 

@@ -3,14 +3,14 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use curlew_client::api;
 use curlew_indexer::job_summaries::summarize_reaudit;
 use curlew_ledger_client::{LedgerSession, wait_for_response};
 use curlew_messages::maintenance::reaudit::{
-    ReauditCertificate, ReauditStatus, Recording, Request, Rule, RuleResult, RuleVersion, list_gaps,
+    ReauditCertificate, ReauditStatus, Recording, Request, Rule, RuleResult, RuleVersion,
 };
 use curlew_messages::maintenance::{Motion, Status};
 use curlew_messages::{Network, NodeId};
@@ -98,11 +98,13 @@ pub async fn run_reaudit(
         return cancel_reaudit(&mut operators, rule, version, format).await;
     }
     let (mut operators, range) = dates.select_positions(operators, range).await?;
-    if policy_version.is_none()
-        && !request_reaudit(&mut operators, RuleVersion { rule, policy }, range.clone()).await?
-    {
-        return Ok(open_rows(format)?.finish()?);
-    }
+    let version = match policy_version {
+        None => {
+            request_reaudit(&mut operators, RuleVersion { rule, policy }, range.clone()).await?
+        }
+        version => version,
+    };
+    let Some(version) = version else { return Ok(open_rows(format)?.finish()?) };
     let reader = open_reader(&mut operators, rule, version, range).await?;
     let status =
         print_verdicts(LedgerReader::new(operators.session.ledger), reader, wait, format).await?;
@@ -129,11 +131,13 @@ async fn cancel_reaudit(
     format: Format,
 ) -> anyhow::Result<()> {
     let status = operators.get_status().await?;
-    let pending = find_status(&status, rule, version).filter(|it| !it.pending.is_empty());
-    let pending = pending.with_context(|| {
-        format!("no position is pending for {} under policy version {version}", rule.name())
-    })?;
-    operators.approve_motion(Motion::CancelReaudit(pending.rule_version)).await?;
+    let create_error =
+        || anyhow!("no position is pending for {} under policy version {version}", rule.name());
+    let reaudit = find_status(&status, rule, version).ok_or_else(create_error)?;
+    let validation = if reaudit.pending.is_empty() { Err(create_error()) } else { Ok(()) };
+    operators
+        .approve_validated_motion(Motion::CancelReaudit(reaudit.rule_version), validation)
+        .await?;
     let status = operators.get_status().await?;
     Ok(print_object(format, &find_status(&status, rule, version).map(summarize_reaudit))?)
 }
@@ -184,26 +188,28 @@ fn find_status(status: &Status, rule: Rule, version: u64) -> Option<&ReauditStat
     status.reaudits.iter().find(is_selected)
 }
 
-/// Approves the re-audit unless earlier requests cover it. Returns whether `range` has any stored
-/// position.
+/// Approves the re-audit, and returns its policy version, or `None` if `range` has no stored position.
+/// The version differs from that of `rule_version` if the policy has changed in other parts only.
 async fn request_reaudit(
     operators: &mut Operators,
     rule_version: RuleVersion,
     range: Range<u64>,
-) -> anyhow::Result<bool> {
-    let status = operators.get_status().await?;
-    let stored = range.start.max(status.positions.start)..range.end.min(status.positions.end);
-    let earlier = find_status(&status, rule_version.rule, rule_version.policy.version);
-    if stored.is_empty() {
-        print_notice!("no stored transaction is in the range");
-    } else if earlier.is_some_and(|earlier| {
-        earlier.count_cancelled() == 0 && list_gaps(&earlier.requested, stored.clone()).is_empty()
-    }) {
-        print_notice!("the range is already decided or pending for {rule_version}");
-    } else {
+) -> anyhow::Result<Option<u64>> {
+    let confirmation =
         operators.approve_motion(Motion::Reaudit(Request { rule_version, range })).await?;
+    let rule = rule_version.rule.name();
+    match (confirmation.result, confirmation.decision_height) {
+        (None, _) => print_notice!("no stored transaction is in the range"),
+        (Some(version), Some(height)) => print_notice!(
+            "the re-audit of {rule} under policy version {version} already has its quorum. Later payments \
+             were audited under the same rule; `--supersede {height}` requests them too"
+        ),
+        (Some(version), None) if confirmation.is_unchanged => print_notice!(
+            "the range is already decided or pending for {rule} under policy version {version}"
+        ),
+        _ => {}
     }
-    Ok(!stored.is_empty())
+    Ok(confirmation.result)
 }
 
 fn count_columns(format: Format) -> usize {

@@ -3,7 +3,6 @@
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use curlew_crypto::{Keystore, PublicKey};
-use curlew_messages::NodeId;
 use curlew_messages::roster::RosterChange;
 use serde_json::json;
 
@@ -56,11 +55,7 @@ pub async fn run_gateway_rotation(
         Some(cluster) => cluster.stage_node_key(cluster.get_node(&name)?)?.public_key(),
         None => public_key.context("no key was given")?,
     };
-    if operators.network().get_public_key(NodeId::Gateway(member)) != Some(public_key) {
-        operators
-            .change_roster(vec![RosterChange::RotateGatewayKey { member, public_key }])
-            .await?;
-    }
+    operators.change_roster(vec![RosterChange::RotateGatewayKey { member, public_key }]).await?;
     if let Some(cluster) = &operators.cluster {
         let nodes = cluster.layout().list_gateways(&name);
         start_nodes(&operators, &Vec::from_iter(nodes.iter().map(|node| &node.name))).await?;
@@ -80,9 +75,7 @@ pub async fn run_operator_rotation(
         Some(cluster) => cluster.stage_operator_key(&name)?.public_key(),
         None => public_key.context("no key was given")?,
     };
-    if operators.network().get_public_key(NodeId::Operator(firm)) != Some(public_key) {
-        operators.change_roster(vec![RosterChange::RotateOperatorKey { firm, public_key }]).await?;
-    }
+    operators.change_roster(vec![RosterChange::RotateOperatorKey { firm, public_key }]).await?;
     operators.cluster.iter().try_for_each(|cluster| cluster.install_operator_key(&name))?;
     print_roster_version(&operators, format)
 }

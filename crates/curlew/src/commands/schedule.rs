@@ -114,17 +114,16 @@ pub async fn run_schedule_command(command: ScheduleCommand, format: Format) -> a
     Ok(print_object(format, &describe_schedule(&status))?)
 }
 
-/// Approves `settings` unless they are in force, and returns the status with them.
+/// Approves `settings` if there are any, and returns the status with them.
 async fn change_schedule(
     operators: &mut Operators,
     settings: Vec<Setting>,
 ) -> anyhow::Result<Status> {
-    let status = operators.get_status().await?;
-    let current = (status.schedule, status.days.windows, status.block_retention);
-    if Setting::apply_all(&settings, current).map_err(anyhow::Error::msg)? == current {
-        return Ok(status);
+    if !settings.is_empty() {
+        // Whether a value is valid does not depend on the others.
+        Setting::apply_all(&settings, Default::default()).map_err(anyhow::Error::msg)?;
+        operators.approve_motion(Motion::ChangeSchedule(settings)).await?;
     }
-    operators.approve_motion(Motion::ChangeSchedule(settings)).await?;
     operators.get_status().await
 }
 

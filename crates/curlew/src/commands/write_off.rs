@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{bail, ensure};
+use anyhow::{anyhow, ensure};
 use clap::Args;
 use curlew_messages::maintenance::{Blockage, LostTransaction, MAX_WRITE_OFF_COUNT, Motion};
 use curlew_messages::{Network, NodeId};
@@ -32,20 +32,25 @@ pub async fn run_write_off(arguments: WriteOffArguments, format: Format) -> anyh
         "position count is {count}, expected at most {MAX_WRITE_OFF_COUNT}"
     );
     let mut operators = arguments.operators.connect_operators().await?;
-    if let Some(position) =
-        positions.difference(&operators.get_status().await?.blockage.lost).next()
-    {
-        bail!(
+    let lost = operators.get_status().await?.blockage.lost;
+    let create_error = |position: u64| {
+        anyhow!(
             "position {position} is not lost, or is already written off; `curlew status` lists the \
              positions that hold back checkpoints"
-        );
-    }
+        )
+    };
+    let validation = positions.difference(&lost).next().map_or(Ok(()), |&it| Err(create_error(it)));
     let (mut reader, mut transactions) = (LedgerReader::new(operators.session.ledger), Vec::new());
     for position in positions {
-        transactions.push(reader.describe_lost_transaction(position).await?);
+        transactions.push(match reader.describe_lost_transaction(position).await {
+            Err(error) if !lost.contains(&position) => {
+                return Err(error.context(create_error(position)));
+            }
+            transaction => transaction?,
+        });
     }
     operators.session.ledger = reader.into_session();
-    operators.approve_motion(Motion::WriteOff(transactions.clone())).await?;
+    operators.approve_validated_motion(Motion::WriteOff(transactions.clone()), validation).await?;
     let mut rows = RowWriter::open_stdout(format, &COLUMNS)?;
     for LostTransaction { position, member, terms } in transactions {
         rows.write_row(&[

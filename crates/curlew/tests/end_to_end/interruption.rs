@@ -97,6 +97,29 @@ fn interrupted_start_and_rotations_finish_when_run_again() {
 }
 
 #[test]
+fn interrupted_commands_keep_the_policy_and_the_keys_of_all_replicas() {
+    let cluster = TestCluster::create();
+    let up = format!("{} --gateways-per-member 2", TestCluster::format_up_arguments(1));
+    cluster.run_command(&format!("{up} --minimum-size-class 6")).expect_success();
+
+    let lock = File::open(cluster.get_path("cluster/cluster.lock")).unwrap();
+    lock.lock().unwrap();
+    kill_command_after_motion(&cluster, "gateway rotate-key m01");
+    lock.unlock().unwrap();
+    // This installs the key in the first replica only.
+    cluster.run_command("cluster start m01").expect_success();
+    let expected = json!([get_roster_version(&cluster), 1]);
+    let report = cluster.run_command("gateway rotate-key m01").expect_json();
+
+    // A first `cluster up` that is killed leaves no such file.
+    std::fs::remove_file(cluster.open_cluster().layout().policy_marker_file()).unwrap();
+    cluster.run_command("cluster up").expect_success();
+    let status = cluster.run_command("status").expect_json();
+    assert_eq!(json!([report["roster_version"], status["policy_version"]]), expected);
+    submit_payments(&cluster, 1);
+}
+
+#[test]
 fn interrupted_changes_of_membership_happen_once() {
     let cluster = TestCluster::start(1);
     submit_payments(&cluster, 1);

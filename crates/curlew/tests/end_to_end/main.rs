@@ -2,6 +2,7 @@
 
 mod advice;
 mod advice_arrays;
+mod approvals;
 mod bad_input;
 mod certificates;
 mod cluster;

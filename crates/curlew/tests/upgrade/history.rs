@@ -120,7 +120,8 @@ fn check_reports(cluster: &TestCluster) {
     // Moving the cluster to free ports takes a motion.
     let (mut status, expected) =
         (cluster.run_command("status").expect_json(), read_answer("status"));
-    for key in ["height", "roster_version", "decisions"] {
+    assert_eq!(status["pending_motions"], json!([]), "the upgrade voids pending approvals");
+    for key in ["height", "roster_version", "decisions", "pending_motions"] {
         status[key] = expected[key].clone();
     }
     check_answer("status", &status);

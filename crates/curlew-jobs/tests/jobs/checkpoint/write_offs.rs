@@ -17,7 +17,7 @@ use curlew_store::vault::{Change, Vault};
 
 use super::harness::*;
 use super::totals::{RECEIVER, erase_latest_totals, wait_for_totals};
-use crate::support::{crash_auditors, decide_motion};
+use crate::support::{assert_motion_changes_nothing, crash_auditors, decide_motion};
 
 const PAYMENT_COUNT: usize = 60;
 const USD: Currency = Currency(*b"USD");
@@ -58,7 +58,8 @@ fn close_with_write_off(harness: &mut Harness, positions: &[u64]) -> BTreeMap<Gr
     harness.simulation.approve_motion(&Motion::CloseDay(DATE));
     harness.wait_until(|it| it.simulation.get_status().blockage.lost.iter().eq(positions));
     write_off(harness, positions).unwrap();
-    assert_write_off_is_refused(harness, positions);
+    let transactions = positions.iter().map(|&it| describe_transaction(harness, it)).collect();
+    assert_motion_changes_nothing(&mut harness.simulation, &Motion::WriteOff(transactions));
     let verdicts = harness.wait_for_close(DATE);
     assert_eq!(harness.simulation.get_status().blockage, Default::default());
     verdicts

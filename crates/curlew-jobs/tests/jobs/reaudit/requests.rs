@@ -11,6 +11,7 @@ use curlew_messages::maintenance::reaudit::Recording;
 use curlew_rules::{BalanceStatement, MemberId};
 
 use super::*;
+use crate::support::assert_motion_changes_nothing;
 use crate::support::crash_auditors;
 
 /// Counts the fragments of all computations from now on.
@@ -92,18 +93,18 @@ fn ill_formed_records_fail_without_an_evaluation_and_statements_are_skipped() {
 }
 
 #[test]
-fn decided_or_pending_positions_are_refused() {
+fn decided_or_pending_positions_are_not_requested_again() {
     let mut simulation = start_with_new_policy(Config::new(5, 7));
     let rule_version = get_latest_version(&simulation, Rule::CounterpartyLimit);
     request_reaudit(&mut simulation, rule_version, 10..20).unwrap();
-    let refusal = Err("positions 12 to 19 are already decided or pending for counterparty_limit under policy version 2".into());
-    assert_eq!(request_reaudit(&mut simulation, rule_version, 12..20), refusal);
+    let repetition = Motion::Reaudit(Request { rule_version, range: 12..20 });
+    assert_motion_changes_nothing(&mut simulation, &repetition);
     assert!(
         simulation.list_reaudit_verdicts(rule_version).is_empty(),
         "the positions are still pending"
     );
     wait_until_finished(&mut simulation);
-    assert_eq!(request_reaudit(&mut simulation, rule_version, 12..20), refusal);
+    assert_motion_changes_nothing(&mut simulation, &repetition);
     assert_eq!(simulation.list_reaudit_verdicts(rule_version).len(), 10);
     // An overlapping request evaluates only the other positions.
     assert_reaudit_is_exact(&mut simulation, Rule::CounterpartyLimit, PAYMENT_COUNT);
@@ -122,9 +123,9 @@ fn request_needs_the_policy_in_force_and_stored_positions() {
         Err("policy version 1 is not in force".into())
     );
     for range in [1000..2000, Range { start: 9, end: 3 }] {
-        assert_eq!(
-            request_reaudit(&mut simulation, latest, range),
-            Err("no stored transaction is in the range".into())
+        assert_motion_changes_nothing(
+            &mut simulation,
+            &Motion::Reaudit(Request { rule_version: latest, range }),
         );
     }
 }

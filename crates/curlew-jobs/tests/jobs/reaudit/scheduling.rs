@@ -6,6 +6,7 @@ use curlew_messages::message::Message;
 use curlew_rules::MemberId;
 
 use super::*;
+use crate::support::assert_motion_changes_nothing;
 
 /// Returns a simulation with 3 payments under the first policy, which no auditor can fetch, and 3 under
 /// the second.
@@ -55,11 +56,7 @@ fn cancelled_reaudit_keeps_its_verdicts_and_resumes_without_repeating_one() {
     simulation.run_for(3000);
     let cancellation = Motion::CancelReaudit(rule_version);
     decide_motion(&mut simulation, &cancellation).unwrap();
-    assert!(
-        decide_motion(&mut simulation, &cancellation)
-            .unwrap_err()
-            .contains("no position is pending")
-    );
+    assert_motion_changes_nothing(&mut simulation, &cancellation);
     simulation.set_frame_filter(|_, _, _| true);
     simulation.run_for(40_000);
     let summary = summarize_reaudit(&simulation.get_status().reaudits[0]);

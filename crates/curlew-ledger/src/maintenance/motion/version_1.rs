@@ -18,6 +18,6 @@ pub(crate) struct Motions {
 
 impl From<Motions> for super::Motions {
     fn from(Motions { approvals, void_heights, decisions, forgotten_height }: Motions) -> Self {
-        Self { approvals, void_heights, decisions, forgotten_height, contents: BTreeMap::new() }
+        Self { approvals, void_heights, decisions, forgotten_height, ..Self::default() }
     }
 }

@@ -29,7 +29,9 @@ impl Motion {
             Self::ChangeRoster(changes) => {
                 changes.0.iter().map(|change| describe_roster_change(network, change)).join("; ")
             }
-            Self::ChangeAuditors(change) => describe_auditor_change(network, change),
+            Self::ChangeAuditors(change) | Self::DeclareFirmLost(_, change) => {
+                describe_auditor_change(network, change)
+            }
             Self::Reaudit(request) => {
                 let end = match request.range.end {
                     u64::MAX => String::new(),

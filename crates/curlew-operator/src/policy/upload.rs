@@ -1,0 +1,61 @@
+//! Keeps the ledger supplied with the policy that a pending change leads to.
+
+use curlew_messages::block::PolicyId;
+use curlew_rules::{Policy, PolicyDifference};
+
+use super::PolicyUpdate;
+use crate::session::{RESUBMISSION_INTERVAL_MS, Session};
+
+/// The upload for one run of `policy set`. The ledger drops it with each new version.
+pub(crate) struct PolicyUpload {
+    update: PolicyUpdate,
+    /// Its parts that have not been in force since the run started.
+    remainder: PolicyDifference,
+    /// The latest upload, and when to check that the ledger has it.
+    latest: Option<(PolicyId, Vec<u8>, u64)>,
+}
+
+impl PolicyUpload {
+    /// `policy` is the result of `update` at the latest block of `session`.
+    pub(crate) fn new(session: &Session, update: &PolicyUpdate, policy: &Policy) -> Self {
+        let current = session.ledger.policy().map(|loaded| &**loaded.compiled.policy());
+        let remainder = PolicyDifference::compute(current, policy);
+        Self { update: update.clone(), remainder, latest: None }
+    }
+
+    /// Returns the policy in force with the remaining parts.
+    fn create_policy(&mut self, session: &Session) -> anyhow::Result<Policy> {
+        let policy = self.update.apply_to_session(session)?;
+        let Some(loaded) = session.ledger.policy() else { return Ok(policy) };
+        let current = &**loaded.compiled.policy();
+        let difference = PolicyDifference::compute(Some(current), &policy);
+        let parts = self.remainder.iter_parts();
+        self.remainder =
+            parts.filter_map(|(part, _)| Some((part, *difference.get_part(part)?))).collect();
+        Ok(self.remainder.merge_policies(&policy, current)?)
+    }
+
+    /// Uploads the policy once for each version, and again only if a ledger node lacks it.
+    pub(crate) async fn poll_upload(&mut self, session: &mut Session) -> anyhow::Result<()> {
+        let version = session.ledger.policy().map_or(1, |loaded| loaded.id.version + 1);
+        match &mut self.latest {
+            Some((id, content, due_ms)) if id.version == version => {
+                if session.ledger.now_ms() >= *due_ms {
+                    if !session.ledger.get_status().await.policy_uploads.contains(&id.digest) {
+                        session.upload_policy(*id, content);
+                    }
+                    *due_ms = session.ledger.now_ms() + RESUBMISSION_INTERVAL_MS;
+                }
+            }
+            _ => {
+                let policy = self.create_policy(session)?;
+                let (id, content) =
+                    (PolicyId { version, digest: policy.digest() }, policy.encode());
+                session.upload_policy(id, &content);
+                self.latest =
+                    Some((id, content, session.ledger.now_ms() + RESUBMISSION_INTERVAL_MS));
+            }
+        }
+        Ok(())
+    }
+}

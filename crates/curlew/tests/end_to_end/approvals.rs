@@ -1,0 +1,93 @@
+//! Late, repeated and corrected commands of 7 firms, whose quorum is 5.
+
+use std::ops::RangeInclusive;
+use std::process::Stdio;
+
+use serde_json::{Value, json};
+
+use crate::harness::{BackgroundProcess, Execution, TestCluster, wait_until};
+use crate::membership::submit_payments;
+
+fn format_command(command: &str, firms: RangeInclusive<u8>) -> String {
+    let configs =
+        String::from_iter(firms.map(|it| format!(" --config cluster/operators/f0{it}.toml")));
+    format!("{command} --output json{configs}")
+}
+
+fn run_for_firms(cluster: &TestCluster, command: &str, firms: RangeInclusive<u8>) -> Execution {
+    cluster.run_offline(&format_command(command, firms))
+}
+
+/// Returns the approvers of each pending motion and policy change.
+fn list_approvals(cluster: &TestCluster) -> Vec<Value> {
+    let status = run_for_firms(cluster, "status", 1..=1).expect_json();
+    let pending =
+        ["pending_motions", "pending_policy_changes"].map(|key| status[key].as_array().unwrap());
+    pending.into_iter().flatten().map(|it| it["approvals"].clone()).collect()
+}
+
+/// Starts `command` for f02 to f05, and waits until their approvals are pending.
+fn start_approval(cluster: &TestCluster, command: &str) -> BackgroundProcess {
+    let mut command = cluster.build_command(&format_command(command, 2..=5));
+    let process =
+        BackgroundProcess::spawn(command.stderr(Stdio::null()), &cluster.get_path("approval.out"));
+    wait_until("4 firms have approved", || {
+        (list_approvals(cluster) == [json!(["f02", "f03", "f04", "f05"])]).then_some(())
+    });
+    process
+}
+
+fn check_corrections(cluster: &TestCluster, option: &str, values: [&str; 3]) {
+    let [current, first, second] = values.map(|value| format!("{option} {value}"));
+    let mut process = start_approval(cluster, &second);
+    run_for_firms(cluster, &current, 1..=5).expect_success();
+    assert_eq!(list_approvals(cluster), [] as [Value; 0], "{current} withdraws the approvals");
+    assert_eq!(process.0.wait().unwrap().code(), Some(1));
+
+    run_for_firms(cluster, &first, 1..=5).expect_success();
+    cluster.run_command(&second).expect_success();
+    let execution = run_for_firms(cluster, &first, 1..=7);
+    let supersede_option = execution.stderr.rsplit('`').nth(1).unwrap_or_default().to_owned();
+    execution.expect_error(&["repeats an earlier command", "--supersede"]);
+    run_for_firms(cluster, &second, 7..=7).expect_success();
+    run_for_firms(cluster, &format!("{first} {supersede_option}"), 1..=5).expect_success();
+    run_for_firms(cluster, &first, 7..=7).expect_success();
+}
+
+fn check_late_jobs(cluster: &TestCluster) {
+    submit_payments(cluster, 1);
+    let command = "reaudit --rule sanctions --wait";
+    let rows = run_for_firms(cluster, command, 1..=5).expect_rows();
+    submit_payments(cluster, 2);
+    for firm in [1, 7] {
+        assert_eq!(run_for_firms(cluster, command, firm..=firm).expect_rows(), rows);
+    }
+
+    let get_campaign = |firms| {
+        let report = run_for_firms(cluster, "refresh --wait", firms).expect_json();
+        report["campaigns"][0]["id"].as_u64().unwrap()
+    };
+    drop(start_approval(cluster, "refresh"));
+    let first = get_campaign(6..=6);
+    assert_eq!([2..=2, 7..=7].map(get_campaign), [first; 2]);
+    assert!(get_campaign(2..=6) > first);
+}
+
+#[test]
+fn commands_take_effect_only_as_the_latest_of_a_quorum() {
+    let cluster = TestCluster::start(1);
+    check_corrections(&cluster, "schedule set --retention", ["never", "400d", "500d"]);
+    check_corrections(&cluster, "policy set --minimum-size-class", ["2", "6", "8"]);
+    check_late_jobs(&cluster);
+
+    let keys = cluster.run_offline("init key ledger.key --ledger").expect_success();
+    let (ledger_key, consensus_key) = keys.split_once('\n').unwrap();
+    let operator_key = cluster.run_offline("init key operator.key").expect_success();
+    let command =
+        format!("firm rotate-keys f07 --ledger-key {ledger_key} --consensus-key {consensus_key}");
+    run_for_firms(&cluster, &command, 1..=5).expect_success();
+    run_for_firms(&cluster, &format!("{command} --operator-key {operator_key}"), 1..=7)
+        .expect_success();
+    let rows = run_for_firms(&cluster, "firm list", 1..=1).expect_rows();
+    assert_eq!(rows[6]["operator_key"], operator_key.trim());
+}
