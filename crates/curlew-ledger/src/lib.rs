@@ -238,7 +238,12 @@ impl Ledger {
                     maintenance_entries.requests.push(approval.into());
                 }
                 Some(EntryBody::Approval(approval)) => maintenance_entries.approvals.push(approval),
-                Some(EntryBody::Time(attestation)) => maintenance_entries.times.push(attestation),
+                Some(EntryBody::Time(attestation)) => {
+                    maintenance_entries.times.push(attestation.into())
+                }
+                Some(EntryBody::ClockReading(reading)) => maintenance_entries
+                    .times
+                    .extend(self.network.has_revised_rules().then_some(reading)),
                 Some(EntryBody::SegmentReport(report)) => self.state.segments.apply_report(*report),
                 Some(EntryBody::Activation(activation)) => activations.push(activation),
                 Some(EntryBody::CutOffV1(..)) | None => {}

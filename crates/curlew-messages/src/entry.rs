@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::activation::Activation;
 use crate::block::PolicyId;
 use crate::liveness::LivenessReport;
-use crate::maintenance::day::TimeAttestation;
+use crate::maintenance::day::{ClockReading, TimeAttestation};
 use crate::maintenance::{Approval, ApprovalRequest, DiskReport, Post};
 use crate::report::{Report, SignedVote};
 use crate::segment::SegmentReport;
@@ -162,7 +162,7 @@ pub enum EntryBody {
     DiskReport(DiskReport),
     /// From an auditor.
     SubstituteReport(SubstituteReport),
-    /// From a ledger node.
+    /// From a ledger node of release 0.2.0.
     Time(TimeAttestation),
     /// From a ledger node.
     Seal(Seal),
@@ -180,6 +180,8 @@ pub enum EntryBody {
     RelayedVote(Box<SignedVote>),
     /// From an operator.
     ApprovalRequest(ApprovalRequest),
+    /// From a ledger node.
+    ClockReading(ClockReading),
 }
 
 impl EntryBody {
@@ -199,6 +201,7 @@ impl EntryBody {
             Self::Liveness(report) => NodeId::Ledger(report.firm),
             Self::Activation(activation) => NodeId::Ledger(activation.firm),
             Self::RelayedVote(signed) => NodeId::Auditor(signed.auditor),
+            Self::ClockReading(reading) => NodeId::Ledger(reading.attestation.firm),
             Self::Post(post) => NodeId::Auditor(post.auditor),
             Self::ApprovalRequest(request) => NodeId::Operator(request.firm),
             Self::Approval(approval) => NodeId::Operator(approval.firm),

@@ -9,7 +9,7 @@ use curlew_messages::block::{CertifiedEvent, Event};
 use curlew_messages::entry::EntryBody;
 use curlew_messages::maintenance::Motion;
 use curlew_messages::maintenance::checkpoint::DailyCertificate;
-use curlew_messages::maintenance::day::{Group, TimeAttestation, WallTime};
+use curlew_messages::maintenance::day::{ClockReading, Group, TimeAttestation, WallTime};
 use curlew_rules::{BalanceStatement, DailyEvaluator, MemberId, SettlementDate, StatementRecord};
 use rand::Rng;
 
@@ -80,10 +80,21 @@ impl Simulation {
     /// Has every ledger node attest `time`.
     pub fn attest_time(&mut self, time: WallTime) {
         for firm in Vec::from_iter(self.network().firms()) {
-            self.add_entry(
-                self.fixture.sign_entry(EntryBody::Time(TimeAttestation { firm, time })),
-            );
+            self.add_entry(self.create_clock_reading(firm, time));
         }
+    }
+
+    /// Returns the entry by which the ledger node of `firm` attests `time` at the latest block.
+    pub fn create_clock_reading(
+        &self,
+        firm: curlew_messages::FirmId,
+        time: WallTime,
+    ) -> bytes::Bytes {
+        let reading = ClockReading {
+            height: self.get_status().height,
+            attestation: TimeAttestation { firm, time },
+        };
+        self.fixture.sign_entry(EntryBody::ClockReading(reading))
     }
 
     /// Cuts off `date`, and waits until every running gateway knows that its totals are fixed.

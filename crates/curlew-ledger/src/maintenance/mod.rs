@@ -26,7 +26,7 @@ use std::ops::Range;
 
 use curlew_crypto::Digest;
 use curlew_messages::genesis::{AuditorId, FirmId, Parameters};
-use curlew_messages::maintenance::day::{BarReason, TimeAttestation, WallTime};
+use curlew_messages::maintenance::day::{BarReason, ClockReading, WallTime};
 use curlew_messages::maintenance::{
     Approval, ApprovalReceipt, ApprovalRequest, BlockRetention, DiskCounter, DiskReport,
     MaintenanceEvent, Post, Schedule, Status,
@@ -59,7 +59,7 @@ pub(crate) struct MaintenanceEntries {
     /// The answers to the requests for policy changes.
     pub(crate) receipts: Vec<ApprovalReceipt>,
     pub(crate) disk_reports: Vec<DiskReport>,
-    pub(crate) times: Vec<TimeAttestation>,
+    pub(crate) times: Vec<ClockReading>,
 }
 
 /// The parts that do the work. They are apart from [`Maintenance`] so that a [`Context`] can borrow it.

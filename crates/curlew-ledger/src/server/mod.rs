@@ -268,12 +268,16 @@ impl<H: Host> Server<H> {
     }
 }
 
-/// Whether a node whose clock shows `time` must attest it: it is past a midnight or a scheduled cut-off
-/// that the attested time is not, or the ledger's estimate has drifted from it.
-pub fn is_attestation_due(status: &Status, time: WallTime) -> bool {
+/// Whether the node of `firm`, whose clock shows `time`, must attest it: it is past a midnight or a scheduled
+/// cut-off that the attested time is not, or the ledger's estimate of this clock differs from it.
+pub fn is_attestation_due(status: &Status, firm: FirmId, time: WallTime) -> bool {
     /// The status of an idle ledger is a second old, and both times are rounded.
     const MAX_DRIFT_SECONDS: u64 = 3;
     let get_dates = |time: WallTime| (time.to_date(), status.schedule.find_cut_off_date(time));
     status.days.attested_time.map(get_dates) < Some(get_dates(time))
-        || status.days.estimated_time.is_none_or(|it| it.0.abs_diff(time.0) > MAX_DRIFT_SECONDS)
+        || status
+            .days
+            .clock_times
+            .get(&firm)
+            .is_none_or(|it| it.0.abs_diff(time.0) > MAX_DRIFT_SECONDS)
 }

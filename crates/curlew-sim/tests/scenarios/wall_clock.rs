@@ -1,5 +1,6 @@
 //! The time that the ledger gives transactions.
 
+use curlew_ledger::server::is_attestation_due;
 use curlew_messages::FirmId;
 use curlew_messages::entry::EntryBody;
 use curlew_messages::maintenance::day::{TimeAttestation, WallTime};
@@ -32,4 +33,41 @@ fn time_follows_the_honest_clocks_whatever_three_firms_attest() {
             "{actual:?}, expected {expected:?}"
         );
     }
+}
+
+#[test]
+fn corrected_clock_errors_do_not_accumulate_even_if_their_entries_are_delayed_or_replayed() {
+    const START: WallTime = WallTime(1_800_000_000);
+    const WRONG_TIME: WallTime = WallTime(START.0 + 60 * 24 * 3600);
+    for is_delayed in [false, true] {
+        let mut simulation = start_simulation(Config::new(0, 7));
+        simulation.attest_time(START);
+        let mut wrong_entries = Vec::new();
+        for firm in (0..7).map(FirmId) {
+            simulation.run_for(30_000);
+            let entry = simulation.create_clock_reading(firm, WRONG_TIME);
+            wrong_entries.push(entry.clone());
+            if !is_delayed {
+                simulation.add_entry(entry);
+                simulation.run_for(2000);
+                simulation.add_entry(simulation.create_clock_reading(firm, START));
+            }
+        }
+        wrong_entries.into_iter().for_each(|entry| simulation.add_entry(entry));
+        simulation.run_for(2000);
+        let days = simulation.get_status().days;
+        assert_eq!(days.attested_time, Some(START));
+        assert_eq!(days.estimated_time.map(WallTime::to_date), Some(START.to_date()));
+    }
+}
+
+#[test]
+fn node_attests_its_corrected_clock_although_the_median_is_right() {
+    const START: WallTime = WallTime(1_800_000_000);
+    let mut simulation = start_simulation(Config::new(0, 7));
+    simulation.attest_time(START);
+    simulation.add_entry(simulation.create_clock_reading(FirmId(0), WallTime(START.0 + 3600)));
+    simulation.run_for(1000);
+    let status = simulation.get_status();
+    assert_eq!([0, 1].map(|firm| is_attestation_due(&status, FirmId(firm), START)), [true, false]);
 }

@@ -4,8 +4,13 @@ use std::collections::BTreeMap;
 
 use curlew_messages::Network;
 use curlew_messages::genesis::FirmId;
-use curlew_messages::maintenance::day::{TimeAttestation, WallTime};
+use curlew_messages::maintenance::day::{ClockReading, TimeAttestation, WallTime};
 use serde::{Deserialize, Serialize};
+
+use crate::Instant;
+
+/// A reading is void after this many blocks, so no proposer can collect the wrong times of several nodes.
+const MAX_READING_AGE_BLOCKS: u64 = 64;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct WallClock {
@@ -13,17 +18,28 @@ pub(super) struct WallClock {
     attestations: BTreeMap<FirmId, (WallTime, u64)>,
     /// The latest time that the clocks of a quorum of firms have reached.
     pub(super) time: Option<WallTime>,
+    /// The [`ClockReading::height`] of each of `attestations`, unless it is 0.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    heights: BTreeMap<FirmId, u64>,
 }
 
 impl WallClock {
     pub(super) fn apply_attestation(
         &mut self,
         network: &Network,
-        TimeAttestation { firm, time }: TimeAttestation,
-        now_ms: u64,
+        ClockReading { height, attestation: TimeAttestation { firm, time } }: ClockReading,
+        now: Instant,
     ) {
-        if self.attestations.get(&firm).is_none_or(|&(known, _)| known < time) {
-            self.attestations.insert(firm, (time, now_ms));
+        let recent_heights = now.height.saturating_sub(MAX_READING_AGE_BLOCKS)..now.height;
+        let known_height = self.heights.get(&firm).copied().unwrap_or(0);
+        if (height == 0 || recent_heights.contains(&height))
+            && self
+                .attestations
+                .get(&firm)
+                .is_none_or(|&(known, _)| (known_height, known) < (height, time))
+        {
+            self.attestations.insert(firm, (time, now.time_ms));
+            self.heights.extend((height > 0).then_some((firm, height)));
         }
         let times = self.list_times(network, 0);
         self.time = self.time.max(times.into_iter().nth_back(network.firm_quorum() - 1));
@@ -38,11 +54,22 @@ impl WallClock {
 
     /// Returns the current firms' times in ascending order, each advanced up to `now_ms`.
     fn list_times(&self, network: &Network, now_ms: u64) -> Vec<WallTime> {
-        let attestations = network.firms().filter_map(|firm| self.attestations.get(&firm));
-        let mut times = Vec::from_iter(attestations.map(|&(time, attested_ms)| {
-            WallTime(time.0.saturating_add(now_ms.saturating_sub(attested_ms).div_ceil(1000)))
-        }));
+        let mut times =
+            Vec::from_iter(self.list_clock_times(network, now_ms).map(|(_, time)| time));
         times.sort_unstable();
         times
+    }
+
+    /// Returns each current firm's time, advanced up to `now_ms`.
+    pub(super) fn list_clock_times(
+        &self,
+        network: &Network,
+        now_ms: u64,
+    ) -> impl Iterator<Item = (FirmId, WallTime)> {
+        network.firms().filter_map(move |firm| {
+            let &(time, attested_ms) = self.attestations.get(&firm)?;
+            let elapsed_seconds = now_ms.saturating_sub(attested_ms).div_ceil(1000);
+            Some((firm, WallTime(time.0.saturating_add(elapsed_seconds))))
+        })
     }
 }

@@ -7,7 +7,7 @@ use curlew_messages::Network;
 use curlew_messages::block::PolicyId;
 use curlew_messages::maintenance::MaintenanceEvent;
 use curlew_messages::maintenance::day::{
-    DateStatus, DayEvent, DaysStatus, Filing, Group, Phase, TimeAttestation, WallTime,
+    ClockReading, DateStatus, DayEvent, DaysStatus, Filing, Group, Phase, WallTime,
 };
 use curlew_rules::SettlementDate;
 use serde::{Deserialize, Serialize};
@@ -41,10 +41,10 @@ impl Days {
     pub(in crate::maintenance) fn apply_attestation(
         &mut self,
         context: &Context<'_>,
-        attestation: TimeAttestation,
+        reading: ClockReading,
     ) {
         self.is_replaying_version_1 = false;
-        self.clock.apply_attestation(context.network, attestation, context.now.time_ms);
+        self.clock.apply_attestation(context.network, reading, context.now);
     }
 
     pub(in crate::maintenance) fn estimate_time(
@@ -209,6 +209,10 @@ impl Days {
             windows: self.windows,
             attested_time: self.clock.time,
             estimated_time: self.estimate_time(main_path.network, main_path.now.time_ms),
+            clock_times: self
+                .clock
+                .list_clock_times(main_path.network, main_path.now.time_ms)
+                .collect(),
             date_window: self.calendar.window.clone(),
             dates: self.list_active_dates().into_iter().map(describe_date).collect(),
         }

@@ -14,6 +14,22 @@ pub struct TimeAttestation {
     pub time: WallTime,
 }
 
+/// An attestation that replaces its node's earlier ones, also with an earlier time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockReading {
+    /// The last block that the node had executed when it read its clock.
+    pub height: u64,
+    /// The node and the time.
+    pub attestation: TimeAttestation,
+}
+
+/// An attestation of an earlier release has no height, so it precedes every reading.
+impl From<TimeAttestation> for ClockReading {
+    fn from(attestation: TimeAttestation) -> Self {
+        Self { height: 0, attestation }
+    }
+}
+
 /// Seconds since 1970-01-01 00:00 UTC.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WallTime(pub u64);

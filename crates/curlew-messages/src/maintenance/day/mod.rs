@@ -6,6 +6,6 @@ mod group;
 mod phases;
 
 pub use self::calendar::{BarReason, Calendar, DayEvent, Filing, Phase};
-pub use self::clock::{TimeAttestation, WallTime};
+pub use self::clock::{ClockReading, TimeAttestation, WallTime};
 pub use self::group::{Group, PartPositions};
 pub use self::phases::{DateStatus, DaysStatus};

@@ -1,11 +1,13 @@
 //! The status of the settlement dates, as a ledger node reports it.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use curlew_rules::{DayStatus, SettlementDate};
 use serde::{Deserialize, Serialize};
 
 use super::WallTime;
+use crate::FirmId;
 use crate::maintenance::DayWindows;
 
 /// The settlement dates in a ledger node's status.
@@ -17,6 +19,8 @@ pub struct DaysStatus {
     pub attested_time: Option<WallTime>,
     /// The time that the last block gives its transactions.
     pub estimated_time: Option<WallTime>,
+    /// Each firm's attested time, advanced to the last block.
+    pub clock_times: BTreeMap<FirmId, WallTime>,
     /// The dates around the attested time that admit payments until their cut-off.
     pub date_window: Option<RangeInclusive<SettlementDate>>,
     /// The dates that have transactions or are cut off, and lack final verdicts, in ascending order.
