@@ -25,11 +25,12 @@ pub struct PaymentOptions {
     pub member_codes: Option<MemberCodes>,
 }
 
-/// What an ISO 20022 message says about the identity of a payment besides its id. It is empty for CSV.
+/// What a file says about the identity of a payment besides its id.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PaymentOrigin {
-    /// The payment id that releases up to 0.2.0 derived, if that differs.
-    pub former_id: Option<String>,
+    /// Another form in which releases up to 0.2.0 may have accepted the payment: with the id and the
+    /// fields that they derived from a message, or with the padding of its id, which their API kept.
+    pub former_record: Option<Box<PaymentRecord>>,
     /// `InstrId`, `TxId` and `UETR`. Two transactions that differ in them are not one payment.
     pub references: String,
 }
@@ -101,9 +102,7 @@ impl<'a> PaymentReader<'a> {
 
     fn read_payment(&mut self) -> Result<Option<LocatedPayment>, InputError> {
         let payment = match &mut self.format {
-            Format::Csv(payments) => {
-                payments.read_payment()?.map(|row| (row, PaymentOrigin::default()))
-            }
+            Format::Csv(payments) => payments.read_payment()?,
             Format::Iso20022(payments) => payments.read_payment()?,
         };
         self.has_payment |= payment.is_some();

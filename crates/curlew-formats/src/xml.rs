@@ -23,7 +23,7 @@ const MAX_SKIPPED_TEXT_BYTES: usize = 256;
 const CREDENTIAL_TERMS: [&str; 7] = ["sign", "sgntr", "cert", "x509", "modulus", "token", "key"];
 
 /// Text with one of these holds XML, JSON or a SWIFT MT message.
-const PAYLOAD_MARKS: [&str; 5] = ["</", "/>", "{\"", "{4:", ":32A:"];
+const PAYLOAD_MARKS: [&str; 6] = ["</", "/>", "{\"", "{4:", ":32A:", ":62F:"];
 
 /// An element with its local name.
 pub(crate) struct Element {

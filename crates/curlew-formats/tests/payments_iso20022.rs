@@ -297,3 +297,14 @@ fn number_of_another_clearing_system_selects_no_member() {
         read_counterparties("m03,GBDSC400515\nm04,AUBSB400515", "400515", &["GBDSC", "AUBSB"]);
     assert_eq!(members.unwrap(), ["m02", "m03", "m02", "m04"]);
 }
+
+#[test]
+fn origin_has_the_record_that_an_earlier_release_read() {
+    let creditor = "NOTPROVIDED</Nm><PstlAdr><AdrLine>Stilt Ltd</AdrLine></PstlAdr>";
+    let text = TRANSFERS.replace("Godwit Inc</Nm>", creditor).replace("MSG-7", "MSG/7");
+    let mut payments = read_payments(text.as_bytes(), PaymentOptions::default()).unwrap();
+    payments.next();
+    let former = payments.read_with_origin().unwrap().unwrap().1.former_record.unwrap();
+    assert_eq!(former.payment_id, "MSG/7/NOTPROVIDED//2");
+    assert_eq!(former.creditor_name.as_deref(), Some("NOTPROVIDED"));
+}

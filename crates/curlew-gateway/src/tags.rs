@@ -102,13 +102,21 @@ impl TaggedPayment {
         commitment: Digest,
     ) -> Option<Opening> {
         let seed = self.find_seed(keys, row)?;
-        let openings = keys.iter().filter_map(|key| {
-            let group_key = derive_group_key(network, &**key, self.get_group());
-            find_opening(policy, &self.payment, &seed, &group_key, &commitment).ok()
-        });
-        openings.max_by_key(|opening| {
-            opening.compute_commitment(policy, &self.payment).is_ok_and(|it| it.1 == commitment)
-        })
+        let mut last_opening = None;
+        for payment in self.payment.iter_derivations(network.may_precede_upgrade(row.position)) {
+            for key in keys.iter() {
+                let group_key = derive_group_key(network, &**key, self.get_group());
+                let Ok(opening) = find_opening(policy, &payment, &seed, &group_key, &commitment)
+                else {
+                    continue;
+                };
+                if opening.compute_commitment(policy, &payment).is_ok_and(|it| it.1 == commitment) {
+                    return Some(opening);
+                }
+                last_opening = Some(opening);
+            }
+        }
+        last_opening
     }
 
     /// Like [`Self::create_opening`], given the attempt's `leaf`. It finds no opening of version 1.
@@ -121,12 +129,16 @@ impl TaggedPayment {
         leaf: Digest,
     ) -> Option<Opening> {
         let seed = self.find_seed(keys, row)?;
-        keys.iter().find_map(|key| {
-            let group_key = derive_group_key(network, &**key, self.get_group());
-            let committed = commit(policy, &self.payment, &seed, &group_key).ok()?;
-            (hash_leaf(committed.terms(), committed.commitment()) == leaf)
-                .then(|| committed.create_opening())
-        })
+        self.payment.iter_derivations(network.may_precede_upgrade(row.position)).find_map(
+            |payment| {
+                keys.iter().find_map(|key| {
+                    let group_key = derive_group_key(network, &**key, self.get_group());
+                    let committed = commit(policy, &payment, &seed, &group_key).ok()?;
+                    (hash_leaf(committed.terms(), committed.commitment()) == leaf)
+                        .then(|| committed.create_opening())
+                })
+            },
+        )
     }
 
     fn find_seed(&self, keys: &MemberKeys, row: &PaymentRow) -> Option<Secret> {

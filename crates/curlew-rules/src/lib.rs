@@ -34,7 +34,7 @@ pub use member::{DirectoryError, MAX_MEMBER_COUNT, MemberDirectory, MemberId};
 pub use member_totals::{CounterpartyTotal, MemberTotals};
 pub use normalization::is_bic;
 pub use outcome::Outcome;
-pub use parties::{GUARANTEED_PARTY_COUNT, PaymentKeys, is_placeholder};
+pub use parties::{GUARANTEED_PARTY_COUNT, PaymentKeys, is_placeholder, is_screened};
 pub use payment::{Payment, PublicTerms, SizeClass, TransactionKind};
 pub use policy::{
     Eligibility, Exemption, LimitRow, MAX_BUCKET_SIZE, MAX_EXEMPT_KEY_COUNT, MAX_LIMIT_ROW_COUNT,
@@ -53,7 +53,7 @@ pub use statement::{
 };
 pub use statement_record::StatementRecord;
 pub use variants::{
-    EntryKind, MAX_IBAN_WORD_COUNT, PartyKeys, contains_iban, expand_exemption,
+    EntryKind, MAX_IBAN_WORD_COUNT, PartyKeys, contains_iban, derive_party_keys, expand_exemption,
     expand_listed_identifier, expand_listed_name, has_business_term, is_distinctive_name,
     is_identifier_label, is_incomplete_name, is_rounded_number,
 };

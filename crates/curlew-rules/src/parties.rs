@@ -4,14 +4,15 @@ use std::ops::{Deref, DerefMut};
 
 use arrayvec::ArrayVec;
 use curlew_crypto::{Digest, Hasher};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::record::check_length;
 use crate::{
     MAX_PARTY_LENGTH, MAX_SCREENING_KEY_COUNT, PartyKeys, PartyKind, PaymentError, PaymentFault,
-    PaymentRecord, ScreeningKey,
+    PaymentRecord, ScreeningKey, derive_party_keys, is_rounded_number,
 };
 
-/// A payment with this many identifiers and names always fits in the largest size class.
+/// A payment with this many identifiers and names of up to 2 keys each fits in the largest size class.
 pub const GUARANTEED_PARTY_COUNT: usize = 24;
 
 /// What programs and messages write for an absent value, without spaces and punctuation.
@@ -32,28 +33,60 @@ const PLACEHOLDERS: [&str; 11] = [
 /// What spreadsheets write after `#` for a missing value. Their other errors end in `!` or `?`.
 const MISSING_VALUE_ERRORS: [&str; 7] = ["N/A", "NA", "NV", "N/D", "N/B", "Н/Д", "GETTING_DATA"];
 
+const LIST_FIELDS: [&str; 3] = ["other_identifiers", "other_names", "address_lines"];
+
 type KeyArray = ArrayVec<ScreeningKey, MAX_SCREENING_KEY_COUNT>;
 
-/// The distinct keys of a payment: the exact keys, followed by the variant keys.
+/// The distinct keys of a payment.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct PaymentKeys {
     keys: KeyArray,
+    /// Whether the payment has more keys than `keys` holds.
+    has_overflow: bool,
+    /// The keys that release 0.2.0 derived, if they differ: the exact keys, then the variant keys.
+    former_keys: Option<Vec<ScreeningKey>>,
+    /// The variant keys among those that release 0.2.0 derived.
     variant_count: usize,
     party_digest: Option<Digest>,
 }
 
 impl PaymentKeys {
-    /// Returns `keys`, of which the first `exact_count` are exact, or `None` if either has too many.
-    pub fn from_parts(
-        keys: &[ScreeningKey],
-        exact_count: usize,
-        party_digest: Option<Digest>,
-    ) -> Option<Self> {
-        Some(Self {
-            keys: keys.try_into().ok()?,
-            variant_count: keys.len().checked_sub(exact_count)?,
-            party_digest,
-        })
+    /// Encodes the keys for another process of the member's gateway. The type does not implement
+    /// `Serialize`, so that it cannot reach a disk by accident.
+    pub fn serialize_keys<S: Serializer>(&self, sink: S) -> Result<S::Ok, S::Error> {
+        let Self { keys, has_overflow, former_keys, variant_count, party_digest } = self;
+        (&keys[..], has_overflow, former_keys, variant_count, party_digest).serialize(sink)
+    }
+
+    /// Decodes the output of [`Self::serialize_keys`].
+    pub fn deserialize_keys<'de, D: Deserializer<'de>>(source: D) -> Result<Self, D::Error> {
+        let (keys, has_overflow, former_keys, variant_count, party_digest): (
+            Vec<_>,
+            _,
+            Option<Vec<_>>,
+            _,
+            _,
+        ) = Deserialize::deserialize(source)?;
+        let former_count = former_keys.as_ref().unwrap_or(&keys).len();
+        let keys = (KeyArray::try_from(&keys[..]).ok())
+            .filter(|_| (variant_count..=MAX_SCREENING_KEY_COUNT).contains(&former_count))
+            .ok_or_else(|| serde::de::Error::custom("a count of screening keys is out of range"))?;
+        Ok(Self { keys, has_overflow, former_keys, variant_count, party_digest })
+    }
+
+    /// Fails if the largest size class lacks room for a key. Release 0.2.0 dropped some keys instead, so
+    /// such a payment may be known, and cannot be new.
+    pub fn check_capacity(&self) -> Result<(), PaymentError> {
+        match self.has_overflow {
+            true => Err(PaymentError::new("other_names", PaymentFault::TooManyParties)),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns the keys that release 0.2.0 derived, if they differ.
+    pub(crate) fn to_former_keys(&self) -> Option<Self> {
+        let keys = self.former_keys.as_ref()?.iter().copied().collect();
+        Some(Self { keys, has_overflow: false, former_keys: None, ..*self })
     }
 
     /// Identifies the parties of the record that the keys were derived from, if there is one.
@@ -61,15 +94,16 @@ impl PaymentKeys {
         self.party_digest
     }
 
-    /// The keys of the normalized values, without those of address lines.
+    /// The keys that identified the content in earlier releases.
     pub fn exact_keys(&self) -> &[ScreeningKey] {
-        &self.keys[..self.keys.len().saturating_sub(self.variant_count)]
+        let keys = self.former_keys.as_deref().unwrap_or(&self.keys);
+        &keys[..keys.len().saturating_sub(self.variant_count)]
     }
 }
 
 impl FromIterator<ScreeningKey> for PaymentKeys {
     fn from_iter<I: IntoIterator<Item = ScreeningKey>>(exact_keys: I) -> Self {
-        Self { keys: exact_keys.into_iter().collect(), variant_count: 0, party_digest: None }
+        Self { keys: exact_keys.into_iter().collect(), ..Self::default() }
     }
 }
 
@@ -88,11 +122,28 @@ impl DerefMut for PaymentKeys {
 }
 
 impl PaymentRecord {
-    /// If all keys do not fit, each value keeps its 2 most general ones.
+    /// The order within a list does not change the result.
     pub(crate) fn derive_screening_keys(&self) -> Result<PaymentKeys, PaymentError> {
-        let keys = (self.collect_keys(usize::MAX))
+        // If all keys did not fit, release 0.2.0 kept the 2 most general ones of each value.
+        let former = (self.collect_keys(usize::MAX))
             .or_else(|_| self.collect_keys(MAX_SCREENING_KEY_COUNT / GUARANTEED_PARTY_COUNT))?;
-        Ok(PaymentKeys { party_digest: Some(self.hash_parties()), ..keys })
+        let (mut keys, mut has_overflow, mut ordered_count) = (KeyArray::new(), false, 0);
+        for (field, _, text) in self.iter_screened_values() {
+            for key in derive_party_keys(text) {
+                has_overflow |= !keys.contains(&key) && keys.try_push(key).is_err();
+            }
+            if !LIST_FIELDS.contains(&field) {
+                ordered_count = keys.len();
+            }
+        }
+        keys[ordered_count..].sort_unstable();
+        Ok(PaymentKeys {
+            former_keys: (has_overflow || former.keys != keys).then(|| former.keys.to_vec()),
+            keys,
+            has_overflow,
+            variant_count: former.variant_count,
+            party_digest: Some(self.hash_parties()),
+        })
     }
 
     /// Returns [`Self::iter_parties`] and the address lines.
@@ -121,7 +172,8 @@ impl PaymentRecord {
         hasher.finish()
     }
 
-    /// Exact keys stay in field order, so that exchanging the debtor and creditor is other content.
+    /// Returns the keys as release 0.2.0 derived them. Exact keys stay in field order, so that exchanging
+    /// the debtor and creditor is other content.
     fn collect_keys(&self, max_keys_per_value: usize) -> Result<PaymentKeys, PaymentError> {
         let (mut keys, mut variant_keys) = (KeyArray::new(), KeyArray::new());
         let (mut has_debtor, mut has_creditor, mut ordered_count) = (false, false, 0);
@@ -142,7 +194,7 @@ impl PaymentRecord {
                 let is_exact = index < party.exact_count && field != "address_lines";
                 if is_exact || skipped_count > 0 { keys.push(key) } else { variant_keys.push(key) }
             }
-            if !matches!(field, "other_identifiers" | "other_names" | "address_lines") {
+            if !LIST_FIELDS.contains(&field) {
                 ordered_count = keys.len();
             }
         }
@@ -152,16 +204,32 @@ impl PaymentRecord {
         match (has_debtor, has_creditor) {
             (false, _) => Err(PaymentError::new("debtor", PaymentFault::MissingParty)),
             (_, false) => Err(PaymentError::new("creditor", PaymentFault::MissingParty)),
-            _ => Ok(PaymentKeys { keys, variant_count: variant_keys.len(), party_digest: None }),
+            _ => Ok(PaymentKeys {
+                keys,
+                variant_count: variant_keys.len(),
+                ..PaymentKeys::default()
+            }),
         }
     }
 
-    /// Refuses a new payment whose party is a spreadsheet's error or only a placeholder, which would
-    /// pass unscreened. [`PaymentRecord::to_payment`] does not, so any accepted payment has an advice.
+    /// Refuses a new payment whose party is a spreadsheet's error, a rounded number or only a
+    /// placeholder, which would pass unscreened. [`PaymentRecord::to_payment`] does not, so any accepted
+    /// payment has an advice.
+    ///
+    /// It also refuses a `payment_id` that would be another id in a file, and so a second payment.
     pub fn check_placeholders(&self) -> Result<(), PaymentError> {
+        let id = &self.payment_id;
+        let is_escaped =
+            id.starts_with('\'') && id.trim_start_matches('\'').starts_with(['=', '+', '-', '@']);
+        if id.trim() != id || is_escaped {
+            return Err(PaymentError::new("payment_id", PaymentFault::PaddedId));
+        }
         if let Some((field, ..)) = self.iter_parties().find(|(.., text)| is_spreadsheet_error(text))
         {
             return Err(PaymentError::new(field, PaymentFault::SpreadsheetError));
+        }
+        if let Some((field, ..)) = self.iter_parties().find(|(.., text)| is_rounded_number(text)) {
+            return Err(PaymentError::new(field, PaymentFault::RoundedNumber));
         }
         for (field, identifier, name) in [
             ("debtor", &self.debtor, &self.debtor_name),
@@ -185,6 +253,12 @@ pub fn is_placeholder(text: &str) -> bool {
             .iter()
             .chain(&[""])
             .any(|placeholder| letters.clone().eq(placeholder.chars()))
+}
+
+/// Whether `text` is compared with the lists. A placeholder is not, but `Nan` is also a listed name, and
+/// programs write `nan` or `NaN`.
+pub fn is_screened(text: &str) -> bool {
+    matches!(text.trim(), "NAN" | "Nan") || !is_placeholder(text)
 }
 
 fn is_spreadsheet_error(text: &str) -> bool {

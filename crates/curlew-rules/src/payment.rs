@@ -1,5 +1,6 @@
 //! A payment in the numeric form that the rules are evaluated on.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
 
 use arrayvec::ArrayVec;
@@ -151,6 +152,18 @@ impl Payment {
             bytes.extend(key.fingerprint.to_le_bytes());
         }
         bytes
+    }
+
+    /// Returns each form that a transaction of this payment can have: with its own keys and, if it
+    /// `may_precede_upgrade`, with those that release 0.2.0 derived.
+    pub fn iter_derivations(
+        &self,
+        may_precede_upgrade: bool,
+    ) -> impl Iterator<Item = Cow<'_, Self>> {
+        let former_keys =
+            may_precede_upgrade.then(|| self.screening_keys.to_former_keys()).flatten();
+        let former = former_keys.map(|screening_keys| Cow::Owned(Self { screening_keys, ..*self }));
+        std::iter::once(Cow::Borrowed(self)).chain(former)
     }
 
     fn encode_fixed_fields(&self) -> ArrayVec<u8, MAX_CANONICAL_BYTES> {

@@ -289,6 +289,7 @@ impl Policy {
     /// Returns what is public about `payment`, with the smallest allowed size class that fits.
     pub fn get_public_terms(&self, payment: &Payment) -> Result<PublicTerms, PaymentError> {
         self.get_payment_limit(payment)?;
+        payment.screening_keys.check_capacity()?;
         let key_count =
             self.get_screening_keys(payment).len().max(self.minimum_size_class.key_count());
         let size_class = match SizeClass::find_smallest(key_count) {

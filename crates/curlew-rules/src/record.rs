@@ -96,6 +96,9 @@ pub enum PaymentFault {
     /// The payment id could not be printed on one line.
     #[error("contains a control character")]
     ControlCharacter,
+    /// The reader of a payments file would remove characters of the payment id.
+    #[error("starts or ends with whitespace, or starts with the apostrophe that escapes a formula")]
+    PaddedId,
     /// The member is not in the directory or policy.
     #[error("is not a member of the network")]
     UnknownMember,
@@ -111,9 +114,12 @@ pub enum PaymentFault {
     /// A formula failed to produce the party.
     #[error("is a spreadsheet's error value, expected an identifier or a name")]
     SpreadsheetError,
+    /// A number lost digits, so it cannot match a listed one.
+    #[error("is in scientific notation, which drops digits, expected the whole identifier")]
+    RoundedNumber,
     /// The parties do not fit in the largest size class.
     #[error(
-        "the payment's parties need more than {MAX_SCREENING_KEY_COUNT} screening keys, expected at most {GUARANTEED_PARTY_COUNT} identifiers and names"
+        "the payment's parties need more than {MAX_SCREENING_KEY_COUNT} screening keys, expected at most {GUARANTEED_PARTY_COUNT} identifiers and names, or fewer if they have both digits and punctuation"
     )]
     TooManyParties,
     /// Two different screening keys have one fingerprint, which the proof cannot represent.
@@ -176,6 +182,7 @@ impl PaymentRecord {
     pub fn validate(&self) -> Result<ValidatedFields, PaymentError> {
         let fields = self.parse_fields()?;
         self.check_placeholders()?;
+        fields.screening_keys.check_capacity()?;
         Ok(fields)
     }
 

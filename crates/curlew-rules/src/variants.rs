@@ -1,21 +1,26 @@
 //! The keys by which a party matches a list entry that is written differently.
 //!
-//! Both sides keep the *exact* keys of their text, which are all that a transaction has under a
-//! policy of encoding version 1, and add *variant* keys.
+//! Both sides keep the *exact* keys of their text, and add *variant* keys.
 
 mod identifiers;
 mod names;
+mod party_keys;
 mod tables;
 mod words;
+
+use std::borrow::Cow;
 
 use arrayvec::ArrayVec;
 use identifiers::Identifiers;
 pub use identifiers::{MAX_IBAN_WORD_COUNT, contains_iban, is_identifier_label, is_rounded_number};
 pub use names::{EntryKind, has_business_term, is_distinctive_name, is_incomplete_name};
+pub use party_keys::derive_party_keys;
+use party_keys::{derive_institution_keys, unify_characters};
 
 use crate::{MAX_PARTY_LENGTH, PartyKind, ScreeningKey};
 
-/// The exact keys of one value of a payment, followed by its variant keys.
+/// The keys that release 0.2.0 gave one value of a payment: the exact keys, which release 0.1.0 had
+/// too, followed by the variant keys. The tags and advices of stored transactions depend on them.
 #[derive(Clone)]
 pub struct PartyKeys {
     pub(crate) keys: ArrayVec<ScreeningKey, 6>,
@@ -59,10 +64,13 @@ impl PartyKeys {
 /// Returns the exact and variant keys of a listed name, with repetitions.
 pub fn expand_listed_name(name: &str, kind: EntryKind) -> Vec<ScreeningKey> {
     let mut keys = ScreeningKey::derive_for_listed_name(name).to_vec();
-    // The work is quadratic in the length, and no payment has a longer name.
-    let end = name.char_indices().nth(MAX_PARTY_LENGTH).map_or(name.len(), |(offset, _)| offset);
     if !keys.is_empty() {
-        names::derive_listed_keys(&name[..end], kind, &mut keys);
+        for name in list_encodings(name) {
+            // The work is quadratic in the length, and no payment has a longer name.
+            let end =
+                name.char_indices().nth(MAX_PARTY_LENGTH).map_or(name.len(), |(offset, _)| offset);
+            names::derive_listed_keys(&name[..end], kind, &mut keys);
+        }
     }
     keys
 }
@@ -70,19 +78,27 @@ pub fn expand_listed_name(name: &str, kind: EntryKind) -> Vec<ScreeningKey> {
 /// Returns the exact and variant keys of a listed identifier, with repetitions.
 pub fn expand_listed_identifier(identifier: &str) -> Vec<ScreeningKey> {
     let mut keys = ScreeningKey::derive_for_listed_identifier(identifier).to_vec();
-    identifiers::derive_listed_keys(identifier, &mut keys);
+    for identifier in list_encodings(identifier) {
+        identifiers::derive_listed_keys(&identifier, &mut keys);
+    }
     keys
+}
+
+/// Returns `text` as published, which a payment may have copied and cut, and with unified characters.
+fn list_encodings(text: &str) -> impl Iterator<Item = Cow<'_, str>> {
+    std::iter::once(text.into()).chain(Some(unify_characters(text)).filter(|it| it != text))
 }
 
 /// Returns the keys that a policy must omit for `text` to pass in any field, with repetitions. A BIC
 /// includes the accounts at its bank, and an account does not include its bank.
 pub fn expand_exemption(text: &str) -> Vec<ScreeningKey> {
     let mut keys = expand_listed_identifier(text);
+    keys.extend(derive_party_keys(text));
+    // A re-audit also evaluates the transactions of earlier releases.
     for kind in [PartyKind::Identifier, PartyKind::Name] {
         keys.extend(PartyKeys::derive(text, kind).keys);
     }
-    let Identifiers { bank_key, bic, .. } = Identifiers::find(text);
-    let bic_key = bic.map(|bic| ScreeningKey::from_normalized(bic.as_identifier()));
-    keys.retain(|&key| ![bank_key, bic_key].contains(&Some(key)));
+    let institution_keys = derive_institution_keys(text);
+    keys.retain(|key| !institution_keys.contains(key));
     keys
 }

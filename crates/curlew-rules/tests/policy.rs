@@ -68,6 +68,7 @@ fn size_class_is_the_smallest_allowed_one_that_fits() {
     ] {
         let policy = Policy::new(3, [build_row(None, None, 1)], [], minimum).unwrap();
         let mut record = build_record();
+        [record.debtor, record.creditor] = ["D1", "C1"].map(String::from);
         record.other_identifiers = (0..other_count).map(|index| format!("A{index}")).collect();
         assert_eq!(policy.get_public_terms(&convert_record(&record)).unwrap().size_class, expected);
     }

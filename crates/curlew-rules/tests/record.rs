@@ -4,9 +4,9 @@ mod common;
 
 use common::{EUR, build_directory, build_record, convert_record};
 use curlew_rules::{
-    AmountError, Currency, DirectoryError, EntryKind, MAX_AMOUNT, MemberDirectory, MemberId,
-    Payment, PaymentFault, PaymentRecord, Policy, ScreeningKey, SettlementDate, expand_listed_name,
-    format_amount, parse_amount,
+    AmountError, Currency, DirectoryError, EntryKind, LimitRow, MAX_AMOUNT, MemberDirectory,
+    MemberId, Payment, PaymentFault, PaymentRecord, Policy, ScreeningKey, SettlementDate,
+    SizeClass, expand_listed_name, format_amount, parse_amount,
 };
 use proptest::prelude::*;
 
@@ -153,16 +153,60 @@ proptest! {
 }
 
 #[test]
-fn any_24_party_values_fit_and_each_is_screened() {
-    let mut record = build_record();
-    // A name with a digit, punctuation and a legal form has 3 keys.
-    record.other_names = (0..24).map(|index| format!("Avocet {index}, Ltd.")).collect();
-    [record.debtor, record.creditor] = [(); 2].map(|()| record.other_names.pop().unwrap());
-    let payment = convert_record(&record);
-    for index in 0..24 {
-        let keys = expand_listed_name(&format!("AVOCET {index} LIMITED"), EntryKind::Organization);
-        assert!(payment.screening_keys.iter().any(|key| keys.contains(key)), "name {index}");
+fn payment_has_every_key_of_each_party_or_is_refused() {
+    let build_names = |name_count, separator| {
+        let mut record = build_record();
+        record.other_names =
+            (0..name_count).map(|index| format!("Avocet {index}{separator}Ltd")).collect();
+        [record.debtor, record.creditor] = [(); 2].map(|()| record.other_names.pop().unwrap());
+        record
+    };
+    let row = LimitRow {
+        member: None,
+        counterparty: None,
+        currency: EUR,
+        transaction_limit: 1,
+        daily_limit: 1,
+    };
+    let policy = Policy::new(3, [row], [], SizeClass::Two).unwrap();
+    // A name with a legal form has 2 keys, and 3 if it also has a digit and punctuation.
+    for (name_count, separator) in [(24, " "), (16, ", ")] {
+        let keys = build_names(name_count, separator).validate().unwrap().screening_keys;
+        for index in 0..name_count {
+            let listed =
+                expand_listed_name(&format!("AVOCET {index} LIMITED"), EntryKind::Organization);
+            assert!(keys.iter().any(|key| listed.contains(key)), "name {index}");
+            assert!(keys.contains(&ScreeningKey::from_name(&format!("AVOCET{index}LTD"))));
+        }
+        for excess_count in name_count + 1..=25 {
+            let error = build_names(excess_count, separator).validate().err().unwrap();
+            assert_eq!(error.fault(), PaymentFault::TooManyParties);
+        }
     }
+    // Release 0.2.0 accepted this payment without a third of its keys.
+    let payment = convert_record(&build_names(24, ", "));
+    let has_terms = payment.iter_derivations(true).map(|it| policy.get_public_terms(&it).is_ok());
+    assert_eq!(Vec::from_iter(has_terms), [false, true]);
+}
+
+#[test]
+fn id_that_a_file_would_change_is_refused_only_for_a_new_payment() {
+    for payment_id in ["INV-1  ", " INV-1", "INV-1\u{a0}", "'=1"] {
+        let record = PaymentRecord { payment_id: payment_id.into(), ..build_record() };
+        assert_eq!(record.validate().err().map(|error| error.field()), Some("payment_id"));
+        assert!(record.to_payment(&build_directory()).is_ok());
+    }
+}
+
+#[test]
+fn placeholder_has_no_key_and_a_rounded_number_is_refused() {
+    let record = edit_record(|record| record.debtor_agent = Some("N/A".into()));
+    assert_eq!(
+        convert_record(&record).screening_keys[..],
+        convert_record(&build_record()).screening_keys[..]
+    );
+    let error = edit_record(|record| record.creditor = "1.0277E+12".into()).validate().err();
+    assert_eq!(error.unwrap().field(), "creditor");
 }
 
 #[test]
@@ -176,5 +220,8 @@ fn variant_keys_change_neither_the_content_nor_a_version_1_transaction() {
     let version_1 = Policy::decode(&[&[1, 3, 0, 2][..], &[0; 4 + 2 * 4096]].concat()).unwrap();
     assert_eq!(version_1.get_screening_keys(&payment), expected);
     let keys = version_1.replace_exemptions([]).unwrap().get_screening_keys(&payment);
-    assert_eq!((&keys[..2], keys.len()), (&expected[..], 3));
+    assert_eq!(
+        (keys[0], &keys[1..3], keys.len()),
+        (ScreeningKey::from_name("DEBTOR17"), &expected[..], 4)
+    );
 }

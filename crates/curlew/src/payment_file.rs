@@ -1,16 +1,18 @@
 //! A payments file that is read twice: once to check all of it, and once to use it. Between the
 //! two, memory holds 32 bytes for each row.
 
+mod former_ids;
+
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Cursor, Read, Seek};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
 use curlew_crypto::parallel::map_in_parallel;
-use curlew_formats::{PaymentOptions, PaymentReader, read_payments};
+use curlew_formats::{LocatedPayment, PaymentOptions, PaymentOrigin, PaymentReader, read_payments};
 use curlew_rules::{PaymentRecord, ValidatedFields};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -37,13 +39,14 @@ const QUEUE_CHUNK_COUNT: usize = 4;
 pub type Row = (u64, PaymentRecord);
 
 /// Consecutive rows, parsed on another thread. An error is the last item.
-pub type ChunkReceiver = mpsc::Receiver<anyhow::Result<Vec<Row>>>;
+pub type ChunkReceiver<T = Row> = mpsc::Receiver<anyhow::Result<Vec<T>>>;
 
 /// A source of payments that can be read more than once.
 pub struct PaymentFile {
     path: PathBuf,
     content: Content,
     options: PaymentOptions,
+    former_ids: OnceLock<Arc<former_ids::FormerIds>>,
 }
 
 enum Content {
@@ -83,13 +86,18 @@ impl PaymentFile {
             }
         };
         let content = open().with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(Self { path: path.into(), content, options })
+        Ok(Self { path: path.into(), content, options, former_ids: OnceLock::new() })
     }
 
     /// Wraps `bytes`, which errors call `name`.
     pub fn from_bytes(name: &str, bytes: &[u8]) -> Self {
         let content = Content::Memory(bytes.into());
-        Self { path: name.into(), content, options: PaymentOptions::default() }
+        Self {
+            path: name.into(),
+            content,
+            options: PaymentOptions::default(),
+            former_ids: OnceLock::new(),
+        }
     }
 
     /// The name of the file in errors.
@@ -118,15 +126,16 @@ impl PaymentFile {
         let spinner = progress::create_spinner("checking the file");
         let hashers = [(); 3].map(|()| RandomState::new());
         let (mut fingerprints, mut errors) = (Vec::new(), Vec::new());
-        let (mut chunks, parser) = self.spawn_parser()?;
+        let (mut chunks, parser) = self.spawn_parser(|payment| payment)?;
         while errors.len() <= MAX_ERROR_COUNT
             && let Some(chunk) = chunks.recv().await
         {
             let rows = chunk.map_err(|error| errors.push(format!("{error:#}"))).unwrap_or_default();
             let rows = rows.into_iter().zip(fingerprints.len()..).collect();
-            let check_row = |((line, record), index): (Row, usize)| {
-                let result = parse_record(&record)
-                    .map(|fields| Fingerprint::compute(&hashers, index, line, &record, &fields));
+            let check_row = |(((line, record), origin), index): (LocatedPayment, usize)| {
+                let result = parse_record(&record).map(|fields| {
+                    Fingerprint::compute(&hashers, index, line, &record, &fields, &origin)
+                });
                 result.map_err(|error| self.locate_error(line, format_args!("{error:#}")))
             };
             for result in map_in_parallel(rows, MIN_ROWS_PER_THREAD, check_row) {
@@ -157,7 +166,7 @@ impl PaymentFile {
 
     /// Reads the rows from the start.
     pub fn read_chunks(&self) -> anyhow::Result<ChunkReceiver> {
-        Ok(self.spawn_parser()?.0)
+        Ok(self.spawn_parser(|(row, _)| row)?.0)
     }
 
     /// Fails if the file was written after it was opened, so that unchecked rows are not used.
@@ -197,15 +206,30 @@ impl PaymentFile {
     }
 
     /// The task returns the reader's warnings.
-    fn spawn_parser(&self) -> anyhow::Result<(ChunkReceiver, JoinHandle<Vec<String>>)> {
+    fn spawn_parser<T: Send + 'static>(
+        &self,
+        convert_payment: fn(LocatedPayment) -> T,
+    ) -> anyhow::Result<(ChunkReceiver<T>, JoinHandle<Vec<String>>)> {
         let (sender, receiver) = mpsc::channel(QUEUE_CHUNK_COUNT);
         let (mut reader, path) = (self.open_reader()?, self.path.clone());
+        let former_ids = self.former_ids.get().cloned().unwrap_or_default();
+        let restore_former_id = move |((line, mut record), mut origin): LocatedPayment| {
+            let former_record = origin.former_record.take_if(|former| {
+                let key = (former.member.to_ascii_lowercase(), former.payment_id.clone());
+                former_ids.get(&key) == Some(&record.payment_id)
+            });
+            if let Some(former_record) = former_record {
+                record = *former_record;
+            }
+            ((line, record), origin)
+        };
         let parser = tokio::task::spawn_blocking(move || {
             loop {
                 let (mut rows, mut error) = (Vec::with_capacity(CHUNK_ROW_COUNT), None);
-                for result in reader.by_ref().take(CHUNK_ROW_COUNT) {
+                for result in std::iter::from_fn(|| reader.read_with_origin()).take(CHUNK_ROW_COUNT)
+                {
                     match result {
-                        Ok(row) => rows.push(row),
+                        Ok(payment) => rows.push(convert_payment(restore_former_id(payment))),
                         Err(cause) => error = Some(Err(cause.with_path(&path).into())),
                     }
                 }
@@ -229,6 +253,7 @@ impl Fingerprint {
         line: u64,
         record: &PaymentRecord,
         fields: &ValidatedFields,
+        origin: &PaymentOrigin,
     ) -> Self {
         let [member, counterparty] =
             [&record.member, &record.counterparty].map(|name| name.trim().to_ascii_lowercase());
@@ -239,7 +264,7 @@ impl Fingerprint {
             identity: [0, 1].map(|half| hashers[half].hash_one((&member, &record.payment_id))),
             index: index as u32,
             line: line.try_into().unwrap_or(u32::MAX),
-            content: hashers[2].hash_one(content),
+            content: hashers[2].hash_one((content, &origin.references)),
         }
     }
 }
@@ -323,6 +348,20 @@ mod tests {
             error.starts_with("p.csv: line 3: payment_id") && error.ends_with("line 2"),
             "{error}"
         );
+    }
+
+    #[tokio::test]
+    async fn transaction_with_another_uetr_is_no_duplicate() {
+        let message = include_str!("../../curlew-formats/tests/fixtures/pacs008.xml");
+        for (uetrs, expected) in [([1, 1], Some(2)), ([1, 2], None)] {
+            let text =
+                uetrs.map(|it| message.replace("</PmtId>", &format!("<UETR>{it}</UETR></PmtId>")));
+            let file = PaymentFile::from_bytes("p.xml", text.concat().as_bytes());
+            assert_eq!(
+                file.check_rows(|_, _| Ok(())).await.ok().map(|it| it.payment_count),
+                expected
+            );
+        }
     }
 
     #[tokio::test]

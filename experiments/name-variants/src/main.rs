@@ -12,7 +12,7 @@ use curlew_crypto::Seat;
 use curlew_formats::read_sanctions;
 use curlew_proof::{CompiledPolicy, get_share_length};
 use curlew_rules::{
-    EntryKind, PartyKeys, PartyKind, Policy, ScreeningKey, SizeClass, expand_listed_name,
+    EntryKind, PartyKind, Policy, ScreeningKey, SizeClass, derive_party_keys, expand_listed_name,
 };
 
 type DeriveKeys = fn(&str) -> Vec<ScreeningKey>;
@@ -22,7 +22,7 @@ fn derive_exact_keys(name: &str) -> Vec<ScreeningKey> {
 }
 
 fn derive_product_keys(name: &str) -> Vec<ScreeningKey> {
-    PartyKeys::derive(name, PartyKind::Name).keys().to_vec()
+    derive_party_keys(name).to_vec()
 }
 
 fn derive_every_variant(name: &str) -> Vec<ScreeningKey> {

@@ -5,6 +5,7 @@ use curlew_rules::{
 };
 
 use super::list_cells::{find_wrapped_values, split_values};
+use super::{LocatedPayment, PaymentOrigin};
 use crate::InputError;
 use crate::identifier::{contains_institution_code, contains_wallet_address};
 use crate::source::Source;
@@ -90,8 +91,15 @@ impl<'a> CsvPayments<'a> {
         self.converter.ignored_columns.iter().map(|(_, title)| title.as_str())
     }
 
-    pub(super) fn read_payment(&mut self) -> Result<Option<(u64, PaymentRecord)>, InputError> {
-        self.table.read_row(|row| Ok((row.line, self.converter.convert_row(row)?)))
+    pub(super) fn read_payment(&mut self) -> Result<Option<LocatedPayment>, InputError> {
+        self.table.read_row(|row| {
+            let record = self.converter.convert_row(row)?;
+            let id_cell = row.get_untrimmed(self.converter.indices[0]);
+            let former_record = (id_cell != record.payment_id).then(|| {
+                Box::new(PaymentRecord { payment_id: id_cell.to_owned(), ..record.clone() })
+            });
+            Ok(((row.line, record), PaymentOrigin { former_record, ..PaymentOrigin::default() }))
+        })
     }
 }
 

@@ -8,11 +8,11 @@ mod totals;
 use std::collections::VecDeque;
 
 use curlew_rules::{Currency, PaymentRecord, parse_amount};
-use ids::PaymentIds;
+use ids::{PaymentIds, TransactionIds};
 use members::MemberResolver;
 use totals::Totals;
 
-use super::LocatedPayment;
+use super::{LocatedPayment, PaymentOrigin};
 use crate::iso20022::{
     MessageFinder, MessageStart, MessageType, check_header_size, check_no_nested_message,
     get_required, parse_currency, parse_date_element,
@@ -123,9 +123,7 @@ impl<'a> IsoPayments<'a> {
                 let cause = format!("has more than {MAX_TRANSACTION_COUNT} transactions");
                 return Err(element.build_error(&element.name, cause));
             }
-            let record = self.convert_transaction(header, &transaction, totals)?;
-            let (payment_id, origin) = ids.derive_id(&transaction)?;
-            let record = PaymentRecord { payment_id, ..record };
+            let (record, origin) = self.convert_transaction(header, &transaction, totals, ids)?;
             if payment_error.is_none() {
                 match record.parse_fields() {
                     Ok(_) => self.buffered_payments.push_back(((transaction.line, record), origin)),
@@ -144,13 +142,14 @@ impl<'a> IsoPayments<'a> {
         message.payment_error.map_or(Ok(None), Err)
     }
 
-    /// Returns the payment without its id, and adds it to `totals`.
+    /// Returns the payment with its origin, and adds it to `totals`.
     fn convert_transaction(
         &mut self,
         header: &Element,
         transaction: &Element,
         totals: &mut Totals,
-    ) -> Result<PaymentRecord, InputError> {
+        ids: &mut PaymentIds,
+    ) -> Result<(PaymentRecord, PaymentOrigin), InputError> {
         let amount = get_required(transaction, "IntrBkSttlmAmt")?;
         let (minor_units, currency) = parse_amount_element(amount)?;
         let date_element =
@@ -162,14 +161,24 @@ impl<'a> IsoPayments<'a> {
         })?;
         totals.add_transaction(minor_units, currency, date);
         let mut get_member = |roles| self.members.resolve_member(header, transaction, roles);
-        Ok(PaymentRecord {
-            member: get_member(["InstgAgt", "DbtrAgt", "Dbtr"])?,
-            counterparty: get_member(["InstdAgt", "CdtrAgt", "Cdtr"])?,
+        let member = get_member(["InstgAgt", "DbtrAgt", "Dbtr"])?;
+        let counterparty = get_member(["InstdAgt", "CdtrAgt", "Cdtr"])?;
+        let build_record = |payment_id, parties| PaymentRecord {
+            payment_id,
+            member: member.clone(),
+            counterparty: counterparty.clone(),
             amount: amount.text().to_owned(),
             currency: currency.to_string(),
             settlement_date: date.to_string(),
-            ..parties::collect_parties(header, transaction)
-        })
+            ..parties
+        };
+        let TransactionIds { payment_id, former_id, references } = ids.derive_id(transaction)?;
+        let (parties, former_parties) = parties::collect_parties(header, transaction);
+        let former_record = (former_id.is_some() || former_parties.is_some()).then(|| {
+            let former_id = former_id.unwrap_or_else(|| payment_id.clone());
+            Box::new(build_record(former_id, former_parties.unwrap_or_else(|| parties.clone())))
+        });
+        Ok((build_record(payment_id, parties), PaymentOrigin { former_record, references }))
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use curlew_rules::{
     EntryKind, MAX_SANCTIONS_KEY_COUNT, ScreeningKey, expand_listed_identifier, expand_listed_name,
-    has_business_term, is_placeholder,
+    has_business_term, is_screened,
 };
 
 use super::annotations::{LineValues, is_institution, is_word, split_line};
@@ -42,7 +42,7 @@ pub(super) struct ListBuilder {
 impl ListBuilder {
     /// Adds the `text` on `line` of a plain list.
     pub(super) fn add_line(&mut self, line: u64, text: &str) -> Result<(), InputError> {
-        if is_placeholder(text) {
+        if !is_screened(text) {
             self.add_warning(format!("line {line}: is a placeholder, which matches no party"));
             return Ok(());
         }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use curlew_rules::{PartyKeys, PartyKind, ScreeningKey};
+use curlew_rules::{ScreeningKey, derive_party_keys};
 
 /// The layout of a sanctions file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -135,10 +135,9 @@ impl SanctionsList {
             .map(|&(_, entry_index)| &self.entries[entry_index as usize])
     }
 
-    /// Returns the first entry that a payment would match with `query` as its debtor.
+    /// Returns the first entry that a payment would match with `query` in any party field.
     pub fn find_entry(&self, query: &str) -> Option<&ListEntry> {
-        let party = PartyKeys::derive(query, PartyKind::Identifier);
-        party.keys().iter().find_map(|&key| self.get_entries(key).next())
+        derive_party_keys(query).iter().find_map(|&key| self.get_entries(key).next())
     }
 }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use curlew_rules::{
-    MAX_EXEMPT_KEY_COUNT, MAX_PARTY_LENGTH, ScreeningKey, expand_exemption, is_placeholder,
-    is_rounded_number,
+    MAX_EXEMPT_KEY_COUNT, MAX_PARTY_LENGTH, ScreeningKey, expand_exemption, is_rounded_number,
+    is_screened,
 };
 use regex::Regex;
 
@@ -75,7 +75,7 @@ fn read_lines(
         let is_title =
             row.line == 1 && TITLES.iter().any(|title| title.eq_ignore_ascii_case(&text));
         if !is_title && text.contains(char::is_alphanumeric) {
-            let is_entry = !is_placeholder(&text);
+            let is_entry = is_screened(&text);
             entry_count += usize::from(is_entry);
             if is_entry
                 && entry_count <= MAX_ERROR_LINE_COUNT

@@ -9,7 +9,7 @@ use common::{assert_error, write_file};
 use curlew_formats::{
     InputError, PaymentOptions, SanctionsList, read_exemptions, read_payments, read_sanctions,
 };
-use curlew_rules::{PartyKeys, PartyKind, PaymentRecord};
+use curlew_rules::PaymentRecord;
 
 const CSV_HEADER: &str = "payment_id,member,counterparty,amount,currency,settlement_date,debtor";
 
@@ -34,8 +34,13 @@ fn format_id(label: &str, value: &str) -> String {
 fn assert_matches(list: &SanctionsList, listed: &str, unlisted: &str) {
     for (queries, expected) in [(listed, true), (unlisted, false)] {
         for query in queries.split_terminator('|') {
-            let actual = [PartyKind::Identifier, PartyKind::Name].map(|kind| {
-                PartyKeys::derive(query, kind).keys().iter().any(|key| list.keys().contains(key))
+            let actual = ["creditor_agent", "creditor_name"].map(|column| {
+                let cell = query.replace('"', "\"\"");
+                let record = read_payment(&format!(
+                    "{CSV_HEADER},creditor,{column}\np,m01,m02,1,EUR,2027-01-08,D0,C0,\"{cell}\""
+                ));
+                let keys = record.unwrap().validate().unwrap().screening_keys;
+                keys.iter().any(|key| list.keys().contains(key))
             });
             assert_eq!(actual, [expected; 2], "{query}");
             assert_eq!(list.find_entry(query).is_some(), expected, "{query}");

@@ -118,7 +118,11 @@ fn plain_list_takes_names_that_resemble_identifiers_or_comments() {
         assert_matches(&read_list(line).unwrap(), listed, "");
         assert!(read_exemptions(write_file(line)).is_ok(), "{line}");
     }
-    assert_matches(&read_list("MARTINEZ, Ivo").unwrap(), "Ivo Martinez", "Marti Nezana");
+    assert_matches(
+        &read_list("MARTINEZ, Ivo").unwrap(),
+        "Ivo Martinez",
+        "Marti Nezana|Martinez Ana",
+    );
     assert_matches(&read_list("SHRKGB2L\nN/A\nNULL").unwrap(), "SHRKGB2L", "N/A|null");
 }
 
@@ -167,4 +171,40 @@ fn recipient_in_an_address_or_a_wrapped_name_is_screened() {
         let keys = read_payment(&text).unwrap().validate().unwrap().screening_keys;
         assert!(keys.iter().any(|key| list.keys().contains(key)), "{text}");
     }
+}
+
+#[test]
+fn identifier_beside_other_text_matches_in_any_case_width_and_position() {
+    assert_matches(
+        &read_list("DE89370400440532013000\nSHRKGB2L\nSHRKDEFF\n12345678").unwrap(),
+        "beta bank (shrkgb2l)|Beta Bank (Shrkgb2L)|shrkgb2l-001|beta shrkdeffxxx|Bic: Shrkdeff|\
+         ALFAGB2L SHRKGB2L|Beta SHRKGB2LAXXX|Beta Bank SHRK GB 2L|Beta (ＳＨＲＫＧＢ２Ｌ)|\
+         Beta (SHRK\u{200b}GB2L)|ＩＭＯ　１２３４５６７８|NL91ABNA0417164300 / DE89370400440532013000|\
+         NL91ABNA0417164300, gb17shrk60161331926819|Beta DE89  3704  0044  0532  0130  00",
+        "beta bank (shrkgb3l)|Beta Shrkdeff",
+    );
+}
+
+#[test]
+fn column_makes_no_difference() {
+    let names =
+        [("Vessel", "KESTREL 7", ""), ("Individual", "ALI HASAN", ""), ("Individual", "NAN", "")];
+    assert_matches(
+        &read_ofac_entries(&names),
+        "Kestrel-7|KESTREL/7|kestrel_7|Nan",
+        "Kestrel-8|ALI HASANOVA|alihasanova|nan|NaN",
+    );
+    assert_matches(
+        &read_list("123456789\nA-1-11").unwrap(),
+        "12-3456789|Tax ID 12-3456789|a-1-11",
+        "A-11-1",
+    );
+}
+
+#[test]
+fn decomposed_name_has_the_keys_of_the_composed_one() {
+    let name = "Société Générale des Pêcheries Avocette SA";
+    let decomposed = name.replace('é', "e\u{301}").replace('ê', "e\u{302}");
+    let list = read_list(&decomposed).unwrap();
+    assert!(read_list(name).unwrap().keys().iter().all(|key| list.keys().contains(key)));
 }

@@ -9,7 +9,7 @@ use curlew_rules::{
     BalanceStatement, Currency, MemberId, Outcome, Payment, PaymentKeys, SettlementDate,
     TransactionKind,
 };
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use super::advices::Presentation;
 use super::failover::Heartbeat;
@@ -163,7 +163,10 @@ struct PaymentLayout {
     amount: u64,
     currency: Currency,
     settlement_date: SettlementDate,
-    #[serde(serialize_with = "serialize_keys", deserialize_with = "deserialize_keys")]
+    #[serde(
+        serialize_with = "PaymentKeys::serialize_keys",
+        deserialize_with = "PaymentKeys::deserialize_keys"
+    )]
     screening_keys: PaymentKeys,
 }
 
@@ -185,14 +188,4 @@ enum StateLayout {
     Refused(RefusalReason),
     Accepted { position: u64, policy_version: u64, outcome: Option<Outcome> },
     WrittenOff { position: u64, policy_version: u64 },
-}
-
-fn serialize_keys<S: Serializer>(keys: &PaymentKeys, sink: S) -> Result<S::Ok, S::Error> {
-    (&keys[..], keys.exact_keys().len(), keys.party_digest()).serialize(sink)
-}
-
-fn deserialize_keys<'de, D: Deserializer<'de>>(source: D) -> Result<PaymentKeys, D::Error> {
-    let (keys, exact_count, party_digest): (Vec<_>, _, _) = Deserialize::deserialize(source)?;
-    PaymentKeys::from_parts(&keys, exact_count, party_digest)
-        .ok_or_else(|| serde::de::Error::custom("a count of screening keys is out of range"))
 }

@@ -230,11 +230,17 @@ async fn thousands_of_submissions_share_one_connection() {
 #[tokio::test]
 async fn payment_id_is_arbitrary_text() {
     let fixture = Fixture::start().await;
-    for payment_id in ["..", "a/b?c=d&e#f", " 100% +\"x\" ", "Zahlung-ä-支付"] {
+    for payment_id in ["..", "a/b?c=d&e#f", "100% +\"x\"  y", "Zahlung-ä-支付"] {
         assert_eq!(fixture.client.get_payment(payment_id).await.unwrap(), None);
         let payments = [build_payment(payment_id)];
         fixture.client.submit_payments(payments, Wait::None, TIMEOUT).await.unwrap();
         let state = fixture.client.get_payment(payment_id).await.unwrap();
         assert_eq!(state, Some(PaymentState::Pending), "{payment_id}");
     }
+    // A file would give this id without its padding, and so a second payment.
+    let padded_id = " 100% +\"x\"  y ";
+    assert_eq!(fixture.client.get_payment(padded_id).await.unwrap(), None);
+    let result =
+        fixture.client.submit_payments([build_payment(padded_id)], Wait::None, TIMEOUT).await;
+    assert_eq!(result.unwrap_err().get_problem().unwrap().field.as_deref(), Some("payment_id"));
 }

@@ -1,5 +1,7 @@
 //! The receiving member's check of a payment against the transaction that its advice names.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use curlew_beacon::BeaconVerifier;
 use curlew_crypto::Digest;
@@ -9,6 +11,7 @@ use curlew_rules::{MemberId, Outcome, Payment};
 use serde::{Deserialize, Serialize};
 
 use super::{Claims, TransactionCertificate};
+use crate::Network;
 use crate::block::{Batch, BlockResult, Event, SignedResult};
 use crate::codec::Stored;
 use crate::entry::hash_leaf;
@@ -73,6 +76,20 @@ impl AdvisedTransaction {
             .is_ok_and(|(terms, commitment)| hash_leaf(terms, commitment) == self.leaf);
         (is_opened && payment.member == self.member)
             .then_some(())
+            .ok_or(AdviceError::NotOpened(self.position))
+    }
+
+    /// Like [`Self::check_opening`], and returns `payment` with the screening keys that the transaction
+    /// has. Only a transaction from before the upgrade may have those of an earlier release.
+    pub fn open_payment<'a>(
+        &self,
+        network: &Network,
+        policy: &CompiledPolicy,
+        payment: &'a Payment,
+        opening: &Opening,
+    ) -> Result<Cow<'a, Payment>, AdviceError> {
+        (payment.iter_derivations(network.may_precede_upgrade(self.position)))
+            .find(|payment| self.check_opening(policy, payment, opening).is_ok())
             .ok_or(AdviceError::NotOpened(self.position))
     }
 

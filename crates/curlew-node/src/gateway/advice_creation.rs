@@ -153,9 +153,11 @@ async fn create_certified_proof(
         (tagged.create_opening(&backend.identity.network, &backend.keys, &policy, row, commitment))
             .ok_or(BackendError::Conflict { index: 0 })?;
     let transaction = AdvisedTransaction::from_certificate(&certificate);
-    transaction.check_opening(&policy, &tagged.payment, &opening).map_err(|error| {
-        BackendError::Mismatch(format!("{error} under any key that the gateway has"))
-    })?;
+    transaction
+        .open_payment(&backend.identity.network, &policy, &tagged.payment, &opening)
+        .map_err(|error| {
+            BackendError::Mismatch(format!("{error} under any key that the gateway has"))
+        })?;
     let certificate = Some(serde_json::json!(certificate));
     Ok(AdviceProof { position, opening: opening.to_bytes(), certificate, inclusion: Vec::new() })
 }

@@ -56,8 +56,11 @@ pub(super) async fn verify_advices(
     idempotency_key: Option<String>,
 ) -> ItemResults<VerifiedAdvice> {
     let (network, beacon_key) = backend.get_beacon_key().await?;
+    let certificate_network = network.clone();
     let receive_advice = move |(payment, mut proof): (_, AdviceProof)| {
-        let verify = |document| verify_certificate(&network, &beacon_key, proof.position, document);
+        let verify = |document| {
+            verify_certificate(&certificate_network, &beacon_key, proof.position, document)
+        };
         let certificate = proof.certificate.take().map(verify).transpose().map_err(|reason| {
             BackendError::Mismatch(format!("the advice's certificate is invalid: {reason}"))
         })?;
@@ -80,7 +83,8 @@ pub(super) async fn verify_advices(
     }
     for (version, located) in by_policy {
         let policy = backend.policies.load_policy(version).await?;
-        let check = move |(index, advice)| (index, check_advice(&policy, advice));
+        let network = network.clone();
+        let check = move |(index, advice)| (index, check_advice(&network, &policy, advice));
         results.extend(run_blocking(|| Ok(Vec::from_iter(located.into_iter().map(check)))).await?);
     }
     results.sort_by_key(|&(index, _)| index);
@@ -208,14 +212,15 @@ fn verify_inclusion(
 }
 
 fn check_advice(
+    network: &Network,
     policy: &CompiledPolicy,
     LocatedAdvice { advice, transaction, outcome }: LocatedAdvice,
 ) -> Result<(AdvisedTransaction, Outcome), BackendError> {
-    (Opening::from_bytes(&advice.proof.opening)
+    let payment = (Opening::from_bytes(&advice.proof.opening)
         .ok_or(AdviceError::NotOpened(transaction.position)))
-    .and_then(|opening| transaction.check_opening(policy, &advice.payment, &opening))
+    .and_then(|opening| transaction.open_payment(network, policy, &advice.payment, &opening))
     .map_err(|error| BackendError::Mismatch(error.to_string()))?;
-    (transaction.check_verdict(policy, &advice.payment, outcome))
+    (transaction.check_verdict(policy, &payment, outcome))
         .map_err(|error| BackendError::VerdictMismatch(error.to_string()))?;
     Ok((transaction, outcome))
 }

@@ -381,6 +381,7 @@ impl GatewayBackend for Backend {
                     .map(|&id| network.get_name(NodeId::Auditor(id)))
                     .collect(),
                 pending_payment_count: gateway.pending_count() as u64,
+                first_revised_position: gateway.network().first_revised_position(),
                 incomplete: false,
             })
         });

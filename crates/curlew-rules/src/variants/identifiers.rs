@@ -68,7 +68,7 @@ pub fn is_rounded_number(text: &str) -> bool {
 }
 
 /// Returns `text` after its first label word and the separator.
-fn remove_label_word(text: &str) -> Option<&str> {
+pub(super) fn remove_label_word(text: &str) -> Option<&str> {
     LABEL_WORDS.iter().find_map(|label| {
         let (word, rest) = text.split_at_checked(label.len())?;
         if !word.eq_ignore_ascii_case(label) {
@@ -84,7 +84,7 @@ fn remove_label_word(text: &str) -> Option<&str> {
     })
 }
 
-/// The identifiers in one value of a payment.
+/// The identifiers that release 0.2.0 found in one value of a payment.
 pub(super) struct Identifiers {
     /// The IBAN among the words, or else the whole value if it is one identifier.
     pub(super) code: Option<NormalizedText>,
@@ -109,7 +109,7 @@ impl Identifiers {
 
 /// Returns the identifier in `text` without its label, the slash of an MT account line, the marks of
 /// a spreadsheet and closing punctuation, or `None` if `text` is not one identifier.
-fn extract_code(text: &str) -> Option<NormalizedText> {
+pub(super) fn extract_code(text: &str) -> Option<NormalizedText> {
     let text = text.trim_matches(|character: char| !character.is_alphanumeric());
     let value = std::iter::successors(Some(text), |text| remove_label_word(text)).last()?;
     let value = match value.split_once('.') {
@@ -159,10 +159,14 @@ fn split_iban(text: &str) -> Option<(NormalizedText, String)> {
     })
 }
 
+fn split_words(text: &str) -> SmallVec<[&str; 16]> {
+    let words = text.split(|character: char| !character.is_alphanumeric());
+    words.filter(|word| !word.is_empty()).collect()
+}
+
 /// Returns every valid IBAN among the words of `text`, and the other words if there is an IBAN.
 pub(super) fn split_all_ibans(text: &str) -> (Vec<NormalizedText>, Option<String>) {
-    let words = text.split(|character: char| !character.is_alphanumeric());
-    let words = SmallVec::<[&str; 16]>::from_iter(words.filter(|word| !word.is_empty()));
+    let words = split_words(text);
     let (mut ibans, mut other_words) = (Vec::new(), SmallVec::<[&str; 16]>::new());
     let mut remaining_words = &words[..];
     while let [word, ..] = *remaining_words {
@@ -214,8 +218,25 @@ fn find_bic(text: &str) -> Option<NormalizedText> {
         .find(|code| code.is_bic() && !code.is_bic_or_name())
 }
 
+/// Returns every BIC in `text`, which is in upper case: as a word, as the address of a terminal, or in
+/// groups of 4, 2 and 2. A BIC without a digit or the branch code `XXX` may be part of a name, and is
+/// not returned.
+pub(super) fn find_all_bics(text: &str) -> Vec<NormalizedText> {
+    let words = split_words(text);
+    let groups = words.windows(3).filter(|group| group.iter().map(|it| it.len()).eq([4, 2, 2]));
+    let codes = words.iter().filter_map(|word| match word.as_bytes() {
+        bytes @ [_, _, _, _, _, _, _, _, b'A'..=b'Z', _, _, _] => {
+            Some(NormalizedText::from_bytes(&[&bytes[..8], &bytes[9..]].concat()))
+        }
+        bytes => is_bic(bytes).then(|| NormalizedText::from_bytes(bytes)),
+    });
+    (codes.chain(groups.map(|group| NormalizedText::new(&group.concat()))))
+        .filter(|code| code.is_bic() && !code.is_bic_or_name())
+        .collect()
+}
+
 /// Whether `code` has the syntax of ISO 13616, whatever its check digits.
-fn has_iban_syntax(code: &[u8]) -> bool {
+pub(super) fn has_iban_syntax(code: &[u8]) -> bool {
     IBAN_LENGTHS.contains(&code.len())
         && is_country_code([code[0], code[1]])
         && code[2..4].iter().all(u8::is_ascii_digit)
@@ -224,7 +245,7 @@ fn has_iban_syntax(code: &[u8]) -> bool {
 
 /// Returns the key of the bank that holds the account `iban`, if that needs no directory: its bank
 /// code is the start of a BIC, or a Russian BIK, which lists have as an identifier.
-fn derive_bank_key(iban: &[u8]) -> Option<ScreeningKey> {
+pub(super) fn derive_bank_key(iban: &[u8]) -> Option<ScreeningKey> {
     let (country, bank_code) = (&iban[..2], &iban[4..8]);
     if country == b"RU" {
         return Some(ScreeningKey::from_normalized(&iban[4..13]));

@@ -109,7 +109,7 @@ fn payment_with_the_content_tag_of_an_earlier_release_is_a_repetition_of_itself(
     let (record, fixture) = (create_record(&simulation, "a"), simulation.fixture());
     let current = tag_payment(&simulation, &record);
     let (mut payment, keys) = (current.payment.clone(), &current.payment.screening_keys);
-    payment.screening_keys = PaymentKeys::from_parts(keys, keys.exact_keys().len(), None).unwrap();
+    payment.screening_keys = PaymentKeys::from_iter(keys.exact_keys().iter().copied());
     let earlier =
         TaggedPayment::new(&fixture.network, &fixture.get_member_keys(MEMBER), "a", payment);
     assert_ne!(earlier.content_tag, current.content_tag);

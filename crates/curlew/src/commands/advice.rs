@@ -14,6 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::arguments::{PaymentFileArguments, TargetArguments};
 use crate::bulk::{ArrayWriter, CHUNK_CONCURRENCY, Documents, read_documents, send_by_member};
 use crate::output::{Cell, Format, RowWriter, print_object};
+use crate::payment_file::PaymentFile;
 
 /// The result of a single advice lacks the last column.
 const RECEIPT_COLUMNS: [&str; 7] =
@@ -89,12 +90,14 @@ pub async fn run_advice_command(
 }
 
 async fn run_create(arguments: &CreateArguments, format: Format) -> anyhow::Result<()> {
-    let single = if arguments.all { None } else { Some(select_payment(arguments).await?) };
+    let file = arguments.file.open_file()?;
     let (gateways, query) =
         (arguments.target.open_gateways().await?, AdviceQuery { compact: arguments.compact });
     for name in arguments.member.iter().chain(&arguments.counterparty) {
         gateways.find_member(name)?;
     }
+    file.resolve_former_ids(&gateways).await?;
+    let single = if arguments.all { None } else { Some(select_payment(arguments, &file).await?) };
     let send_request = async |client: &Client, payments: Vec<&PaymentRecord>| {
         client.create_advices(&payments, &query).await
     };
@@ -109,7 +112,7 @@ async fn run_create(arguments: &CreateArguments, format: Format) -> anyhow::Resu
         )?);
     }
     ensure!(format == Format::Json, "many advices need --output json");
-    let mut receiver = arguments.file.open_file()?.read_chunks()?;
+    let mut receiver = file.read_chunks()?;
     let payments = stream::poll_fn(|context| receiver.poll_recv(context))
         .map_ok(|rows| {
             stream::iter(
@@ -213,8 +216,10 @@ fn remove_index(problem: Problem) -> Problem {
 }
 
 /// Returns the only payment of the file that has the given id and member.
-async fn select_payment(arguments: &CreateArguments) -> anyhow::Result<PaymentRecord> {
-    let file = arguments.file.open_file()?;
+async fn select_payment(
+    arguments: &CreateArguments,
+    file: &PaymentFile,
+) -> anyhow::Result<PaymentRecord> {
     let is_sent_by = |record: &PaymentRecord, name: &str| record.member.eq_ignore_ascii_case(name);
     let mut selected: Option<PaymentRecord> = None;
     let mut chunks = file.read_chunks()?;

@@ -5,8 +5,8 @@ use std::pin::pin;
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
-use curlew_client::Client;
-use curlew_client::api::{ListingFilter, PaymentLookup, PaymentState, ProblemKind};
+use curlew_client::api::{ListingFilter, PaymentLookup, PaymentState, Problem, ProblemKind};
+use curlew_client::{Client, ClientError};
 use curlew_operator::gateways::INCOMPLETE_CAUSE;
 use curlew_rules::MemberId;
 use futures::stream::{self, LocalBoxStream};
@@ -59,14 +59,15 @@ pub async fn run_lookup(arguments: LookupArguments, format: Format) -> anyhow::R
         member.map(|name| gateways.find_member(&name)).transpose()?.or(gateways.get_only_member());
     let name =
         member.map(|id| gateways.get_client(id)).transpose()?.map(|it| it.get_member().to_owned());
+    if !ids {
+        file.resolve_former_ids(&gateways).await?;
+    }
     let chunks = match ids {
         true => read_id_lines(&file, name.context("--ids needs --member")?)?,
         false => read_payment_keys(&file, &gateways, member)?,
     };
-    let look_up = async |client: &Client, keys: Vec<&PaymentKey>| {
-        client.get_payments(&Vec::from_iter(keys.iter().map(|key| key.1.as_str()))).await
-    };
-    let requests = chunks.map_ok(|keys| send_by_member(&gateways, keys, |key| &key.0, look_up));
+    let requests =
+        chunks.map_ok(|keys| send_by_member(&gateways, keys, |key| &key.0, look_up_keys));
     let mut results = pin!(requests.try_buffered(CHUNK_CONCURRENCY));
     let (mut rows, filter) = (
         RowWriter::open_stdout(format, &COLUMNS)?,
@@ -88,7 +89,7 @@ pub async fn run_lookup(arguments: LookupArguments, format: Format) -> anyhow::R
             let verdicts = position.and(state).map(PaymentState::get_verdicts);
             rows.write_row(&[
                 member.as_str().into(),
-                payment_id.as_str().into(),
+                payment_id.trim().into(),
                 state.map_or(Cell::Text("unknown"), |state| state.get_status().into()),
                 position.into(),
                 verdicts.map(|it| it.well_formed).into(),
@@ -105,6 +106,26 @@ pub async fn run_lookup(arguments: LookupArguments, format: Format) -> anyhow::R
         "the result may lack verdicts and re-audit failures: {INCOMPLETE_CAUSE}"
     );
     Ok(())
+}
+
+/// Looks up the trimmed ids of `keys`. An earlier release may have accepted one with its padding.
+async fn look_up_keys(
+    client: &Client,
+    keys: Vec<&PaymentKey>,
+) -> Result<Vec<Result<PaymentLookup, Problem>>, ClientError> {
+    let ids = keys.iter().map(|key| key.1.as_str());
+    let mut results = client.get_payments(&Vec::from_iter(ids.clone().map(str::trim))).await?;
+    let (padded_ids, misses): (Vec<_>, Vec<_>) = (ids.zip(&mut results))
+        .filter(|(id, result)| {
+            *id != id.trim() && result.as_ref().is_err_and(|it| it.kind == ProblemKind::NotFound)
+        })
+        .unzip();
+    if !padded_ids.is_empty() {
+        for (miss, result) in misses.into_iter().zip(client.get_payments(&padded_ids).await?) {
+            *miss = result;
+        }
+    }
+    Ok(results)
 }
 
 /// Returns the keys of the rows of `member`, or of all rows. A row whose sender is no member is an error,
@@ -139,7 +160,7 @@ fn read_id_lines(file: &PaymentFile, member: String) -> anyhow::Result<KeyChunks
     let keys =
         lines.filter(|line| !line.as_ref().is_ok_and(|it| it.trim().is_empty())).map(move |line| {
             let line = line.with_context(|| context.clone())?;
-            Ok((member.clone(), line.trim_start_matches('\u{feff}').trim().to_owned()))
+            Ok((member.clone(), line.trim_start_matches('\u{feff}').to_owned()))
         });
     Ok(stream::iter(keys).chunks(CHUNK_ID_COUNT).map(anyhow::Result::from_iter).boxed_local())
 }

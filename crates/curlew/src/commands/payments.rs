@@ -73,6 +73,7 @@ pub async fn submit_and_print(
     options: SubmitOptions,
     format: Format,
 ) -> anyhow::Result<Option<u64>> {
+    retry_request(options.timeout, async || file.resolve_former_ids(&gateways).await).await?;
     let summary = check_file(&gateways, file, options.timeout).await?;
     report_duplicates(file, &summary);
     let column_count = match format {

@@ -38,3 +38,34 @@ fn statement_is_idempotent_and_a_correction_is_the_next_revision() {
         .run_command("statement submit unknown.csv")
         .expect_error(&["unknown.csv: line 3: member"]);
 }
+
+#[test]
+fn camt053_is_filed_for_exactly_the_days_that_it_proves_and_the_member_owes() {
+    let cluster = TestCluster::start(1);
+    // 2027-01-02 is a Saturday.
+    let rows = [("m01", 1), ("m03", 2), ("m01", 5), ("m01", 6)]
+        .map(|(member, day)| format!("p{day},{member},m02,D1,C1,5,EUR,2027-01-0{day}"));
+    cluster.write_payments("payments.csv", &rows);
+    cluster.run_command("submit payments.csv --wait").expect_success();
+    let submit_statement = |opening: (u8, u8), closing: (u8, u8), entry_day: u8| {
+        let balances = [("OPBD", opening), ("CLBD", closing)].map(|(code, (day, amount))| {
+            format!(
+                "<Bal><Tp><CdOrPrtry><Cd>{code}</Cd></CdOrPrtry></Tp><Amt Ccy='EUR'>{amount}</Amt>
+                <CdtDbtInd>CRDT</CdtDbtInd><Dt><Dt>2027-01-0{day}</Dt></Dt></Bal>"
+            )
+        });
+        let text = format!(
+            "<BkToCstmrStmt><Stmt>{}<Ntry><Amt Ccy='EUR'>5</Amt><CdtDbtInd>DBIT</CdtDbtInd>
+            <Sts>BOOK</Sts><BookgDt><Dt>2027-01-0{entry_day}</Dt></BookgDt></Ntry></Stmt></BkToCstmrStmt>",
+            balances.concat()
+        );
+        cluster.write_file("statement.xml", text);
+        cluster.run_command("statement submit statement.xml --member m01")
+    };
+    let rows = submit_statement((1, 100), (4, 95), 1).expect_rows();
+    assert_eq!(
+        json!(select_columns(&rows, &["settlement_date", "discrepancy"])),
+        json!([["2027-01-01", "0.00"], ["2027-01-02", "0.00"], ["2027-01-04", "0.00"]])
+    );
+    submit_statement((5, 95), (6, 85), 6).expect_error(&["may include 2027-01-05"]);
+}

@@ -5,9 +5,9 @@ use std::collections::HashMap;
 use curlew_crypto::Digest;
 use curlew_rules::{MAX_PAYMENT_ID_LENGTH, is_placeholder};
 
+use crate::InputError;
 use crate::iso20022::{check_text_length, get_required};
 use crate::xml::Element;
-use crate::{InputError, PaymentOrigin};
 
 /// A payment id also has a `/` and at least 1 character of `EndToEndId`.
 const MAX_MESSAGE_ID_LENGTH: usize = MAX_PAYMENT_ID_LENGTH - 2;
@@ -17,6 +17,14 @@ const ABSENT_REFERENCES: [&str; 5] = ["NONREF", "NOREF", "NOREFERENCE", "NOTUSED
 
 /// The hexadecimal digits of the hash that replaces the end of an id that is too long.
 const HASH_DIGIT_COUNT: usize = 32;
+
+pub(super) struct TransactionIds {
+    pub(super) payment_id: String,
+    /// The id that releases up to 0.2.0 derived, if that differs.
+    pub(super) former_id: Option<String>,
+    /// See [`PaymentOrigin::references`](crate::PaymentOrigin::references).
+    pub(super) references: String,
+}
 
 /// The ids of one message's transactions.
 pub(super) struct PaymentIds {
@@ -47,11 +55,11 @@ impl PaymentIds {
         })
     }
 
-    /// Returns the payment id and the origin of the message's next `transaction`.
+    /// Returns the ids of the message's next `transaction`.
     pub(super) fn derive_id(
         &mut self,
         transaction: &Element,
-    ) -> Result<(String, PaymentOrigin), InputError> {
+    ) -> Result<TransactionIds, InputError> {
         let (message_id, reference) =
             (&self.message_id, get_required(transaction, "PmtId/EndToEndId")?.text());
         let count = self.counts_by_reference.entry(hash_text(reference)).or_insert(0);
@@ -80,12 +88,12 @@ impl PaymentIds {
             let hash = u128::from_be_bytes(hash_text(&payment_id));
             payment_id = format!("{}{hash:0HASH_DIGIT_COUNT$x}", String::from_iter(start));
         }
-        let origin = PaymentOrigin {
+        Ok(TransactionIds {
+            payment_id,
             former_id: (has_changed && former_id.chars().count() <= MAX_PAYMENT_ID_LENGTH)
                 .then_some(former_id),
             references: join_references(own_references),
-        };
-        Ok((payment_id, origin))
+        })
     }
 }
 

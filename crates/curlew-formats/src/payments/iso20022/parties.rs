@@ -41,14 +41,31 @@ pub(super) fn check_header_parties(header: &Element) -> Result<(), InputError> {
     Ok(())
 }
 
-/// Returns a record with only its party fields set.
-pub(super) fn collect_parties(header: &Element, transaction: &Element) -> PaymentRecord {
+/// Returns a record with only its party fields set, and the one that release 0.1.0 read if that differs.
+pub(super) fn collect_parties(
+    header: &Element,
+    transaction: &Element,
+) -> (PaymentRecord, Option<PaymentRecord>) {
+    let record = assign_fields(header, transaction, false);
+    match record.check_placeholders() {
+        Ok(()) => (record, None),
+        Err(_) => (assign_fields(header, transaction, true), Some(record)),
+    }
+}
+
+fn assign_fields(
+    header: &Element,
+    transaction: &Element,
+    skips_placeholders: bool,
+) -> PaymentRecord {
     use PartyKind::{Identifier, Name};
     let get_agent = |role| {
         collect_texts(transaction.find(role), Identifier).first().map(|&code| code.to_owned())
     };
-    let (debtor, debtor_name) = identify_party(transaction, ["Dbtr", "DbtrAcct"]);
-    let (creditor, creditor_name) = identify_party(transaction, ["Cdtr", "CdtrAcct"]);
+    let (debtor, debtor_name) =
+        identify_party(transaction, ["Dbtr", "DbtrAcct"], skips_placeholders);
+    let (creditor, creditor_name) =
+        identify_party(transaction, ["Cdtr", "CdtrAcct"], skips_placeholders);
     let record = PaymentRecord {
         debtor,
         creditor,
@@ -74,16 +91,23 @@ pub(super) fn collect_parties(header: &Element, transaction: &Element) -> Paymen
     PaymentRecord { other_identifiers, other_names, address_lines, ..record }
 }
 
-/// Returns the first identifier and the first name of the party in `role`. If neither identifies it,
-/// a later identifier does, or else its first address line.
-fn identify_party(transaction: &Element, [role, account]: [&str; 2]) -> (String, Option<String>) {
+/// Returns the first identifier and the first name of the party in `role`. If neither identifies it
+/// and `skips_placeholders`, a later identifier does, or else its first address line.
+fn identify_party(
+    transaction: &Element,
+    [role, account]: [&str; 2],
+    skips_placeholders: bool,
+) -> (String, Option<String>) {
     let party = transaction.find(role);
     let identifiers = [party, transaction.find(account)]
         .map(|it| collect_texts(it, PartyKind::Identifier))
         .concat();
     let mut identifier = identifiers.first().copied().unwrap_or_default();
     let mut name = collect_texts(party, PartyKind::Name).first().map(|&name| name.to_owned());
-    if is_placeholder(identifier) && name.as_deref().is_none_or(is_placeholder) {
+    if skips_placeholders
+        && is_placeholder(identifier)
+        && name.as_deref().is_none_or(is_placeholder)
+    {
         match identifiers.iter().find(|text| !is_placeholder(text)) {
             Some(later_identifier) => identifier = later_identifier,
             None => {

@@ -1,0 +1,93 @@
+//! The keys of one value of a payment. They do not depend on its field.
+
+use std::borrow::Cow;
+
+use smallvec::SmallVec;
+use unicode_normalization::UnicodeNormalization;
+
+use super::identifiers::{
+    derive_bank_key, extract_code, find_all_bics, has_iban_syntax, remove_label_word,
+    split_all_ibans,
+};
+use super::names::derive_reduced_key;
+use crate::normalization::NormalizedText;
+use crate::{PartyKind, ScreeningKey, is_screened};
+
+/// Returns the distinct keys under which a payment and `curlew screen` compare `text` with the lists.
+///
+/// Commitments and advices depend on the result. A later release that changes it must keep this
+/// derivation for stored transactions, as [`PartyKeys`](super::PartyKeys) keeps the previous one.
+pub fn derive_party_keys(text: &str) -> SmallVec<[ScreeningKey; 6]> {
+    if !is_screened(text) {
+        return SmallVec::new();
+    }
+    let text = &*unify_characters(text);
+    let uppercase_text = text.to_ascii_uppercase();
+    // A name's exact keys find a listed identifier too, and the reverse does not hold.
+    let mut keys = SmallVec::from_iter(ScreeningKey::derive_all(text, PartyKind::Name));
+    let mut add_key = |key| {
+        if !keys.contains(&key) {
+            keys.push(key);
+        }
+    };
+    let (mut codes, other_words) = split_all_ibans(text);
+    if codes.is_empty() {
+        // A capitalized word is a name, unless it has the label of an identifier.
+        let has_label = remove_label_word(text.trim()).is_some();
+        codes.extend(extract_code(if has_label { &uppercase_text } else { text }));
+    }
+    let is_one_word = text.is_ascii() && !text.trim().contains(char::is_whitespace);
+    let is_code =
+        |it: &NormalizedText| has_iban_syntax(it.as_bytes()) || (is_one_word && it.has_digit());
+    // 3 characters beside an IBAN are its currency.
+    let holder = other_words.as_deref().filter(|words| words.len() > 3);
+    let name = if codes.iter().any(is_code) { holder } else { Some(text) };
+    for code in codes.iter().chain(&find_all_bics(&uppercase_text)) {
+        // Most identifiers are their own code, which then needs no second hash.
+        if code.as_bytes() != text.as_bytes() {
+            let code_text = String::from_utf8_lossy(code.as_bytes());
+            ScreeningKey::derive_all(&code_text, PartyKind::Name)
+                .into_iter()
+                .for_each(&mut add_key);
+        }
+    }
+    name.and_then(derive_reduced_key).into_iter().chain(derive_bank_keys(&codes)).for_each(add_key);
+    keys
+}
+
+/// Returns those keys of `text` that stand for the bank of an account, or for a BIC beside other text.
+pub(super) fn derive_institution_keys(text: &str) -> Vec<ScreeningKey> {
+    let text = unify_characters(text).to_ascii_uppercase();
+    let mut codes = split_all_ibans(&text).0;
+    codes.extend(extract_code(&text));
+    let is_one_code = extract_code(&text).is_some_and(|code| code.is_bic());
+    let bics = find_all_bics(&text).into_iter().filter(|_| !is_one_code);
+    let bic_keys = bics.map(|bic| ScreeningKey::from_normalized(bic.as_identifier()));
+    derive_bank_keys(&codes).chain(bic_keys).collect()
+}
+
+fn derive_bank_keys(codes: &[NormalizedText]) -> impl Iterator<Item = ScreeningKey> {
+    let ibans = codes.iter().map(NormalizedText::as_bytes).filter(|code| has_iban_syntax(code));
+    ibans.filter_map(derive_bank_key)
+}
+
+/// Returns `text` composed, without invisible characters, and with ASCII for its full-width forms, so
+/// that labels, word boundaries and lengths do not depend on how a character is encoded.
+pub(super) fn unify_characters(text: &str) -> Cow<'_, str> {
+    if text.is_ascii() {
+        return text.into();
+    }
+    let convert_character = |character| match character {
+        '\u{ad}'
+        | '\u{200b}'..='\u{200f}'
+        | '\u{202a}'..='\u{202e}'
+        | '\u{2060}'..='\u{2069}'
+        | '\u{feff}' => None,
+        // In a Chinese company's name, these enclose its city and no remark.
+        '（' | '）' => Some(character),
+        '！'..='～' => std::iter::once(character).nfkc().next(),
+        _ if character.is_whitespace() => Some(' '),
+        _ => Some(character),
+    };
+    String::from_iter(text.chars().filter_map(convert_character).nfc()).into()
+}

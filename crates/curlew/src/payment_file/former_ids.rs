@@ -1,0 +1,110 @@
+//! Keeps the id under which an earlier release accepted a payment, so that the payment is not
+//! accepted a second time under the id that this release derives.
+
+use std::collections::HashMap;
+
+use curlew_client::api::{AdviceQuery, PaymentLookup, Problem, ProblemKind};
+use curlew_client::{Client, ClientError};
+use curlew_rules::PaymentRecord;
+
+use super::PaymentFile;
+use crate::bulk::send_by_member;
+use crate::gateways::Gateways;
+
+/// By member, in lower case, and former id: the current id of the payment that keeps the former one.
+pub(super) type FormerIds = HashMap<(String, String), String>;
+
+/// A payment whose id or fields have changed.
+struct Candidate {
+    current_id: String,
+    former_record: PaymentRecord,
+}
+
+impl PaymentFile {
+    /// Makes later reads give the former id to each payment that was accepted under it, with the same
+    /// content, before the upgrade. Several payments may share that id and content; the first gets it.
+    pub async fn resolve_former_ids(&self, gateways: &Gateways) -> anyhow::Result<()> {
+        if gateways.select_reader().await?.get_status().await?.first_revised_position == Some(0) {
+            return Ok(());
+        }
+        let (mut chunks, mut former_ids) =
+            (self.spawn_parser(|payment| payment)?.0, FormerIds::new());
+        // The next read reports an error in the file.
+        while let Some(Ok(payments)) = chunks.recv().await {
+            let candidates = payments.into_iter().filter_map(|((_, record), origin)| {
+                gateways.get_client(gateways.members().get_id(&record.member)?).ok()?;
+                Some(Candidate {
+                    current_id: record.payment_id,
+                    former_record: *origin.former_record?,
+                })
+            });
+            let results = send_by_member(
+                gateways,
+                candidates.collect(),
+                |it| &it.former_record.member,
+                check_candidates,
+            );
+            for (Candidate { current_id, former_record }, keeps_former_id) in results.await? {
+                if keeps_former_id? {
+                    let key = (former_record.member.to_ascii_lowercase(), former_record.payment_id);
+                    former_ids.entry(key).or_insert(current_id);
+                }
+            }
+        }
+        if let count @ 1.. = former_ids.len() {
+            print_notice!(
+                "{}: payments that keep their id from before the upgrade: {count}",
+                self.path.display()
+            );
+        }
+        self.former_ids.get_or_init(|| former_ids.into());
+        Ok(())
+    }
+}
+
+/// Returns whether each of `candidates` was accepted under its former id. It submits nothing.
+async fn check_candidates(
+    client: &Client,
+    candidates: Vec<&Candidate>,
+) -> Result<Vec<Result<bool, Problem>>, ClientError> {
+    let former_ids = Vec::from_iter(candidates.iter().map(|it| &*it.former_record.payment_id));
+    let current_ids = Vec::from_iter(candidates.iter().map(|it| &*it.current_id));
+    let (former_lookups, current_lookups) =
+        tokio::try_join!(client.get_payments(&former_ids), client.get_payments(&current_ids))?;
+    // One payment's former id may be the current id of another.
+    let first_revised_position =
+        client.get_status().await?.first_revised_position.unwrap_or(u64::MAX);
+    let mut results =
+        Vec::from_iter(former_lookups.into_iter().zip(current_lookups).map(|(former, current)| {
+            let (former, current) = (get_position(former)?, get_position(current)?);
+            Ok(former.is_some_and(|position| position < first_revised_position)
+                && (current.is_none() || current == former))
+        }));
+    let (records, known_results): (Vec<_>, Vec<_>) =
+        (candidates.iter().map(|it| &it.former_record))
+            .zip(&mut results)
+            .filter(|(_, result)| matches!(result, Ok(true)))
+            .unzip();
+    if !records.is_empty() {
+        // Creating an advice is the only read that compares a payment's content.
+        let advices = client.create_advices(&records, &AdviceQuery { compact: true }).await?;
+        for (result, advice) in known_results.into_iter().zip(advices) {
+            *result = advice.map(|_| true).or_else(|problem| match problem.kind {
+                ProblemKind::PaymentConflict | ProblemKind::InvalidPayment => Ok(false),
+                ProblemKind::VerdictPending
+                | ProblemKind::WrittenOff
+                | ProblemKind::AdviceMismatch => Ok(true),
+                _ => Err(problem),
+            });
+        }
+    }
+    Ok(results)
+}
+
+fn get_position(lookup: Result<PaymentLookup, Problem>) -> Result<Option<u64>, Problem> {
+    match lookup {
+        Ok(lookup) => Ok(lookup.result.state.get_position()),
+        Err(problem) if problem.kind == ProblemKind::NotFound => Ok(None),
+        Err(problem) => Err(problem),
+    }
+}
