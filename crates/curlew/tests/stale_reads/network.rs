@@ -1,0 +1,170 @@
+//! A cluster in which the gateway of m01 and one operator reach the ledger nodes through proxies.
+
+use curlew::cluster::{Node, stop_nodes};
+use curlew_faults::disk::{clear_directory, copy_directory};
+use curlew_faults::proxy::ProxyGroup;
+use curlew_node::config::{ConfigFile, GatewayConfig, LedgerConfig, OperatorConfig};
+use curlew_operator::deployment::files::{read_toml, write_json, write_toml};
+use serde_json::json;
+use tokio::runtime::Runtime;
+
+use crate::harness::{BackgroundProcess, TestCluster, wait_until};
+
+/// The most of the 7 ledger nodes that may be faulty.
+const STALE_NODES: [&str; 2] = ["f01-ledger", "f02-ledger"];
+
+pub struct TestNetwork {
+    /// The links to [`STALE_NODES`].
+    pub stale_links: ProxyGroup,
+    /// The links to the other ledger nodes.
+    pub current_links: ProxyGroup,
+    consensus_links: ProxyGroup,
+    processes: Vec<BackgroundProcess>,
+    /// Tomorrow, on which a member that joins during the test is eligible.
+    pub date: String,
+    pub cluster: TestCluster,
+    pub runtime: Runtime,
+}
+
+impl TestNetwork {
+    /// Starts with two payments that pass every rule, and a backup of the gateway.
+    pub fn start() -> Self {
+        let cluster = TestCluster::create();
+        cluster.write_file("first.txt", "FIRST\n");
+        let limits =
+            "member,counterparty,currency,transaction_limit,daily_limit\n*,*,EUR,100,100\n";
+        cluster.write_file("limits.csv", limits);
+        let arguments = "cluster up --firms 7 --auditors-per-firm 1 --members 2 --limits limits.csv \
+                         --sanctions first.txt --checkpoint-interval 1s --statement-window 1h";
+        cluster.run_command(arguments).expect_success();
+        let (stale_links, current_links, consensus_links, processes) = Default::default();
+        let tomorrow = jiff::Timestamp::now() + jiff::SignedDuration::from_hours(24);
+        let date = tomorrow.strftime("%F").to_string();
+        let runtime = Runtime::new().unwrap();
+        let mut network =
+            Self { stale_links, current_links, consensus_links, processes, date, cluster, runtime };
+        network.submit_payments("first.csv", &["listed,m01,m02,D,SECOND", "first,m02,m01,D,C"]);
+        network.wait_for_exposure("pass");
+        stop_nodes(&[network.get_node("m01")]).unwrap();
+        let backup = network.cluster.get_path("backup");
+        copy_directory(&network.get_node("m01").data_directory(), &backup).unwrap();
+        network.redirect_readers();
+        network.cluster.run_command("cluster start m01").expect_success();
+        network
+    }
+
+    /// Changes the answer of every read while [`STALE_NODES`] are down, and starts them without their
+    /// peers. Returns the position of the new member's payment.
+    pub fn change_answers(&mut self) -> u64 {
+        let stale_nodes = STALE_NODES.map(|name| self.get_node(name));
+        stop_nodes(&stale_nodes).unwrap();
+        let cluster = &self.cluster;
+        cluster.run_command("member add --wait").expect_success();
+        let position =
+            self.submit_payments("later.csv", &["new,m03,m01,D,C", "breach,m02,m01,D,C"]);
+        self.wait_for_exposure("fail");
+        let advice =
+            cluster.run_command("advice create later.csv --payment-id new").expect_success();
+        let statement = json!({
+            "member": "m01", "currency": "EUR", "settlement_date": self.date,
+            "opening_balance": "0", "closing_balance": "0",
+        });
+        cluster.write_file("advice.json", advice);
+        cluster.write_file("statement.json", statement.to_string());
+        cluster.write_file("ids.json", r#"["listed"]"#);
+        cluster.write_file("second.txt", "FIRST\nSECOND\n");
+        for arguments in [
+            "policy set --sanctions second.txt",
+            "reaudit --rule sanctions --wait",
+            "schedule set --retention 10y",
+            &format!("day cut-off {}", self.date),
+        ] {
+            cluster.run_command(arguments).expect_success();
+        }
+        stale_nodes.iter().for_each(|node| self.start_without_peers(node));
+        position
+    }
+
+    /// Stops and returns the stale nodes.
+    pub fn stop_stale_nodes(&mut self) -> [Node; 2] {
+        self.processes.drain(..STALE_NODES.len());
+        STALE_NODES.map(|name| self.get_node(name))
+    }
+
+    /// Restarts the gateway from its backup.
+    pub fn restore_gateway(&mut self) {
+        let gateway = self.get_node("m01");
+        stop_nodes(std::slice::from_ref(&gateway)).unwrap();
+        clear_directory(&gateway.data_directory()).unwrap();
+        copy_directory(&self.cluster.get_path("backup"), &gateway.data_directory()).unwrap();
+        self.spawn_node("gateway", &gateway);
+    }
+
+    fn get_node(&self, name: &str) -> Node {
+        self.cluster.open_cluster().get_node(name).unwrap().clone()
+    }
+
+    /// Submits 60 EUR for each of `rows`, and returns the position of the first.
+    fn submit_payments(&self, file_name: &str, rows: &[&str]) -> u64 {
+        let rows = Vec::from_iter(rows.iter().map(|row| format!("{row},60.00,EUR,{}", self.date)));
+        self.cluster.write_payments(file_name, &rows);
+        let results = self.cluster.run_command(&format!("submit {file_name} --wait")).expect_rows();
+        results[0]["position"].as_u64().unwrap()
+    }
+
+    fn wait_for_exposure(&self, expected: &str) {
+        wait_until("a checkpoint judges m02", || {
+            let rows = self
+                .cluster
+                .run_command(&format!("day report {} --member m02", self.date))
+                .expect_rows();
+            rows.into_iter().find(|row| row["daily_exposure"] == expected)
+        });
+    }
+
+    /// Gives the stopped gateway and `operator.toml` a genesis with the addresses of the proxies.
+    fn redirect_readers(&mut self) {
+        let mut genesis = self.cluster.open_cluster().genesis().clone();
+        for (index, firm) in genesis.firms.iter_mut().enumerate() {
+            let is_stale = index < STALE_NODES.len();
+            let links = if is_stale { &mut self.stale_links } else { &mut self.current_links };
+            self.runtime.block_on(links.redirect_address(&mut firm.ledger_address)).unwrap();
+        }
+        let genesis_file = self.cluster.get_path("genesis.json");
+        write_json(&genesis_file, &genesis).unwrap();
+        let config_file = self.get_node("m01").config_file();
+        let mut config: GatewayConfig = read_toml(&config_file).unwrap();
+        config.node.genesis_file = genesis_file.clone();
+        write_toml(&config_file, &config).unwrap();
+        let operator =
+            OperatorConfig::load(&self.cluster.get_path("cluster/operators/f03.toml")).unwrap();
+        let operator = OperatorConfig { genesis_file, ..operator };
+        write_toml(&self.cluster.get_path("operator.toml"), &operator).unwrap();
+    }
+
+    fn start_without_peers(&mut self, node: &Node) {
+        let mut genesis = self.cluster.open_cluster().genesis().clone();
+        self.consensus_links.set_cut(true);
+        for firm in &mut genesis.firms {
+            let redirection = self.consensus_links.redirect_address(&mut firm.consensus_address);
+            self.runtime.block_on(redirection).unwrap();
+        }
+        let mut config: LedgerConfig = read_toml(&node.config_file()).unwrap();
+        config.consensus_listen_address.set_port(0);
+        config.node.genesis_file = node.directory.join("genesis.json");
+        write_json(&config.node.genesis_file, &genesis).unwrap();
+        write_toml(&node.config_file(), &config).unwrap();
+        self.spawn_node("ledger", node);
+        wait_until("the stale node has its blocks", || {
+            crate::harness::disks::read_metric(node, "curlew_consensus_height").filter(|&it| it > 0)
+        });
+    }
+
+    /// Unlike `cluster start`, it does not wait for readiness.
+    fn spawn_node(&mut self, role: &str, node: &Node) {
+        let mut command = self.cluster.build_command(&format!("{role} run --config"));
+        command.arg(node.config_file()).stderr(std::fs::File::create(node.log_file()).unwrap());
+        self.processes
+            .push(BackgroundProcess::spawn(&mut command, &self.cluster.get_path("stdout")));
+    }
+}
