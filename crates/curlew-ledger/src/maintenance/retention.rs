@@ -6,6 +6,7 @@ use curlew_messages::maintenance::MaintenanceEvent;
 use serde::{Deserialize, Serialize};
 
 use super::Context;
+use super::reaudit::Reaudits;
 use super::reshare::Resharing;
 
 /// The most marks kept. Beyond that, every second one is dropped.
@@ -26,13 +27,22 @@ impl Default for Retention {
 }
 
 impl Retention {
-    pub(super) fn advance(&mut self, context: &mut Context<'_>, resharing: &mut Resharing) {
+    pub(super) fn advance(
+        &mut self,
+        context: &mut Context<'_>,
+        resharing: &mut Resharing,
+        reaudits: &Reaudits,
+    ) {
         let now_ms = context.now.time_ms;
         self.add_mark(now_ms, context.get_settled_end());
         let Some(retention_ms) = context.schedule.retention_ms else { return };
         // A flow that checkpoints still need is never erased, and a job's commit would restore the
         // rows that it has staged.
-        let end = resharing.flow_start.min(context.jobs.find_first_written().unwrap_or(u64::MAX));
+        let mut end =
+            resharing.flow_start.min(context.jobs.find_first_written().unwrap_or(u64::MAX));
+        if context.network.has_revised_rules() {
+            end = end.min(reaudits.find_first_pending().unwrap_or(u64::MAX));
+        }
         let is_expired = |&mut (time_ms, position): &mut (u64, u64)| {
             now_ms - time_ms >= retention_ms && position <= end
         };

@@ -103,7 +103,7 @@ impl Services {
         }
         self.resharing.start_priority_jobs(context);
         self.reaudits.advance(context, &mut self.resharing);
-        self.retention.advance(context, &mut self.resharing);
+        self.retention.advance(context, &mut self.resharing, &self.reaudits);
         // Other resharing starts last, so that it cannot keep readers from a range.
         self.resharing.start_jobs(context);
         context.jobs.clear_waiting();

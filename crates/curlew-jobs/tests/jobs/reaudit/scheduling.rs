@@ -2,6 +2,7 @@
 
 use curlew_indexer::job_summaries::summarize_reaudit;
 use curlew_messages::codec;
+use curlew_messages::maintenance::Schedule;
 use curlew_messages::message::Message;
 use curlew_rules::MemberId;
 
@@ -68,4 +69,43 @@ fn cancelled_reaudit_keeps_its_verdicts_and_resumes_without_repeating_one() {
         simulation.list_reaudit_verdicts(rule_version),
         evaluate_plaintext(&simulation, 6, rule_version)
     );
+}
+
+/// Lets the retention period of the first 3 payments end while their re-audit cannot progress.
+fn start_beyond_retention() -> (Simulation, RuleVersion) {
+    let mut simulation = start_without_first_policy();
+    let rule_version = list_party(&mut simulation, "SECOND");
+    request_reaudit(&mut simulation, rule_version, 1..4).unwrap();
+    let schedule = Schedule {
+        checkpoint_interval_ms: 2000,
+        retention_ms: Some(20_000),
+        ..Schedule::default()
+    };
+    decide_motion(&mut simulation, &Motion::SetSchedule(schedule)).unwrap();
+    // A flow is needed until the second checkpoint after it.
+    for _ in 0..10 {
+        simulation.submit_payments(MemberId(0), 1, 3);
+        simulation.run_for(4000);
+    }
+    (simulation, rule_version)
+}
+
+#[test]
+fn shares_expire_only_after_their_pending_reaudit() {
+    let (mut simulation, _) = start_beyond_retention();
+    simulation.set_frame_filter(|_, _, _| true);
+    assert_eq!(wait_until_finished(&mut simulation).verdict_count, 3);
+    assert!(run_until(&mut simulation, TIMEOUT_MS, |it| it.get_status().positions.start >= 4));
+}
+
+#[test]
+fn resumed_reaudit_counts_the_positions_that_expired_while_it_was_cancelled() {
+    let (mut simulation, rule_version) = start_beyond_retention();
+    decide_motion(&mut simulation, &Motion::CancelReaudit(rule_version)).unwrap();
+    assert!(run_until(&mut simulation, TIMEOUT_MS, |it| it.get_status().positions.start >= 4));
+    simulation.set_frame_filter(|_, _, _| true);
+    let end = simulation.get_status().positions.end;
+    request_reaudit(&mut simulation, rule_version, end - 1..end).unwrap();
+    let status = wait_until_finished(&mut simulation);
+    assert_eq!((status.verdict_count, status.stranded_count), (1, 3));
 }

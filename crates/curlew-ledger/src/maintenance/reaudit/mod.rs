@@ -173,6 +173,9 @@ impl Reaudits {
         for reaudit in &mut self.reaudits {
             let baselines = self.baselines.entry(reaudit.rule_version().rule).or_default();
             reaudit.advance_jobs(context, resharing, baselines);
+            if context.network.has_revised_rules() {
+                reaudit.remove_expired(context, resharing);
+            }
         }
         let max_job_count = if context.is_congested() { 1 } else { MAX_RUNNING_JOB_COUNT };
         if self.reaudits.iter().map(Reaudit::running_job_count).sum::<usize>() < max_job_count {
@@ -182,6 +185,11 @@ impl Reaudits {
                 reaudit.start_job(context, resharing, &self.policies, baselines)
             });
         }
+    }
+
+    /// Returns the lowest position that an unfinished re-audit has yet to evaluate.
+    pub(super) fn find_first_pending(&self) -> Option<u64> {
+        self.reaudits.iter().filter_map(Reaudit::find_first_pending).min()
     }
 
     /// Oldest first.

@@ -1,5 +1,6 @@
 //! All requests for one rule under one policy version, divided into range tasks.
 
+mod expiry;
 mod scheduling;
 pub(super) mod version_1;
 
@@ -113,9 +114,6 @@ impl Reaudit {
         let tasks =
             || self.waiting.values().chain(self.running.iter().map(|attempt| &attempt.task));
         if self.is_cancelled {
-            let count_positions = |task: &ReauditTask| {
-                task.details.as_ref().map_or(task.len(), |set| set.len() as u64)
-            };
             let retry_count = tasks().map(count_positions).sum();
             return ReauditStatus { retry_count, ..self.status.clone() };
         }
@@ -346,6 +344,10 @@ impl Reaudit {
         }
         self.add_task(task);
     }
+}
+
+fn count_positions(task: &ReauditTask) -> u64 {
+    task.details.as_ref().map_or(task.len(), |set| set.len() as u64)
 }
 
 /// Returns the budget that follows a job with `budget` and `progress`.
