@@ -205,9 +205,16 @@ impl Gateway {
         self.index_writer.find_open_positions(positions)
     }
 
-    /// Returns the highest ordered position that is neither accepted nor refused.
+    /// Returns the highest ordered position that is neither accepted nor refused, or before which a
+    /// replica's page can end because another process may have served its verdict.
     pub fn get_last_undecided_position(&self) -> Option<u64> {
-        self.index_writer.get_last_undecided_position()
+        let unverified = match self.get_recovery() {
+            recovery::Recovery::Replicated { verified_position, .. } => {
+                (verified_position.max(1)..self.next_position()).next_back()
+            }
+            _ => None,
+        };
+        unverified.or_else(|| self.index_writer.get_last_undecided_position())
     }
 
     /// The verified beacon key.

@@ -185,7 +185,8 @@ test("gateway that is catching up shows no day", async (context) => {
   context.after(() => cluster.runCommand("cluster", "start", ...ledgerNodes));
   await cluster.runCommand("cluster", "start", "m01");
   const { page, showDay } = await openDayForm(context);
-  // The overview of an index that has no payment yet.
+  // The index reaches the day's close after the overview, which has no payment yet.
+  await page.route(/v1\/days/, (route) => route.fulfill({ json: { status: "closed", verdicts: [] } }));
   await page.route(/v1\/overview/, async (route) => {
     await route.fulfill({ json: { ...(await (await route.fetch()).json()), next_position: 1 } });
   });
