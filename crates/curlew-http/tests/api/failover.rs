@@ -83,6 +83,16 @@ async fn read_returns_an_incomplete_answer_only_if_no_gateway_is_current() {
 }
 
 #[tokio::test]
+async fn only_a_current_gateway_rejects_an_unknown_counterparty() {
+    let (fixture, mut payment) = (Fixture::start().await, build_payment(0));
+    payment.counterparty = "m09".into();
+    for (is_stale, expected) in [(true, 503), (false, 422)] {
+        fixture.backend.lock_state().is_stale = is_stale;
+        assert_eq!(fixture.send_post("/v1/payments", &payment).await.status(), expected);
+    }
+}
+
+#[tokio::test]
 async fn stream_leaves_a_gateway_that_loses_the_ledger() {
     let fixture = Fixture::start().await;
     let (_server, stale, url) = fixture.start_replica().await;

@@ -136,7 +136,8 @@ export function renderCustody(custody) {
     return;
   }
   const age = custody.age_ms >= STALE_AGE_MS ? ` ${formatAge(custody.age_ms)}` : "";
-  getElement("custody-source").textContent = `reported by ${custody.source} and other ledger nodes${age}`;
+  getElement("custody-source").textContent =
+    `reported by ${custody.source} and other ledger nodes${age}`;
   const tasks = [...createCampaigns(custody.campaigns), ...createReaudits(custody.reaudits)];
   const omittedCount = custody.campaigns.length + custody.reaudits.length - tasks.length;
   const omission = omittedCount > 0 ? [createNote("Earlier finished ones are not listed.")] : [];

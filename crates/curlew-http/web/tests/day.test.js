@@ -179,18 +179,15 @@ test("paused auditors are no holders, and too many are an outage", async (contex
   await waitForText(page.locator("#holders .bar"), /^7 holders0$/);
 });
 
-test("gateway that is catching up shows no day", async (context) => {
-  const ledgerNodes = ["f01-ledger", "f02-ledger", "f03-ledger"];
-  await cluster.runCommand("cluster", "stop", "m01", ...ledgerNodes);
-  context.after(() => cluster.runCommand("cluster", "start", ...ledgerNodes));
-  await cluster.runCommand("cluster", "start", "m01");
+test("day does not end where the overview of an incomplete index does", async (context) => {
   const { page, showDay } = await openDayForm(context);
-  // The index reaches the day's close after the overview, which has no payment yet.
-  await page.route(/v1\/days/, (route) => route.fulfill({ json: { status: "closed", verdicts: [] } }));
+  // The gateway catches up between the overview and the listing.
   await page.route(/v1\/overview/, async (route) => {
-    await route.fulfill({ json: { ...(await (await route.fetch()).json()), next_position: 1 } });
+    const json = await (await route.fetch()).json();
+    [json.next_position, json.status.incomplete, json.is_current] = [1, true, false];
+    await route.fulfill({ json });
   });
-  await page.waitForResponse(async (response) => (await response.json()).next_position === 1);
+  await waitForText(page.getByRole("status"), "only those up to block");
   assert.match(await showDay(), /No result/);
 });
 

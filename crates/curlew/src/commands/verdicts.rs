@@ -14,7 +14,7 @@ use curlew_operator::gateways::INCOMPLETE_CAUSE;
 use curlew_rules::SettlementDate;
 use futures::{Stream, TryStreamExt};
 
-use self::listing::{Listing, PENDING_DELAY};
+use self::listing::{Listing, PENDING_DELAY, PageSource};
 use super::arguments::{Source, TargetArguments};
 use super::wait_for_signal;
 use crate::ledger_listing::LedgerListing;
@@ -155,7 +155,7 @@ pub async fn run_verdicts(arguments: VerdictArguments, format: Format) -> anyhow
     }
 }
 
-async fn print_pages(mut listing: Listing<'_>, format: Format) -> anyhow::Result<()> {
+async fn print_pages(mut listing: Listing<impl PageSource>, format: Format) -> anyhow::Result<()> {
     let mut page = Ok(listing.read_page().await?);
     let mut writer = TransactionWriter::open_stdout(format)?;
     while let Ok(Some(transactions)) = &page {

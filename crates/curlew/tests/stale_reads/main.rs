@@ -86,6 +86,10 @@ fn every_read_gives_the_current_answer_or_an_error() {
     check_endpoint_coverage(&network);
     network.stale_links.set_cut(true);
     network.current_links.set_cut(true);
+    network.submit_breach();
+    let advice =
+        Read::Request { target: "v1/advice/verify".into(), body_file: Some("breach.json") };
+    check_read(&network, "cut off, but still ready", &(advice, "well_formed"));
     let (position, date) = (network.change_answers().to_string(), network.date.clone());
 
     let key = create_joiners(&network.cluster);
@@ -145,6 +149,15 @@ fn every_read_gives_the_current_answer_or_an_error() {
     for read in create_commands(OPERATOR_COMMANDS, OPERATOR) {
         assert!(check_read(&network, "served by liars", &read), "{read:?} has no answer");
     }
+
+    network.cluster.write_payments("code.csv", &[format!("listed,ALFADEFF,m02,D,C,1,EUR,{date}")]);
+    let execution = network.cluster.run_offline(&format!("lookup code.csv --failed {MEMBER}"));
+    execution.expect_error(&["line 2", "--member-codes"]);
+
+    network.restart_gateway_without_roster();
+    wait_until("the restarted gateway responds", || fetch_answer(&network, &health));
+    let report = Read::Request { target: format!("v1/days/{date}"), body_file: None };
+    check_read(&network, "without the roster", &(report, "m03"));
 }
 
 /// Creates the public parts of a firm, an auditor and a member, and returns a further public key.

@@ -53,6 +53,26 @@ impl TestNetwork {
         network
     }
 
+    /// Has m02 exceed its daily limit, and writes that payment's advice to `breach.json`.
+    pub fn submit_breach(&self) {
+        self.submit_payments("breach.csv", &["breach,m02,m01,D,C"]);
+        let advice = self.cluster.run_command("advice create breach.csv").expect_success();
+        self.cluster.write_file("breach.json", advice);
+    }
+
+    /// Closes the day, and restarts the gateway with that index, but without the ledger and its roster.
+    pub fn restart_gateway_without_roster(&mut self) {
+        self.cluster.run_command("schedule set --statement-window 1s").expect_success();
+        self.cluster.run_command(&format!("day close {}", self.date)).expect_success();
+        let arguments = format!("day report {} --config cluster/clients/m01.toml", self.date);
+        self.cluster.run_offline(&arguments).expect_success();
+        self.processes.pop();
+        let gateway = self.get_node("m01");
+        std::fs::remove_file(gateway.data_directory().join("roster")).unwrap();
+        self.current_links.set_cut(true);
+        self.spawn_node("gateway", &gateway);
+    }
+
     /// Changes the answer of every read while [`STALE_NODES`] are down, and starts them without their
     /// peers. Returns the position of the new member's payment.
     pub fn change_answers(&mut self) -> u64 {
@@ -60,8 +80,7 @@ impl TestNetwork {
         stop_nodes(&stale_nodes).unwrap();
         let cluster = &self.cluster;
         cluster.run_command("member add --wait").expect_success();
-        let position =
-            self.submit_payments("later.csv", &["new,m03,m01,D,C", "breach,m02,m01,D,C"]);
+        let position = self.submit_payments("later.csv", &["new,m03,m01,D,C"]);
         self.wait_for_exposure("fail");
         let advice =
             cluster.run_command("advice create later.csv --payment-id new").expect_success();

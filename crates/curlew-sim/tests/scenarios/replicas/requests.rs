@@ -209,3 +209,21 @@ fn ledger_node_serves_a_submission_only_to_its_member() {
     simulation.run_for(500);
     assert_eq!(Vec::from_iter(replies.take().into_iter().map(|it| it.1)), [GATEWAY]);
 }
+
+#[test]
+fn last_undecided_position_covers_a_position_that_can_end_a_page() {
+    let mut simulation = start_replicas();
+    simulation.submit_payments(MEMBER, 1, 3);
+    let mut checked_count = 0;
+    for _ in 0..200 {
+        simulation.run_for(5);
+        let gateway = simulation.get_replica(GATEWAY).unwrap();
+        if gateway.next_position() > 1
+            && gateway.get_recovery().check_pending_verdict(MEMBER, 1).is_err()
+        {
+            assert_eq!(gateway.get_last_undecided_position(), Some(1));
+            checked_count += 1;
+        }
+    }
+    assert!(checked_count > 0);
+}

@@ -18,47 +18,68 @@ const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(40);
 pub const PENDING_DELAY: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-enum PageSource<'a> {
+/// Serves the pages of a [`Listing`].
+pub trait PageSource {
+    async fn list_verdicts(&mut self, query: &VerdictQuery) -> anyhow::Result<VerdictPage>;
+
+    /// Waits briefly for new blocks.
+    async fn wait_for_blocks(&mut self);
+}
+
+pub enum Connection<'a> {
     Gateway(Client),
     Ledger(&'a mut LedgerReader),
 }
 
-impl PageSource<'_> {
+impl PageSource for Connection<'_> {
     async fn list_verdicts(&mut self, query: &VerdictQuery) -> anyhow::Result<VerdictPage> {
         match self {
             Self::Gateway(client) => Ok(client.list_verdicts(query).await?),
             Self::Ledger(reader) => reader.list_verdicts(query).await,
         }
     }
+
+    async fn wait_for_blocks(&mut self) {
+        match self {
+            Self::Gateway(_) => tokio::time::sleep(POLL_INTERVAL).await,
+            Self::Ledger(reader) => reader.follow_ledger(POLL_INTERVAL).await,
+        }
+    }
 }
 
 /// The selected transactions among all that were ordered when the listing was opened.
-pub struct Listing<'a> {
-    source: PageSource<'a>,
+pub struct Listing<S> {
+    source: S,
     /// `from` is the first unread position, and `to` the fixed end.
     query: VerdictQuery,
     is_incomplete: bool,
     pending_deadline: Option<Instant>,
 }
 
-impl<'a> Listing<'a> {
-    pub async fn open(source: &'a mut Source, mut query: VerdictQuery) -> anyhow::Result<Self> {
+impl<'a> Listing<Connection<'a>> {
+    pub async fn open(source: &'a mut Source, query: VerdictQuery) -> anyhow::Result<Self> {
         let member = query.member.as_deref();
-        let (next_position, is_incomplete, source) = match source {
+        let (next_position, is_incomplete, connection) = match source {
             Source::Gateways(gateways) => {
                 member.map(|name| gateways.find_member(name)).transpose()?;
                 let client = gateways.select_reader().await?;
                 let status = client.get_status().await?;
-                (status.next_position, status.incomplete, PageSource::Gateway(client))
+                (status.next_position, status.incomplete, Connection::Gateway(client))
             }
             Source::Ledger(reader) => {
                 member.map(|name| reader.find_member(name)).transpose()?;
                 let is_incomplete = reader.session_mut().check_recency().is_err();
-                (reader.get_next_position(), is_incomplete, PageSource::Ledger(reader))
+                (reader.get_next_position(), is_incomplete, Connection::Ledger(reader))
             }
         };
+        Ok(Self::new(connection, query, next_position, is_incomplete))
+    }
+}
+
+impl<S: PageSource> Listing<S> {
+    fn new(source: S, mut query: VerdictQuery, next_position: u64, is_incomplete: bool) -> Self {
         query.to = Some(query.to.unwrap_or(u64::MAX).min(next_position.saturating_sub(1)));
-        Ok(Self { source, query, is_incomplete, pending_deadline: None })
+        Self { source, query, is_incomplete, pending_deadline: None }
     }
 
     /// Returns the next page. It returns `None` only if the earlier pages were complete.
@@ -84,10 +105,7 @@ impl<'a> Listing<'a> {
                 "the listing ends before position {position}, which the ledger has not decided in \
                  {ACCEPTANCE_TIMEOUT:?}"
             );
-            match &mut self.source {
-                PageSource::Gateway(_) => tokio::time::sleep(POLL_INTERVAL).await,
-                PageSource::Ledger(reader) => reader.follow_ledger(POLL_INTERVAL).await,
-            }
+            self.source.wait_for_blocks().await;
         }
         ensure!(
             !self.is_incomplete,
@@ -102,5 +120,42 @@ impl<'a> Listing<'a> {
         let result =
             self.source.list_verdicts(&VerdictQuery { to: None, ..self.query.clone() }).await;
         result.err().map_or(INCOMPLETE_CAUSE.into(), |error| error.to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curlew_client::api::ListedTransaction;
+    use curlew_rules::{MemberId, Outcome};
+
+    use super::*;
+
+    /// The first undecided position at each request.
+    struct ScriptedSource(std::vec::IntoIter<u64>);
+
+    impl PageSource for ScriptedSource {
+        async fn list_verdicts(&mut self, query: &VerdictQuery) -> anyhow::Result<VerdictPage> {
+            let undecided = self.0.next().expect("the listing ends before the script");
+            let next = query.to.map_or(undecided, |last| undecided.min(last + 1));
+            let create =
+                |position| ListedTransaction::new(position, MemberId(0), 1, Some(Outcome::PASS));
+            let transactions = (query.from..next).map(|it| create(it).to_transaction("m01".into()));
+            Ok(VerdictPage { transactions: transactions.collect(), next })
+        }
+
+        async fn wait_for_blocks(&mut self) {}
+    }
+
+    #[tokio::test]
+    async fn listing_has_exactly_the_positions_that_were_ordered_at_its_start() {
+        for script in [Vec::from_iter(2..100), vec![3, 3, 3, 9]] {
+            let query = VerdictQuery { from: 1, ..VerdictQuery::default() };
+            let mut listing = Listing::new(ScriptedSource(script.into_iter()), query, 4, false);
+            let mut positions = Vec::new();
+            while let Some(transactions) = listing.read_page().await.unwrap() {
+                positions.extend(transactions.iter().map(|transaction| transaction.position));
+            }
+            assert_eq!(positions, [1, 2, 3]);
+        }
     }
 }
