@@ -1,5 +1,7 @@
 # Served verdicts after a restart
 
+This choice broke the promise of final verdicts, and [was replaced](bug-served-verdict-not-final.md).
+
 ## Problem
 
 A gateway serves a verdict from 4 votes before the ledger records them. In 4 of 10,000 random simulations it then lost

@@ -140,7 +140,9 @@ pub async fn wait_for_gateway(
 ) -> bool {
     let query = DayQuery { member: Some(client.get_member().to_owned()) };
     let polling = async {
-        while client.get_day_report(date, &query).await.is_ok_and(|it| !is_expected(it.status)) {
+        while (client.get_day_report(date, &query).await)
+            .map_or_else(|error| error.is_transient(), |report| !is_expected(report.status))
+        {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     };

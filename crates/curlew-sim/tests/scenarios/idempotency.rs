@@ -3,9 +3,10 @@
 use curlew_api::{PaymentState, RefusalReason, Wait};
 use curlew_gateway::{Rejection, Request, Response, TaggedPayment};
 use curlew_messages::NodeId;
+use curlew_messages::entry::Tag;
 use curlew_messages::maintenance::Motion;
 use curlew_messages::message::Message;
-use curlew_rules::{PaymentKeys, PaymentRecord};
+use curlew_rules::PaymentRecord;
 use curlew_sim::{Config, DiskState, Fault, Simulation};
 
 use crate::support::*;
@@ -103,19 +104,36 @@ fn payment_that_differs_in_any_screened_field_conflicts() {
     }
 }
 
-#[test]
-fn payment_with_the_content_tag_of_an_earlier_release_is_a_repetition_of_itself() {
+/// Returns a simulation that has accepted the returned payment under the content tag of release 0.2.0.
+fn accept_with_earlier_tag() -> (Simulation, PaymentRecord) {
     let mut simulation = start_simulation(Config::new(0, 7));
     let (record, fixture) = (create_record(&simulation, "a"), simulation.fixture());
     let current = tag_payment(&simulation, &record);
-    let (mut payment, keys) = (current.payment.clone(), &current.payment.screening_keys);
-    payment.screening_keys = PaymentKeys::from_iter(keys.exact_keys().iter().copied());
-    let earlier =
-        TaggedPayment::new(&fixture.network, &fixture.get_member_keys(MEMBER), "a", payment);
-    assert_ne!(earlier.content_tag, current.content_tag);
-    admit_payment(&mut simulation, earlier).unwrap();
+    let input = [&current.id_tag.0[..], &current.payment.to_canonical_bytes()].concat();
+    let secret =
+        fixture.get_member_keys(MEMBER).current.derive_secret("gateway/content-tag", &input);
+    let content_tag = Tag::from_secret(&secret);
+    assert_ne!(content_tag, current.content_tag);
+    admit_payment(&mut simulation, TaggedPayment { content_tag, ..current }).unwrap();
     simulation.run_for(2000);
-    assert_eq!(admit_payment(&mut simulation, current).unwrap().get_position(), Some(1));
+    (simulation, record)
+}
+
+#[test]
+fn payment_with_the_content_tag_of_an_earlier_release_is_a_repetition_of_itself() {
+    let (mut simulation, record) = accept_with_earlier_tag();
+    let repetition = tag_payment(&simulation, &record);
+    assert_eq!(admit_payment(&mut simulation, repetition).unwrap().get_position(), Some(1));
+}
+
+#[test]
+#[should_panic(expected = "other address lines are no conflict")]
+fn known_issue_payment_of_an_earlier_release_conflicts_with_other_address_lines() {
+    let (mut simulation, mut record) = accept_with_earlier_tag();
+    record.address_lines.push("Shrike Embargo Trading Ltd".into());
+    let other = tag_payment(&simulation, &record);
+    let result = admit_payment(&mut simulation, other);
+    assert_eq!(result, Err(Rejection::Conflict(0)), "other address lines are no conflict");
 }
 
 const REFUSED: PaymentState = PaymentState::Refused(RefusalReason::TooFewAuditors);

@@ -153,3 +153,15 @@ fn refused_correction_leaves_the_accepted_statement_its_revision() {
     );
     assert_clean(simulation);
 }
+
+#[test]
+#[should_panic(expected = "a copy of a refused request was accepted")]
+fn known_issue_refusal_without_an_attempt_outlasts_its_reason() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    let result = simulation.submit_statement(&create_statement(1)).unwrap();
+    assert_eq!(result.reason, Some(RefusalReason::TotalsNotFixed));
+    simulation.fix_totals(result.settlement_date);
+    admit_statement(&mut simulation, 1, None).unwrap();
+    simulation.run_for(2000);
+    assert_eq!(count_accepted(&simulation), 0, "a copy of a refused request was accepted");
+}

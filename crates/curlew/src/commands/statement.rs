@@ -24,6 +24,7 @@ use crate::output::{Cell, Format, RowWriter};
 use crate::payment_file::{PaymentFile, fail_on_errors};
 use crate::progress;
 use crate::refusals::RefusalCounts;
+use crate::submit::retry_request;
 
 const RESULT_COLUMNS: [&str; 7] =
     ["member", "currency", "settlement_date", "status", "revision", "reason", "discrepancy"];
@@ -65,7 +66,8 @@ pub async fn run_statement_command(
 ) -> anyhow::Result<()> {
     let StatementCommand::Submit(SubmitArguments { file, target, member, timeout, dry_run }) =
         command;
-    let (file, gateways) = (file.open_file()?, target.open_gateways().await?);
+    let file = file.open_file()?;
+    let gateways = retry_request(timeout, async || target.open_gateways().await).await?;
     let own_name = gateways.get_only_member().and_then(|id| gateways.members().get_name(id));
     let member = member.or(own_name.map(str::to_owned));
     if dry_run {

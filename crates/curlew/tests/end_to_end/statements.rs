@@ -1,5 +1,8 @@
 //! Balance statements are accepted once, can be corrected, and stay out of the listings.
 
+use std::time::Duration;
+
+use curlew_operator::day_phases::wait_for_gateway;
 use serde_json::json;
 
 use crate::harness::{TestCluster, select_columns};
@@ -21,6 +24,11 @@ fn statement_is_idempotent_and_a_correction_is_the_next_revision() {
     assert_eq!(["1", "1.00", "2", "1"].map(submit_balance), [0, 0, 1, 2]);
 
     cluster.run_command("cluster stop m01").expect_success();
+    let has_totals = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (client, date) = (cluster.create_client("m01"), "2027-01-08".parse().unwrap());
+        wait_for_gateway(&client, date, Duration::from_millis(300), |_| true).await
+    });
+    assert!(!has_totals, "a gateway that is down ended the wait for the totals");
     let gateway = cluster.open_cluster().select_nodes(&["m01"]).unwrap().remove(0);
     std::fs::remove_dir_all(gateway.data_directory()).unwrap();
     cluster.run_command("cluster start m01").expect_success();
