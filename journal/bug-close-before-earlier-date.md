@@ -19,7 +19,7 @@ transactions close, and the close waits for the others. `day close` and `status`
 My first version let the scheduled cut-off skip a date that a later close had already cut off. A new test caught it.
 
 **Tests.** `checkpoint::close_order` in the `jobs` tests: all 6 orders of 3 closes, late payments and statements, the schedule, and a
-close that is pending at the upgrade. `release_0_2` in the upgrade tests has a date that the old rule skipped.
+close that is pending at the upgrade. All four fail without the fix, and the script exits with 0. `release_0_2` in the upgrade tests has a date that the old rule skipped.
 
 Existing tests that closed dates out of order:
 - Two test exactly that. They now begin under the rules of 0.2.0 and activate the revised ones before the last close, with the same assertions.
