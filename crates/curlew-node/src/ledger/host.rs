@@ -10,12 +10,16 @@ use curlew_ledger::server::{Archive, EntrySource, Host, Server};
 use curlew_ledger::witness::WitnessInput;
 use curlew_messages::announcement::AnnouncementFrames;
 use curlew_messages::block::SignedResult;
+use curlew_messages::codec;
+use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::maintenance::Status;
 use curlew_messages::{Network, NodeId};
 use curlew_transport::{Endpoint, Event, Events};
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
 use super::policies::PolicyFiles;
+use super::time_gate::TimeGate;
 use crate::process::Clock;
 
 pub(super) struct ProcessHost {
@@ -26,6 +30,7 @@ pub(super) struct ProcessHost {
     pub(super) network: watch::Receiver<Arc<Network>>,
     pub(super) status: watch::Receiver<Status>,
     pub(super) witness_entries: mpsc::Sender<WitnessInput>,
+    pub(super) time_gate: Arc<Mutex<TimeGate>>,
 }
 
 pub(super) async fn run_server(
@@ -107,7 +112,10 @@ impl Host for ProcessHost {
     }
 
     fn submit_entry(&self, entry: Bytes, source: EntrySource) -> bool {
-        self.consensus.submit_from(entry, source).is_ok()
+        let is_submission =
+            || matches!(codec::decode(&entry), Ok(Entry { body: EntryBody::Submission(_), .. }));
+        let is_open = self.time_gate.lock().is_open(std::time::Instant::now());
+        (is_open || !is_submission()) && self.consensus.submit_from(entry, source).is_ok()
     }
 
     fn send_to_witness(&self, input: WitnessInput) {

@@ -6,6 +6,7 @@ mod metrics;
 mod peers;
 mod policies;
 mod segments;
+mod time_gate;
 mod upgrade;
 mod wall_clock;
 mod witness;
@@ -109,13 +110,14 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
         };
         let witness =
             witness.run(identity.clone(), firm, config.node.data_directory.join("witness"));
-        let Identity { network: genesis, keystore, .. } = identity;
+        let (keystore, time_gate) = (identity.keystore, Arc::default());
         tokio::spawn(attest_time(
             firm,
-            genesis,
+            network.clone(),
             keystore.clone(),
             status.clone(),
             consensus.clone(),
+            Arc::clone(&time_gate),
         ));
         tokio::spawn(request_activation(
             firm,
@@ -132,6 +134,7 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
             network,
             status,
             witness_entries,
+            time_gate,
         };
         let host = Arc::new(host);
         tokio::spawn(policies.run_repair(host.clone()));

@@ -1,7 +1,7 @@
 //! Attests the time, since the ledger itself has no wall clock.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use curlew_consensus::Handle;
 use curlew_crypto::Keystore;
@@ -11,8 +11,11 @@ use curlew_messages::genesis::FirmId;
 use curlew_messages::maintenance::Status;
 use curlew_messages::maintenance::day::{ClockReading, TimeAttestation, WallTime};
 use curlew_messages::{Network, codec};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tracing::debug;
+
+use super::time_gate::TimeGate;
 
 const ATTESTATION_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -20,16 +23,18 @@ const ATTESTATION_INTERVAL: Duration = Duration::from_secs(2);
 /// ledger runs, so the errors of several nodes do not accumulate during a stall.
 pub(super) async fn attest_time(
     firm: FirmId,
-    network: Arc<Network>,
+    network: watch::Receiver<Arc<Network>>,
     keystore: Arc<dyn Keystore>,
     mut status: watch::Receiver<Status>,
     consensus: Handle,
+    time_gate: Arc<Mutex<TimeGate>>,
 ) {
     while status.changed().await.is_ok() {
         let time = WallTime(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
-        let height = status.borrow().height;
+        time_gate.lock().record_block(Instant::now(), status.borrow().days.estimated_time, time);
+        let (height, network) = (status.borrow().height, network.borrow().clone());
         let is_due = is_attestation_due(&status.borrow(), firm, time);
-        if !is_due || consensus.get_status().is_behind {
+        if !is_due || !network.has_revised_rules() || consensus.get_status().is_behind {
             continue;
         }
         let reading = ClockReading { height, attestation: TimeAttestation { firm, time } };
