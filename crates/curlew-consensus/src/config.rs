@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::MAX_ELAPSED_MS;
 use crate::committee::{find_own_index, validate_peers};
-use crate::connections::parse_address;
+use crate::network::HostAliases;
 
 /// A ledger node as every ledger node knows it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,7 +110,7 @@ impl Config {
                 .map_err(|error| format!("bootstrap_peers: {error}"))?;
         }
         for peer in self.peers.iter().chain(&self.bootstrap_peers) {
-            parse_address(&peer.address)?;
+            HostAliases::default().parse_address(&peer.address)?;
         }
         let identity = self.keystore.public_key();
         let identity_index = self.peers.iter().position(|peer| peer.identity == identity);

@@ -1,15 +1,12 @@
 //! Which nodes this node dials and accepts.
 
-use std::net::{Ipv4Addr, SocketAddr};
-
 use commonware_p2p::authenticated::lookup;
-use commonware_p2p::{Address, AddressableManager as _, Ingress};
-use commonware_utils::Hostname;
+use commonware_p2p::{Address, AddressableManager as _};
 use commonware_utils::ordered::Map;
 use parking_lot::Mutex;
 
 use crate::committee::decode_peer_key;
-use crate::network::PeerKey;
+use crate::network::{HostAliases, PeerKey};
 use crate::{MAX_NODE_COUNT, Peer};
 
 /// Two disjoint epochs and this node.
@@ -37,6 +34,7 @@ struct State {
 pub struct Connections {
     own_key: PeerKey,
     genesis_peers: Vec<Peer>,
+    aliases: HostAliases,
     state: Mutex<State>,
 }
 
@@ -45,9 +43,10 @@ impl Connections {
         oracle: lookup::Oracle<PeerKey>,
         own_key: PeerKey,
         genesis_peers: Vec<Peer>,
+        aliases: HostAliases,
     ) -> Self {
         let state = State { oracle, sets: PeerSets::default(), revision: 0, keys: Vec::new() };
-        Self { own_key, genesis_peers, state: Mutex::new(state) }
+        Self { own_key, genesis_peers, aliases, state: Mutex::new(state) }
     }
 
     /// Applies `change`, and disconnects every node that is then in no set.
@@ -78,7 +77,8 @@ impl Connections {
     fn resolve_address(&self, peer: &Peer) -> Option<Address> {
         let mut genesis_peers = self.genesis_peers.iter();
         let source = genesis_peers.find(|other| other.id == peer.id && peer.address.is_empty());
-        parse_address(&source.unwrap_or(peer).address)
+        self.aliases
+            .parse_address(&source.unwrap_or(peer).address)
             .inspect_err(|error| {
                 tracing::warn!(peer_id = peer.id, error, "cannot connect to a node")
             })
@@ -89,16 +89,4 @@ impl Connections {
     pub fn list_keys(&self) -> Vec<PeerKey> {
         self.state.lock().keys.clone()
     }
-}
-
-pub fn parse_address(address: &str) -> Result<Address, String> {
-    if let Ok(socket_address) = address.parse() {
-        return Ok(Address::Symmetric(socket_address));
-    }
-    let ingress = address.rsplit_once(':').and_then(|(host, port)| {
-        Some(Ingress::Dns { host: Hostname::new(host).ok()?, port: port.parse().ok()? })
-    });
-    let ingress = ingress.ok_or_else(|| format!("peer address `{address}` is not host:port"))?;
-    // Peers are admitted by key, so the egress address is never consulted.
-    Ok(Address::Asymmetric { ingress, egress: SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0)) })
 }

@@ -22,7 +22,7 @@ use commonware_utils::sys_rng;
 use rand_core::{Rng, TryCryptoRng, TryRng};
 use tokio::sync::watch;
 
-use crate::network::DialBackoff;
+use crate::network::{DialBackoff, HostAliases};
 use crate::ordering::JournalStorage;
 
 #[derive(Clone, Copy)]
@@ -84,6 +84,7 @@ pub struct Dialer {
     /// [`Config::added_delay`](crate::Config::added_delay).
     pub added_delay: Duration,
     pub backoff: DialBackoff,
+    pub aliases: HostAliases,
 }
 
 /// The bounds that the runtime's traits put on [`MonotonicContext::extension`].
@@ -223,7 +224,7 @@ impl Network for NetworkContext {
     }
 
     async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
-        let (Dialer { added_delay, backoff }, start) = (&self.extension, Instant::now());
+        let (Dialer { added_delay, backoff, .. }, start) = (&self.extension, Instant::now());
         if !backoff.is_due(socket, start) {
             return Err(Error::ConnectionFailed);
         }
@@ -240,8 +241,9 @@ impl Network for NetworkContext {
 }
 
 impl Resolver for NetworkContext {
-    async fn resolve(&self, host: &str) -> Result<Vec<IpAddr>, Error> {
-        self.inner.resolve(host).await
+    async fn resolve(&self, alias: &str) -> Result<Vec<IpAddr>, Error> {
+        let host = self.extension.aliases.get_host(alias).ok_or(Error::ConnectionFailed)?;
+        self.inner.resolve(&host).await
     }
 }
 

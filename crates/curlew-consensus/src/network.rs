@@ -3,6 +3,7 @@
 mod budget;
 mod channel;
 mod dialing;
+mod hosts;
 mod ingress;
 #[cfg(test)]
 mod tests;
@@ -29,6 +30,7 @@ use serde::de::DeserializeOwned;
 use self::budget::Budgets;
 use self::channel::{Channel, MAX_CONTROL_MESSAGE_BYTES, MAX_MESSAGE_BYTES};
 pub use self::dialing::DialBackoff;
+pub use self::hosts::HostAliases;
 use self::ingress::{ChargingUpgrader, CopyingReceiver};
 use crate::committee::derive_private_key;
 use crate::connections::{Connections, MAX_TRACKED_NODE_COUNT};
@@ -175,7 +177,8 @@ pub fn start_network(
     let network_config =
         configure_network(config, ChargingUpgrader { inner, budgets: inbound_budgets });
     let mux_context = context.child("mux");
-    let extension = Dialer { added_delay: config.added_delay, backoff: DialBackoff::default() };
+    let (backoff, aliases) = (DialBackoff::default(), HostAliases::default());
+    let extension = Dialer { added_delay: config.added_delay, backoff, aliases: aliases.clone() };
     let context = NetworkContext { inner: context, clock: PacedClock::new(), extension };
     let (mut network, oracle) = lookup::Network::new(context, network_config);
 
@@ -222,7 +225,7 @@ pub fn start_network(
     Ok((
         senders,
         receivers,
-        Connections::new(oracle, private_key.public_key(), config.peers.clone()),
+        Connections::new(oracle, private_key.public_key(), config.peers.clone(), aliases),
     ))
 }
 

@@ -78,6 +78,16 @@ fn oversized_result_stops_the_node() {
 }
 
 #[test]
+fn node_starts_with_any_host_name_that_the_roster_accepts() {
+    let directory = tempfile::tempdir().unwrap();
+    for address in ["localhost.:1", "ledger_1.localhost:1"] {
+        let mut config = create_config(directory.path());
+        config.bootstrap_peers = vec![Peer { address: address.into(), ..config.peers[0].clone() }];
+        assert_eq!(run_to_second_block(config, 7).unwrap(), [7][..]);
+    }
+}
+
+#[test]
 fn invalid_configuration_is_named() {
     let directory = tempfile::tempdir().unwrap();
     let get_message = |change: &dyn Fn(&mut Config)| {

@@ -25,7 +25,7 @@ pub fn describe_ledger_peer(network: &Network, firm: FirmId) -> Option<Peer<Node
         id,
         instance: 0,
         name: network.get_name(id),
-        public_key: network.get_public_key(id)?,
+        public_key: network.get_serving_ledger_key(firm)?,
         dial_address: Some(network.get_firm_record(firm)?.ledger_address.clone()),
         max_frame_bytes: MAX_FRAME_BYTES,
         added_delay: std::time::Duration::ZERO,

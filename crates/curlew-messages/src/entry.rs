@@ -296,7 +296,12 @@ impl Entry {
             EntryBody::Seal(seal) => network.get_running_ledger_key(seal.firm),
             EntryBody::ReceiptReport(report) => network.get_running_ledger_key(report.firm),
             EntryBody::Liveness(report) => network.get_running_ledger_key(report.firm),
-            body => network.get_public_key(body.author()),
+            body => match body.author() {
+                NodeId::Ledger(firm) if network.has_revised_rules() => {
+                    network.get_serving_ledger_key(firm)
+                }
+                author => network.get_public_key(author),
+            },
         }?;
         let digest = self.body.compute_digest(network);
         Some(SignedDigest { public_key, digest, signature: self.signature })

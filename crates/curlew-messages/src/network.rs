@@ -168,6 +168,12 @@ impl Network {
         Some(self.roster.epoch.nodes.iter().find(|node| node.firm == firm)?.ledger_key)
     }
 
+    /// Returns the identity key with which the ledger node of `firm` serves now: that of the epoch that
+    /// last started, or the roster's if the firm is joining.
+    pub fn get_serving_ledger_key(&self, firm: FirmId) -> Option<PublicKey> {
+        self.get_running_ledger_key(firm).or_else(|| self.get_public_key(NodeId::Ledger(firm)))
+    }
+
     /// Returns every identity key that the ledger node of `firm` has had, oldest first.
     pub fn list_ledger_keys(&self, firm: FirmId) -> Vec<PublicKey> {
         self.roster.list_ledger_keys(&self.genesis.firms, firm)

@@ -2,14 +2,17 @@
 //! waits for its admission if its key is new.
 
 use std::collections::BTreeMap;
+use std::fs::{self, Permissions};
 use std::io;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use curlew_crypto::Keystore;
-use curlew_disk::write_durably;
-use curlew_ledger_client::LedgerSession;
+use curlew_disk::{ignore_missing, write_durably};
+use curlew_ledger_client::{LedgerSession, list_ledger_peers};
 use curlew_messages::codec::Stored;
 use curlew_messages::roster::{RosterChanges, RosterId};
 use curlew_messages::{Network, NodeId};
@@ -36,27 +39,43 @@ impl Stored<'_> for RosterFile {
     const FORMAT_VERSION: u8 = 1;
 }
 
-/// Returns `network` at the roster that is stored in `directory`. The file is a cache: without a
-/// valid one, the ledger supplies the changes again.
-pub fn load_roster(network: &Network, directory: &Path) -> Network {
-    let network = network.to_genesis_version();
-    let content = std::fs::read(directory.join(ROSTER_FILE_NAME)).unwrap_or_default();
+/// Returns `network` at the roster that is stored in `directory`. The file is a cache: if it is absent or
+/// corrupt, the ledger supplies the changes again. Fails if the file cannot be read.
+pub fn load_roster(network: &Network, directory: &Path) -> anyhow::Result<Network> {
+    let (network, path) = (network.to_genesis_version(), directory.join(ROSTER_FILE_NAME));
+    let content = ignore_missing(fs::read(&path))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    let Some(content) = content else { return Ok(network) };
     let file = RosterFile::from_stored(&content).ok();
-    file.and_then(|file| network.verify_changes(&file.changes.0, file.id)).unwrap_or(network)
+    Ok(file.and_then(|file| network.verify_changes(&file.changes.0, file.id)).unwrap_or_else(|| {
+        warn!(path = %path.display(), "ignoring a roster that is corrupt or of another network");
+        network
+    }))
 }
 
 /// Returns the network of `genesis_file`, at the roster that is stored beside that file. A process
 /// needs one when no ledger node has the key that the genesis lists.
 pub fn load_network(genesis_file: &Path) -> anyhow::Result<Network> {
     let network = Network::new(load_genesis(genesis_file)?)?;
-    Ok(load_roster(&network, get_directory(genesis_file)))
+    load_roster(&network, get_directory(genesis_file))
 }
 
 /// Stores the roster for [`load_network`] if its ledger nodes differ from those in `stored`.
 pub fn store_ledger_nodes(network: &Network, stored: &Network, genesis_file: &Path) {
+    let describe_nodes = |network: &Network| {
+        let peers =
+            list_ledger_peers(network).into_iter().map(|it| (it.public_key, it.dial_address));
+        (network.list_ledger_nodes(), Vec::from_iter(peers))
+    };
+    let store = || {
+        let directory = get_directory(genesis_file);
+        store_roster(network, directory)?;
+        // Nodes that run as another user read both files.
+        fs::set_permissions(directory.join(ROSTER_FILE_NAME), Permissions::from_mode(0o644))
+    };
     if network.roster_id().version > stored.roster_id().version
-        && network.list_ledger_nodes() != stored.list_ledger_nodes()
-        && let Err(error) = store_roster(network, get_directory(genesis_file))
+        && describe_nodes(network) != describe_nodes(stored)
+        && let Err(error) = store()
     {
         warn!(%error, "cannot store the roster beside the genesis");
     }
@@ -190,3 +209,6 @@ pub(crate) async fn wait_for_admission(
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -8,7 +8,7 @@ use std::{fs, io};
 use anyhow::{Context, bail, ensure};
 use curlew_crypto::marker::{decode_marker, encode_marker};
 use curlew_crypto::{Keystore, SoftwareKeystore};
-use curlew_disk::write_durably;
+use curlew_disk::{Disk, SystemDisk, ignore_missing, write_durably};
 use curlew_messages::genesis::Auditor;
 use curlew_messages::{Network, NodeId};
 use tokio::signal::unix::{SignalKind, signal};
@@ -35,11 +35,13 @@ impl Identity {
 
     /// Like [`Self::load_or_join`], for one of several processes with the same key.
     pub(crate) fn load_instance(config: &NodeConfig, instance: u8) -> anyhow::Result<Option<Self>> {
-        let network = load_network(&config.genesis_file)?;
-        let stored = load_roster(&network, &config.data_directory);
-        let network = Arc::new(std::cmp::max_by_key(network, stored, |it| it.roster_id().version));
+        let network = load_later_roster(load_network(&config.genesis_file)?.into(), config)?;
         let keystore = Arc::new(SoftwareKeystore::open(&config.key_file)?);
-        if let Some(node) = network.find_node(keystore.public_key()) {
+        // Consensus needs the previous key of a ledger node until the epoch with its new key starts.
+        let is_serving =
+            |&firm: &_| network.get_serving_ledger_key(firm) == Some(keystore.public_key());
+        let serving_node = network.firms().find(is_serving).map(NodeId::Ledger);
+        if let Some(node) = network.find_node(keystore.public_key()).or(serving_node) {
             return Ok(Some(Self { network, node, keystore }));
         }
         let is_own =
@@ -66,6 +68,11 @@ impl Identity {
         })
     }
 
+    /// Returns the identity at the roster that the process has stored since its start.
+    pub(crate) fn reload_roster(&self, config: &NodeConfig) -> anyhow::Result<Self> {
+        Ok(Self { network: load_later_roster(self.network.clone(), config)?, ..self.clone() })
+    }
+
     pub(crate) fn get_name(&self) -> String {
         self.network.get_name(self.node)
     }
@@ -82,11 +89,11 @@ impl Identity {
     }
 
     /// Like [`Self::claim_data_directory`], with `prepare_upgrade` in place of the wait. It gets the
-    /// version of the data.
+    /// version of the data, or `None` if the `owner` file is lost and the data may be of any release.
     pub(crate) fn claim_data_directory_with(
         &self,
         directory: &Path,
-        prepare_upgrade: impl FnOnce(u32) -> anyhow::Result<()>,
+        prepare_upgrade: impl FnOnce(Option<u32>) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let format_owner =
             |version| format!("curlew-data-{version} {} {}", self.network.id(), self.get_name());
@@ -97,28 +104,46 @@ impl Identity {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
                 result => result?,
             };
+            let stored = load_roster(&self.network, directory)?;
             match decode_marker(&content) {
                 Some(actual)
                     if let Some(version) =
                         (1..DATA_VERSION).find(|&it| actual == format_owner(it)) =>
                 {
-                    prepare_upgrade(version)?;
+                    prepare_upgrade(Some(version))?;
                     // From here on, the previous release refuses the directory.
                     write_durably(&path, encode_marker(&owner).as_bytes())?;
                 }
                 Some(actual) => {
                     ensure!(actual == owner, "it is marked `{actual}`, expected `{owner}`")
                 }
-                None => write_durably(&path, encode_marker(&owner).as_bytes())?,
+                None => {
+                    // Only this release stores a roster with the revised rules.
+                    if !stored.has_revised_rules() && has_node_data(directory)? {
+                        prepare_upgrade(None)?;
+                    }
+                    write_durably(&path, encode_marker(&owner).as_bytes())?;
+                }
             }
-            let stored_version = load_roster(&self.network, directory).roster_id().version;
-            if stored_version < self.network.roster_id().version {
+            if stored.roster_id().version < self.network.roster_id().version {
                 store_roster(&self.network, directory)?;
             }
             Ok(())
         };
         claim().with_context(|| format!("cannot use data_directory {}", directory.display()))
     }
+}
+
+/// Returns the later of `network` and the roster in the node's data directory.
+fn load_later_roster(network: Arc<Network>, config: &NodeConfig) -> anyhow::Result<Arc<Network>> {
+    let stored = load_roster(&network, &config.data_directory)?.into();
+    Ok(std::cmp::max_by_key(stored, network, |it| it.roster_id().version))
+}
+
+/// Every role of every release has a subdirectory in its data `directory`.
+fn has_node_data(directory: &Path) -> io::Result<bool> {
+    let names = ignore_missing(SystemDisk.list_file_names(directory))?.unwrap_or_default();
+    Ok(names.iter().any(|name| name != "lost+found" && directory.join(name).is_dir()))
 }
 
 /// The nice value of a background thread.

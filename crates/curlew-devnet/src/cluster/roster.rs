@@ -20,7 +20,8 @@ const STORAGE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Returns `network` at the latest roster that one of the cluster's ledger nodes has stored.
 pub(super) fn load_latest_roster(layout: &Layout, network: Network) -> Network {
     let ledgers = layout.list_nodes(&network).into_iter().filter(|node| node.role == Role::Ledger);
-    let stored = ledgers.map(|node| load_roster(&network, &node.data_directory()));
+    // A node reports its own unreadable file when it starts.
+    let stored = ledgers.filter_map(|node| load_roster(&network, &node.data_directory()).ok());
     let latest = stored.max_by_key(|stored| stored.roster_id().version);
     match latest.filter(|latest| latest.roster_id().version > network.roster_id().version) {
         // It may name further ledger nodes, which are ahead of those that left.

@@ -105,7 +105,14 @@ impl Roster {
             return Err(RosterError::RotationPending(name));
         }
         check_keys(&keys)?;
-        keys.iter().try_for_each(|key| self.claim_label(key.to_string()))?;
+        // The keys in force withdraw a pending rotation, which would otherwise block all others.
+        let has_keys = |it: &LedgerNode| it.firm == id && [it.ledger_key, it.consensus_key] == keys;
+        let is_withdrawal = self.first_revised_position.is_some()
+            && self.epoch.nodes.iter().any(has_keys)
+            && !self.list_ledger_nodes().iter().any(has_keys);
+        if !is_withdrawal {
+            keys.iter().try_for_each(|key| self.claim_label(key.to_string()))?;
+        }
         let (firm, _) = self.get_firm(id, &[Status::Active, Status::Leaving])?;
         [firm.ledger_key, firm.consensus_key] = keys;
         Ok(())

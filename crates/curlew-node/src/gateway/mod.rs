@@ -72,7 +72,7 @@ pub fn run_gateway(config: GatewayConfig) -> anyhow::Result<()> {
         let (runtime, poll_interval) = build_runtime(config.thread_count.get().into())?;
         let serve = serve_gateway(
             config.clone(),
-            identity.clone(),
+            identity.reload_roster(&config.node)?,
             member,
             keys.clone(),
             storage,

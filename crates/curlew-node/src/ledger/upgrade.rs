@@ -5,29 +5,38 @@ mod replay_tests;
 #[cfg(test)]
 mod tests;
 
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use curlew_consensus::{OrderedBlock, StoredBlock, StoredState};
+use curlew_disk::ignore_missing;
 use curlew_ledger::{BlockInput, Ledger};
 use curlew_messages::Network;
 
 use crate::config::LedgerConfig;
 use crate::process::Identity;
-use crate::upgrade::pass_barrier;
+use crate::upgrade::{DATA_VERSION, pass_barrier};
 
 /// Returns when this node and a quorum can continue from their data. This release has all rules of
 /// `data_version` 2, so such a ledger need not be idle.
 pub(super) fn prepare_upgrade(
     config: &LedgerConfig,
     identity: &Identity,
-    data_version: u32,
+    data_version: Option<u32>,
 ) -> anyhow::Result<()> {
-    if data_version == 1 {
-        check_idle_ledger(&identity.network, &config.node.data_directory.join("consensus"))?;
+    let directory = config.node.data_directory.join("consensus");
+    if data_version.map_or_else(|| read_snapshot_version(&directory), Ok)? == 1 {
+        check_idle_ledger(&identity.network, &directory)?;
     }
     pass_barrier(identity, Some(config.listen_address))
+}
+
+/// Returns the format version of the latest snapshot in `directory`, which rises with the data version.
+fn read_snapshot_version(directory: &Path) -> io::Result<u32> {
+    let state = ignore_missing(StoredState::read_all(directory))?.unwrap_or_default().pop();
+    Ok(state.and_then(|state| state.snapshot.first().copied()).map_or(DATA_VERSION, u32::from))
 }
 
 /// Fails unless this release can continue from the consensus data in `directory`.

@@ -85,6 +85,20 @@ fn ledger_keys_rotate_one_firm_at_a_time() {
 }
 
 #[test]
+fn keys_in_force_withdraw_a_pending_rotation() {
+    let network = create_fixture().network;
+    let Firm { ledger_key, consensus_key, .. } = network.genesis().firms[1];
+    let withdrawal = || RotateLedgerKeys { firm: FirmId(1), ledger_key, consensus_key };
+    let withdrawn = network.apply_changes(&[create_rotation(1, 1), withdrawal()]).unwrap();
+    assert!(!withdrawn.is_epoch_pending());
+    assert!(withdrawn.apply_changes(&[create_rotation(2, 5)]).is_ok());
+    // A key never returns once another has been in force, or once it is withdrawn.
+    let late = network.apply_changes(&[create_rotation(1, 1), StartEpoch(1), withdrawal()]);
+    assert!(matches!(late, Err(RosterError::Duplicate(_))));
+    assert!(withdrawn.apply_changes(&[create_rotation(1, 1)]).is_err());
+}
+
+#[test]
 fn unsafe_and_malformed_changes_of_firms_are_refused() {
     let network = create_fixture().network;
     let get_error = |changes: &[RosterChange]| network.apply_changes(changes).unwrap_err();

@@ -4,8 +4,10 @@ use std::net::TcpListener;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use curlew::cluster::Role;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
+use crate::harness::disks::prune_blocks;
 use crate::harness::{TestCluster, wait_until};
 use crate::membership::{
     PAYMENT_COUNT, has_holder, submit_payments, verify_certificate, wait_for_seven_holders,
@@ -97,6 +99,22 @@ fn network_works_after_every_firm_has_rotated_its_keys() {
     }
     assert!(!cluster.get_path("cluster/nodes/f01-ledger/node.key").exists());
 
+    // A gateway that has followed the rotations restarts inside its process, and keeps the new keys.
+    let gateway = cluster.open_cluster().get_node("m03").unwrap().clone();
+    let pid = Pid::from_raw(gateway.pid_file().read_pid().unwrap().unwrap() as i32).unwrap();
+    let roster_file = gateway.data_directory().join("roster");
+    let expected = std::fs::read(cluster.get_path("cluster/roster")).unwrap();
+    wait_until("m03 has the roster", || {
+        std::fs::read(&roster_file).ok().filter(|it| *it == expected)
+    });
+    kill_process(pid, Signal::STOP).unwrap();
+    prune_blocks(&cluster);
+    kill_process(pid, Signal::CONT).unwrap();
+    wait_until("m03 restarts", || {
+        let log = std::fs::read_to_string(gateway.log_file()).unwrap();
+        log.contains("restarting from a segment").then_some(())
+    });
+
     // Neither node knows a current ledger key but through the roster beside the genesis.
     cluster.run_command("cluster stop f04-ledger").expect_success();
     std::fs::remove_dir_all(cluster.get_path("cluster/nodes/f04-ledger/data")).unwrap();
@@ -106,4 +124,38 @@ fn network_works_after_every_firm_has_rotated_its_keys() {
     for certificate in [&first, &last] {
         verify_certificate(&cluster, certificate).expect_success();
     }
+}
+
+#[test]
+fn pending_rotation_neither_halts_the_ledger_nor_blocks_another() {
+    let cluster = TestCluster::start(1);
+    let create_keys = |name| {
+        let keys = cluster.run_offline(&format!("init key {name} --ledger")).expect_success();
+        format!("--ledger-key {}", keys.replacen('\n', " --consensus-key ", 1))
+    };
+    // Returns whether the epoch is pending afterwards.
+    let rotate_keys = |arguments: String| {
+        let run = |number| {
+            let options = format!("--config cluster/operators/f0{number}.toml --timeout 180");
+            let arguments = format!("firm rotate-keys {arguments} {options} --output json");
+            cluster.run_offline(&arguments).expect_json()["epoch_pending"] == true
+        };
+        std::thread::scope(|scope| {
+            (2..=5).for_each(|number| drop(scope.spawn(move || run(number))));
+            run(1)
+        })
+    };
+    let firm = cluster.open_cluster().network().genesis().firms[0].clone();
+    cluster.run_command("cluster stop f06-ledger f07-ledger").expect_success();
+    assert!(rotate_keys(format!("f01 {}", create_keys("f01.key"))));
+
+    // Blocks and reads both need f01-ledger with its previous key.
+    cluster.run_command("cluster stop f01-ledger").expect_success();
+    cluster.run_command("cluster start f01-ledger").expect_success();
+    submit_payments(&cluster, 1);
+
+    let keys = format!("--ledger-key {} --consensus-key {}", firm.ledger_key, firm.consensus_key);
+    assert!(!rotate_keys(format!("f01 {keys} --wait")));
+    assert!(!rotate_keys(format!("f06 {} --wait", create_keys("f06.key"))));
+    submit_payments(&cluster, 2);
 }

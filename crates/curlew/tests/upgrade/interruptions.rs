@@ -49,6 +49,9 @@ fn check_waiting<'a>(cluster: &TestCluster, nodes: impl Iterator<Item = &'a Node
 fn busy_cluster_is_refused_and_no_node_writes() {
     let (cluster, _ports) = extract_cluster("busy");
     let nodes = cluster.open_cluster().nodes().to_vec();
+    for name in ["f01-ledger", "f02-a1", "m01"] {
+        fs::remove_file(cluster.get_path(format!("cluster/nodes/{name}/data/owner"))).unwrap();
+    }
     let digests = hash_data_files(&nodes);
     for node in nodes.iter().filter(|node| node.role == Role::Ledger) {
         let arguments = format!("ledger run --config {}", node.config_file().display());

@@ -47,7 +47,7 @@ impl Fixture {
         let data_directory = root.path().join(path);
         let consensus_directory = data_directory.join("consensus");
         let genesis_network = Network::new(read_json(&genesis_path)).unwrap();
-        let network = Arc::new(load_roster(&genesis_network, &data_directory));
+        let network = Arc::new(load_roster(&genesis_network, &data_directory).unwrap());
         let states = StoredState::read_all(&consensus_directory).unwrap();
         Self { _root: root, data_directory, consensus_directory, network, states }
     }
