@@ -102,6 +102,7 @@ pub struct Auditor {
     store_commands: Vec<(u64, StoreCommand)>,
     maintenance: MaintenanceLink,
     disk: DiskReporter,
+    commit_timer: store_writer::CommitTimer,
     batch_lookup: pruning::BatchLookup,
     statistics: AuditorStatistics,
 }
@@ -136,6 +137,7 @@ impl Auditor {
             store_commands: Vec::new(),
             maintenance: MaintenanceLink::default(),
             disk: DiskReporter::default(),
+            commit_timer: store_writer::CommitTimer::default(),
             batch_lookup: pruning::BatchLookup::default(),
             statistics: AuditorStatistics::default(),
         };
@@ -148,6 +150,8 @@ impl Auditor {
         self.follower.check_progress(now_ms)?;
         if !self.follower.is_synchronized(now_ms) {
             Err("the auditor is not synchronized with the ledger")
+        } else if self.is_disk_stalled(now_ms) {
+            Err("a write to data_directory is overdue")
         } else if self.is_suspended {
             Err("the ledger has suspended the auditor from new draws")
         } else {
@@ -294,6 +298,7 @@ impl Auditor {
             self.start_retries(now);
             self.relay_stored_votes(now_ms);
         }
+        self.commit_timer.handle_timeout(now_ms);
         self.send_heartbeats(now_ms);
         self.store_deals(now);
         self.send_answers(now);

@@ -20,6 +20,9 @@ impl Auditor {
     pub(crate) fn send_heartbeats(&mut self, now_ms: u64) {
         if now_ms >= self.heartbeat_due_ms {
             self.heartbeat_due_ms = now_ms + get_heartbeat_interval_ms(&self.network);
+            if self.is_disk_stalled(now_ms) {
+                return;
+            }
             let frame = Message::Heartbeat { height: self.height }.to_frame();
             for firm in self.network.firms() {
                 self.outbox.send_frame(NodeId::Ledger(firm), frame.clone());

@@ -16,6 +16,8 @@ use crate::{Auditor, MaintenanceBlock, MaintenanceInput};
 
 /// The time between calls of [`Store::run_maintenance`].
 const MAINTENANCE_INTERVAL_MS: u64 = 250;
+/// A commit is overdue after this many times `silence_timeout_ms`.
+const STALL_TIMEOUT_FACTOR: u64 = 2;
 
 /// An operation on the record of one batch. Operations take effect in order.
 #[derive(Debug)]
@@ -49,10 +51,34 @@ pub enum StoreCompletion {
     Corrupt(Range<u64>),
 }
 
+/// Tells a stalled disk by the commits that it owes.
+#[derive(Default)]
+pub(crate) struct CommitTimer {
+    /// The [`StoreCommand::Put`]s that the writer has yet to commit.
+    pending_put_count: usize,
+    /// Since when some have waited without any commit.
+    start_ms: Option<u64>,
+}
+
+impl CommitTimer {
+    pub(crate) fn handle_timeout(&mut self, now_ms: u64) {
+        self.start_ms = self.start_ms.or((self.pending_put_count > 0).then_some(now_ms));
+    }
+}
+
 impl Auditor {
+    /// Whether a commit is overdue, so that the auditor must not be drawn.
+    pub(crate) fn is_disk_stalled(&self, now_ms: u64) -> bool {
+        let timeout_ms =
+            STALL_TIMEOUT_FACTOR * self.network.genesis().parameters.silence_timeout_ms;
+        self.commit_timer.start_ms.is_some_and(|start_ms| now_ms >= start_ms + timeout_ms)
+    }
+
     /// Removes and returns what the [`StoreWriter`] must do.
     pub fn poll_store_request(&mut self) -> Option<StoreRequest> {
         let commands = std::mem::take(&mut self.store_commands);
+        self.commit_timer.pending_put_count +=
+            commands.iter().filter(|(_, command)| matches!(command, StoreCommand::Put(_))).count();
         let blocks = std::mem::take(&mut self.maintenance.blocks);
         let staged_jobs = std::mem::take(&mut self.maintenance.staged_jobs);
         let recorded_finding = self.disk.recorded.take();
@@ -67,6 +93,8 @@ impl Auditor {
     pub fn handle_store_completion(&mut self, completion: StoreCompletion) {
         match completion {
             StoreCompletion::Committed(batches, counter) => {
+                self.commit_timer.pending_put_count -= batches.len();
+                self.commit_timer.start_ms = None;
                 self.handle_disk_counter(counter);
                 batches.into_iter().for_each(|batch| self.handle_stored(batch));
             }

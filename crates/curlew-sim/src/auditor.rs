@@ -31,6 +31,8 @@ pub(crate) struct AuditorNode {
     /// The requests that wait for the commit in progress.
     store_requests: Vec<StoreRequest>,
     is_committing: bool,
+    /// No commit finishes before this time.
+    stall_end_ms: u64,
     /// When the disk was last replaced by an old or empty one.
     pub disk_loss_ms: Option<u64>,
     /// The latest block at the last loss of any row.
@@ -56,6 +58,7 @@ impl AuditorNode {
             writer: StoreWriter::new(SimulatedStore::create_empty(id)),
             store_requests: Vec::new(),
             is_committing: false,
+            stall_end_ms: 0,
             disk_loss_ms: None,
             loss_height: None,
             distrusted_height: 0,
@@ -106,6 +109,12 @@ impl Simulation {
     pub fn back_up_disk(&mut self, id: AuditorId) {
         let node = &mut self.auditors[usize::from(id.0)];
         (node.backup, node.is_backup_fixed) = (node.writer.store().open_copy(), true);
+    }
+
+    /// Lets no commit of `id` finish in the next `duration_ms`.
+    pub fn stall_disk(&mut self, id: AuditorId, duration_ms: u64) {
+        let node = &mut self.auditors[usize::from(id.0)];
+        (node.stall_end_ms, node.was_disturbed) = (self.scheduler.now_ms + duration_ms, true);
     }
 
     /// Removes the open batches from the disk of `id`, which is down. Its counter stays.
@@ -190,6 +199,10 @@ impl Simulation {
             Input::Frame(peer, frame) => {
                 node.filter.iter().for_each(|filter| filter.observe_frame(&frame));
                 machine.handle_frame(now_ms, peer, &frame);
+            }
+            Input::DiskSynced if self.scheduler.now_ms < node.stall_end_ms => {
+                let end_ms = node.stall_end_ms;
+                return self.schedule_input(NodeId::Auditor(id), end_ms, input);
             }
             Input::DiskSynced => {
                 node.finish_store_group(now_ms);

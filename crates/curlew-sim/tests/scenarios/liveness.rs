@@ -138,3 +138,18 @@ fn failed_firm_leaves_the_draw_as_a_whole_and_one_failed_auditor_alone() {
         assert_eq!(get_suspended(&simulation), Vec::from_iter(failed.map(AuditorId)));
     }
 }
+
+#[test]
+fn auditors_leave_the_draw_while_their_disks_stall() {
+    let mut simulation = start_simulation(Config::new(0, 12));
+    simulation.run_for(1500);
+    let stalled = [0, 1, 2, 3].map(AuditorId);
+    stalled.into_iter().for_each(|auditor| simulation.stall_disk(auditor, 20_000));
+    let payments = simulation.submit_payments(MEMBER, 100, 100);
+    simulation.run_for(18_000);
+    assert_eq!(get_suspended(&simulation), stalled);
+    assert_eq!(count_accepted(&simulation), payments.len());
+    simulation.run_for(4000);
+    assert_eq!(get_suspended(&simulation), []);
+    assert_clean(simulation);
+}
