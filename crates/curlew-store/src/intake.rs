@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use crate::attachment::{Attachments, BatchReferences, Reference};
 use crate::error::{Corruption, Result};
-use crate::maintenance::{ActiveSegment, FileNumber, Outcome, Plan, Victim};
+use crate::maintenance::{ActiveSegment, FileNumber, Maintainer, Outcome, Plan, Victim};
 use crate::segment::{Label, Location};
 
 /// Segments with fewer open bytes are merged once there are `MAX_SMALL_SEGMENTS` of them.
@@ -44,6 +44,8 @@ pub(crate) struct Intake {
     unsynced_archive_keys: [HashSet<u64>; 2],
     /// The keys of the items in the segments that rounds erase, until [`Self::take_erased_keys`].
     erasing_keys: Vec<u64>,
+    /// The scrub continues after this segment.
+    scrubbed: Option<Label>,
 }
 
 impl Intake {
@@ -54,6 +56,7 @@ impl Intake {
             spare: None,
             open_items: HashMap::new(),
             erasing_keys: Vec::new(),
+            scrubbed: None,
             unsynced_archive_keys: Default::default(),
         }
     }
@@ -114,6 +117,22 @@ impl Intake {
     /// The bytes that were written since the last round.
     pub(crate) fn get_backlog_bytes(&self) -> usize {
         if self.active.writer.is_empty() { 0 } else { self.active.writer.get_length() }
+    }
+
+    /// Verifies the next sealed segment whose items are all open, since no round reads it. The next
+    /// round erases a corrupt one, and reports its lost items.
+    pub(crate) fn scrub_next_segment(&mut self, maintainer: &Maintainer) -> Result<()> {
+        let mut sealed = self.segments.range(..self.active.label);
+        let next =
+            sealed.find(|&(&label, usage)| Some(label) > self.scrubbed && !usage.needs_erasure);
+        self.scrubbed = next.map(|(&label, _)| label);
+        let next = next.map(|(&label, usage)| Victim::new(label, usage.file_number, 0));
+        for segment in self.assign_open_items(Vec::from_iter(next)) {
+            if maintainer.has_corrupt_item(&segment)? {
+                self.mark_for_erasure(segment.label);
+            }
+        }
+        Ok(())
     }
 
     /// Plans a round, or returns `None` if there is nothing to do. The previous round must have

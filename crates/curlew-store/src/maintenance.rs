@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use crate::directory::{Directory, INTAKE};
 use crate::erased_files::ErasedFiles;
-use crate::error::{Corruption, IoContext, Result};
+use crate::error::{Corruption, CorruptionKind, IoContext, Result};
 use crate::intake::ItemAddress;
 use crate::segment::{Label, Location, SegmentReader, SegmentWriter, erase_segment};
 
@@ -15,6 +15,7 @@ const COPY_SEGMENT_BYTES: usize = 4 << 20;
 
 /// The name of an intake file, which it keeps when it is recycled.
 pub(crate) type FileNumber = u64;
+type ItemRead = Result<Vec<u8>, Corruption>;
 
 /// An intake segment with its writer. Active segments are labelled `(epoch, 0)`; copies are
 /// labelled `(epoch, serial)` and so lie between two active segments.
@@ -121,6 +122,30 @@ impl Maintainer {
         self.create_segment(Label(self.next_epoch - 1, 0))
     }
 
+    /// Whether an open item of `segment` no longer reads back.
+    pub(crate) fn has_corrupt_item(&self, segment: &Victim) -> Result<bool> {
+        let read_item = self.open_items(segment.file_number)?;
+        (segment.open_items.iter()).try_fold(false, |found, &(location, key)| {
+            Ok(found || read_item(key, location)?.is_err())
+        })
+    }
+
+    /// Returns [`SegmentReader::read_item`] for a file. If the file is missing, every item is corrupt.
+    fn open_items(
+        &self,
+        file_number: FileNumber,
+    ) -> Result<impl Fn(u64, Location) -> Result<ItemRead> + use<>> {
+        let path = self.get_path(file_number);
+        let reader = match SegmentReader::open(&self.directory, path.clone()) {
+            Err(error) if error.is_not_found() => None,
+            result => Some(result?),
+        };
+        Ok(move |key, location| match &reader {
+            Some(reader) => reader.read_item(key, location),
+            None => Ok(Err(Corruption { path: path.clone(), kind: CorruptionKind::Item { key } })),
+        })
+    }
+
     fn copy_open_items(
         &mut self,
         victims: &mut [Victim],
@@ -129,11 +154,11 @@ impl Maintainer {
     ) -> Result<()> {
         let mut target: Option<ActiveSegment> = None;
         for victim in victims.iter_mut().filter(|victim| !victim.open_items.is_empty()) {
-            let reader = SegmentReader::open(&self.directory, self.get_path(victim.file_number))?;
+            let read_item = self.open_items(victim.file_number)?;
             victim.open_items.sort_unstable();
             for &(location, key) in &victim.open_items {
                 let source = ItemAddress { segment: victim.label, location };
-                let bytes = match reader.read_item(key, location)? {
+                let bytes = match read_item(key, location)? {
                     Ok(bytes) => bytes,
                     Err(corruption) => {
                         outcome.corruption.push(corruption);

@@ -175,6 +175,8 @@ impl ShareStore {
             if store.running_round.as_ref().is_none_or(JoinHandle::is_finished) {
                 store.finish_round()?;
                 if store.last_round_time.elapsed() >= ROUND_INTERVAL {
+                    let maintainer = store.maintainer.as_ref().expect("no round is running");
+                    store.intake.scrub_next_segment(maintainer)?;
                     store.begin_round(store.last_write_time.elapsed() >= IDLE_TIMEOUT)?;
                 }
             }

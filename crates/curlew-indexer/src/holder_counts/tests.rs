@@ -9,6 +9,7 @@ use curlew_messages::block::{
 };
 use curlew_messages::maintenance::reshare::{Commit, ReshareEvent};
 use curlew_messages::maintenance::{DiskFinding, DiskReport, JobId, MaintenanceEvent};
+use curlew_messages::roster::RosterChange;
 use curlew_messages::segment::{BatchResult, BlobId, Floor, SegmentHeader};
 use curlew_rules::MemberId;
 use curlew_segments::{BatchChunk, BlobSource};
@@ -41,6 +42,8 @@ struct Harness {
     segmented: Replay,
     reference: Replay,
     next_position: u64,
+    /// The first position of a batch that gets no verdict.
+    undecided_batch: Option<u64>,
 }
 
 impl Harness {
@@ -48,7 +51,14 @@ impl Harness {
         let genesis = serde_json::from_str(include_str!("../../../../fixtures/0.1.0/genesis.json"));
         let [segmented, reference] = [(); 2].map(|()| Replay::open(None).unwrap());
         let network = Network::new(genesis.unwrap()).unwrap();
-        Self { network, blobs: Arc::default(), segmented, reference, next_position: 1 }
+        Self {
+            network,
+            blobs: Arc::default(),
+            segmented,
+            reference,
+            next_position: 1,
+            undecided_batch: None,
+        }
     }
 
     fn apply_events(&mut self, events: Vec<Event>) {
@@ -81,12 +91,16 @@ impl Harness {
                 tags_digest: DIGEST,
             };
             let acceptance = Some(Acceptance { proof_root: DIGEST, indices: result.accepted });
-            self.apply_events(vec![
+            let mut events = vec![
                 Event::Ordered(ordered),
                 Event::Closed { batch, acceptance, missing: Vec::new() },
                 Event::Voted { batch, verdicts: result.verdicts.into() },
                 Event::Settled { batch },
-            ]);
+            ];
+            if self.undecided_batch == Some(batch) {
+                events.truncate(2);
+            }
+            self.apply_events(events);
         }
     }
 
@@ -172,6 +186,27 @@ fn certified_counts_equal_a_scan_after_losses_moves_and_expiry() {
         for lost in [&[][..], &[1], &[4, 5]] {
             harness.check_counts(lost);
         }
+    }
+}
+
+#[test]
+fn write_off_in_a_certified_range_leaves_no_holder() {
+    let mut harness = Harness { undecided_batch: Some(1), ..Harness::new() };
+    harness.network = harness
+        .network
+        .apply_changes(&[RosterChange::StartRevisedRules { first_position: 1 }])
+        .unwrap();
+    harness.add_batches(140);
+    harness.finish_segment();
+    let event = MaintenanceEvent::WrittenOff((1..3).collect());
+    let batch_event = Event::WrittenOff { batch: 1, indices: (0..2).collect() };
+    harness.apply_events(vec![Event::Maintenance(event.into()), batch_event]);
+    for _ in 0..2 {
+        let Harness { segmented, network, .. } = &harness;
+        let counts = count_holders(segmented.index(), segmented.base(), network, &BTreeSet::new());
+        assert_eq!(counts.unwrap(), [(0, 2), (7, harness.next_position - 3)].into());
+        harness.add_batches(1);
+        harness.finish_segment();
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use curlew_disk::BLOCK_BYTES;
+use curlew_disk::{BLOCK_BYTES, Disk};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -85,6 +85,21 @@ fn round_reports_a_corrupt_item_that_it_copies() {
     store.intake.remove(1).unwrap();
     assert_eq!(store.run_round().unwrap()[0].kind, CorruptionKind::Item { key: 2 });
     assert_eq!(store.intake.count_open_items(), 0);
+}
+
+#[test]
+fn scrub_reports_the_long_open_items_of_a_corrupt_or_missing_file() {
+    for (is_removed, expected) in [(false, &[2][..]), (true, &[1, 2])] {
+        let disk = SimulatedDisk::default();
+        let mut store = corrupt_second_item([1, 2], &disk);
+        if is_removed {
+            disk.remove_file(&list_paths_in(&disk, "/store/intake")[0]).unwrap();
+        }
+        assert_eq!(store.run_round().unwrap(), []);
+        store.intake.scrub_next_segment(&store.maintainer).unwrap();
+        let kinds = store.run_round().unwrap().into_iter().map(|corruption| corruption.kind);
+        assert!(kinds.eq(expected.iter().map(|&key| CorruptionKind::Item { key })));
+    }
 }
 
 #[test]

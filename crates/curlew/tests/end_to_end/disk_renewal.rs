@@ -1,13 +1,15 @@
-//! Every node gets an empty disk in turn, as the runbook describes, and nothing is lost.
+//! Nodes get empty disks, as the runbook describes, or old files, and nothing is lost.
 
 use std::fs;
 use std::path::PathBuf;
+use std::process::Command;
 
 use curlew::cluster::{Node, Role};
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::harness::disks::{list_nodes, read_metric, renew_disk, wait_for_complete_history};
-use crate::harness::{TestCluster, select_columns};
+use crate::harness::{TestCluster, select_columns, wait_until};
 use crate::membership::{
     PAYMENT_COUNT, submit_payments, verify_certificate, wait_for_seven_holders,
 };
@@ -92,4 +94,34 @@ fn renewing_every_disk_in_turn_loses_nothing() {
     let get_verdict = |index| if index < 2 * PAYMENT_COUNT { "fail" } else { "pass" };
     let expected: Vec<_> = (0..payment_count).map(|it| [Value::from(get_verdict(it))]).collect();
     assert_eq!(select_columns(&rows, &["verdict"]), expected);
+}
+
+#[test]
+fn old_partition_regains_its_rows_and_erases_those_that_have_moved() {
+    // With 2 auditors in a firm, the refresh moves about half of an auditor's rows to the other one.
+    let cluster = TestCluster::start(2);
+    cluster.run_command("schedule set --checkpoint-interval 1h").expect_success();
+    let certificate = submit_payments(&cluster, 1);
+    wait_for_seven_holders(&cluster, PAYMENT_COUNT);
+    let name = certificate["claims"]["signers"][0].as_str().unwrap();
+    let node = cluster.open_cluster().get_node(name).unwrap().clone();
+    let partition = node.data_directory().join("shares/vault/0000/0000000");
+    let backup = cluster.get_path("backup");
+    // A restart would apply every block of so short a ledger again.
+    let copy_directory = |paths: [_; 2]| {
+        node.pid_file().send_signal(Signal::STOP).unwrap();
+        assert!(Command::new("cp").arg("-rT").args(paths).status().unwrap().success());
+        node.pid_file().send_signal(Signal::CONT).unwrap();
+    };
+    copy_directory([&partition, &backup]);
+    cluster.run_command("refresh --wait").expect_success();
+    wait_for_seven_holders(&cluster, PAYMENT_COUNT);
+
+    copy_directory([&backup, &partition]);
+    wait_until("the auditor's report is repaired", || {
+        let status = cluster.run_command("status").expect_json();
+        let mut campaigns = status["campaigns"].as_array()?.iter();
+        campaigns.any(|it| it["purpose"] == "damage" && it["finished"] == true).then_some(())
+    });
+    wait_for_seven_holders(&cluster, PAYMENT_COUNT);
 }

@@ -10,6 +10,7 @@ mod forged_flows;
 mod forged_totals;
 mod harness;
 mod liars;
+mod lost_votes;
 mod members;
 mod moved_inputs;
 mod omissions;

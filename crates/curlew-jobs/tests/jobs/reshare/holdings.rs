@@ -7,7 +7,7 @@ use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::ReshareEvent;
 use curlew_messages::maintenance::{AuditorChange, Departure, MaintenanceEvent, Motion};
 use curlew_rules::MemberId;
-use curlew_sim::{DiskState, Fault, Simulation};
+use curlew_sim::{Config, DiskState, Fault, Simulation};
 
 use super::disks::{
     AUDITOR, add_payments, assert_repaired, crash_at_acknowledgement, restart_auditor,
@@ -87,6 +87,28 @@ fn restarts_during_payments_and_refreshes_report_no_missing_share() {
     network.simulation.run_for(10_000);
     assert!(network.list_commits().len() > 5);
     assert_eq!(list_losses(&network.simulation), []);
+}
+
+#[test]
+fn upgraded_network_reports_only_the_shares_that_are_missing() {
+    let config = Config { has_revised_rules: false, ..create_config(6) };
+    let mut network = Network::from_config(config, 30);
+    add_open_batches(&mut network.simulation);
+    network.start_refresh();
+    network.simulation.activate_revised_rules();
+    network.simulation.set_frame_filter(|_, _, _| true);
+    assert!(network.wait_for_campaigns(TIMEOUT_MS));
+    let simulation = &mut network.simulation;
+    restart_auditor(simulation, DiskState::Current, 3000);
+    assert_eq!(list_losses(simulation), []);
+
+    simulation.back_up_disk(AUDITOR);
+    add_payments(simulation);
+    let crash = crash_auditors(simulation, &[AUDITOR]);
+    simulation.restore_vault(AUDITOR);
+    simulation.end_fault(crash);
+    simulation.run_for(10_000);
+    assert_eq!(list_losses(simulation), [(AUDITOR, 51..71)]);
 }
 
 #[test]
