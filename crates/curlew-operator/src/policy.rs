@@ -43,7 +43,9 @@ pub struct PolicyUpdate {
     pub exempt_keys: Option<Vec<ScreeningKey>>,
     /// The smallest size class.
     pub minimum_size_class: Option<SizeClass>,
-    /// Whether more than a tenth of a list of official size may be removed.
+    /// The most keys that may leave the sanctions list.
+    pub max_removed_key_count: usize,
+    /// Whether any number of keys may be removed or exempted.
     pub allows_large_removal: bool,
 }
 
@@ -205,7 +207,8 @@ impl PolicyPlan {
             if update.allows_large_removal {
                 Ok(())
             } else {
-                preview::check_removals(current, &policy)
+                preview::check_removals(current, &policy)?;
+                preview::check_removed_count(current, &policy, update.max_removed_key_count)
             }
         };
         let refusal = current.and_then(|current| check_change(current).err());

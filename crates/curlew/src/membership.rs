@@ -5,11 +5,12 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, bail, ensure};
 use curlew_client::api::CampaignSummary;
 use curlew_messages::genesis::{Auditor, AuditorId, FirmId};
 use curlew_messages::maintenance::reshare::{CampaignStatus, Purpose};
 use curlew_messages::maintenance::{AuditorChange, Departure, Motion};
+use curlew_messages::roster::Status;
 use curlew_messages::{Network, NodeId};
 use serde::Serialize;
 
@@ -55,6 +56,18 @@ pub async fn change_membership(
 ) -> anyhow::Result<MembershipReport> {
     let MembershipChange { command, joining_firms, parts, leavers, lost_firm, departure, wait } =
         change;
+    for (PublicAuditor { name, firm: creator, .. }, &firm) in parts.iter().zip(&joining_firms) {
+        // Under another firm's name, the auditor would give its creator a second seat in committees.
+        if let (Some(creator), Some(expected)) =
+            (creator, operators.network().get_firm_record(firm))
+        {
+            ensure!(
+                *creator == expected.name,
+                "{name} is an auditor of {creator}, expected one of {}",
+                expected.name
+            );
+        }
+    }
     let (motion, mut operation) = match &mut operators.cluster {
         Some(cluster) => {
             let create_plan = |cluster: &LocalCluster| {
@@ -103,8 +116,17 @@ pub async fn change_membership(
         }
         _ => false,
     };
-    let is_final =
-        |network: &Network| leavers.iter().all(|&id| !network.is_current(NodeId::Auditor(id)));
+    // The ledger cancels a replacement whose joiner leaves before it has reported.
+    let find_cancelled = |network: &Network| {
+        let is_active =
+            |&id: &AuditorId| network.get_status(NodeId::Auditor(id)) == Some(Status::Active);
+        let has_left = |it: &&Auditor| !network.find_auditor(&it.name).iter().all(is_active);
+        joiners.iter().find(has_left).filter(|_| leavers.iter().any(is_active))
+    };
+    let is_final = |network: &Network| {
+        leavers.iter().all(|&id| !network.is_current(NodeId::Auditor(id)))
+            || find_cancelled(network).is_some()
+    };
     let campaigns = follow_campaigns(operators, wait, is_selected, is_final).await?;
     let network = operators.session.ledger.network();
     if let Some(cluster) = &mut operators.cluster {
@@ -112,6 +134,9 @@ pub async fn change_membership(
         cluster.stop_retired_nodes()?;
     }
     operation.map(Operation::finish).transpose()?;
+    if let Some(joiner) = find_cancelled(network) {
+        bail!("the replacement is cancelled: {} was removed before it reported", joiner.name);
+    }
     Ok(MembershipReport {
         roster_version: network.roster_id().version,
         added: joiners.into_iter().map(|auditor| auditor.name).collect(),

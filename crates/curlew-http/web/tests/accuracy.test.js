@@ -53,7 +53,7 @@ async function submitPayments(prefix, count, creditor, member = "m01") {
 async function runReaudit(party, ...options) {
   const file = cluster.getPath("sanctions.txt");
   await writeFile(file, party);
-  await cluster.runCommand("policy", "set", "--sanctions", file);
+  await cluster.runCommand("policy", "set", "--sanctions", file, "--allow-large-removal");
   await cluster.runCommand("reaudit", "--rule", "sanctions", "--wait", ...options);
 }
 

@@ -226,7 +226,7 @@ testStep("checkpoint shows with its open day", async () => {
 testStep("re-audit shows its verdicts and violations", async () => {
   const list = cluster.getPath("sanctions.txt");
   await writeFile(list, "XIMPDEFF\n");
-  await cluster.runCommand("policy", "set", "--sanctions", list);
+  await cluster.runCommand("policy", "set", "--sanctions", list, "--allow-large-removal");
   const options = ["--rule", "sanctions", "--to", "50", "--wait", "--output", "json"];
   /** @type {{ verdict: string }[]} */
   const rows = JSON.parse(await cluster.runCommand("reaudit", ...options));

@@ -95,6 +95,7 @@ pub fn provision_auditor(
         public_key: open_node_keystore(&node)?.public_key(),
         name: node.name,
         address: service.public_address.to_string(),
+        firm: None,
     })
 }
 

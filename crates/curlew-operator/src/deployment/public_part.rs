@@ -32,12 +32,16 @@ pub struct PublicAuditor {
     pub public_key: PublicKey,
     /// The `host:port` on which the node serves gateways and other auditors.
     pub address: String,
+    /// The name of the firm whose `curlew init auditor` created it. The auditors in a firm's own part,
+    /// and the files of earlier releases, have none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub firm: Option<String>,
 }
 
 impl PublicAuditor {
     /// Returns the auditor as a node of `firm`.
     pub fn into_auditor(self, firm: FirmId) -> Auditor {
-        let Self { name, public_key, address } = self;
+        let Self { name, public_key, address, .. } = self;
         Auditor { name, firm, public_key, address }
     }
 }
@@ -87,7 +91,7 @@ fn split_genesis(genesis: &Genesis) -> impl Iterator<Item = PublicPart> {
     let firms = genesis.firms.iter().enumerate().map(|(index, firm)| {
         let auditors = genesis.auditors.iter().filter(|node| usize::from(node.firm.0) == index);
         let auditors = auditors.cloned().map(|Auditor { name, public_key, address, .. }| {
-            PublicAuditor { name, public_key, address }
+            PublicAuditor { name, public_key, address, firm: None }
         });
         PublicPart::Firm { identity: firm.clone(), auditors: auditors.collect() }
     });

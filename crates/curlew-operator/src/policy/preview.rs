@@ -36,6 +36,27 @@ pub(super) fn check_removals(previous: &Policy, next: &Policy) -> anyhow::Result
     Ok(())
 }
 
+/// Fails if the list of `next` lacks more than `max_count` keys of `previous`, apart from synthetic ones.
+pub(super) fn check_removed_count(
+    previous: &Policy,
+    next: &Policy,
+    max_count: usize,
+) -> anyhow::Result<()> {
+    let mut removed_keys = BTreeSet::from_iter(previous.iter_list_keys());
+    next.iter_list_keys().for_each(|key| _ = removed_keys.remove(&key));
+    if removed_keys.len() > max_count {
+        generate_sanctions_keys().iter().for_each(|key| _ = removed_keys.remove(key));
+    }
+    let removed_count = removed_keys.len();
+    ensure!(
+        removed_count <= max_count,
+        "the update removes {removed_count} of the sanctions keys in force, expected at most {max_count}. \
+         The files replace the whole list, so check that none is missing or truncated. If their parties \
+         are delisted, `--allow-removal {removed_count}` confirms the removal"
+    );
+    Ok(())
+}
+
 /// The output of `curlew policy set --dry-run`.
 #[derive(Debug, Serialize)]
 pub struct PolicyPreview {
@@ -109,6 +130,23 @@ mod tests {
     use curlew_rules::{ScreeningKey, SizeClass};
 
     use super::*;
+
+    #[test]
+    fn each_removed_key_needs_a_confirmation() {
+        let create_keys =
+            |range: Range<u32>| range.map(|it| ScreeningKey::from_identifier(&format!("A{it}")));
+        for (previous, next, removed_count) in
+            [(0..1, 1..2, 1), (0..5000, 0..4999, 1), (0..9, 2..99, 2)]
+        {
+            let [previous, next] = [previous, next].map(|range| {
+                let policy = Policy::new(3, [], create_keys(range), SizeClass::Two).unwrap();
+                policy.replace_exemptions(create_keys(1..2)).unwrap()
+            });
+            assert!(check_removed_count(&previous, &previous, 0).is_ok());
+            assert!(check_removed_count(&previous, &next, removed_count - 1).is_err());
+            assert!(check_removed_count(&previous, &next, removed_count).is_ok());
+        }
+    }
 
     #[test]
     fn over_a_tenth_of_a_list_of_official_size_cannot_be_removed_or_exempted() {

@@ -184,7 +184,10 @@ pub struct PolicyArguments {
     /// The fewest screening keys that a transaction carries, which hides how many parties it names
     #[arg(long, value_name = "KEYS", value_parser = parse_size_class())]
     minimum_size_class: Option<SizeClass>,
-    /// Allow the removal of more than a tenth of a sanctions list of 1,000 or more keys
+    /// Allow the new sanctions list to lack up to this many of the keys in force
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    allow_removal: usize,
+    /// Allow any removal, also of more than a tenth of a sanctions list of 1,000 or more keys
     #[arg(long)]
     allow_large_removal: bool,
 }
@@ -212,6 +215,7 @@ impl PolicyArguments {
                 .then(|| lists.iter().flat_map(|list| list.keys()).copied().collect()),
             exempt_keys: self.exempt.as_ref().map(read_exemptions).transpose()?,
             minimum_size_class: self.minimum_size_class,
+            max_removed_key_count: self.allow_removal,
             allows_large_removal: self.allow_large_removal,
         })
     }

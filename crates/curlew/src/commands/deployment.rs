@@ -151,7 +151,9 @@ pub fn run_init_command(command: InitCommand, output: Option<Format>) -> anyhow:
                 || layout.describe_ledger(&identity.name).name == node.name;
             ensure_absent(&[if is_initial { node.config_file() } else { part_file.clone() }])?;
             let endpoints = interfaces.create_endpoints(&address)?;
-            publish_part(&part_file, &provision_auditor(node, &endpoints, &data_root)?, output)
+            let mut part = provision_auditor(node, &endpoints, &data_root)?;
+            part.firm = Some(identity.name);
+            publish_part(&part_file, &part, output)
         }
         InitCommand::Key { file, ledger } => {
             let keystore = SoftwareKeystore::create(&file)?;

@@ -149,7 +149,11 @@ async fn create_report(
     wait: bool,
 ) -> anyhow::Result<MemberReport> {
     if wait {
-        wait_for_policy(operators).await?;
+        let timeout = operators.timeout;
+        let outcome = tokio::time::timeout(timeout, wait_for_policy(operators)).await;
+        outcome.with_context(|| {
+            format!("the motion has passed, but no policy has its members after {timeout:?}")
+        })??;
     }
     let network = operators.network();
     let record = network.get_member_record(member).context("the roster lacks the member")?;

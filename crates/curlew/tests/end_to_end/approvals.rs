@@ -1,5 +1,6 @@
 //! Late, repeated and corrected commands of 7 firms, whose quorum is 5.
 
+use std::net::TcpListener;
 use std::ops::RangeInclusive;
 use std::process::Stdio;
 
@@ -73,12 +74,37 @@ fn check_late_jobs(cluster: &TestCluster) {
     assert!(get_campaign(2..=6) > first);
 }
 
+fn check_replacements(cluster: &TestCluster) {
+    cluster
+        .run_offline(
+            "init firm f01 --directory f01 --ledger 127.0.0.1:7000 --auditor 127.0.0.1:7100",
+        )
+        .expect_success();
+    // The joiner never starts, so nodes dial a listener that does not answer.
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    cluster
+        .run_offline(&format!("init auditor f01-b --directory f01 --address {address}"))
+        .expect_success();
+    let [other_firm, command] = ["f02-a1", "f01-a1"]
+        .map(|it| format!("auditor replace {it} --part f01/nodes/f01-b/public.json"));
+    run_for_firms(cluster, &other_firm, 1..=5)
+        .expect_error(&["auditor of f01, expected one of f02"]);
+
+    let mut process = start_approval(cluster, &format!("{command} --wait"));
+    run_for_firms(cluster, &command, 6..=6).expect_success();
+    run_for_firms(cluster, "auditor remove f01-b", 1..=5).expect_success();
+    assert_eq!(wait_until("the command exits", || process.0.try_wait().unwrap()).code(), Some(1));
+    run_for_firms(cluster, &command, 7..=7).expect_error(&["would refuse"]);
+}
+
 #[test]
 fn commands_take_effect_only_as_the_latest_of_a_quorum() {
     let cluster = TestCluster::start(1);
     check_corrections(&cluster, "schedule set --retention", ["never", "400d", "500d"]);
     check_corrections(&cluster, "policy set --minimum-size-class", ["2", "6", "8"]);
     check_late_jobs(&cluster);
+    check_replacements(&cluster);
 
     let keys = cluster.run_offline("init key ledger.key --ledger").expect_success();
     let (ledger_key, consensus_key) = keys.split_once('\n').unwrap();

@@ -64,7 +64,8 @@ fn start_approval(cluster: &TestCluster, options: &str) -> (BackgroundProcess, V
 fn check_concurrent_changes(cluster: &TestCluster) {
     let (mut process, pending) = start_approval(cluster, "--limits b.csv --sanctions short.txt");
     assert_eq!(pending[0]["description"], "limits: change 1, add 0 and remove 0 of 1 rows");
-    cluster.run_command("policy set --sanctions full.txt").expect_success();
+    cluster.run_command("policy set --sanctions full.txt").expect_error(&["`--allow-removal 1`"]);
+    cluster.run_command("policy set --sanctions full.txt --allow-removal 1").expect_success();
     assert_eq!(get_status(cluster)["pending_policy_changes"], pending);
     let command = "policy set --limits b.csv --config cluster/operators/f07.toml --output json";
     let change = cluster.run_offline(command).expect_json();

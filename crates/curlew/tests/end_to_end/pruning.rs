@@ -93,7 +93,7 @@ fn pruning_loses_no_verdict_certificate_advice_policy_or_share() {
 
     // The first payments' policy is needed to screen them against a further one.
     cluster.write_file("list.txt", "C2");
-    cluster.run_command("policy set --sanctions list.txt").expect_success();
+    cluster.run_command("policy set --sanctions list.txt --allow-removal 1").expect_success();
     let rows = cluster.run_command("reaudit --rule sanctions --wait").expect_rows();
     let failures = rows.iter().filter(|row| row["verdict"] != "pass").map(|row| &row["position"]);
     assert_eq!(

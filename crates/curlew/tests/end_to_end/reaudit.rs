@@ -23,7 +23,9 @@ fn submit_payments(cluster: &TestCluster) -> Vec<Value> {
 fn set_policy(cluster: &TestCluster, limit_rows: &str, listed: &[String]) {
     cluster.write_file("limits.csv", format!("{LIMIT_HEADER}\n{limit_rows}\n"));
     cluster.write_file("list.txt", listed.join("\n"));
-    cluster.run_command("policy set --limits limits.csv --sanctions list.txt").expect_success();
+    cluster
+        .run_command("policy set --limits limits.csv --sanctions list.txt --allow-removal 2")
+        .expect_success();
 }
 
 /// Returns the rows that a re-audit of `rule` under version 3 should print for `payments`.

@@ -60,7 +60,7 @@ fn verdicts_equal_the_plaintext_evaluation_across_a_policy_change() {
     assert!(rows.is_sorted_by_key(|row| row["policy_version"].as_u64()));
 
     cluster.write_file("3.txt", "XBLKGB2L\nXBLKFRPP\n");
-    cluster.run_command("policy set --sanctions 3.txt").expect_success();
+    cluster.run_command("policy set --sanctions 3.txt --allow-removal 1").expect_success();
     let summary = cluster.run_command("policy show").expect_json();
     // A listed BIC has a second key for its IBANs. One without digits has 2 more: for names of 11
     // letters that start with it, and for itself as a name with a legal form.

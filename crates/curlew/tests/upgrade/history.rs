@@ -40,7 +40,9 @@ fn upgraded_cluster_keeps_and_extends_its_history() {
         assert_eq!(campaign[key], 0, "{key}");
     }
     wait_for_holders(&cluster, payment_count);
-    cluster.run_command("policy set --sanctions fixture/inputs/sanctions-1.txt").expect_success();
+    cluster
+        .run_command("policy set --sanctions fixture/inputs/sanctions-1.txt --allow-large-removal")
+        .expect_success();
     check_reaudit(&cluster, &[5], read_answer);
     check_next_snapshots(&cluster);
 }
