@@ -11,6 +11,9 @@ symptom, with `accepted_statement_refused_on_retry.py`.
 [`as_of`](bug-refused-payment-accepted-later.md). With that parameter, even a copy of a request that never arrived before cannot replace a later revision.
 Without it, such a copy has the same bytes as a new correction, so no gateway can tell them apart.
 
+My first version answered the repetition of a refused statement with `day_cut_off`, because the lookup explained the refusal of a part by the rules for
+payments. A model tester of the clients had noted that from reading.
+
 **Tests.** `delayed_statement_does_not_replace_its_correction` and `refused_correction_leaves_the_accepted_statement_its_revision` failed with the fix disabled. Both scripts pass.
 
 **Cost.** A breaking change for plain clients that return to earlier balances. The Rust client reads the status first, and its correction waits until a queued revision is ordered.

@@ -308,7 +308,7 @@ impl Gateway {
         &self,
         payment: &TaggedPayment,
     ) -> Result<Option<Attempt>, GatewayError> {
-        Ok(self.find_payment(payment.id_tag)?.map(
+        Ok(self.find_transaction(payment.id_tag, payment.payment.kind)?.map(
             |attempt @ Attempt { content_tag: tag, .. }| {
                 let is_equal = tag == payment.content_tag
                     || payment.find_content_key(&self.keys, tag).is_some();
@@ -320,6 +320,14 @@ impl Gateway {
     /// Returns the latest attempt of the payment with `id_tag` that this process knows of. Only
     /// [`Request::FindPayment`](crate::Request::FindPayment) gives a state that may be served.
     pub fn find_payment(&self, id_tag: Tag) -> Result<Option<Attempt>, GatewayError> {
+        self.find_transaction(id_tag, TransactionKind::Payment)
+    }
+
+    fn find_transaction(
+        &self,
+        id_tag: Tag,
+        kind: TransactionKind,
+    ) -> Result<Option<Attempt>, GatewayError> {
         if let Some(content_tag) = self.payments.pipeline.get_content_tag(id_tag) {
             let state = PaymentState::Pending;
             return Ok(Some(Attempt {
@@ -335,9 +343,8 @@ impl Gateway {
             .read_batch(row.position, |batch| {
                 (batch.get_state(row.position), batch.is_orphaned, batch.policy_version)
             })?;
-        let state = state.explain_refusal(|| {
-            self.payments.calendar.check_admission(TransactionKind::Payment, row.settlement_date)
-        });
+        let state = state
+            .explain_refusal(|| self.payments.calendar.check_admission(kind, row.settlement_date));
         Ok(Some(Attempt {
             content_tag: row.content_tag,
             state,

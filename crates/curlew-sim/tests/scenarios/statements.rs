@@ -146,6 +146,11 @@ fn refused_correction_leaves_the_accepted_statement_its_revision() {
     drop_deals(&mut simulation);
     assert_eq!(admit_statement(&mut simulation, 2, None), Ok((1, None)));
     simulation.run_for(15_000);
+    let request = Request::SubmitStatements(vec![create_statement(2)], None);
+    let Ok(Response::Admitted(repetition)) = simulation.execute_request(GATEWAY, request) else {
+        panic!("the repetition of the correction is rejected");
+    };
+    assert_eq!(repetition.states, [PaymentState::Refused(RefusalReason::TooFewAuditors); 4]);
     let result = simulation.submit_statement(&create_statement(1)).unwrap();
     assert_eq!(
         (result.revision, result.replaced_by, result.status),
