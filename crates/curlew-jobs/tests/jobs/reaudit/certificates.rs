@@ -92,3 +92,18 @@ fn certificate_from_a_summary_has_the_signatures_of_four_holders() {
         assert_invalid("not shown to have", &|changed| changed.claims.position = position);
     }
 }
+
+#[test]
+fn summary_needs_the_signatures_of_seven_firms_in_a_small_network() {
+    let mut simulation = start_with_new_policy(Config::new(23, 7));
+    simulation.set_post_filter(|post| {
+        if let (AuditorId(0..2), PostBody::Reaudit(ReauditPost::Endorsement(endorsement))) =
+            (post.auditor, &mut post.body)
+        {
+            endorsement.take_if(|it| it.summary.is_none());
+        }
+        true
+    });
+    assert_reaudit_is_exact(&mut simulation, Rule::Sanctions, PAYMENT_COUNT);
+    assert_eq!(simulation.create_reaudit_certificate(1).unwrap().claims.signers.len(), 7);
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use curlew_crypto::THRESHOLD;
+use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
 use curlew_messages::Network;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::MaintenanceEvent;
@@ -52,6 +52,12 @@ pub(super) fn record_summary(
         signatures.collect(),
         &plan.participants,
     )?;
+    // Like an itemized verdict, a summary needs 7 firms. That follows from the above only among 10.
+    let signers = signed.signatures.iter().map(|&(auditor, _)| auditor);
+    if context.network.has_revised_rules() && count_firms(context.network, signers) < COMMITTEE_SIZE
+    {
+        return None;
+    }
     let verdict_count = plan.range.end - plan.range.start - summary.skipped.len() as u64;
     if verdict_count > 0 {
         context.emit(MaintenanceEvent::ReauditSummarized(Box::new(signed)));
