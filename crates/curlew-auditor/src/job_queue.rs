@@ -71,6 +71,7 @@ fn get_cost(input: &MaintenanceInput) -> usize {
                 results.iter().map(|signed| signed.result.len()).sum()
             }
             MaintenanceInput::Block(_)
+            | MaintenanceInput::Connected(_)
             | MaintenanceInput::Disconnected(_)
             | MaintenanceInput::DiskCounter(..)
             | MaintenanceInput::Unreachable(_) => return 0,

@@ -60,6 +60,8 @@ pub enum MaintenanceInput {
     TotalsRequest(NodeId),
     /// The auditors that are now disconnected.
     Unreachable(BTreeSet<AuditorId>),
+    /// A connection to this auditor started.
+    Connected(AuditorId),
     /// The connection to this auditor ended, so it may have restarted and left its jobs.
     Disconnected(AuditorId),
     /// The store's durable counter, which covers the rows that the job has staged.
@@ -91,6 +93,7 @@ pub(crate) struct MaintenanceLink {
 
 impl MaintenanceLink {
     pub(crate) fn set_connection(&mut self, auditor: AuditorId, is_connected: bool) {
+        self.inputs.extend(is_connected.then_some(MaintenanceInput::Connected(auditor)));
         if is_connected && self.disconnected.remove(&auditor) {
             self.forward_unreachable();
         } else if !is_connected && self.disconnected.insert(auditor) {

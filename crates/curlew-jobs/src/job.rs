@@ -201,12 +201,18 @@ impl Job {
         .await
     }
 
-    /// Submits `body` to the ledger, and repeats it until the job's next event.
-    pub(crate) fn post(&self, body: PostBody) {
+    /// Submits `body` to the ledger once, and returns the signed entry.
+    pub(crate) fn submit_post(&self, body: PostBody) -> Bytes {
         let post = EntryBody::Post(Post { auditor: self.auditor, job: self.id, body });
         let entry = Bytes::from(codec::encode(&post.sign(&self.network, &*self.keystore)));
+        self.shared.borrow_mut().outputs.push(JobRunnerOutput::Entry(entry.clone()));
+        entry
+    }
+
+    /// Submits `body` to the ledger, and repeats it until the job's next event.
+    pub(crate) fn post(&self, body: PostBody) {
+        let entry = self.submit_post(body);
         let shared = &mut *self.shared.borrow_mut();
-        shared.outputs.push(JobRunnerOutput::Entry(entry.clone()));
         let (due_ms, interval_ms) =
             (shared.now_ms + MIN_REPOST_INTERVAL_MS, MIN_REPOST_INTERVAL_MS);
         shared.posts.insert(self.id, PendingPost { entry, due_ms, interval_ms });

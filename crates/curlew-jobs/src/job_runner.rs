@@ -19,7 +19,7 @@ use curlew_messages::maintenance::checkpoint::CheckpointEvent;
 use curlew_messages::maintenance::day::DayEvent;
 use curlew_messages::maintenance::reaudit::{JobOptions, ReauditEvent};
 use curlew_messages::maintenance::reshare::ReshareEvent;
-use curlew_messages::maintenance::{JobId, MaintenanceEvent};
+use curlew_messages::maintenance::{JobId, MaintenanceEvent, PostBody};
 use curlew_messages::message::{JobFragment, Message};
 use curlew_messages::{Network, NodeId};
 use curlew_rules::Policy;
@@ -52,6 +52,8 @@ pub struct JobRunner {
     tasks: BTreeMap<JobId, Task>,
     /// The latest job whose start was seen.
     last_job: JobId,
+    /// The other auditors that have a connection to this one.
+    connected: BTreeSet<AuditorId>,
     has_new_input: bool,
     request_due_ms: u64,
     policy_wait_timer: WaitTimer,
@@ -127,6 +129,7 @@ impl JobRunner {
             shared: Rc::new(RefCell::new(shared)),
             tasks: BTreeMap::new(),
             last_job: JobId(0),
+            connected: BTreeSet::new(),
             has_new_input: false,
             request_due_ms: 0,
             policy_wait_timer: WaitTimer::default(),
@@ -169,7 +172,12 @@ impl JobRunner {
             MaintenanceInput::Unreachable(auditors) => {
                 self.shared.borrow_mut().unreachable = auditors
             }
+            MaintenanceInput::Connected(auditor) => {
+                self.connected.insert(auditor);
+                return Ok(());
+            }
             MaintenanceInput::Disconnected(auditor) => {
+                self.connected.remove(&auditor);
                 self.shared.borrow_mut().interrupted.insert(auditor, self.last_job);
             }
             MaintenanceInput::DiskCounter(job, counter) => {
@@ -274,6 +282,7 @@ impl JobRunner {
                 self.last_job = job;
                 let task = create_task(self.create_job(job), event, &open_positions);
                 if let Some(task) = task.filter(|_| may_start) {
+                    self.report_unreachable_peers(job);
                     self.tasks.insert(job, task);
                     has_new_task = true;
                 }
@@ -313,6 +322,15 @@ impl JobRunner {
         }
         // A task reads the vault as it is at this block, as it does on every other auditor.
         self.poll_tasks()
+    }
+
+    /// Submits the missing connections ahead of the first post of `job`, whose plan then avoids them.
+    fn report_unreachable_peers(&self, job: JobId) {
+        let is_unreachable = |id: &AuditorId| *id != self.auditor && !self.connected.contains(id);
+        let peers = Vec::from_iter(self.network.auditors().filter(is_unreachable));
+        if !peers.is_empty() {
+            self.create_job(job).submit_post(PostBody::UnreachablePeers(peers));
+        }
     }
 
     fn poll_tasks(&mut self) -> io::Result<()> {

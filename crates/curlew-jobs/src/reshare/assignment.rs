@@ -166,6 +166,15 @@ impl<'a> Assignment<'a> {
         holders.filter(|(_, auditor)| self.plan.ambiguous.contains(auditor)).collect()
     }
 
+    /// Whether 4 holders of a row take part, and another one is omitted without being evicted.
+    pub(super) fn has_omitted_fifth_holder(&self, info: &RowInfo) -> bool {
+        self.find_dealers(info).is_some_and(|(holders, _)| holders.len() == THRESHOLD)
+            && self
+                .list_ambiguous_holders(info)
+                .iter()
+                .any(|(_, id)| !self.plan.evicted.contains(id))
+    }
+
     pub(super) fn get_new_committee(&self, position: u64) -> Committee {
         self.placement.get_committee(position)
     }

@@ -123,6 +123,8 @@ pub(super) async fn check_tags(
             .any(|(&is_valid, &difference)| is_valid && difference != Extension::ZERO);
         let positions = match (row_matches.contains(&false), has_conflict) {
             (true, _) => &mut failed,
+            // One liar can get honest holders omitted by reporting them as unreachable.
+            (false, true) if assignment.has_omitted_fifth_holder(&tagged.old_info) => &mut failed,
             (false, true) => &mut conflicting,
             (false, false) => &mut passed,
         };

@@ -77,6 +77,22 @@ pub fn crash_auditors(simulation: &mut Simulation, auditors: &[AuditorId]) -> Fa
     simulation.begin_fault(Fault::Crash(nodes, DiskState::Current))
 }
 
+/// Drops all frames between the two auditors of each of `links`.
+pub fn break_links(simulation: &mut Simulation, links: &[[AuditorId; 2]]) {
+    for link in links {
+        let [first, second] = link.map(|auditor| vec![NodeId::Auditor(auditor)]);
+        simulation.begin_fault(Fault::OneWayPartition(first.clone(), second.clone()));
+        simulation.begin_fault(Fault::OneWayPartition(second, first));
+    }
+}
+
+/// Restarts `auditors` with empty disks.
+pub fn erase_disks(simulation: &mut Simulation, auditors: &[AuditorId]) {
+    let nodes = auditors.iter().copied().map(NodeId::Auditor).collect();
+    let crash = simulation.begin_fault(Fault::Crash(nodes, DiskState::Empty));
+    simulation.end_fault(crash);
+}
+
 /// Returns the greatest value below 2^`bit_count` that `is_within` accepts, given that it accepts
 /// exactly the values up to some bound. It is never called with 0.
 pub fn search_bound(bit_count: u32, mut is_within: impl FnMut(u64) -> bool) -> u64 {

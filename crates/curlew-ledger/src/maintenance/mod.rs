@@ -230,6 +230,7 @@ impl Maintenance {
             block_retention: self.block_retention(),
             campaigns: resharing.list_campaigns(),
             suspects: resharing.list_suspects(main_path.network),
+            broken_links: self.fault_table.links.list_recent(main_path),
             pending_motions: motions.list_pending(),
             decisions: motions.decisions.iter().cloned().collect(),
             checkpoints: self.services.checkpoints.get_status(&self.services.days),

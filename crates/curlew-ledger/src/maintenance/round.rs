@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::{JobId, Losses};
 use curlew_messages::{ACCEPTANCE_QUORUM, Network};
@@ -127,12 +128,38 @@ impl<T> Round<T> {
     }
 }
 
+/// Returns the argument of [`Round::extend_straggler_timeout`] for stragglers that wait `timeout_ms` on
+/// their own clocks. The round then waits at least half as long again, because Byzantine proposers can
+/// make the confirmed time run a quarter too fast, and an auditor's clock can be slow.
+pub(crate) fn add_drift_margin(timeout_ms: u64) -> u64 {
+    timeout_ms + (timeout_ms / 2).saturating_sub(MIN_STRAGGLER_TIMEOUT_MS)
+}
+
 /// Whether the claims of `claim_count` firms, too few to use a row, can be true. Its other holders
 /// must be among the firms that are absent or have losses or corruption, or be liars that deny it.
 pub(crate) fn is_credible_partial_claim(claim_count: usize, missing_firm_count: usize) -> bool {
     claim_count > MAX_LYING_FIRM_COUNT
         || claim_count > 0
             && claim_count + missing_firm_count + MAX_LYING_FIRM_COUNT >= ACCEPTANCE_QUORUM
+}
+
+/// What limits the number of a row's holders that claim it, besides absences, losses and corruption.
+#[derive(Clone, Copy)]
+pub(crate) struct ClaimBounds {
+    /// Whether some rows may have only 6 holders.
+    pub(crate) has_unacknowledged_seats: bool,
+    /// The holders that may deny a row. A lost holder counts as one of them.
+    pub(crate) liar_count: usize,
+}
+
+impl ClaimBounds {
+    /// Whether a row with 4 holders can lack any claim, if `absent_firm_count` firms have an absent
+    /// auditor and `missing_firm_count` have one that is absent or has losses or corruption.
+    pub(crate) fn may_miss_rows(self, absent_firm_count: usize, missing_firm_count: usize) -> bool {
+        let holder_count = COMMITTEE_SIZE - usize::from(self.has_unacknowledged_seats);
+        absent_firm_count >= THRESHOLD
+            && missing_firm_count.max(absent_firm_count + self.liar_count) >= holder_count
+    }
 }
 
 /// Returns the number of distinct firms among `auditors`.

@@ -9,7 +9,11 @@ use super::membership::MembershipError;
 use super::{Context, Services};
 
 impl Services {
-    pub(super) fn apply_post(&mut self, context: &Context<'_>, Post { auditor, job, body }: Post) {
+    pub(super) fn apply_post(
+        &mut self,
+        context: &mut Context<'_>,
+        Post { auditor, job, body }: Post,
+    ) {
         // The disk was checked without this post, so it may lack the rows that the post acknowledges.
         if context.jobs.has_left(job, auditor) {
             return;
@@ -22,6 +26,9 @@ impl Services {
             PostBody::Reaudit(post) => self.reaudits.apply_post(context, job, auditor, post),
             PostBody::Census(held) => self.write_offs.apply_post(context, job, auditor, held),
             PostBody::Reshare(post) => self.resharing.apply_post(context, job, auditor, post),
+            PostBody::UnreachablePeers(peers) => {
+                context.fault_table.links.record_report(context.main_path, job, auditor, peers);
+            }
         }
     }
 

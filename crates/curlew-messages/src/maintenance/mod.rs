@@ -69,6 +69,8 @@ pub enum PostBody {
     Reaudit(ReauditPost),
     /// For a census: the rows that the auditor holds.
     Census(PositionSet),
+    /// At the start of any job: the auditors to which the author has no connection, if there are any.
+    UnreachablePeers(Vec<AuditorId>),
 }
 
 impl PostBody {
@@ -167,6 +169,8 @@ pub struct Status {
     pub campaigns: Vec<CampaignStatus>,
     /// The auditors that resharing avoids, each with whether it is evicted.
     pub suspects: Vec<(AuditorId, bool)>,
+    /// The pairs of running auditors that had no connection at the start of a recent job.
+    pub broken_links: Vec<[AuditorId; 2]>,
     /// The undecided motions with their approving firms.
     pub pending_motions: Vec<(Digest, Vec<FirmId>)>,
     /// The latest decisions, oldest first.

@@ -95,6 +95,7 @@ pub async fn run_status(arguments: OperatorArguments, format: Format) -> anyhow:
             "suspended": header.suspended.iter().map(get_name).collect::<Vec<_>>(),
             "suspected": list_suspects(false),
             "evicted": list_suspects(true),
+            "broken_links": Vec::from_iter(status.broken_links.iter().map(|it| it.each_ref().map(get_name))),
         },
         "stored_positions": status.positions,
         "schedule": describe_schedule(&status),

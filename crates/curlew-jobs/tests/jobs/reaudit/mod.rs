@@ -5,6 +5,7 @@ mod certificates;
 mod exclusions;
 mod faults;
 mod incremental;
+mod outages;
 mod requests;
 mod scheduling;
 mod summaries;

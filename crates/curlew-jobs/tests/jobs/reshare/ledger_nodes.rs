@@ -1,8 +1,12 @@
 //! Byzantine ledger nodes must not make honest auditors miss a job.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::{AuditorId, FirmId};
-use curlew_messages::maintenance::Motion;
 use curlew_messages::maintenance::reshare::ReshareEvent;
+use curlew_messages::maintenance::{MaintenanceEvent, Motion};
 use curlew_sim::{Config, FeedBehaviour};
 
 use super::support::{DEALING_ROUND, Network, create_config};
@@ -49,4 +53,37 @@ fn fast_ledger_time_does_not_time_out_a_holder_that_waits_for_a_liar() {
         }
         _ => false,
     });
+}
+
+#[test]
+fn round_outlasts_the_longest_receive_timeout_on_a_clock_that_is_a_third_slower() {
+    let mut network = Network::start(2, 1);
+    network.edit_messages(|_| false);
+    network.start_refresh();
+    network.wait_for_event(
+        |event| matches!(event, ReshareEvent::Planned(plan) if plan.receive_timeout_ms == 16_000),
+    );
+    let [liar, victim, ..] = network.list_holders()[..] else { unreachable!() };
+    network.edit_messages(move |message| {
+        (message.sender, message.recipient, message.round) != (liar, victim, DEALING_ROUND)
+    });
+    // The victim's 16 s end after 21 s of the ledger's time, and its heartbeats are punctual.
+    let posts = Rc::new(RefCell::new(Vec::new()));
+    let withheld = posts.clone();
+    network.simulation.set_post_filter(move |post| {
+        withheld.borrow_mut().extend((post.auditor == victim).then(|| post.clone()));
+        post.auditor != victim
+    });
+    network.simulation.run_for(21_000);
+    let post = EntryBody::Post(posts.borrow()[0].clone());
+    network.simulation.add_entry(network.simulation.fixture().sign_entry(post));
+    network.simulation.run_for(500);
+    let mut challenges =
+        network.simulation.list_maintenance_events().filter_map(|event| match event {
+            MaintenanceEvent::Reshare(_, ReshareEvent::Challenged { participants }) => {
+                Some(participants)
+            }
+            _ => None,
+        });
+    assert!(challenges.next_back().unwrap().contains(&victim));
 }

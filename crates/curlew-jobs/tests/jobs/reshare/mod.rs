@@ -10,6 +10,7 @@ mod holdings;
 mod ledger_nodes;
 mod lifecycle;
 mod masks;
+mod outages;
 mod placement;
 mod progress;
 mod retries;

@@ -1,13 +1,13 @@
 //! Repairs of many losses finish although some of their jobs fail repeatedly.
 
+use curlew_messages::codec;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::message::Message;
-use curlew_messages::{NodeId, codec};
 use curlew_rules::MemberId;
-use curlew_sim::{Config, DiskState, Fault, JobBehaviour, JobLiar, Simulation};
+use curlew_sim::{Config, JobBehaviour, JobLiar, Simulation};
 
 use super::support::*;
-use crate::support::sweep_seeds;
+use crate::support::{erase_disks, sweep_seeds};
 
 /// Settles `payment_count` payments in separate blocks, so that their committees are independent.
 fn submit_separately(simulation: &mut Simulation, payment_count: usize) {
@@ -16,12 +16,6 @@ fn submit_separately(simulation: &mut Simulation, payment_count: usize) {
         simulation.run_for(300);
     }
     simulation.run_for(5000);
-}
-
-fn erase_disks(simulation: &mut Simulation, auditors: &[AuditorId]) {
-    let nodes = auditors.iter().copied().map(NodeId::Auditor).collect();
-    let crash = simulation.begin_fault(Fault::Crash(nodes, DiskState::Empty));
-    simulation.end_fault(crash);
 }
 
 /// Asserts that no row after the first has 4 to 6 holders after at most `timeout_s`.
@@ -70,5 +64,24 @@ fn retries_of_one_row_by_many_campaigns_starve_no_later_pass() {
         submit_separately(simulation, 20);
         erase_disks(simulation, &Vec::from_iter(holders[2..].iter().map(|id| AuditorId(id.0 ^ 1))));
         assert_rows_are_repaired(simulation, 200);
+    });
+}
+
+#[test]
+fn campaigns_that_time_out_on_one_row_delay_no_later_repair() {
+    sweep_seeds(&[0], |seed| {
+        let config = Config { auditor_counts: vec![2; 10], ..create_config(seed) };
+        let mut network = Network::from_config(config, 1);
+        let holders = network.list_holders();
+        // Every pass of every campaign waits for this holder, which is one of 4.
+        let liar = holders[6];
+        network.edit_messages(move |message| message.sender != liar);
+        let simulation = &mut network.simulation;
+        let others = Vec::from_iter((0..20).map(AuditorId).filter(|id| !holders.contains(id)));
+        erase_disks(simulation, &[&holders[..3], &others[..9]].concat());
+        simulation.run_for(300_000);
+        submit_separately(simulation, 10);
+        erase_disks(simulation, &others[12..]);
+        assert_rows_are_repaired(simulation, 40);
     });
 }

@@ -161,7 +161,7 @@ impl JobProtocol for Attempt {
             self.decided_ms.is_some_and(|time_ms| now.time_ms - time_ms >= LAST_POST_TIMEOUT_MS);
         let (event, step) = match &self.step {
             Step::AwaitingReadiness(round) if round.is_closed(context) => {
-                let Some(selection) = self.close_readiness_round(context, round) else {
+                let Some(selection) = self.close_readiness_round(context, job.id, round) else {
                     return Some(Transition::End(Outcome::Failed));
                 };
                 let is_excluded =
@@ -265,7 +265,12 @@ impl Attempt {
     }
 
     /// Returns the participants, or `None` if the attempt fails for lack of them.
-    fn close_readiness_round(&self, context: &Context<'_>, round: &Round<()>) -> Option<Selection> {
+    fn close_readiness_round(
+        &self,
+        context: &Context<'_>,
+        job: JobId,
+        round: &Round<()>,
+    ) -> Option<Selection> {
         // Another readiness round costs less than the repair of so many firms' rows.
         let late = round.list_absent().filter(|&auditor| !context.is_unresponsive(auditor));
         if count_firms(context.network, late) >= THRESHOLD
@@ -275,6 +280,7 @@ impl Attempt {
         }
         select_auditors(
             context,
+            job,
             &Vec::from_iter(round.posts.keys().copied()),
             self.first_failure_index,
         )

@@ -1,10 +1,11 @@
 //! Records failed attempts in the fault table, and selects the auditors of the next one with it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_crypto::THRESHOLD;
 use curlew_messages::Network;
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::JobId;
 use curlew_messages::maintenance::checkpoint::{self, Failure};
 
 use crate::maintenance::Context;
@@ -15,6 +16,7 @@ use crate::maintenance::round::{MAX_LYING_FIRM_COUNT, count_firms};
 /// too few. Only the failures from `first_failure_index` on exclude a dealer.
 pub(super) fn select_auditors(
     context: &Context<'_>,
+    job: JobId,
     ready: &[AuditorId],
     first_failure_index: u64,
 ) -> Option<checkpoint::Selection> {
@@ -22,12 +24,22 @@ pub(super) fn select_auditors(
     let all = Query::for_seats(CommitteeKind::Checkpoint);
     let current = Query { first_index: first_failure_index, ..all };
     let mut dealers = Selection::new(network, ready.iter().copied(), MAX_LYING_FIRM_COUNT);
+    let links = table.links.list_broken(job, &dealers.list_auditors());
+    // Every member must reach all participants. Excluding a dealer can require a repair of its rows, so
+    // that is the second choice, and every attempt excludes the same ones.
+    if !dealers.reserve_group(|id| links.has_endpoint(id)) {
+        let covers = links.list_covers(0).filter(|it| dealers.can_exclude(|id| it.contains(&id)));
+        let cover = covers.min_by_key(BTreeSet::len).unwrap_or_default();
+        dealers.exclude_group(|id| cover.contains(&id));
+    }
     // Where few firms are spare, a Byzantine member must not keep its seat by accusing a dealer.
     dealers.reserve_exclusion(table.rank_candidates(&dealers, current));
     table.exclude_hitting_set(&mut dealers, Query { role: Role::Dealer, ..current });
     let participants = Vec::from_iter(dealers.list_auditors());
 
     let mut members = Selection::new(network, participants.iter().copied(), usize::MAX);
+    let links = table.links.list_broken(job, &members.list_auditors());
+    members.exclude_group(|id| links.has_endpoint(id));
     let alternatives = table.exclude_hitting_set(&mut members, all);
     for &suspended in &context.suspended {
         members.exclude_group(|auditor| auditor == suspended);

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use curlew_crypto::THRESHOLD;
 use curlew_messages::Network;
 use curlew_messages::genesis::{AuditorId, FirmId, MAX_AUDITOR_COUNT};
+use curlew_messages::maintenance::PositionSet;
 use serde::{Deserialize, Serialize};
 
 use super::Candidate;
@@ -137,4 +138,21 @@ pub(crate) fn sample_evenly<T>(
     max_count: usize,
 ) -> impl Iterator<Item = T> {
     items.into_iter().step_by(item_count.div_ceil(max_count).max(1))
+}
+
+/// Returns the auditors that claim each of at most `max_count` of `positions`.
+pub(crate) fn sample_claimants(
+    claims: &BTreeMap<AuditorId, PositionSet>,
+    positions: &PositionSet,
+    max_count: usize,
+) -> impl Iterator<Item = Vec<AuditorId>> {
+    let sample = sample_evenly(positions.len(), positions.iter(), max_count);
+    let mut claimants = Vec::from_iter(sample.map(|position| (position, Vec::new())));
+    for (&auditor, claim) in claims {
+        let mut is_claimed = claim.to_cursor();
+        for (position, auditors) in &mut claimants {
+            auditors.extend(is_claimed(*position).then_some(auditor));
+        }
+    }
+    claimants.into_iter().map(|(_, auditors)| auditors)
 }

@@ -10,6 +10,7 @@
 
 mod conflict;
 mod detector;
+mod links;
 mod selection;
 #[cfg(test)]
 mod tests;
@@ -20,9 +21,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::conflict::{
-    Conflict, Role, count_disjoint_conflicts, list_timeout_conflicts, sample_evenly,
+    Conflict, Role, count_disjoint_conflicts, list_timeout_conflicts, sample_claimants,
+    sample_evenly,
 };
 pub(super) use self::detector::FailureDetector;
+pub(super) use self::links::BrokenLinks;
+use self::links::LinkReports;
 pub(super) use self::selection::{Candidate, Selection};
 
 /// How long the ledger remembers evidence against an auditor.
@@ -95,6 +99,8 @@ pub(super) struct FaultTable {
     /// Latest first.
     failures: VecDeque<Failure>,
     failure_count: u64,
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub(super) links: LinkReports,
 }
 
 impl FaultTable {

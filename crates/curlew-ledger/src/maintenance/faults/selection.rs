@@ -65,9 +65,24 @@ impl Selection {
 
     /// Excludes all auditors for which `is_excluded` holds, or none if they cannot be spared.
     pub(crate) fn exclude_group(&mut self, is_excluded: impl Fn(AuditorId) -> bool) {
-        if self.can_spare(|&(_, auditor)| is_excluded(auditor)) {
+        if self.can_exclude(&is_excluded) {
             self.parties.retain(|&(_, auditor), _| !is_excluded(auditor));
         }
+    }
+
+    /// Whether a committee can be formed without the auditors for which `is_excluded` holds.
+    pub(crate) fn can_exclude(&self, is_excluded: impl Fn(AuditorId) -> bool) -> bool {
+        self.can_spare(|&(_, auditor)| is_excluded(auditor))
+    }
+
+    /// Keeps enough firms from now on to form a committee without the auditors for which `is_reserved`
+    /// holds, and returns whether that is possible.
+    pub(crate) fn reserve_group(&mut self, is_reserved: impl Fn(AuditorId) -> bool) -> bool {
+        let is_possible = self.can_exclude(&is_reserved);
+        for (&(_, auditor), can_take_seat) in &mut self.parties {
+            *can_take_seat &= !(is_possible && is_reserved(auditor));
+        }
+        is_possible
     }
 
     /// Excludes, in their order, those of `candidates` that can be spared.

@@ -19,7 +19,9 @@ use crate::maintenance::driver::{JobHeader, JobProtocol, RangeTask, TaskDetails,
 use crate::maintenance::faults::{
     Conflict, Selection, count_disjoint_conflicts, list_timeout_conflicts,
 };
-use crate::maintenance::round::{Round, count_firms, is_credible_partial_claim};
+use crate::maintenance::round::{
+    ClaimBounds, MAX_LYING_FIRM_COUNT, Round, count_firms, is_credible_partial_claim,
+};
 
 /// It exceeds the deadlines of all rounds of the authentication and of one circuit.
 const VOTE_TIMEOUT_MS: u64 = 45_000;
@@ -134,8 +136,11 @@ impl JobProtocol for Attempt {
         match &mut self.step {
             Step::Claiming(round) if round.is_closed(context) => {
                 let absent_firm_count = count_firms(context.network, round.list_absent());
-                // A row could then have no claim at all, and would be missed.
-                if absent_firm_count >= THRESHOLD {
+                // Another claim round costs less than resharing the rows of so many late auditors.
+                let is_revised = context.network.has_revised_rules();
+                let late =
+                    round.list_absent().filter(|&id| !(is_revised && context.is_unresponsive(id)));
+                if count_firms(context.network, late) >= THRESHOLD {
                     return Some(Transition::End(Progress::default()));
                 }
                 let claims = std::mem::take(&mut round.posts);
@@ -225,9 +230,17 @@ impl Attempt {
                 .collect()
         };
         let counts = count_claims(&[]);
-        let held = select_positions(&counts, THRESHOLD - absent_firm_count);
         let missing_firm_count =
             absent_firm_count + count_firms(network, self.lost.iter().copied());
+        let bounds = ClaimBounds {
+            has_unacknowledged_seats: self.non_receivers.is_none(),
+            liar_count: MAX_LYING_FIRM_COUNT,
+        };
+        // A position without a claim stays pending while the absent auditors could hold it.
+        let held = match bounds.may_miss_rows(absent_firm_count, missing_firm_count) {
+            true => remaining.clone().unwrap_or_else(|| range.clone().collect()),
+            false => select_positions(&counts, THRESHOLD.saturating_sub(absent_firm_count).max(1)),
+        };
         let is_stranded = |&count: &usize| {
             count + absent_firm_count < THRESHOLD
                 && is_credible_partial_claim(count, missing_firm_count)

@@ -7,7 +7,7 @@ use curlew_messages::Network;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::PositionSet;
 
-use crate::maintenance::faults::{Conflict, MAX_SAMPLE_COUNT, sample_evenly};
+use crate::maintenance::faults::{Conflict, MAX_SAMPLE_COUNT, sample_claimants};
 
 /// The most rows with a missing claim that are examined. Each conflict can have half of all auditors.
 const MAX_UNCLAIMED_SAMPLE_COUNT: usize = 8;
@@ -42,21 +42,4 @@ pub(super) fn list_denials(
     sample_claimants(claims, unplanned, MAX_UNCLAIMED_SAMPLE_COUNT)
         .filter_map(find_conflict)
         .collect()
-}
-
-/// Returns the auditors that claim each of at most `max_count` of `positions`.
-fn sample_claimants(
-    claims: &Claims,
-    positions: &PositionSet,
-    max_count: usize,
-) -> impl Iterator<Item = Vec<AuditorId>> {
-    let sample = sample_evenly(positions.len(), positions.iter(), max_count);
-    let mut claimants = Vec::from_iter(sample.map(|position| (position, Vec::new())));
-    for (&auditor, claim) in claims {
-        let mut is_claimed = claim.to_cursor();
-        for (position, auditors) in &mut claimants {
-            auditors.extend(is_claimed(*position).then_some(auditor));
-        }
-    }
-    claimants.into_iter().map(|(_, auditors)| auditors)
 }

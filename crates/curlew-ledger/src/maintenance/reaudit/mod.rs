@@ -173,6 +173,9 @@ impl Reaudits {
         for reaudit in &mut self.reaudits {
             let baselines = self.baselines.entry(reaudit.rule_version().rule).or_default();
             reaudit.advance_jobs(context, resharing, baselines);
+            if context.network.has_revised_rules() && resharing.has_checkpoint_request() {
+                reaudit.preempt_jobs(context);
+            }
             if context.network.has_revised_rules() {
                 reaudit.remove_expired(context, resharing);
             }

@@ -12,14 +12,14 @@ use serde::{Deserialize, Serialize};
 
 use super::campaign::{Campaign, Progress};
 use super::evidence::Evidence;
-use super::planning::{Assignment, PLAN_HAS_SEED, Planner};
+use super::planning::{Assignment, KnownFaults, PLAN_HAS_SEED, Planner};
 use super::seats::NewSeats;
 use super::suspects::Suspects;
 use super::task::ReshareTask;
 use crate::maintenance::Context;
 use crate::maintenance::driver::{JobHeader, JobProtocol, Transition};
 use crate::maintenance::faults::{CommitteeKind, Conflict, list_timeout_conflicts};
-use crate::maintenance::round::Round;
+use crate::maintenance::round::{ClaimBounds, MAX_LYING_FIRM_COUNT, Round, add_drift_margin};
 
 #[derive(Serialize, Deserialize)]
 enum Step {
@@ -51,6 +51,8 @@ pub(super) struct Environment<'a> {
     pub(super) suspects: &'a mut Suspects,
     /// The auditors that have reported corrupt rows that are not repaired yet.
     pub(super) corrupt: Vec<AuditorId>,
+    /// Whether some rows may have only 6 acknowledgements.
+    pub(super) has_unacknowledged_seats: bool,
 }
 
 impl JobProtocol for Attempt {
@@ -93,13 +95,17 @@ impl JobProtocol for Attempt {
         &mut self,
         context: &mut Context<'_>,
         job: &JobHeader,
-        Environment { suspects, corrupt }: &mut Environment<'_>,
+        Environment { suspects, corrupt, has_unacknowledged_seats }: &mut Environment<'_>,
     ) -> Option<Transition<Progress>> {
         if job.has_stale_roster(context) {
             return Some(Transition::End(Progress::default()));
         }
         // An auditor from which a liar withholds a message must still be in time.
         let (now, timeout_ms) = (context.now, self.task.get_receive_timeout());
+        let timeout_ms = match context.network.has_revised_rules() {
+            true => add_drift_margin(timeout_ms),
+            false => timeout_ms,
+        };
         let start_height = job.started_at.height;
         let (event, step) = match &mut self.step {
             Step::Claiming(round) if round.is_closed(context) => {
@@ -107,8 +113,14 @@ impl JobProtocol for Attempt {
                 let stragglers = round.list_stragglers(context);
                 suspects.record_absences(context, start_height, stragglers);
                 let claims = std::mem::take(&mut round.posts);
+                // Liars can keep a row at 6 holders in any case, so they need not delay that repair.
+                let bounds = ClaimBounds {
+                    has_unacknowledged_seats: *has_unacknowledged_seats,
+                    liar_count: MAX_LYING_FIRM_COUNT - usize::from(self.repairs_missing_seats),
+                };
+                let faults = KnownFaults { suspects, corrupt, bounds };
                 let (assignment, plan) =
-                    self.planner.create_plan(context, &mut self.task, claims, suspects, corrupt);
+                    self.planner.create_plan(context, job.id, &mut self.task, claims, faults);
                 self.assignment = assignment;
                 let Some(plan) = plan else { return Some(Transition::End(self.summarize_job(0))) };
                 let round = Round::open(now, job.id, self.assignment.participants.clone())

@@ -21,6 +21,9 @@ use crate::maintenance::Context;
 const MAX_PIECE_LENGTH: u64 = 3 << 19;
 /// A campaign takes on no new range while this many tasks wait for a retry.
 const MAX_RETRY_COUNT: usize = 1024;
+/// Each failed job moves its campaign back by this much in the queue of starved campaigns.
+const FAILED_JOB_PENALTY_MS: u64 = 30_000;
+const MAX_PENALTY_MS: u64 = 600_000;
 const MAX_SPACING: u64 = 1000 * MAX_PIECE_LENGTH;
 
 /// The rows that a campaign moves.
@@ -80,6 +83,9 @@ pub(super) struct Campaign {
     pub(super) last_start_height: u64,
     /// The confirmed time at that height.
     pub(super) last_start_ms: u64,
+    /// The jobs that have failed to move any of their rows since the last one that moved a row.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    failed_job_count: u64,
 }
 
 impl Campaign {
@@ -138,6 +144,7 @@ impl Campaign {
             running_job_count: 0,
             last_start_height: 0,
             last_start_ms: context.now.confirmed_ms,
+            failed_job_count: 0,
         }
     }
 
@@ -152,12 +159,31 @@ impl Campaign {
         self.untried.is_empty() && self.retries.is_empty() && self.running_job_count == 0
     }
 
-    /// Whether every claimed row has moved. While 4 firms have an absent auditor the campaign still
-    /// does not finish, because those auditors could hold further rows.
+    /// Whether every range has had a job, and no job is running.
+    pub(super) fn has_only_retries(&self) -> bool {
+        self.untried.is_empty() && self.running_job_count == 0
+    }
+
+    /// Adds `ranges` to a campaign of one pass, and makes it select the generations up to this block.
+    pub(super) fn add_ranges(&mut self, context: &Context<'_>, ranges: Vec<Range<u64>>) {
+        self.start_height = context.now.height;
+        for range in ranges {
+            let contains_range =
+                |task: &ReshareTask| task.range.start <= range.start && range.end <= task.range.end;
+            if !self.untried.iter().chain(&self.retries).any(contains_range) {
+                self.status.position_count += range.end - range.start;
+                let details = ReshareDetails::new(self.scope.max_holder_count);
+                self.untried.push_back(ReshareTask::new(range, details));
+            }
+        }
+    }
+
+    /// Whether every claimed row has moved. The campaign still does not finish while the absent auditors
+    /// could be all holders of a further row.
     pub(super) fn has_moved_claimed_rows(&self) -> bool {
         let has_moved =
             |task: &ReshareTask| task.retry.attempt_count > 0 && task.details.exception_count == 0;
-        self.untried.is_empty() && self.running_job_count == 0 && self.retries.iter().all(has_moved)
+        self.has_only_retries() && self.retries.iter().all(has_moved)
     }
 
     pub(super) fn has_room_for_job(&self) -> bool {
@@ -174,9 +200,19 @@ impl Campaign {
         !matches!(self.status.purpose, Purpose::MissingSeats | Purpose::Refresh)
     }
 
-    /// Returns the height by which starved campaigns are ordered. Those with untried ranges are served
-    /// in the order of their starts, or each would wait for a retry of every other one in each pass.
-    pub(super) fn get_queue_height(&self) -> u64 {
+    /// Whether a task that overlaps `range` has repeatedly moved nothing.
+    pub(super) fn has_failing_task(&self, range: &Range<u64>) -> bool {
+        let mut failing = self.retries.iter().filter(|task| task.retry.failure_count > 1);
+        failing.any(|task| task.range.start < range.end && range.start < task.range.end)
+    }
+
+    /// Returns the key by which starved campaigns are ordered. Many campaigns can retry the same row that
+    /// cannot move, and one that makes progress must not wait for all of them before each job.
+    pub(super) fn get_queue_key(&self, context: &Context<'_>) -> u64 {
+        if context.network.has_revised_rules() {
+            let penalty_ms = MAX_PENALTY_MS.min(self.failed_job_count * FAILED_JOB_PENALTY_MS);
+            return self.last_start_ms + penalty_ms;
+        }
         if self.untried.is_empty() { self.last_start_height } else { self.start_height }
     }
 
@@ -280,6 +316,9 @@ impl Campaign {
     ) {
         if progress.moved_count > 0 {
             self.window.record_job(progress.majority_ms);
+            self.failed_job_count = 0;
+        } else if progress.exception_count > 0 && context.network.has_revised_rules() {
+            self.failed_job_count += 1;
         }
         if let Some(remainder) = progress.remainder.clone() {
             self.has_full_jobs = true;
@@ -312,6 +351,9 @@ impl Campaign {
             return;
         }
         task.details.exception_count = exception_count;
+        if context.network.has_revised_rules() && progress.exception_count > 0 {
+            task.details.first_failure_ms.get_or_insert(context.now.confirmed_ms);
+        }
         // A checkpoint or a re-audit waits for a request, and has its own reason to avoid an auditor.
         let is_request = status.purpose == Purpose::Request;
         let get_initial_score = |firm| {

@@ -9,6 +9,7 @@ mod attempt;
 mod campaign;
 mod evidence;
 mod planning;
+mod scheduling;
 mod seats;
 mod suspects;
 mod task;
@@ -36,8 +37,6 @@ use super::round::count_firms;
 
 /// While some jobs wait for the ledger, others compute or write.
 const MAX_RUNNING_JOB_COUNT: usize = 4;
-/// Missing seats are collected for this long, so that an outage starts few campaigns.
-const MISSING_SEAT_DELAY_MS: u64 = 5000;
 /// A campaign that has had no job for this long is starved, and goes first whatever its priority.
 const STARVATION_TIMEOUT_MS: u64 = 30_000;
 /// The number of finished campaigns that the status shows.
@@ -112,6 +111,11 @@ impl Resharing {
         self.campaigns.get(&campaign).is_none_or(Campaign::has_moved_claimed_rows)
     }
 
+    /// Whether a checkpoint waits for a campaign.
+    pub(super) fn has_checkpoint_request(&self) -> bool {
+        self.campaigns.values().any(Campaign::has_deadline)
+    }
+
     /// Whether `campaign` has rows left to move.
     pub(crate) fn is_running(&self, campaign: CampaignId) -> bool {
         self.campaigns.contains_key(&campaign)
@@ -183,8 +187,12 @@ impl Resharing {
 impl Resharing {
     /// Moves every row. A refresh that is running is replaced.
     pub(super) fn refresh(&mut self, context: &Context<'_>) -> CampaignId {
-        self.last_refresh_ms = context.now.time_ms;
         self.campaigns.retain(|_, campaign| campaign.status.purpose != Purpose::Refresh);
+        self.start_refresh(context)
+    }
+
+    fn start_refresh(&mut self, context: &Context<'_>) -> CampaignId {
+        self.last_refresh_ms = context.now.time_ms;
         let scope = Scope {
             max_holder_count: COMMITTEE_SIZE as u8,
             ..self.create_full_scope(context, Vec::new())
@@ -216,8 +224,11 @@ impl Resharing {
     pub(super) fn advance_jobs(&mut self, context: &mut Context<'_>) {
         let now_ms = context.now.time_ms;
         self.suspects.remove_expired(now_ms);
-        let mut environment =
-            Environment { corrupt: self.list_corrupt(), suspects: &mut self.suspects };
+        let mut environment = Environment {
+            corrupt: self.list_corrupt(),
+            has_unacknowledged_seats: self.has_unacknowledged_seats(),
+            suspects: &mut self.suspects,
+        };
         let mut ended = Vec::new();
         self.attempts = std::mem::take(&mut self.attempts).advance_jobs(
             context,
@@ -276,17 +287,22 @@ impl Resharing {
 
     fn start_campaign_jobs(&mut self, context: &mut Context<'_>, has_priority: bool) {
         let (height, now_ms) = (context.now.height, context.now.confirmed_ms);
-        let get_rank = |campaign: &Campaign| match campaign.last_start_ms {
+        let is_revised = context.network.has_revised_rules();
+        let is_starved = |it: &Campaign| now_ms - it.last_start_ms > STARVATION_TIMEOUT_MS;
+        let starved = self.campaigns.values().filter(|campaign| is_revised && is_starved(campaign));
+        let max_starved_key = starved.map(|campaign| campaign.get_queue_key(context)).max();
+        let get_rank = |campaign: &Campaign| match campaign.get_queue_key(context) {
             _ if campaign.has_deadline() => 0,
-            last_start_ms if now_ms - last_start_ms > STARVATION_TIMEOUT_MS => {
-                campaign.get_queue_height()
-            }
+            key if is_starved(campaign) || Some(key) < max_starved_key => key,
             _ => u64::MAX,
         };
-        let mut campaigns: Vec<_> = self.campaigns.values_mut().collect();
-        campaigns.retain(|campaign| (get_rank(campaign) < u64::MAX) == has_priority);
-        campaigns.sort_by_key(|campaign| (get_rank(campaign), campaign.get_priority()));
-        for campaign in campaigns {
+        let mut queue = Vec::from_iter(
+            self.campaigns.iter().map(|(&id, it)| (get_rank(it), it.get_priority(), id)),
+        );
+        queue.retain(|&(rank, ..)| (rank < u64::MAX) == has_priority);
+        queue.sort_unstable();
+        for (_, _, id) in queue {
+            let campaign = self.campaigns.get_mut(&id).expect("the queue has running campaigns");
             // Jobs start a block apart, so that their steps interleave. Congestion causes missing
             // seats, so repairing them at once would make it worse.
             if self.attempts.job_count() < MAX_RUNNING_JOB_COUNT
@@ -299,7 +315,13 @@ impl Resharing {
             {
                 campaign.running_job_count += 1;
                 (campaign.last_start_height, campaign.last_start_ms) = (height, now_ms);
-                let start = campaign.create_start(&task, &self.losses, self.flow_start);
+                let campaign = &self.campaigns[&id];
+                let mut start = campaign.create_start(&task, &self.losses, self.flow_start);
+                // Each pass would time out on the failing row before the rows of the last pass move.
+                if is_revised && self.campaigns.values().any(|it| it.has_failing_task(&task.range))
+                {
+                    start.selector.max_holder_count = campaign.scope.max_holder_count;
+                }
                 let attempt = Attempt::start(context, job, campaign, task, start, &self.suspects);
                 self.attempts.add_job(context, job, attempt);
             }
@@ -336,34 +358,6 @@ impl Resharing {
         let (suspects, evicted) =
             (self.suspects.list().into_iter(), self.suspects.list_evicted(network));
         suspects.map(|auditor| (auditor, evicted.contains(&auditor))).collect()
-    }
-
-    fn start_due_campaigns(&mut self, context: &Context<'_>) {
-        let now_ms = context.now.time_ms;
-        let count_running = |purpose| {
-            self.campaigns.values().filter(|campaign| campaign.status.purpose == purpose).count()
-        };
-        let (refresh_count, repair_count) =
-            (count_running(Purpose::Refresh), count_running(Purpose::MissingSeats));
-        let interval_ms = context.schedule.refresh_interval_ms;
-        if interval_ms.is_some_and(|interval_ms| now_ms - self.last_refresh_ms >= interval_ms)
-            && refresh_count == 0
-        {
-            self.refresh(context);
-        }
-        // Several may run, so that a row that cannot move does not stop the repair of later ones.
-        if self.missing_seats.iter().any(Option::is_some)
-            && now_ms
-                >= *self
-                    .missing_seats_due_ms
-                    .get_or_insert(now_ms + (MISSING_SEAT_DELAY_MS << repair_count))
-        {
-            self.missing_seats_due_ms = None;
-            let ranges = std::mem::take(&mut self.missing_seats).into_iter().flatten().collect();
-            let scope =
-                Scope { ranges, max_holder_count: INCOMPLETE_HOLDER_COUNT, ..Scope::default() };
-            self.start_campaign(context, Purpose::MissingSeats, scope, Losses::default());
-        }
     }
 
     fn create_full_scope(&self, context: &Context<'_>, avoided: Vec<AuditorId>) -> Scope {

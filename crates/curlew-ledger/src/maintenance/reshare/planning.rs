@@ -1,12 +1,13 @@
 //! Turns the claims of a job into its plan: which rows move, who holds them and who gets seats.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use curlew_crypto::{COMMITTEE_SIZE, Digest, THRESHOLD};
 use curlew_messages::NodeId;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::{Plan, RepairMode, Selector, Start};
-use curlew_messages::maintenance::{PositionSet, count_firms_by_position};
+use curlew_messages::maintenance::{JobId, PositionSet, count_firms_by_position};
 use curlew_messages::roster::Status;
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +15,10 @@ use super::campaign::Campaign;
 use super::suspects::Suspects;
 use super::task::{ReshareTask, Strategy};
 use crate::maintenance::Context;
-use crate::maintenance::faults::{CommitteeKind, Query, Selection};
-use crate::maintenance::round::{count_firms, is_credible_partial_claim};
+use crate::maintenance::faults::{
+    BrokenLinks, CommitteeKind, MAX_SAMPLE_COUNT, Query, Selection, sample_claimants,
+};
+use crate::maintenance::round::{ClaimBounds, count_firms, is_credible_partial_claim};
 
 /// The most firms that the fault table excludes from the fixed placement. Each exclusion exposes rows
 /// to a further committee.
@@ -57,6 +60,15 @@ pub(super) struct Planner {
     max_row_count: usize,
 }
 
+/// The faults that the ledger knows when the claims are complete.
+#[derive(Clone, Copy)]
+pub(super) struct KnownFaults<'a> {
+    pub(super) suspects: &'a Suspects,
+    /// The auditors that have reported corrupt rows that are not repaired yet.
+    pub(super) corrupt: &'a [AuditorId],
+    pub(super) bounds: ClaimBounds,
+}
+
 fn is_active(context: &Context<'_>, auditor: AuditorId) -> bool {
     context.network.get_status(NodeId::Auditor(auditor)) == Some(Status::Active)
 }
@@ -96,27 +108,30 @@ impl Planner {
         }
     }
 
-    /// Returns no plan if nothing can move. It cuts `task` at the job's size limit. The `corrupt`
-    /// auditors have reported corrupt rows that are not repaired yet.
+    /// Returns no plan if nothing can move. It cuts `task` at the job's size limit.
     pub(super) fn create_plan(
         &self,
         context: &Context<'_>,
+        job: JobId,
         task: &mut ReshareTask,
         mut claims: Claims,
-        suspects: &Suspects,
-        corrupt: &[AuditorId],
+        faults @ KnownFaults { suspects, corrupt, .. }: KnownFaults<'_>,
     ) -> (Assignment, Option<Plan>) {
         let (network, strategy) = (context.network, task.details.strategy);
-        let is_in_excluded_firm =
-            |&id: &AuditorId| network.get_firm(id).map(Strategy::ExcludeFirm) == Some(strategy);
-        let receivers =
-            self.select_receivers(context, task, &claims, suspects, is_in_excluded_firm);
+        let links = context.fault_table.links.list_broken(job, &claims.keys().copied().collect());
+        let cover = self.select_cover(context, task, &claims, &links);
+        let receivers = self.select_receivers(context, task, &claims, suspects, (&links, &cover));
+        // Most rows move without omitting a holder, which weakens their check.
+        let omits_cover = task.retry.attempt_count > 0 && strategy != Strategy::IncludeAll;
+        let is_omitted = |id: &AuditorId| {
+            strategy.excludes_auditor(network, *id) || omits_cover && cover.contains(id)
+        };
         claims.retain(|id, _| !self.evicted.contains(id));
         let excluded_holders: Vec<_> = (claims
-            .extract_if(.., |id, set| is_in_excluded_firm(id) && !set.is_empty()))
+            .extract_if(.., |id, set| is_omitted(id) && !set.is_empty()))
         .map(|(id, _)| id)
         .collect();
-        let mut assignment = self.count_claims(context, task, &claims, corrupt);
+        let mut assignment = self.count_claims(context, task, &claims, faults);
         let Some(receivers) = receivers.filter(|_| !assignment.positions.is_empty()) else {
             return (assignment, None);
         };
@@ -133,6 +148,7 @@ impl Planner {
             })
             .collect();
         let suspects = suspects.list();
+        let repair_mode = self.repair_mode.max(task.get_repair_mode(context.now.confirmed_ms));
         let plan = Plan {
             positions: assignment.positions.clone(),
             holders,
@@ -143,10 +159,12 @@ impl Planner {
             suspects: if strategy == Strategy::IncludeAll { Vec::new() } else { suspects },
             evicted: self.evicted.clone(),
             ambiguous: [&self.ambiguous[..], &excluded_holders].concat(),
-            repair_mode: if excluded_holders.is_empty() {
-                self.repair_mode
-            } else {
-                RepairMode::Normal
+            repair_mode: match &excluded_holders[..] {
+                [] => repair_mode,
+                ids if ids.iter().any(|&id| strategy.excludes_auditor(network, id)) => {
+                    RepairMode::Normal
+                }
+                _ => repair_mode.min(RepairMode::CheckTags),
             },
             receive_timeout_ms: task.get_receive_timeout(),
         };
@@ -154,12 +172,44 @@ impl Planner {
         (assignment, Some(plan))
     }
 
+    /// Returns the vertex cover of `links` without which the most claimed rows can move. It is empty if
+    /// no cover leaves 7 firms.
+    fn select_cover(
+        &self,
+        context: &Context<'_>,
+        task: &ReshareTask,
+        claims: &Claims,
+        links: &BrokenLinks,
+    ) -> BTreeSet<AuditorId> {
+        if links.is_empty() {
+            return BTreeSet::new();
+        }
+        let sets = claims.iter().map(|(&id, set)| (id, set));
+        let counts = count_firms_by_position(context.network, task.range.clone(), sets);
+        let claimed = (task.range.clone().zip(counts))
+            .filter_map(|(position, count)| (usize::from(count) >= THRESHOLD).then_some(position));
+        let sample = Vec::from_iter(sample_claimants(claims, &claimed.collect(), MAX_SAMPLE_COUNT));
+        let score_cover = |cover: BTreeSet<AuditorId>| {
+            let remaining = claims.keys().copied().filter(|id| !cover.contains(id));
+            let mut receivers = BTreeSet::from_iter(remaining.filter(|&id| is_active(context, id)));
+            receivers.retain(|id| !self.evicted.is_empty() || !self.selector.avoided.contains(id));
+            let is_holder = |id: &&AuditorId| !cover.contains(id) && !self.evicted.contains(id);
+            let holder_counts = sample.iter().map(|ids| ids.iter().filter(is_holder).count());
+            let movable_count = holder_counts.filter(|&count| count >= THRESHOLD).count();
+            can_form_committee(context, &receivers).then_some((movable_count, cover))
+        };
+        let covers = links.list_covers(context.now.height).filter_map(score_cover);
+        let best =
+            covers.max_by_key(|(movable_count, cover)| (*movable_count, Reverse(cover.len())));
+        best.map(|(_, cover)| cover).unwrap_or_default()
+    }
+
     fn count_claims(
         &self,
         context: &Context<'_>,
         task: &mut ReshareTask,
         claims: &Claims,
-        corrupt: &[AuditorId],
+        KnownFaults { corrupt, bounds, .. }: KnownFaults<'_>,
     ) -> Assignment {
         let (network, range) = (context.network, task.range.clone());
         let absent =
@@ -193,8 +243,17 @@ impl Planner {
             assignment.stranded_count =
                 held.filter(|position| positions.binary_search(position).is_err()).count() as u64;
         }
+        // The claims of the avoided auditors list every row that must move away from them.
+        let avoided = &self.selector.avoided;
+        let has_all_claims =
+            !avoided.is_empty() && avoided.iter().all(|id| claims.contains_key(id));
         Assignment {
-            may_miss_rows: absent_firm_count >= THRESHOLD,
+            may_miss_rows: match network.has_revised_rules() {
+                true => {
+                    !has_all_claims && bounds.may_miss_rows(absent_firm_count, missing_firm_count)
+                }
+                false => absent_firm_count >= THRESHOLD,
+            },
             positions: PositionSet::from_ascending(&positions),
             generation: context.now.height,
             ..assignment
@@ -208,17 +267,18 @@ impl Planner {
         task: &ReshareTask,
         claims: &Claims,
         suspects: &Suspects,
-        is_in_excluded_firm: impl Fn(&AuditorId) -> bool,
+        (links, cover): (&BrokenLinks, &BTreeSet<AuditorId>),
     ) -> Option<BTreeSet<AuditorId>> {
         // Each class gets seats only if the ones before it span too few firms.
         let get_class = |id: &AuditorId| match id {
             _ if self.evicted.contains(id) => 3,
             _ if self.selector.avoided.contains(id) => 2,
-            _ => usize::from(is_in_excluded_firm(id)),
+            _ => usize::from(task.details.strategy.excludes_auditor(context.network, *id)),
         };
         // A request avoids auditors without proof, which must not keep rows with an evicted holder.
         let last_class = if self.evicted.is_empty() { 1 } else { 3 };
-        let active = claims.keys().copied().filter(|&id| is_active(context, id));
+        let active =
+            claims.keys().copied().filter(|&id| is_active(context, id) && !cover.contains(&id));
         let receivers = (0..=last_class)
             .map(|class| active.clone().filter(|id| get_class(id) <= class).collect())
             .find(|receivers| can_form_committee(context, receivers))?;
@@ -226,6 +286,8 @@ impl Planner {
         let is_for_reaudit = self.selector.positions.is_some();
         let max_firm_count = if is_for_reaudit { usize::MAX } else { MAX_EXCLUDED_FIRM_COUNT };
         let mut selection = Selection::new(context.network, receivers, max_firm_count);
+        // The other receivers also reach the holders in `cover`.
+        selection.exclude_group(|id| links.has_endpoint(id));
         let alternatives = context
             .fault_table
             .exclude_hitting_set(&mut selection, Query::for_seats(CommitteeKind::Row));

@@ -5,7 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use curlew_messages::genesis::FirmId;
+use curlew_messages::Network;
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::maintenance::reshare::RepairMode;
 use serde::{Deserialize, Serialize};
 
 use super::campaign::Progress;
@@ -22,6 +24,8 @@ const STALL_FAILURE_COUNT: u32 = 4;
 /// Every fifth attempt of a stalled task has the long timeout. The strategies repeat after 2 or 3
 /// attempts, so each of them gets it in turn.
 const LONG_ATTEMPT_PERIOD: u32 = 5;
+/// How long a row with 4 participating holders waits for a fifth, which allows a stronger check.
+const FIFTH_HOLDER_TIMEOUT_MS: u64 = 30_000;
 
 pub(super) type ReshareTask = RangeTask<ReshareDetails>;
 
@@ -36,6 +40,12 @@ pub(super) enum Strategy {
     /// Suspects and evicted auditors take part like any holder. A Byzantine dealer can make all other
     /// holders of a row suspects, and a row can depend on an honest holder that a fault got evicted.
     IncludeAll,
+}
+
+impl Strategy {
+    pub(super) fn excludes_auditor(self, network: &Network, auditor: AuditorId) -> bool {
+        network.get_firm(auditor).map(Self::ExcludeFirm) == Some(self)
+    }
 }
 
 /// The reports against a firm since its last exclusion.
@@ -60,6 +70,9 @@ pub(super) struct ReshareDetails {
     pub(super) exception_count: u64,
     /// The most rows whose tags have failed in one attempt.
     pub(super) failed_tag_count: u64,
+    /// The confirmed time at which an attempt first failed to move a row.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub(super) first_failure_ms: Option<u64>,
 }
 
 impl ReshareDetails {
@@ -83,6 +96,14 @@ impl ReshareTask {
             && self.details.has_suspect
             && !failure_count.is_multiple_of(LONG_ATTEMPT_PERIOD);
         MIN_RECEIVE_TIMEOUT_MS << if is_short { 0 } else { failure_count.min(2) }
+    }
+
+    /// Returns the least repair mode of an attempt at the confirmed time `now_ms`.
+    pub(super) fn get_repair_mode(&self, now_ms: u64) -> RepairMode {
+        match self.details.first_failure_ms {
+            Some(time_ms) if now_ms >= time_ms + FIFTH_HOLDER_TIMEOUT_MS => RepairMode::CheckTags,
+            _ => RepairMode::Normal,
+        }
     }
 
     /// Whether every strategy has been tried without moving a row.

@@ -1,6 +1,6 @@
 //! Which re-audit gets the next job, and the cancellation of one.
 
-use super::Reaudit;
+use super::{Attempt, Reaudit};
 use crate::maintenance::Context;
 use crate::maintenance::reshare::Resharing;
 
@@ -24,6 +24,17 @@ impl Reaudit {
             )
         });
         reaudits
+    }
+
+    /// Ends the jobs whose locks a resharing waits for. A retry keeps its lock, so it cannot starve.
+    pub(in crate::maintenance::reaudit) fn preempt_jobs(&mut self, context: &mut Context<'_>) {
+        let is_preempted = |context: &Context<'_>, job, attempt: &Attempt| {
+            attempt.task.retry.failure_count == 0 && context.jobs.is_blocking(job)
+        };
+        for Attempt { mut task, .. } in self.running.cancel_jobs(context, is_preempted) {
+            task.retry.failure_count += 1;
+            self.add_task(task);
+        }
     }
 
     /// Ends the jobs and repairs. The tasks stay, so that a later request evaluates no position twice.

@@ -66,6 +66,7 @@ impl From<Campaign> for super::Campaign {
             has_full_jobs: old.has_full_jobs,
             running_job_count: old.running_job_count,
             last_start_ms: 0,
+            failed_job_count: 0,
             last_start_height: old.last_start_height,
         }
     }

@@ -1,0 +1,71 @@
+//! The start of the campaigns that nobody requests: scheduled refreshes and repairs of missing seats.
+
+use curlew_messages::maintenance::Losses;
+use curlew_messages::maintenance::reshare::{CampaignId, Purpose};
+
+use super::{INCOMPLETE_HOLDER_COUNT, Resharing, Scope};
+use crate::maintenance::Context;
+
+/// Missing seats are collected for this long, so that an outage starts few campaigns.
+const MISSING_SEAT_DELAY_MS: u64 = 5000;
+/// With this many running repairs of missing seats, the latest one takes on further ranges.
+const MAX_MISSING_SEAT_CAMPAIGN_COUNT: usize = 4;
+
+impl Resharing {
+    pub(super) fn start_due_campaigns(&mut self, context: &Context<'_>) {
+        self.start_due_refresh(context);
+        self.start_due_repair(context);
+    }
+
+    /// Returns the running campaigns with `purpose`, oldest first.
+    fn list_running(&self, purpose: &Purpose) -> Vec<CampaignId> {
+        let statuses = self.campaigns.values().map(|campaign| &campaign.status);
+        statuses.filter(|status| status.purpose == *purpose).map(|status| status.id).collect()
+    }
+
+    /// A refresh that has only retries left does not delay the next one. The oldest then keeps running,
+    /// because a row can need more attempts than fit in one interval.
+    fn start_due_refresh(&mut self, context: &Context<'_>) {
+        let elapsed_ms = context.now.time_ms - self.last_refresh_ms;
+        if context.schedule.refresh_interval_ms.is_none_or(|interval_ms| elapsed_ms < interval_ms) {
+            return;
+        }
+        let running = self.list_running(&Purpose::Refresh);
+        let has_only_retries =
+            |id| context.network.has_revised_rules() && self.campaigns[id].has_only_retries();
+        if running.last().is_none_or(has_only_retries) {
+            running.into_iter().skip(1).for_each(|id| self.cancel_campaign(id));
+            self.start_refresh(context);
+        }
+    }
+
+    /// Several repairs may run, so that a row that cannot move does not stop the repair of later ones.
+    fn start_due_repair(&mut self, context: &Context<'_>) {
+        if self.missing_seats.iter().all(Option::is_none) {
+            return;
+        }
+        let (now_ms, is_revised) = (context.now.time_ms, context.network.has_revised_rules());
+        let running = self.list_running(&Purpose::MissingSeats);
+        let due_ms = match is_revised {
+            true => {
+                self.missing_seats_due_ms.unwrap_or(u64::MAX).min(now_ms + MISSING_SEAT_DELAY_MS)
+            }
+            false => (self.missing_seats_due_ms)
+                .unwrap_or(now_ms + (MISSING_SEAT_DELAY_MS << running.len())),
+        };
+        self.missing_seats_due_ms = (now_ms < due_ms).then_some(due_ms);
+        if now_ms < due_ms {
+            return;
+        }
+        let ranges = std::mem::take(&mut self.missing_seats).into_iter().flatten().collect();
+        let is_at_limit = is_revised && running.len() >= MAX_MISSING_SEAT_CAMPAIGN_COUNT;
+        match running.last().filter(|_| is_at_limit).and_then(|id| self.campaigns.get_mut(id)) {
+            Some(campaign) => campaign.add_ranges(context, ranges),
+            None => {
+                let scope =
+                    Scope { ranges, max_holder_count: INCOMPLETE_HOLDER_COUNT, ..Scope::default() };
+                self.start_campaign(context, Purpose::MissingSeats, scope, Losses::default());
+            }
+        }
+    }
+}
