@@ -74,3 +74,12 @@ fn unambiguous_id_is_the_message_id_and_the_end_to_end_id() {
         ["M-1/INV/7 50%", "M-1/NOTPROVIDED", "M-1/NOTPROVIDED//2"]
     );
 }
+
+#[test]
+#[should_panic(expected = "two UETRs have one payment id")]
+fn known_issue_reused_message_id_hides_a_payment_of_another_file() {
+    let [first, second] = [1, 2].map(|uetr| {
+        read_ids("B", "M-1", &[&format!("<EndToEndId>E-1</EndToEndId><UETR>{uetr}</UETR>")])
+    });
+    assert_ne!(first, second, "two UETRs have one payment id");
+}
