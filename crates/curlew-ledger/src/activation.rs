@@ -26,7 +26,9 @@ impl Ledger {
             let change =
                 RosterChange::StartRevisedRules { first_position: self.state.next_position };
             // Only a roster at its limit of changes refuses.
-            let _ = self.apply_roster_changes(&[change]);
+            if self.apply_roster_changes(&[change]).is_ok() && self.network.genesis().version == 1 {
+                self.state.maintenance.upgrade_checkpoint_interval();
+            }
         }
         self.release_attestations.extend(attestations);
     }

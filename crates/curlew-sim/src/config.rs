@@ -58,9 +58,11 @@ pub struct Config {
     pub day_windows: Option<DayWindows>,
     /// The ledger's first block retention. With `None`, the ledger nodes build no segment.
     pub block_retention_ms: Option<u64>,
-    /// With `false`, the genesis is of version 2, and the ledger has the rules of release 0.2.0 until
+    /// With `false`, the genesis is of an earlier version, and the ledger has the rules of release 0.2.0 until
     /// [`Simulation::activate_revised_rules`](crate::Simulation::activate_revised_rules).
     pub has_revised_rules: bool,
+    /// The version of the genesis if `has_revised_rules` is false: 1 or 2.
+    pub earlier_genesis_version: u32,
     /// Set only to show that a check can fail.
     pub planted_bug: Option<PlantedBug>,
 }
@@ -91,6 +93,7 @@ impl Config {
             day_windows: None,
             block_retention_ms: None,
             has_revised_rules: true,
+            earlier_genesis_version: 2,
             planted_bug: None,
         }
     }

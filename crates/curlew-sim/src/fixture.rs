@@ -88,7 +88,8 @@ impl Fixture {
         let mut parameters = Parameters { schedule, day_windows, ..Parameters::default() };
         let retention_ms = &mut parameters.block_retention_ms.0;
         *retention_ms = config.block_retention_ms.or(*retention_ms);
-        let version = if config.has_revised_rules { GENESIS_VERSION } else { 2 };
+        let version =
+            if config.has_revised_rules { GENESIS_VERSION } else { config.earlier_genesis_version };
         let genesis = Genesis { version, firms, auditors, members, parameters };
         let network = Arc::new(Network::new(genesis).expect("config describes a valid network"));
         let attesters = network.firms().take(network.max_faulty_firm_count() + 1);

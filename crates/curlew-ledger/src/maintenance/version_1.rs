@@ -13,6 +13,8 @@ use super::reaudit::version_1::Reaudits;
 use super::reshare::version_1::Resharing;
 use super::retention::Retention;
 
+const DEFAULT_CHECKPOINT_INTERVAL_MS: u64 = 30_000;
+
 #[derive(Deserialize)]
 pub(crate) struct Maintenance {
     schedule: Schedule,
@@ -30,6 +32,17 @@ impl From<Maintenance> for super::Maintenance {
             failure_detector: Default::default(),
             services: old.services.into(),
             event_height: old.event_height,
+        }
+    }
+}
+
+impl super::Maintenance {
+    /// Replaces the default checkpoint interval of release 0.1.0, with which a daily breach can take over
+    /// 60 s to show. Any other interval stays.
+    pub(crate) fn upgrade_checkpoint_interval(&mut self) {
+        if self.schedule.checkpoint_interval_ms == DEFAULT_CHECKPOINT_INTERVAL_MS {
+            self.schedule.checkpoint_interval_ms =
+                super::Schedule::default().checkpoint_interval_ms;
         }
     }
 }

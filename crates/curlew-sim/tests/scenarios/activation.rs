@@ -28,3 +28,18 @@ fn revised_rules_need_the_attestations_of_more_than_f_ledger_nodes_in_one_entry(
         assert_eq!(simulation.network().has_revised_rules(), expected, "{pairs:?}");
     }
 }
+
+#[test]
+fn activation_replaces_only_the_default_checkpoint_interval_of_release_0_1() {
+    for (earlier_genesis_version, interval_ms, expected_ms) in
+        [(1, 30_000, 15_000), (1, 40_000, 40_000), (2, 30_000, 30_000)]
+    {
+        let mut config =
+            Config { has_revised_rules: false, earlier_genesis_version, ..Config::new(0, 7) };
+        config.schedule.checkpoint_interval_ms = interval_ms;
+        let mut simulation = start_simulation(config);
+        simulation.activate_revised_rules();
+        simulation.run_for(1000);
+        assert_eq!(simulation.get_status().schedule.checkpoint_interval_ms, expected_ms);
+    }
+}
