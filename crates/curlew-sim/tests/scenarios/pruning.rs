@@ -299,3 +299,17 @@ fn downloaded_segment_with_a_changed_signature_or_blob_is_rejected() {
     });
     assert_eq!(outcomes, [false, false, true]);
 }
+
+#[test]
+fn last_honest_copy_of_each_segment_restores_all_other_ledger_nodes() {
+    let mut simulation = start_pruning_simulation();
+    complete_payments(&mut simulation);
+    prune_blocks(&mut simulation);
+    let nodes = Vec::from_iter((2..7).map(|firm| NodeId::Ledger(FirmId(firm))));
+    let crash = simulation.begin_fault(Fault::Crash(nodes, DiskState::Old));
+    simulation.end_fault(crash);
+    prune_blocks(&mut simulation);
+    assert!(
+        (2..7).all(|firm| simulation.get_segment_store(FirmId(firm)).count_missing_segments() == 0)
+    );
+}

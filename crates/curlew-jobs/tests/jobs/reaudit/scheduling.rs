@@ -7,7 +7,7 @@ use curlew_messages::message::Message;
 use curlew_rules::MemberId;
 
 use super::*;
-use crate::support::assert_motion_changes_nothing;
+use crate::support::{assert_motion_changes_nothing, crash_auditors};
 
 /// Returns a simulation with 3 payments under the first policy, which no auditor can fetch, and 3 under
 /// the second.
@@ -108,4 +108,23 @@ fn resumed_reaudit_counts_the_positions_that_expired_while_it_was_cancelled() {
     request_reaudit(&mut simulation, rule_version, end - 1..end).unwrap();
     let status = wait_until_finished(&mut simulation);
     assert_eq!((status.verdict_count, status.stranded_count), (1, 3));
+}
+
+#[test]
+fn repair_for_a_checkpoint_preempts_a_slow_reaudit_job() {
+    let mut simulation = start_with_new_policy(Config::new(0, 12));
+    simulation.set_post_filter(|post| {
+        !matches!(post.body, PostBody::Reaudit(ReauditPost::Endorsement(_)))
+    });
+    let rule_version = get_latest_version(&simulation, Rule::Sanctions);
+    request_reaudit(&mut simulation, rule_version, ALL_POSITIONS).unwrap();
+    let stopped = Vec::from_iter(simulation.list_rows()[&1][..2].iter().map(|row| row.0));
+    crash_auditors(&mut simulation, &stopped);
+    // The job of the re-audit would hold its lock for 45 s.
+    let is_folded = |it: &Simulation| it.get_status().checkpoints.end_position > 1;
+    assert!(run_until(&mut simulation, 25_000, is_folded));
+    simulation.set_post_filter(|_| true);
+    wait_until_finished(&mut simulation);
+    let expected = evaluate_plaintext(&simulation, PAYMENT_COUNT, rule_version);
+    assert_eq!(simulation.list_reaudit_verdicts(rule_version), expected);
 }

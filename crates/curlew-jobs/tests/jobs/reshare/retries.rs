@@ -85,3 +85,24 @@ fn campaigns_that_time_out_on_one_row_delay_no_later_repair() {
         assert_rows_are_repaired(simulation, 40);
     });
 }
+
+#[test]
+fn retries_exclude_two_liars_that_make_their_victims_suspects() {
+    sweep_seeds(&[0, 1], |seed| {
+        let liar = JobLiar { behaviour: JobBehaviour::WithheldFragments, probability: 0.3 };
+        let liars = [AuditorId(8), AuditorId(10)];
+        let config = Config {
+            auditor_counts: [vec![2; 3], vec![1; 9]].concat(),
+            job_liars: liars.map(|id| (id, liar)).into(),
+            ..create_config(seed)
+        };
+        let mut network = Network::from_config(config, 0);
+        submit_separately(&mut network.simulation, 8);
+        network.refresh();
+        let commits = network.list_commits();
+        assert!(commits.len() > 1);
+        for commit in &commits[1..] {
+            assert!(liars.iter().all(|liar| commit.excluded.contains(liar)), "{commit:?}");
+        }
+    });
+}

@@ -214,6 +214,14 @@ impl Attempt {
         progress.majority_ms = self.majority_ms;
         if progress.moved_count < progress.planned_count {
             progress.named_firms = self.evidence.count_reporters(context.network);
+            // The reports then name the victims of a liar too, and the fault table tells them apart.
+            if context.network.has_revised_rules() && progress.named_firms.len() >= THRESHOLD {
+                let excluded = self.assignment.excluded.iter();
+                let firms = Vec::from_iter(excluded.filter_map(|&id| context.network.get_firm(id)));
+                if firms.iter().any(|firm| progress.named_firms.contains_key(firm)) {
+                    progress.named_firms.retain(|firm, _| firms.contains(firm));
+                }
+            }
         }
         // Scattered delays must not add up to an eviction, so only a failed retry counts.
         if self.task.retry.attempt_count > 0 && 2 * progress.moved_count < progress.planned_count {
@@ -229,6 +237,10 @@ impl Attempt {
         tag_results: &BTreeMap<AuditorId, TagResults>,
     ) {
         let (network, now_ms) = (context.network, context.now.time_ms);
+        if context.network.has_revised_rules() {
+            let conflicts = self.evidence.list_conflicts(network);
+            context.fault_table.record_failure(now_ms, CommitteeKind::Row, conflicts);
+        }
         // A Byzantine dealer can make an honest holder lack a row, so only a job without aborts counts it.
         if aborted_committees.is_empty() {
             let holders = self.evidence.incomplete_holders.iter();

@@ -301,6 +301,15 @@ impl Campaign {
         Start { range: task.range.clone(), selector, has_flows }
     }
 
+    /// Makes a job that starts at `height` select the rows of all passes. A repair also selects those of
+    /// later generations, which would otherwise get only the turns of one later campaign.
+    pub(super) fn widen_selector(&self, selector: &mut Selector, height: u64) {
+        selector.max_holder_count = self.scope.max_holder_count;
+        if matches!(self.status.purpose, Purpose::Loss(_) | Purpose::MissingSeats) {
+            selector.max_generation = height;
+        }
+    }
+
     /// Takes back the `task` of a preempted job. Its attempt does not count.
     pub(super) fn return_task(&mut self, task: ReshareTask) {
         self.running_job_count -= 1;

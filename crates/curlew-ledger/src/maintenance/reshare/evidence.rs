@@ -7,7 +7,8 @@ use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::reshare::Blame;
 use serde::{Deserialize, Serialize};
 
-use crate::maintenance::round::MAX_LYING_FIRM_COUNT;
+use crate::maintenance::faults::Conflict;
+use crate::maintenance::round::{MAX_LYING_FIRM_COUNT, collect_confirmed, count_firms};
 
 /// A row fails only if 2 of its new holders do.
 const MIN_REPORTER_COUNT: usize = 2;
@@ -44,6 +45,20 @@ impl Evidence {
         }
         reporters.retain(|_, firms| firms.len() >= MIN_REPORTER_COUNT);
         reporters.into_iter().map(|(firm, firms)| (firm, firms.len() as u32)).collect()
+    }
+
+    /// Returns the pairs of an accuser and the accused, and of a holder and a dealer in a dispute that
+    /// more firms report than can lie. An auditor that withholds messages is in all of them.
+    pub(super) fn list_conflicts(&self, network: &Network) -> Vec<Conflict> {
+        let reports = self.reports.iter().map(|(reporter, blame)| (*reporter, &blame.disputes));
+        let disputes = collect_confirmed(network, MAX_LYING_FIRM_COUNT + 1, reports);
+        let accusations = (self.reports.iter())
+            .filter(|(_, it)| {
+                count_firms(network, it.accused.iter().copied()) <= MAX_LYING_FIRM_COUNT
+            })
+            .flat_map(|(reporter, blame)| blame.accused.iter().map(|&id| (*reporter, id)));
+        let pairs = disputes.into_iter().chain(accusations);
+        pairs.map(|(first, second)| Conflict::from_members(network, [first, second])).collect()
     }
 
     /// Returns each accusation as the accuser's firm, the accused, and whether it is ambiguous. An

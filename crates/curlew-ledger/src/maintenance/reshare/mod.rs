@@ -320,7 +320,7 @@ impl Resharing {
                 // Each pass would time out on the failing row before the rows of the last pass move.
                 if is_revised && self.campaigns.values().any(|it| it.has_failing_task(&task.range))
                 {
-                    start.selector.max_holder_count = campaign.scope.max_holder_count;
+                    campaign.widen_selector(&mut start.selector, height);
                 }
                 let attempt = Attempt::start(context, job, campaign, task, start, &self.suspects);
                 self.attempts.add_job(context, job, attempt);

@@ -147,7 +147,12 @@ impl Planner {
                 (id, claims[&id].iter().filter(|&position| is_planned(position)).collect())
             })
             .collect();
-        let suspects = suspects.list();
+        let mut suspects = suspects.list();
+        // A lying dealer can make every holder a suspect, which then no longer orders the dealers.
+        if context.network.has_revised_rules() && suspects.iter().any(|id| !receivers.contains(id))
+        {
+            suspects.retain(|id| !receivers.contains(id));
+        }
         let repair_mode = self.repair_mode.max(task.get_repair_mode(context.now.confirmed_ms));
         let plan = Plan {
             positions: assignment.positions.clone(),
