@@ -1,12 +1,12 @@
 //! Derives one ledger node's [findings](curlew_messages::liveness) from the auditors' heartbeats.
 //!
-//! It needs no timer. It finds nobody unhealthy unless most auditors send heartbeats, and those trigger
+//! It needs no timer. It finds nobody unhealthy unless other auditors send heartbeats, and those trigger
 //! its checks.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use curlew_crypto::Keystore;
+use curlew_crypto::{COMMITTEE_SIZE, Keystore};
 use curlew_messages::Network;
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::genesis::{AuditorId, FirmId};
@@ -140,9 +140,15 @@ impl HeartbeatMonitor {
             let condition = conditions.entry(auditor).or_insert(Condition::Unreachable);
             *condition = Condition::Unreachable.max(*condition);
         }
-        // Unless most auditors are healthy, the fault is this node's or the network's.
+        // Unless most auditors are healthy, the fault is this node's or the network's. Silent ones
+        // still leave the draw if the healthy ones can form a committee.
         if 2 * conditions.len() >= network.auditors().count() {
-            conditions.retain(|&auditor, _| recorded.get_condition(auditor).is_some());
+            let healthy = network.auditors().filter(|auditor| !conditions.contains_key(auditor));
+            let firm_count = BTreeSet::from_iter(healthy.map(|id| network.get_firm(id))).len();
+            conditions.retain(|&auditor, &mut condition| {
+                recorded.get_condition(auditor).is_some()
+                    || condition == Condition::Silent && firm_count >= COMMITTEE_SIZE
+            });
         }
         Findings { auditor_count: network.auditor_records().len() as u16, conditions }
     }

@@ -153,3 +153,18 @@ fn auditors_leave_the_draw_while_their_disks_stall() {
     assert_eq!(get_suspended(&simulation), []);
     assert_clean(simulation);
 }
+
+#[test]
+fn half_of_the_auditors_leave_the_draw_if_they_are_down_and_seven_firms_remain() {
+    let large_firms = ([vec![3; 3], vec![1; 9]].concat(), list_auditors(0..9));
+    let one_of_each_firm = (vec![2; 7], list_auditors(0..14).into_iter().step_by(2).collect());
+    for (auditor_counts, failed) in [large_firms, one_of_each_firm] {
+        let mut simulation = start_simulation(Config { auditor_counts, ..Config::new(0, 7) });
+        simulation.run_for(1500);
+        simulation.begin_fault(Fault::Isolation(failed.clone()));
+        simulation.submit_payments(MEMBER, 20, 0);
+        simulation.run_for(8000);
+        assert!(get_suspended(&simulation).iter().copied().map(NodeId::Auditor).eq(failed));
+        assert_eq!(count_accepted(&simulation), 20);
+    }
+}
