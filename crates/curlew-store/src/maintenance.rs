@@ -111,7 +111,10 @@ impl Maintainer {
         }
         for file_number in self.erased_files.take_surplus(plan.release_space) {
             let path = self.get_path(file_number);
-            self.directory.disk.remove_file(&path).context("remove", &path)?;
+            match self.directory.disk.remove_file(&path).context("remove", &path) {
+                Err(error) if error.is_not_found() => {}
+                result => result?,
+            }
         }
         outcome.spare = plan.needs_spare.then(|| self.create_active_segment()).transpose()?;
         Ok(outcome)
