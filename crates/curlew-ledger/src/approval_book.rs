@@ -54,6 +54,7 @@ pub(crate) enum Subject {
     Refresh,
     /// By the start and the end of the requested range.
     Reaudit(ReauditRule, u64, u64),
+    ReauditDates(ReauditRule, [SettlementDate; 2]),
     /// By policy version.
     ReauditCancellation(ReauditRule, u64),
     /// A motion that no command creates, by its hash.

@@ -192,8 +192,13 @@ impl<C: Cluster> Operators<C> {
             }
             let run = run.insert(session.start_run(proposal, intent));
             loop {
-                if let Some(outcome) = session.poll_run(run).await {
-                    return anyhow::Ok(outcome);
+                match session.poll_run(run).await {
+                    // Only some of the firms had seen the last refresh. The others now join the next.
+                    Some(ApprovalOutcome::Unchanged { .. }) if run.has_pending_approval() => {
+                        *run = session.start_run(proposal, intent);
+                    }
+                    Some(outcome) => return anyhow::Ok(outcome),
+                    None => {}
                 }
                 if let Some(upload) = upload.as_mut().filter(|_| run.is_recorded()) {
                     upload.poll_upload(session).await?;

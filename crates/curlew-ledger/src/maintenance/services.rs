@@ -77,7 +77,7 @@ impl Services {
                 let result = self.membership.remove_member(context, &mut self.days, member);
                 result.map(|()| None).map_err(|error| error.to_string())
             }
-            Motion::Reaudit(request) => {
+            Motion::Reaudit(request) | Motion::ReauditDates(request, _) => {
                 self.reaudits.add_request(context, &self.resharing, request).map(|()| None)
             }
             Motion::CancelReaudit(rule_version) => self

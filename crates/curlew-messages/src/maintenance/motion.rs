@@ -58,9 +58,20 @@ pub enum Motion {
     RemoveMember(MemberId),
     /// Like [`Self::ChangeAuditors`], where the leavers are all current auditors of the firm.
     DeclareFirmLost(FirmId, AuditorChange),
+    /// Like [`Self::Reaudit`], for the payments from the first date to the second. Firms agree whatever
+    /// the end of their ranges, which is open until the totals of those dates are fixed.
+    ReauditDates(reaudit::Request, [SettlementDate; 2]),
 }
 
 impl Motion {
+    /// Returns the request, if the motion is for a re-audit.
+    pub fn get_reaudit(&self) -> Option<&reaudit::Request> {
+        match self {
+            Self::Reaudit(request) | Self::ReauditDates(request, _) => Some(request),
+            _ => None,
+        }
+    }
+
     /// Identifies the motion in its [`Decision`].
     pub fn compute_digest(&self) -> Digest {
         codec::hash("custody/motion", self)

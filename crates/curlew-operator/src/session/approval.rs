@@ -33,6 +33,11 @@ impl ApprovalRun {
         self.requests.iter().all(|request| request.outcome.is_some())
     }
 
+    /// Whether the approval of any firm is pending.
+    pub fn has_pending_approval(&self) -> bool {
+        self.requests.iter().any(|it| matches!(it.outcome, Some(ApprovalOutcome::Pending(_))))
+    }
+
     fn apply_receipt(&mut self, ApprovalReceipt { firm, run_id, outcome }: &ApprovalReceipt) {
         for request in
             self.requests.iter_mut().filter(|it| (it.firm, it.run_id) == (*firm, *run_id))

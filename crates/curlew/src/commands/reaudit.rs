@@ -15,7 +15,7 @@ use curlew_messages::maintenance::reaudit::{
 use curlew_messages::maintenance::{Motion, Status};
 use curlew_messages::{Network, NodeId};
 use curlew_operator::ledger_reader::LedgerReader;
-use curlew_rules::MemberId;
+use curlew_rules::{MemberId, SettlementDate};
 
 use super::arguments::OperatorArguments;
 use crate::operators::Operators;
@@ -97,10 +97,17 @@ pub async fn run_reaudit(
     if cancel {
         return cancel_reaudit(&mut operators, rule, version, format).await;
     }
+    let date_bounds = dates.get_bounds();
     let (mut operators, range) = dates.select_positions(operators, range).await?;
     let version = match policy_version {
         None => {
-            request_reaudit(&mut operators, RuleVersion { rule, policy }, range.clone()).await?
+            request_reaudit(
+                &mut operators,
+                RuleVersion { rule, policy },
+                range.clone(),
+                date_bounds,
+            )
+            .await?
         }
         version => version,
     };
@@ -194,9 +201,13 @@ async fn request_reaudit(
     operators: &mut Operators,
     rule_version: RuleVersion,
     range: Range<u64>,
+    date_bounds: Option<[SettlementDate; 2]>,
 ) -> anyhow::Result<Option<u64>> {
-    let confirmation =
-        operators.approve_motion(Motion::Reaudit(Request { rule_version, range })).await?;
+    let motion = match date_bounds {
+        Some(dates) => Motion::ReauditDates(Request { rule_version, range }, dates),
+        None => Motion::Reaudit(Request { rule_version, range }),
+    };
+    let confirmation = operators.approve_motion(motion).await?;
     let rule = rule_version.rule.name();
     match (confirmation.result, confirmation.decision_height) {
         (None, _) => print_notice!("no stored transaction is in the range"),

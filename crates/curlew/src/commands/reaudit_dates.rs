@@ -22,23 +22,27 @@ pub struct DateArguments {
 }
 
 impl DateArguments {
+    /// Returns the first and the last date, if either is given.
+    pub fn get_bounds(&self) -> Option<[SettlementDate; 2]> {
+        self.from_date.or(self.to_date)?;
+        Some([
+            self.from_date.unwrap_or(SettlementDate(0)),
+            self.to_date.unwrap_or(SettlementDate(u16::MAX)),
+        ])
+    }
+
     /// Returns the positions that cover the payments of the dates, or `default` if none is given.
     pub async fn select_positions(
         self,
         mut operators: Operators,
         default: Range<u64>,
     ) -> anyhow::Result<(Operators, Range<u64>)> {
-        if self.from_date.or(self.to_date).is_none() {
-            return Ok((operators, default));
-        }
-        let first = self.from_date.unwrap_or(SettlementDate(0));
-        let last = self.to_date.unwrap_or(SettlementDate(u16::MAX));
+        let Some([first, last]) = self.get_bounds() else { return Ok((operators, default)) };
         ensure!(
             first <= last,
             "--from-date is {first}, expected at most --to-date, which is {last}"
         );
-        // Firms approve at different times, and their ranges must be equal. The last payment of a date
-        // is final only once its totals are fixed.
+        // The last payment of a date is final only once its totals are fixed.
         let can_grow = (operators.get_status().await?.days.dates.iter())
             .any(|it| (first..=last).contains(&it.date) && it.phase < DayStatus::TotalsFixed);
         let mut reader = LedgerReader::new(operators.session.ledger);

@@ -2,7 +2,10 @@
 
 use std::net::TcpListener;
 use std::ops::RangeInclusive;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::process::Stdio;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 
@@ -96,6 +99,32 @@ fn check_replacements(cluster: &TestCluster) {
     run_for_firms(cluster, "auditor remove f01-b", 1..=5).expect_success();
     assert_eq!(wait_until("the command exits", || process.0.try_wait().unwrap()).code(), Some(1));
     run_for_firms(cluster, &command, 7..=7).expect_error(&["would refuse"]);
+}
+
+fn measure_allocated_bytes(path: &Path) -> u64 {
+    let children = path.read_dir().into_iter().flatten().flatten();
+    let own_bytes = path.metadata().map_or(0, |metadata| 512 * metadata.blocks());
+    own_bytes + children.map(|entry| measure_allocated_bytes(&entry.path())).sum::<u64>()
+}
+
+#[test]
+fn waiting_command_uploads_its_policy_once() {
+    const KEY_COUNT: u64 = 500_000;
+    let cluster = TestCluster::start(1);
+    cluster.write_file(
+        "list.txt",
+        String::from_iter((0..KEY_COUNT).map(|it| format!("LISTED{it:014}\n"))),
+    );
+    let _process = start_approval(&cluster, "policy set --sanctions list.txt");
+    let measure_growth = || {
+        let directory = cluster.get_path("cluster/nodes/f01-ledger/data");
+        let initial_bytes = measure_allocated_bytes(&directory);
+        // A repetition every 5 s would fall into each such interval.
+        std::thread::sleep(Duration::from_secs(8));
+        measure_allocated_bytes(&directory).saturating_sub(initial_bytes)
+    };
+    // The first upload, or a snapshot that includes it, can fall into an interval too.
+    assert!((0..5).any(|_| measure_growth() < 4 * KEY_COUNT), "the ledger grows by the policy");
 }
 
 #[test]

@@ -74,7 +74,9 @@ fn second_reaudit_screens_only_the_keys_added_since_the_first() {
 fn failures_carry_forward_until_a_key_is_removed() {
     let mut simulation = start_with_new_policy(Config::new(31, 9));
     let (failure_count, _) = measure_screening(&mut simulation);
-    edit_list(&mut simulation, |_| {});
+    let keys = simulation.policies().last().unwrap().sanctions_keys().to_vec();
+    let limit_rows = create_limits(&simulation, |_| 1);
+    put_policy_in_force(&mut simulation, limit_rows, keys);
     assert_eq!(measure_screening(&mut simulation), (failure_count, vec![]));
 
     let removed = get_last_key(&simulation, 0);

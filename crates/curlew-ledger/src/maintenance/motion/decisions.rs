@@ -42,7 +42,7 @@ impl Services {
             self.decide_motions(context);
         }
         self.motions.book.void_pending(context.now.height, |motion| {
-            matches!(motion, Motion::Reaudit(request) if !has_current_rule(context, request))
+            motion.get_reaudit().is_some_and(|request| !has_current_rule(context, request))
         });
         let receipts = self.motions.book.take_receipts();
         context.events.extend(receipts.into_iter().map(MaintenanceEvent::ApprovalReceipt));
@@ -114,10 +114,8 @@ impl Services {
     fn decide_motions(&mut self, context: &mut Context<'_>) {
         while let Some(Quorum { changed, firms, signed, reduced }) = self.find_quorum(context) {
             let result = self.apply_motion(context, reduced.clone());
-            let result = result.map(|id| match &reduced {
-                Motion::Reaudit(request) => Some(request.rule_version.policy.version),
-                _ => id,
-            });
+            let version = reduced.get_reaudit().map(|it| it.rule_version.policy.version);
+            let result = result.map(|id| id.or(version));
             let (motion, height) = (signed.compute_digest(), context.now.height);
             let decision = Decision { motion, height, firms, result: result.clone() };
             context.emit(MaintenanceEvent::Decided(decision.clone()));
@@ -142,11 +140,20 @@ impl Services {
         // Equal values can be listed in another order, with which one firm could get the motion refused.
         let (signed, reduced) = (motions.iter())
             .max_by_key(|(_, reduced)| motions.iter().filter(|(_, it)| it == reduced).count())?;
+        let mut reduced = reduced.clone();
+        if let Motion::ReauditDates(request, _) = &mut reduced {
+            // More than half of a quorum is honest, so the median covers the dates.
+            let mut ends = Vec::from_iter(
+                motions.iter().filter_map(|(it, _)| Some(it.get_reaudit()?.range.end)),
+            );
+            ends.sort_unstable();
+            request.range.end = ends[ends.len() / 2];
+        }
         Some(Quorum {
             changed: changed.clone(),
             firms: approvers.iter().map(|&(firm, _)| firm).collect(),
             signed: Motion::clone(signed),
-            reduced: reduced.clone(),
+            reduced,
         })
     }
 }

@@ -74,8 +74,7 @@ impl StateView<'_> {
         let (named, mut changed) = self.list_values(motion);
         let earlier_work = match motion {
             Motion::Refresh => self.find_refresh(request),
-            Motion::Reaudit(reaudit) => self.find_reaudit(request, reaudit),
-            _ => None,
+            _ => motion.get_reaudit().and_then(|it| self.find_reaudit(request, it, &named)),
         };
         if earlier_work.is_some() {
             changed.clear();
@@ -156,12 +155,12 @@ impl StateView<'_> {
             Motion::Refresh => {
                 keep(Item::new(Subject::Refresh, &(), false));
             }
-            Motion::Reaudit(request) => {
-                keep(self.create_reaudit_item(request));
-                if let Some(policy) = context.policy.filter(|_| has_current_rule(context, request))
-                {
-                    request.rule_version.policy = policy;
-                }
+            Motion::Reaudit(it) => {
+                let subject = Subject::Reaudit(it.rule_version.rule, it.range.start, it.range.end);
+                keep(self.update_reaudit(subject, it));
+            }
+            Motion::ReauditDates(it, dates) => {
+                keep(self.update_reaudit(Subject::ReauditDates(it.rule_version.rule, *dates), it));
             }
             Motion::CancelReaudit(rule_version) => {
                 let (rule, version) = (rule_version.rule, rule_version.policy.version);
@@ -239,17 +238,15 @@ impl StateView<'_> {
             .then_some((Some(id), Some(height)))
     }
 
-    fn create_reaudit_item(&self, request: &Request) -> Item {
-        let Request { rule_version, range } = request;
-        let subject = Subject::Reaudit(rule_version.rule, range.start, range.end);
-        match has_current_rule(self.context, request) {
-            true => Item::new(
-                subject,
-                &self.context.rule_versions.get_version(rule_version.rule),
-                false,
-            ),
-            false => Item::new(subject, rule_version, false),
-        }
+    /// Gives `request` the policy in force if that has the same parts for its rule, and returns its item.
+    fn update_reaudit(&self, subject: Subject, request: &mut Request) -> Item {
+        let Some(policy) = self.context.policy.filter(|_| has_current_rule(self.context, request))
+        else {
+            return Item::new(subject, request, false);
+        };
+        request.rule_version.policy = policy;
+        let version = self.context.rule_versions.get_version(request.rule_version.rule);
+        Item::new(subject, &(version, request.range.start), false)
     }
 
     /// If `reaudit` needs no decision, returns the policy version of the re-audit that answers it, and the
@@ -258,6 +255,7 @@ impl StateView<'_> {
         &self,
         request: &ApprovalRequest,
         reaudit: &Request,
+        named: &Values,
     ) -> Option<(Option<u64>, Option<u64>)> {
         let Self { services, context, .. } = *self;
         let (rule, range) = (reaudit.rule_version.rule, &reaudit.range);
@@ -272,7 +270,7 @@ impl StateView<'_> {
             return (!self.is_cancelled(rule, version)).then_some((Some(version), None));
         }
         // The positions after that decision were audited under the same parts when they were ordered.
-        let Item { subject, value, .. } = self.create_reaudit_item(reaudit);
+        let (&subject, &value) = named.first_key_value()?;
         let record = services.motions.book.find_passed(subject, value)?;
         let version = record.result.clone().ok()?.unwrap_or(version);
         (record.is_repeatable_by(request, context.now)

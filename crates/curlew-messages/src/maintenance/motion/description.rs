@@ -43,6 +43,12 @@ impl Motion {
                     describe_rule(&request.rule_version)
                 )
             }
+            Self::ReauditDates(request, [first, last]) => {
+                let start = (first.0 > 0).then(|| format!("from date {first}"));
+                let end = (last.0 < u16::MAX).then(|| format!("to date {last}"));
+                let dates = start.into_iter().chain(end).join(" ");
+                format!("re-audit {}, {dates}", describe_rule(&request.rule_version))
+            }
             Self::CancelReaudit(rule_version) => {
                 format!("cancel the re-audit of {}", describe_rule(rule_version))
             }

@@ -15,15 +15,15 @@ use super::*;
 
 const SEED_COUNT: usize = 10 * KIND_COUNT;
 const STEP_COUNT: usize = 250;
-const KIND_COUNT: usize = 22;
+const KIND_COUNT: usize = 23;
 /// The kinds below this one have their value 0 in force at the start.
 const FIRST_UNSET_KIND: usize = 4;
 const LIMITS_KIND: usize = 2;
 const REFRESH_KIND: usize = 4;
-const REAUDIT_KIND: usize = 5;
+const REAUDIT_KINDS: [usize; 2] = [5, 22];
 
 /// Returns a command for each value of the subject `kind`. No subject depends on another, except the
-/// re-audit on the limits.
+/// re-audits on the limits and on each other.
 fn list_commands(chain: &Chain, kind: usize) -> Vec<Command> {
     let list_values = |create: &dyn Fn(usize) -> Command| (0..3).map(create).collect();
     let list_motions =
@@ -50,7 +50,7 @@ fn list_commands(chain: &Chain, kind: usize) -> Vec<Command> {
         }
         3 => return list_values(&Command::List),
         REFRESH_KIND => Motion::Refresh,
-        REAUDIT_KIND => return vec![chain.create_reaudit(Rule::CounterpartyLimit)],
+        5 => return vec![chain.create_reaudit(Rule::CounterpartyLimit)],
         6 => Motion::CancelReaudit(chain.get_rule_version(Rule::Sanctions)),
         7 => Motion::CutOffDay(SettlementDate(1)),
         8 => Motion::CloseDay(SettlementDate(1)),
@@ -124,6 +124,10 @@ fn list_commands(chain: &Chain, kind: usize) -> Vec<Command> {
                         .collect(),
                 )
             });
+        }
+        22 => {
+            let rule_version = chain.get_rule_version(Rule::CounterpartyLimit);
+            Motion::ReauditDates(Request { rule_version, range: 1..9 }, [SettlementDate(1); 2])
         }
         _ => return list_values(&|it| create_firm_admission("firm", FIRM_COUNT, get_seed(4 * it))),
     };
@@ -256,8 +260,10 @@ fn run_seed(seed: usize) -> Vec<usize> {
         rng.random_range(0..KIND_COUNT),
         rng.random_range(0..FIRST_UNSET_KIND),
     ]);
-    if kinds.contains(&REAUDIT_KIND) {
-        kinds.remove(&LIMITS_KIND);
+    if let Some(reaudit) = REAUDIT_KINDS.into_iter().find(|kind| kinds.contains(kind)) {
+        kinds.retain(|kind| {
+            *kind == reaudit || *kind != LIMITS_KIND && !REAUDIT_KINDS.contains(kind)
+        });
     }
     let mut models = Vec::from_iter(kinds.into_iter().map(|kind| SubjectModel {
         kind,
@@ -275,7 +281,8 @@ fn run_seed(seed: usize) -> Vec<usize> {
         let value = if rng.random_bool(0.85) { common_value } else { rng.random_range(0..3) };
         let value = value % models[index].commands.len();
         // With `--supersede`, a second re-audit would start under each further policy version.
-        let is_final = models[index].kind == REAUDIT_KIND && models[index].value_in_force.is_some();
+        let is_final =
+            REAUDIT_KINDS.contains(&models[index].kind) && models[index].value_in_force.is_some();
         let intent = if is_final || rng.random() { APPROVE } else { SUPERSEDE };
         let entry = chain.sign_command(firm, &models[index].commands[value], intent).remove(0);
         delayed.push((index, Run { firm, value, height: chain.height, intent }, entry));

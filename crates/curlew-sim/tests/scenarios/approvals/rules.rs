@@ -259,6 +259,22 @@ fn reaudit_approvals_do_not_count_for_another_list() {
 }
 
 #[test]
+fn reaudit_of_dates_combines_open_and_fixed_ranges_and_ignores_a_short_one() {
+    let mut chain = Chain::with_eight_firms();
+    chain.submit_batches(MEMBER, 0..1);
+    for (firms, end) in [(0..2, u64::MAX), (2..4, 100), (4..6, 2)] {
+        let request =
+            Request { rule_version: chain.get_rule_version(Rule::Sanctions), range: 1..end };
+        chain.run_command(
+            firms,
+            &Command::Motion(Motion::ReauditDates(request, [SettlementDate(1); 2])),
+            APPROVE,
+        );
+    }
+    assert_eq!(chain.ledger.get_status().reaudits[0].requested.first(), Some(&(1..100)));
+}
+
+#[test]
 fn admission_of_another_firm_does_not_split_an_admission() {
     let mut chain = Chain::with_eight_firms();
     chain.run_command(0..4, &create_firm_admission("first", 8, 10), APPROVE);
