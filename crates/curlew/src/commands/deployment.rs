@@ -227,9 +227,6 @@ pub fn run_genesis_command(command: GenesisCommand, output: Option<Format>) -> a
 /// A genesis may replace one with other addresses, but not one of another network.
 fn install_genesis(layout: &Layout, genesis: &Genesis, is_joining: bool) -> anyhow::Result<()> {
     let part = read_public_part(&layout.public_part_file())?;
-    if !is_joining {
-        part.ensure_listed(genesis)?;
-    }
     let path = layout.genesis_file();
     if path.exists() {
         let [actual, expected] = [genesis, &load_genesis(&path)?].map(Genesis::compute_network_id);
@@ -238,6 +235,8 @@ fn install_genesis(layout: &Layout, genesis: &Genesis, is_joining: bool) -> anyh
             "its network id is {actual}, but {} has {expected}",
             path.display()
         );
+    } else if !is_joining {
+        part.ensure_listed(genesis)?;
     }
     write_json(&path, genesis)
 }

@@ -218,6 +218,7 @@ fn install_accepts_only_the_published_part_and_the_same_network() {
     let first = install_changed("/auditors/1/address", json!("first.example:1")).expect_json();
     let moved = install_changed("/auditors/1/address", json!("moved.example:1")).expect_json();
     assert_eq!(moved["network_id"], first["network_id"]);
+    assert_eq!(install_changed("/auditors/0/address", json!("own.example:1")).expect_json(), moved);
     install_changed("/members/0/name", json!("m00")).expect_error(&["network id"]);
 }
 
