@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::Instant;
 use crate::assignment::IndexedAssignment;
 use crate::maintenance::UndecidedTransaction;
+use crate::result_budget::compute_batch_bytes;
 use crate::tally::BatchTally;
 use crate::verifications::{SPARE_SEAT_COUNT, Verifications};
 
@@ -276,6 +277,19 @@ impl OpenBatch {
         let new_indices = self.verdicts.indices() - self.announced_verdicts;
         self.announced_verdicts |= new_indices;
         std::mem::take(&mut self.has_new_vote).then(|| Box::new(self.verdicts.select(new_indices)))
+    }
+
+    /// Whether the block in execution can have events about the batch.
+    pub(crate) fn may_have_events(&self) -> bool {
+        let assignment = &self.verifications.assignment;
+        !self.is_closed
+            || self.has_new_vote
+            || (self.tally.list_dissenters(assignment, &self.verdicts))
+                .any(|auditor| !self.false_voters.contains(&auditor))
+    }
+
+    pub(crate) fn get_max_event_bytes(&self) -> usize {
+        compute_batch_bytes(self.size, self.verifications.assignment.holders.len())
     }
 
     pub(crate) fn take_new_false_voters(&mut self) -> Vec<AuditorId> {

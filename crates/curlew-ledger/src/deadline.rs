@@ -10,6 +10,7 @@ use curlew_messages::Network;
 use curlew_messages::witness::ReceiptReport;
 
 use crate::batch::OpenBatch;
+use crate::result_budget::MAX_EXPIRED_BYTES;
 use crate::{MAX_EXPIRED_BATCH_COUNT, State};
 
 /// Acknowledgements are overdue after this fraction of the acceptance timeout.
@@ -51,7 +52,13 @@ impl State {
             self.batches.entry(first_position).and_modify(OpenBatch::expire);
         }
         let sealed = self.unclosed.iter().copied().filter(|batch| self.batches[batch].is_sealed());
-        sealed.take(MAX_EXPIRED_BATCH_COUNT).collect()
+        let mut byte_count = 0;
+        let has_capacity = |first_position: &u64| {
+            let has_capacity = byte_count < MAX_EXPIRED_BYTES || !network.has_revised_rules();
+            byte_count += self.batches[first_position].get_max_event_bytes();
+            has_capacity
+        };
+        sealed.take(MAX_EXPIRED_BATCH_COUNT).take_while(has_capacity).collect()
     }
 
     /// Returns the unclosed batches that are `timeout_ms` old. That time must also span blocks of

@@ -24,6 +24,7 @@ mod ordering;
 mod parallel;
 mod replica;
 mod reports;
+mod result_budget;
 mod segments;
 pub mod server;
 mod settlement;
@@ -189,9 +190,12 @@ impl Ledger {
         let mut events = Vec::new();
         let (mut submissions, mut liveness_reports) = (Vec::new(), Vec::new());
         let mut activations = Vec::new();
-        let mut reported = ReportedBatches::default();
+        let mut reported = ReportedBatches::new(&self.network);
         let mut maintenance_entries = MaintenanceEntries::default();
         self.prepare(block.entries);
+        for body in self.prepared.iter().filter_map(|(_, body)| body.as_ref()) {
+            self.state.suspensions.apply_version_1_entry(body, self.state.now);
+        }
         for (entry_index, (_, body)) in (0..).zip(std::mem::take(&mut self.prepared)) {
             match body {
                 Some(EntryBody::SessionOpening(opening)) => {
@@ -215,8 +219,11 @@ impl Ledger {
                     }
                 }
                 Some(EntryBody::ReceiptReport(report)) => {
-                    let is_applied = self.state.apply_receipt_report(&self.network, &report);
-                    reported.batches.extend(is_applied.then_some(report.batch));
+                    if reported.has_capacity(report.batch)
+                        && self.state.apply_receipt_report(&self.network, &report)
+                    {
+                        reported.add_batch(report.batch, &self.state.batches[&report.batch]);
+                    }
                 }
                 Some(EntryBody::PolicyProposal(proposal)) => {
                     self.state.governance.apply_proposal(&self.network, self.state.now, proposal);
@@ -263,7 +270,9 @@ impl Ledger {
         }
         let previous_maintenance_height = self.state.maintenance.event_height;
         maintenance_entries.receipts = self.state.governance.take_receipts();
-        let mut maintenance_events = self.execute_maintenance(maintenance_entries);
+        let mut maintenance_events = self.execute_maintenance(maintenance_entries, &events);
+        let is_report_due = !maintenance_events.is_empty();
+        self.state.suspensions.advance_version_1(&self.network, self.state.now, is_report_due);
         let settlements = self.state.apply_write_offs(&self.network, &maintenance_events);
         maintenance_events.extend(self.state.update_holdings(&self.network, &maintenance_events));
         events.extend(

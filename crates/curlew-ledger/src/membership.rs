@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use curlew_messages::Network;
+use curlew_messages::block::Event;
 use curlew_messages::maintenance::MaintenanceEvent;
 use curlew_messages::roster::{LedgerNode, RosterChange, RosterError};
+use curlew_messages::{Network, codec};
 
 use crate::batch::OpenBatch;
 use crate::maintenance::MaintenanceEntries;
@@ -61,6 +62,7 @@ impl Ledger {
     pub(crate) fn execute_maintenance(
         &mut self,
         entries: MaintenanceEntries,
+        earlier_events: &[Event],
     ) -> Vec<MaintenanceEvent> {
         let mut main_path = self.state.describe_main_path(&self.network);
         let (mut events, changes) = self.state.maintenance.apply_entries(&main_path, entries);
@@ -68,6 +70,7 @@ impl Ledger {
             self.apply_roster_changes(&changes).expect("the motions validated the changes");
             main_path = self.state.describe_main_path(&self.network);
         }
+        main_path.result_bytes = codec::compute_length(&(earlier_events, &events));
         events.extend(self.state.maintenance.advance(&main_path));
         events
     }

@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use curlew_messages::NodeId;
 use curlew_messages::block::Event;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::report::{Report, SignedVote};
 use curlew_messages::substitution::SubstituteReport;
+use curlew_messages::{Network, NodeId};
 use curlew_rules::Outcome;
 
+use crate::batch::OpenBatch;
+use crate::result_budget::{ITEM_BYTES, MAX_REPORTED_BYTES};
 use crate::{Ledger, State};
 
 /// The most `Settled` events that one auditor can have repeated in one block.
@@ -19,6 +21,43 @@ const MAX_REPEATED_EVENT_COUNT: usize = 64;
 pub(crate) struct ReportedBatches {
     pub(crate) batches: BTreeSet<u64>,
     repeated_event_counts: BTreeMap<AuditorId, usize>,
+    /// The batches whose events `remaining_bytes` has paid for.
+    charged: BTreeSet<u64>,
+    remaining_bytes: usize,
+}
+
+impl ReportedBatches {
+    pub(crate) fn new(network: &Network) -> Self {
+        let remaining_bytes =
+            if network.has_revised_rules() { MAX_REPORTED_BYTES } else { usize::MAX };
+        Self { remaining_bytes, ..Self::default() }
+    }
+
+    /// Whether the result has room for the events of the batch at `first_position`.
+    pub(crate) fn has_capacity(&self, first_position: u64) -> bool {
+        self.remaining_bytes > 0 || self.charged.contains(&first_position)
+    }
+
+    /// Repeated votes on a closed `batch` cost nothing, so they cannot keep other batches waiting.
+    pub(crate) fn add_batch(&mut self, first_position: u64, batch: &OpenBatch) {
+        self.batches.insert(first_position);
+        if !self.charged.contains(&first_position) && batch.may_have_events() {
+            self.charged.insert(first_position);
+            self.remaining_bytes = self.remaining_bytes.saturating_sub(batch.get_max_event_bytes());
+        }
+    }
+
+    fn update_batch(
+        &mut self,
+        first_position: u64,
+        batch: &mut OpenBatch,
+        update: impl FnOnce(&mut OpenBatch),
+    ) {
+        if self.has_capacity(first_position) {
+            update(batch);
+            self.add_batch(first_position, batch);
+        }
+    }
 }
 
 impl Ledger {
@@ -26,8 +65,9 @@ impl Ledger {
         let State { batches, maintenance, next_position, .. } = &mut self.state;
         for acknowledgement in &report.acknowledgements {
             if let Some(batch) = batches.get_mut(&acknowledgement.batch) {
-                batch.apply_acknowledgement(report.auditor, acknowledgement);
-                reported.batches.insert(acknowledgement.batch);
+                reported.update_batch(acknowledgement.batch, batch, |it| {
+                    it.apply_acknowledgement(report.auditor, acknowledgement)
+                });
             }
         }
         // A retired holder's acknowledgement still counts, because a receipt may rest on it.
@@ -37,13 +77,16 @@ impl Ledger {
         maintenance.record_disk_counter(report.auditor, report.height, report.disk_counter);
         for vote in report.votes.iter().filter(|vote| vote.batch < *next_position) {
             if let Some(batch) = batches.get_mut(&vote.batch) {
-                batch.apply_vote(report.auditor, vote);
-                reported.batches.insert(vote.batch);
+                reported.update_batch(vote.batch, batch, |it| it.apply_vote(report.auditor, vote));
             } else {
                 let count = reported.repeated_event_counts.entry(report.auditor).or_default();
-                *count += usize::from(
-                    *count < MAX_REPEATED_EVENT_COUNT && reported.batches.insert(vote.batch),
-                );
+                if *count < MAX_REPEATED_EVENT_COUNT
+                    && reported.remaining_bytes >= ITEM_BYTES
+                    && reported.batches.insert(vote.batch)
+                {
+                    *count += 1;
+                    reported.remaining_bytes -= ITEM_BYTES;
+                }
             }
         }
     }
@@ -56,8 +99,9 @@ impl Ledger {
         if self.network.has_revised_rules()
             && let Some(batch) = self.state.batches.get_mut(&signed.vote.batch)
         {
-            batch.apply_vote(signed.auditor, &signed.vote);
-            reported.batches.insert(signed.vote.batch);
+            reported.update_batch(signed.vote.batch, batch, |it| {
+                it.apply_vote(signed.auditor, &signed.vote)
+            });
         }
     }
 
@@ -68,8 +112,9 @@ impl Ledger {
     ) {
         for attestation in &report.attestations {
             if let Some(batch) = self.state.batches.get_mut(&attestation.batch) {
-                batch.apply_attestation(report.auditor, attestation);
-                reported.batches.insert(attestation.batch);
+                reported.update_batch(attestation.batch, batch, |it| {
+                    it.apply_attestation(report.auditor, attestation)
+                });
             }
         }
     }

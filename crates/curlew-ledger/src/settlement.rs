@@ -30,6 +30,7 @@ impl State {
             suspended: self.suspensions.list_suspended(),
             silent,
             slow,
+            result_bytes: 0,
         }
     }
 

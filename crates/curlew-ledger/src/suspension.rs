@@ -68,6 +68,9 @@ impl AuditorState {
 pub(crate) struct Suspensions {
     states: Vec<AuditorState>,
     pub(crate) observers: Arc<Observers>,
+    /// The source of the other fields while the blocks can be those of release 0.1.0.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    version_1: Option<version_1::Suspensions>,
 }
 
 impl Suspensions {
@@ -79,7 +82,7 @@ impl Suspensions {
         let auditors = (0..).map(AuditorId).zip(&states);
         let conditions = auditors.filter_map(|(id, state)| Some((id, state.condition?))).collect();
         let initial = Findings { auditor_count: states.len() as u16, conditions };
-        Self { states, observers: Observers::new(initial).into() }
+        Self { states, observers: Observers::new(initial).into(), version_1: None }
     }
 
     /// Forgets retired auditors. A new one is silent until the ledger nodes report its heartbeats, so

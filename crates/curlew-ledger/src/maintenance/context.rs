@@ -6,13 +6,14 @@ use curlew_crypto::THRESHOLD;
 use curlew_messages::block::PolicyId;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::{JobId, MaintenanceEvent, Schedule};
-use curlew_messages::{Committee, Network};
+use curlew_messages::{Committee, Network, codec};
 
 use super::faults::{FailureDetector, FaultTable};
 use super::jobs::{Access, Jobs};
 use super::round::count_firms;
 use crate::Instant;
 use crate::governance::RuleVersions;
+use crate::result_budget::MAX_BYTES_BEFORE_STEP;
 
 /// A batch that is unsettled for this long no longer holds up the positions after it.
 const STUCK_BATCH_AGE_MS: u64 = 30_000;
@@ -59,6 +60,8 @@ pub(crate) struct MainPath<'a> {
     pub(crate) silent: Vec<AuditorId>,
     /// Those among them that report late.
     pub(crate) slow: Vec<AuditorId>,
+    /// The size of the block's events before the jobs advance.
+    pub(crate) result_bytes: usize,
 }
 
 pub(crate) struct Context<'a> {
@@ -99,10 +102,16 @@ impl Context<'_> {
         self.events.push(event);
     }
 
-    /// Locks `ranges` for a new job, unless a running or waiting job conflicts. The caller passes
-    /// the job to a `JobDriver`, which ends it.
+    /// Whether the next start or step of a job must wait for a later block.
+    pub(crate) fn is_result_full(&self) -> bool {
+        self.network.has_revised_rules()
+            && self.result_bytes + codec::compute_length(&self.events) >= MAX_BYTES_BEFORE_STEP
+    }
+
+    /// Locks `ranges` for a new job, unless a running or waiting job conflicts or the result is full. The
+    /// caller passes the job to a `JobDriver`, which ends it.
     pub(crate) fn start_job(&mut self, access: Access, ranges: Vec<Range<u64>>) -> Option<JobId> {
-        self.jobs.start(access, ranges)
+        if self.is_result_full() { None } else { self.jobs.start(access, ranges) }
     }
 
     /// Releases the job's locks. Auditors drop its task and erase what it staged and did not commit.

@@ -30,6 +30,7 @@ mod policy_recovery;
 mod pruning;
 mod replicas;
 mod restarts;
+mod result_size;
 mod roster;
 mod segment_requests;
 mod shard_claims;

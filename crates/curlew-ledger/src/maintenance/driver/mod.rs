@@ -145,7 +145,8 @@ impl<P: JobProtocol> JobDriver<P> {
         mut record_outcome: impl FnMut(&mut Context<'_>, JobHeader, P, P::Outcome),
     ) -> Self {
         for (id, (mut job, mut attempt)) in std::mem::take(&mut self.0) {
-            match attempt.advance_step(context, &job, environment) {
+            let has_capacity = !context.is_result_full();
+            match has_capacity.then(|| attempt.advance_step(context, &job, environment)).flatten() {
                 None => {}
                 Some(Transition::Step(event)) => {
                     job.step_start_ms = context.now.time_ms;

@@ -105,6 +105,19 @@ fn lost_payments_replay_with_the_same_results_and_states_from_any_snapshot() {
     assert_snapshots_converge(&Fixture::extract_from("lost-payments", "stuck"));
 }
 
+#[test]
+fn suspensions_start_and_end_with_the_same_results_and_states_from_any_snapshot() {
+    assert_snapshots_converge(&Fixture::extract_from("returned-auditor", "idle"));
+}
+
+#[test]
+#[should_panic(expected = "a checkpoint that never finishes prevents the upgrade")]
+fn known_issue_network_with_a_stuck_checkpoint_upgrades() {
+    let fixture = Fixture::extract_from("stuck-checkpoint", "stuck");
+    let result = check_idle_ledger(&fixture.network, &fixture.consensus_directory);
+    assert!(result.is_ok(), "a checkpoint that never finishes prevents the upgrade");
+}
+
 fn assert_snapshots_converge(Fixture { network, consensus_directory, states, .. }: &Fixture) {
     let replay_from = |state| {
         let mut snapshots = Vec::new();
