@@ -44,6 +44,9 @@ pub struct Config {
     pub bootstrap_peers: Vec<Peer>,
     /// This node's identity keys before rotations, whose data directory it takes over.
     pub previous_identities: Vec<PublicKey>,
+    /// Whether the ledger is known to have blocks. The node then votes only on a chain that it has seen,
+    /// so that nodes that have all lost their data do not start a second one.
+    pub has_history: bool,
     /// Where this node accepts connections from other ledger nodes.
     pub listen_address: SocketAddr,
     /// What this node adds to each direction of the connections that it dials, to simulate distance.
@@ -81,6 +84,7 @@ impl Config {
             peers,
             bootstrap_peers: Vec::new(),
             previous_identities: Vec::new(),
+            has_history: false,
             listen_address,
             added_delay: Duration::ZERO,
             data_directory,

@@ -22,8 +22,11 @@ use commonware_utils::sys_rng;
 use rand_core::{Rng, TryCryptoRng, TryRng};
 use tokio::sync::watch;
 
-use crate::network::{DialBackoff, HostAliases};
+use crate::network::{DialBackoff, HostAliases, WithTimeout};
 use crate::ordering::JournalStorage;
+
+/// It covers one retransmission. A new attempt is faster than the following ones.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 struct Rate {
@@ -217,10 +220,10 @@ impl<S: Shared + Storage> Storage for MonotonicContext<S> {
 }
 
 impl Network for NetworkContext {
-    type Listener = <Context as Network>::Listener;
+    type Listener = WithTimeout<<Context as Network>::Listener>;
 
     async fn bind(&self, socket: SocketAddr) -> Result<Self::Listener, Error> {
-        self.inner.bind(socket).await
+        self.inner.bind(socket).await.map(WithTimeout)
     }
 
     async fn dial(&self, socket: SocketAddr) -> Result<(SinkOf<Self>, StreamOf<Self>), Error> {
@@ -233,10 +236,11 @@ impl Network for NetworkContext {
             false => (curlew_transport::start_delay_proxy(socket, *added_delay).await)
                 .map_err(|_| Error::ConnectionFailed)?,
         };
-        let connection = self.inner.dial(address).await?;
+        let dial = tokio::time::timeout(CONNECT_TIMEOUT, self.inner.dial(address));
+        let (sink, stream) = dial.await.or(Err(Error::Timeout))??;
         let round_trip = start.elapsed() + 2 * *added_delay;
         backoff.record_connection(socket, Instant::now(), round_trip, sys_rng().next_u32());
-        Ok(connection)
+        Ok((sink, WithTimeout(stream)))
     }
 }
 

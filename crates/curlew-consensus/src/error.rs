@@ -41,8 +41,8 @@ pub enum ConsensusError {
     },
     /// Replaying a stored block gave another result than the certified one.
     #[error(
-        "the result for height {height} differs from the certified result; if an earlier release \
-         executed that block, start this node on an empty data_directory"
+        "the result for height {height} differs from the certified result; the peers have no later \
+         snapshot to continue from"
     )]
     NondeterministicResult {
         /// The application height.

@@ -37,6 +37,8 @@ pub struct Status {
     /// False from the start of the process or the epoch until the node knows that it cannot
     /// contradict an earlier vote.
     pub is_voting: bool,
+    /// Whether the ledger [has blocks](crate::Config::has_history), and the node has seen none.
+    pub lacks_history: bool,
     /// True unless f + 1 peers have confirmed within 3 s that they are at most a few blocks ahead.
     pub is_behind: bool,
     /// The latest epoch that the node knows of.
@@ -151,9 +153,11 @@ impl Handle {
     /// Returns the node's condition.
     pub fn get_status(&self) -> Status {
         let (height, is_behind) = (*self.node.height.borrow(), self.node.is_behind());
+        let lacks_history = self.node.lacks_history();
         let state = self.node.scheduler.lock();
         Status {
             is_voting: state.is_voting,
+            lacks_history,
             is_behind,
             epoch: state.committee.epoch,
             is_member: state.committee.own_index.is_some(),

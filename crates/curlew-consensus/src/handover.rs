@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use curlew_beacon::{BeaconKeyCertificate, BeaconSignature};
 use curlew_crypto::Digest;
-use curlew_disk::{Register, SystemDisk};
+use curlew_disk::{LabeledDisk, Register};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -64,7 +64,7 @@ pub struct HandoverStore(Mutex<Register>);
 impl HandoverStore {
     pub fn open(config: &Config) -> io::Result<(Self, Option<Handover>)> {
         let (register, saved) =
-            Register::open(&SystemDisk, &config.data_directory.join("handover"))?;
+            Register::open(&LabeledDisk, &config.data_directory.join("handover"))?;
         Ok((Self(Mutex::new(register)), saved.and_then(|bytes| codec::decode(&bytes))))
     }
 }

@@ -4,6 +4,7 @@ mod budget;
 mod channel;
 mod dialing;
 mod hosts;
+mod inactivity;
 mod ingress;
 #[cfg(test)]
 mod tests;
@@ -31,6 +32,7 @@ use self::budget::Budgets;
 use self::channel::{Channel, MAX_CONTROL_MESSAGE_BYTES, MAX_MESSAGE_BYTES};
 pub use self::dialing::DialBackoff;
 pub use self::hosts::HostAliases;
+pub use self::inactivity::WithTimeout;
 use self::ingress::{ChargingUpgrader, CopyingReceiver};
 use crate::committee::derive_private_key;
 use crate::connections::{Connections, MAX_TRACKED_NODE_COUNT};
@@ -264,7 +266,7 @@ fn configure_network<U: Upgrader>(config: &Config, upgrader: U) -> lookup::Confi
         dial_frequency: Duration::from_millis(40),
         dial_timeout: Duration::from_secs(5),
         peer_connection_cooldown: Duration::from_millis(250),
-        ping_frequency: Duration::from_secs(2),
+        ping_frequency: inactivity::PING_INTERVAL,
         // A blocked node counts as one of the f faults, also after its operator has repaired it.
         block_duration: Duration::from_secs(10),
         ..recommended

@@ -73,6 +73,8 @@ pub struct Node {
     pub client: sync::Client,
     pub archive: Archive,
     pub snapshots: SnapshotStore,
+    /// Locked during a download of a snapshot.
+    pub snapshot_download: tokio::sync::Mutex<()>,
     pub chain: Chain,
     pub scheduler: Scheduler,
     pub progress: Progress,
@@ -133,6 +135,7 @@ impl Node {
             senders,
             archive,
             snapshots,
+            snapshot_download: Default::default(),
             chain,
             scheduler: Scheduler::new(&config, committee),
             progress: Progress::open(&config)?,
@@ -243,6 +246,13 @@ impl Node {
     /// Returns whether this node holds every executed block, and all that is derived from them.
     pub fn has_complete_history(&self) -> bool {
         self.completeness.is_complete() && (self.config.has_derived_data)()
+    }
+
+    /// Returns whether the ledger [has blocks](Config::has_history), and this node has seen none.
+    pub fn lacks_history(&self) -> bool {
+        self.config.has_history
+            && self.chain.tip.borrow().digest == self.chain.genesis_digest
+            && self.stored_height.load(Ordering::SeqCst) == 0
     }
 
     /// Reads a record of an executed block, and has a corrupt one fetched again.

@@ -46,7 +46,7 @@ pub struct Execution {
 }
 
 /// A deterministic application. One dedicated thread calls `execute(h)`, `apply_beacon(h)`,
-/// `execute(h + 1)` and so on; `snapshot` and `restore` occur only between two blocks.
+/// `execute(h + 1)` and so on; `snapshot` occurs only between two blocks.
 pub trait StateMachine: Send + 'static {
     /// Announces the entries of a proposal that may become the next block, so that work on them can
     /// overlap with the votes. It must not affect any result or snapshot.
@@ -85,6 +85,6 @@ pub trait StateMachine: Send + 'static {
     /// snapshot whose hash several peers report.
     fn snapshot(&self) -> Vec<u8>;
 
-    /// Replaces the state with `snapshot`. It can be called after blocks have been executed.
+    /// Replaces the state with `snapshot`. It can follow any block, or replace its `apply_beacon`.
     fn restore(&mut self, snapshot: &[u8]) -> Result<(), RestoreError>;
 }

@@ -88,6 +88,18 @@ fn node_starts_with_any_host_name_that_the_roster_accepts() {
 }
 
 #[test]
+fn failed_write_names_its_file() {
+    let directory = tempfile::tempdir().unwrap();
+    run_to_second_block(create_config(directory.path()), 7).unwrap();
+    let path = directory.path().join("archive/index");
+    std::fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink("/dev/full", &path).unwrap();
+    let error = run_to_second_block(create_config(directory.path()), 7).unwrap_err();
+    let ConsensusError::Storage(cause) = error else { panic!("{error}") };
+    assert!(cause.to_string().contains("archive/index: No space left"), "{cause}");
+}
+
+#[test]
 fn invalid_configuration_is_named() {
     let directory = tempfile::tempdir().unwrap();
     let get_message = |change: &dyn Fn(&mut Config)| {

@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use crate::{Disk, SystemDisk};
+use crate::{Disk, LabeledDisk};
 
 /// Atomically and durably replaces the file at `path` with the concatenation of `parts`.
 ///
@@ -35,9 +35,9 @@ pub fn replace_file(
 /// Calls [`replace_file`] on the system's disk with a random temporary name, and first creates the
 /// directory of `path`.
 pub fn write_durably(path: &Path, content: &[u8]) -> io::Result<()> {
-    SystemDisk.create_directory(get_directory(path))?;
+    LabeledDisk.create_directory(get_directory(path))?;
     let temporary_name = format!(".tmp{:016x}", RandomState::new().hash_one(path));
-    replace_file(&SystemDisk, path, &temporary_name, &[content])
+    replace_file(&LabeledDisk, path, &temporary_name, &[content])
 }
 
 fn get_directory(path: &Path) -> &Path {

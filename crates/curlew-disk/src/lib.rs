@@ -11,6 +11,7 @@
 mod application_log;
 mod files;
 mod frame;
+mod labeled;
 mod log;
 #[cfg(test)]
 mod power_loss_tests;
@@ -26,6 +27,7 @@ pub use self::application_log::ApplicationLog;
 pub use self::files::{
     get_numbered_path, ignore_missing, list_numbered_files, replace_file, write_durably,
 };
+pub use self::labeled::{LabeledDisk, label_error};
 pub use self::log::{Extent, Location, Log};
 pub use self::register::Register;
 #[cfg(any(test, feature = "simulation"))]

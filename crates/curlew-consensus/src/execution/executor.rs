@@ -23,6 +23,8 @@ const ARCHIVE_SYNC_INTERVAL_BLOCKS: u64 = 32;
 const CATCH_UP_BACKLOG: usize = 4;
 /// A finalized block that peers no longer find by digest has been superseded by a later one.
 const TIP_FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this long without an executed block, the peers may have pruned what the executor waits for.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 enum Phase {
     KeyGeneration(Box<KeyGeneration>),
@@ -71,10 +73,7 @@ pub async fn run_executor(
         next_membership: None,
         writer: Writer::default(),
     };
-    if let Some(snapshot) = snapshot {
-        executor.restore_snapshot(snapshot.height, &snapshot.payload)?;
-    }
-    executor.replay_archive().await?;
+    executor.recover_state(snapshot).await?;
     executor.node.completeness.resume_repair();
     loop {
         executor.advance_to_tip().await?;
@@ -82,7 +81,33 @@ pub async fn run_executor(
 }
 
 impl<M: StateMachine> Executor<M> {
-    async fn replay_archive(&mut self) -> Result<(), ConsensusError> {
+    /// Replays the disk. If the latest snapshot is lost, that can reach a state or a block of an earlier
+    /// release, which only a later snapshot from the peers gets the node past.
+    async fn recover_state(
+        &mut self,
+        snapshot: Option<StoredSnapshot>,
+    ) -> Result<(), ConsensusError> {
+        use ConsensusError::{NondeterministicResult, Restore};
+
+        match self.replay_archive(snapshot).await {
+            Err(error @ (NondeterministicResult { .. } | Restore { .. })) => {
+                tracing::warn!(%error, "cannot replay the disk; asking the peers for a snapshot");
+                let min_height = self.node.chain.get_executed_height();
+                let (height, payload) =
+                    download_snapshot(&self.node, min_height).await.ok_or(error)?;
+                self.install_snapshot(height, payload).await
+            }
+            result => result,
+        }
+    }
+
+    async fn replay_archive(
+        &mut self,
+        snapshot: Option<StoredSnapshot>,
+    ) -> Result<(), ConsensusError> {
+        if let Some(snapshot) = snapshot {
+            self.restore_snapshot(snapshot.height, &snapshot.payload)?;
+        }
         while let Some(block) = self.node.archive.read_block(self.position.height + 1)?
             && let Some(commit) = self.node.archive.read_commit(self.position.height + 1)?
         {
@@ -96,13 +121,13 @@ impl<M: StateMachine> Executor<M> {
     }
 
     /// Waits for a new finalization, and meanwhile prepares the proposal for the next height.
-    async fn wait_for_tip(&mut self) -> Tip {
+    async fn wait_for_tip(&mut self) {
         let (mut tips, mut proposals) =
             (self.node.chain.tip.subscribe(), self.node.proposal.subscribe());
         loop {
             let tip = *tips.borrow_and_update();
             if (tip.epoch, tip.view) > (self.position.epoch, self.position.view) {
-                return tip;
+                return;
             }
             let proposal = proposals.borrow_and_update().clone();
             if let Some(next) =
@@ -132,23 +157,44 @@ impl<M: StateMachine> Executor<M> {
             () = node.wait_for_epoch(node.get_committee().epoch + 1) => return Ok(true),
         };
         let Some((height, payload)) = snapshot else { return Ok(false) };
+        self.install_snapshot(height, payload).await.map(|()| true)
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        height: u64,
+        payload: Vec<u8>,
+    ) -> Result<(), ConsensusError> {
+        let node = self.node.clone();
         tracing::info!(height, "installing a snapshot from peers");
         node.completeness.suspend_repair();
         self.restore_snapshot(height, &payload)?;
         node.metrics.installed_snapshots.inc();
         node.completeness.resume_repair();
-        self.writer.write_snapshot(&node, height, payload).await?;
-        Ok(true)
+        Ok(self.writer.write_snapshot(&node, height, payload).await?)
     }
 
     /// Waits for a new finalization, and executes up to it or installs a snapshot.
     async fn advance_to_tip(&mut self) -> Result<(), ConsensusError> {
         let node = self.node.clone();
-        let Tip { epoch: tip_epoch, digest, height, .. } = self.wait_for_tip().await;
-        let Ok(tip) =
-            tokio::time::timeout(TIP_FETCH_TIMEOUT, obtain_block(&node, digest, height)).await
-        else {
-            return Ok(());
+        self.wait_for_tip().await;
+        let (height, payload) = tokio::select! {
+            biased;
+            result = self.execute_to_tip() => return result,
+            snapshot = download_snapshot_after_stall(&node) => snapshot,
+        };
+        self.install_snapshot(height, payload).await
+    }
+
+    /// A cancellation can leave a block half applied, so a snapshot must follow it.
+    async fn execute_to_tip(&mut self) -> Result<(), ConsensusError> {
+        let node = self.node.clone();
+        let (tip_epoch, tip) = loop {
+            let Tip { epoch, digest, height, .. } = *node.chain.tip.borrow();
+            let fetch = obtain_block(&node, digest, height);
+            if let Ok(tip) = tokio::time::timeout(TIP_FETCH_TIMEOUT, fetch).await {
+                break (epoch, tip);
+            }
         };
         if self.try_install_snapshot(tip.header.height).await? {
             return Ok(());
@@ -327,10 +373,29 @@ impl<M: StateMachine> Executor<M> {
         let snapshot: Snapshot =
             codec::decode(payload).ok_or_else(|| to_error("unknown format".into()))?;
         self.machine.restore(&snapshot.state).map_err(to_error)?;
-        self.position = snapshot.position;
+        (self.position, self.next_membership) = (snapshot.position, None);
         self.start_application(snapshot.setup, snapshot.membership);
         self.node.publish_height(self.position.height);
         Ok(())
+    }
+}
+
+/// Returns the height and payload of a snapshot beyond the block in execution, once execution has
+/// stalled. This ends every wait for a pruned block or signature, since peers prune only below their
+/// snapshots.
+async fn download_snapshot_after_stall(node: &Node) -> (u64, Vec<u8>) {
+    let get_next_height = || node.chain.get_executed_height() + 1;
+    loop {
+        let next_height = get_next_height();
+        tokio::time::sleep(STALL_TIMEOUT).await;
+        // The executor may be downloading a snapshot itself.
+        if get_next_height() == next_height
+            && node.snapshot_download.try_lock().is_ok()
+            && let Some((height, payload)) = download_snapshot(node, next_height).await
+            && height > get_next_height()
+        {
+            return (height, payload);
+        }
     }
 }
 

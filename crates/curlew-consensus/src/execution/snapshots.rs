@@ -67,14 +67,14 @@ impl Writer {
         Ok(())
     }
 
-    /// Writes the snapshot of the last executed block, after the previous snapshot.
+    /// Writes the snapshot of the last executed block, after the previous snapshot. Cancel safe.
     pub async fn write_snapshot(
         &mut self,
         node: &Arc<Node>,
         height: u64,
         payload: Vec<u8>,
     ) -> io::Result<()> {
-        if let Some(previous_write) = self.snapshot_write.take() {
+        if let Some(previous_write) = &mut self.snapshot_write {
             previous_write.await??;
         }
         self.since_snapshot = (0, 0);

@@ -88,6 +88,7 @@ pub async fn wait_until_safe(
         }
         if committee.own_index.is_some()
             && epoch == committee.epoch
+            && !node.lacks_history()
             && guard.is_safe(finalized_view, progress_at.1.elapsed() >= STALL_TIMEOUT)
         {
             return Ok(());

@@ -28,7 +28,7 @@ use commonware_runtime::{
 use commonware_storage::journal::segmented::variable;
 use commonware_storage::journal::{self};
 use commonware_utils::NZUsize;
-use curlew_disk::{Register, SystemDisk};
+use curlew_disk::{LabeledDisk, Register};
 use parking_lot::Mutex;
 
 use self::memory::{BlobKey, MemoryBlob, MemoryStorage};
@@ -62,7 +62,7 @@ pub struct JournalBlob {
 
 impl JournalStorage {
     pub fn open(context: Context, directory: &Path) -> io::Result<Self> {
-        let (register, image) = Register::open(&SystemDisk, directory)?;
+        let (register, image) = Register::open(&LabeledDisk, directory)?;
         let image = image.unwrap_or_default();
         let memory = MemoryStorage::from_contents(codec::decode(&image).unwrap_or_default());
         Ok(Self(Arc::new(Shared { context, memory, disk: Mutex::new((register, image)) })))

@@ -10,7 +10,7 @@ use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::simplex::types::Attributable;
 use commonware_consensus::{Epochable, Viewable};
 use curlew_crypto::Digest;
-use curlew_disk::{Register, SystemDisk};
+use curlew_disk::{LabeledDisk, Register};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -48,7 +48,7 @@ impl Progress {
     /// Loads the saved votes. If they are lost, other peers still hold the same evidence.
     pub fn open(config: &Config) -> io::Result<Self> {
         let (register, saved) =
-            Register::open(&SystemDisk, &config.data_directory.join("peer-votes"))?;
+            Register::open(&LabeledDisk, &config.data_directory.join("peer-votes"))?;
         let saved: Option<Vec<(usize, Bytes)>> = saved.and_then(|bytes| codec::decode(&bytes));
         let votes =
             saved.into_iter().flatten().filter_map(|(i, vote)| Some((i, Vote::decode(vote).ok()?)));

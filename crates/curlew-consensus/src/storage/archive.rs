@@ -8,13 +8,13 @@ use std::fs::File;
 use std::io::{self, Cursor};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use curlew_beacon::BeaconSignature;
 use curlew_crypto::{Digest, Hasher};
-use curlew_disk::{Disk, Location, Log, SystemDisk, ignore_missing};
+use curlew_disk::{Disk, LabeledDisk, Location, Log, ignore_missing, label_error};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -76,6 +76,7 @@ impl Record {
 pub struct Archive {
     log: Log,
     index: File,
+    index_path: PathBuf,
     /// The compressor's tables, its input and its output, which every block reuses.
     compression: Mutex<(Compressor<'static>, Vec<u8>, Vec<u8>)>,
     /// Keeps pruning from deleting records that are appended and not yet indexed.
@@ -90,20 +91,22 @@ impl Archive {
         mut visit: impl FnMut(Location, Block),
     ) -> io::Result<Self> {
         let log =
-            Log::open(Arc::new(SystemDisk), directory.into(), scan_start, |location, payload| {
+            Log::open(Arc::new(LabeledDisk), directory.into(), scan_start, |location, payload| {
                 if let Some(block) = decode_block(payload) {
                     visit(location, block);
                 }
             })?;
+        let index_path = directory.join("index");
         let index = File::options()
             .read(true)
             .write(true)
             .create(true)
             .truncate(false)
-            .open(directory.join("index"))?;
-        SystemDisk.sync_directory(directory)?;
+            .open(&index_path)
+            .map_err(label_error(&index_path))?;
+        LabeledDisk.sync_directory(directory)?;
         let compression = Mutex::new((Compressor::new(COMPRESSION_LEVEL)?, Vec::new(), Vec::new()));
-        Ok(Self { log, index, compression, insertion: Mutex::default() })
+        Ok(Self { log, index, index_path, compression, insertion: Mutex::default() })
     }
 
     /// Passes each record from `start` on, a block or a commit, to `visit` without a write.
@@ -112,7 +115,7 @@ impl Archive {
         start: Location,
         mut visit: impl FnMut(Option<Block>, Option<Commit>) -> Result<(), E>,
     ) -> Result<(), E> {
-        Log::scan(&SystemDisk, directory, start, |_, payload| {
+        Log::scan(&LabeledDisk, directory, start, |_, payload| {
             visit(decode_block(payload), decode_commit(payload))
         })
         .map(drop)
@@ -182,7 +185,7 @@ impl Archive {
 
     pub fn sync_all(&self) -> io::Result<()> {
         self.sync_through(self.get_end())?;
-        self.index.sync_data()
+        self.index.sync_data().map_err(label_error(&self.index_path))
     }
 
     pub fn read_block_at(&self, location: Location) -> io::Result<Option<Block>> {
@@ -241,13 +244,16 @@ impl Archive {
     fn read_index_entries(&self, heights: Range<u64>) -> io::Result<Vec<[Location; 2]>> {
         let mut entries = vec![[[0; 8]; 2]; (heights.end - heights.start) as usize];
         let bytes = entries.as_flattened_mut().as_flattened_mut();
-        self.index.read_exact_at(bytes, heights.start * INDEX_ENTRY_BYTES)?;
+        self.index
+            .read_exact_at(bytes, heights.start * INDEX_ENTRY_BYTES)
+            .map_err(label_error(&self.index_path))?;
         Ok(entries.into_iter().map(|entry| entry.map(Location::from_bytes)).collect())
     }
 
     fn write_index_entry(&self, height: u64, entry: [Location; 2]) -> io::Result<()> {
         self.index
             .write_all_at(entry.map(Location::to_bytes).as_flattened(), height * INDEX_ENTRY_BYTES)
+            .map_err(label_error(&self.index_path))
     }
 
     fn read_index_entry(&self, height: u64) -> io::Result<[Location; 2]> {
@@ -255,7 +261,8 @@ impl Archive {
         // A peer chooses the height, and the system call rejects offsets near `i64::MAX`.
         if height < 1 << 56 {
             let offset = height * INDEX_ENTRY_BYTES;
-            ignore_missing(self.index.read_exact_at(entry.as_flattened_mut(), offset))?;
+            ignore_missing(self.index.read_exact_at(entry.as_flattened_mut(), offset))
+                .map_err(label_error(&self.index_path))?;
         }
         Ok(entry.map(Location::from_bytes))
     }
@@ -328,7 +335,7 @@ mod tests {
             archive.prune(1, Location::default()).unwrap();
         }
         archive.prune(25, unexecuted[3]).unwrap();
-        let files = curlew_disk::list_numbered_files(&SystemDisk, directory.path()).unwrap();
+        let files = curlew_disk::list_numbered_files(&LabeledDisk, directory.path()).unwrap();
         assert_eq!(files, [1, 3, 4, 5, 6]);
         assert_eq!(archive.find_missing_height(25..40).unwrap(), None);
         assert!((25..40).all(|height| archive.read_commit(height).unwrap().is_some()));

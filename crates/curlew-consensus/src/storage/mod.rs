@@ -21,7 +21,7 @@ pub use archive::{Archive, Certification, Commit, Record};
 use curlew_crypto::PublicKey;
 use curlew_crypto::marker::{decode_marker, encode_marker};
 pub use curlew_disk::Location;
-use curlew_disk::{Disk, SystemDisk, ignore_missing, replace_file};
+use curlew_disk::{Disk, LabeledDisk, ignore_missing, replace_file};
 pub use snapshots::{SnapshotInfo, SnapshotStore, StoredSnapshot};
 
 use crate::Config;
@@ -31,7 +31,7 @@ const FORMAT_VERSION: u32 = 1;
 
 /// Creates or checks the data directory. The returned file holds an exclusive lock on it.
 pub fn lock_data_directory(config: &Config) -> io::Result<File> {
-    SystemDisk.create_directory(&config.data_directory)?;
+    LabeledDisk.create_directory(&config.data_directory)?;
     let lock = File::open(&config.data_directory)?;
     lock.try_lock().map_err(|_| io::Error::other("another process is using it"))?;
     let path = config.data_directory.join("identity");
@@ -58,5 +58,5 @@ pub async fn run_blocking<T: Send + 'static>(
 
 /// Atomically replaces the file at `path`. The lock on the data directory excludes other writers.
 fn write_file_durably(path: &Path, parts: &[&[u8]]) -> io::Result<()> {
-    replace_file(&SystemDisk, path, "incomplete", parts)
+    replace_file(&LabeledDisk, path, "incomplete", parts)
 }

@@ -3,14 +3,14 @@
 //! A file is the location from which a restart scans the archive, a hash of that location and the
 //! payload's digest, and the payload. Only the payload is the same on every node.
 
-use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::FileExt;
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use curlew_crypto::{Digest, Hasher};
 use curlew_disk::{
-    Disk, Location, SystemDisk, get_numbered_path, ignore_missing, list_numbered_files,
+    Disk, LabeledDisk, Location, ReadableFile, get_numbered_path, ignore_missing, label_error,
+    list_numbered_files,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -45,18 +45,22 @@ pub struct StoredSnapshot {
     pub payload: Vec<u8>,
 }
 
+type Download = (SnapshotInfo, Box<dyn ReadableFile>);
+
 pub struct SnapshotStore {
     directory: PathBuf,
     /// In ascending order of height.
     snapshots: Mutex<Vec<SnapshotInfo>>,
+    /// The unfinished download of each peer.
+    downloads: Mutex<HashMap<Vec<u8>, Download>>,
 }
 
 impl SnapshotStore {
     /// Opens the store, removes corrupt files and returns the latest intact snapshot.
     pub fn open(directory: PathBuf) -> io::Result<(Self, Option<StoredSnapshot>)> {
-        SystemDisk.create_directory(&directory)?;
+        LabeledDisk.create_directory(&directory)?;
         let (mut snapshots, mut latest) = (Vec::new(), None);
-        for height in list_numbered_files(&SystemDisk, &directory)? {
+        for height in list_numbered_files(&LabeledDisk, &directory)? {
             match read_snapshot(&directory, height)? {
                 Some((info, snapshot)) => {
                     snapshots.push(info);
@@ -64,16 +68,19 @@ impl SnapshotStore {
                 }
                 None => {
                     tracing::warn!(height, "removing a corrupt snapshot");
-                    fs::remove_file(get_numbered_path(&directory, height))?;
+                    LabeledDisk.remove_file(&get_numbered_path(&directory, height))?;
                 }
             }
         }
-        Ok((Self { directory, snapshots: Mutex::new(snapshots) }, latest))
+        Ok((
+            Self { directory, snapshots: Mutex::new(snapshots), downloads: Mutex::default() },
+            latest,
+        ))
     }
 
     /// Returns the intact snapshots in `directory`, oldest first, without a write.
     pub fn read_all(directory: &Path) -> io::Result<Vec<StoredSnapshot>> {
-        let heights = list_numbered_files(&SystemDisk, directory)?.into_iter();
+        let heights = list_numbered_files(&LabeledDisk, directory)?.into_iter();
         let files = heights.filter_map(|height| read_snapshot(directory, height).transpose());
         files.map(|file| Ok(file?.1)).collect()
     }
@@ -94,27 +101,40 @@ impl SnapshotStore {
             let expired_count = snapshots.len().saturating_sub(RETAINED_SNAPSHOT_COUNT);
             snapshots.drain(..expired_count).collect()
         };
-        expired
-            .iter()
-            .try_for_each(|old| fs::remove_file(get_numbered_path(&self.directory, old.height)))
+        expired.iter().try_for_each(|old| {
+            let path = get_numbered_path(&self.directory, old.height);
+            ignore_missing(LabeledDisk.remove_file(&path)).map(drop)
+        })
     }
 
-    /// Returns up to `max_bytes` of a payload, or `None` if the snapshot or `offset` does not exist.
+    /// Returns up to `max_bytes` of a payload, or `None` if the snapshot or `offset` does not exist. The
+    /// file stays open for `reader` until its last chunk, so a slow download outlasts its removal.
     pub fn read_chunk(
         &self,
+        reader: &[u8],
         height: u64,
         offset: u64,
         max_bytes: u64,
     ) -> io::Result<Option<Vec<u8>>> {
-        let Some(info) =
-            self.list().into_iter().find(|i| i.height == height && offset < i.byte_count)
-        else {
+        let download = self.downloads.lock().remove(reader).filter(|it| it.0.height == height);
+        let download = download.map_or_else(|| self.open_snapshot(height), |it| Ok(Some(it)))?;
+        let Some((info, file)) = download.filter(|it| offset < it.0.byte_count) else {
             return Ok(None);
         };
-        let mut chunk = vec![0; max_bytes.min(info.byte_count - offset) as usize];
-        let outcome = File::open(get_numbered_path(&self.directory, height))
-            .and_then(|file| file.read_exact_at(&mut chunk, HEADER_BYTES as u64 + offset));
-        Ok(ignore_missing(outcome)?.map(|()| chunk))
+        let length = max_bytes.min(info.byte_count - offset);
+        let chunk = file.read_range(HEADER_BYTES as u64 + offset, length as usize)?;
+        if offset + length < info.byte_count {
+            self.downloads.lock().insert(reader.to_vec(), (info, file));
+        }
+        Ok((chunk.len() as u64 == length).then_some(chunk))
+    }
+
+    fn open_snapshot(&self, height: u64) -> io::Result<Option<Download>> {
+        let Some(info) = self.list().into_iter().find(|it| it.height == height) else {
+            return Ok(None);
+        };
+        let file = LabeledDisk.open_for_reading(&get_numbered_path(&self.directory, height));
+        Ok(ignore_missing(file)?.map(|file| (info, file)))
     }
 }
 
@@ -123,7 +143,8 @@ fn read_snapshot(
     directory: &Path,
     height: u64,
 ) -> io::Result<Option<(SnapshotInfo, StoredSnapshot)>> {
-    let mut payload = fs::read(get_numbered_path(directory, height))?;
+    let path = get_numbered_path(directory, height);
+    let mut payload = fs::read(&path).map_err(label_error(&path))?;
     let header: Vec<u8> = payload.drain(..HEADER_BYTES.min(payload.len())).collect();
     let info = SnapshotInfo::compute(height, &payload);
     let Some((&location, checksum)) = header.split_first_chunk() else { return Ok(None) };
@@ -136,18 +157,30 @@ mod tests {
     use super::*;
 
     #[test]
+    fn download_outlasts_the_removal_of_its_snapshot() {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, _) = SnapshotStore::open(directory.path().into()).unwrap();
+        for height in 1..=10 {
+            store.write(height, Location::default(), &[height as u8; 100]).unwrap();
+            let chunk = store.read_chunk(b"peer", 1, 10 * (height - 1), 10).unwrap();
+            assert_eq!(chunk, Some(vec![1; 10]));
+        }
+        assert_eq!(store.read_chunk(b"peer", 1, 0, 10).unwrap(), None);
+    }
+
+    #[test]
     fn torn_snapshot_falls_back_to_the_previous_one() {
         let directory = tempfile::tempdir().unwrap();
         let (store, _) = SnapshotStore::open(directory.path().into()).unwrap();
         for height in 1..=5 {
             store.write(height, Location::default(), &[height as u8; 100]).unwrap();
         }
-        assert_eq!(list_numbered_files(&SystemDisk, directory.path()).unwrap(), [3, 4, 5]);
-        assert_eq!(store.read_chunk(5, 98, 10).unwrap(), Some(vec![5, 5]));
-        assert_eq!(store.read_chunk(5, 100, 10).unwrap(), None);
+        assert_eq!(list_numbered_files(&LabeledDisk, directory.path()).unwrap(), [3, 4, 5]);
+        assert_eq!(store.read_chunk(b"peer", 5, 98, 10).unwrap(), Some(vec![5, 5]));
+        assert_eq!(store.read_chunk(b"peer", 5, 100, 10).unwrap(), None);
 
         let torn_path = get_numbered_path(directory.path(), 5);
-        File::options().write(true).open(torn_path).unwrap().set_len(90).unwrap();
+        fs::File::options().write(true).open(torn_path).unwrap().set_len(90).unwrap();
         let (_, latest) = SnapshotStore::open(directory.path().into()).unwrap();
         assert_eq!(latest.unwrap().payload, [4; 100]);
     }

@@ -94,7 +94,12 @@ fn create_response(node: &Node, peer: &PeerKey, request: Request) -> io::Result<
         Request::Application(request) => Response::Application((node.config.serve_peer)(request)),
         Request::Snapshots => Response::Snapshots(node.snapshots.list()),
         Request::SnapshotChunk { height, offset } => {
-            let chunk = node.snapshots.read_chunk(height, offset, TARGET_RESPONSE_BYTES as u64)?;
+            let chunk = node.snapshots.read_chunk(
+                peer.as_ref(),
+                height,
+                offset,
+                TARGET_RESPONSE_BYTES as u64,
+            )?;
             Response::SnapshotChunk(chunk.unwrap_or_default().into())
         }
     })

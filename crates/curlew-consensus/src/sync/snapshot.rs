@@ -21,12 +21,15 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(100);
 /// Without a decision or a further report for this long, the peers are asked again.
 const POLL_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// A reconnection loses a request, which must not discard the chunks before it.
+const MAX_CHUNK_ATTEMPT_COUNT: usize = 3;
 
 type Reports = BTreeMap<SnapshotInfo, BTreeSet<usize>>;
 
 /// Returns the height and payload of the latest snapshot above `min_height`, or `None` if a quorum
 /// has none in common. Giving up sooner would make the caller replay all history.
 pub async fn download_snapshot(node: &Node, min_height: u64) -> Option<(u64, Vec<u8>)> {
+    let _guard = node.snapshot_download.lock().await;
     loop {
         let committee = node.get_committee();
         let Some(reports) = collect_reports(node, &committee, min_height).await else {
@@ -84,7 +87,13 @@ async fn download_payload(node: &Node, peer: &PeerKey, info: &SnapshotInfo) -> O
     for offset in (0..info.byte_count).step_by(TARGET_RESPONSE_BYTES) {
         let request = Request::SnapshotChunk { height: info.height, offset };
         let expected_bytes = (info.byte_count - offset).min(TARGET_RESPONSE_BYTES as u64);
-        match node.send_request(peer.clone(), request).await? {
+        let mut response = None;
+        for _ in 0..if offset == 0 { 1 } else { MAX_CHUNK_ATTEMPT_COUNT } {
+            if response.is_none() {
+                response = node.send_request(peer.clone(), request.clone()).await;
+            }
+        }
+        match response? {
             Response::SnapshotChunk(chunk) if chunk.len() as u64 == expected_bytes => {
                 payload.extend_from_slice(&chunk);
             }

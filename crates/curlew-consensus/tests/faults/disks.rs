@@ -19,6 +19,7 @@ pub fn list_trials() -> Vec<Trial> {
         empty_disk_replays_no_history_unless_a_quorum_lacks_snapshots,
         lost_disk_never_votes_in_a_view_that_it_may_have_voted_in,
         old_disk_is_detected_after_every_node_restarts,
+        archive_of_an_earlier_release_is_skipped_with_a_snapshot_from_peers,
         torn_and_corrupt_files_are_repaired,
         corrupt_run_that_nobody_reads_is_repaired_as_one_gap,
         data_directory_of_another_node_is_refused,
@@ -122,6 +123,18 @@ fn old_disk_is_detected_after_every_node_restarts() {
     backup.into_iter().for_each(|(content, path)| fs::write(path, content).unwrap());
     cluster.start([0, 1, 3]);
     cluster.assert_node_abstains_until_quorum_returns();
+}
+
+fn archive_of_an_earlier_release_is_skipped_with_a_snapshot_from_peers() {
+    let mut cluster = start_all(create_snapshotting_cluster());
+    cluster.commit_entries(3, 12);
+    cluster.kill([3]);
+    fs::remove_dir_all(cluster.get_data_directory(3).join("snapshots")).unwrap();
+    cluster.specifications[3].first_replayable_height = 5;
+    cluster.start([3]);
+    cluster.wait_until_ready([3]);
+    cluster.commit_entries(3, 2);
+    cluster.assert_complete_history([3]);
 }
 
 fn torn_and_corrupt_files_are_repaired() {

@@ -25,6 +25,7 @@ fn main() {
         snapshot_is_installed_although_peers_connect_late,
         lagging_node_with_an_intact_disk_restores_the_quorum,
         paused_node_neither_stalls_the_ledger_nor_stays_behind,
+        node_that_waits_for_a_pruned_signature_installs_a_snapshot,
         isolated_node_is_behind_until_it_has_caught_up,
         steps_of_the_wall_clock_do_not_stall_the_ledger,
         partition_without_a_quorum_certifies_nothing_until_it_heals,
@@ -167,6 +168,25 @@ fn paused_node_neither_stalls_the_ledger_nor_stays_behind() {
     cluster.commit_entries(3, 5);
     cluster.send_signal(0, Signal::CONT);
     cluster.assert_complete_history(0..4);
+}
+
+/// Node 3 executes a block whose signature shares it has missed, and its peers prune it meanwhile.
+fn node_that_waits_for_a_pruned_signature_installs_a_snapshot() {
+    let mut cluster = Cluster::new(4);
+    cluster.specifications.iter_mut().for_each(|node| node.snapshot_interval_blocks = 64);
+    cluster.start(0..3);
+    cluster.commit_entries(0, 3);
+    cluster.specifications[3].blocked_height = 1;
+    cluster.start([3]);
+    cluster.wait_until("node 3 is blocked", |it| it.read_log(3).contains("execution is blocked"));
+    let first_file =
+        |it: &Cluster, index| it.get_data_directory(index).join("archive/000000000001");
+    while (0..3).any(|index| first_file(&cluster, index).exists()) {
+        (0..3).for_each(|index| cluster.call(index, Command::Prune));
+        cluster.commit_entries(0, 10);
+    }
+    cluster.call::<()>(3, Command::UnblockExecution);
+    cluster.wait_until_ready([3]);
 }
 
 fn isolated_node_is_behind_until_it_has_caught_up() {

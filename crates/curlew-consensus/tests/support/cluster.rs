@@ -72,6 +72,8 @@ impl Cluster {
             min_block_interval_ms: 20,
             snapshot_interval_blocks: 1024,
             has_pending_deadline: false,
+            first_replayable_height: 0,
+            blocked_height: 0,
             misbehavior: None,
         };
         Self {

@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Once};
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
@@ -20,6 +20,9 @@ pub const NETWORK_ID: Digest = Digest([42; 32]);
 /// Follows the id in an entry whose remainder is a list of peers.
 const PEERS_TAG: &[u8] = b"next_peers";
 pub const SPECIFICATION_VARIABLE: &str = "CURLEW_TEST_LEDGER_NODE";
+
+static UNBLOCKED: Once = Once::new();
+static FLOOR_HEIGHT: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Specification {
@@ -37,6 +40,10 @@ pub struct Specification {
     pub min_block_interval_ms: u64,
     pub snapshot_interval_blocks: u64,
     pub has_pending_deadline: bool,
+    /// Lower heights get other results, like blocks that an earlier release executed.
+    pub first_replayable_height: u64,
+    /// The height whose execution waits for [`Command::UnblockExecution`], or 0.
+    pub blocked_height: u64,
     pub misbehavior: Option<Misbehavior>,
 }
 
@@ -83,6 +90,9 @@ pub enum Command {
     },
     /// Returns the latencies, in microseconds, of the entries of the first stream.
     GenerateLoad(Load),
+    UnblockExecution,
+    /// Deletes all archive files that the snapshots permit.
+    Prune,
     /// Returns the shifted wall clock's time.
     SetWallClockOffset {
         seconds: i64,
@@ -125,10 +135,19 @@ struct HashMachine {
     state: Digest,
     height: u64,
     has_pending_deadline: bool,
+    first_replayable_height: u64,
+    blocked_height: u64,
 }
 
 impl StateMachine for HashMachine {
     fn execute(&mut self, block: &OrderedBlock) -> Execution {
+        if block.height == self.blocked_height {
+            eprintln!("execution is blocked");
+            UNBLOCKED.wait();
+        }
+        if block.height < self.first_replayable_height {
+            self.state.0[0] ^= 1;
+        }
         self.height += 1;
         assert_eq!(block.height, self.height);
         let ids: Vec<u8> = block.entries.iter().flat_map(|entry| &entry[..8]).copied().collect();
@@ -160,6 +179,10 @@ impl StateMachine for HashMachine {
 
     fn has_pending_deadline(&self) -> bool {
         self.has_pending_deadline
+    }
+
+    fn get_floor_height(&self) -> u64 {
+        FLOOR_HEIGHT.load(Ordering::Relaxed)
     }
 
     /// The padding makes a download span several chunks.
@@ -208,6 +231,8 @@ pub fn run_if_node_process() {
         state: NETWORK_ID,
         height: 0,
         has_pending_deadline: specification.has_pending_deadline,
+        first_replayable_height: specification.first_replayable_height,
+        blocked_height: specification.blocked_height,
     };
     if let Err(error) = curlew_consensus::run(config, machine, serve_commands) {
         eprintln!("{error}: {error:?}");
@@ -250,6 +275,15 @@ async fn serve_commands(handle: Handle) {
             }
             Command::GetBlocks { height } => {
                 serde_json::to_string(&summarize_blocks(&handle, height).await)
+            }
+            Command::UnblockExecution => {
+                UNBLOCKED.call_once(|| ());
+                serde_json::to_string(&())
+            }
+            Command::Prune => {
+                let height = handle.get_status().height;
+                FLOOR_HEIGHT.store(height, Ordering::Relaxed);
+                serde_json::to_string(&handle.prune(height).await)
             }
             Command::SetWallClockOffset { seconds } => {
                 super::wall_clock::OFFSET_SECONDS.store(seconds, Ordering::Relaxed);

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use curlew_archiver::{Archiver, BlockSource, MAX_FILE_BYTES, SegmentFiles, SegmentStore};
 use curlew_consensus::Handle;
 use curlew_crypto::Keystore;
-use curlew_disk::{Disk, SystemDisk, ignore_missing, write_durably};
+use curlew_disk::{Disk, LabeledDisk, ignore_missing, write_durably};
 use curlew_ledger::server::{Archive, Host};
 use curlew_messages::block::SignedResult;
 use curlew_messages::{FirmId, Network, codec};
@@ -37,7 +37,7 @@ impl SegmentDirectory {
 
 impl SegmentFiles for SegmentDirectory {
     fn list_files(&self) -> io::Result<Vec<u64>> {
-        SystemDisk.create_directory(&self.0)?;
+        LabeledDisk.create_directory(&self.0)?;
         let mut indices = Vec::new();
         for entry in walkdir::WalkDir::new(&self.0).min_depth(2).max_depth(2) {
             indices.extend(entry?.file_name().to_str().and_then(|name| name.parse::<u64>().ok()));
@@ -46,7 +46,7 @@ impl SegmentFiles for SegmentDirectory {
     }
 
     fn read_range(&self, index: u64, offset: usize, max_length: usize) -> io::Result<Bytes> {
-        let file = SystemDisk.open_for_reading(&self.get_path(index));
+        let file = LabeledDisk.open_for_reading(&self.get_path(index));
         let bytes =
             ignore_missing(file.and_then(|file| file.read_range(offset as u64, max_length)))?;
         Ok(bytes.unwrap_or_default().into())

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use curlew_consensus::Handle;
-use curlew_disk::{ApplicationLog, SystemDisk};
+use curlew_disk::{ApplicationLog, LabeledDisk};
 use curlew_ledger::witness::{LedgerView, LogWrite, Witness, WitnessInput};
 use curlew_messages::NodeId;
 use curlew_messages::genesis::FirmId;
@@ -50,7 +50,7 @@ impl WitnessDriver {
         firm: FirmId,
         directory: PathBuf,
     ) -> anyhow::Result<()> {
-        let (mut log, records) = ApplicationLog::open(Arc::new(SystemDisk), directory)?;
+        let (mut log, records) = ApplicationLog::open(Arc::new(LabeledDisk), directory)?;
         let mut witness = Witness::new(
             firm,
             identity.keystore,
