@@ -36,6 +36,11 @@ had every verdict right and no row to repair; 40 had started a repair. Before th
 15 power losses and 60 kills under load and continuous
 refreshes reported no loss.
 
+36 of the cases also passed with 8 firms and a refresh after the backup. 35 were applied to a running process. In two of those the
+auditor stayed down after the deletion of an intake file. From reading, it exited when it deleted that file itself; it now continues
+(`round_continues_if_a_file_*`), and both pass. It still exits, and names the file, if its whole intake directory is gone. The sweep
+had then started the re-audit before the restart. With the restart first, both such cases pass.
+
 **Cost.** The first comparison of a process reads every manifest: 30 to 41 ms for 1,430 partitions of one row each, from the page
 cache. Later ones took 0.4 to 1.8 ms. Most ends of jobs add an event with one number for each auditor, and ledger nodes compute the committee
 of every committed row; neither was measured. A deficit repairs all of the auditor's rows that were settled or committed since its previous comparison.
