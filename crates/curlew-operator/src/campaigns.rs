@@ -1,17 +1,21 @@
 //! The progress of the ledger's resharing campaigns, as commands show it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::bail;
 use curlew_client::api::CampaignSummary;
 use curlew_indexer::job_summaries::summarize_campaign;
-use curlew_messages::Network;
+use curlew_messages::maintenance::Status;
 use curlew_messages::maintenance::reshare::{CampaignStatus, Purpose};
+use curlew_messages::{AuditorId, Network, NodeId};
 
 use crate::operators::Operators;
 use crate::{Cluster, progress};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Absent auditors in this many firms can leave a transaction with 3 of its 7 holders.
+const MIN_BLOCKING_FIRM_COUNT: usize = 4;
 
 /// Warns about the transactions that `campaign` could not move safely.
 fn print_warnings(campaign: &CampaignSummary) {
@@ -27,6 +31,29 @@ fn print_warnings(campaign: &CampaignSummary) {
             print_notice!("warning: campaign {}: {count} transactions {problem}", campaign.id);
         }
     }
+}
+
+/// Returns the faults that can keep a job from finishing, each with its remedy. `suspended` are the
+/// auditors that are left out of draws.
+pub fn describe_job_faults(
+    network: &Network,
+    status: &Status,
+    suspended: &[AuditorId],
+) -> Vec<String> {
+    let get_name = |&auditor: &AuditorId| network.get_name(NodeId::Auditor(auditor));
+    let mut faults = Vec::from_iter(status.broken_links.iter().map(|link| {
+        let [first, second] = link.each_ref().map(get_name);
+        format!("{first} and {second} had no connection in a recent job; repair that link")
+    }));
+    let firms = BTreeSet::from_iter(suspended.iter().map(|&auditor| network.get_firm(auditor)));
+    if firms.len() >= MIN_BLOCKING_FIRM_COUNT {
+        faults.push(format!(
+            "{} are suspended, and a transaction can depend on them; start them, or run \
+             `curlew auditor replace NAME --lost`",
+            Vec::from_iter(suspended.iter().map(get_name)).join(", ")
+        ));
+    }
+    faults
 }
 
 /// Returns the campaigns that `is_selected` matches. With `wait`, it first shows their progress
@@ -74,7 +101,12 @@ pub async fn follow_campaigns(
             None => "waiting for the ledger to retire the auditor".to_owned(),
         };
         if notice_timer.poll_notice(&bar) {
-            print_notice!("{message}");
+            let suspended = &operators.session.ledger.header().suspended;
+            let faults = describe_job_faults(operators.network(), &status, suspended);
+            match faults.last() {
+                Some(fault) => print_notice!("{message}; {fault}"),
+                None => print_notice!("{message}"),
+            }
         }
         bar.set_message(message);
         operators.session.ledger.follow_ledger(POLL_INTERVAL).await;

@@ -37,7 +37,8 @@ impl<C: Cluster> Operators<C> {
                 DayStatus::CutOff => ensure!(
                     start.elapsed() < self.timeout,
                     "{date} is cut off, but its totals are not fixed after {:?}: they need working \
-                     auditors in 7 firms. The ledger continues",
+                     auditors in 7 firms, and the close of earlier dates if too many statements are \
+                     owed. The ledger continues",
                     self.timeout
                 ),
                 phase => break phase,

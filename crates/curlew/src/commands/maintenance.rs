@@ -14,7 +14,7 @@ use super::auditor::ChangeArguments;
 use super::day::describe_days;
 use super::schedule::describe_schedule;
 use super::write_off::describe_blockage;
-use crate::campaigns::follow_campaigns;
+use crate::campaigns::{describe_job_faults, follow_campaigns};
 use crate::output::{Format, print_object};
 
 pub async fn run_refresh(arguments: ChangeArguments, format: Format) -> anyhow::Result<()> {
@@ -95,7 +95,6 @@ pub async fn run_status(arguments: OperatorArguments, format: Format) -> anyhow:
             "suspended": header.suspended.iter().map(get_name).collect::<Vec<_>>(),
             "suspected": list_suspects(false),
             "evicted": list_suspects(true),
-            "broken_links": Vec::from_iter(status.broken_links.iter().map(|it| it.each_ref().map(get_name))),
         },
         "stored_positions": status.positions,
         "schedule": describe_schedule(&status),
@@ -108,6 +107,7 @@ pub async fn run_status(arguments: OperatorArguments, format: Format) -> anyhow:
             "open_dates": format_dates(&checkpoints.open_dates),
             "closing_dates": format_dates(&checkpoints.closing_dates),
         },
+        "job_faults": describe_job_faults(network, &status, &header.suspended),
         "campaigns": campaigns.collect::<Vec<_>>(),
         "reaudits": reaudits.collect::<Vec<_>>(),
         "pending_policy_changes": pending_policy_changes.collect::<Vec<_>>(),

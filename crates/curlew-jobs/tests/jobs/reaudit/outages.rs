@@ -1,5 +1,6 @@
 //! Re-audits finish while auditors are down or links between them are broken.
 
+use curlew_messages::codec;
 use curlew_messages::genesis::AuditorId;
 use curlew_rules::MemberId;
 
@@ -84,5 +85,17 @@ fn jobs_finish_while_three_of_ten_firms_reach_only_the_ledger() {
     sweep_seeds(&[0], |seed| {
         let links = (0..3).flat_map(|first| (3..10).map(move |second| [first, second]));
         assert_jobs_finish(seed, 10, &Vec::from_iter(links), &[2]);
+    });
+}
+
+#[test]
+fn jobs_finish_with_five_random_broken_links_among_twelve_firms() {
+    sweep_seeds(&[0], |seed| {
+        let mut links =
+            Vec::from_iter((0..12).flat_map(|last| (0..last).map(move |it| [it, last])));
+        links.sort_by_key(|link| codec::hash("test/links", &(seed, link)).0);
+        links.truncate(5);
+        links.sort_unstable();
+        assert_jobs_finish(seed, 12, &links, &[]);
     });
 }

@@ -116,3 +116,15 @@ fn row_that_cannot_move_delays_no_scheduled_refresh() {
     campaigns.retain(|it| it.purpose == Purpose::Refresh && it.end_time_ms.is_none());
     assert_eq!(campaigns.len(), 2);
 }
+
+#[test]
+#[should_panic(expected = "the refresh is unfinished")]
+fn known_issue_refresh_finishes_while_five_firms_have_a_stopped_auditor_without_shares() {
+    let mut network = start_with_stopped_auditors(5);
+    network.simulation.submit_payments(MemberId(0), 4, 3);
+    network.simulation.run_for(3000);
+    network.start_refresh();
+    let is_finished = network.wait_for_campaigns(60_000);
+    assert_eq!(network.get_refresh().unwrap().moved_count, 4);
+    assert!(is_finished, "the refresh is unfinished");
+}
