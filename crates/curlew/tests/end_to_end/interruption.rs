@@ -100,7 +100,8 @@ fn interrupted_start_and_rotations_finish_when_run_again() {
 fn interrupted_commands_keep_the_policy_and_the_keys_of_all_replicas() {
     let cluster = TestCluster::create();
     let up = format!("{} --gateways-per-member 2", TestCluster::format_up_arguments(1));
-    cluster.run_command(&format!("{up} --minimum-size-class 6")).expect_success();
+    cluster.write_file("list.txt", "SUSPECT\n");
+    cluster.run_command(&format!("{up} --sanctions list.txt")).expect_success();
 
     let lock = File::open(cluster.get_path("cluster/cluster.lock")).unwrap();
     lock.lock().unwrap();
