@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{PaymentRecord, Verdicts};
+use crate::{PaymentRecord, Problem, ProblemKind, Verdicts};
 
 /// The format version of an [`Advice`] with a certificate.
 pub const ADVICE_VERSION: u32 = 2;
@@ -42,7 +42,7 @@ pub struct Advice {
 #[into_params(parameter_in = Query)]
 pub struct AdviceQuery {
     /// Creates version 3 where it can. That is much faster to create and to verify, but verifies only
-    /// while the receiver's gateway has the transaction in its index.
+    /// within the block retention, or as a retry.
     #[serde(default)]
     pub compact: bool,
 }
@@ -71,4 +71,13 @@ pub struct AdviceReceipt {
     /// can have a `fail`.
     #[serde(flatten)]
     pub verdicts: Verdicts,
+}
+
+impl Problem {
+    /// Returns the problem of a valid advice for a `position` that is already accepted.
+    pub fn from_replayed_advice(position: u64) -> Self {
+        let detail =
+            format!("the advice for position {position} is valid but was presented before");
+        Self::new(ProblemKind::AdviceReplayed, detail)
+    }
 }

@@ -1,11 +1,37 @@
 //! The creation and the verification of advices.
 
+use std::collections::HashMap;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
 use curlew_api::{
     Advice, AdviceQuery, AdviceReceipt, AdviceVerificationQuery, PaymentRecord, Problem,
 };
 
 use crate::transport::{encode_json, format_target};
 use crate::{Client, ClientError};
+
+/// By position, the idempotency keys of the calls of [`Client::verify_advice`] that ended without a result.
+#[derive(Default)]
+pub(crate) struct UnansweredKeys(Mutex<HashMap<u64, u128>>);
+
+impl UnansweredKeys {
+    fn lock_keys(&self) -> MutexGuard<'_, HashMap<u64, u128>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Passes its key on to the next call for its position, unless its own call has a result.
+struct KeyGuard<'a> {
+    keys: &'a UnansweredKeys,
+    position: u64,
+    key: Option<u128>,
+}
+
+impl Drop for KeyGuard<'_> {
+    fn drop(&mut self) {
+        self.keys.lock_keys().extend(self.key.map(|key| (self.position, key)));
+    }
+}
 
 impl Client {
     /// Returns the advice for this member's accepted `payment`, to send to the receiving member.
@@ -24,11 +50,21 @@ impl Client {
     }
 
     /// Checks an `advice` that this member received. It succeeds once for each position, and then fails
-    /// with [`AdviceReplayed`](curlew_api::ProblemKind::AdviceReplayed).
+    /// with [`AdviceReplayed`](curlew_api::ProblemKind::AdviceReplayed). After a transient error or a
+    /// cancellation, the next call of this client gets the receipt. To outlast the process, use
+    /// [`Self::verify_advices`] with a stored key.
     pub async fn verify_advice(&self, advice: &Advice) -> Result<AdviceReceipt, ClientError> {
-        // The key makes the failover to another gateway process safe.
-        let target = format_verification_target(&rand::random::<u128>().to_string());
-        self.fetch_json(&target, Some(encode_json(advice))).await
+        let (keys, position) = (&*self.unanswered_keys, advice.position);
+        let inherited_key = keys.lock_keys().remove(&position);
+        let key = inherited_key.unwrap_or_else(rand::random);
+        let mut guard = KeyGuard { keys, position, key: Some(key) };
+        let target = format_verification_target(&key.to_string());
+        let result = self.fetch_json(&target, Some(encode_json(advice))).await;
+        guard.key.take_if(|_| match &result {
+            Ok(_) => true,
+            Err(error) => !error.is_transient() && inherited_key.is_none(),
+        });
+        result
     }
 
     /// Returns the receipt or the problem of each of at most 4,096 `advices`. After a transient error, call

@@ -31,13 +31,18 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Client {
     pub(crate) transport: Arc<Transport>,
     member: Arc<str>,
+    pub(crate) unanswered_keys: Arc<crate::advices::UnansweredKeys>,
 }
 
 impl Client {
     /// Reads the files that `config` names. The first call opens the connection, which goes
     /// straight to the gateway: proxy variables of the environment have no effect.
     pub fn new(config: &ClientConfig) -> Result<Self, ClientError> {
-        Ok(Self { transport: Arc::new(Transport::new(config)?), member: (*config.member).into() })
+        Ok(Self {
+            transport: Arc::new(Transport::new(config)?),
+            member: (*config.member).into(),
+            unanswered_keys: Arc::default(),
+        })
     }
 
     /// Returns the member name of the configuration.

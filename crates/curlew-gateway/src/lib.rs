@@ -63,7 +63,10 @@ use self::payments::Payments;
 pub use self::payments::{Attempt, Rejection};
 pub use self::pipeline::MAX_PENDING_COUNT;
 use self::replicas::Replicas;
-pub use self::replicas::{AdviceCommand, Presentation, ReplicaConfig, ReplicaFrame};
+pub use self::replicas::{
+    AdviceCommand, AdviceMark, AdviceResult, Presentation, ReplicaConfig, ReplicaFrame,
+    SealedTransaction,
+};
 pub use self::requests::{Admission, ClientOutput, Request, RequestId, Response};
 use self::sessions::{Ownership, Session};
 pub use self::statistics::GatewayStatistics;

@@ -5,7 +5,7 @@ use curlew_api::{PaymentState, Revision};
 use curlew_messages::entry::Tag;
 use curlew_rules::BalanceStatement;
 
-use crate::{Gateway, GatewayError, Presentation, Rejection, TaggedPayment};
+use crate::{Gateway, GatewayError, Presentation, Rejection, SealedTransaction, TaggedPayment};
 
 /// Identifies a request within one process.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -31,7 +31,11 @@ pub enum Request {
         position: u64,
         /// Depends on the position and on the idempotency key of the request, if it has one.
         key_tag: Option<Tag>,
+        /// What [`Self::FindAdvice`] returns afterwards.
+        transaction: Option<SealedTransaction>,
     },
+    /// Looks up the transaction of an accepted advice by its position.
+    FindAdvice(u64),
 }
 
 impl Request {
@@ -67,6 +71,8 @@ pub enum Response {
     Synchronized,
     /// Of [`Request::AcceptAdvice`].
     Advice(Presentation),
+    /// Of [`Request::FindAdvice`].
+    FoundAdvice(Option<SealedTransaction>),
 }
 
 /// What the gateway tells the member's systems.

@@ -5,6 +5,7 @@ use std::fmt;
 use curlew_api::{MAX_PAYMENT_COUNT, PaymentRecord, Problem, ProblemKind};
 use serde::de::{DeserializeOwned, IgnoredAny, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
+use serde_json::value::RawValue;
 use serde_path_to_error::{Segment, Track};
 
 use crate::error::ApiError;
@@ -37,6 +38,23 @@ pub(crate) fn parse_records<T: DeserializeOwned>(
         return Err(ApiError::new(ProblemKind::TooLarge, detail));
     }
     Ok(RecordList { records, is_array: true })
+}
+
+/// Like [`parse_records`], but an element of an array that is no `T` is an error only of its own item.
+pub(crate) fn parse_independent_records<T: DeserializeOwned>(
+    text: &str,
+    name: &str,
+) -> Result<RecordList<Result<T, ApiError>>, ApiError> {
+    let RecordList { records, is_array } = match parse_records(text, name, MAX_PAYMENT_COUNT) {
+        Ok(list) => list,
+        Err(error) => {
+            let list = parse_records::<Box<RawValue>>(text, name, MAX_PAYMENT_COUNT);
+            let elements = list.ok().filter(|list| list.is_array).ok_or(error)?.records;
+            let records = elements.iter().map(|element| parse_document(element.get())).collect();
+            return Ok(RecordList { records, is_array: true });
+        }
+    };
+    Ok(RecordList { records: records.into_iter().map(Ok).collect(), is_array })
 }
 
 pub(crate) fn parse_document<T: DeserializeOwned>(text: &str) -> Result<T, ApiError> {
@@ -122,6 +140,17 @@ mod tests {
             PaymentRecord { payment_id: id, amount, debtor_name, ..PaymentRecord::default() }
         });
         prop::collection::vec(record, 0..5)
+    }
+
+    #[test]
+    fn invalid_element_of_independent_records_is_an_error_only_of_its_item() {
+        let parse = |text| parse_independent_records::<u8>(text, "number").ok();
+        let records = parse(r#"[1, "x", {}, 4]"#).unwrap().records;
+        assert_eq!(
+            Vec::from_iter(records.into_iter().map(Result::ok)),
+            [Some(1), None, None, Some(4)]
+        );
+        assert!(parse("{}").is_none() && parse("[1, 2").is_none());
     }
 
     proptest! {

@@ -3,6 +3,8 @@
 //! All of it follows from certified blocks. It holds no plaintext, seed or share.
 
 pub mod activity;
+pub mod anonymity;
+pub mod backfill;
 mod coverage;
 mod date_ranges;
 pub mod day_reports;

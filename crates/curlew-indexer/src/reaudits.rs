@@ -220,7 +220,7 @@ impl Index {
     }
 
     /// Returns the summaries and then the other recordings that may have verdicts at `positions`.
-    fn scan_all_recordings(
+    pub fn scan_all_recordings(
         &self,
         rule: Rule,
         policy_version: u64,

@@ -13,6 +13,7 @@ use curlew_messages::{Network, NodeId, codec};
 use curlew_transport::Endpoint;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
+use tracing::trace;
 
 /// Equal for a request and its reply.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -31,6 +32,10 @@ impl ReplyKey {
             | Message::Evidence { request_id, .. }
             | Message::SegmentRequest { request_id, .. }
             | Message::SegmentReply { request_id, .. }
+            | Message::SwapAdviceCounter { request_id, .. }
+            | Message::AdviceCounter { request_id, .. }
+            | Message::GetBatchEvidence { request_id, .. }
+            | Message::BatchEvidence { request_id, .. }
             | Message::GetLeaves { request_id, .. }
             | Message::Leaves { request_id, .. }
             | Message::GetReauditVotes(VoteRequest { request_id, .. })
@@ -209,6 +214,7 @@ impl Query<'_> {
     /// Sends `node` the request that follows its `replies`, and returns whether it was queued.
     fn send_next_request(&mut self, node: NodeId, index: usize, replies: Vec<Bytes>) -> bool {
         let Some((key, frame)) = self.requests.get(replies.len()).cloned() else { return false };
+        trace!(target: "ledger_requests", "{frame:x}");
         // The lock keeps the reply from being routed before the waiter is registered.
         let mut waiters = self.client.waiters.lock();
         let is_sent = self.client.endpoint.send(node, frame).is_ok();

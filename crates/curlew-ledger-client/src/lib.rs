@@ -4,6 +4,8 @@
 //! A [`LedgerClient`] sends requests over an endpoint whose events its owner reads. A
 //! [`LedgerSession`] is such an owner for a process that has no other links.
 
+mod advice_counters;
+mod anonymity_set;
 mod client;
 mod queries;
 mod segments;
@@ -14,8 +16,9 @@ use curlew_messages::genesis::FirmId;
 use curlew_messages::{Network, NodeId};
 use curlew_transport::{MAX_FRAME_BYTES, Peer};
 
+pub use self::anonymity_set::{PartRequest, SetFetcher};
 pub use self::client::{LedgerClient, NodeSelection, Query};
-pub use self::segments::RemoteBlobs;
+pub use self::segments::{RemoteBlobs, verify_segment_proof};
 pub use self::session::{LedgerSession, QueryContext, wait_for_response};
 
 /// Returns the ledger node of `firm` as the peer of a process that dials it.

@@ -65,16 +65,9 @@ impl LedgerClient {
             return Some(certificate.into());
         }
         let request = self.create_segment_request(SegmentRequest::Proof(position));
-        self.fetch_reply(request, REPLY_TIMEOUT, |_, reply| match reply {
-            // Retired ledger keys of the genesis can attest another beacon key.
-            Message::SegmentReply { reply: SegmentReply::Proof(Some(proof)), .. }
-                if proof.beacon_key.key == beacon_key.key =>
-            {
-                proof.into_certificate(network, position).ok()
-            }
-            _ => None,
-        })
-        .await
+        let verify =
+            |_, reply: Message<'_>| verify_segment_proof(network, beacon_key, position, reply);
+        self.fetch_reply(request, REPLY_TIMEOUT, verify).await
     }
 
     /// Returns the verified contents of a prefix of the blobs `ids`.
@@ -94,8 +87,26 @@ impl LedgerClient {
     }
 }
 
+/// Returns the certificate of `position`, if `reply` has a valid [`SegmentReply::Proof`] of it.
+pub fn verify_segment_proof(
+    network: &Network,
+    beacon_key: &BeaconKeyCertificate,
+    position: u64,
+    reply: Message<'_>,
+) -> Option<TransactionCertificate> {
+    match reply {
+        // Retired ledger keys of the genesis can attest another beacon key.
+        Message::SegmentReply { reply: SegmentReply::Proof(Some(proof)), .. }
+            if proof.beacon_key.key == beacon_key.key =>
+        {
+            proof.into_certificate(network, position).ok()
+        }
+        _ => None,
+    }
+}
+
 #[derive(Clone)]
-struct BlobWeighter;
+pub(crate) struct BlobWeighter;
 
 impl Weighter<Digest, Bytes> for BlobWeighter {
     fn weight(&self, _: &Digest, content: &Bytes) -> u64 {

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use curlew_crypto::{Digest, Hasher};
 use serde::{Deserialize, Serialize};
@@ -69,6 +70,11 @@ impl Footer {
             None => Ok(None),
         }
     }
+}
+
+/// Returns the flush count of [`Footer::end`], if `path` has a name of [`Footer::get_file_name`].
+pub(crate) fn parse_end_count(path: &Path) -> Option<u64> {
+    path.file_stem()?.to_str()?.split('-').nth(1)?.parse().ok()
 }
 
 fn hash_body(body: &[u8]) -> Digest {

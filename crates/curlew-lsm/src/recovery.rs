@@ -10,7 +10,9 @@ use std::path::{Path, PathBuf};
 use tracing::warn;
 
 use crate::error::add_path;
-use crate::footer::{CORRUPT_EXTENSION, Footer, RUN_EXTENSION, TEMPORARY_EXTENSION, Version};
+use crate::footer::{
+    CORRUPT_EXTENSION, Footer, RUN_EXTENSION, TEMPORARY_EXTENSION, Version, parse_end_count,
+};
 use crate::run::Run;
 use crate::writer::copy_run;
 
@@ -72,7 +74,8 @@ pub(crate) fn recover_runs(
         let is_superseded = match content {
             Content::Run(footer) => footer.end.flush_count <= version.flush_count,
             Content::Temporary => true,
-            Content::Corrupt => false,
+            // A power loss can undo the deletion of a merge's input after its blocks were reused.
+            Content::Corrupt => parse_end_count(&path).is_some_and(|it| it <= version.flush_count),
         };
         if !is_superseded {
             unusable_paths.push(path);

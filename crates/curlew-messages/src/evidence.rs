@@ -2,16 +2,17 @@
 
 use bytes::Bytes;
 use curlew_beacon::BeaconKeyCertificate;
-use curlew_crypto::THRESHOLD;
-use curlew_rules::MemberId;
+use curlew_crypto::merkle::MerkleTree;
+use curlew_crypto::{Digest, THRESHOLD};
+use curlew_rules::{MemberId, PublicTerms};
 use serde::{Deserialize, Serialize};
 
 use crate::block::{Batch, BlockResult, CertifiedBlock, CertifiedEvent, Event};
 use crate::certificate::{Certificate, Inclusion, Proof, TRANSACTION_CERTIFICATE_VERSION};
-use crate::entry::{Entry, EntryBody, TransactionRecord};
+use crate::entry::{Entry, EntryBody, TransactionRecord, hash_leaf};
 use crate::report::{SignedVote, Tally, Vote};
 use crate::roster::RosterChanges;
-use crate::{Network, codec};
+use crate::{IndexSet, MAX_BATCH_SIZE, Network, codec};
 
 /// Unverified parts of one transaction's certificate.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -24,6 +25,16 @@ pub struct Evidence {
     pub votes: Vec<SignedVote>,
     /// The event that recorded the verdict.
     pub recording: Option<CertifiedEvent>,
+}
+
+/// Unverified parts of the certificates of several transactions of one batch.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct BatchEvidence {
+    /// The events of the batch, in ledger order.
+    events: Vec<CertifiedEvent>,
+    /// The terms and the commitment of each of its transactions.
+    rows: Vec<(PublicTerms, Digest)>,
+    votes: Vec<SignedVote>,
 }
 
 impl Inclusion {
@@ -67,47 +78,38 @@ pub fn collect_records<'a>(
     (records.len() == batch.size()).then_some(records)
 }
 
-impl Evidence {
-    /// Adds what `block` and its `entries` hold about transaction `index` of the batch that starts
+impl BatchEvidence {
+    /// Adds what `block` and its `entries` hold about the transactions `indices` of the batch that starts
     /// at position `batch`. Blocks are added in ascending order.
     pub fn add_block(
         &mut self,
         network: &Network,
         batch: u64,
-        index: usize,
+        indices: IndexSet,
         block: &CertifiedBlock,
         entries: &[Bytes],
     ) {
         for (event_index, event) in block.result.events.iter().enumerate() {
             match event {
                 Event::Ordered(ordered) if ordered.first_position == batch => {
-                    self.inclusion = extract_records(ordered, entries)
-                        .filter(|records| index < records.len())
-                        .map(|records| {
-                            Inclusion::new(block.prove_event(event_index), &records, index)
-                        });
+                    let records = extract_records(ordered, entries).into_iter().flatten();
+                    self.rows = records.map(|record| (record.terms, record.commitment)).collect();
                 }
                 Event::Voted { batch: voted, .. } if *voted == batch => {
-                    self.add_votes(network, batch, index, entries);
-                    if event.get_verdict(batch, index).is_some() {
-                        self.recording = Some(block.prove_event(event_index));
-                    }
+                    self.add_votes(network, batch, indices, entries);
                 }
-                _ if event.get_acceptance().is_some_and(|(accepted_batch, acceptance)| {
-                    accepted_batch == batch && acceptance.indices.contains(index)
-                }) =>
-                {
-                    self.acceptance = Some(block.prove_event(event_index));
-                }
-                _ => {}
+                _ if event.get_acceptance().is_some_and(|(accepted, _)| accepted == batch) => {}
+                _ => continue,
             }
+            self.events.push(block.prove_event(event_index));
         }
     }
 
-    fn add_votes(&mut self, network: &Network, batch: u64, index: usize, entries: &[Bytes]) {
+    fn add_votes(&mut self, network: &Network, batch: u64, indices: IndexSet, entries: &[Bytes]) {
         for entry in entries.iter().filter_map(|bytes| codec::decode::<Entry>(bytes).ok()) {
-            let is_relevant =
-                |vote: &Vote| vote.batch == batch && vote.outcomes.get(index).is_some();
+            let is_relevant = |vote: &Vote| {
+                vote.batch == batch && !(vote.outcomes.indices() & indices).is_empty()
+            };
             let is_valid = || entry.verify(network).is_ok();
             match &entry.body {
                 EntryBody::Report(report) if report.votes.iter().any(is_relevant) && is_valid() => {
@@ -119,6 +121,48 @@ impl Evidence {
                 }
                 _ => {}
             }
+        }
+    }
+
+    /// Returns the parts of transaction `index` of the batch that starts at position `batch`.
+    pub fn select_transaction(self, batch: u64, index: usize) -> Evidence {
+        let Self { events, rows, mut votes } = self;
+        votes.retain(|signed| signed.vote.outcomes.get(index).is_some());
+        let (mut evidence, mut ordering) = (Evidence { votes, ..Evidence::default() }, None);
+        for certified in events {
+            let event = &certified.event;
+            if matches!(event, Event::Ordered(_)) {
+                ordering = Some(certified);
+            } else if event.get_verdict(batch, index).is_some() {
+                evidence.recording = Some(certified);
+            } else if event.get_acceptance().is_some_and(|(_, it)| it.indices.contains(index)) {
+                evidence.acceptance = Some(certified);
+            }
+        }
+        evidence.inclusion =
+            ordering.zip(rows.get(index)).map(|(ordering, &(terms, commitment))| {
+                let leaves = rows.iter().map(|&(terms, commitment)| hash_leaf(terms, commitment));
+                let siblings = MerkleTree::new(leaves.collect()).prove([index]);
+                Inclusion { ordering, terms, commitment, siblings }
+            });
+        evidence
+    }
+}
+
+impl Evidence {
+    /// Like [`BatchEvidence::add_block`], for the transaction `index`.
+    pub fn add_block(
+        &mut self,
+        network: &Network,
+        batch: u64,
+        index: usize,
+        block: &CertifiedBlock,
+        entries: &[Bytes],
+    ) {
+        if index < MAX_BATCH_SIZE {
+            let mut evidence = BatchEvidence::default();
+            evidence.add_block(network, batch, IndexSet::from_iter([index]), block, entries);
+            self.merge(evidence.select_transaction(batch, index));
         }
     }
 

@@ -14,7 +14,7 @@ use crate::block::{Acceptance, CertifiedEvent, MAX_RESULT_ITEM_COUNT, SignedResu
 use crate::certificate::advice::BlockLeaves;
 use crate::confirmation::Confirmation;
 use crate::entry::TransactionRecord;
-use crate::evidence::Evidence;
+use crate::evidence::{BatchEvidence, Evidence};
 use crate::maintenance::checkpoint::TotalsShare;
 use crate::maintenance::reaudit::{SignedVerdicts, VoteRequest};
 use crate::maintenance::{JobId, Status};
@@ -248,7 +248,47 @@ pub enum Message<'a> {
     GetEndorsement(u64, EndorsementRequest),
     /// From an auditor: the reply to [`Self::GetEndorsement`].
     Endorsement(u64, Endorsement),
+    /// From a gateway to a ledger node: asks for the sender's stored counter, and replaces it.
+    SwapAdviceCounter {
+        /// Repeated in the reply.
+        request_id: u64,
+        /// The new value, or `None` to keep the stored one.
+        counter: Option<SealedCounter>,
+    },
+    /// From a ledger node: the reply to [`Self::SwapAdviceCounter`].
+    AdviceCounter {
+        /// The request.
+        request_id: u64,
+        /// The value before the request; all zeros if there was none.
+        previous: SealedCounter,
+    },
+    /// From a gateway to a ledger node: like [`Self::GetEvidence`], for several transactions of a batch.
+    GetBatchEvidence {
+        /// Repeated in the reply.
+        request_id: u64,
+        /// The first position of the batch.
+        batch: u64,
+        /// The transactions.
+        indices: IndexSet,
+        /// The blocks to search, in ascending order.
+        #[serde(
+            deserialize_with = "deserialize_bounded::<{ EvidenceRequest::MAX_HEIGHT_COUNT }, _, _>"
+        )]
+        heights: Vec<u64>,
+    },
+    /// From a ledger node: the reply to [`Self::GetBatchEvidence`].
+    BatchEvidence {
+        /// The request.
+        request_id: u64,
+        /// `None` if the node lacks one of the blocks.
+        evidence: Option<BatchEvidence>,
+    },
 }
+
+/// The number of writes to a gateway's advice log, under randomized authenticated encryption with its
+/// member's key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedCounter(#[serde(with = "serde_bytes")] pub [u8; 40]);
 
 /// The most entries in one message, which covers the submissions of any batch.
 pub const MAX_REQUESTED_ENTRY_COUNT: usize = crate::MAX_BATCH_SIZE;

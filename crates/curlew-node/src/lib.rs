@@ -16,5 +16,5 @@ mod upgrade;
 
 pub use auditor::run_auditor;
 pub use curlew_consensus::derive_consensus_key;
-pub use gateway::{restore_advices, run_gateway};
+pub use gateway::{AcceptedAdvice, restore_advices, run_gateway};
 pub use ledger::run_ledger;

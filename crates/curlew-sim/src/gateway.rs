@@ -7,7 +7,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use curlew_api::{ListedTransaction, VerdictPage};
 use curlew_gateway::byzantine::FaultyMember;
 use curlew_gateway::recovery::Recovery;
-use curlew_gateway::{AdviceCommand, Gateway, Presentation, ReplicaConfig, ReplicaFrame};
+use curlew_gateway::{
+    AdviceCommand, AdviceMark, AdviceResult, Gateway, Presentation, ReplicaConfig, ReplicaFrame,
+    SealedTransaction,
+};
 use curlew_indexer::index::{Index, KeyValueStore, Row, Scan, Table};
 use curlew_indexer::listing::read_page;
 use curlew_indexer::memory_store::MemoryStore;
@@ -60,7 +63,7 @@ impl KeyValueStore for RecordingStore {
 /// The granted advice positions of one process.
 #[derive(Default)]
 struct AdviceLog {
-    positions: BTreeMap<u64, Option<Tag>>,
+    positions: BTreeMap<u64, (AdviceMark, Option<SealedTransaction>)>,
     has_lost_disk: bool,
     /// They wait for the disk.
     commands: Vec<AdviceCommand>,
@@ -71,16 +74,32 @@ impl AdviceLog {
         for command in std::mem::take(&mut self.commands) {
             match command {
                 AdviceCommand::Revoke(position) => drop(self.positions.remove(&position)),
-                AdviceCommand::Grant(position, key_tag) => {
-                    let granted = self.positions.get(&position).copied();
-                    let result = Presentation::from_log(granted, key_tag, !self.has_lost_disk);
-                    if result == Presentation::First {
-                        self.positions.insert(position, key_tag);
+                AdviceCommand::Confirm(position) => {
+                    if let Some((mark, _)) = self.positions.get_mut(&position)
+                        && let AdviceMark::Unconfirmed(tag) = *mark
+                    {
+                        *mark = AdviceMark::Confirmed(tag);
                     }
-                    gateway.handle_advice_grant(position, result);
+                }
+                AdviceCommand::Find(position) => {
+                    gateway.handle_advice_result(self.read_position(position, None));
+                }
+                AdviceCommand::Grant(position, key_tag, transaction) => {
+                    let result = self.read_position(position, key_tag);
+                    if result.presentation == Presentation::First {
+                        let mark = key_tag.map_or(AdviceMark::Restored, AdviceMark::Unconfirmed);
+                        self.positions.insert(position, (mark, transaction));
+                    }
+                    gateway.handle_advice_result(result);
                 }
             }
         }
+    }
+
+    fn read_position(&self, position: u64, key_tag: Option<Tag>) -> AdviceResult {
+        let (mark, transaction) = self.positions.get(&position).copied().unzip();
+        let presentation = Presentation::from_log(mark, key_tag, !self.has_lost_disk);
+        AdviceResult { position, presentation, transaction: transaction.flatten() }
     }
 }
 

@@ -106,13 +106,17 @@ struct LimitedReader<'a> {
 }
 
 impl Read for LimitedReader<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+    fn read(&mut self, mut buffer: &mut [u8]) -> io::Result<usize> {
         if self.byte_count.get() > MAX_DOCUMENT_BYTES {
             return Err(io::Error::other(format!(
                 "a document has over {MAX_DOCUMENT_BYTES} bytes"
             )));
         }
-        self.source.read(buffer).inspect(|length| self.byte_count.update(|count| count + length))
+        // Only the last read is short, so that a pipe gives the same chunks as a file.
+        let mut source = self.source.by_ref().take(buffer.len() as u64);
+        let length = io::copy(&mut source, &mut buffer)? as usize;
+        self.byte_count.update(|count| count + length);
+        Ok(length)
     }
 }
 

@@ -5,8 +5,10 @@
 //! record: its successor would accept the position again.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::ops::RangeInclusive;
 
+use curlew_crypto::Digest;
 use curlew_messages::entry::Tag;
 use curlew_messages::shards::ReplicaId;
 use serde::{Deserialize, Serialize};
@@ -14,7 +16,8 @@ use serde::{Deserialize, Serialize};
 use super::message::{Denial, ReplicaMessage, Reply};
 use crate::Gateway;
 
-/// Whether a position was accepted before.
+/// Whether a position was accepted before. A request's result is one of the first four; the others come
+/// only from the log of one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Presentation {
     /// It was not.
@@ -25,14 +28,38 @@ pub enum Presentation {
     Repeated,
     /// The log has lost acceptances, and this may be one of them.
     Unknown,
+    /// The log has an [`AdviceMark::Unconfirmed`] with the same idempotency key.
+    Unconfirmed,
+    /// The log has an [`AdviceMark::Unconfirmed`] of another request.
+    Contested,
+    /// The log has an [`AdviceMark::Restored`], which may be of the same idempotency key.
+    Restored,
+    /// The log's disk does not respond.
+    Unavailable,
+}
+
+/// What a log holds for a granted position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AdviceMark {
+    /// The request with this key tag may have failed, so that another one has accepted the position.
+    Unconfirmed(Tag),
+    /// The request with this key tag has accepted the position.
+    Confirmed(Tag),
+    /// A request with an unknown key has accepted the position.
+    Restored,
 }
 
 impl Presentation {
-    /// Returns a log's answer to [`AdviceCommand::Grant`] with `key_tag`. `granted` has the key tag of
-    /// the position's grant, if the log has one. `is_covered` is false if the log may have lost it.
-    pub fn from_log(granted: Option<Option<Tag>>, key_tag: Option<Tag>, is_covered: bool) -> Self {
-        match granted {
-            Some(stored @ Some(_)) if stored == key_tag => Self::Retried,
+    /// Returns the answer to a command with `key_tag` of a log with `mark`. `is_covered` is false if the
+    /// log may have lost the position's mark.
+    pub fn from_log(mark: Option<AdviceMark>, key_tag: Option<Tag>, is_covered: bool) -> Self {
+        match mark {
+            Some(AdviceMark::Confirmed(tag)) if Some(tag) == key_tag => Self::Retried,
+            // The lost writes may have revoked the mark, and granted the position again.
+            Some(AdviceMark::Unconfirmed(_)) if !is_covered => Self::Unknown,
+            Some(AdviceMark::Unconfirmed(tag)) if Some(tag) == key_tag => Self::Unconfirmed,
+            Some(AdviceMark::Unconfirmed(_)) => Self::Contested,
+            Some(AdviceMark::Restored) if key_tag.is_some() => Self::Restored,
             Some(_) => Self::Repeated,
             None if is_covered => Self::First,
             None => Self::Unknown,
@@ -40,22 +67,62 @@ impl Presentation {
     }
 }
 
+/// What the ledger has of an accepted advice's transaction, encrypted under the member's key. With it, the
+/// advice verifies again after the transaction has left the index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedTransaction {
+    /// The leaf under the batch's commitment root.
+    pub leaf: Digest,
+    /// The sender, the policy version and the verdict.
+    pub metadata: [u8; 16],
+}
+
 /// An operation on the process's log of accepted advices. They must be applied in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AdviceCommand {
-    /// Durably marks the position with the tag of an idempotency key, unless the result is [`Presentation::Unknown`]. The result goes to
-    /// [`Gateway::handle_advice_grant`].
-    Grant(u64, Option<Tag>),
+    /// If the result is [`Presentation::First`], durably marks the position with the tag of an
+    /// idempotency key, and stores its transaction.
+    Grant(u64, Option<Tag>, Option<SealedTransaction>),
+    /// Reads the transaction of the position.
+    Find(u64),
+    /// Records that the request of the position's mark has accepted it.
+    Confirm(u64),
     /// Removes the mark of a position that was granted to a request that has failed.
     Revoke(u64),
 }
 
+/// The result of [`AdviceCommand::Grant`] or [`AdviceCommand::Find`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdviceResult {
+    /// The position of the command.
+    pub position: u64,
+    /// What the log held before the command.
+    pub presentation: Presentation,
+    /// What [`AdviceCommand::Find`] has found.
+    pub transaction: Option<SealedTransaction>,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum GrantStatus {
+    Reading,
+    /// The round has ended before the read has.
+    Cancelled,
     Writing,
     /// The round has ended without an acceptance before the write has.
     Abandoned,
     Written,
+    /// The log has the unconfirmed mark of an earlier round with the same key.
+    Inherited,
+}
+
+/// How a round has ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RoundOutcome {
+    Accepted,
+    /// The coordinator did not use the grant.
+    Aborted,
+    /// The link to the coordinator has failed.
+    Unknown,
 }
 
 /// A coordinator and the number of one of its rounds.
@@ -66,85 +133,224 @@ type RoundId = (ReplicaId, u64);
 pub(super) struct Grants {
     /// By position.
     open: BTreeMap<u64, (RoundId, GrantStatus)>,
-    /// The position of each of those, unless it is abandoned.
+    /// By position, the command that starts when the open grant ends.
+    queued: BTreeMap<u64, (RoundId, AdviceCommand)>,
+    /// The position of each open or queued one, unless its round has ended.
     positions: BTreeMap<RoundId, u64>,
     commands: Vec<AdviceCommand>,
 }
 
 impl Grants {
-    /// Returns `false` if another round has an open grant of `position`.
-    pub(super) fn start_grant(
+    /// Starts or queues the `command` of `round` for `position`, and returns a round that must be deferred.
+    ///
+    /// This is wait-die: a round waits only for a greater one, or for the disk. So no two rounds wait for
+    /// each other, and the least one is never deferred, however long a write takes.
+    pub(super) fn add_command(
         &mut self,
         round: RoundId,
         position: u64,
-        key_tag: Option<Tag>,
-    ) -> bool {
-        let is_free = !self.open.contains_key(&position);
-        if is_free {
-            self.open.insert(position, (round, GrantStatus::Writing));
-            self.positions.insert(round, position);
-            self.commands.push(AdviceCommand::Grant(position, key_tag));
+        command: AdviceCommand,
+    ) -> Option<RoundId> {
+        let holder =
+            self.open.get(&position).map(|it| it.0).filter(|it| self.positions.contains_key(it));
+        let waiter = self.queued.get(&position).map(|it| it.0);
+        if holder.into_iter().chain(waiter).any(|other| other <= round) {
+            return Some(round);
         }
-        is_free
+        self.queued.insert(position, (round, command));
+        self.positions.insert(round, position);
+        self.start_queued(position);
+        waiter.inspect(|waiter| _ = self.positions.remove(waiter))
     }
 
-    /// Ends the grants of `rounds`. One that the coordinator may have received stays in the log, unless
-    /// `is_aborted` states that the coordinator did not use it.
-    pub(super) fn end_grants(&mut self, rounds: RangeInclusive<RoundId>, is_aborted: bool) {
-        for (round, position) in self.positions.extract_if(rounds, |_, _| true) {
-            if let Some((_, GrantStatus::Written)) = self.open.remove(&position) {
-                self.commands.extend(is_aborted.then_some(AdviceCommand::Revoke(position)));
-            } else {
-                self.open.insert(position, (round, GrantStatus::Abandoned));
+    /// Starts the queued command of `position`, unless that has an open grant.
+    fn start_queued(&mut self, position: u64) {
+        if let Entry::Vacant(entry) = self.open.entry(position)
+            && let Some((round, command)) = self.queued.remove(&position)
+        {
+            let is_read = matches!(command, AdviceCommand::Find(_));
+            entry
+                .insert((round, if is_read { GrantStatus::Reading } else { GrantStatus::Writing }));
+            self.commands.push(command);
+        }
+    }
+
+    /// Ends the grants of `rounds`. One that the coordinator may have used stays in the log.
+    pub(super) fn end_grants(&mut self, rounds: RangeInclusive<RoundId>, outcome: RoundOutcome) {
+        for (round, position) in Vec::from_iter(self.positions.extract_if(rounds, |_, _| true)) {
+            if self.queued.get(&position).is_some_and(|&(waiter, _)| waiter == round) {
+                self.queued.remove(&position);
+                continue;
             }
+            match (self.open.remove(&position).map(|(_, status)| status), outcome) {
+                (Some(GrantStatus::Writing), _) => {
+                    self.open.insert(position, (round, GrantStatus::Abandoned));
+                }
+                (Some(GrantStatus::Reading), _) => {
+                    self.open.insert(position, (round, GrantStatus::Cancelled));
+                }
+                (_, RoundOutcome::Accepted) => self.commands.push(AdviceCommand::Confirm(position)),
+                (Some(GrantStatus::Written), RoundOutcome::Aborted) => {
+                    self.commands.push(AdviceCommand::Revoke(position));
+                }
+                _ => {}
+            }
+            self.start_queued(position);
         }
     }
 }
 
 /// Combines the results of `grants` among `replica_count` processes. Returns `None` if those that
-/// were not asked could complete a majority.
+/// gave none could complete a majority.
 pub(super) fn count_grants(grants: &[Presentation], replica_count: usize) -> Option<Presentation> {
-    use Presentation::{First, Repeated, Retried, Unknown};
+    use Presentation::{
+        Contested, First, Repeated, Restored, Retried, Unavailable, Unconfirmed, Unknown,
+    };
 
-    let granted_count = grants.iter().filter(|it| matches!(it, First | Retried)).count();
-    let (is_retried, is_repeated) = (grants.contains(&Retried), grants.contains(&Repeated));
-    // A replay can mark a minority after the acceptance, which must not make a retry fail.
-    if is_repeated && !is_retried {
+    let count = |expected| grants.iter().filter(|&&it| it == expected).count();
+    let absent_count = replica_count - grants.len() + count(Unavailable);
+    let own_count = count(Retried) + count(Unconfirmed);
+    // A confirmed mark stands in for the processes that cannot know the key. Release 0.2.0 also left
+    // the marks of replays, which read as confirmed.
+    let is_confirmed = count(Retried) > count(Repeated);
+    let keyless_count = if is_confirmed { count(Restored) } else { 0 };
+    let granted_count = count(First) + own_count + keyless_count;
+    let is_eligible = own_count > 0 || count(Repeated) + count(Restored) == 0;
+    if is_eligible && granted_count > replica_count / 2 {
+        Some(if own_count > 0 { Retried } else { First })
+    } else if is_eligible && granted_count + absent_count > replica_count / 2 {
+        None
+    } else if count(Repeated) > 0
+        || count(Restored) > 0 && absent_count == 0
+        || 2 * count(Contested) >= replica_count
+    {
         Some(Repeated)
-    } else if granted_count > replica_count / 2 {
-        Some(if is_retried { Retried } else { First })
     } else {
-        let possible_count = granted_count + replica_count - grants.len();
-        (possible_count <= replica_count / 2).then_some(if is_repeated {
-            Repeated
-        } else {
-            Unknown
-        })
+        Some(Unknown)
     }
 }
 
+/// Combines the `results` of [`AdviceCommand::Find`] among `replica_count` processes. Returns `None` if
+/// only those that gave none can have the transaction of an accepted advice.
+pub(super) fn select_transaction(
+    results: &[AdviceResult],
+    replica_count: usize,
+) -> Option<Option<SealedTransaction>> {
+    let count = |expected| results.iter().filter(|it| it.presentation == expected).count();
+    let transaction = results.iter().find_map(|result| result.transaction);
+    let is_complete = results.len() - count(Presentation::Unavailable) == replica_count;
+    (transaction.is_some() || is_complete || count(Presentation::First) > replica_count / 2)
+        .then_some(transaction)
+}
+
 impl Gateway {
+    pub(super) fn start_advice_command(
+        &mut self,
+        round: RoundId,
+        position: u64,
+        command: AdviceCommand,
+    ) {
+        if let Some((coordinator, round)) =
+            self.replicas.grants.add_command(round, position, command)
+        {
+            self.send_to_replica(
+                coordinator,
+                ReplicaMessage::Reply { round, result: Err(Denial::Deferred) },
+            );
+        }
+    }
+
     /// Removes and returns the operations on the advice log.
     pub fn poll_advice_commands(&mut self) -> Vec<AdviceCommand> {
         std::mem::take(&mut self.replicas.grants.commands)
     }
 
-    /// Handles the durable result of [`AdviceCommand::Grant`] of `position`.
-    pub fn handle_advice_grant(&mut self, position: u64, presentation: Presentation) {
-        let Grants { open, positions, commands } = &mut self.replicas.grants;
-        let Some(((coordinator, round), status)) = open.remove(&position) else { return };
-        let is_marked = presentation == Presentation::First;
-        let result = if status == GrantStatus::Abandoned {
-            commands.extend(is_marked.then_some(AdviceCommand::Revoke(position)));
-            Err(Denial::Deferred)
-        } else {
-            if is_marked {
-                open.insert(position, ((coordinator, round), GrantStatus::Written));
-            } else {
-                positions.remove(&(coordinator, round));
+    /// Handles the durable `result` of a command.
+    pub fn handle_advice_result(&mut self, result: AdviceResult) {
+        let Grants { open, positions, commands, .. } = &mut self.replicas.grants;
+        let AdviceResult { position, presentation, .. } = result;
+        let Some((round_id @ (coordinator, round), status)) = open.remove(&position) else {
+            return;
+        };
+        match (status, presentation) {
+            (GrantStatus::Writing, Presentation::First) => {
+                open.insert(position, (round_id, GrantStatus::Written));
             }
-            Ok(Reply::Granted(presentation))
+            (GrantStatus::Writing, Presentation::Unconfirmed) => {
+                open.insert(position, (round_id, GrantStatus::Inherited));
+            }
+            (GrantStatus::Writing | GrantStatus::Reading, _) => drop(positions.remove(&round_id)),
+            (GrantStatus::Abandoned, Presentation::First) => {
+                commands.push(AdviceCommand::Revoke(position));
+            }
+            _ => {}
+        }
+        self.replicas.grants.start_queued(position);
+        let result = match status {
+            GrantStatus::Abandoned | GrantStatus::Cancelled => Err(Denial::Deferred),
+            _ => Ok(Reply::Advice(result)),
         };
         self.send_to_replica(coordinator, ReplicaMessage::Reply { round, result });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Presentation::*;
+    use super::*;
+
+    #[test]
+    fn least_round_waits_for_an_open_grant_and_greater_ones_are_deferred() {
+        let (mut grants, command) = (Grants::default(), AdviceCommand::Grant(7, None, None));
+        let [first, second, third] = [0, 1, 2].map(|index| (ReplicaId(index), 0));
+        for (round, expected) in
+            [(third, None), (second, None), (first, Some(second)), (second, Some(second))]
+        {
+            assert_eq!(grants.add_command(round, 7, command), expected);
+        }
+        // The retry of an aborted round waits for that round's write.
+        grants.end_grants(first..=third, RoundOutcome::Aborted);
+        assert_eq!(grants.add_command((third.0, 1), 7, command), None);
+        assert_eq!(grants.commands, [command]);
+    }
+
+    #[test]
+    fn restored_marks_support_only_the_key_that_accepted_the_position() {
+        for (grants, expected) in [
+            (&[Retried, Restored, Restored][..], Retried),
+            (&[Retried, Restored], Retried),
+            (&[Repeated, Restored, Restored], Repeated),
+            (&[Unconfirmed, Restored, Restored], Repeated),
+            (&[Retried, Repeated, Restored], Repeated),
+            (&[First, First, Restored], Repeated),
+            // The absent process may have the request's key.
+            (&[Restored, Restored], Unknown),
+            (&[Restored, Restored, Unavailable], Unknown),
+        ] {
+            assert_eq!(count_grants(grants, 3), Some(expected), "{grants:?}");
+        }
+    }
+
+    #[test]
+    fn mark_of_a_failed_request_in_a_minority_decides_nothing() {
+        for (grants, expected) in [
+            (&[Contested, First, First][..], Some(First)),
+            (&[Contested, Retried, Retried], Some(Retried)),
+            (&[Repeated, Retried, Retried], Some(Retried)),
+            (&[Unconfirmed, Repeated, Repeated], Some(Repeated)),
+            (&[First, Contested, Contested], Some(Repeated)),
+            // The third process decides.
+            (&[Contested, First], None),
+            (&[Contested, Retried], None),
+            (&[Unconfirmed, Repeated], None),
+        ] {
+            assert_eq!(count_grants(grants, 3), expected, "{grants:?}");
+        }
+    }
+
+    #[test]
+    fn unavailable_log_counts_as_an_absent_process() {
+        assert_eq!(count_grants(&[First, First, Unavailable], 3), Some(First));
+        assert_eq!(count_grants(&[First, Unknown, Unavailable], 3), None);
     }
 }

@@ -10,7 +10,7 @@ use curlew_messages::codec;
 use curlew_messages::entry::Tag;
 use curlew_messages::shards::{ReplicaId, Shard};
 
-use super::advices::{Presentation, count_grants};
+use super::advices::{Presentation, count_grants, select_transaction};
 use super::message::{Call, Denial, Progress, ReplicaMessage, Reply, WirePayment, WireStatement};
 use crate::{
     Admission, ClientOutput, Gateway, MAX_PENDING_COUNT, Rejection, Request, RequestId, Response,
@@ -127,10 +127,11 @@ impl Gateway {
                     Call::SubmitStatements(statements, *as_of)
                 }
                 &Request::FindPayment(id_tag) => Call::FindPayment(id_tag),
-                &Request::AcceptAdvice { position, key_tag } => {
+                &Request::AcceptAdvice { position, key_tag, transaction } => {
                     let key_tag = key_tag.or_else(|| Some(self.derive_request_tag(open.id)));
-                    Call::GrantAdvice { position, key_tag }
+                    Call::GrantAdvice { position, key_tag, transaction }
                 }
+                &Request::FindAdvice(position) => Call::FindAdvice(position),
                 Request::Synchronize => continue,
             };
             self.send_call(replica, round_id, &open, call);
@@ -171,7 +172,7 @@ impl Gateway {
             Request::SubmitStatements(..) => select_owner(Shard::STATEMENTS),
             &Request::FindPayment(id_tag) => select_owner(Shard::from_id_tag(id_tag)),
             Request::Synchronize => Some(BTreeMap::new()),
-            Request::AcceptAdvice { .. } => {
+            Request::AcceptAdvice { .. } | Request::FindAdvice(_) => {
                 // A process that has not restarted since a removal still trusts its log, although the
                 // removed processes may have had the only marks of an accepted position.
                 let mut grantors = self.list_running_replicas();
@@ -258,6 +259,10 @@ impl Gateway {
 
     fn finish_round(&mut self, round_id: u64, mut round: Round) {
         let replies = round.participants.values().filter_map(|it| it.reply.as_ref());
+        let advice_results = replies.clone().filter_map(|reply| match reply {
+            &Reply::Advice(result) => Some(result),
+            _ => None,
+        });
         let result = match round.open.request {
             Request::SubmitPayments(_) | Request::SubmitStatements(..) => {
                 return self.finish_admission(round);
@@ -278,22 +283,29 @@ impl Gateway {
                 }
                 Ok(Response::Found(state))
             }
+            Request::FindAdvice(_) => {
+                select_transaction(&Vec::from_iter(advice_results), self.replicas.config.count)
+                    .map(Response::FoundAdvice)
+                    .ok_or(Rejection::NotReady(NO_MAJORITY_REASON))
+            }
             Request::AcceptAdvice { key_tag, .. } => {
-                let grants = Vec::from_iter(replies.filter_map(|reply| match reply {
+                let grants = Vec::from_iter(advice_results.map(|it| match it.presentation {
+                    presentation if key_tag.is_some() => presentation,
                     // The mark is from an aborted round of this request.
-                    Reply::Granted(Presentation::Retried) if key_tag.is_none() => {
-                        Some(Presentation::First)
-                    }
-                    &Reply::Granted(presentation) => Some(presentation),
-                    _ => None,
+                    Presentation::Retried | Presentation::Unconfirmed => Presentation::First,
+                    Presentation::Restored => Presentation::Repeated,
+                    presentation => presentation,
                 }));
                 let presentation = count_grants(&grants, self.replicas.config.count);
+                if presentation.is_none() && grants.contains(&Presentation::Unavailable) {
+                    return self.deny_round(round_id, round, Denial::Deferred);
+                }
                 for replica in round.participants.into_keys() {
                     let message = match presentation {
-                        None | Some(Presentation::Unknown) => {
-                            ReplicaMessage::Abort { round: round_id }
+                        Some(Presentation::First | Presentation::Retried) => {
+                            ReplicaMessage::Confirm { round: round_id }
                         }
-                        Some(_) => ReplicaMessage::Confirm { round: round_id },
+                        _ => ReplicaMessage::Abort { round: round_id },
                     };
                     self.send_to_replica(replica, message);
                 }

@@ -11,7 +11,7 @@ use curlew_rules::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::advices::Presentation;
+use super::advices::{AdviceResult, SealedTransaction};
 use super::failover::Heartbeat;
 use crate::{Rejection, TaggedPayment};
 
@@ -85,7 +85,9 @@ pub(super) enum Call {
     GrantAdvice {
         position: u64,
         key_tag: Option<Tag>,
+        transaction: Option<SealedTransaction>,
     },
+    FindAdvice(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -93,7 +95,7 @@ pub(super) enum Reply {
     Reserved,
     Admitted { revisions: Vec<Revision>, states: Vec<WireState> },
     Found(Option<WireState>),
-    Granted(Presentation),
+    Advice(AdviceResult),
 }
 
 #[derive(Serialize, Deserialize)]

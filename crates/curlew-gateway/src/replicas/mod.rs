@@ -19,8 +19,8 @@ use curlew_messages::entry::Tag;
 use curlew_messages::shards::{ReplicaId, Shard, ShardClaim, ShardSet};
 use curlew_messages::{FirmId, NodeId, codec};
 
-use self::advices::Grants;
-pub use self::advices::{AdviceCommand, Presentation};
+pub use self::advices::{AdviceCommand, AdviceMark, AdviceResult, Presentation, SealedTransaction};
+use self::advices::{Grants, RoundOutcome};
 use self::coordinator::Coordinator;
 pub(crate) use self::failover::Takeover;
 use self::failover::{Availability, Failover, Heartbeat};
@@ -135,10 +135,14 @@ impl Gateway {
             ReplicaMessage::Reply { round, result } => self.handle_reply(sender, round, result),
             ReplicaMessage::Abort { round } => {
                 replicas.reservations.remove_round((sender, round));
-                replicas.grants.end_grants((sender, round)..=(sender, round), true);
+                replicas
+                    .grants
+                    .end_grants((sender, round)..=(sender, round), RoundOutcome::Aborted);
             }
             ReplicaMessage::Confirm { round } => {
-                replicas.grants.end_grants((sender, round)..=(sender, round), false);
+                replicas
+                    .grants
+                    .end_grants((sender, round)..=(sender, round), RoundOutcome::Accepted);
             }
             ReplicaMessage::Resume(payments) => self.resume_payments(now_ms, sender, payments)?,
             ReplicaMessage::Updates(updates) => {
@@ -284,7 +288,7 @@ impl Gateway {
 
     fn reset_replica(&mut self, replica: ReplicaId) {
         self.replicas.reservations.remove_coordinator(replica);
-        self.replicas.grants.end_grants((replica, 0)..=(replica, u64::MAX), false);
+        self.replicas.grants.end_grants((replica, 0)..=(replica, u64::MAX), RoundOutcome::Unknown);
         self.replicas.forwarded.unassign_payments(|_, owner| owner == replica);
         self.abort_rounds_with(Some(replica));
     }

@@ -9,6 +9,7 @@ use curlew_messages::shards::ReplicaId;
 use curlew_rules::TransactionKind;
 use foldhash::HashMap;
 
+use super::AdviceCommand;
 use super::message::{Call, Denial, Progress, ReplicaMessage, Reply, WirePayment, WireState};
 use crate::payments::CheckedPayment;
 use crate::{Admission, Attempt, Gateway, GatewayError, MAX_PENDING_COUNT, TaggedPayment};
@@ -97,11 +98,17 @@ impl Gateway {
             Call::FindPayment(id_tag) => (self.look_up_payment(id_tag)?)
                 .map(|state| Reply::Found(state.map(WireState)))
                 .map_err(|_| Denial::Deferred),
-            Call::GrantAdvice { position, key_tag } => {
-                match self.replicas.grants.start_grant(round, position, key_tag) {
-                    true => return Ok(None),
-                    false => Err(Denial::Deferred),
-                }
+            Call::GrantAdvice { position, key_tag, transaction } => {
+                self.start_advice_command(
+                    round,
+                    position,
+                    AdviceCommand::Grant(position, key_tag, transaction),
+                );
+                return Ok(None);
+            }
+            Call::FindAdvice(position) => {
+                self.start_advice_command(round, position, AdviceCommand::Find(position));
+                return Ok(None);
             }
         }))
     }

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Query, Request, State};
 use curlew_api::{
     ADVICE_VERSION, Advice, AdviceQuery, AdviceReceipt, AdviceVerificationQuery,
-    COMPACT_ADVICE_VERSION, MAX_PAYMENT_COUNT, PaymentRecord, Problem, ProblemKind,
+    COMPACT_ADVICE_VERSION, PaymentRecord, Problem, ProblemKind,
 };
 use curlew_rules::Payment;
 use serde::de::DeserializeOwned;
@@ -17,7 +17,7 @@ use crate::body::JsonBody;
 use crate::error::{ApiError, describe_outcomes};
 use crate::gateway::Gateway;
 use crate::openapi::{AdviceReceipts, Advices, CreatedAdvices, Payments};
-use crate::parsing::{RecordList, parse_records};
+use crate::parsing::{RecordList, parse_independent_records};
 use crate::{AdviceProof, ApiConfig, BackendError, GatewayBackend, VerifiedAdvice};
 
 /// Create the advices for sent payments
@@ -82,9 +82,7 @@ pub(crate) async fn verify_advices<B: GatewayBackend>(
     let mut receipts = join_results(items.records, results, |(position, member), verified| {
         let VerifiedAdvice { is_new, policy_version, outcome } = verified;
         if !is_new {
-            let detail =
-                format!("the advice for position {position} is valid but was presented before");
-            return Err(ApiError::new(ProblemKind::AdviceReplayed, detail));
+            return Err(Problem::from_replayed_advice(position).into());
         }
         Ok(AdviceReceipt { position, member, policy_version, verdicts: Some(outcome).into() })
     });
@@ -149,19 +147,19 @@ async fn parse_items<
     validate: fn(&ApiConfig, T) -> Validation<Context, Input>,
 ) -> Validation<RecordList<Result<Context, ApiError>>, Vec<Input>> {
     let describe_panic = |error| BackendError::Internal(format!("validation failed: {error}"));
-    let parse = move || (parse_records(&body.text, name, MAX_PAYMENT_COUNT), body);
+    let parse = move || (parse_independent_records(&body.text, name), body);
     let (list, body) = tokio::task::spawn_blocking(parse).await.map_err(describe_panic)?;
     let RecordList { records, is_array } = list?;
     let names = Vec::from_iter(
-        records.iter().map(get_payment).flat_map(|it| [&*it.member, &it.counterparty]),
+        records.iter().flatten().map(get_payment).flat_map(|it| [&*it.member, &it.counterparty]),
     );
     gateway.wait_for_members(&names).await?;
     let gateway = gateway.clone();
     let validate_items = move || {
         // The whole of `body` moves here, so that its memory stays reserved.
         let (_body, mut inputs) = (body, Vec::new());
-        let split_item = |item| {
-            let (context, input) = validate(&gateway.config, item)?;
+        let split_item = |item: Result<T, ApiError>| {
+            let (context, input) = validate(&gateway.config, item?)?;
             inputs.push(input);
             Ok(context)
         };

@@ -8,6 +8,7 @@ use curlew_beacon::BeaconKeyCertificate;
 use curlew_messages::block::{BlockResult, SignedResult};
 use curlew_messages::codec::Stored;
 use curlew_messages::maintenance::Status;
+use curlew_messages::message::SealedCounter;
 use curlew_messages::{Network, NodeId};
 
 use super::EntrySource;
@@ -71,6 +72,16 @@ pub trait Host: Archive + 'static {
 
     /// Queues `input` for the node's witness, or drops it if the queue is full.
     fn send_to_witness(&self, input: WitnessInput);
+
+    /// Answers a [`SwapAdviceCounter`](curlew_messages::message::Message::SwapAdviceCounter) of `peer`. A
+    /// host that stores no counters drops it.
+    fn swap_advice_counter(
+        &self,
+        _peer: NodeId,
+        _request_id: u64,
+        _counter: Option<SealedCounter>,
+    ) {
+    }
 
     /// Polls `task` until it ends, concurrently with the server.
     fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static);

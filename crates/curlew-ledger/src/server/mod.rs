@@ -116,6 +116,16 @@ impl<H: Host> Server<H> {
             Message::KeyDeposits(deposits) => {
                 self.submit_deposits(now_ms, peer, deposits, frame.len())
             }
+            Message::SwapAdviceCounter { request_id, counter } => {
+                let identity = peer.to_identity();
+                if self.quotas.entry(identity).or_default().charge_entry(
+                    identity,
+                    now_ms,
+                    frame.len(),
+                ) {
+                    self.host.swap_advice_counter(peer, request_id, counter);
+                }
+            }
             Message::Subscribe(subscription) => self.replace_subscription(peer, subscription),
             Message::Heartbeat { height } => {
                 let NodeId::Auditor(auditor) = peer else { return };
@@ -219,6 +229,13 @@ impl<H: Host> Server<H> {
                 let evidence = Box::new(collect_evidence(&*host, &request).await);
                 Some(Message::Evidence { request_id: request.request_id, evidence }.to_frame())
             }),
+            Message::GetBatchEvidence { request_id, batch, indices, heights } => {
+                self.spawn_reply(peer, async move {
+                    let evidence =
+                        replies::collect_batch_evidence(&*host, batch, indices, heights).await;
+                    Some(Message::BatchEvidence { request_id, evidence }.to_frame())
+                });
+            }
             Message::GetMaintenanceBlocks { after_height } => {
                 let blocks = self.maintenance_blocks.clone();
                 self.spawn_reply(peer, async move {

@@ -8,10 +8,10 @@ use curlew_messages::block::{BlockResult, CertifiedBlock, SignedResult};
 use curlew_messages::certificate::advice::BlockLeaves;
 use curlew_messages::codec::Stored;
 use curlew_messages::entry::Entry;
-use curlew_messages::evidence::Evidence;
+use curlew_messages::evidence::{BatchEvidence, Evidence};
 use curlew_messages::maintenance::reaudit::VoteRequest;
 use curlew_messages::message::{EvidenceRequest, MAX_BLOCK_COUNT, Message};
-use curlew_messages::{NodeId, codec};
+use curlew_messages::{IndexSet, NodeId, codec};
 
 use super::{Archive, Host};
 
@@ -73,6 +73,25 @@ pub async fn collect_evidence(archive: &impl Archive, request: &EvidenceRequest)
         }
     }
     evidence
+}
+
+/// Returns what the blocks at `heights` hold about `indices` of `batch`, if this node has all of them.
+pub(super) async fn collect_batch_evidence<H: Host>(
+    host: &H,
+    batch: u64,
+    indices: IndexSet,
+    heights: Vec<u64>,
+) -> Option<BatchEvidence> {
+    let mut evidence = BatchEvidence::default();
+    for height in heights {
+        let ((block, entries), network) = (load_block(host, height).await?, host.get_network());
+        let add_block = move || {
+            evidence.add_block(&network, batch, indices, &block, &entries);
+            evidence
+        };
+        evidence = H::run_blocking(add_block).await?;
+    }
+    Some(evidence)
 }
 
 async fn load_block(archive: &impl Archive, height: u64) -> Option<(CertifiedBlock, Vec<Bytes>)> {

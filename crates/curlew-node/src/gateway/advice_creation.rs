@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use curlew_crypto::Digest;
 use curlew_crypto::merkle::MerkleTree;
@@ -10,6 +11,7 @@ use curlew_http::{AdviceProof, BackendError, ItemResults, NewPayment};
 use curlew_indexer::index::{BatchRecord, Index, PaymentRow};
 use curlew_messages::certificate::advice::AdvisedTransaction;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::Instant;
 
 use super::advices::{ADVICE_TIMEOUT, wait_for_verdicts};
 use super::backend::{Backend, create_unavailable_error, run_blocking};
@@ -18,6 +20,8 @@ use super::index_wait::IndexWait;
 
 /// The most blocks or certificates that one request fetches at once.
 const FETCH_CONCURRENCY: usize = 4;
+/// A request starts no further certificate after this long, so that it ends within the API's timeout.
+const CERTIFICATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A payment of the request that has its verdicts.
 struct AuditedPayment {
@@ -33,6 +37,7 @@ pub(super) async fn create_advices(
     payments: Vec<NewPayment>,
     is_compact: bool,
 ) -> ItemResults<AdviceProof> {
+    let deadline = Instant::now() + CERTIFICATION_TIMEOUT;
     let payments = Vec::from_iter(payments.into_iter().map(|new| backend.tag_payment(new)));
     let rows = find_rows(backend, &payments).await?;
     let batches =
@@ -61,10 +66,28 @@ pub(super) async fn create_advices(
         }
     }
     let proofs = Vec::from_iter(certified.iter().map(|it| create_certified_proof(backend, it)));
-    let proofs: Vec<_> = stream::iter(proofs).buffered(FETCH_CONCURRENCY).collect().await;
+    let proofs = collect_until(deadline, proofs).await;
     results.extend(certified.iter().map(|payment| payment.index).zip(proofs));
     results.sort_by_key(|&(index, _)| index);
     Ok(results.into_iter().map(|(_, result)| result).collect())
+}
+
+/// Returns the outputs of `futures`. After `deadline` it starts only the first, so that every repetition of
+/// a request makes progress.
+async fn collect_until<T>(
+    deadline: Instant,
+    futures: Vec<impl Future<Output = Result<T, BackendError>>>,
+) -> Vec<Result<T, BackendError>> {
+    let futures =
+        Vec::from_iter(futures.into_iter().enumerate().map(|(index, future)| async move {
+            if index > 0 && Instant::now() >= deadline {
+                return Err(create_unavailable_error(
+                    "the request had no time left for this payment's certificate; send it again",
+                ));
+            }
+            future.await
+        }));
+    stream::iter(futures).buffered(FETCH_CONCURRENCY).collect().await
 }
 
 /// Returns the row of the accepted attempt of each of `payments`.
@@ -160,4 +183,25 @@ async fn create_certified_proof(
         })?;
     let certificate = Some(serde_json::json!(certificate));
     Ok(AdviceProof { position, opening: opening.to_bytes(), certificate, inclusion: Vec::new() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_certificates_give_a_prefix_of_results_within_the_timeout() {
+        let start = Instant::now();
+        for expected_count in [4 * FETCH_CONCURRENCY, 1] {
+            let create_proof = |_| async {
+                tokio::time::sleep(CERTIFICATION_TIMEOUT / 4).await;
+                Ok(())
+            };
+            let proofs = (0..100).map(create_proof).collect();
+            let results = collect_until(start + CERTIFICATION_TIMEOUT, proofs).await;
+            let (created, deferred) = results.split_at(expected_count);
+            assert!(created.iter().all(Result::is_ok));
+            assert!(deferred.iter().all(|it| matches!(it, Err(BackendError::Unavailable(_)))));
+        }
+    }
 }

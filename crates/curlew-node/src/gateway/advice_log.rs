@@ -2,46 +2,51 @@
 //!
 //! The ledger must not learn them, so nothing rebuilds them. The log has two copies, which repair
 //! each other. It also records the nonce of each session before that session opens, so a session on
-//! the ledger that the log lacks proves that both copies were lost or replaced with older ones. A
-//! backup from within the latest session shows by the identity of its directories. The log then
-//! accepts no position that was ordered before the loss, until the member restores it.
+//! the ledger that the log lacks proves that both copies were lost or replaced with older ones. Within
+//! a session, the ledger nodes store [its number of writes](counter). After a loss, the log accepts no
+//! position that was ordered before it, until the member restores it.
 //!
 //! A position would tell a reader of either copy that this member received that payment, so the log
 //! stores keyed tags.
 
-use std::fs::{self, File};
-use std::io::{self, BufReader, Read};
+mod counter;
+pub(super) mod version_1;
+
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
+use std::{fs, io};
 
 use curlew_crypto::{Digest, Keystore, Secret};
 use curlew_gateway::{
-    AdviceCommand, NONCE_PREFIX, Presentation, ReplicaConfig, create_session_nonce,
-    parse_session_nonce,
+    AdviceCommand, AdviceMark, AdviceResult, NONCE_PREFIX, Presentation, ReplicaConfig,
+    SealedTransaction, create_session_nonce, parse_session_nonce,
 };
 use curlew_indexer::index::SessionRow;
 use curlew_lsm::Store;
 use curlew_messages::codec;
 use curlew_messages::codec::Stored;
 use curlew_messages::entry::Tag;
+use curlew_messages::message::SealedCounter;
 use curlew_messages::shards::ReplicaId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::SetOnce;
 use tracing::error;
 
 /// One row, the [`Coverage`].
 const COVERAGE_TABLE: u8 = 0;
-/// An empty value for each nonce.
+/// By the nonce of each start: the number of its writes that no revert may lose, or an empty value for 0.
 const NONCE_TABLE: u8 = 1;
-/// By the tag of each granted position: the tag of its idempotency key, an empty value, or [`REVOKED`].
+/// By the tag of each granted position: its encoded [`AdviceMark`], or [`REVOKED`].
 const POSITION_TABLE: u8 = 2;
 const REVOKED: &[u8] = &[1];
-
-/// Version 1 is this header and then one bit for each position.
-const VERSION_1_HEADER: &[u8] = b"curlew-advice-1\n";
+/// By the nonce of each start, of any process, that the log was compared with: this process's replica
+/// count at the latest comparison.
+const COMPARED_TABLE: u8 = 3;
+/// By the tag of each granted position: its [`SealedTransaction`].
+const TRANSACTION_TABLE: u8 = 4;
 
 /// The inode number and the creation time of a directory, which a copy does not preserve.
 type DirectoryId = (u64, Option<SystemTime>);
@@ -66,15 +71,60 @@ impl Stored<'_> for Coverage {
 pub(super) struct AdviceLog {
     pub(super) store: Store,
     origin: Digest,
-    replicas: ReplicaConfig,
+    pub(super) replicas: ReplicaConfig,
     first_key: Arc<dyn Keystore>,
     directory_ids: Vec<DirectoryId>,
-    version_1_path: PathBuf,
+    data_directory: PathBuf,
     has_imported_version_1: bool,
     /// Set by [`Self::verify_sessions`].
-    first_complete_position: SetOnce<u64>,
+    session: OnceLock<VerifiedSession>,
+    /// The durable value of the session's row in [`NONCE_TABLE`].
+    write_count: AtomicU64,
     /// Makes the lookup and the write of a position atomic.
     insertion_lock: Mutex<()>,
+}
+
+#[derive(Clone, Copy)]
+struct VerifiedSession {
+    nonce: Tag,
+    first_complete_position: u64,
+}
+
+/// An accepted advice, as the member's own records have it.
+pub struct AcceptedAdvice {
+    /// The position of its transaction.
+    pub position: u64,
+    /// The key of the request that got the receipt, if it is known.
+    pub idempotency_key: Option<String>,
+}
+
+/// Returns the tag of `idempotency_key` in the mark of `position`. The tags are keyed and differ by
+/// position, so the log shows neither the key nor which rows share it.
+pub(super) fn derive_key_tag(
+    first_key: &dyn Keystore,
+    idempotency_key: &str,
+    position: u64,
+) -> Tag {
+    let digest = Digest::compute("gateway/idempotency-key", idempotency_key);
+    let input = codec::encode(&(digest, position));
+    Tag::from_secret(&first_key.derive_secret("gateway/idempotency-tag", &input))
+}
+
+fn encode_mark(mark: Option<AdviceMark>) -> Vec<u8> {
+    match mark {
+        None => REVOKED.to_vec(),
+        Some(AdviceMark::Restored) => Vec::new(),
+        Some(AdviceMark::Confirmed(tag)) => tag.0.to_vec(),
+        Some(AdviceMark::Unconfirmed(tag)) => [&tag.0[..], &[0]].concat(),
+    }
+}
+
+fn decode_mark(value: &[u8]) -> Option<AdviceMark> {
+    match value.split_first_chunk() {
+        Some((&tag, [])) => Some(AdviceMark::Confirmed(Tag(tag))),
+        Some((&tag, _)) => Some(AdviceMark::Unconfirmed(Tag(tag))),
+        None => (value != REVOKED).then_some(AdviceMark::Restored),
+    }
 }
 
 impl AdviceLog {
@@ -99,9 +149,10 @@ impl AdviceLog {
             replicas,
             first_key,
             directory_ids: directories.iter().map(read_id).collect::<Result<_, _>>()?,
-            version_1_path: data_directory.join("advices"),
+            data_directory: data_directory.into(),
             has_imported_version_1: false,
-            first_complete_position: SetOnce::new(),
+            session: OnceLock::new(),
+            write_count: AtomicU64::new(0),
             insertion_lock: Mutex::new(()),
         };
         let coverage = log.get_coverage()?;
@@ -114,7 +165,9 @@ impl AdviceLog {
             error!(?path, "no copy of this part of the advice log is usable");
             fs::rename(&path, path.with_extension("lost"))?;
         }
-        log.has_imported_version_1 = log.import_version_1()?;
+        log.has_imported_version_1 = version_1::read_positions(data_directory, |position| {
+            log.import_advice(AcceptedAdvice { position, idempotency_key: None })
+        })?;
         Ok(log)
     }
 
@@ -132,97 +185,187 @@ impl AdviceLog {
         self.store_coverage(&Coverage { open_directories: Vec::new(), ..self.get_coverage()? })
     }
 
-    /// Compares the log with all of the member's `sessions` on the ledger, by ascending number. The last
-    /// one of this replica is this process's.
-    pub(super) fn verify_sessions(&self, sessions: &[SessionRow]) -> io::Result<()> {
+    /// Compares the log with all of the member's `sessions` on the ledger, by ascending number, and with
+    /// the `counters` of a quorum of ledger nodes. The last session of this replica is this process's.
+    pub(super) fn verify_sessions(
+        &self,
+        sessions: &[SessionRow],
+        counters: &[SealedCounter],
+    ) -> io::Result<()> {
         let coverage = self.get_coverage()?;
-        let ReplicaConfig { own, count } = self.replicas;
-        let own_sessions =
-            sessions.iter().filter(|it| ReplicaId::from_session(it.id.number) == own);
-        // A majority of the earlier processes need not overlap with a majority of the current ones.
-        let get_count = |session: &SessionRow| parse_session_nonce(session.id.nonce).1;
-        let is_added = coverage.verified_session == 0
-            && sessions.iter().any(|session| get_count(session) <= own.0.into());
-        let has_shrunk = (own_sessions.clone())
-            .any(|it| it.id.number >= coverage.verified_session && get_count(it) > count);
-        let (mut is_complete, mut own_session) =
-            (!coverage.has_lost_file && !is_added && !has_shrunk, None);
-        for session in own_sessions.filter(|it| it.id.number > coverage.verified_session) {
-            let nonce = own_session.insert(session).id.nonce.0;
-            is_complete &= if nonce.starts_with(NONCE_PREFIX) {
-                self.store.get(NONCE_TABLE, &nonce)?.is_some()
-            } else {
-                self.has_imported_version_1
-            };
-        }
-        let own_session = own_session.ok_or_else(|| {
-            let number = coverage.verified_session;
-            io::Error::other(format!("the advice log has session {number}, which the ledger lacks"))
-        })?;
+        let number = coverage.verified_session;
+        let own_sessions = Vec::from_iter(sessions.iter().filter(|it| {
+            ReplicaId::from_session(it.id.number) == self.replicas.own && it.id.number >= number
+        }));
+        let own_session =
+            own_sessions.last().filter(|it| it.id.number > number).ok_or_else(|| {
+                io::Error::other(format!(
+                    "the advice log has session {number}, which the ledger lacks"
+                ))
+            })?;
+        let verified = own_sessions.first().filter(|it| it.id.number == number);
+        // Sessions of different replicas have no order but that of their first positions.
+        let min_position = verified.map_or(0, |it| it.first_position);
+        let nonces = Vec::from_iter(
+            sessions.iter().filter(|it| it.first_position >= min_position).map(|it| it.id.nonce),
+        );
+        let is_complete = !coverage.has_lost_file
+            && !self.has_majority_changed(&nonces)?
+            && self.has_all_writes(&own_sessions, counters)?;
         let first_complete_position =
             if is_complete { coverage.first_complete_position } else { own_session.first_position };
-        let verified_session = own_session.id.number;
-        self.store_coverage(&Coverage {
+        let (verified_session, nonce) = (own_session.id.number, own_session.id.nonce);
+        let coverage = Coverage {
             verified_session,
             first_complete_position,
             has_lost_file: false,
             ..coverage
-        })?;
-        if self.has_imported_version_1 {
-            fs::remove_file(&self.version_1_path)?;
-        }
+        };
+        // The comparison counts as a write, because this session's counters replace its evidence.
+        let rows = [
+            (COVERAGE_TABLE, Vec::new(), coverage.to_stored()),
+            (NONCE_TABLE, nonce.0.to_vec(), codec::encode(&1_u64)),
+        ];
+        let compared = nonces
+            .iter()
+            .map(|it| (COMPARED_TABLE, it.0.to_vec(), vec![self.replicas.count as u8]));
+        self.store.write(compared.chain(rows));
+        self.store.flush()?;
+        self.write_count.store(1, Ordering::SeqCst);
+        version_1::remove_files(&self.data_directory, self.has_imported_version_1)?;
         if first_complete_position > 1 {
             error!(
                 "the log of accepted advices is incomplete; advices below position \
                  {first_complete_position} are refused until `curlew gateway restore-advices` is run"
             );
         }
-        self.first_complete_position.set(first_complete_position).map_err(io::Error::other)
+        self.session.get_or_init(|| VerifiedSession { nonce, first_complete_position });
+        Ok(())
     }
 
-    /// Completes after [`Self::verify_sessions`].
-    pub(super) async fn wait_until_verified(&self) {
-        self.first_complete_position.wait().await;
+    /// Whether any of the starts with `nonces` excluded this process or had more processes, and the log
+    /// has not accounted for that. Its majorities need not overlap with a majority of the current ones.
+    fn has_majority_changed(&self, nonces: &[Tag]) -> io::Result<bool> {
+        let safe_counts = usize::from(self.replicas.own.0) + 1..=self.replicas.count;
+        for nonce in nonces.iter().filter(|&&it| !safe_counts.contains(&parse_session_nonce(it).1))
+        {
+            let compared_count =
+                self.store.get(COMPARED_TABLE, &nonce.0)?.map(|it| usize::from(it[0]));
+            if compared_count.is_none_or(|count| count > self.replicas.count) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
-    /// Applies `commands` durably, and returns the position and the result of each grant. Before
+    /// Whether the log has each of this replica's `sessions`, with as many writes as `counters` show.
+    fn has_all_writes(
+        &self,
+        sessions: &[&SessionRow],
+        counters: &[SealedCounter],
+    ) -> io::Result<bool> {
+        let (nonces, version_1_nonces): (Vec<_>, Vec<_>) =
+            sessions.iter().map(|it| it.id.nonce).partition(|it| it.0.starts_with(NONCE_PREFIX));
+        for nonce in nonces {
+            let Some(value) = self.store.get(NONCE_TABLE, &nonce.0)? else { return Ok(false) };
+            let write_count = codec::decode(&value).unwrap_or(0);
+            if counter::find_max_count(&*self.first_key, nonce, counters) > write_count {
+                return Ok(false);
+            }
+        }
+        let Some(&nonce) = version_1_nonces.last() else { return Ok(true) };
+        Ok(self.has_imported_version_1 && version_1::has_session(&self.data_directory, nonce)?)
+    }
+
+    /// Returns the number of the session's durable writes that added a mark, plus one.
+    pub(super) fn get_write_count(&self) -> u64 {
+        self.write_count.load(Ordering::SeqCst)
+    }
+
+    /// Encrypts `write_count` for the ledger nodes. Call it after [`Self::verify_sessions`].
+    pub(super) fn seal_counter(&self, write_count: u64) -> SealedCounter {
+        counter::seal_count(&*self.first_key, self.get_nonce(), write_count)
+    }
+
+    /// Fails, and records a loss, if `counters` show that the session has sent more than `sent_count`. The
+    /// process was then resumed from a snapshot of its memory.
+    pub(super) fn check_counters(
+        &self,
+        counters: &[SealedCounter],
+        sent_count: u64,
+    ) -> io::Result<()> {
+        let actual = counter::find_max_count(&*self.first_key, self.get_nonce(), counters);
+        if actual <= sent_count {
+            return Ok(());
+        }
+        self.store_coverage(&Coverage { has_lost_file: true, ..self.get_coverage()? })?;
+        Err(io::Error::other(format!(
+            "the ledger nodes have advice counter {actual}, expected at most {sent_count}: the \
+             process was reverted to a snapshot; start it again"
+        )))
+    }
+
+    fn get_nonce(&self) -> Tag {
+        self.session.get().expect("the sessions are verified").nonce
+    }
+
+    /// Applies `commands` durably, and returns the result of each that has one. Before
     /// [`Self::verify_sessions`], every unmarked position is [`Presentation::Unknown`].
     pub(super) fn apply_commands(
         &self,
         commands: &[AdviceCommand],
-    ) -> io::Result<Vec<(u64, Presentation)>> {
-        let (first_position, mut grants) = (self.first_complete_position.get(), Vec::new());
+    ) -> io::Result<Vec<AdviceResult>> {
+        let _guard = self.insertion_lock.lock();
+        let (mut results, mut has_new_mark) = (Vec::new(), false);
         for &command in commands {
             match command {
-                AdviceCommand::Grant(position, key_tag) => {
-                    let is_covered = first_position.is_some_and(|&first| position >= first);
-                    grants.push((position, self.mark_position(position, key_tag, is_covered)?));
+                AdviceCommand::Grant(position, key_tag, transaction) => {
+                    let presentation = self.look_up_position(position, key_tag)?;
+                    if presentation == Presentation::First {
+                        self.grant_position(position, key_tag, transaction);
+                        has_new_mark = true;
+                    }
+                    results.push(AdviceResult { position, presentation, transaction: None });
                 }
-                AdviceCommand::Revoke(position) => {
-                    self.store.write([(
-                        POSITION_TABLE,
-                        self.derive_tag(position),
-                        REVOKED.to_vec(),
-                    )]);
+                AdviceCommand::Find(position) => {
+                    let presentation = self.look_up_position(position, None)?;
+                    let value = self.store.get(TRANSACTION_TABLE, &self.derive_tag(position))?;
+                    let transaction = value.and_then(|value| codec::decode(&value).ok());
+                    results.push(AdviceResult { position, presentation, transaction });
                 }
+                AdviceCommand::Confirm(position) => {
+                    if let Some(AdviceMark::Unconfirmed(key_tag)) = self.read_mark(position)? {
+                        self.write_mark(position, Some(AdviceMark::Confirmed(key_tag)));
+                    }
+                }
+                AdviceCommand::Revoke(position) => self.write_mark(position, None),
             }
         }
-        self.store.flush().map(|()| grants)
+        let write_count = self.get_write_count() + u64::from(has_new_mark);
+        if has_new_mark {
+            let key = self.get_nonce().0.to_vec();
+            self.store.write([(NONCE_TABLE, key, codec::encode(&write_count))]);
+        }
+        // A lost confirmation only leaves its mark unconfirmed, so it waits for the next flush.
+        if !commands.iter().all(|command| matches!(command, AdviceCommand::Confirm(_))) {
+            self.store.flush()?;
+        }
+        self.write_count.store(write_count, Ordering::SeqCst);
+        Ok(results)
     }
 
-    /// Marks `positions`, which are all that the member has accepted, and ends the refusals.
+    /// Marks `advices`, which are all that the member has accepted, and ends the refusals.
     pub(super) fn restore_positions(
         &self,
-        positions: impl Iterator<Item = anyhow::Result<u64>>,
+        advices: impl Iterator<Item = anyhow::Result<AcceptedAdvice>>,
     ) -> anyhow::Result<()> {
         let coverage = self.get_coverage()?;
         anyhow::ensure!(
-            coverage.first_complete_position > 0,
-            "the gateway has found no loss of accepted advices; start it, and restore them only if \
-             it then reports one"
+            coverage.verified_session > 0,
+            "the gateway has not run with this advice log yet; start it, and stop it once it is ready"
         );
-        for position in positions {
-            self.import_position(position?)?;
+        for advice in advices {
+            self.import_advice(advice?)?;
         }
         Ok(self.store_coverage(&Coverage {
             first_complete_position: 0,
@@ -236,46 +379,52 @@ impl AdviceLog {
         Tag::from_secret(&self.first_key.derive_secret("gateway/advice-tag", &input)).0.to_vec()
     }
 
-    fn mark_position(
+    fn read_mark(&self, position: u64) -> io::Result<Option<AdviceMark>> {
+        Ok(self
+            .store
+            .get(POSITION_TABLE, &self.derive_tag(position))?
+            .and_then(|it| decode_mark(&it)))
+    }
+
+    fn write_mark(&self, position: u64, mark: Option<AdviceMark>) {
+        self.store.write([(POSITION_TABLE, self.derive_tag(position), encode_mark(mark))]);
+    }
+
+    fn look_up_position(&self, position: u64, key_tag: Option<Tag>) -> io::Result<Presentation> {
+        let is_covered =
+            self.session.get().is_some_and(|it| position >= it.first_complete_position);
+        Ok(Presentation::from_log(self.read_mark(position)?, key_tag, is_covered))
+    }
+
+    fn grant_position(
         &self,
         position: u64,
         key_tag: Option<Tag>,
-        is_covered: bool,
-    ) -> io::Result<Presentation> {
-        let tag = self.derive_tag(position);
-        let _guard = self.insertion_lock.lock();
-        let value = self.store.get(POSITION_TABLE, &tag)?.filter(|value| value != REVOKED);
-        let granted = value.map(|value| value[..].try_into().ok().map(Tag));
-        let result = Presentation::from_log(granted, key_tag, is_covered);
-        if result == Presentation::First {
-            self.store.write([(POSITION_TABLE, tag, key_tag.map_or(Vec::new(), |it| it.0.into()))]);
-        }
-        Ok(result)
+        transaction: Option<SealedTransaction>,
+    ) {
+        let row = transaction
+            .map(|it| (TRANSACTION_TABLE, self.derive_tag(position), codec::encode(&it)));
+        self.store.write(row);
+        // The grant of a sole process is a majority.
+        let create_mark =
+            if self.replicas.count == 1 { AdviceMark::Confirmed } else { AdviceMark::Unconfirmed };
+        self.write_mark(position, Some(key_tag.map_or(AdviceMark::Restored, create_mark)));
     }
 
-    fn import_position(&self, position: u64) -> io::Result<()> {
-        self.mark_position(position, None, true)?;
-        if self.store.is_buffer_full() { self.store.flush() } else { Ok(()) }
-    }
-
-    /// Returns whether there is a log of version 1 with an intact header.
-    fn import_version_1(&self) -> io::Result<bool> {
-        if !self.version_1_path.try_exists()? {
-            return Ok(false);
-        }
-        let mut bytes = BufReader::new(File::open(&self.version_1_path)?).bytes();
-        let header = bytes.by_ref().take(VERSION_1_HEADER.len()).collect::<io::Result<Vec<_>>>()?;
-        if header != VERSION_1_HEADER {
-            error!(path = ?self.version_1_path, "the file is not an advice log of format version 1");
-            return Ok(false);
-        }
-        for (offset, byte) in (0..).zip(bytes) {
-            let byte = byte?;
-            for bit in (0..8).filter(|bit| byte >> bit & 1 == 1) {
-                self.import_position(8 * offset + bit)?;
+    fn import_advice(
+        &self,
+        AcceptedAdvice { position, idempotency_key }: AcceptedAdvice,
+    ) -> io::Result<()> {
+        let mark = match (idempotency_key, self.read_mark(position)?) {
+            (Some(key), _) => {
+                AdviceMark::Confirmed(derive_key_tag(&*self.first_key, &key, position))
             }
-        }
-        Ok(true)
+            (None, Some(AdviceMark::Confirmed(_) | AdviceMark::Restored)) => return Ok(()),
+            // An unconfirmed mark may be that of a replay.
+            (None, _) => AdviceMark::Restored,
+        };
+        self.write_mark(position, Some(mark));
+        if self.store.is_buffer_full() { self.store.flush() } else { Ok(()) }
     }
 
     fn get_coverage(&self) -> io::Result<Coverage> {

@@ -4,34 +4,31 @@
 //! receiver. Verification therefore reads only the advice and what the gateway holds in any case.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_api::PaymentState;
 use curlew_beacon::BeaconKeyCertificate;
 use curlew_crypto::{Digest, merkle};
-use curlew_gateway::{AdviceCommand, Presentation, Request, Response};
+use curlew_gateway::{Presentation, Request, Response};
 use curlew_http::{
     AdviceProof, BackendError, GatewayBackend, ItemResults, RecencyQuery, VerifiedAdvice,
 };
 use curlew_indexer::index::{BatchRecord, Index};
+use curlew_messages::Network;
 use curlew_messages::certificate::TransactionCertificate;
 use curlew_messages::certificate::advice::{AdviceError, AdvisedTransaction};
-use curlew_messages::entry::Tag;
-use curlew_messages::{Network, codec};
 use curlew_proof::{CompiledPolicy, Opening};
 use curlew_rules::{Outcome, Payment};
-use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
-use super::advice_log::AdviceLog;
+use super::advice_log::derive_key_tag;
 use super::backend::{Backend, create_unavailable_error, run_blocking};
-use super::driver::{Driver, DriverHandle};
+use super::backfill::wait_for_batches;
+use super::sealed_transactions::{LoggedTransactions, find_transactions, seal_transaction};
 
 /// How long a request waits for the verdict, the policy or the commitment that it needs.
 pub(super) const ADVICE_TIMEOUT: Duration = Duration::from_secs(8);
-const MAX_COMMANDS_PER_SYNC: usize = 4096;
 
 /// By position, the batch and the verdict of a payment.
 type IndexedVerdicts = BTreeMap<u64, Result<(Arc<BatchRecord>, Outcome), BackendError>>;
@@ -68,13 +65,18 @@ pub(super) async fn verify_advices(
     };
     let advices: Vec<Result<_, BackendError>> =
         run_blocking(|| Ok(advices.into_iter().map(receive_advice).collect())).await?;
-    let first_position = backend.read_index(Index::get_coverage).await?.get_first_position();
+    let proofs = advices.iter().flatten().map(|advice| &advice.proof);
+    let compact =
+        Vec::from_iter(proofs.filter(|it| !it.inclusion.is_empty()).map(|it| it.position));
+    let first_position = wait_for_batches(backend, &compact).await?;
+    let expired = compact.into_iter().filter(|&position| position < first_position).collect();
+    let logged = find_transactions(backend, expired).await?;
     let positions = advices.iter().flatten().map(|advice| advice.proof.position);
     let indexed =
         wait_for_verdicts(backend, positions.filter(|&it| it >= first_position).collect()).await?;
     let (mut results, mut by_policy) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
     for (index, advice) in advices.into_iter().enumerate() {
-        match async { locate_advice(backend, advice?, &indexed).await }.await {
+        match async { locate_advice(backend, advice?, &indexed, &logged).await }.await {
             Ok(it) => by_policy.entry(it.transaction.policy_version).or_default().push((index, it)),
             // Each further item could wait as long for the same cause.
             Err(error @ BackendError::Unavailable(_)) => return Err(error),
@@ -88,9 +90,9 @@ pub(super) async fn verify_advices(
         results.extend(run_blocking(|| Ok(Vec::from_iter(located.into_iter().map(check)))).await?);
     }
     results.sort_by_key(|&(index, _)| index);
-    let positions =
-        results.iter().filter_map(|(_, it)| Some(it.as_ref().ok()?.0.position)).collect();
-    let mut presentations = accept_positions(backend, positions, idempotency_key).await?;
+    let valid = results.iter().filter_map(|(_, result)| result.as_ref().ok());
+    let transactions = valid.map(|&it| (it.0.position, it)).collect();
+    let mut presentations = accept_positions(backend, transactions, idempotency_key).await?;
     let describe_result = |(_, result): (_, Result<(AdvisedTransaction, _), BackendError>)| {
         let (AdvisedTransaction { position, policy_version, .. }, outcome) = result?;
         let presentation = presentations.get_mut(&position).expect("each valid advice has one");
@@ -101,66 +103,41 @@ pub(super) async fn verify_advices(
     Ok(results.into_iter().map(describe_result).collect())
 }
 
-/// Records `positions` as accepted, and returns whether each is new or has the same `idempotency_key`.
+/// Records `transactions` as accepted, and returns whether each is new or has the same `idempotency_key`.
 async fn accept_positions(
     backend: &Backend,
-    positions: BTreeSet<u64>,
+    transactions: LoggedTransactions,
     idempotency_key: Option<String>,
 ) -> Result<BTreeMap<u64, Result<bool, BackendError>>, BackendError> {
-    let key_digest = idempotency_key.map(|key| Digest::compute("gateway/idempotency-key", key));
-    // The tags are keyed and differ by position, so the log shows neither the key nor which rows share it.
-    let create_request = |&position: &u64| {
-        let derive_tag = |digest| {
-            let input = codec::encode(&(digest, position));
-            Tag::from_secret(&backend.keys.first.derive_secret("gateway/idempotency-tag", &input))
-        };
-        Request::AcceptAdvice { position, key_tag: key_digest.map(derive_tag) }
+    let first_key = &*backend.keys.first;
+    let create_request = |(&position, &transaction)| Request::AcceptAdvice {
+        position,
+        key_tag: idempotency_key.as_ref().map(|key| derive_key_tag(first_key, key, position)),
+        transaction: Some(seal_transaction(first_key, transaction)),
     };
+    let requests = transactions.iter().map(create_request).collect();
     let convert = |_: &mut _, it| if let Response::Advice(it) = it { Some(it) } else { None };
-    let results =
-        backend.execute_requests(positions.iter().map(create_request).collect(), convert).await;
+    let results = backend.execute_requests(requests, convert).await;
     // With a key, the client can repeat the whole request, at another process too. Without one, it must
     // learn which advices are accepted.
     if let Some(error) =
-        results.iter().find_map(|it| it.as_ref().err()).filter(|_| key_digest.is_some())
+        results.iter().find_map(|it| it.as_ref().err()).filter(|_| idempotency_key.is_some())
     {
         return Err(error.clone());
     }
     let results = results.into_iter().map(|result| match result? {
         Presentation::First | Presentation::Retried => Ok(true),
         Presentation::Repeated => Ok(false),
-        Presentation::Unknown => Err(BackendError::AdviceLogIncomplete),
+        _ => Err(BackendError::AdviceLogIncomplete),
     });
-    Ok(positions.into_iter().zip(results).collect())
-}
-
-/// Applies `commands` to `log` in order, with one sync for all that are waiting.
-pub(super) async fn write_advice_log(
-    log: Arc<AdviceLog>,
-    mut commands: mpsc::UnboundedReceiver<AdviceCommand>,
-    driver: DriverHandle,
-) -> io::Result<()> {
-    log.wait_until_verified().await;
-    loop {
-        let (log, mut waiting) = (log.clone(), Vec::new());
-        if commands.recv_many(&mut waiting, MAX_COMMANDS_PER_SYNC).await == 0 {
-            return Ok(());
-        }
-        let grants = tokio::task::spawn_blocking(move || log.apply_commands(&waiting)).await??;
-        let handle_grants = move |Driver { gateway, .. }: &mut Driver| {
-            for (position, presentation) in grants {
-                gateway.handle_advice_grant(position, presentation);
-            }
-            Ok(())
-        };
-        driver.send_call(Box::new(handle_grants)).await;
-    }
+    Ok(transactions.into_keys().zip(results).collect())
 }
 
 async fn locate_advice(
     backend: &Backend,
     advice: ReceivedAdvice,
     indexed: &IndexedVerdicts,
+    logged: &LoggedTransactions,
 ) -> Result<LocatedAdvice, BackendError> {
     let AdviceProof { position, ref inclusion, .. } = advice.proof;
     let is_recorded = advice.certificate.as_ref().is_some_and(|it| !it.claims().provisional);
@@ -187,12 +164,13 @@ async fn locate_advice(
             });
             (transaction?, outcome)
         }
-        _ => {
-            return Err(BackendError::Mismatch(format!(
+        _ => *logged.get(&position).ok_or_else(|| {
+            BackendError::Mismatch(format!(
                 "the advice has version 3, expected 2: position {position} is older than the gateway's \
-                 index, so ask the sender for an advice with a certificate"
-            )));
-        }
+                 index, so ask the sender for an advice with a certificate, and present it under the \
+                 same idempotency_key"
+            ))
+        })?,
     };
     Ok(LocatedAdvice { advice, transaction, outcome })
 }

@@ -47,6 +47,7 @@ pub(super) const NO_LEDGER_REASON: &str = "no ledger node has been reached";
 #[derive(Clone)]
 pub(super) struct Backend {
     pub(super) identity: Identity,
+    pub(super) member: MemberId,
     pub(super) keys: MemberKeys,
     pub(super) driver: DriverHandle,
     pub(super) index: Index,
@@ -55,6 +56,7 @@ pub(super) struct Backend {
     pub(super) overview_caches: OverviewCaches,
     pub(super) policies: Arc<PolicyArchive>,
     pub(super) commitments: Arc<CommitmentCopy>,
+    pub(super) backfill: Arc<super::backfill::Backfill>,
 }
 
 pub(super) fn create_unavailable_error(reason: &str) -> BackendError {
@@ -263,7 +265,7 @@ impl GatewayBackend for Backend {
     ) -> Result<Page, BackendError> {
         let recovery = self.driver.get_recovery();
         let page = self
-            .read_history(move |index, _| read_filtered_page(index, from, limit, filter))
+            .read_payments(from, move |index| read_filtered_page(index, from, limit, filter))
             .await?;
         // While the gateway catches up, its index can be ahead of the roster that it has published.
         let member_count = self.driver.get_network().member_count();
@@ -406,7 +408,8 @@ impl GatewayBackend for Backend {
             return Err(create_unavailable_error("the ledger has not recorded the holders yet"));
         }
         let network = self.driver.get_network();
-        let holders = self.read_history(move |index, _| get_holders(index, &network, position));
+        let holders =
+            self.read_payments(position, move |index| get_holders(index, &network, position));
         holders.await?.ok_or(BackendError::NotFound)
     }
 }

@@ -3,10 +3,15 @@
 use std::time::Duration;
 
 use curlew_api::{PaymentState, Wait};
-use curlew_gateway::AssemblyError;
+use curlew_gateway::{AssemblyError, CertificateAssembler};
 use curlew_http::{BackendError, RecencyQuery};
-use curlew_indexer::index::Index;
+use curlew_indexer::index::{BatchRecord, Index};
+use curlew_ledger_client::{PartRequest, verify_segment_proof};
+use curlew_messages::IndexSet;
 use curlew_messages::certificate::TransactionCertificate;
+use curlew_messages::evidence::Evidence;
+use curlew_messages::message::{EvidenceRequest, Message};
+use curlew_messages::segment::Floor;
 
 use super::backend::{Backend, NO_LEDGER_REASON, create_unavailable_error};
 use super::index_wait::IndexWait;
@@ -50,17 +55,67 @@ pub(super) async fn get_certificate(
         }
         let network = backend.driver.get_network();
         let assembler = assembler.with_network(network.clone());
-        let fetch = backend.ledger.fetch_certificate(
-            &network,
-            assembler.beacon_key(),
-            (&batch, position),
-            backend.read_index(Index::get_coverage).await?.get_floor(),
-            |evidence| assembler.assemble_with(evidence),
-        );
+        let floor = backend.read_index(Index::get_coverage).await?.get_floor();
+        let fetch = async {
+            if batch.member != backend.member {
+                return fetch_foreign_certificate(backend, &assembler, (&batch, position), floor)
+                    .await;
+            }
+            let (beacon_key, assemble) = (assembler.beacon_key(), |it| assembler.assemble_with(it));
+            backend
+                .ledger
+                .fetch_certificate(&network, beacon_key, (&batch, position), floor, assemble)
+                .await
+        };
         return assembler.assemble_or_fetch(&batch, fetch).await.map_err(|error| match error {
             AssemblyError::WrittenOff => BackendError::WrittenOff,
             AssemblyError::VerdictPending => BackendError::VerdictPending,
             AssemblyError::MissingEvidence => BackendError::Unavailable(error.to_string()),
         });
     }
+}
+
+/// Returns the certificate of another member's payment, from the parts of its whole anonymity set.
+async fn fetch_foreign_certificate(
+    backend: &Backend,
+    assembler: &CertificateAssembler,
+    (batch, position): (&BatchRecord, u64),
+    mut floor: Floor,
+) -> Option<TransactionCertificate> {
+    let (set, batches) = backend.read_anonymity_set(position).await.ok()?;
+    let (network, index) =
+        (backend.driver.get_network(), (position - batch.first_position) as usize);
+    let verify = |replies: Vec<Message<'_>>| {
+        let mut collected = Evidence::default();
+        for reply in replies {
+            let Message::BatchEvidence { evidence, .. } = reply else {
+                return verify_segment_proof(&network, assembler.beacon_key(), position, reply);
+            };
+            collected.merge(evidence?.select_transaction(batch.first_position, index));
+        }
+        assembler.assemble_with(collected).map(Into::into)
+    };
+    loop {
+        let requests = Vec::from_iter(batches.iter().flat_map(|it| list_requests(it, &set, floor)));
+        let certificate = backend.segments.sets.fetch_parts(&requests, position, verify).await;
+        if certificate.is_some() || !batches.iter().any(|batch| batch.has_evidence_blocks(floor)) {
+            return certificate;
+        }
+        // The ledger nodes may have pruned the blocks since.
+        floor.height = u64::MAX;
+    }
+}
+
+/// Returns the requests for the certificates of the ascending positions `set` that are in `batch`.
+fn list_requests(batch: &BatchRecord, set: &[u64], floor: Floor) -> Vec<PartRequest> {
+    let get_position = |index| batch.first_position + index as u64;
+    let is_selected = |&index: &usize| set.binary_search(&get_position(index)).is_ok();
+    let indices = IndexSet::from_iter(batch.verdicts.indices().iter().filter(is_selected));
+    if indices.is_empty() || !batch.has_evidence_blocks(floor) {
+        return indices.iter().map(get_position).map(PartRequest::SegmentProof).collect();
+    }
+    let parts = batch.heights.chunks(EvidenceRequest::MAX_HEIGHT_COUNT);
+    parts
+        .map(|part| PartRequest::BatchEvidence(batch.first_position, indices, part.into()))
+        .collect()
 }

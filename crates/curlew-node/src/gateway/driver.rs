@@ -53,6 +53,8 @@ pub(super) struct Driver {
     replica_endpoint: Option<Endpoint<NodeId>>,
     /// Bounded by the requests in progress at the member's processes.
     advice_commands: mpsc::UnboundedSender<AdviceCommand>,
+    /// Whether the advice log has recorded any loss that `restore-advices` must repair.
+    pub(super) is_advice_log_verified: bool,
     roster: RosterUpdater,
     calls: mpsc::Receiver<Call>,
     readiness: watch::Sender<Readiness>,
@@ -131,6 +133,7 @@ impl Driver {
             endpoint,
             replica_endpoint,
             advice_commands,
+            is_advice_log_verified: false,
             calls,
             readiness: watch::Sender::new(Err("the gateway is starting")),
             has_complete_index: watch::Sender::new(false),
@@ -196,7 +199,7 @@ impl Driver {
                     Duration::ZERO
                 });
             }
-            monitor.refresh(now_ms, || describe_status(&self.gateway, now_ms));
+            monitor.refresh(now_ms, || describe_status(&self, now_ms));
             if now_ms >= cleanup_due_ms {
                 cleanup_due_ms = now_ms + CLEANUP_INTERVAL_MS;
                 self.clients.waiters.remove_abandoned();
@@ -275,7 +278,7 @@ impl Driver {
     }
 }
 
-fn describe_status(gateway: &Gateway, now_ms: u64) -> NodeStatus {
+fn describe_status(driver @ Driver { gateway, .. }: &Driver, now_ms: u64) -> NodeStatus {
     let statistics = gateway.statistics();
     let mut samples = vec![
         Sample::from_height(gateway.height()),
@@ -320,5 +323,9 @@ fn describe_status(gateway: &Gateway, now_ms: u64) -> NodeStatus {
         true => Err("the gateway is stopping"),
         false => gateway.check_readiness(now_ms).map(drop),
     };
+    let readiness = readiness.and(match driver.is_advice_log_verified {
+        true => Ok(()),
+        false => Err("the gateway has yet to compare its advice log with a quorum of ledger nodes"),
+    });
     NodeStatus { readiness, samples }
 }

@@ -5,10 +5,14 @@ use std::io;
 use std::sync::Arc;
 
 use curlew_http::BackendError;
+use curlew_indexer::anonymity::{
+    get_anonymity_range, list_batches, prefetch_listing, select_anonymity_set,
+};
 use curlew_indexer::holder_reports::count_holders;
 use curlew_indexer::index::{BatchRecord, Index};
-use curlew_ledger_client::{LedgerClient, RemoteBlobs};
+use curlew_ledger_client::{LedgerClient, RemoteBlobs, SetFetcher};
 use curlew_messages::{AuditorId, Network};
+use curlew_rules::MemberId;
 use curlew_segments::History;
 use tokio::sync::Semaphore;
 
@@ -19,18 +23,21 @@ pub(super) struct Segments {
     blobs: Arc<RemoteBlobs>,
     /// A read occupies a thread while it waits for ledger nodes, and submissions need the others.
     permits: Arc<Semaphore>,
+    /// For the signatures on other members' payments.
+    pub(super) sets: SetFetcher,
 }
 
 impl Segments {
-    pub(super) fn new(ledger: Arc<LedgerClient>) -> Arc<Self> {
+    pub(super) fn new(ledger: Arc<LedgerClient>, member: MemberId) -> Arc<Self> {
         let permits = Arc::new(Semaphore::new(MAX_BLOCKING_THREAD_COUNT / 2));
-        Arc::new(Self { blobs: RemoteBlobs::new(ledger), permits })
+        let sets = SetFetcher::new(ledger.clone(), member.0.into());
+        Arc::new(Self { blobs: RemoteBlobs::new(ledger), permits, sets })
     }
 }
 
 impl Backend {
     /// Calls `read` with the index of all history, and with the latest segment. It may show ledger nodes
-    /// what is read, so nothing that an advice causes may call it with the advice's position.
+    /// what is read, so a read of another member's payment must cover its whole anonymity range.
     pub(super) async fn read_history<T: Send + 'static>(
         &self,
         read: impl Fn(&Index, Option<&History>) -> io::Result<T> + Send + 'static,
@@ -40,7 +47,7 @@ impl Backend {
             let history = latest.map(|it| History { header: it.header, source: source.clone() });
             read(&index.with_segments(source), history.as_ref())
         };
-        let Segments { blobs, permits } = &*self.segments;
+        let Segments { blobs, permits, .. } = &*self.segments;
         let (online, offline) = (blobs.clone(), blobs.to_offline());
         let attempt = self.read_index(move |index| match read(index, offline) {
             Err(error) if error.kind() == RemoteBlobs::UNAVAILABLE => Ok(Err(read)),
@@ -61,8 +68,36 @@ impl Backend {
     ) -> Result<Option<BatchRecord>, BackendError> {
         match self.read_index(move |index| index.get_batch(position)).await? {
             Some(batch) if batch.is_settled() => Ok(Some(batch)),
-            _ => self.read_history(move |index, _| index.get_batch(position)).await,
+            _ => {
+                let mut batches = self.read_anonymity_set(position).await?.1.into_iter();
+                Ok(batches.find(|batch| batch.positions().contains(&position)))
+            }
         }
+    }
+
+    /// Like [`Self::read_history`], for a `read` of payments from `position` on.
+    pub(super) async fn read_payments<T: Send + 'static>(
+        &self,
+        position: u64,
+        read: impl Fn(&Index) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, BackendError> {
+        self.read_history(move |index, _| {
+            prefetch_listing(index, position).and_then(|()| read(index))
+        })
+        .await
+    }
+
+    /// Returns the anonymity set of `position`, and the batches of its anonymity range.
+    pub(super) async fn read_anonymity_set(
+        &self,
+        position: u64,
+    ) -> Result<(Vec<u64>, Vec<BatchRecord>), BackendError> {
+        let member = self.member;
+        self.read_history(move |index, _| {
+            let batches = list_batches(index, get_anonymity_range(index, position)?)?;
+            Ok((select_anonymity_set(&batches, member, position), batches))
+        })
+        .await
     }
 
     /// Counts holders from the certified counts or, if no ledger node supplies those, by a scan.

@@ -2,8 +2,10 @@
 
 mod advice_creation;
 mod advice_log;
+mod advice_writer;
 mod advices;
 mod backend;
+mod backfill;
 mod background_cache;
 mod certificates;
 mod commitment_copy;
@@ -20,6 +22,7 @@ mod reaudits;
 mod recency;
 mod replica_links;
 mod requests;
+mod sealed_transactions;
 mod storage;
 mod totals;
 mod waiters;
@@ -40,6 +43,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tracing::{info, warn};
 
+pub use self::advice_log::AcceptedAdvice;
 use self::backend::Backend;
 use self::driver::{Driver, DriverHandle};
 use self::keys::open_member_keys;
@@ -117,7 +121,7 @@ async fn serve_gateway(
     if let Some(result) = (&mut shutdown).now_or_never() {
         return result;
     }
-    let Storage { index, advices, nonce, .. } = storage.clone();
+    let Storage { index, nonce, .. } = storage.clone();
     let network = identity.network.clone();
     let replicas = config.to_replica_config()?;
     let gateway =
@@ -140,17 +144,23 @@ async fn serve_gateway(
     let (advice_sender, advice_commands) = mpsc::unbounded_channel();
     let (driver, handle) =
         Driver::new(hooks, gateway, endpoint, replica_endpoint, advice_sender, roster);
-    let advice_writer = advices::write_advice_log(advices, advice_commands, handle.clone());
+    let advice_writer = advice_writer::run_advice_log(
+        storage.clone(),
+        advice_commands,
+        driver.ledger.clone(),
+        handle.clone(),
+    );
     // Rotating an API token revokes the viewer tokens that it may have created.
     let token_digests: Vec<_> = config.token_digests.iter().flat_map(|digest| digest.0).collect();
     let viewer_secret = identity.keystore.derive_secret("gateway/viewer-token", &token_digests);
-    let has_complete_index = handle.has_complete_index.clone();
     let backend = Backend {
         ledger: driver.ledger.clone(),
-        segments: history::Segments::new(driver.ledger.clone()),
+        segments: history::Segments::new(driver.ledger.clone(), member),
+        member,
         overview_caches: Default::default(),
         policies: Arc::new(PolicyArchive::new(config.node.data_directory.join("policies"))),
         commitments: Arc::default(),
+        backfill: Arc::default(),
         identity,
         keys,
         driver: handle.clone(),
@@ -158,6 +168,7 @@ async fn serve_gateway(
     };
     let commitments_path = config.node.data_directory.join("commitments");
     tokio::spawn(commitment_copy::maintain_copy(backend.clone(), commitments_path));
+    tokio::spawn(backfill::run_backfill(backend.clone()));
     tokio::spawn(policy_archive::maintain_archive(backend.clone()));
     tokio::spawn(holder_metrics.refresh_counts(backend.clone()));
     if let Some(events) = replica_events {
@@ -192,7 +203,7 @@ async fn serve_gateway(
             info!("the member has left the network, so its gateway stops");
             Ok(())
         }
-        result = storage.supervise_stores(has_complete_index) => result,
+        result = storage.supervise_stores() => result,
     }
 }
 

@@ -1,14 +1,21 @@
 //! The verdicts of re-audits from the gateway's index, and their certificates.
 
+use std::io;
+
 use curlew_api::{
     MAX_PAGE_LENGTH, ReauditCertificateQuery, ReauditPage, ReauditRule, ReauditSummary,
     ReauditVerdict,
 };
 use curlew_http::BackendError;
+use curlew_indexer::anonymity::{RANGE_LENGTH, get_anonymity_range, list_batches};
 use curlew_indexer::index::Index;
 use curlew_indexer::job_summaries::summarize_reaudit;
+use curlew_ledger_client::PartRequest;
 use curlew_messages::NodeId;
-use curlew_messages::maintenance::reaudit::{ReauditCertificate, Recording, Verdict};
+use curlew_messages::maintenance::reaudit::{
+    ReauditCertificate, Recorded, Recording, Verdict, VoteRequest,
+};
+use curlew_messages::message::Message;
 use curlew_rules::MemberId;
 
 use super::backend::{Backend, create_unavailable_error};
@@ -26,6 +33,7 @@ pub(super) async fn list_verdicts(
     from: u64,
 ) -> Result<Option<ReauditPage>, BackendError> {
     let read = move |index: &Index, _: &_| {
+        prefetch_recordings(index, rule, policy_version, from)?;
         index.list_reaudit_verdicts(rule, policy_version, from, MAX_PAGE_LENGTH)
     };
     let Some((verdicts, next)) = backend.read_current(read).await? else { return Ok(None) };
@@ -48,14 +56,24 @@ pub(super) async fn get_certificate(
     ReauditCertificateQuery { rule, policy_version, position }: ReauditCertificateQuery,
 ) -> Result<Option<serde_json::Value>, BackendError> {
     backend.driver.get_recovery().check_absence().map_err(create_unavailable_error)?;
-    let find = move |index: &Index| index.find_reaudit_recording(rule, policy_version, position);
+    let find = move |index: &Index| {
+        prefetch_recordings(index, rule, policy_version, position)?;
+        index.find_reaudit_recording(rule, policy_version, position)
+    };
     let recording = match backend.read_history(move |index, _| find(index)).await? {
         None => backend.read_current(move |index, _| find(index)).await?,
         recording => recording,
     };
     let Some(recording) = recording else { return Ok(None) };
     let (network, beacon_key) = backend.get_beacon_key().await?;
+    let is_own = backend.find_batch(position).await?.is_some_and(|it| it.member == backend.member);
+    let requests = match is_own {
+        true => Vec::new(),
+        false => list_vote_requests(backend, rule, policy_version, position).await?,
+    };
     if let Some(Recording::Summarized(signed)) = Recording::from_event(&recording.event) {
+        // Otherwise only the few itemized verdicts of a set would cause requests.
+        backend.segments.sets.fetch_parts(&requests, position, |_| Some(())).await;
         let chunk = signed.summary.get_sender_chunk(position);
         let senders =
             backend.read_history(move |index, _| index.list_senders(chunk.clone())).await?;
@@ -69,8 +87,58 @@ pub(super) async fn get_certificate(
     }
     let assemble =
         |votes| ReauditCertificate::assemble(&network, &beacon_key, &recording, votes, position);
-    let certificate = backend.ledger.fetch_reaudit_votes(&recording, position, assemble).await;
+    let certificate = if is_own {
+        backend.ledger.fetch_reaudit_votes(&recording, position, assemble).await
+    } else {
+        let verify = |replies: Vec<Message<'_>>| {
+            replies.into_iter().find_map(|reply| match reply {
+                Message::ReauditVotes { votes, .. } => assemble(votes),
+                _ => None,
+            })
+        };
+        backend.segments.sets.fetch_parts(&requests, position, verify).await
+    };
     let certificate = certificate
         .ok_or_else(|| create_unavailable_error("no ledger node supplied the signatures"))?;
     Ok(Some(serde_json::json!(certificate)))
+}
+
+/// Reads what the segments have of the re-audit in the anonymity range of `position`, so that a read of
+/// `position` finds its blobs in the cache.
+fn prefetch_recordings(
+    index: &Index,
+    rule: ReauditRule,
+    policy_version: u64,
+    position: u64,
+) -> io::Result<()> {
+    let range = get_anonymity_range(index, position)?;
+    // The chunk of senders in a summary is not aligned.
+    let senders = range.start.saturating_sub(RANGE_LENGTH)..range.end + RANGE_LENGTH;
+    if senders.start.max(1) >= index.get_coverage()?.get_first_position() {
+        return Ok(());
+    }
+    list_batches(index, senders)?;
+    index.scan_all_recordings(rule, policy_version, range).try_for_each(|it| it.map(drop))
+}
+
+/// Returns the requests for the votes on the itemized verdicts in the anonymity set of `position`.
+async fn list_vote_requests(
+    backend: &Backend,
+    rule: ReauditRule,
+    policy_version: u64,
+    position: u64,
+) -> Result<Vec<PartRequest>, BackendError> {
+    let (set, _) = backend.read_anonymity_set(position).await?;
+    let range = set.first().zip(set.last()).map_or(0..0, |(&first, &last)| first..last + 1);
+    let read = backend.read_history(move |index, _| {
+        let mut requests = Vec::new();
+        for recording in index.scan_all_recordings(rule, policy_version, range.clone()) {
+            if let Some(recorded) = Recorded::from_event(&recording?.event) {
+                let votes = set.iter().filter_map(|&it| VoteRequest::new(0, recorded, it));
+                requests.extend(votes.map(PartRequest::ReauditVotes));
+            }
+        }
+        Ok(requests)
+    });
+    read.await
 }

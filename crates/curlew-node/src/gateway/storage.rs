@@ -3,8 +3,8 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::thread;
 use std::time::Duration;
+use std::{io, thread};
 
 use anyhow::{Context, anyhow};
 use curlew_crypto::Digest;
@@ -12,11 +12,12 @@ use curlew_gateway::{GatewayError, count_rotations};
 use curlew_indexer::index::Index;
 use curlew_messages::codec;
 use curlew_messages::entry::Tag;
+use curlew_messages::message::SealedCounter;
 use curlew_rules::MemberId;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tracing::warn;
 
-use super::advice_log::AdviceLog;
+use super::advice_log::{AcceptedAdvice, AdviceLog, version_1};
 use super::index_store::IndexStore;
 use super::keys::open_member_keys;
 use crate::config::GatewayConfig;
@@ -39,27 +40,16 @@ pub(super) struct Storage {
 }
 
 impl Storage {
-    /// Checks the advice log against the ledger once the index is complete, and then waits until a
-    /// store fails.
-    pub(super) async fn supervise_stores(
-        self,
-        mut has_complete_index: watch::Receiver<bool>,
-    ) -> anyhow::Result<()> {
-        let maintenance_ended = self.maintenance_ended.clone();
-        let complete_start = async {
-            if has_complete_index.wait_for(|&is_complete| is_complete).await.is_ok() {
-                tokio::task::spawn_blocking(move || {
-                    let sessions = self.index.scan_sessions(self.member, 0);
-                    self.advices.verify_sessions(&sessions.collect::<Result<Vec<_>, _>>()?)
-                })
-                .await??;
-            }
-            std::future::pending().await
-        };
-        tokio::select! {
-            result = complete_start => result,
-            () = maintenance_ended.notified() => Err(anyhow!("a store has failed")),
-        }
+    /// Compares the advice log with the complete index, and with the ledger nodes' `counters`.
+    pub(super) fn verify_advice_log(&self, counters: &[SealedCounter]) -> io::Result<()> {
+        let sessions = self.index.scan_sessions(self.member, 0).collect::<Result<Vec<_>, _>>()?;
+        self.advices.verify_sessions(&sessions, counters)
+    }
+
+    /// Waits until a store fails.
+    pub(super) async fn supervise_stores(self) -> anyhow::Result<()> {
+        self.maintenance_ended.notified().await;
+        Err(anyhow!("a store has failed"))
     }
 }
 
@@ -85,13 +75,13 @@ pub(super) fn run_with_storage(
     }
 }
 
-/// Adds `positions` to the accepted advices of a stopped gateway, and declares its log complete.
+/// Adds `advices` to the accepted advices of a stopped gateway, and declares its log complete.
 pub fn restore_advices(
     config: &GatewayConfig,
-    positions: impl Iterator<Item = anyhow::Result<u64>>,
+    advices: impl Iterator<Item = anyhow::Result<AcceptedAdvice>>,
 ) -> anyhow::Result<()> {
     let (identity, member) = super::load_identity(config)?.context("interrupted")?;
-    open_advice_log(config, &identity, member)?.restore_positions(positions)
+    open_advice_log(config, &identity, member)?.restore_positions(advices)
 }
 
 fn is_corruption(error: &anyhow::Error) -> bool {
@@ -106,6 +96,7 @@ fn run_session(
 ) -> anyhow::Result<()> {
     let rotation_count = count_rotations(&identity.network, member, identity.keystore.public_key());
     let origin = derive_origin("gateway/index", identity);
+    version_1::save_checkpoint(&config.node.data_directory).context("cannot upgrade the index")?;
     let index_store = IndexStore::open(&config.node.data_directory.join("index"), origin, member);
     let index_store = Arc::new(index_store.context("cannot open the index")?);
     let advices = Arc::new(open_advice_log(config, identity, member)?);

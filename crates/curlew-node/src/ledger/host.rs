@@ -1,6 +1,7 @@
 //! Runs the [`Server`] on tokio, over consensus and the transport.
 
 use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
 
 use bytes::Bytes;
 use curlew_archiver::SegmentStore;
@@ -13,16 +14,19 @@ use curlew_messages::block::SignedResult;
 use curlew_messages::codec;
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::maintenance::Status;
+use curlew_messages::message::SealedCounter;
 use curlew_messages::{Network, NodeId};
 use curlew_transport::{Endpoint, Event, Events};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
+use super::advice_counters::SwapRequest;
 use super::policies::PolicyFiles;
 use super::time_gate::TimeGate;
 use crate::process::Clock;
 
 pub(super) struct ProcessHost {
+    pub(super) advice_counters: SyncSender<SwapRequest>,
     pub(super) consensus: Handle,
     pub(super) endpoint: Endpoint<NodeId>,
     pub(super) policies: PolicyFiles,
@@ -120,6 +124,10 @@ impl Host for ProcessHost {
 
     fn send_to_witness(&self, input: WitnessInput) {
         let _ = self.witness_entries.try_send(input);
+    }
+
+    fn swap_advice_counter(&self, peer: NodeId, request_id: u64, counter: Option<SealedCounter>) {
+        let _ = self.advice_counters.try_send((peer, request_id, counter));
     }
 
     fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {

@@ -1,6 +1,7 @@
 //! The ledger process.
 
 mod activation;
+mod advice_counters;
 mod host;
 mod metrics;
 mod peers;
@@ -126,7 +127,9 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
             attestations,
             consensus.clone(),
         ));
+        let counters_path = config.node.data_directory.join("advice-counters");
         let host = ProcessHost {
+            advice_counters: advice_counters::start_counter_store(counters_path, endpoint.clone())?,
             consensus,
             endpoint,
             policies: policies.clone(),

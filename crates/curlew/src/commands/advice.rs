@@ -1,24 +1,22 @@
 //! `curlew advice`.
 
-use std::path::PathBuf;
+mod verification;
+
 use std::pin::pin;
 
 use anyhow::{Context, ensure};
-use clap::builder::NonEmptyStringValueParser;
 use clap::{Args, Subcommand};
-use curlew_client::Client;
-use curlew_client::api::{Advice, AdviceQuery, AdviceReceipt, Problem};
+use curlew_client::api::{Advice, AdviceQuery, Problem, ProblemKind};
+use curlew_client::{Client, ClientError};
 use curlew_rules::PaymentRecord;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{TryStreamExt, stream};
 
+use self::verification::{VerifyArguments, run_verify};
 use super::arguments::{PaymentFileArguments, TargetArguments};
-use crate::bulk::{ArrayWriter, CHUNK_CONCURRENCY, Documents, read_documents, send_by_member};
-use crate::output::{Cell, Format, RowWriter, print_object};
+use crate::bulk::{ArrayWriter, CHUNK_CONCURRENCY, send_by_member};
+use crate::output::{Format, print_object};
 use crate::payment_file::PaymentFile;
 
-/// The result of a single advice lacks the last column.
-const RECEIPT_COLUMNS: [&str; 7] =
-    ["position", "member", "valid", "well_formed", "counterparty_limit", "sanctions", "error"];
 /// So many advices with certificates take a gateway a few seconds.
 const CERTIFIED_CHUNK_LENGTH: usize = 128;
 
@@ -49,17 +47,6 @@ pub struct CreateArguments {
     /// Leave out the certificates, which is much faster; the receiver must verify within the block retention
     #[arg(long)]
     compact: bool,
-    #[command(flatten)]
-    target: TargetArguments,
-}
-
-#[derive(Args)]
-pub struct VerifyArguments {
-    /// An advice in JSON, or many: an array, or one after another; `-` is stdin
-    file: PathBuf,
-    /// Identifies this delivery of the file. A repetition with the same key prints the receipts again
-    #[arg(long, value_name = "KEY", value_parser = NonEmptyStringValueParser::new())]
-    idempotency_key: Option<String>,
     #[command(flatten)]
     target: TargetArguments,
 }
@@ -99,7 +86,7 @@ async fn run_create(arguments: &CreateArguments, format: Format) -> anyhow::Resu
     file.resolve_former_ids(&gateways).await?;
     let single = if arguments.all { None } else { Some(select_payment(arguments, &file).await?) };
     let send_request = async |client: &Client, payments: Vec<&PaymentRecord>| {
-        client.create_advices(&payments, &query).await
+        create_all_advices(client, &payments, &query).await
     };
     let create_advices = |payments| {
         send_by_member(&gateways, payments, |it: &PaymentRecord| &it.member, send_request)
@@ -145,70 +132,30 @@ async fn run_create(arguments: &CreateArguments, format: Format) -> anyhow::Resu
     Ok(())
 }
 
-async fn run_verify(arguments: VerifyArguments, format: Format) -> anyhow::Result<()> {
-    let VerifyArguments { file, idempotency_key, target } = arguments;
-    let documents = read_documents::<Advice>(&file, "advice").await?;
-    let gateways = target.open_gateways().await?;
-    let key = idempotency_key.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
-    // Each chunk has a key of its own, so that a second copy of an advice in the file is a replay.
-    let verify_chunk = async |index: usize, advices| {
-        let chunk_key = format!("{key}/{index}");
-        let send_request = async |client: &Client, advices: Vec<&Advice>| {
-            client.verify_advices(&advices, &chunk_key).await
+/// Repeats the `payments` that the gateway had no time for, as long as each request creates an advice.
+async fn create_all_advices(
+    client: &Client,
+    payments: &[&PaymentRecord],
+    query: &AdviceQuery,
+) -> Result<Vec<Result<Advice, Problem>>, ClientError> {
+    let mut results = client.create_advices(payments, query).await?;
+    let mut previous_count = payments.len();
+    loop {
+        let is_deferred = |&index: &usize| {
+            results[index].as_ref().is_err_and(|problem| problem.kind == ProblemKind::Unavailable)
         };
-        (send_by_member(&gateways, advices, |it: &Advice| &it.payment.counterparty, send_request)
-            .await)
-            .with_context(|| {
-                format!(
-                    "cannot verify {}; repeat the command with --idempotency-key {key}",
-                    file.display()
-                )
-            })
-    };
-    let chunks = match documents {
-        Documents::Many(chunks) => chunks,
-        Documents::Single(advice) => {
-            let (advice, result) = verify_chunk(0, vec![advice]).await?.remove(0);
-            let describe = || format!("advice {} is not confirmed", file.display());
-            let result = Ok(result.map_err(remove_index).with_context(describe)?);
-            let column_count = RECEIPT_COLUMNS.len() - 1;
-            let mut rows = RowWriter::open_stdout(format, &RECEIPT_COLUMNS[..column_count])?;
-            rows.write_row(&list_cells(&advice, &result)[..column_count])?;
-            return Ok(rows.finish()?);
+        let indices = Vec::from_iter((0..results.len()).filter(is_deferred));
+        if indices.is_empty() || indices.len() == previous_count {
+            return Ok(results);
         }
-    };
-    // A request in progress may accept advices, so an error ends the command only after its rows.
-    let has_failed = std::cell::Cell::new(false);
-    let requests = (chunks.take_while(|_| std::future::ready(!has_failed.get())).enumerate())
-        .map(async |(index, advices)| verify_chunk(index, advices?).await);
-    let mut results = pin!(requests.buffered(CHUNK_CONCURRENCY));
-    let (mut rows, mut first_error) = (RowWriter::open_stdout(format, &RECEIPT_COLUMNS)?, None);
-    let (mut count, mut invalid_count) = (0u64, 0);
-    while let Some(chunk) = results.next().await {
-        for (advice, result) in chunk.iter().flatten() {
-            rows.write_row(&list_cells(advice, result))?;
-            (count, invalid_count) = (count + 1, invalid_count + u64::from(result.is_err()));
+        previous_count = indices.len();
+        let deferred = Vec::from_iter(indices.iter().map(|&index| payments[index]));
+        for (index, result) in
+            indices.into_iter().zip(client.create_advices(&deferred, query).await?)
+        {
+            results[index] = result;
         }
-        first_error = first_error.or(chunk.err());
-        has_failed.set(first_error.is_some());
     }
-    rows.finish()?;
-    first_error.map_or(Ok(()), Err)?;
-    ensure!(invalid_count == 0, "{invalid_count} of {count} advices are not confirmed");
-    Ok(())
-}
-
-fn list_cells<'a>(advice: &'a Advice, result: &'a Result<AdviceReceipt, Problem>) -> [Cell<'a>; 7] {
-    let verdicts = result.as_ref().ok().map(|receipt| receipt.verdicts);
-    [
-        advice.position.into(),
-        result.as_ref().map_or(&advice.payment.member, |it| &it.member).as_str().into(),
-        result.is_ok().into(),
-        verdicts.map(|it| it.well_formed).into(),
-        verdicts.map(|it| it.counterparty_limit).into(),
-        verdicts.map(|it| it.sanctions).into(),
-        result.as_ref().err().map(|problem| problem.detail.as_str()).into(),
-    ]
 }
 
 fn remove_index(problem: Problem) -> Problem {

@@ -36,11 +36,11 @@ fn list_files(path: &Path) -> Vec<PathBuf> {
     entries.filter(|entry| entry.file_type().is_file()).map(|entry| entry.into_path()).collect()
 }
 
-fn read_files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+pub fn read_files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     list_files(path).into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect()
 }
 
-fn replace_files(directory: &Path, files: &BTreeMap<PathBuf, Vec<u8>>) {
+pub fn replace_files(directory: &Path, files: &BTreeMap<PathBuf, Vec<u8>>) {
     list_files(directory).into_iter().for_each(|path| fs::remove_file(path).unwrap());
     for (path, content) in files {
         fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, content)).unwrap();

@@ -2,6 +2,7 @@
 
 mod advice;
 mod advice_arrays;
+mod advice_outcomes;
 mod approvals;
 mod bad_input;
 mod certificates;
@@ -29,6 +30,7 @@ mod pruning;
 mod reaudit;
 mod reaudit_listing;
 mod reaudit_stall;
+mod receiver_privacy;
 mod refusals;
 mod replicas;
 mod screening;

@@ -5,7 +5,7 @@ use curlew_indexer::SessionId;
 use curlew_rules::MemberId;
 use tempfile::TempDir;
 
-use super::Presentation::{First, Repeated, Unknown};
+use super::Presentation::{First, Repeated, Restored, Retried, Unknown};
 use super::*;
 
 type Files = BTreeMap<PathBuf, Vec<u8>>;
@@ -15,13 +15,21 @@ type Files = BTreeMap<PathBuf, Vec<u8>>;
 struct Fixture {
     directory: TempDir,
     sessions: Vec<SessionRow>,
+    /// What the ledger nodes store.
+    counters: Vec<SealedCounter>,
     key_seed: [u8; 32],
     replicas: ReplicaConfig,
 }
 
 impl AdviceLog {
     fn insert(&self, position: u64) -> io::Result<Presentation> {
-        Ok(self.apply_commands(&[AdviceCommand::Grant(position, None)])?[0].1)
+        Ok(self.apply_commands(&[AdviceCommand::Grant(position, None, None)])?[0].presentation)
+    }
+
+    fn grant_with_key(&self, position: u64, key: &str) -> Presentation {
+        let key_tag = Some(derive_key_tag(&*self.first_key, key, position));
+        self.apply_commands(&[AdviceCommand::Grant(position, key_tag, None)]).unwrap()[0]
+            .presentation
     }
 }
 
@@ -30,6 +38,7 @@ impl Fixture {
         Self {
             directory: tempfile::tempdir().unwrap(),
             sessions: Vec::new(),
+            counters: Vec::new(),
             key_seed: [1; 32],
             replicas: ReplicaConfig::default(),
         }
@@ -37,6 +46,7 @@ impl Fixture {
 
     fn open_log(&self) -> io::Result<AdviceLog> {
         let first_key = Arc::new(SoftwareKeystore::from_seed(&self.key_seed.into()));
+        version_1::save_checkpoint(self.directory.path())?;
         AdviceLog::open(self.directory.path(), None, Digest([0; 32]), self.replicas, first_key)
     }
 
@@ -50,7 +60,7 @@ impl Fixture {
     fn start_log(&mut self) -> io::Result<AdviceLog> {
         let log = self.open_log()?;
         self.open_session(log.create_nonce(0)?);
-        log.verify_sessions(&self.sessions)?;
+        log.verify_sessions(&self.sessions, &self.counters)?;
         Ok(log)
     }
 
@@ -69,8 +79,8 @@ impl Fixture {
     }
 
     fn read_files(&self) -> Files {
-        let list_paths = |path: &Path| path.read_dir().unwrap().map(|entry| entry.unwrap().path());
-        let paths = list_paths(self.directory.path()).flat_map(|copy| list_paths(&copy));
+        let entries = walkdir::WalkDir::new(self.directory.path()).into_iter();
+        let paths = entries.map(|entry| entry.unwrap().into_path()).filter(|path| path.is_file());
         paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
     }
 
@@ -79,10 +89,27 @@ impl Fixture {
         files.iter().for_each(|(path, content)| fs::write(path, content).unwrap());
     }
 
-    /// Writes a log of version 1 that has position 9.
+    fn restore_log(&self, rows: &[(u64, Option<&str>)]) -> anyhow::Result<()> {
+        self.open_log()?.restore_positions(rows.iter().map(|&(position, key)| {
+            Ok(AcceptedAdvice { position, idempotency_key: key.map(str::to_owned) })
+        }))
+    }
+
+    /// Opens a session of process `index`, one of `count`.
+    fn open_peer_session(&mut self, index: u8, count: usize) {
+        let replicas = ReplicaConfig { own: ReplicaId(index), count };
+        let mut peer = Self { replicas, sessions: self.sessions.clone(), ..Self::create() };
+        peer.run_session([]);
+        self.sessions = peer.sessions;
+    }
+
+    /// Writes a log of version 1 that has position 9, and an index with the session of nonce `[7; 16]`.
     fn write_version_1(&self) -> PathBuf {
+        let index = self.directory.path().join("index");
+        fs::create_dir_all(index.join("keyspaces/1/tables")).unwrap();
+        fs::write(index.join("0.jnl"), [&b"checkpoint"[..], &[7; 16], &[0]].concat()).unwrap();
         let path = self.directory.path().join("advices");
-        fs::write(&path, [VERSION_1_HEADER, &[0, 2]].concat()).unwrap();
+        fs::write(&path, [version_1::HEADER, &[0, 2]].concat()).unwrap();
         path
     }
 }
@@ -161,17 +188,15 @@ fn lost_or_older_log_refuses_earlier_positions_until_it_is_restored() {
         fixture.run_session([1]);
         let older_files = if is_lost { Files::new() } else { fixture.read_files() };
         fixture.run_session([2]);
-        let restore = |fixture: &Fixture| {
-            fixture.open_log().unwrap().restore_positions([1, 2].into_iter().map(Ok))
-        };
-        assert!(restore(&fixture).unwrap_err().to_string().contains("no loss"));
         fixture.replace_files(&older_files);
+        // A restoration before the comparison must not hide the loss.
+        assert_eq!(fixture.restore_log(&[(1, None)]).is_err(), is_lost);
         // A crash before the comparison must not hide the loss.
         let nonce = fixture.open_log().unwrap().create_nonce(0).unwrap();
         fixture.open_session(nonce);
         assert_eq!(fixture.run_session([2, 399, 400]), [Unknown, Unknown, First]);
         assert_eq!(fixture.run_session([2, 400, 401]), [Unknown, Repeated, First]);
-        restore(&fixture).unwrap();
+        fixture.restore_log(&[(1, None), (2, None)]).unwrap();
         assert_eq!(fixture.run_session([1, 2, 399, 400]), [Repeated, Repeated, First, Repeated]);
     }
 }
@@ -250,4 +275,112 @@ fn earlier_positions_are_unknown_once_the_majority_has_changed() {
         fixture.replicas.count = later_count;
         assert_eq!(fixture.run_session([199, 200]), [expected, First]);
     }
+}
+
+#[test]
+fn process_that_has_missed_another_majority_refuses_earlier_positions_until_it_is_restored() {
+    for (intermediate_count, expected) in [(3, First), (1, Unknown), (7, Unknown)] {
+        let replicas = ReplicaConfig { own: ReplicaId(1), count: 3 };
+        let mut fixture = Fixture { replicas, ..Fixture::create() };
+        fixture.run_session([]);
+        fixture.open_peer_session(0, intermediate_count);
+        fixture.open_peer_session(0, 3);
+        // No payment was ordered between these sessions.
+        fixture.sessions.iter_mut().for_each(|session| session.first_position = 100);
+        assert_eq!(fixture.run_session([1]), [expected]);
+        fixture.restore_log(&[(1, None)]).unwrap();
+        assert_eq!(fixture.run_session([1, 2]), [Repeated, First]);
+    }
+}
+
+#[test]
+fn revert_within_a_session_is_a_loss_and_a_crash_is_not() {
+    for (is_reverted, expected) in [(false, [Repeated, First]), (true, [Unknown, Unknown])] {
+        let mut fixture = Fixture::create();
+        let (log, snapshot) = (fixture.start_log().unwrap(), fixture.read_files());
+        let outdated = log.seal_counter(log.get_write_count());
+        log.insert(1).unwrap();
+        fixture.counters =
+            vec![outdated, SealedCounter([0xff; _]), log.seal_counter(log.get_write_count())];
+        // The crash follows a write whose counter was not sent.
+        log.insert(3).unwrap();
+        drop(log);
+        if is_reverted {
+            fixture.replace_files(&snapshot);
+        }
+        assert_eq!(fixture.run_session([1, 2]), expected);
+        // A ledger node that was down still has the counter of the first session.
+        fixture.restore_log(&[(1, None)]).unwrap();
+        assert_eq!(fixture.run_session([1, 4]), [Repeated, First]);
+    }
+}
+
+#[test]
+fn process_that_is_resumed_from_a_snapshot_records_a_loss() {
+    let mut fixture = Fixture::create();
+    let log = fixture.start_log().unwrap();
+    log.check_counters(&[log.seal_counter(1)], 1).unwrap();
+    log.check_counters(&[log.seal_counter(2)], 1).unwrap_err();
+    drop(log);
+    assert_eq!(fixture.run_session([1]), [Unknown]);
+}
+
+#[test]
+#[should_panic(expected = "the advice is accepted twice")]
+fn known_issue_revert_is_a_loss_although_no_ledger_node_has_the_counter() {
+    let mut fixture = Fixture::create();
+    let (log, snapshot) = (fixture.start_log().unwrap(), fixture.read_files());
+    fixture.counters = vec![log.seal_counter(log.get_write_count())];
+    log.insert(1).unwrap();
+    drop(log);
+    fixture.replace_files(&snapshot);
+    assert!(fixture.run_session([1]) != [First], "the advice is accepted twice");
+}
+
+#[test]
+fn deleted_file_that_returns_with_other_content_is_no_loss() {
+    let mut fixture = Fixture::create();
+    let mut log = fixture.start_log().unwrap();
+    (1..20).for_each(|position| assert_eq!(log.insert(position).unwrap(), First));
+    let files = fixture.read_files();
+    log.store.compact().unwrap();
+    drop(log);
+    let deleted = files.keys().find(|path| !path.exists()).unwrap();
+    fs::write(deleted, [0x55; 300]).unwrap();
+    assert_eq!(fixture.run_session([1, 19, 20]), [Repeated, Repeated, First]);
+}
+
+#[test]
+fn backup_of_version_1_from_before_the_latest_session_is_a_loss() {
+    let mut fixture = Fixture::create();
+    [7, 8].into_iter().for_each(|byte| fixture.open_session(Tag([byte; 16])));
+    fixture.write_version_1();
+    assert_eq!(fixture.run_session([8, 9]), [Unknown, Repeated]);
+}
+
+#[test]
+fn restoration_keeps_only_confirmed_and_listed_keys() {
+    let replicas = ReplicaConfig { own: ReplicaId(0), count: 3 };
+    let mut fixture = Fixture { replicas, ..Fixture::create() };
+    let log = fixture.start_log().unwrap();
+    assert_eq!([1, 2, 3].map(|position| log.grant_with_key(position, "a")), [First; 3]);
+    log.apply_commands(&[AdviceCommand::Confirm(1)]).unwrap();
+    log.close_session().unwrap();
+    drop(log);
+    fixture.restore_log(&[(1, None), (2, None), (3, Some("b")), (4, Some("a"))]).unwrap();
+    let log = fixture.start_log().unwrap();
+    let actual = [1, 2, 3, 4].map(|position| log.grant_with_key(position, "a"));
+    assert_eq!(actual, [Retried, Restored, Repeated, Retried]);
+}
+
+#[test]
+fn unconfirmed_mark_of_a_reverted_log_grants_nothing() {
+    let replicas = ReplicaConfig { own: ReplicaId(0), count: 3 };
+    let mut fixture = Fixture { replicas, ..Fixture::create() };
+    assert_eq!(fixture.start_log().unwrap().grant_with_key(1, "a"), First);
+    let snapshot = fixture.read_files();
+    fixture.start_log().unwrap().apply_commands(&[AdviceCommand::Revoke(1)]).unwrap();
+    assert_eq!(fixture.start_log().unwrap().grant_with_key(1, "b"), First);
+    fixture.replace_files(&snapshot);
+    assert_eq!(fixture.start_log().unwrap().grant_with_key(1, "a"), Unknown);
 }

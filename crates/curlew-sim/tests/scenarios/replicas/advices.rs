@@ -14,9 +14,10 @@ fn present_advice(
     gateway: NodeId,
     position: u64,
 ) -> Option<Presentation> {
-    get_presentation(
-        simulation.execute_request(gateway, Request::AcceptAdvice { position, key_tag: None }),
-    )
+    get_presentation(simulation.execute_request(
+        gateway,
+        Request::AcceptAdvice { position, key_tag: None, transaction: None },
+    ))
 }
 
 #[test]
@@ -37,7 +38,10 @@ fn exactly_one_of_concurrent_presentations_is_accepted() {
     let mut simulation = start_replicas();
     for position in 1..20 {
         let handles = REPLICAS.map(|it| {
-            simulation.send_request(it, Request::AcceptAdvice { position, key_tag: None })
+            simulation.send_request(
+                it,
+                Request::AcceptAdvice { position, key_tag: None, transaction: None },
+            )
         });
         let results = handles.map(|it| get_presentation(simulation.wait_for_response(it)).unwrap());
         assert_eq!(results.iter().filter(|&&it| it == First).count(), 1, "{results:?}");
@@ -70,15 +74,16 @@ fn process_that_has_lost_its_log_does_not_count_toward_a_majority() {
 fn retry_succeeds_at_any_process_although_a_replay_has_marked_a_minority() {
     let mut simulation = start_replicas();
     let present_with_key = |simulation: &mut Simulation, index: usize, key| {
-        let request = Request::AcceptAdvice { position: 7, key_tag: Some(Tag([key; _])) };
+        let request =
+            Request::AcceptAdvice { position: 7, key_tag: Some(Tag([key; _])), transaction: None };
         get_presentation(simulation.execute_request(REPLICAS[index], request))
     };
     for (isolated_index, gateway_index, key, expected) in [
         (2, 0, 1, Some(First)),
         (0, 2, 2, Some(Repeated)),
-        // Each key has one of the two reachable processes, so the third decides.
-        (0, 2, 1, None),
-        (0, 2, 2, None),
+        // The replay's mark is revoked.
+        (0, 2, 1, Some(Retried)),
+        (0, 2, 2, Some(Repeated)),
     ] {
         let fault = simulation.begin_fault(Fault::Isolation(vec![REPLICAS[isolated_index]]));
         assert_eq!(present_with_key(&mut simulation, gateway_index, key), expected);
@@ -96,7 +101,7 @@ fn first_presentation_is_no_replay_after_a_connection_reset() {
     let mut simulation = start_replicas();
     // The second process marks the position, and its reply is lost with the connection.
     let fault = simulation.begin_fault(Fault::OneWayPartition(vec![REPLICAS[1]], vec![GATEWAY]));
-    let request = Request::AcceptAdvice { position: 7, key_tag: None };
+    let request = Request::AcceptAdvice { position: 7, key_tag: None, transaction: None };
     let handle = simulation.send_request(GATEWAY, request);
     simulation.run_for(200);
     simulation.end_fault(fault);
@@ -124,4 +129,25 @@ fn advice_is_not_accepted_again_while_processes_are_removed() {
     for gateway in REPLICAS {
         assert_eq!(present_advice(&mut simulation, gateway, 7), None);
     }
+}
+
+#[test]
+fn mark_of_a_crashed_request_changes_no_later_result() {
+    let mut simulation = start_replicas();
+    let create_request = |key| Request::AcceptAdvice {
+        position: 7,
+        key_tag: Some(Tag([key; _])),
+        transaction: None,
+    };
+    // Only the coordinator marks the position.
+    let isolation = simulation.begin_fault(Fault::Isolation(vec![GATEWAY]));
+    simulation.send_request(GATEWAY, create_request(1));
+    simulation.run_for(200);
+    let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Current));
+    [isolation, crash].into_iter().for_each(|fault| simulation.end_fault(fault));
+    simulation.run_for(5000);
+    wait_for_balance(&mut simulation, &REPLICAS);
+    let actual = [2, 2, 1]
+        .map(|key| get_presentation(simulation.execute_request(GATEWAY, create_request(key))));
+    assert_eq!(actual, [First, Retried, Repeated].map(Some));
 }

@@ -1,0 +1,86 @@
+//! The positions among which a gateway hides the one that its member asks about.
+//!
+//! A payment's sender is public, so another member that asks a ledger node about its position is its likely
+//! receiver. The ranges and the sets here partition the positions: each of their members gives the same one.
+
+use std::io;
+use std::ops::Range;
+
+use curlew_api::{ListingFilter, MAX_PAGE_LENGTH};
+use curlew_rules::MemberId;
+
+use crate::index::{BatchRecord, Index};
+use crate::listing::read_filtered_page;
+
+/// The length of an anonymity range. The last one has up to twice as many positions.
+pub const RANGE_LENGTH: u64 = 4096;
+/// The number of payments in an anonymity set. The last one of a range has up to twice as many.
+const SET_SIZE: usize = 256;
+
+/// Returns the part of `0..total` that has `offset`. Each has `length`, and the last also the remainder.
+fn select_part(offset: u64, length: u64, total: u64) -> Range<u64> {
+    let start = (offset / length).min((total / length).saturating_sub(1)) * length;
+    start..if total - start < 2 * length { total } else { start + length }
+}
+
+/// Returns the anonymity range of `position`, which is the unit of every read of the segments' tree.
+pub fn get_anonymity_range(index: &Index, position: u64) -> io::Result<Range<u64>> {
+    Ok(select_part(position, RANGE_LENGTH, index.get_cursor()?.next_position))
+}
+
+/// Returns the batches with any of `positions`.
+pub fn list_batches(index: &Index, positions: Range<u64>) -> io::Result<Vec<BatchRecord>> {
+    let is_later = |batch: &BatchRecord| batch.first_position >= positions.end;
+    index.scan_batches(positions.start).take_while(|it| !it.as_ref().is_ok_and(is_later)).collect()
+}
+
+/// Returns the anonymity set of `position`, which is the unit of every request for signatures. `batches`
+/// are those of its anonymity range. The payments of `member` hide nothing, so the set has none.
+pub fn select_anonymity_set(batches: &[BatchRecord], member: MemberId, position: u64) -> Vec<u64> {
+    let foreign = batches.iter().filter(|batch| batch.member != member);
+    let candidates = Vec::from_iter(foreign.flat_map(|batch| {
+        let may_be_accepted = |index| !batch.is_closed || batch.accepted.contains(index);
+        let indices = (0..batch.size)
+            .filter(move |&it| may_be_accepted(it) && !batch.statements.contains(it));
+        indices.map(|index| batch.first_position + index as u64)
+    }));
+    let rank = candidates.partition_point(|&candidate| candidate < position);
+    let Range { start, end } = select_part(rank as u64, SET_SIZE as u64, candidates.len() as u64);
+    candidates[start as usize..end as usize].to_vec()
+}
+
+/// Lists the anonymity range of `position` and the next one, unless the gateway's own index has them.
+/// A listing from `position` then finds the segments' blobs in the cache.
+pub fn prefetch_listing(index: &Index, position: u64) -> io::Result<()> {
+    let Range { start: mut next, end } = get_anonymity_range(index, position)?;
+    // Only segments have the dates of the payments of release 0.1.0.
+    let undated_end = index.get_date_range(None)?.map_or(0, |range| range.end);
+    let remote_end = index.get_coverage()?.get_first_position().max(undated_end);
+    let end = remote_end.min(end + RANGE_LENGTH);
+    while next.max(1) < end {
+        let filter = ListingFilter { last_position: Some(end - 1), ..ListingFilter::default() };
+        let page = read_filtered_page(index, next, MAX_PAGE_LENGTH, filter)?;
+        next = if page.next > next { page.next } else { end };
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::select_part;
+
+    #[test]
+    fn every_offset_of_a_part_selects_that_part_and_no_part_is_short() {
+        for total in 0..40 {
+            for offset in 0..total {
+                let part = select_part(offset, 8, total);
+                assert!(
+                    part.contains(&offset) && part.end - part.start >= total.min(8),
+                    "{part:?}"
+                );
+                assert!(part.clone().all(|other| select_part(other, 8, total) == part));
+            }
+            assert_eq!(select_part(u64::MAX, 8, total).end, total);
+        }
+    }
+}

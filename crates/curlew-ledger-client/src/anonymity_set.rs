@@ -1,0 +1,144 @@
+//! Fetches the parts of one certificate among those of an anonymity set of positions.
+//!
+//! The requests and their order follow from the set, the cache and the replies, but not from the position
+//! that the caller needs. Only that position's parts are verified. If they are invalid, the whole set is
+//! fetched from the next node, so each lying node gains at most one bit.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use curlew_crypto::Digest;
+use curlew_messages::maintenance::reaudit::VoteRequest;
+use curlew_messages::message::Message;
+use curlew_messages::segment::{SegmentReply, SegmentRequest};
+use curlew_messages::{IndexSet, NodeId, codec};
+use futures::{StreamExt, stream};
+use quick_cache::sync::Cache;
+use tokio::sync::Mutex;
+
+use crate::LedgerClient;
+use crate::segments::BlobWeighter;
+
+const CACHE_BYTES: u64 = 64 << 20;
+/// Well below the requests that a ledger node takes from one member at once.
+const REQUEST_CONCURRENCY: usize = 8;
+/// A ledger node builds one proof at a time, so a reply can wait for all others in progress.
+const PART_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// A request for a part of a certificate.
+#[derive(Clone)]
+pub enum PartRequest {
+    /// The fields of [`Message::GetBatchEvidence`].
+    BatchEvidence(u64, IndexSet, Vec<u64>),
+    /// [`SegmentRequest::Proof`].
+    SegmentProof(u64),
+    /// [`Message::GetReauditVotes`].
+    ReauditVotes(VoteRequest),
+}
+
+impl PartRequest {
+    fn to_message(&self, request_id: u64) -> Message<'static> {
+        match self.clone() {
+            Self::BatchEvidence(batch, indices, heights) => {
+                Message::GetBatchEvidence { request_id, batch, indices, heights }
+            }
+            Self::SegmentProof(position) => {
+                Message::SegmentRequest { request_id, request: SegmentRequest::Proof(position) }
+            }
+            Self::ReauditVotes(request) => {
+                Message::GetReauditVotes(VoteRequest { request_id, ..request })
+            }
+        }
+    }
+
+    fn covers_position(&self, position: u64) -> bool {
+        match self {
+            Self::BatchEvidence(batch, indices, _) => {
+                indices.iter().any(|it| batch + it as u64 == position)
+            }
+            Self::SegmentProof(actual) => *actual == position,
+            Self::ReauditVotes(request) => request.verdict.position == position,
+        }
+    }
+}
+
+/// Whether `frame` is a reply to a [`PartRequest`] from a node that has the part.
+fn has_part(frame: &[u8]) -> bool {
+    match codec::decode(frame) {
+        Ok(Message::BatchEvidence { evidence, .. }) => evidence.is_some(),
+        Ok(Message::SegmentReply { reply: SegmentReply::Proof(proof), .. }) => proof.is_some(),
+        Ok(Message::ReauditVotes { votes, .. }) => !votes.is_empty(),
+        _ => false,
+    }
+}
+
+/// Fetches one anonymity set at a time, and caches the unverified replies.
+pub struct SetFetcher {
+    client: Arc<LedgerClient>,
+    /// By the digest of the request.
+    cache: Cache<Digest, Bytes, BlobWeighter>,
+    /// Selects the ledger node. It advances when that node fails.
+    node_index: Mutex<usize>,
+}
+
+impl SetFetcher {
+    /// Creates a fetcher that first asks the ledger node `node_index`, modulo their number.
+    pub fn new(client: Arc<LedgerClient>, node_index: usize) -> Self {
+        let cache = Cache::with_weighter(1 << 13, CACHE_BYTES, BlobWeighter);
+        Self { client, cache, node_index: Mutex::new(node_index) }
+    }
+
+    /// Fetches the replies to all `requests`, until `verify` accepts those that cover `position`.
+    pub async fn fetch_parts<T>(
+        &self,
+        requests: &[PartRequest],
+        position: u64,
+        verify: impl Fn(Vec<Message<'_>>) -> Option<T>,
+    ) -> Option<T> {
+        let hash_request =
+            |it: &PartRequest| codec::hash("gateway/part-request", &it.to_message(0));
+        let keys = Vec::from_iter(requests.iter().map(hash_request));
+        let nodes =
+            Vec::from_iter(self.client.get_network().firms().map(NodeId::Ledger).enumerate());
+        let mut node_index = self.node_index.lock().await;
+        let mut frames = BTreeMap::from_iter(
+            keys.iter().enumerate().filter_map(|(index, key)| Some((index, self.cache.get(key)?))),
+        );
+        for remaining_count in (0..nodes.len() + usize::from(!frames.is_empty())).rev() {
+            let node = nodes[*node_index % nodes.len()];
+            let missing = (0..requests.len()).filter(|index| !frames.contains_key(index));
+            let fetches = Vec::from_iter(missing.map(|index| async move {
+                Some((index, self.fetch_frame(node, &requests[index]).await?))
+            }));
+            let mut replies = stream::iter(fetches).buffered(REQUEST_CONCURRENCY);
+            while let Some(Some((index, frame))) = replies.next().await {
+                if has_part(&frame) {
+                    self.cache.insert(keys[index], frame.clone());
+                    frames.insert(index, frame);
+                }
+            }
+            if frames.len() == requests.len() || remaining_count == 0 {
+                let selected =
+                    frames.iter().filter(|&(&it, _)| requests[it].covers_position(position));
+                let verified =
+                    verify(selected.filter_map(|(_, it)| codec::decode(it).ok()).collect());
+                if verified.is_some() {
+                    return verified;
+                }
+                keys.iter().for_each(|key| drop(self.cache.remove(key)));
+                frames.clear();
+            }
+            *node_index += 1;
+        }
+        None
+    }
+
+    async fn fetch_frame(&self, node: (usize, NodeId), request: &PartRequest) -> Option<Bytes> {
+        let message = request.to_message(self.client.allocate_request_id());
+        let mut query = self.client.create_query(&[message], PART_TIMEOUT, [node].into());
+        // A slice of the frame would keep the transport's whole read buffer in the cache.
+        Some(Bytes::copy_from_slice(&query.receive_replies().await?.1[0]))
+    }
+}

@@ -1,0 +1,145 @@
+//! The task that applies the state machine's commands to the advice log, and sends the log's write count
+//! to the ledger nodes.
+//!
+//! A revert of the whole disk looks like a crash, so only state outside the member can reveal it. The
+//! count is encrypted and sent at a fixed interval, whether or not an advice was accepted.
+
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use curlew_gateway::{AdviceCommand, AdviceResult, Presentation};
+use curlew_ledger_client::LedgerClient;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::{mpsc, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tracing::warn;
+
+use super::advice_log::AdviceLog;
+use super::driver::{Driver, DriverHandle};
+use super::storage::Storage;
+
+/// An acceptance waits for the next counter. See journal/bug-reverted-advice-log.md.
+const COUNTER_INTERVAL: Duration = Duration::from_millis(100);
+/// More than are sent within the timeout of one.
+const MAX_PENDING_COUNTER_COUNT: usize = 64;
+/// One of several processes abstains while a write has taken this long, so that the others decide.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(4);
+const MAX_COMMANDS_PER_SYNC: usize = 1 << 16;
+
+type Commands = mpsc::UnboundedReceiver<AdviceCommand>;
+
+/// Compares the log with the ledger once the index is complete, and then applies `commands`.
+pub(super) async fn run_advice_log(
+    storage: Storage,
+    commands: Commands,
+    ledger: Arc<LedgerClient>,
+    mut driver: DriverHandle,
+) -> io::Result<()> {
+    if driver.has_complete_index.wait_for(|&is_complete| is_complete).await.is_err() {
+        return Ok(());
+    }
+    let counters = loop {
+        match ledger.swap_advice_counter(None).await {
+            Ok(counters) => break counters,
+            Err(_) => sleep(COUNTER_INTERVAL).await,
+        }
+    };
+    let log = storage.advices.clone();
+    spawn_blocking(move || storage.verify_advice_log(&counters)).await??;
+    let mark_verified = |driver: &mut Driver| {
+        driver.is_advice_log_verified = true;
+        Ok(())
+    };
+    driver.send_call(Box::new(mark_verified)).await;
+    let (count_sender, sent_count) = watch::channel(0);
+    tokio::select! {
+        result = send_counters(&log, &ledger, count_sender) => result,
+        result = apply_commands(&log, commands, sent_count, &driver) => result,
+    }
+}
+
+/// Publishes each count to `sent_count` once a quorum has stored it, or the other nodes have timed out.
+async fn send_counters(
+    log: &AdviceLog,
+    ledger: &LedgerClient,
+    sent_count: watch::Sender<u64>,
+) -> io::Result<()> {
+    let (mut ticks, mut last_count) = (interval(COUNTER_INTERVAL), 0);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let swaps = stream::poll_fn(|context| ticks.poll_tick(context).map(Some)).map(|_| {
+        let count = log.get_write_count();
+        let previous_count = std::mem::replace(&mut last_count, count);
+        async move {
+            let (Ok(counters) | Err(counters)) =
+                ledger.swap_advice_counter(Some(log.seal_counter(count))).await;
+            log.check_counters(&counters, previous_count).map(|()| count)
+        }
+    });
+    let mut counts = pin!(swaps.buffered(MAX_PENDING_COUNTER_COUNT));
+    while let Some(count) = counts.try_next().await? {
+        sent_count.send_replace(count);
+    }
+    Ok(())
+}
+
+/// Applies `commands` to `log` in order, with one sync for all that are waiting.
+async fn apply_commands(
+    log: &Arc<AdviceLog>,
+    mut commands: Commands,
+    mut sent_count: watch::Receiver<u64>,
+    driver: &DriverHandle,
+) -> io::Result<()> {
+    let write_timeout = if log.replicas.count == 1 { Duration::MAX } else { WRITE_TIMEOUT };
+    let mut waiting = Vec::new();
+    while !waiting.is_empty() || commands.recv_many(&mut waiting, MAX_COMMANDS_PER_SYNC).await > 0 {
+        let batch = Arc::<[_]>::from(std::mem::take(&mut waiting));
+        let (writer, input) = (log.clone(), batch.clone());
+        let mut write = spawn_blocking(move || writer.apply_commands(&input));
+        if let Ok(results) = timeout(write_timeout, &mut write).await {
+            let (results, write_count) = (results??, log.get_write_count());
+            let _ = sent_count.wait_for(|&count| count >= write_count).await;
+            report_results(driver, results).await;
+            continue;
+        }
+        warn!(
+            "a write to the advice log has taken {WRITE_TIMEOUT:?}; this process grants no advice until it ends"
+        );
+        report_results(driver, batch.iter().filter_map(create_abstention).collect()).await;
+        let results = loop {
+            tokio::select! {
+                results = &mut write => break results??,
+                Some(command) = commands.recv() => match create_abstention(&command) {
+                    Some(result) => report_results(driver, vec![result]).await,
+                    None => waiting.push(command),
+                },
+            }
+        };
+        // No coordinator has counted the marks of the late write.
+        let answered = batch.iter().filter(|it| create_abstention(it).is_some()).zip(results);
+        waiting.extend(answered.filter_map(|(command, result)| {
+            let is_marked = matches!(command, AdviceCommand::Grant(..))
+                && result.presentation == Presentation::First;
+            is_marked.then_some(AdviceCommand::Revoke(result.position))
+        }));
+    }
+    Ok(())
+}
+
+/// Returns the result of `command` while the disk does not respond, if it has a result.
+fn create_abstention(command: &AdviceCommand) -> Option<AdviceResult> {
+    let (&AdviceCommand::Grant(position, ..) | &AdviceCommand::Find(position)) = command else {
+        return None;
+    };
+    Some(AdviceResult { position, presentation: Presentation::Unavailable, transaction: None })
+}
+
+async fn report_results(driver: &DriverHandle, results: Vec<AdviceResult>) {
+    let handle_results = move |Driver { gateway, .. }: &mut Driver| {
+        results.into_iter().for_each(|result| gateway.handle_advice_result(result));
+        Ok(())
+    };
+    driver.send_call(Box::new(handle_results)).await;
+}

@@ -1,0 +1,210 @@
+//! `curlew advice verify`.
+
+use std::collections::HashSet;
+use std::path::PathBuf;
+use std::pin::pin;
+
+use anyhow::{Context, anyhow, ensure};
+use clap::Args;
+use clap::builder::NonEmptyStringValueParser;
+use curlew_client::api::{Advice, AdviceReceipt, Problem, ProblemKind};
+use curlew_client::{Client, ClientError};
+use futures::StreamExt;
+use serde_json::Value;
+use serde_json::value::RawValue;
+
+use super::remove_index;
+use crate::bulk::{CHUNK_CONCURRENCY, Documents, read_documents, send_by_member};
+use crate::commands::arguments::TargetArguments;
+use crate::gateways::Gateways;
+use crate::output::{Cell, Format, RowWriter};
+
+/// The result of a single advice lacks the last column.
+const RECEIPT_COLUMNS: [&str; 7] =
+    ["position", "member", "valid", "well_formed", "counterparty_limit", "sanctions", "error"];
+
+#[derive(Args)]
+pub struct VerifyArguments {
+    /// An advice in JSON, or many: an array, or one after another; `-` is stdin
+    file: PathBuf,
+    /// Identifies this delivery of the file. A repetition with the same key prints the receipts again
+    #[arg(long, value_name = "KEY", value_parser = NonEmptyStringValueParser::new())]
+    idempotency_key: Option<String>,
+    #[command(flatten)]
+    target: TargetArguments,
+}
+
+/// The result of one document of the file.
+struct ReceiptRow {
+    position: Option<u64>,
+    member: Option<String>,
+    result: Result<AdviceReceipt, Problem>,
+}
+
+impl ReceiptRow {
+    fn from_invalid_document(document: &RawValue, error: &anyhow::Error) -> Self {
+        let value: Value = serde_json::from_str(document.get()).unwrap_or_default();
+        Self {
+            position: value["position"].as_u64(),
+            member: value["payment"]["member"].as_str().map(str::to_owned),
+            result: Err(Problem::new(ProblemKind::MalformedRequest, format!("{error:#}"))),
+        }
+    }
+
+    fn list_cells(&self) -> [Cell<'_>; 7] {
+        let receipt = self.result.as_ref().ok();
+        let verdicts = receipt.map(|receipt| receipt.verdicts);
+        [
+            self.position.into(),
+            receipt.map(|it| it.member.as_str()).or(self.member.as_deref()).into(),
+            receipt.is_some().into(),
+            verdicts.map(|it| it.well_formed).into(),
+            verdicts.map(|it| it.counterparty_limit).into(),
+            verdicts.map(|it| it.sanctions).into(),
+            self.result.as_ref().err().map(|problem| problem.detail.as_str()).into(),
+        ]
+    }
+}
+
+/// One run of the command. All of its requests have one key, so an advice's result does not depend on its
+/// offset in the file.
+struct Delivery {
+    gateways: Gateways,
+    key: String,
+    /// Whether no earlier run can have had `key`.
+    is_key_new: bool,
+}
+
+impl Delivery {
+    /// Decodes `document`, and checks that there is a gateway to send it to.
+    fn parse_advice(&self, document: &RawValue) -> anyhow::Result<Advice> {
+        let advice: Advice = serde_json::from_str(document.get()).map_err(|error| {
+            let message = error.to_string();
+            // The text before this quotes the value, which can be an amount or a party.
+            let start = message.rfind("expected ").filter(|_| message.starts_with("invalid "));
+            anyhow!("{}", &message[start.unwrap_or(0)..])
+        })?;
+        if self.gateways.get_only_member().is_none() {
+            self.gateways.get_client(self.gateways.find_member(&advice.payment.counterparty)?)?;
+        }
+        Ok(advice)
+    }
+
+    async fn verify_documents(
+        &self,
+        chunk_index: usize,
+        documents: Vec<Box<RawValue>>,
+    ) -> anyhow::Result<Vec<ReceiptRow>> {
+        let mut advices = Vec::new();
+        let invalid_rows = Vec::from_iter(documents.into_iter().map(|document| {
+            let error = self.parse_advice(&document).map(|advice| advices.push(advice)).err()?;
+            Some(ReceiptRow::from_invalid_document(&document, &error))
+        }));
+        let mut rows = self.verify_advices(chunk_index, advices).await?.into_iter();
+        Ok(invalid_rows.into_iter().filter_map(|row| row.or_else(|| rows.next())).collect())
+    }
+
+    async fn verify_advices(
+        &self,
+        chunk_index: usize,
+        advices: Vec<Advice>,
+    ) -> anyhow::Result<Vec<ReceiptRow>> {
+        let send_request = async |client: &Client, advices: Vec<&Advice>| {
+            self.send_request(client, chunk_index, &advices).await
+        };
+        let results = send_by_member(
+            &self.gateways,
+            advices,
+            |it: &Advice| &it.payment.counterparty,
+            send_request,
+        );
+        let results = results.await.with_context(|| {
+            format!(
+                "cannot verify the advices; repeat the command with --idempotency-key {}",
+                self.key
+            )
+        })?;
+        let create_row = |(Advice { position, payment, .. }, result)| ReceiptRow {
+            position: Some(position),
+            member: Some(payment.member),
+            result,
+        };
+        Ok(results.into_iter().map(create_row).collect())
+    }
+
+    async fn send_request(
+        &self,
+        client: &Client,
+        chunk_index: usize,
+        advices: &[&Advice],
+    ) -> Result<Vec<Result<AdviceReceipt, Problem>>, ClientError> {
+        let mut results = client.verify_advices(advices, &self.key).await?;
+        // The advice logs have this key for what release 0.2.0 of the command accepted.
+        let former_key = format!("{}/{chunk_index}", self.key);
+        let (replays, targets): (Vec<&Advice>, Vec<_>) =
+            (advices.iter().copied().zip(&mut results))
+                .filter(|(_, result)| {
+                    result.as_ref().is_err_and(|it| it.kind == ProblemKind::AdviceReplayed)
+                })
+                .unzip();
+        if !self.is_key_new && !replays.is_empty() {
+            let former_results = client.verify_advices(&replays, &former_key).await?;
+            let receipts = targets.into_iter().zip(former_results).filter(|(_, it)| it.is_ok());
+            receipts.for_each(|(target, receipt)| *target = receipt);
+        }
+        Ok(results)
+    }
+}
+
+pub(super) async fn run_verify(arguments: VerifyArguments, format: Format) -> anyhow::Result<()> {
+    let VerifyArguments { file, idempotency_key, target } = arguments;
+    let documents = read_documents::<Box<RawValue>>(&file, "advice").await?;
+    let (gateways, is_key_new) = (target.open_gateways().await?, idempotency_key.is_none());
+    let key = idempotency_key.unwrap_or_else(|| {
+        // It precedes the first request, because a kill or a closed stdout can lose any later output.
+        let key = format!("{:032x}", rand::random::<u128>());
+        print_notice!("to get the receipts again, repeat the command with --idempotency-key {key}");
+        key
+    });
+    let delivery = Delivery { gateways, key, is_key_new };
+    let chunks = match documents {
+        Documents::Many(chunks) => chunks,
+        Documents::Single(document) => {
+            let advice = (delivery.parse_advice(&document))
+                .with_context(|| format!("cannot read advice {}", file.display()))?;
+            let mut row = delivery.verify_advices(0, vec![advice]).await?.remove(0);
+            let describe = || format!("advice {} is not confirmed", file.display());
+            row.result = Ok(row.result.map_err(remove_index).with_context(describe)?);
+            let column_count = RECEIPT_COLUMNS.len() - 1;
+            let mut rows = RowWriter::open_stdout(format, &RECEIPT_COLUMNS[..column_count])?;
+            rows.write_row(&row.list_cells()[..column_count])?;
+            return Ok(rows.finish()?);
+        }
+    };
+    // A request in progress may accept advices, so an error ends the command only after its rows.
+    let has_failed = std::cell::Cell::new(false);
+    let requests = (chunks.take_while(|_| std::future::ready(!has_failed.get())).enumerate())
+        .map(async |(index, documents)| delivery.verify_documents(index, documents?).await);
+    let mut results = pin!(requests.buffered(CHUNK_CONCURRENCY));
+    let (mut rows, mut first_error) = (RowWriter::open_stdout(format, &RECEIPT_COLUMNS)?, None);
+    let (mut count, mut accepted_positions) = (0, HashSet::new());
+    while let Some(mut chunk) = results.next().await {
+        for row in chunk.iter_mut().flatten() {
+            // The gateway takes a second copy in another chunk for a retry.
+            if let Ok(AdviceReceipt { position, .. }) = row.result
+                && !accepted_positions.insert(position)
+            {
+                row.result = Err(Problem::from_replayed_advice(position));
+            }
+            rows.write_row(&row.list_cells())?;
+            count += 1;
+        }
+        first_error = first_error.or(chunk.err());
+        has_failed.set(first_error.is_some());
+    }
+    rows.finish()?;
+    first_error.map_or(Ok(()), Err)?;
+    let invalid_count = count - accepted_positions.len();
+    ensure!(invalid_count == 0, "{invalid_count} of {count} advices are not confirmed");
+    Ok(())
+}

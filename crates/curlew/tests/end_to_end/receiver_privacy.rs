@@ -1,0 +1,109 @@
+//! What a gateway sends to ledger nodes does not depend on which other member's payment is asked about.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use curlew_messages::codec;
+use curlew_messages::message::Message;
+use curlew_messages::segment::SegmentRequest;
+
+use crate::harness::disks::prune_blocks;
+use crate::harness::{Execution, TestCluster};
+
+const PAYMENT_COUNT: u64 = 30;
+/// The segment that the last change of the policy ends.
+const LAST_SEGMENT: u64 = 3;
+
+/// The requests of a gateway that have positions or blobs.
+#[derive(Debug, Default, PartialEq)]
+struct Traffic {
+    positions: BTreeSet<u64>,
+    reaudit_positions: BTreeSet<u64>,
+    /// The segment and the index of each blob.
+    blobs: BTreeSet<(u64, u64)>,
+}
+
+impl Traffic {
+    fn add_request(&mut self, request: Message<'_>) {
+        match request {
+            Message::GetEvidence(it) => self.positions.extend([it.batch + it.index as u64]),
+            Message::GetBatchEvidence { batch, indices, .. } => {
+                self.positions.extend(indices.iter().map(|index| batch + index as u64));
+            }
+            Message::GetReauditVotes(it) => self.reaudit_positions.extend([it.verdict.position]),
+            Message::SegmentRequest { request, .. } => match request {
+                SegmentRequest::Proof(position) => self.positions.extend([position]),
+                SegmentRequest::Batches(positions) => self.positions.extend(positions),
+                SegmentRequest::Blobs(ids) => {
+                    self.blobs.extend(ids.iter().map(|id| (id.segment, u64::from(id.index))));
+                }
+                SegmentRequest::Latest => {}
+            },
+            Message::SwapAdviceCounter { .. } | Message::GetStatus | Message::GetPolicy { .. } => {}
+            request => panic!("unexpected request {:x}", request.to_frame()),
+        }
+    }
+}
+
+/// Restarts the gateway of m02, which empties its caches, and returns its requests until `command` ends.
+fn record_traffic(cluster: &TestCluster, command: &str) -> Traffic {
+    let log_path = cluster.get_path("cluster/nodes/m02/node.log");
+    cluster.run_command("cluster stop m02").expect_success();
+    fs::write(&log_path, "").unwrap();
+    let mut start = cluster.build_cluster_command("cluster start m02");
+    Execution::from_command(start.env("CURLEW_LOG", "info,ledger_requests=trace")).expect_success();
+    cluster.run_offline(&format!("{command} --config cluster/clients/m02.toml")).expect_success();
+    cluster.run_command("cluster stop m02").expect_success();
+    let mut traffic = Traffic::default();
+    for line in fs::read_to_string(log_path).unwrap().lines().filter(|it| it.contains("TRACE")) {
+        let frame = hex::decode(line.rsplit(' ').next().unwrap()).unwrap();
+        traffic.add_request(codec::decode(&frame).unwrap());
+    }
+    traffic
+}
+
+/// Returns the traffic of `command`, after checking that it is the same for each of `positions` as `{}`.
+fn compare_traffic(cluster: &TestCluster, command: &str, positions: [u64; 3]) -> Traffic {
+    let [first, others @ ..] = positions.map(|position| {
+        let mut traffic = record_traffic(cluster, &command.replace("{}", &position.to_string()));
+        // Later segments have none of the payments, and the tree's root moves to each new one.
+        traffic.blobs.retain(|&(segment, _)| segment <= LAST_SEGMENT);
+        traffic
+    });
+    others.iter().for_each(|other| assert_eq!(*other, first, "{command}"));
+    first
+}
+
+#[test]
+fn requests_to_ledger_nodes_are_equal_for_all_payments_of_an_anonymity_set() {
+    let cluster = TestCluster::start(1);
+    for (round, sender) in ["m01", "m03", "m01"].into_iter().enumerate() {
+        let create_row = |id| format!("{round}-{id},{sender},m02,D1,C{id},5.00,EUR,2027-01-07");
+        cluster.write_payments("p.csv", &Vec::from_iter((0..PAYMENT_COUNT / 3).map(create_row)));
+        cluster.run_command("submit p.csv --wait --rate 30").expect_success();
+        // A change of the policy ends the segment.
+        cluster.write_file("list.txt", ["C1", "C2", "C3"][..=round].join("\n"));
+        cluster
+            .run_command("policy set --sanctions list.txt --allow-large-removal")
+            .expect_success();
+    }
+    cluster.run_command("reaudit --rule sanctions --wait").expect_success();
+    let listing = cluster.wait_for_listing(PAYMENT_COUNT as usize);
+    let expected = BTreeSet::from_iter(listing.iter().map(|it| it["position"].as_u64().unwrap()));
+    // Each is in another batch and another segment.
+    let positions = [0, 15, 29].map(|index| listing[index]["position"].as_u64().unwrap());
+    assert_eq!(compare_traffic(&cluster, "certificate {}", positions).positions, expected);
+
+    // The gateway now starts from a segment, and has none of the payments in its index.
+    prune_blocks(&cluster);
+    cluster.run_command("cluster start m02").expect_success();
+    let compare = |command| compare_traffic(&cluster, command, positions);
+    assert!(compare("certificate {}").positions.is_superset(&expected));
+    for command in [
+        "certificate {} --rule sanctions --policy-version 4",
+        "verdicts --from {} --to {}",
+        "holders --position {}",
+    ] {
+        assert!(!compare(command).blobs.is_empty(), "{command}");
+    }
+}
