@@ -216,3 +216,22 @@ impl Maintainer {
         self.directory.get_numbered_path(INTAKE, file_number)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use curlew_crypto::SoftwareKeystore;
+    use curlew_disk::SystemDisk;
+
+    use super::*;
+
+    #[test]
+    fn round_continues_if_a_file_that_it_deletes_is_already_missing() {
+        let root = tempfile::tempdir().unwrap();
+        let keystore = SoftwareKeystore::from_seed(&[1; 32].into());
+        let directory = Directory::new(Arc::new(SystemDisk), root.path(), &keystore);
+        let mut maintainer = Maintainer::new(directory, &[]);
+        maintainer.erased_files.insert(1, 0);
+        let plan = Plan { release_space: true, ..Plan::default() };
+        assert!(maintainer.run_round(plan, || Ok(())).is_ok());
+    }
+}

@@ -7,7 +7,6 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use super::{Items, SimulatedDisk, TestStore, generate_item};
-use crate::maintenance::Plan;
 use crate::{CorruptionKind, StoreError};
 
 const ITEM_COUNT: u64 = 40;
@@ -101,15 +100,6 @@ fn scrub_reports_the_long_open_items_of_a_corrupt_or_missing_file() {
         let kinds = store.run_round().unwrap().into_iter().map(|corruption| corruption.kind);
         assert!(kinds.eq(expected.iter().map(|&key| CorruptionKind::Item { key })));
     }
-}
-
-#[test]
-fn round_continues_if_a_file_that_it_deletes_is_already_missing() {
-    let disk = SimulatedDisk::default();
-    let (mut store, _) = TestStore::open(&disk).unwrap();
-    store.maintainer.erased_files.insert(999, 0);
-    let plan = Plan { release_space: true, ..Plan::default() };
-    assert!(store.maintainer.run_round(plan, || Ok(())).is_ok());
 }
 
 #[test]
