@@ -51,6 +51,7 @@ pub(crate) enum Subject {
     DayCutOff(SettlementDate),
     DayClose(SettlementDate),
     WriteOff(u64),
+    TotalsWriteOff(u64),
     Refresh,
     /// By the start and the end of the requested range.
     Reaudit(ReauditRule, u64, u64),

@@ -90,6 +90,12 @@ impl Services {
                     .write_off(context, days, checkpoints, resharing, &transactions)
                     .map(|()| None)
             }
+            Motion::WriteOffTotals(number, transactions) => {
+                let Self { write_offs, days, checkpoints, resharing, .. } = self;
+                write_offs
+                    .write_off_totals(context, days, checkpoints, resharing, number, &transactions)
+                    .map(|()| None)
+            }
             Motion::SetSchedule(schedule) => {
                 schedule.validate()?;
                 context.schedule = schedule;

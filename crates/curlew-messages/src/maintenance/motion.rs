@@ -61,6 +61,13 @@ pub enum Motion {
     /// Like [`Self::Reaudit`], for the payments from the first date to the second. Firms agree whatever
     /// the end of their ranges, which is open until the totals of those dates are fixed.
     ReauditDates(reaudit::Request, [SettlementDate; 2]),
+    /// Like [`Self::WriteOff`] of any number of transactions, and also of the totals, of which the ledger
+    /// has found both copies lost. The number counts such motions from 1.
+    WriteOffTotals(
+        u64,
+        #[serde(deserialize_with = "deserialize_bounded::<MAX_WRITE_OFF_COUNT, _, _>")]
+        Vec<LostTransaction>,
+    ),
 }
 
 impl Motion {

@@ -17,7 +17,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::ledger::Chain;
 
 const MEMBER_COUNT: usize = 250;
-/// With 700, one block of the unbounded rules has more items than a follower decodes.
+/// With 1,050, one block without a budget would have more items than a follower decodes.
 const ORDERING_BLOCK_COUNT: u64 = 30;
 const PROOF_ROOT: Digest = Digest([1; 32]);
 

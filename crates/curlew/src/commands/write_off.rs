@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use anyhow::{anyhow, ensure};
 use clap::Args;
-use curlew_messages::maintenance::{Blockage, LostTransaction, MAX_WRITE_OFF_COUNT, Motion};
+use curlew_messages::maintenance::{
+    Blockage, LostTransaction, MAX_WRITE_OFF_COUNT, Motion, Status,
+};
 use curlew_messages::{Network, NodeId};
 use curlew_operator::ledger_reader::LedgerReader;
 use curlew_rules::TransactionKind;
@@ -17,7 +19,7 @@ const COLUMNS: [&str; 5] = ["position", "member", "kind", "currency", "settlemen
 
 #[derive(Args)]
 pub struct WriteOffArguments {
-    /// The lost positions that `curlew status` lists. Every firm names the same ones
+    /// The lost positions that `curlew status` lists, where 0 stands for the totals. Every firm names the same ones
     #[arg(value_name = "POSITION", required = true)]
     positions: Vec<u64>,
     #[command(flatten)]
@@ -25,21 +27,24 @@ pub struct WriteOffArguments {
 }
 
 pub async fn run_write_off(arguments: WriteOffArguments, format: Format) -> anyhow::Result<()> {
-    let positions = BTreeSet::from_iter(arguments.positions);
+    let mut positions = BTreeSet::from_iter(arguments.positions);
     let count = positions.len();
     ensure!(
         count <= MAX_WRITE_OFF_COUNT,
         "position count is {count}, expected at most {MAX_WRITE_OFF_COUNT}"
     );
     let mut operators = arguments.operators.connect_operators().await?;
-    let lost = operators.get_status().await?.blockage.lost;
+    let Status { blockage: Blockage { lost, .. }, checkpoints, .. } =
+        operators.get_status().await?;
     let create_error = |position: u64| {
         anyhow!(
             "position {position} is not lost, or is already written off; `curlew status` lists the \
              positions that hold back checkpoints"
         )
     };
-    let validation = positions.difference(&lost).next().map_or(Ok(()), |&it| Err(create_error(it)));
+    let has_totals = positions.remove(&Blockage::TOTALS_POSITION);
+    let mut validation =
+        positions.difference(&lost).next().map_or(Ok(()), |&it| Err(create_error(it)));
     let (mut reader, mut transactions) = (LedgerReader::new(operators.session.ledger), Vec::new());
     for position in positions {
         transactions.push(match reader.describe_lost_transaction(position).await {
@@ -50,8 +55,28 @@ pub async fn run_write_off(arguments: WriteOffArguments, format: Format) -> anyh
         });
     }
     operators.session.ledger = reader.into_session();
-    operators.approve_validated_motion(Motion::WriteOff(transactions.clone()), validation).await?;
+    let motion = if has_totals {
+        let is_lost = lost.contains(&Blockage::TOTALS_POSITION);
+        validation = validation
+            .and(is_lost.then_some(()).ok_or_else(|| create_error(Blockage::TOTALS_POSITION)));
+        Motion::WriteOffTotals(
+            checkpoints.totals_write_off_count + u64::from(is_lost),
+            transactions.clone(),
+        )
+    } else {
+        Motion::WriteOff(transactions.clone())
+    };
+    operators.approve_validated_motion(motion, validation).await?;
     let mut rows = RowWriter::open_stdout(format, &COLUMNS)?;
+    if has_totals {
+        rows.write_row(&[
+            Blockage::TOTALS_POSITION.into(),
+            "".into(),
+            "totals".into(),
+            "".into(),
+            "".into(),
+        ])?;
+    }
     for LostTransaction { position, member, terms } in transactions {
         rows.write_row(&[
             position.into(),

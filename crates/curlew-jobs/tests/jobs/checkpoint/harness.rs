@@ -372,7 +372,10 @@ impl Harness {
             };
             if verdict.written_off.is_set() {
                 let mut events = self.simulation.list_maintenance_events();
-                assert!(events.any(|event| matches!(event, MaintenanceEvent::WrittenOff(_))));
+                assert!(
+                    events.any(|event| matches!(event, MaintenanceEvent::WrittenOff(_)))
+                        || self.simulation.get_status().checkpoints.totals_write_off_count > 0
+                );
                 let exposure = outcome.0 && !verdict.written_off.covers(DailyRule::Exposure);
                 assert_eq!(
                     (verdict.exposure, verdict.conservation),

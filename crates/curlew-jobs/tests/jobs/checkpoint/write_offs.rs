@@ -10,8 +10,8 @@ use curlew_messages::byzantine::{AuditorBehaviour, MemberBehaviour};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::checkpoint::{DailyRule, DailyVerdict, RuleMarks};
 use curlew_messages::maintenance::day::Group;
-use curlew_messages::maintenance::{Departure, LostTransaction, Motion, PostBody};
-use curlew_rules::{Currency, MemberId};
+use curlew_messages::maintenance::{Blockage, Departure, LostTransaction, Motion, PostBody};
+use curlew_rules::{Currency, MemberId, SettlementDate};
 use curlew_sim::{DiskState, Fault};
 use curlew_store::vault::{Change, Vault};
 
@@ -279,4 +279,42 @@ fn written_off_statement_marks_only_its_own_conservation() {
     let verdicts = close_with_write_off(&mut harness, &[position]);
     assert_eq!(verdicts[&GROUP].written_off, CONSERVATION_ONLY);
     assert_eq!(verdicts[&RECEIVER].conservation, Some(true));
+}
+
+/// The loss hits a closed date, one in its statement window, an open one, and an unfolded payment.
+#[test]
+fn dates_close_after_lost_totals_are_written_off() {
+    let mut harness = Harness::start(create_config(0, 7));
+    let groups =
+        [0, 1, 2, 3, 4].map(|offset| Group { date: SettlementDate(DATE.0 + offset), ..GROUP });
+    let [closed, filing, fixed, open, later] = groups;
+    harness.pay([closed, filing, fixed, open].map(|group| (group, 1, 5)));
+    harness.state_balances(&[harness.create_statement(closed, 0)]);
+    assert_eq!(harness.close_day(closed.date)[&closed].conservation, Some(true));
+    harness.state_balances(&[harness.create_statement(filing, -5)]);
+    // Two further checkpoints fold the statement.
+    harness.fix_totals(fixed.date);
+    let refusal = decide_motion(&mut harness.simulation, &Motion::WriteOffTotals(1, Vec::new()));
+    assert!(refusal.unwrap_err().contains("not lost"));
+
+    let position = harness.pay([(Group { member: MemberId(2), ..open }, 1, 5)])[0];
+    let nodes = (0..4).map(AuditorId).map(NodeId::Auditor);
+    let crash = harness.simulation.begin_fault(Fault::Crash(nodes.collect(), DiskState::Empty));
+    harness.simulation.end_fault(crash);
+    harness.simulation.approve_motion(&Motion::CloseDay(filing.date));
+    let expected = BTreeSet::from([Blockage::TOTALS_POSITION, position]);
+    harness.wait_until(|it| it.simulation.get_status().blockage.lost == expected);
+    harness.pay([(later, 1, 5)]);
+    let motion = Motion::WriteOffTotals(1, vec![describe_transaction(&harness, position)]);
+    decide_motion(&mut harness.simulation, &motion).unwrap();
+    assert_motion_changes_nothing(&mut harness.simulation, &motion);
+
+    assert_eq!(harness.wait_for_close(filing.date)[&filing].written_off, RuleMarks::All);
+    assert_eq!(harness.close_day(fixed.date)[&fixed].written_off, RuleMarks::All);
+    assert_eq!(harness.close_day(open.date)[&open].written_off, RuleMarks::All);
+    harness.state_balances(&[harness.create_statement(later, 100)]);
+    let verdict = harness.close_day(later.date)[&later];
+    assert_eq!((verdict.exposure, verdict.conservation), (true, Some(true)));
+    assert_eq!([verdict.written_off, verdict.unauthenticated], [RuleMarks::None; 2]);
+    assert_eq!(harness.simulation.get_status().blockage, Default::default());
 }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use curlew_messages::IndexSet;
-use curlew_messages::maintenance::PositionSet;
 use curlew_messages::maintenance::checkpoint::Inputs;
+use curlew_messages::maintenance::{MaintenanceEvent, PositionSet};
 use serde::{Deserialize, Serialize};
 
 use super::{Base, Checkpoints, EXCLUSIVE_ATTEMPT_COUNT, Task};
@@ -74,6 +74,22 @@ impl Checkpoints {
     pub(in crate::maintenance) fn is_stalled(&self) -> bool {
         self.task.as_ref().is_some_and(|task| task.recovery_count > 1)
             || self.count_attempts() > EXCLUSIVE_ATTEMPT_COUNT
+    }
+
+    /// Continues from empty totals, and writes off every transaction that the lost ones include.
+    pub(in crate::maintenance) fn write_off_totals(
+        &mut self,
+        context: &mut Context<'_>,
+        days: &mut Days,
+        resharing: &mut Resharing,
+    ) {
+        self.totals_write_off_count += 1;
+        days.write_off_totals(self.latest.end.position);
+        self.latest.totals.start = self.latest.totals.end;
+        self.fallback = self.latest.clone();
+        self.held_totals = Default::default();
+        context.emit(MaintenanceEvent::TotalsHeld(Vec::new()));
+        self.write_off(context, days, resharing, Vec::new(), false);
     }
 
     /// Plans the running checkpoint again without the settled `positions`. No rule that would read

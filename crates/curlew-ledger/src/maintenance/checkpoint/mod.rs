@@ -95,6 +95,8 @@ pub(crate) struct Checkpoints {
     held_totals: HeldTotals,
     /// From the end of `fallback` on.
     skipped: SkippedPositions,
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub(super) totals_write_off_count: u64,
 }
 
 impl Default for Checkpoints {
@@ -114,6 +116,7 @@ impl Default for Checkpoints {
             first_failure_index: 0,
             held_totals: HeldTotals::default(),
             skipped: SkippedPositions::default(),
+            totals_write_off_count: 0,
         }
     }
 }
@@ -169,6 +172,7 @@ impl Checkpoints {
             repair: self.task.as_ref().and_then(|task| Some(task.retry.repair?.0)),
             open_dates: days.list_dates().into_iter().collect(),
             closing_dates: days.list_closing_dates().collect(),
+            totals_write_off_count: self.totals_write_off_count,
         }
     }
 

@@ -49,6 +49,7 @@ impl From<Checkpoints> for super::Checkpoints {
             held_totals: HeldTotals::default(),
             // The refused positions are unknown, so the unfolded range is checked by its row count.
             skipped: Default::default(),
+            totals_write_off_count: 0,
         }
     }
 }

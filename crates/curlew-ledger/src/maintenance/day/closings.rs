@@ -87,6 +87,13 @@ impl Closings {
         }
     }
 
+    /// Forgets every closing that has a statement.
+    pub(super) fn remove_balances(&mut self) {
+        for history in self.0.values_mut() {
+            history.closings.retain(|_, closing| closing.revision.is_none());
+        }
+    }
+
     /// Keeps the latest closing of each account, and each one for which `can_close` holds with the
     /// dates that have it as their predecessor.
     pub(super) fn retain_needed(

@@ -26,6 +26,11 @@ impl WrittenOffGroups {
             || revision < self.revisions.get(&group).copied()
     }
 
+    fn add_revision(&mut self, group: Group, revision: u16) {
+        let known = self.revisions.entry(group).or_default();
+        *known = revision.max(*known);
+    }
+
     pub(super) fn list_stated(&self, date: SettlementDate) -> impl Iterator<Item = Group> {
         self.revisions.keys().copied().filter(move |group| group.date == date)
     }
@@ -77,8 +82,22 @@ impl Days {
         if let Some(parts) = state.statements.get_mut(&revision) {
             parts[part as usize].take_if(|known| *known == position);
         }
-        let known = self.written_off.revisions.entry(group).or_default();
-        *known = revision.max(*known);
+        self.written_off.add_revision(group, revision);
+    }
+
+    /// Writes off the payments, statements and closing balances below the `end` of a stored checkpoint.
+    pub(in crate::maintenance) fn write_off_totals(&mut self, end: u64) {
+        for (&group, state) in &mut self.groups {
+            self.written_off.payments.extend((state.count_payments(end) > 0).then_some(group));
+            for (&revision, parts) in &mut state.statements {
+                for part in parts {
+                    if part.take_if(|position| *position < end).is_some() {
+                        self.written_off.add_revision(group, revision);
+                    }
+                }
+            }
+        }
+        self.closings.remove_balances();
     }
 
     /// Returns the batch and the index of `position`, unless it is settled.

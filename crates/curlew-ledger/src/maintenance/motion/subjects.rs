@@ -149,6 +149,9 @@ impl StateView<'_> {
             &mut Motion::CloseDay(date) => {
                 keep(create_final_item(Subject::DayClose(date), digest));
             }
+            &mut Motion::WriteOffTotals(number, _) => {
+                keep(create_final_item(Subject::TotalsWriteOff(number), digest));
+            }
             Motion::WriteOff(transactions) => transactions.retain(|it| {
                 keep(create_final_item(Subject::WriteOff(it.position), hash_value(it)))
             }),

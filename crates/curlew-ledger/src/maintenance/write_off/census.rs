@@ -64,6 +64,9 @@ pub(super) struct Census {
     /// Whether `remaining` covers the transactions without a verdict.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     is_counting_undecided: bool,
+    /// Whether the count of the totals has reached those that the latest were computed from.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    is_counting_fallback: bool,
 }
 
 impl Census {
@@ -77,6 +80,7 @@ impl Census {
             blockage,
             attended,
             is_counting_undecided: false,
+            is_counting_fallback: false,
         }
     }
 
@@ -108,7 +112,7 @@ impl Census {
             self.select_remaining(context, checkpoints, range.end);
             return self.remaining.is_empty();
         }
-        let mut short_rows = list_short_rows(context, &round, range.clone());
+        let short_rows = list_short_rows(context, &round, range.clone());
         if self.has_counted_totals {
             let skipped = checkpoints.get_inputs(self.blockage.are_totals_lost).skipped;
             let mut is_skipped = skipped.to_cursor();
@@ -121,7 +125,16 @@ impl Census {
             }
             return self.remaining.is_empty();
         }
-        self.blockage.are_totals_lost |= short_rows.any(|(_, is_lost)| is_lost);
+        for (_, is_lost) in short_rows {
+            self.add_short_total(context, checkpoints, is_lost);
+        }
+        if self.remaining.is_empty()
+            && self.blockage.are_totals_lost
+            && context.network.has_revised_rules()
+            && !std::mem::replace(&mut self.is_counting_fallback, true)
+        {
+            self.remaining = checkpoints.get_inputs(true).totals;
+        }
         if self.remaining.is_empty() {
             self.has_counted_totals = true;
             if !context.network.has_revised_rules() {
@@ -130,6 +143,25 @@ impl Census {
             self.select_remaining(context, checkpoints, 0);
         }
         self.remaining.is_empty()
+    }
+
+    /// Counts a row of totals that has too few claims.
+    fn add_short_total(&mut self, context: &Context<'_>, checkpoints: &Checkpoints, is_lost: bool) {
+        let Blockage { lost, waiting, absent, are_totals_lost, .. } = &mut self.blockage;
+        if is_lost && self.is_counting_fallback {
+            // After the write-off, checkpoints need none of the flows in the latest totals.
+            *are_totals_lost = false;
+            lost.insert(Blockage::TOTALS_POSITION);
+            waiting.remove(&Blockage::TOTALS_POSITION);
+        } else if is_lost {
+            *are_totals_lost = true;
+        } else if context.network.has_revised_rules()
+            && checkpoints.is_stalled()
+            && lost.is_empty()
+            && !absent.is_empty()
+        {
+            waiting.insert(Blockage::TOTALS_POSITION);
+        }
     }
 
     /// Continues with the transactions without a verdict from position `start` on, or else with the flows.

@@ -87,6 +87,7 @@ impl WriteOffs {
             // A transaction can have got its verdict since the census.
             let is_settled = !context.undecided.iter().any(|it| it.position == position);
             if !self.blockage.lost.contains(&position)
+                || position == Blockage::TOTALS_POSITION
                 || is_settled && self.attended.contains(&position)
             {
                 return Err(format!(
@@ -103,6 +104,30 @@ impl WriteOffs {
         self.blockage.lost.retain(|position| positions.binary_search(position).is_err());
         self.end_census(context);
         context.emit(MaintenanceEvent::WrittenOff(PositionSet::from_ascending(&positions)));
+        Ok(())
+    }
+
+    /// Writes off the totals and `transactions`, or nothing. `number` counts the write-offs of totals.
+    pub(super) fn write_off_totals(
+        &mut self,
+        context: &mut Context<'_>,
+        days: &mut Days,
+        checkpoints: &mut Checkpoints,
+        resharing: &mut Resharing,
+        number: u64,
+        transactions: &[LostTransaction],
+    ) -> Result<(), String> {
+        if number != checkpoints.totals_write_off_count + 1
+            || !self.blockage.lost.contains(&Blockage::TOTALS_POSITION)
+        {
+            return Err("the totals are not lost: one copy may still have 4 holders".into());
+        }
+        if !transactions.is_empty() {
+            self.write_off(context, days, checkpoints, resharing, transactions)?;
+        }
+        self.blockage.lost.remove(&Blockage::TOTALS_POSITION);
+        checkpoints.write_off_totals(context, days, resharing);
+        self.end_census(context);
         Ok(())
     }
 

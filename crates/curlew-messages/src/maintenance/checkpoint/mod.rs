@@ -39,4 +39,6 @@ pub struct CheckpointStatus {
     pub open_dates: Vec<SettlementDate>,
     /// The dates whose close is requested and that lack final verdicts.
     pub closing_dates: Vec<SettlementDate>,
+    /// How often lost totals have been written off.
+    pub totals_write_off_count: u64,
 }

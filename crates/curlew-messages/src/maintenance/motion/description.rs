@@ -56,6 +56,10 @@ impl Motion {
             Self::RemoveMember(member) => {
                 describe_roster_change(network, &RosterChange::RemoveMember(*member))
             }
+            Self::WriteOffTotals(_, transactions) => {
+                let positions = transactions.iter().map(|it| format!(", position {}", it.position));
+                format!("write off the lost totals{}", positions.format(""))
+            }
             Self::WriteOff(transactions) => {
                 let positions = transactions.iter().map(|it| it.position).join(", ");
                 format!(

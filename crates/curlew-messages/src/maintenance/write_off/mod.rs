@@ -36,11 +36,14 @@ pub struct Blockage {
     pub claimants: Vec<AuditorId>,
     /// The auditors that did not answer and are not declared lost.
     pub absent: BTreeSet<AuditorId>,
-    /// Whether the latest totals are lost, so that checkpoints need the flows in them again.
+    /// Whether only the latest totals are lost, so that checkpoints need the flows in them again.
     pub are_totals_lost: bool,
 }
 
 impl Blockage {
+    /// Stands for the stored totals. No transaction has this position.
+    pub const TOTALS_POSITION: u64 = 0;
+
     /// Counts the blocked transaction at `position`.
     pub fn add_position(&mut self, position: u64, is_lost: bool) {
         let positions = if is_lost { &mut self.lost } else { &mut self.waiting };
