@@ -2,13 +2,14 @@
 
 use std::net::TcpListener;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
-use curlew::cluster::Role;
+use curlew::cluster::{Node, Role};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use crate::harness::disks::prune_blocks;
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::disks::{list_nodes, prune_blocks, read_metric};
+use crate::harness::{BackgroundProcess, TestCluster, wait_until};
 use crate::membership::{
     PAYMENT_COUNT, has_holder, submit_payments, verify_certificate, wait_for_seven_holders,
 };
@@ -158,4 +159,38 @@ fn pending_rotation_neither_halts_the_ledger_nor_blocks_another() {
     assert!(!rotate_keys(format!("f01 {keys} --wait")));
     assert!(!rotate_keys(format!("f06 {} --wait", create_keys("f06.key"))));
     submit_payments(&cluster, 2);
+}
+
+#[test]
+fn ledger_nodes_that_all_restart_empty_wait_for_the_history() {
+    let cluster = TestCluster::start(1);
+    let first = submit_payments(&cluster, 1);
+    let nodes = list_nodes(&cluster, Role::Ledger);
+    let names = Vec::from_iter(nodes.iter().map(|node| &*node.name)).join(" ");
+    cluster.run_command(&format!("cluster stop {names}")).expect_success();
+    let start_empty = |node: &Node| {
+        std::fs::rename(node.data_directory(), cluster.get_path(&node.name)).unwrap();
+        let mut command = cluster.build_command("ledger run --config");
+        command.arg(node.config_file()).env("CURLEW_LOG", "error");
+        BackgroundProcess::spawn(&mut command, "/dev/null".as_ref())
+    };
+    let processes = Vec::from_iter(nodes.iter().map(start_empty));
+    for node in &nodes {
+        wait_until("the nodes are connected", || {
+            read_metric(node, "curlew_consensus_behind").filter(|&value| value == 0)
+        });
+    }
+    // Connected nodes of a new network vote within 200 ms.
+    std::thread::sleep(Duration::from_secs(2));
+    for node in &nodes {
+        assert_eq!(read_metric(node, "curlew_consensus_voting"), Some(0), "{}", node.name);
+    }
+
+    drop(processes);
+    for node in &nodes {
+        std::fs::remove_dir_all(node.data_directory()).unwrap();
+        std::fs::rename(cluster.get_path(&node.name), node.data_directory()).unwrap();
+    }
+    cluster.run_command("cluster up").expect_success();
+    assert_eq!(submit_payments(&cluster, 2)["proof"]["beacon_key"], first["proof"]["beacon_key"]);
 }
