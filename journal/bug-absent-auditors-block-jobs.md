@@ -10,7 +10,8 @@
 | With 3 of 12 firms down, no re-audit or replacement finished. | Only a checkpoint bounded a row's wait for a fifth holder. | Every task waits 30 s. |
 
 That wait first used the confirmed time. On an idle ledger, long blocks alternate with the short ones of jobs, the confirmed time
-lags far behind, and rows had not moved after 100 s. It now uses the ledger time, like a checkpoint's deadline.
+lags far behind, and rows had not moved after 100 s. It now uses the ledger time, like a checkpoint's deadline;
+see `wait_for_a_fifth_holder_ends_although_short_jobs_alternate_with_idle_blocks`.
 
 **Tests.** In `reshare::outages` and `reaudit::outages`, the `leaver_retires_...` and `reaudit_finishes_...` tests and
 `unfinished_repairs_of_missing_seats_delay_no_later_one` fail under the earlier rules.

@@ -118,6 +118,23 @@ fn row_that_cannot_move_delays_no_scheduled_refresh() {
 }
 
 #[test]
+fn wait_for_a_fifth_holder_ends_although_short_jobs_alternate_with_idle_blocks() {
+    let mut config = Config::new(0, 10);
+    config.schedule.checkpoint_interval_ms = 2000;
+    let simulation = &mut Network::from_config(config, 30).simulation;
+    simulation.run_for(10_000);
+    let stopped = [0, 1, 2].map(AuditorId);
+    crash_auditors(simulation, &stopped);
+    let setting = Setting::RefreshInterval(Some(10_000));
+    simulation.approve_motion(&Motion::ChangeSchedule(vec![setting]));
+    simulation.run_for(60_000);
+    for (position, rows) in simulation.list_rows() {
+        let holder_count = rows.iter().filter(|(holder, _)| !stopped.contains(holder)).count();
+        assert_eq!(holder_count, 7, "position {position}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "the refresh is unfinished")]
 fn known_issue_refresh_finishes_while_five_firms_have_a_stopped_auditor_without_shares() {
     let mut network = start_with_stopped_auditors(5);

@@ -361,7 +361,7 @@ impl Campaign {
         }
         task.details.exception_count = exception_count;
         if context.network.has_revised_rules() && progress.exception_count > 0 {
-            task.details.first_failure_ms.get_or_insert(context.now.confirmed_ms);
+            task.details.first_failure_ms.get_or_insert(context.now.time_ms);
         }
         // A checkpoint or a re-audit waits for a request, and has its own reason to avoid an auditor.
         let is_request = status.purpose == Purpose::Request;

@@ -153,7 +153,7 @@ impl Planner {
         {
             suspects.retain(|id| !receivers.contains(id));
         }
-        let repair_mode = self.repair_mode.max(task.get_repair_mode(context.now.confirmed_ms));
+        let repair_mode = self.repair_mode.max(task.get_repair_mode(context.now.time_ms));
         let plan = Plan {
             positions: assignment.positions.clone(),
             holders,

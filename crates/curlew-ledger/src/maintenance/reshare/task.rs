@@ -70,7 +70,7 @@ pub(super) struct ReshareDetails {
     pub(super) exception_count: u64,
     /// The most rows whose tags have failed in one attempt.
     pub(super) failed_tag_count: u64,
-    /// The confirmed time at which an attempt first failed to move a row.
+    /// The ledger time at which an attempt first failed to move a row.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     pub(super) first_failure_ms: Option<u64>,
 }
@@ -98,7 +98,7 @@ impl ReshareTask {
         MIN_RECEIVE_TIMEOUT_MS << if is_short { 0 } else { failure_count.min(2) }
     }
 
-    /// Returns the least repair mode of an attempt at the confirmed time `now_ms`.
+    /// Returns the least repair mode of an attempt at the ledger time `now_ms`.
     pub(super) fn get_repair_mode(&self, now_ms: u64) -> RepairMode {
         match self.details.first_failure_ms {
             Some(time_ms) if now_ms >= time_ms + FIFTH_HOLDER_TIMEOUT_MS => RepairMode::CheckTags,
