@@ -227,9 +227,12 @@ impl LedgerReader {
 
     /// Returns the member that submitted each of `positions`, all of which are ordered.
     pub async fn list_senders(&mut self, positions: Range<u64>) -> anyhow::Result<Vec<MemberId>> {
-        while self.get_next_position() < positions.end {
-            self.follow_ledger(POLL_INTERVAL).await;
-        }
+        wait_for_response(async {
+            while self.get_next_position() < positions.end {
+                self.follow_ledger(POLL_INTERVAL).await;
+            }
+        })
+        .await?;
         self.read_prefix(move |index, _| index.list_senders(positions)).await
     }
 
