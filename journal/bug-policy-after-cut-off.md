@@ -11,6 +11,10 @@ dropped USD. The final, unmarked verdicts were EUR `pass` and USD `fail`, althou
 version, and their encoding is signed, so a version for each verdict was no option. A date with an earlier policy gets checkpoints of its own
 instead. They alternate with those of the policy in force, which follow at once, so that a breach on an open date is not held back.
 
+The first version failed seeds 30011, 30025 and 30055. A member that joined in the block of a cut-off took part in the date, but entered the policy
+only in the next block, so its certificate named a policy without it. The ledger now records the next block's policy in that case
+(`policy_of_a_date_has_the_member_that_joins_in_the_block_of_its_cut_off`).
+
 **Test.** `date_keeps_the_daily_limits_of_its_cut_off`, with the change before and after the totals are fixed. It fails without the fix. The tester's script exits with 0.
 
 **Cost.** Up to three more checkpoints for a date whose policy changes between its cut-off and its close. A new policy starts a checkpoint at

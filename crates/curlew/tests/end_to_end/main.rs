@@ -19,6 +19,7 @@ mod gateway_files;
 mod harness;
 mod idempotency;
 mod interruption;
+mod ledger_time;
 mod members;
 mod membership;
 mod monitoring;

@@ -159,3 +159,15 @@ fn ledger_refuses_a_reused_name_the_last_removal_and_direct_roster_changes() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[test]
+fn policy_of_a_date_has_the_member_that_joins_in_the_block_of_its_cut_off() {
+    let mut harness = start_harness(1);
+    harness.pay([(GROUP, 1, 5)]);
+    harness.simulation.approve_motion(&harness.simulation.create_admission(JOINERS[0], Some(DATE)));
+    harness.fix_totals(DATE);
+    assert_eq!(harness.close_day(DATE).len(), 4);
+    let report = harness.reports.iter().find(|report| report.closed_date == Some(DATE)).unwrap();
+    let policy = &harness.simulation.policies()[report.policy_version as usize - 1];
+    assert_eq!(policy.member_count(), 4);
+}

@@ -26,6 +26,9 @@ enum Leaver {
 pub(super) struct MemberChanges {
     first_dates: BTreeMap<MemberId, SettlementDate>,
     leavers: BTreeMap<MemberId, Leaver>,
+    /// Whether the block in execution has added a member. The policy has it from the next block on.
+    #[serde(skip)]
+    pub(super) has_new_member: bool,
 }
 
 impl MemberChanges {
@@ -75,6 +78,7 @@ impl Days {
         first_date: SettlementDate,
     ) {
         self.members.first_dates.insert(member, first_date);
+        self.members.has_new_member = true;
     }
 
     pub(in crate::maintenance) fn remove_member(&mut self, member: MemberId) {

@@ -145,6 +145,7 @@ impl Days {
     /// Takes every step that needs no checkpoint.
     pub(in crate::maintenance) fn advance(&mut self, context: &mut Context<'_>) {
         self.has_total_close_order = context.network.has_revised_rules();
+        let has_new_member = std::mem::take(&mut self.members.has_new_member);
         if self.is_replaying_version_1 {
             return;
         }
@@ -154,7 +155,8 @@ impl Days {
         }
         if self.has_total_close_order {
             self.cut_off_preceding_dates(context);
-            self.progress.values_mut().for_each(|it| it.policy = it.policy.or(context.policy));
+            let policy = context.policy.filter(|_| !has_new_member);
+            self.progress.values_mut().for_each(|it| it.policy = it.policy.or(policy));
         }
         // An opening balance is compared with the latest earlier closing balance, so dates close in
         // ascending order.
