@@ -1,7 +1,7 @@
 //! Chooses the [substitutes](curlew_messages::substitution) for the late seats of one batch.
 //!
 //! A seat is dealt again only to firms outside the committee, and no firm receives two seats of a
-//! transaction. At least 3 outside firms remain for the seat that is missing after 6 acknowledgements.
+//! transaction. An early deal leaves 3 outside firms for the seat that is missing after 6 acknowledgements.
 
 use std::collections::BTreeMap;
 

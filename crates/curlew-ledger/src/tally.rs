@@ -77,7 +77,7 @@ mod tests {
     fn create_assignment() -> IndexedAssignment {
         let create = |index| std::array::from_fn(|seat| AuditorId((index + seat as u16) % 9));
         let committees = (0..8).map(create).map(Committee::from).collect();
-        Assignment { committees, lane_auditors: Vec::new() }.into()
+        Assignment { committees, ..Assignment::default() }.into()
     }
 
     proptest! {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::block::Header;
 use crate::genesis::MAX_FIRM_COUNT;
 use crate::roster::Status;
-use crate::substitution::MIN_SUBSTITUTION_FIRM_COUNT;
+use crate::substitution::{MIN_SUBSTITUTION_FIRM_COUNT, requires_all_seats};
 use crate::{AuditorId, Network};
 
 const DRAW_BATCH_SIZE: usize = 64;
@@ -58,6 +58,7 @@ pub struct Draw {
     candidates_by_firm: Vec<Vec<AuditorId>>,
     /// One auditor of each firm that has an active one, suspended or not. Empty without a lane.
     lane_auditors: Vec<AuditorId>,
+    requires_all_seats: bool,
 }
 
 /// The auditors of one batch.
@@ -67,13 +68,16 @@ pub struct Assignment {
     pub committees: Vec<Committee>,
     /// The lane's auditor of each firm. Those outside a committee are its substitutes.
     pub lane_auditors: Vec<AuditorId>,
+    /// [`requires_all_seats`] at the roster of the ordering block.
+    #[serde(deserialize_with = "crate::codec::deserialize_added")]
+    pub requires_all_seats: bool,
 }
 
 impl Assignment {
     /// Whether a transaction needs all 7 seats verified. Suspensions do not change that, or
     /// accomplices could lower the requirement by staying silent.
     pub fn requires_seven_verifiers(&self) -> bool {
-        self.lane_auditors.len() >= MIN_SUBSTITUTION_FIRM_COUNT
+        self.requires_all_seats || self.lane_auditors.len() >= MIN_SUBSTITUTION_FIRM_COUNT
     }
 
     /// Returns the seat of `auditor` for transaction `index`, if it has one.
@@ -167,7 +171,8 @@ impl Draw {
             *auditors = vec![auditors[(first + lane as usize) % auditors.len()]];
         }
         let lane_auditors = firms.iter().map(|firm| firm.auditors[0]).collect();
-        Self { lane_auditors, ..Self::from_firms(beacon, firms) }
+        let requires_all_seats = requires_all_seats(network, firms.len());
+        Self { lane_auditors, requires_all_seats, ..Self::from_firms(beacon, firms) }
     }
 
     fn from_firms(beacon: Digest, mut firms: Vec<FirmCandidates>) -> Self {
@@ -175,7 +180,7 @@ impl Draw {
         let mut vacancies = firms.iter().filter(|firm| !firm.is_suspended).count()..COMMITTEE_SIZE;
         firms.retain(|firm| !firm.is_suspended || vacancies.next().is_some());
         let candidates_by_firm = firms.into_iter().map(|firm| firm.auditors).collect();
-        Self { beacon, candidates_by_firm, lane_auditors: Vec::new() }
+        Self { beacon, candidates_by_firm, lane_auditors: Vec::new(), requires_all_seats: false }
     }
 
     /// The lane's auditor of each firm.
@@ -189,6 +194,7 @@ impl Draw {
         Assignment {
             committees: positions.map(|position| self.get_committee(position)).collect(),
             lane_auditors: self.lane_auditors.clone(),
+            requires_all_seats: self.requires_all_seats,
         }
     }
 

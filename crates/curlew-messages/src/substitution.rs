@@ -11,9 +11,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AuditorId, IndexSet, Network, codec};
 
-/// With this many firms, 3 faulty ones cannot withhold both a seat and all its substitutes. A smaller
-/// network accepts at 6 verified seats, and tolerates 2 accomplices, as its ledger does.
+/// With this many firms, 3 faulty ones cannot withhold both a seat and all its substitutes.
 pub const MIN_SUBSTITUTION_FIRM_COUNT: usize = COMMITTEE_SIZE + THRESHOLD - 1;
+
+/// Whether the revised rules require 7 verified seats while `active_firm_count` firms of `network` have
+/// active auditors. With 7 of them there is no substitute, so one firm's outage would stop all payments.
+/// A network whose ledger tolerates 3 Byzantine firms requires them even then.
+pub fn requires_all_seats(network: &Network, active_firm_count: usize) -> bool {
+    network.has_revised_rules()
+        && (active_firm_count > COMMITTEE_SIZE
+            || network.firms().count() >= MIN_SUBSTITUTION_FIRM_COUNT)
+}
 
 /// One seat for each of some transactions of a batch. It holds the transactions by seat.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::ensure;
+use curlew_crypto::COMMITTEE_SIZE;
 use curlew_devnet::cluster::Role;
-use curlew_messages::substitution::MIN_SUBSTITUTION_FIRM_COUNT;
 use tokio::time::sleep;
 
 use super::FAULT_DURATION;
@@ -17,8 +17,8 @@ const PAUSE_DURATION: Duration = Duration::from_millis(800);
 fn ensure_substitutes(testbed: &Testbed) -> anyhow::Result<()> {
     let firm_count = testbed.cluster.genesis().firms.len();
     ensure!(
-        firm_count >= MIN_SUBSTITUTION_FIRM_COUNT,
-        "the cluster has {firm_count} firms, expected at least {MIN_SUBSTITUTION_FIRM_COUNT}"
+        firm_count > COMMITTEE_SIZE,
+        "the cluster has {firm_count} firms, expected more than {COMMITTEE_SIZE}"
     );
     Ok(())
 }

@@ -8,7 +8,8 @@ use curlew_crypto::{Digest, Seat};
 use curlew_history::Promise;
 use curlew_messages::byzantine::{ACCOMPLICE_FIRMS, AuditorBehaviour, MemberBehaviour};
 use curlew_messages::entry::{Entry, EntryBody};
-use curlew_messages::genesis::AuditorId;
+use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::maintenance::{AuditorChange, Departure, Motion};
 use curlew_messages::message::Message;
 use curlew_messages::substitution::{Attestation, SubstituteReport};
 use curlew_messages::{Network, NodeId, codec};
@@ -17,8 +18,9 @@ use curlew_sim::{Config, DiskState, Fault, Invariant, Simulation};
 
 use crate::support::*;
 
-/// Has a member with 3 accomplice firms submit payments, of which about half break a rule.
-fn run_forgery(seed: u64, firm_count: usize) -> Simulation {
+/// Has a member with 3 accomplice firms submit payments, of which about half break a rule. The last
+/// `lost_firm_count` firms have had all their auditors declared lost.
+fn run_forgery(seed: u64, firm_count: usize, lost_firm_count: usize) -> Simulation {
     // Each accomplice firm has a second auditor, which is never on the same committee.
     let auditor_counts = vec![2; firm_count];
     let accomplices = (0..2 * ACCOMPLICE_FIRMS.len() as u16).map(AuditorId);
@@ -28,20 +30,32 @@ fn run_forgery(seed: u64, firm_count: usize) -> Simulation {
         faulty_members: [(MEMBER, MemberBehaviour::ForgedPass)].into(),
         ..Config::new(seed, firm_count)
     });
+    if lost_firm_count > 0 {
+        let auditors = simulation.network().auditors();
+        let leavers = auditors.skip(2 * (firm_count - lost_firm_count)).collect();
+        let departure = Departure::Loss { is_forced: true };
+        let change = AuditorChange { joiners: Vec::new(), leavers, departure };
+        simulation.approve_motion(&Motion::ChangeAuditors(change));
+        let expected_count = 2 * (firm_count - lost_firm_count);
+        let is_retired = |it: &Simulation| it.network().auditors().count() == expected_count;
+        assert!(simulation.run_until(TIMEOUT_MS, is_retired));
+    }
     simulation.submit_payments(MEMBER, 60, 0);
     simulation.run_for(12_000);
     simulation
 }
 
 fn sum_statistics(simulation: &Simulation, get_count: fn(&AuditorStatistics) -> u64) -> u64 {
-    let auditors = simulation.fixture().network.auditors();
+    let auditors = simulation.network().auditors();
     auditors.map(|id| get_count(simulation.get_auditor(id).unwrap().statistics())).sum()
 }
 
 #[test]
 fn member_with_three_accomplice_firms_gets_no_forged_pass() {
-    for (seed, firm_count) in [(0, 10), (1, 12)] {
-        let simulation = run_forgery(seed, firm_count);
+    for (seed, firm_count, lost_firm_count) in
+        [(0, 10, 0), (1, 12, 0), (2, 12, 3), (0, 9, 0), (3, 8, 0)]
+    {
+        let simulation = run_forgery(seed, firm_count, lost_firm_count);
         let rejected_count =
             sum_statistics(&simulation, |it| it.invalid_deal_counts.values().sum());
         assert!(rejected_count > 10, "forgeries must reach substitutes");
@@ -59,12 +73,36 @@ fn member_with_three_accomplice_firms_gets_no_forged_pass() {
     }
 }
 
-/// Shows that the forgery of the test above is one, and pins the documented bound.
+#[track_caller]
+fn assert_correct_verdicts(simulation: Simulation) {
+    let mut violations = simulation.finish().violations;
+    violations.retain(|it| it.invariant == Invariant::History(Promise::CorrectVerdicts));
+    assert!(violations.is_empty(), "a verdict is forged: {violations:?}");
+}
+
 #[test]
-fn three_accomplice_firms_exceed_the_bound_of_nine_firms() {
-    let violations = run_forgery(0, 9).finish().violations;
-    let expected = Invariant::History(Promise::CorrectVerdicts);
-    assert!(violations.iter().any(|violation| violation.invariant == expected));
+fn ten_firms_with_auditors_in_only_seven_give_no_forged_pass() {
+    assert_correct_verdicts(run_forgery(0, 10, 3));
+}
+
+/// Seven firms have no substitute. It also shows that the forgery of the tests above is one.
+#[test]
+#[should_panic(expected = "a verdict is forged")]
+fn known_issue_seven_firms_give_three_accomplices_no_forged_pass() {
+    assert_correct_verdicts(run_forgery(0, 7, 0));
+}
+
+#[test]
+fn small_network_accepts_payments_with_one_firm_down_or_withholding() {
+    for (firm_count, withholders) in [(8, &[3][..]), (8, &[]), (9, &[3]), (9, &[])] {
+        let mut simulation = start_with_withholders(0, firm_count, withholders);
+        if withholders.is_empty() {
+            let nodes = vec![NodeId::Auditor(AuditorId(3)), NodeId::Ledger(FirmId(3))];
+            simulation.begin_fault(Fault::Crash(nodes, DiskState::Current));
+        }
+        submit_workload(&mut simulation);
+        assert!(simulation.run_until(TIMEOUT_MS, |simulation| count_accepted(simulation) == 60));
+    }
 }
 
 fn start_with_withholders(seed: u64, firm_count: usize, withholders: &[u16]) -> Simulation {
