@@ -41,9 +41,12 @@ pub struct VerifyArguments {
     /// The genesis of the network, from a source that you trust
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
-    /// Fail if a certificate is provisional
+    /// Fail if a certificate is provisional, which is the default
     #[arg(long)]
     require_final: bool,
+    /// Accept a provisional certificate, although 4 retired auditor keys could have forged it
+    #[arg(long, conflicts_with = "require_final")]
+    allow_provisional: bool,
 }
 
 #[derive(Serialize)]
@@ -56,7 +59,7 @@ struct Verification {
 pub async fn run_verify(arguments: &VerifyArguments, format: Format) -> anyhow::Result<()> {
     let genesis = load_genesis(&arguments.genesis)?;
     let verify =
-        |Document(document)| verify_certificate(document, &genesis, arguments.require_final);
+        |Document(document)| verify_certificate(document, &genesis, !arguments.allow_provisional);
     let chunks = match read_documents(&arguments.file, "certificate").await? {
         Documents::Many(chunks) => chunks,
         Documents::Single(document) => {
@@ -106,6 +109,7 @@ fn verify_certificate(
     let claims = certificate.verify(genesis)?;
     ensure!(
         !(claims.provisional && requires_final),
+        "{}; `--allow-provisional` accepts this one",
         super::certificate::describe_provisional(claims)
     );
     super::certificate::warn_if_provisional(claims);

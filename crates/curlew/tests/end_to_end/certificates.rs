@@ -91,8 +91,12 @@ fn certificate_verifies_offline_and_every_alteration_is_rejected() {
     version_1["version"] = json!(1);
     version_1["claims"].as_object_mut().unwrap().remove("provisional");
     version_1["proof"].as_object_mut().unwrap().remove("recording");
-    assert_eq!(run_verify(&cluster, &version_1).expect_json()["provisional"], true);
+    run_verify(&cluster, &json!([certificate, version_1])).expect_error(&["1 of 2"]);
+    run_verify(&cluster, &version_1).expect_error(&["is provisional", "--allow-provisional"]);
     cluster.run_offline(strict_arguments).expect_error(&["provisional"]);
+    let arguments =
+        strict_arguments.replace("--require-final", "--allow-provisional --output json");
+    assert_eq!(cluster.run_offline(&arguments).expect_json()["provisional"], true);
 
     let mut three_signatures = certificate.clone();
     for pointer in ["/proof/votes", "/claims/signers"] {

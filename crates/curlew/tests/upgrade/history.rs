@@ -142,7 +142,9 @@ fn check_certificates(cluster: &TestCluster, is_pruned: bool) {
     ] {
         cluster.write_file("new.json", cluster.run_command(&arguments).expect_success());
         for file in [&format!("fixture/certificates/{name}.json"), "new.json"] {
-            let arguments = format!("verify {file} --genesis fixture/genesis.json --output json");
+            let option = if file == "new.json" { "--require-final" } else { "--allow-provisional" };
+            let arguments =
+                format!("verify {file} {option} --genesis fixture/genesis.json --output json");
             let (name, mut claims) =
                 (format!("verify-{name}"), cluster.run_offline(&arguments).expect_json());
             // A segment has the same signers, and lists them by auditor.
