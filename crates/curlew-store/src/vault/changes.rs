@@ -197,10 +197,8 @@ impl Commit {
     fn apply(&self, update: &mut Update<'_>, owner: AuditorId) -> Result<()> {
         let mut up_to_date = BTreeSet::new();
         edit_rows_at(update, &self.positions, is_current, |entry| {
-            if entry.is_superseded {
-                RowEdit::Keep
-            } else if entry.info.generation >= self.generation {
-                up_to_date.insert(entry.info.position);
+            if entry.info.generation >= self.generation {
+                up_to_date.extend((!entry.is_superseded).then_some(entry.info.position));
                 RowEdit::Keep
             } else if self.is_unverified(entry) {
                 RowEdit::Replace(Entry { is_superseded: true, ..*entry }.into())

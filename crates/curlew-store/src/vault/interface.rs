@@ -31,7 +31,7 @@ pub enum Change {
         /// the activated rows, and an auditor that is listed here erases its own staged row.
         missing: Vec<(AuditorId, PositionSet)>,
         /// Positions whose activated rows get `is_unverified`. Their previous rows are not erased
-        /// but *superseded*: scans skip them, and only [`Self::Erase`] removes them.
+        /// but *superseded*: scans skip them, and the next commit without that mark erases them.
         unverified: PositionSet,
     },
     /// Erases the rows that the job staged, if it did not commit.

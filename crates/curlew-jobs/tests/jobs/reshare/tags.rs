@@ -219,7 +219,7 @@ fn three_firms_cannot_demand_a_check_or_keep_an_old_generation() {
 }
 
 #[test]
-fn ill_formed_transaction_moves_as_unverified_and_its_old_shares_are_kept() {
+fn ill_formed_transaction_moves_as_unverified_and_its_old_shares_are_kept_until_a_refresh() {
     let mut network = Network::from_config(create_ill_formed_config(0), 1);
     let holders = network.list_holders();
     let generation = network.simulation.list_rows()[&1][0].1.info.generation;
@@ -232,6 +232,11 @@ fn ill_formed_transaction_moves_as_unverified_and_its_old_shares_are_kept() {
     for &holder in &holders[3..] {
         let stored = network.simulation.get_vault(holder).list_all_rows();
         assert!(stored.iter().any(|row| row.info.generation == generation));
+    }
+    network.refresh();
+    for &holder in &holders[3..] {
+        let stored = network.simulation.get_vault(holder).list_all_rows();
+        assert!(stored.iter().all(|row| row.info.generation > generation), "{holder:?}");
     }
 }
 

@@ -110,6 +110,10 @@ impl State {
         match change {
             Change::Commit { job, generation, positions, missing, unverified } => {
                 let is_old = |row: &Row| row.info.generation < *generation;
+                let verified = Vec::from_iter(positions.subtract(unverified).iter());
+                self.superseded.retain(|row| {
+                    !is_old(row) || verified.binary_search(&row.info.position).is_err()
+                });
                 for position in unverified.iter() {
                     self.superseded
                         .extend(self.current.get(&position).filter(|row| is_old(row)).cloned());
