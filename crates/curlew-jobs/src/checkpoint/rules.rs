@@ -77,7 +77,22 @@ impl<'a> Totals<'a> {
         outcome.is_unverified |= check.predecessor == Predecessor::Forgotten;
         outcome.is_unauthenticated |= (self.layout.find_member_slot(check.group))
             .is_some_and(|(fixed, _)| fixed.is_unauthenticated(check.group));
+        let is_evaluated =
+            check.revision.is_some() && !check.is_written_off && !outcome.is_unauthenticated;
+        outcome.is_unverified |= is_evaluated && !is_pass && self.has_marked_sender(check.group);
         outcome
+    }
+
+    /// Whether another member's totals in the currency and date of `group` may have been changed. It
+    /// depends on public data only, and not on whether that member has paid `group.member`.
+    fn has_marked_sender(&self, group: Group) -> bool {
+        let Some((fixed, _)) = self.layout.find_member_slot(group) else { return false };
+        let mut senders = (fixed.senders.iter())
+            .filter(|sender| sender.currency == group.currency && sender.member != group.member);
+        senders.any(|&sender| {
+            let slot = self.layout.find_payment_slot(fixed.get_group(sender));
+            sender.is_unauthenticated || slot.is_some_and(|slot| self.is_unverified[slot])
+        })
     }
 
     /// Returns the outcome of a rule, with the marks of the `slots` that it reads.

@@ -1,6 +1,9 @@
 //! A member that gives the key of its group to lying holders of an unfolded payment.
 
+use curlew_messages::maintenance::checkpoint::{DailyRule, DailyVerdict, RuleMarks};
+use curlew_messages::maintenance::day::Group;
 use curlew_messages::maintenance::{MaintenanceEvent, Motion};
+use curlew_rules::MemberId;
 use curlew_sim::Simulation;
 
 use super::harness::*;
@@ -27,4 +30,48 @@ fn breach_that_its_member_and_two_liars_remove_from_a_flow_gets_no_unmarked_pass
     let marks = Vec::from_iter(verdicts.map(|it| (it.group == GROUP, it.unverified.is_set())));
     assert!(marks.iter().all(|(is_sender, is_marked)| is_sender == is_marked), "{marks:?}");
     assert!(marks.contains(&(true, true)) && marks.contains(&(false, false)), "{marks:?}");
+}
+
+/// Has [`GROUP`] and 2 liars change a payment to member 1 while `crashed_count` of its honest holders are
+/// down. Members 1 and 2 file true statements. Returns their final verdicts.
+fn close_with_changed_payment(crashed_count: usize) -> [DailyVerdict; 2] {
+    let mut harness = Harness::start(create_config(0, 12));
+    let position = harness.pay([(GROUP, 1, 1000)])[0];
+    let groups = [1, 2].map(|member| Group { member: MemberId(member), ..GROUP });
+    let statements = groups.map(|group| harness.create_statement(group, 0));
+    let simulation = &mut harness.simulation;
+    let holders = Vec::from_iter(simulation.list_rows()[&position].iter().map(|row| row.0));
+    forge_shares(simulation, position, &holders[3..5], holders[6], |row| &mut row.flow);
+    crash_auditors(simulation, &holders[7 - crashed_count..]);
+    simulation.approve_motion(&Motion::CutOffDay(DATE));
+    assert!(run_until(simulation, 60_000, |it| it.has_fixed_totals(DATE)));
+    simulation.run_for(1000);
+    statements.iter().for_each(|statement| _ = simulation.submit_statement(statement));
+    simulation.run_for(3000);
+    simulation.approve_motion(&Motion::CloseDay(DATE));
+    assert!(run_until(simulation, 60_000, |it| it.get_status().checkpoints.open_dates.is_empty()));
+    let report = simulation.list_maintenance_events().find_map(|event| match event {
+        MaintenanceEvent::Checkpointed(it) if it.report.closed_date.is_some() => Some(&it.report),
+        _ => None,
+    });
+    groups.map(|group| *report.unwrap().verdicts.iter().find(|it| it.group == group).unwrap())
+}
+
+#[test]
+fn true_statement_that_a_marked_payment_fails_is_marked_too() {
+    let [receiver, other] =
+        close_with_changed_payment(1).map(|it| (it.conservation, it.unverified));
+    assert_eq!(receiver, (Some(false), RuleMarks::Only(DailyRule::Conservation)));
+    assert_eq!(other, (Some(true), RuleMarks::None));
+}
+
+#[test]
+#[should_panic(expected = "a true statement fails without a mark")]
+fn known_issue_change_with_three_honest_holders_fails_no_statement_without_a_mark() {
+    let [receiver, other] = close_with_changed_payment(2);
+    assert_eq!(other.conservation, Some(true));
+    assert!(
+        receiver.conservation == Some(true) || receiver.unverified.is_set(),
+        "a true statement fails without a mark"
+    );
 }

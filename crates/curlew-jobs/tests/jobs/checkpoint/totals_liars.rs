@@ -155,6 +155,8 @@ fn changed_totals_mark_their_sender_and_name_none_of_its_receivers() {
             assert_eq!(verdicts.remove(&GROUP).unwrap().unauthenticated, RuleMarks::All);
             let conservations = verdicts.values().map(|it| (it.conservation, it.unauthenticated));
             assert!(conservations.eq([(Some(correction == sum), RuleMarks::None); 3]), "{error:?}");
+            let expected = RuleMarks::new(false, Some(correction != sum));
+            assert!(verdicts.values().all(|it| it.unverified == expected), "{verdicts:?}");
         }
     }
 }
