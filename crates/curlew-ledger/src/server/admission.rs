@@ -7,6 +7,10 @@ use curlew_ordering::EntrySource;
 /// What one peer may submit in a second. An operator's quota covers the largest policy.
 const ENTRY_BYTES_PER_SECOND: usize = 8 << 20;
 const OPERATOR_ENTRY_BYTES_PER_SECOND: usize = 32 << 20;
+/// What an operator may submit beyond its sustained rate. It covers 32 of the largest policies.
+const OPERATOR_BURST_BYTES: usize = 32 * curlew_rules::MAX_POLICY_BYTES;
+/// An operator's sustained rate: two of the largest policies an hour.
+const OPERATOR_SUSTAINED_BYTES_PER_SECOND: usize = 2 * curlew_rules::MAX_POLICY_BYTES / 3600;
 /// For all of a member's gateway processes together. It covers 200,000 payments.
 const MEMBER_ENTRY_BYTES_PER_SECOND: usize = 16 << 20;
 /// The least charge for an entry, which pays for its signature check.
@@ -37,6 +41,8 @@ pub(super) fn describe_source(peer: NodeId, entry: &Entry) -> EntrySource {
 pub(super) struct EntryQuota {
     second: u64,
     cost: usize,
+    /// The bytes that an operator has submitted beyond its sustained rate.
+    burst_bytes: usize,
 }
 
 impl EntryQuota {
@@ -44,9 +50,18 @@ impl EntryQuota {
     pub(super) fn charge_entry(&mut self, peer: NodeId, now_ms: u64, entry_length: usize) -> bool {
         let second = now_ms / 1000;
         let previous_cost = if self.second == second { self.cost } else { 0 };
-        *self = Self { second, cost: previous_cost + entry_length.max(MIN_ENTRY_COST) };
+        let elapsed_seconds = second.saturating_sub(self.second) as usize;
+        let burst_bytes =
+            self.burst_bytes.saturating_sub(elapsed_seconds * OPERATOR_SUSTAINED_BYTES_PER_SECOND);
+        *self =
+            Self { second, cost: previous_cost + entry_length.max(MIN_ENTRY_COST), burst_bytes };
         match peer {
-            NodeId::Operator(_) => self.cost <= OPERATOR_ENTRY_BYTES_PER_SECOND,
+            NodeId::Operator(_) => {
+                let is_admitted = self.cost <= OPERATOR_ENTRY_BYTES_PER_SECOND
+                    && burst_bytes + entry_length <= OPERATOR_BURST_BYTES;
+                self.burst_bytes += if is_admitted { entry_length } else { 0 };
+                is_admitted
+            }
             NodeId::Gateway(_) => self.cost <= MEMBER_ENTRY_BYTES_PER_SECOND,
             _ => self.cost <= ENTRY_BYTES_PER_SECOND,
         }
@@ -82,5 +97,28 @@ mod tests {
             let admitted = (0..2000).filter(|_| quota.charge_entry(peer, now_ms, entry_length));
             assert_eq!(admitted.count(), expected_count);
         }
+    }
+
+    /// Returns the bytes that are admitted of 4 MiB in each second of a day.
+    fn count_daily_bytes(peer: NodeId) -> usize {
+        let mut quota = EntryQuota::default();
+        let times_ms = (0..86_400_000).step_by(250);
+        times_ms.filter(|&now_ms| quota.charge_entry(peer, now_ms, 1 << 20)).count() << 20
+    }
+
+    #[test]
+    fn operator_submits_about_80_of_the_largest_policies_a_day() {
+        let byte_count = count_daily_bytes(NodeId::Operator(curlew_messages::FirmId(0)));
+        assert_eq!(byte_count.div_ceil(curlew_rules::MAX_POLICY_BYTES), 80);
+    }
+
+    /// The commitments and tags of a day at 20,000 payments a second take 110 GB.
+    #[test]
+    #[should_panic(expected = "one auditor exceeds the peak traffic of the network")]
+    fn known_issue_auditor_cannot_fill_the_disks_of_ledger_nodes() {
+        assert!(
+            count_daily_bytes(NodeId::Auditor(AuditorId(0))) < 86_400 * 20_000 * 64,
+            "one auditor exceeds the peak traffic of the network"
+        );
     }
 }
