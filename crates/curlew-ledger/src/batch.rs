@@ -121,13 +121,14 @@ impl OpenBatch {
         }
     }
 
-    /// Counts the acknowledgements of lost holders for the transactions of `report`, and returns whether
-    /// any needed them.
+    /// Introduces the root of `report`, and counts the acknowledgements of lost holders for its
+    /// transactions. Returns whether any needed them.
     pub(crate) fn apply_receipt_report(&mut self, report: &ReceiptReport) -> bool {
         let is_unsealed = self.seals.as_ref().is_some_and(|seals| !seals.contains(&report.firm));
         if self.is_closed || !is_unsealed || !self.witnesses.contains(&report.firm) {
             return false;
         }
+        self.verifications.introduce_root(report.firm, report.proof_root);
         let indices = report.indices & self.verifications.get_revoked();
         self.verifications.irrevocable |= indices;
         !indices.is_empty()

@@ -33,7 +33,9 @@ impl State {
         let timeout_ms = network.genesis().parameters.acceptance_timeout_ms;
         self.batches.get_mut(&report.batch).is_some_and(|batch| {
             let age_ms = self.now.confirmed_ms - batch.ordered_at.confirmed_ms;
-            age_ms >= RECEIPT_TIMEOUT_FACTOR * timeout_ms && batch.apply_receipt_report(report)
+            network.has_revised_rules()
+                && age_ms >= RECEIPT_TIMEOUT_FACTOR * timeout_ms
+                && batch.apply_receipt_report(report)
         })
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use curlew_crypto::{COMMITTEE_SIZE, Digest, THRESHOLD};
 use curlew_messages::block::Acceptance;
-use curlew_messages::genesis::AuditorId;
+use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::report::Acknowledgement;
 use curlew_messages::substitution::{Attestation, SeatMap};
 use curlew_messages::{ACCEPTANCE_QUORUM, IndexSet};
@@ -18,6 +18,8 @@ pub(crate) const SPARE_SEAT_COUNT: usize = COMMITTEE_SIZE - ACCEPTANCE_QUORUM;
 /// With this many acknowledgements of one proof root, another root cannot get 6 for the transaction:
 /// only the remaining holders and 3 liars acknowledge it.
 const EXCLUSIVE_SEAT_COUNT: usize = COMMITTEE_SIZE + THRESHOLD - ACCEPTANCE_QUORUM;
+/// The [`Candidate::starter`] of a root that a witness has introduced. No auditor has this identifier.
+const WITNESS_STARTER: (AuditorId, bool) = (AuditorId(u16::MAX), false);
 
 /// What was verified under one proof root.
 #[derive(Serialize, Deserialize)]
@@ -50,6 +52,9 @@ pub(crate) struct Verifications {
     /// receipted before the loss was known.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     pub(crate) irrevocable: IndexSet,
+    /// The witnesses that have introduced a root.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    reporting_witnesses: BTreeSet<FirmId>,
 }
 
 impl Verifications {
@@ -161,18 +166,29 @@ impl Verifications {
         proof_root: Digest,
         is_holder: bool,
     ) -> Option<&mut Candidate> {
-        let can_start = self.candidates.iter().all(|other| {
-            other.proof_root != proof_root
-                && other.stored.is_empty()
-                && other.starter != (auditor, is_holder)
-        });
-        if can_start {
+        if self.candidates.iter().all(|other| other.starter != (auditor, is_holder)) {
+            self.start_candidate(proof_root, (auditor, is_holder));
+        }
+        self.candidates.iter_mut().find(|candidate| candidate.proof_root == proof_root)
+    }
+
+    /// Lets each witness start one candidate, so that its evidence counts although every auditor in it has
+    /// started another.
+    pub(crate) fn introduce_root(&mut self, witness: FirmId, proof_root: Digest) {
+        if self.reporting_witnesses.insert(witness) {
+            self.start_candidate(proof_root, WITNESS_STARTER);
+        }
+    }
+
+    /// Adds a candidate for `proof_root`, unless it has one or another root is chosen.
+    fn start_candidate(&mut self, proof_root: Digest, starter: (AuditorId, bool)) {
+        if self.candidates.iter().all(|it| it.proof_root != proof_root && it.stored.is_empty()) {
             let seats = self.assignment.create_holder_sets();
             let (backers, stored, accepted) = Default::default();
             let (acknowledged, verified) = (seats.clone(), seats);
             self.candidates.push(Candidate {
                 proof_root,
-                starter: (auditor, is_holder),
+                starter,
                 backers,
                 acknowledged,
                 verified,
@@ -180,7 +196,6 @@ impl Verifications {
                 accepted,
             });
         }
-        self.candidates.iter_mut().find(|candidate| candidate.proof_root == proof_root)
     }
 
     fn get_chosen_candidate(&self) -> Option<&Candidate> {

@@ -1,5 +1,6 @@
 //! The seals and quorums of witnessed acceptance.
 
+use curlew_crypto::Digest;
 use curlew_crypto::bounded::deserialize_bounded;
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +22,7 @@ pub struct Seal {
 }
 
 /// States that a witness cannot seal `batch`: it receipted some transactions before it knew that a
-/// holder had lost its shares.
+/// holder had lost its shares, or under a proof root that none of their holders may still introduce.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReceiptReport {
     /// The witness's firm.
@@ -30,6 +31,8 @@ pub struct ReceiptReport {
     pub batch: u64,
     /// The transactions that the witness has receipted.
     pub indices: IndexSet,
+    /// The root of the receipt.
+    pub proof_root: Digest,
 }
 
 /// Returns the witnesses of the batches that are ordered under the roster of `network`.

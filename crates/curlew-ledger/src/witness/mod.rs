@@ -286,8 +286,9 @@ impl Witness {
             {
                 unaccepted_batches.push(batch);
                 let indices = receipt.indices & undecided.revoked;
-                if !indices.is_empty() {
-                    let report = ReceiptReport { firm: self.firm, batch, indices };
+                if !indices.is_empty() || undecided.proof_root.is_none() {
+                    let proof_root = receipt.proof_root;
+                    let report = ReceiptReport { firm: self.firm, batch, indices, proof_root };
                     let entry = EntryBody::ReceiptReport(report);
                     let entry = entry.sign(&self.view.network, &*self.keystore);
                     self.entries.push(codec::encode(&entry).into());

@@ -27,7 +27,7 @@ pub(super) struct UndecidedBatch {
     pub(super) lost_holders: BTreeSet<AuditorId>,
     /// The transactions that need the acknowledgements of `lost_holders`.
     pub(super) revoked: IndexSet,
-    proof_root: Option<Digest>,
+    pub(super) proof_root: Option<Digest>,
     pub(super) witnesses: Vec<FirmId>,
     /// Present once the batch is expiring.
     pub(super) seals: Option<BTreeSet<FirmId>>,

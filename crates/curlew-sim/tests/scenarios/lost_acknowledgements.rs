@@ -1,6 +1,7 @@
 //! Acknowledgements of disks that the ledger records as lost before the acceptance.
 
 use curlew_api::Wait;
+use curlew_crypto::Digest;
 use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::FirmId;
 use curlew_messages::maintenance::MaintenanceEvent;
@@ -37,7 +38,12 @@ fn lost_disks_do_not_count_toward_an_acceptance_or_a_receipt() {
         pauses[..late_count].iter().for_each(|&pause| simulation.end_fault(pause));
         // The false report of one ledger node does not precede the seals of the others.
         while !simulation.batches()[&1].is_closed {
-            let report = ReceiptReport { firm: FirmId(0), batch: 1, indices: (0..1).collect() };
+            let report = ReceiptReport {
+                firm: FirmId(0),
+                batch: 1,
+                indices: (0..1).collect(),
+                proof_root: Digest([0; 32]),
+            };
             simulation.add_entry(simulation.fixture().sign_entry(EntryBody::ReceiptReport(report)));
             simulation.run_for(20);
         }

@@ -253,6 +253,25 @@ fn attestations_of_another_root_do_not_void_the_evidence() {
 }
 
 #[test]
+fn batch_closes_although_every_holder_has_introduced_another_root() {
+    let mut witnessed = WitnessedChain::new(&[]);
+    witnessed.deliver_reports(0, 0..12);
+    assert!(witnessed.poll_receipt());
+    let lies = (0..12).map(|index: u8| {
+        witnessed.sign_report(create_report(index.into(), Digest([100 + index; 32]), INDICES))
+    });
+    witnessed.execute_block(&lies.collect::<Vec<_>>());
+    let mut events = Vec::new();
+    for _ in 0..20 {
+        let entries = witnessed.witness.poll_entries();
+        events.extend(witnessed.execute_block(&entries));
+    }
+    assert!(events.iter().any(|it| matches!(it, Event::Closed { .. })), "batch 1 is still open");
+    let (_, acceptance) = events.iter().find_map(Event::get_acceptance).unwrap();
+    assert_eq!((acceptance.proof_root, acceptance.indices), (ROOT, INDICES.collect()));
+}
+
+#[test]
 fn padded_acknowledgements_of_one_auditor_take_bounded_space_and_stop_no_other() {
     let mut witnessed = WitnessedChain::new(&[]);
     for index in INDICES {
