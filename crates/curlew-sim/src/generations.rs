@@ -102,7 +102,9 @@ impl Simulation {
                 MaintenanceEvent::Reshare(_, ReshareEvent::Planned(plan)) => {
                     self.generations.omitted.extend(&plan.ambiguous);
                     let repair_mode = self.generations.repair_modes.entry(height).or_default();
-                    *repair_mode = plan.repair_mode.max(*repair_mode);
+                    if *repair_mode != RepairMode::AssumeLoss {
+                        *repair_mode = plan.repair_mode;
+                    }
                 }
                 MaintenanceEvent::Reshare(_, ReshareEvent::Committed(commit)) => {
                     self.check_commit(commit)
@@ -279,7 +281,7 @@ impl Simulation {
         let repair_mode = self.generations.repair_modes[&height];
         let has_valid_tags =
             (is_well_formed || position >= TOTALS_START) && !previous.is_unverified;
-        let needs_tags = has_valid_tags && repair_mode < RepairMode::AssumeLoss;
+        let needs_tags = has_valid_tags && repair_mode != RepairMode::AssumeLoss;
         if holder_count > PROMISED_THRESHOLD + usize::from(has_eviction) || needs_tags {
             let description = format!(
                 "position {position} is unverified with {holder_count} holders; needs its tags: {needs_tags}"

@@ -129,7 +129,9 @@ impl Simulation {
             PostBody::Census(held) => *held = Default::default(),
             PostBody::Reshare(ResharePost::Claim(claim)) => *claim = positions,
             PostBody::Reshare(ResharePost::Frozen | ResharePost::TagsCheckedV1(..)) => {}
-            PostBody::Reshare(ResharePost::Stored(stored)) => {
+            PostBody::Reshare(
+                ResharePost::Stored(stored) | ResharePost::StoredWithInconsistency(stored, _),
+            ) => {
                 let (accused, suspected) = (vec![first], vec![second]);
                 stored.blame = Blame {
                     accused,

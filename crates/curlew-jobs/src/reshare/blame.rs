@@ -21,12 +21,18 @@ pub(super) struct Evidence {
     ambiguous: BTreeSet<AuditorId>,
     /// For each auditor, the number of rows with a fault in which it dealt.
     fault_counts: BTreeMap<AuditorId, usize>,
+    /// For each old holder, the number of its rows whose 5 values are on no cubic.
+    inconsistency_counts: BTreeMap<AuditorId, usize>,
 }
 
 impl Evidence {
     /// Adds the evidence of other rows.
     pub(super) fn merge(&mut self, other: Self) {
-        let Self { accused, disputes, suspected, ambiguous, fault_counts } = other;
+        let Self { accused, disputes, suspected, ambiguous, fault_counts, inconsistency_counts } =
+            other;
+        for (holder, count) in inconsistency_counts {
+            *self.inconsistency_counts.entry(holder).or_default() += count;
+        }
         self.accused.extend(accused);
         self.disputes.extend(disputes);
         self.suspected.extend(suspected);
@@ -54,6 +60,12 @@ impl Evidence {
             }
         }
         let points = list_old_points(entries, 0);
+        if points.len() == THRESHOLD + 1
+            && entries.iter().all(|(.., entry)| !matches!(entry, OldEntry::Missing))
+            && Fit::new(&points) == Fit::Inconsistent
+        {
+            entries.iter().for_each(|it| *self.inconsistency_counts.entry(it.1).or_default() += 1);
+        }
         let outliers = list_outliers(&points);
         for &(seat, holder, _) in entries.iter().filter(|(seat, _, entry)| {
             outliers.contains(seat) && matches!(entry, OldEntry::Values(_))
@@ -99,6 +111,14 @@ impl Evidence {
         senders: impl IntoIterator<Item = AuditorId>,
     ) {
         senders.into_iter().for_each(|sender| *self.fault_counts.entry(sender).or_default() += 1);
+    }
+
+    /// Returns the old holders that are in the most rows whose 5 values are on no cubic. A lone liar is in
+    /// all of them.
+    pub(super) fn list_inconsistent_holders(&self) -> Vec<AuditorId> {
+        let max_count = self.inconsistency_counts.values().max();
+        let holders = self.inconsistency_counts.iter().filter(|it| Some(it.1) == max_count);
+        holders.map(|(&holder, _)| holder).take(THRESHOLD + 1).collect()
     }
 
     /// A dealer that changes its secret leaves no trace but this: it is in every row that fails.

@@ -68,15 +68,15 @@ struct Assurance {
     is_forced: bool,
 }
 
-/// Returns the rows that pass, those of them that need the tag check, and the acknowledgement to post
-/// once they are durable.
+/// Returns the rows that pass, those of them that need the tag check, the acknowledgement to post
+/// once they are durable, and [`Evidence::list_inconsistent_holders`].
 pub(super) async fn check_rows(
     job: &Job,
     assignment: &Assignment<'_>,
     challenge: &Challenge,
     new_seats: Vec<Vec<NewSeat>>,
     mut evidence: Evidence,
-) -> (Vec<Row>, Vec<TaggedRow>, Stored) {
+) -> (Vec<Row>, Vec<TaggedRow>, Stored, Vec<AuditorId>) {
     let rows = new_seats
         .iter()
         .flatten()
@@ -105,8 +105,13 @@ pub(super) async fn check_rows(
     let tagged = tagged_rows.iter().map(|tagged| tagged.row.info.position).collect();
     let [failed, tagged, unverified] =
         [failed, tagged, unverified].map(|positions| PositionSet::from_ascending(&positions));
-    let blame = evidence.into_blame();
-    (rows, tagged_rows, Stored { failed, tagged, unverified, blame, ..Stored::default() })
+    let (inconsistent, blame) = (evidence.list_inconsistent_holders(), evidence.into_blame());
+    (
+        rows,
+        tagged_rows,
+        Stored { failed, tagged, unverified, blame, ..Stored::default() },
+        inconsistent,
+    )
 }
 
 impl Checker<'_> {
@@ -208,7 +213,12 @@ impl Checker<'_> {
         let awaits_holder =
             old_holder_count == THRESHOLD && !self.assignment.has_only_four_holders(info);
         let is_forced = repair_mode == RepairMode::AssumeLoss || !has_valid_tags && !awaits_holder;
-        let needs_tags = has_tags && (!awaits_holder || repair_mode >= RepairMode::CheckTags);
+        let skips_wait = match repair_mode {
+            RepairMode::Normal => false,
+            RepairMode::CheckTags | RepairMode::AssumeLoss => true,
+            RepairMode::CheckOmittedHolder => self.assignment.has_omitted_fifth_holder(info),
+        };
+        let needs_tags = has_tags && (!awaits_holder || skips_wait);
         (needs_tags || is_forced).then_some(Assurance { needs_tags, is_forced })
     }
 

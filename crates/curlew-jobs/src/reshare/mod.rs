@@ -88,12 +88,15 @@ pub(crate) async fn run_job(job: Job, start: Start) -> io::Result<()> {
         evidence.record_silent_holders(&job.network, silent.collect());
     }
     let received = values::send_values(&job, &assignment, &challenge, inputs, old_rows, new_seats);
-    let (rows, mut tagged_rows, mut stored) =
+    let (rows, mut tagged_rows, mut stored, inconsistent) =
         check::check_rows(&job, &assignment, &challenge, received, evidence).await;
     if !rows.is_empty() {
         stored.disk_counter = job.stage_rows(rows).await?;
     }
-    post(ResharePost::Stored(Box::new(stored)));
+    post(match inconsistent.is_empty() {
+        true => ResharePost::Stored(Box::new(stored)),
+        false => ResharePost::StoredWithInconsistency(Box::new(stored), inconsistent),
+    });
 
     let JobEvent { event, .. } = job.next_event().await;
     if let MaintenanceEvent::Reshare(_, ReshareEvent::TagCheckStarted { positions, .. }) = event {

@@ -77,7 +77,9 @@ impl PostBody {
     /// The store's counter, if the post acknowledges staged rows.
     pub fn get_disk_counter(&self) -> Option<DiskCounter> {
         match self {
-            Self::Reshare(ResharePost::Stored(stored)) => Some(stored.disk_counter),
+            Self::Reshare(
+                ResharePost::Stored(stored) | ResharePost::StoredWithInconsistency(stored, _),
+            ) => Some(stored.disk_counter),
             Self::Checkpoint(CheckpointPost::Vote { disk_counter, .. }) => Some(*disk_counter),
             _ => None,
         }

@@ -6,6 +6,7 @@ mod days;
 mod dealings;
 mod delays;
 mod faults;
+mod five_holders;
 mod forged_flows;
 mod forged_totals;
 mod harness;

@@ -173,3 +173,18 @@ fn member_and_one_liar_mark_their_payment_and_do_not_stall_it() {
     assert_eq!(network.get_refresh().unwrap().unverified_count, 1);
     network.assert_unchanged(7, &[]);
 }
+
+#[test]
+fn member_and_liar_among_five_holders_change_nothing_whichever_holder_is_omitted() {
+    for seed in 0..5 {
+        let (mut network, holders) = start_with_six_holders(seed, 12);
+        let running = Vec::from_iter(std::collections::BTreeSet::from_iter(&holders[..6]));
+        let liar = [*running[seed as usize]];
+        forge_shares(&network.simulation, 1, &liar, holders[6], RECORD);
+        crash_auditors(&mut network.simulation, &[*running[5]]);
+        network.start_refresh();
+        network.wait_for_campaigns(40_000);
+        assert!(network.list_commits().iter().filter(|it| !it.failed_tags.is_empty()).count() >= 5);
+        network.assert_unchanged(7, &liar);
+    }
+}

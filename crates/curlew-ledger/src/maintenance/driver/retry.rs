@@ -18,7 +18,7 @@ pub(crate) struct Backoff {
 }
 
 impl Backoff {
-    fn compute_delay_ms(&self, failure_count: u32) -> u64 {
+    pub(crate) fn compute_delay_ms(&self, failure_count: u32) -> u64 {
         if failure_count < self.min_failure_count {
             return 0;
         }

@@ -78,6 +78,13 @@ impl JobProtocol for Attempt {
             (Step::Storing(round), ResharePost::Stored(stored)) => {
                 round.add_post(now, auditor, *stored)
             }
+            (Step::Storing(round), ResharePost::StoredWithInconsistency(stored, mut holders))
+                if context.network.has_revised_rules() =>
+            {
+                holders.truncate(THRESHOLD + 1);
+                self.evidence.inconsistent_holders.insert(auditor, holders);
+                round.add_post(now, auditor, *stored)
+            }
             (Step::CheckingTags { round, .. }, ResharePost::TagsChecked(results)) => {
                 round.add_post(now, auditor, results);
             }
@@ -214,6 +221,7 @@ impl Attempt {
         progress.majority_ms = self.majority_ms;
         if progress.moved_count < progress.planned_count {
             progress.named_firms = self.evidence.count_reporters(context.network);
+            progress.inconsistent_firms = self.evidence.list_inconsistent_firms(context.network);
             // The reports then name the victims of a liar too, and the fault table tells them apart.
             if context.network.has_revised_rules() && progress.named_firms.len() >= THRESHOLD {
                 let excluded = self.assignment.excluded.iter();

@@ -59,6 +59,8 @@ pub(super) struct Progress {
     pub(super) majority_ms: u64,
     /// The firms that may have made planned rows fail, each with the number of firms that name it.
     pub(super) named_firms: BTreeMap<FirmId, u32>,
+    /// The firms among which one has sent a wrong value for rows with 5 holders, the likeliest last.
+    pub(super) inconsistent_firms: Vec<FirmId>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use curlew_crypto::THRESHOLD;
 use curlew_messages::Network;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::reshare::Blame;
@@ -21,9 +22,26 @@ pub(super) struct Evidence {
     pub(super) incomplete_holders: Vec<AuditorId>,
     /// The new holders' reports, unless the network was the likelier cause of the failures.
     pub(super) reports: Vec<(AuditorId, Blame)>,
+    /// By new holder, the old holders among which it has found a wrong value that it cannot attribute.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub(super) inconsistent_holders: BTreeMap<AuditorId, Vec<AuditorId>>,
 }
 
 impl Evidence {
+    /// Returns the firms that most often have one of [`Self::inconsistent_holders`], the likeliest last.
+    pub(super) fn list_inconsistent_firms(&self, network: &Network) -> Vec<FirmId> {
+        let mut reporters = BTreeMap::<_, BTreeSet<_>>::new();
+        for (&reporter, holders) in &self.inconsistent_holders {
+            for firm in holders.iter().filter_map(|&holder| network.get_firm(holder)) {
+                reporters.entry(firm).or_default().extend(network.get_firm(reporter));
+            }
+        }
+        reporters.retain(|_, firms| firms.len() >= MIN_REPORTER_COUNT);
+        let mut firms = Vec::from_iter(reporters.keys().copied());
+        firms.sort_by_key(|firm| reporters[firm].len());
+        firms.split_off(firms.len().saturating_sub(THRESHOLD + 1))
+    }
+
     /// Returns the firms that the evidence points to, each with the number of firms that name it.
     pub(super) fn count_reporters(&self, network: &Network) -> BTreeMap<FirmId, u32> {
         let mut reporters = BTreeMap::<_, BTreeSet<_>>::new();

@@ -166,6 +166,9 @@ impl Planner {
             ambiguous: [&self.ambiguous[..], &excluded_holders].concat(),
             repair_mode: match &excluded_holders[..] {
                 [] => repair_mode,
+                _ if matches!(strategy, Strategy::OmitFifthHolder(_)) => {
+                    RepairMode::CheckOmittedHolder
+                }
                 ids if ids.iter().any(|&id| strategy.excludes_auditor(network, id)) => {
                     RepairMode::Normal
                 }

@@ -40,11 +40,14 @@ pub(super) enum Strategy {
     /// Suspects and evicted auditors take part like any holder. A Byzantine dealer can make all other
     /// holders of a row suspects, and a row can depend on an honest holder that a fault got evicted.
     IncludeAll,
+    /// Like [`Self::ExcludeFirm`], and a row that is left with 4 holders moves if its tags match.
+    OmitFifthHolder(FirmId),
 }
 
 impl Strategy {
     pub(super) fn excludes_auditor(self, network: &Network, auditor: AuditorId) -> bool {
-        network.get_firm(auditor).map(Self::ExcludeFirm) == Some(self)
+        let (Self::ExcludeFirm(firm) | Self::OmitFifthHolder(firm)) = self else { return false };
+        network.get_firm(auditor) == Some(firm)
     }
 }
 
@@ -73,6 +76,12 @@ pub(super) struct ReshareDetails {
     /// The ledger time at which an attempt first failed to move a row.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     pub(super) first_failure_ms: Option<u64>,
+    /// Those of [`Progress::inconsistent_firms`] that no attempt has omitted yet.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    inconsistent_firms: Vec<FirmId>,
+    /// The strategy that follows those attempts.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    deferred_strategy: Strategy,
 }
 
 impl ReshareDetails {
@@ -114,6 +123,27 @@ impl ReshareTask {
     /// Schedules the attempt after one with incomplete `progress`. `get_initial_score` returns the
     /// [`FaultScore::attempt_count`] that a firm starts from when an attempt first names it.
     pub(super) fn schedule_retry(
+        &mut self,
+        now_ms: u64,
+        progress: &Progress,
+        get_initial_score: impl Fn(FirmId) -> u32,
+    ) {
+        // The omissions of one search count as one attempt, so that all precede a repair's timeout.
+        if matches!(self.details.strategy, Strategy::OmitFifthHolder(_)) {
+            self.details.strategy = self.details.deferred_strategy;
+            self.retry.due_ms = now_ms + BACKOFF.compute_delay_ms(self.retry.failure_count);
+        } else {
+            self.select_strategy(now_ms, progress, get_initial_score);
+            self.details.inconsistent_firms.clone_from(&progress.inconsistent_firms);
+        }
+        if let Some(firm) = self.details.inconsistent_firms.pop() {
+            self.details.deferred_strategy =
+                std::mem::replace(&mut self.details.strategy, Strategy::OmitFifthHolder(firm));
+            self.retry.due_ms = now_ms + if self.is_stalled() { progress.duration_ms } else { 0 };
+        }
+    }
+
+    fn select_strategy(
         &mut self,
         now_ms: u64,
         progress: &Progress,

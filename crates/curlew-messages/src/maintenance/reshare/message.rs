@@ -92,6 +92,9 @@ pub enum RepairMode {
     CheckTags,
     /// It moves as if the other holders were lost, even if its tags do not match.
     AssumeLoss,
+    /// It waits, unless the plan omits that holder, which then still deals for the tag check. Only a plan
+    /// has this mode, and it is not compared with the others.
+    CheckOmittedHolder,
 }
 
 /// The result of a job.
@@ -208,4 +211,6 @@ pub enum ResharePost {
     TagsCheckedV1(PositionSet, PositionSet),
     /// The auditor has checked the tags.
     TagsChecked(TagResults),
+    /// [`Self::Stored`], with the old holders that are in the most rows whose 5 values are on no cubic.
+    StoredWithInconsistency(Box<Stored>, Vec<AuditorId>),
 }

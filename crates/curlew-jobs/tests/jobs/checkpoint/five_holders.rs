@@ -1,0 +1,46 @@
+//! One liar among the 5 running holders of payments that no checkpoint has folded.
+
+use curlew_crypto::Extension;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::Motion;
+
+use super::harness::*;
+use crate::reshare::collusion::forge_shares;
+use crate::support::{crash_auditors, run_until};
+
+/// Has [`GROUP`] exceed its limit in `payment_count` payments. Returns the holders of the first.
+fn start_with_breach(seed: u64, payment_count: u64) -> (Harness, Vec<AuditorId>) {
+    let mut harness = Harness::start(create_config(seed, 12));
+    harness.pay((0..payment_count).map(|it| (GROUP, 1, (DAILY_LIMIT + 1 + it) / payment_count)));
+    let holders = harness.simulation.list_rows()[&1].iter().map(|row| row.0).collect();
+    (harness, holders)
+}
+
+#[test]
+fn liar_among_five_holders_stops_no_close_and_marks_no_verdict() {
+    for (index, payment_count) in [1, 1, 1, 1, 1, 40, 40].into_iter().enumerate() {
+        let (mut harness, holders) = start_with_breach(index as u64 / 5, payment_count);
+        let vault = harness.simulation.get_vault(holders[index % 5]);
+        for row in vault.list_all_rows() {
+            vault.edit_row(row.info.position, |row| row.flow[1] += -Extension::ONE);
+        }
+        crash_auditors(&mut harness.simulation, &holders[5..]);
+        harness.simulation.approve_motion(&Motion::CloseDay(DATE));
+        assert!(harness.run_until(60_000, |it| !it.reports.is_empty()), "case {index}");
+        let verdict = harness.wait_for_close(DATE)[&GROUP];
+        assert!(!verdict.exposure && !verdict.unverified.is_set(), "case {index}: {verdict:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the day does not close")]
+fn known_issue_member_and_liar_among_five_holders_stop_no_close() {
+    let (mut harness, holders) = start_with_breach(0, 1);
+    let simulation = &mut harness.simulation;
+    forge_shares(simulation, 1, &holders[..1], holders[6], |row| &mut row.flow);
+    crash_auditors(simulation, &holders[5..]);
+    simulation.approve_motion(&Motion::CloseDay(DATE));
+    let is_closed =
+        run_until(simulation, 120_000, |it| it.get_status().checkpoints.open_dates.is_empty());
+    assert!(is_closed, "the day does not close");
+}
