@@ -1,0 +1,36 @@
+# A block result that no node can decode (K8)
+
+## Found by
+
+A model reviewer, from reading.
+
+## How it showed
+
+In the state machine with 250 members and 262,500 open batches, one auditor's acknowledgements of about 10 MB gave a result that
+does not decode. With 175,000 batches it still decoded. It was not tried on real processes, where deadlines keep so many batches
+from accumulating.
+
+## Cause
+
+Each acknowledgement or vote of about 40 bytes can close, decide and settle a batch, and nothing limited the batches that one
+block changes. The result is checked only after the block is final.
+
+## Fix
+
+Reports, deadlines and job steps each have a budget. A report's further items are ignored, as if the proposer had left them out.
+Deferring only the events was rejected, because a `Voted` event says that its own block holds the votes. Repeated votes on a
+closed batch cost nothing, or stuck batches could use up every block.
+
+One step of one job is still bounded only by the limits on groups, windows and job sizes. Two other sites of the review need no
+change: a request for an endorsement above its limit leaves the original votes in place, and a report of 512 acknowledgements and
+512 votes fits in a frame. Its three panics have guards: a job ends when the roster changes, staged roster changes are validated
+together, and members are never removed from a policy's index.
+
+## Tests
+
+`acknowledgements_that_settle_a_backlog_take_several_blocks`. It failed without the budget. The budgets of deadlines and jobs have
+no test of their own.
+
+## Cost
+
+A block changes at most about 6,400 batches of one transaction, or 1,900 full ones of 7 holders.
