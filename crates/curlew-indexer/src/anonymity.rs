@@ -49,13 +49,16 @@ pub fn select_anonymity_set(batches: &[BatchRecord], member: MemberId, position:
     candidates[start as usize..end as usize].to_vec()
 }
 
-/// Lists the anonymity range of `position` and the next one, unless the gateway's own index has them.
+/// Lists the anonymity range of `position` and the next one, among the positions that need segments.
 /// A listing from `position` then finds the segments' blobs in the cache.
 pub fn prefetch_listing(index: &Index, position: u64) -> io::Result<()> {
-    let Range { start: mut next, end } = get_anonymity_range(index, position)?;
     // Only segments have the dates of the payments of release 0.1.0.
     let undated_end = index.get_date_range(None)?.map_or(0, |range| range.end);
     let remote_end = index.get_coverage()?.get_first_position().max(undated_end);
+    if position >= remote_end {
+        return Ok(());
+    }
+    let Range { start: mut next, end } = select_part(position, RANGE_LENGTH, remote_end);
     let end = remote_end.min(end + RANGE_LENGTH);
     while next.max(1) < end {
         let filter = ListingFilter { last_position: Some(end - 1), ..ListingFilter::default() };

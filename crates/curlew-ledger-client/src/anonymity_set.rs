@@ -5,6 +5,7 @@
 //! fetched from the next node, so each lying node gains at most one bit.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,8 +25,8 @@ use crate::segments::BlobWeighter;
 const CACHE_BYTES: u64 = 64 << 20;
 /// Well below the requests that a ledger node takes from one member at once.
 const REQUEST_CONCURRENCY: usize = 8;
-/// A ledger node builds one proof at a time, so a reply can wait for all others in progress.
-const PART_TIMEOUT: Duration = Duration::from_secs(4);
+/// After this long, the next ledger node gets the remaining requests, so that a slow one cannot set the pace.
+const NODE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// A request for a part of a certificate.
 #[derive(Clone)]
@@ -112,7 +113,8 @@ impl SetFetcher {
             let fetches = Vec::from_iter(missing.map(|index| async move {
                 Some((index, self.fetch_frame(node, &requests[index]).await?))
             }));
-            let mut replies = stream::iter(fetches).buffered(REQUEST_CONCURRENCY);
+            let replies = stream::iter(fetches).buffered(REQUEST_CONCURRENCY);
+            let mut replies = pin!(replies.take_until(tokio::time::sleep(NODE_TIMEOUT)));
             while let Some(Some((index, frame))) = replies.next().await {
                 if has_part(&frame) {
                     self.cache.insert(keys[index], frame.clone());
@@ -137,7 +139,7 @@ impl SetFetcher {
 
     async fn fetch_frame(&self, node: (usize, NodeId), request: &PartRequest) -> Option<Bytes> {
         let message = request.to_message(self.client.allocate_request_id());
-        let mut query = self.client.create_query(&[message], PART_TIMEOUT, [node].into());
+        let mut query = self.client.create_query(&[message], NODE_TIMEOUT, [node].into());
         // A slice of the frame would keep the transport's whole read buffer in the cache.
         Some(Bytes::copy_from_slice(&query.receive_replies().await?.1[0]))
     }

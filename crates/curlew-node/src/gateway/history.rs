@@ -66,8 +66,10 @@ impl Backend {
         &self,
         position: u64,
     ) -> Result<Option<BatchRecord>, BackendError> {
-        match self.read_index(move |index| index.get_batch(position)).await? {
-            Some(batch) if batch.is_settled() => Ok(Some(batch)),
+        let read = move |index: &Index| Ok((index.get_batch(position)?, index.get_coverage()?));
+        match self.read_index(read).await? {
+            (Some(batch), _) if batch.is_settled() => Ok(Some(batch)),
+            (batch, coverage) if position >= coverage.get_first_position() => Ok(batch),
             _ => {
                 let mut batches = self.read_anonymity_set(position).await?.1.into_iter();
                 Ok(batches.find(|batch| batch.positions().contains(&position)))
