@@ -8,11 +8,9 @@ use curlew_messages::message::Message;
 use curlew_messages::segment::SegmentRequest;
 
 use crate::harness::disks::prune_blocks;
-use crate::harness::{Execution, TestCluster};
+use crate::harness::{Execution, TestCluster, wait_until};
 
 const PAYMENT_COUNT: u64 = 30;
-/// The segment that the last change of the policy ends.
-const LAST_SEGMENT: u64 = 3;
 
 /// The requests of a gateway that have positions or blobs.
 #[derive(Debug, Default, PartialEq)]
@@ -64,11 +62,12 @@ fn record_traffic(cluster: &TestCluster, command: &str) -> Traffic {
 
 /// Returns the traffic of `command`, after checking that it is the same for each of `positions` as `{}`.
 fn compare_traffic(cluster: &TestCluster, command: &str, positions: [u64; 3]) -> Traffic {
-    let [first, others @ ..] = positions.map(|position| {
-        let mut traffic = record_traffic(cluster, &command.replace("{}", &position.to_string()));
-        // Later segments have none of the payments, and the tree's root moves to each new one.
-        traffic.blobs.retain(|&(segment, _)| segment <= LAST_SEGMENT);
-        traffic
+    // A new segment replaces the root of the tree, which is the blob with the highest segment.
+    let [first, others @ ..] = wait_until("three runs read the same tree", || {
+        let runs =
+            positions.map(|it| record_traffic(cluster, &command.replace("{}", &it.to_string())));
+        let roots = runs.each_ref().map(|run| run.blobs.last().map(|&(segment, _)| segment));
+        roots.iter().all(|&root| root == roots[0]).then_some(runs)
     });
     others.iter().for_each(|other| assert_eq!(*other, first, "{command}"));
     first
@@ -94,9 +93,10 @@ fn requests_to_ledger_nodes_are_equal_for_all_payments_of_an_anonymity_set() {
     let positions = [0, 15, 29].map(|index| listing[index]["position"].as_u64().unwrap());
     assert_eq!(compare_traffic(&cluster, "certificate {}", positions).positions, expected);
 
-    // The gateway now starts from a segment, and has none of the payments in its index.
-    prune_blocks(&cluster);
+    // The gateway follows the pruning, so no download in the background adds to its traffic.
     cluster.run_command("cluster start m02").expect_success();
+    prune_blocks(&cluster);
+    cluster.run_command("schedule set --block-retention unlimited").expect_success();
     let compare = |command| compare_traffic(&cluster, command, positions);
     assert!(compare("certificate {}").positions.is_superset(&expected));
     for command in [
