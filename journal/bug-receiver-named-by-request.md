@@ -1,0 +1,32 @@
+# A request about another member's payment named its likely receiver (K4)
+
+**Found by** a model's review of storage and disclosure; the documents listed it as a limit.
+
+**Cause.** The gateway asked a ledger node for the evidence, the segment proof or the re-audit votes of exactly that position. An old listing fetched only its chunk,
+which at a low rate has a few payments.
+
+## Options
+
+Only the last was built.
+
+| option | result |
+| --- | --- |
+| answer from the advice | A compact one has no certificate, and exports have no advice. |
+| fetch the batch | It has one sender, and often one payment. |
+| random decoys | Repeated requests intersect in the position. |
+| every gateway stores all signatures | No leak at all, but it takes a ledger node's disk. |
+| a fixed partition of the positions | Chosen. |
+
+The unit of signatures is 256 to 511 consecutive payments of other members. The unit of the segments' tree is 4,096 positions. A short last unit joins the one before, or
+the newest payment would be alone in it. The gateway fetches whatever its cache lacks of the unit, in a fixed order, even if it has the position itself.
+
+**What remains.** Ledger nodes learn the unit and the time. Less needs a full copy or private information retrieval, since a node otherwise sees which bytes it serves. A
+unit is smaller if the history, or the part of it in segments, has fewer payments, or if the member sent nearly all of a range. A page that scans past the next range shows about where it
+ends. Only the requested certificate is verified, so a node that corrupts some parts learns, with the next node, whether it was among them; verifying all would take seconds.
+
+**Test.** `requests_to_ledger_nodes_are_equal_for_all_payments_of_an_anonymity_set` records the queries of a real gateway for three positions in different batches and segments:
+certificates before and after pruning, re-audit certificates, listings and holders. It fails with either half of the fix disabled. It has no case with itemized re-audit verdicts, so no test
+records the requests for itemized votes.
+
+**Cost.** In one run of each development build on a loaded machine, `curlew certificate` of a new unit took 0.2 to 0.6 s instead of 0.2 to 0.3, and an export of 600 took
+10.4 s instead of 12.6. A sparse export costs a ledger node a unit for each certificate. The cache has up to 64 MiB.
