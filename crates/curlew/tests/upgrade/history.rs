@@ -159,6 +159,16 @@ fn check_certificates(cluster: &TestCluster, is_pruned: bool) {
             check_answer(&name, &claims);
         }
     }
+    // The payment is of m02, so this gateway fetches the itemized votes of a whole anonymity set.
+    let expected = read_answer("verify-reaudit");
+    let arguments = format!(
+        "certificate {} --rule sanctions --policy-version {} --config cluster/clients/m01.toml",
+        expected["position"], expected["policy_version"]
+    );
+    cluster.write_file("new.json", cluster.run_offline(&arguments).expect_success());
+    let claims =
+        cluster.run_offline("verify new.json --genesis fixture/genesis.json --output json");
+    check_answer("verify-reaudit", &claims.expect_json());
 }
 
 /// Re-audits under the list in force, which names a party in the `listed_rows` of each payments file.
