@@ -18,6 +18,8 @@ pub struct ListedTransaction {
     pub outcome: Option<Outcome>,
     /// Whether the transaction was written off before it had verdicts.
     pub is_written_off: bool,
+    /// Whether the pending verdicts are shown as [`Verdicts::UNKNOWN`].
+    pub is_verdict_unknown: bool,
     /// The latest re-audit verdicts.
     pub reaudits: LatestReaudits,
     /// The settlement date and the currency, if they are known.
@@ -34,8 +36,18 @@ impl ListedTransaction {
         policy_version: u64,
         outcome: Option<Outcome>,
     ) -> Self {
-        let (is_written_off, reaudits, terms, time) = Default::default();
-        Self { position, member, policy_version, outcome, is_written_off, reaudits, terms, time }
+        let (is_written_off, is_verdict_unknown, reaudits, terms, time) = Default::default();
+        Self {
+            position,
+            member,
+            policy_version,
+            outcome,
+            is_written_off,
+            is_verdict_unknown,
+            reaudits,
+            terms,
+            time,
+        }
     }
 
     /// Whether the verdicts are still to come.
@@ -47,7 +59,11 @@ impl ListedTransaction {
     pub fn to_transaction(self, member: String) -> Transaction {
         let Self { position, policy_version, outcome, reaudits, time, .. } = self;
         let (settlement_date, currency) = self.terms.unzip();
-        let verdicts = if self.is_written_off { Verdicts::WRITTEN_OFF } else { outcome.into() };
+        let verdicts = match (self.is_written_off, self.is_verdict_unknown) {
+            (true, _) => Verdicts::WRITTEN_OFF,
+            (false, true) => Verdicts::UNKNOWN,
+            (false, false) => outcome.into(),
+        };
         Transaction {
             position,
             member,

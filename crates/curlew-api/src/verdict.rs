@@ -20,6 +20,9 @@ pub enum Verdict {
     /// The rule was not evaluated, because the firms wrote off the payment after it lost its holders.
     /// This is final, and no pass.
     WrittenOff,
+    /// Only in listings: the ledger has no verdict so far, and too few holders reply to rule out that
+    /// another gateway process has served one. Such a verdict remains valid. This is not final.
+    Unknown,
 }
 
 impl From<bool> for Verdict {
@@ -28,7 +31,7 @@ impl From<bool> for Verdict {
     }
 }
 
-/// The results of the per-transaction rules. Either all are pending or written off, or none is.
+/// The results of the per-transaction rules. Either all are pending, unknown or written off, or none is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Verdicts {
     /// Whether the shares encode one amount in range and one counterparty.
@@ -45,6 +48,13 @@ impl Verdicts {
         well_formed: Verdict::WrittenOff,
         counterparty_limit: Verdict::WrittenOff,
         sanctions: Verdict::WrittenOff,
+    };
+
+    /// Those of a listed payment for which a lookup gets no answer.
+    pub const UNKNOWN: Self = Self {
+        well_formed: Verdict::Unknown,
+        counterparty_limit: Verdict::Unknown,
+        sanctions: Verdict::Unknown,
     };
 
     /// Returns the outcome, or `None` unless every verdict is a pass or a failure.

@@ -32,6 +32,8 @@ pub enum Recovery {
         first_position: u64,
         /// No earlier process has served a missing verdict below this position.
         verified_position: u64,
+        /// Below this position, a listing no longer waits for the holders.
+        timeout_position: u64,
     },
     /// The index is complete, but another process of `member` may have served any verdict.
     Replicated {
@@ -39,6 +41,8 @@ pub enum Recovery {
         member: MemberId,
         /// No process has served a verdict below this position that the ledger lacks.
         verified_position: u64,
+        /// Below this position, a listing no longer waits for the holders.
+        timeout_position: u64,
     },
 }
 
@@ -56,7 +60,7 @@ impl Recovery {
         position: u64,
     ) -> Result<(), &'static str> {
         match self {
-            Self::CompleteIndex { member, first_position, verified_position }
+            Self::CompleteIndex { member, first_position, verified_position, .. }
                 if sender == member && (verified_position..first_position).contains(&position) =>
             {
                 Err(UNRECORDED_VERDICT_REASON)
@@ -85,7 +89,8 @@ impl Recovery {
 
     /// Cuts `page`, which starts at position `from` and was read after `self`, before the first entry
     /// that the gateway may not serve. Fails with the reason if it then covers no position. With an
-    /// incomplete index, it marks the re-audit verdicts as incomplete.
+    /// incomplete index, it marks the re-audit verdicts as incomplete. Such an entry below
+    /// `timeout_position` is listed as unknown instead, so that it hides no later one.
     pub fn truncate_page(self, mut page: Page, from: u64) -> Result<Page, &'static str> {
         let mut result = self.check_absence();
         for listed in &mut page.transactions {
@@ -93,6 +98,13 @@ impl Recovery {
             if listed.is_pending()
                 && let Err(reason) = self.check_pending_verdict(listed.member, listed.position)
             {
+                if let Self::CompleteIndex { member, timeout_position, .. }
+                | Self::Replicated { member, timeout_position, .. } = self
+                    && listed.position < timeout_position
+                {
+                    listed.is_verdict_unknown = listed.member == member;
+                    continue;
+                }
                 (page.next, result) = (listed.position, Err(reason));
                 break;
             }
@@ -109,13 +121,14 @@ impl Gateway {
     /// Returns the limits on the answers from the index, as of the last [`Self::handle_timeout`].
     pub fn get_recovery(&self) -> Recovery {
         let (member, verified_position) = (self.member, self.verdict_queries.verified_position);
+        let timeout_position = self.verdict_queries.timeout_position;
         if !self.has_complete_index() {
             Recovery::IncompleteIndex
         } else if self.is_replicated() {
-            Recovery::Replicated { member, verified_position }
+            Recovery::Replicated { member, verified_position, timeout_position }
         } else {
             let first_position = self.ownership.first_position;
-            Recovery::CompleteIndex { member, first_position, verified_position }
+            Recovery::CompleteIndex { member, first_position, verified_position, timeout_position }
         }
     }
 
@@ -175,6 +188,7 @@ mod tests {
             member: MemberId(member),
             first_position,
             verified_position: 0,
+            timeout_position: 0,
         };
         let page = create_page(&transactions, 5);
         for recovery in [Recovery::IncompleteIndex, complete(0, 4)] {

@@ -24,6 +24,8 @@ const MAX_QUERY_AGE_MS: u64 = 1000;
 const RESULT_LIFETIME_MS: u64 = 500;
 /// The longest time from a query to a `pending` verdict that rests on it.
 pub(crate) const QUERY_LEASE_MS: u64 = MAX_QUERY_AGE_MS + RESULT_LIFETIME_MS;
+/// A listing waits 2 to 3 times this long for the holders of a payment.
+const TIMEOUT_INTERVAL_MS: u64 = 10_000;
 /// The most rows of the index that one evaluation scans for further batches.
 const MAX_SCANNED_BATCH_COUNT: usize = 16_384;
 
@@ -61,6 +63,11 @@ pub(crate) struct VerdictQueries {
     /// No other process has served a verdict below this position that the ledger lacks.
     pub(crate) verified_position: u64,
     expiry_ms: u64,
+    /// The ledger's next position at the last 3 ends of a [`TIMEOUT_INTERVAL_MS`], oldest first.
+    interval_positions: [u64; 3],
+    interval_end_ms: u64,
+    /// The queries below this position have timed out, and no reply to them had votes.
+    pub(crate) timeout_position: u64,
 }
 
 fn get_unfinished(record: &BatchRecord) -> IndexSet {
@@ -99,6 +106,20 @@ impl QueriedBatch {
 impl VerdictQueries {
     pub(crate) fn has_batches(&self) -> bool {
         !self.batches.is_empty()
+    }
+
+    fn update_timeout_position(&mut self, now_ms: u64, next_position: u64) {
+        if now_ms >= self.interval_end_ms {
+            let [_, older, newer] = self.interval_positions;
+            self.interval_positions = [older, newer, next_position];
+            self.interval_end_ms = now_ms + TIMEOUT_INTERVAL_MS;
+        }
+        let first_voted = self.batches.iter().find_map(|(batch, queried)| {
+            Some(batch + (queried.votes.indices & queried.unfinished).iter().next()? as u64)
+        });
+        // The last position hides no later one.
+        let end_position = first_voted.unwrap_or(next_position.saturating_sub(1));
+        self.timeout_position = end_position.min(self.interval_positions[0]);
     }
 
     pub(crate) fn list_unrecorded_votes(&self) -> impl Iterator<Item = &SignedVote> {
@@ -140,6 +161,10 @@ impl Gateway {
         if is_replicated && now_ms >= self.verdict_queries.expiry_ms {
             self.verdict_queries.verified_position = 0;
         }
+        // Without blocks, the ledger may have recorded a verdict that the holders no longer report.
+        if !self.follower.is_synchronized(now_ms) {
+            self.verdict_queries.interval_positions = [0; 3];
+        }
         if now_ms < self.verdict_queries.due_ms || !self.has_complete_index() {
             return Ok(());
         }
@@ -164,6 +189,7 @@ impl Gateway {
             queries.verified_position = position.max(queries.verified_position);
             queries.batches.retain(|batch, it| batch + it.committees.len() as u64 > position);
         }
+        queries.update_timeout_position(now_ms, self.index_writer.cursor.next_position);
         queries.due_ms = now_ms + QUERY_INTERVAL_MS;
         queries.expiry_ms = now_ms + RESULT_LIFETIME_MS;
         let seats = queries.batches.values().flat_map(|queried| {

@@ -272,11 +272,14 @@ impl Entry {
     }
 
     /// Decodes and verifies the entries of a block together. An invalid one gives `None`, and so
-    /// does one by a retired author, unless it may be the evidence of a receipt.
+    /// does one by a retired author, unless it may be the evidence of a receipt, or a vote of a
+    /// verdict that a gateway has served.
     pub fn authenticate_all(network: &Network, entries: &[Bytes]) -> Vec<Option<EntryBody>> {
         let decode = |bytes: &Bytes| {
             let entry = codec::decode::<Self>(bytes).ok()?;
-            let is_current = network.is_current(entry.body.author()) || entry.body.is_evidence();
+            let is_current = network.is_current(entry.body.author())
+                || entry.body.is_evidence()
+                || matches!(entry.body, EntryBody::RelayedVote(_));
             Some((entry.to_claim(network).filter(|_| is_current)?, entry.body))
         };
         let decoded: Vec<_> = entries.iter().map(decode).collect();

@@ -62,6 +62,7 @@ impl From<Verdict> for Cell<'_> {
             Verdict::Fail => "fail",
             Verdict::Pending => "pending",
             Verdict::WrittenOff => "written_off",
+            Verdict::Unknown => "unknown",
         })
     }
 }

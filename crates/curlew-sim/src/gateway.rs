@@ -265,7 +265,7 @@ impl Simulation {
         let is_behind = self.get_replica(gateway)?.height() < self.blocks().len() as u64;
         let recovery = match recovery {
             Recovery::Replicated { member, .. } if is_behind => {
-                Recovery::Replicated { member, verified_position: 0 }
+                Recovery::Replicated { member, verified_position: 0, timeout_position: 0 }
             }
             recovery => recovery,
         };

@@ -4,7 +4,7 @@ import { getToken } from "./token.js";
 
 /**
  * @typedef {"well_formed" | "counterparty_limit" | "sanctions"} Rule
- * @typedef {"pass" | "fail" | "pending" | "written_off"} Verdict
+ * @typedef {"pass" | "fail" | "pending" | "unknown" | "written_off"} Verdict
  *
  * @typedef {object} LatestReaudit
  * @property {number} policy_version

@@ -1,8 +1,9 @@
 //! A verdict that a gateway has served is final, also if the ledger lacked it at that time.
 
-use curlew_api::{PaymentState, Wait};
+use curlew_api::{PaymentState, Verdicts, Wait};
 use curlew_gateway::{Request, Response};
 use curlew_messages::entry::{Entry, EntryBody};
+use curlew_messages::maintenance::{AuditorChange, Departure, Motion};
 use curlew_messages::message::Message;
 use curlew_messages::report::SignedVote;
 use curlew_messages::{AuditorId, NodeId, codec};
@@ -152,6 +153,67 @@ fn restarted_gateway_calls_a_verdict_pending_once_four_holders_lack_its_votes() 
         assert_eq!(look_up_state(&mut simulation, GATEWAY, payment), expected);
         assert_clean(simulation);
     }
+}
+
+#[test]
+fn payment_with_four_unreachable_holders_hides_no_later_entry() {
+    for replica_count in [1, 3] {
+        let mut simulation = start_simulation(Config { replica_count, ..Config::new(0, 7) });
+        accept_without_verdict(&mut simulation);
+        capture_frames(&mut simulation, false, |message| {
+            matches!(message, Message::Answers(answers) | Message::EncryptedAnswers(answers)
+            if answers.iter().any(|answer| answer.position == 1))
+        });
+        complete_payment(&mut simulation, OTHER_MEMBER);
+        simulation.begin_fault(Fault::Crash(list_auditors(0..4), DiskState::Current));
+        restart_nodes(&mut simulation, vec![GATEWAY], DiskState::Current);
+        simulation.run_for(40_000);
+        let mut count_entries =
+            |member| simulation.request_listing(member, 1).map(|it| it.transactions.len());
+        assert_eq!(count_entries(OTHER_MEMBER), Some(2));
+        assert_eq!(count_entries(MEMBER), Some(2), "replica_count {replica_count}");
+        assert_eq!(
+            simulation.request_listing(MEMBER, 1).unwrap().transactions[0].verdicts,
+            Verdicts::UNKNOWN
+        );
+        assert_clean(simulation);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the listing lacks the served verdict")]
+fn known_issue_served_verdict_is_listed_although_its_votes_are_unreachable() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    let (_, served) = serve_unrecorded_verdict(&mut simulation);
+    complete_payment(&mut simulation, OTHER_MEMBER);
+    simulation.begin_fault(Fault::Crash(list_auditors(0..7), DiskState::Current));
+    restart_nodes(&mut simulation, vec![GATEWAY], DiskState::Empty);
+    simulation.run_for(40_000);
+    let actual = simulation.request_listing(MEMBER, 1).unwrap().transactions[0].verdicts;
+    assert_eq!(actual, served.get_verdicts(), "the listing lacks the served verdict");
+}
+
+#[test]
+fn served_verdict_is_recorded_although_its_signers_are_retired() {
+    let mut simulation = start_simulation(Config::new(0, 11));
+    let (payment, served) = serve_unrecorded_verdict(&mut simulation);
+    // Any 4 holders include a signer, and the other 3 cannot compute the verdict again.
+    let leavers =
+        Vec::from_iter(simulation.batches()[&1].committees[0].auditors().into_iter().take(4));
+    let departure = Departure::Loss { is_forced: true };
+    let leaver = NodeId::Auditor(leavers[0]);
+    simulation.approve_motion(&Motion::ChangeAuditors(AuditorChange {
+        joiners: Vec::new(),
+        leavers,
+        departure,
+    }));
+    simulation.run_for(2000);
+    assert!(!simulation.network().is_current(leaver) && !is_recorded(&simulation));
+    restart_nodes(&mut simulation, vec![GATEWAY], DiskState::Empty);
+    deliver_all_frames(&mut simulation);
+    assert!(simulation.run_until(TIMEOUT_MS, is_recorded));
+    simulation.run_for(2000);
+    assert_final(simulation, payment, served);
 }
 
 #[test]

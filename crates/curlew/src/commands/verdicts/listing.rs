@@ -103,7 +103,7 @@ impl<S: PageSource> Listing<S> {
             ensure!(
                 Instant::now() < deadline,
                 "the listing ends before position {position}, which the ledger has not decided in \
-                 {ACCEPTANCE_TIMEOUT:?}"
+                 {ACCEPTANCE_TIMEOUT:?}, or whose holders have not replied"
             );
             self.source.wait_for_blocks().await;
         }
