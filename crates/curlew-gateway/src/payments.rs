@@ -7,7 +7,7 @@ use curlew_indexer::Change;
 use curlew_messages::entry::{Tag, TransactionRecord};
 use curlew_messages::maintenance::day::{BarReason, Calendar};
 use curlew_messages::shards::Shard;
-use curlew_rules::TransactionKind;
+use curlew_rules::{Currency, SettlementDate, TransactionKind};
 use foldhash::{HashMap, HashMapExt};
 
 use crate::own_batch::OwnBatch;
@@ -43,6 +43,8 @@ pub(crate) struct Payments {
     pub(crate) calendar: Calendar,
     /// Payments of other processes whose verdicts a client waits for, by position.
     pub(crate) watched: HashMap<u64, Tag>,
+    /// The greatest `as_of` with which the member has repeated the current revision of each statement.
+    pub(crate) confirmed_positions: HashMap<(SettlementDate, Currency), u64>,
     pub(crate) updates: Vec<(Tag, PaymentState)>,
     pub(crate) statistics: GatewayStatistics,
 }

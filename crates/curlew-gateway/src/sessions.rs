@@ -3,7 +3,7 @@
 use curlew_messages::block::Header;
 use curlew_messages::codec;
 use curlew_messages::entry::{EntryBody, SessionOpening};
-use curlew_messages::shards::{ShardClaim, ShardSet};
+use curlew_messages::shards::{Shard, ShardClaim, ShardSet};
 use tracing::info;
 
 use crate::replicas::Takeover;
@@ -24,6 +24,8 @@ pub(crate) enum Session {
 pub(crate) struct Ownership {
     /// The first position after the block that opened this process's first session.
     pub first_position: u64,
+    /// The first position after the block that last gave this process the shard of the statements.
+    pub first_statement_position: u64,
     /// The block that opened its latest session.
     opening_height: u64,
     /// The shards that were writable just before that block.
@@ -127,6 +129,9 @@ impl Gateway {
             self.ownership.retained_shards = writable_shards;
         }
         let shards = self.get_owned_shards();
+        if shards.contains(Shard::STATEMENTS) && !previous_shards.contains(Shard::STATEMENTS) {
+            self.ownership.first_statement_position = header.next_position;
+        }
         if shards != previous_shards && self.is_replicated() {
             let (claimant, failed) = (claim.get_replica().0, &claim.failed_replicas);
             info!(shard_count = shards.len(), claimant, ?failed, "the owned shards changed");

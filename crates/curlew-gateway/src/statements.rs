@@ -4,9 +4,9 @@
 //! like a repeated payment, and stores no balance.
 
 use curlew_api::Revision;
-use curlew_rules::BalanceStatement;
+use curlew_rules::{BalanceStatement, Currency, SettlementDate};
 
-use crate::payments::FUTURE_POSITION_REASON;
+use crate::payments::{FUTURE_POSITION_REASON, Payments};
 use crate::{Admission, Gateway, GatewayError, Rejection, TaggedPayment};
 
 /// What the known parts of a revision show about a statement and its request.
@@ -21,22 +21,30 @@ struct KnownRevision {
 }
 
 /// Returns the revision of the statement at `index` in its request, given the `known` ones in ascending
-/// order.
+/// order. The member may have repeated the current one when the next position was `confirmed_position`.
 fn select_revision(
     index: usize,
     known: &[KnownRevision],
     as_of: Option<u64>,
+    confirmed_position: u64,
 ) -> Result<Revision, Rejection> {
     let current = known.iter().rfind(|revision| !revision.is_refused);
-    if let Some(&KnownRevision { number, is_earlier, .. }) = known.iter().rfind(|it| it.is_equal) {
+    let precedes_confirmation =
+        current.is_some() && as_of.is_some_and(|it| it < confirmed_position);
+    if let Some(&KnownRevision { number, is_earlier, is_refused, .. }) =
+        known.iter().rfind(|it| it.is_equal)
+    {
         let replaced_by = current.map(|it| it.number).filter(|&current| current > number);
         // Only a request that follows the correction returns to the balances that it replaced.
         let is_reversal = replaced_by.is_some() && is_earlier;
-        if !is_reversal {
+        let is_outdated_attempt = is_refused && is_earlier && precedes_confirmation;
+        if !is_reversal && !is_outdated_attempt {
             return Ok(Revision { number, replaced_by });
         }
     }
-    if as_of.is_some() && current.is_some_and(|current| !current.is_earlier) {
+    if precedes_confirmation
+        || as_of.is_some() && current.is_some_and(|current| !current.is_earlier)
+    {
         return Err(Rejection::OutdatedStatement(index));
     }
     let number = known.last().map_or(Some(0), |latest| latest.number.checked_add(1));
@@ -56,18 +64,44 @@ impl Gateway {
             return Ok(Err(Rejection::NotReady(FUTURE_POSITION_REASON)));
         }
         let (mut revisions, mut transactions) = (Vec::new(), Vec::new());
+        let mut confirmed_groups = Vec::new();
         for (index, statement) in statements.iter().enumerate() {
             let known = self.compare_with_revisions(statement, position)?;
-            let revision = match select_revision(index, &known, as_of) {
+            let group = (statement.settlement_date, statement.currency);
+            let confirmed_position = self.payments.confirmed_positions.get(&group).copied();
+            let confirmed_position =
+                confirmed_position.unwrap_or(0).max(self.ownership.first_statement_position);
+            let revision = match select_revision(index, &known, as_of, confirmed_position) {
                 Ok(revision) => revision,
                 Err(rejection) => return Ok(Err(rejection)),
             };
+            if known
+                .iter()
+                .rfind(|it| !it.is_refused)
+                .is_some_and(|it| it.number == revision.number)
+            {
+                confirmed_groups.push(group);
+            }
             revisions.push(revision);
             let parts = self.tag_statement(statement, revision.number);
             transactions.extend(parts.map(|part| TaggedPayment { as_of: position, ..part }));
         }
         let admission = self.submit_payments(now_ms, transactions)?;
+        if admission.is_ok() {
+            self.record_confirmations(confirmed_groups, as_of.unwrap_or(self.next_position()));
+        }
         Ok(admission.map(|admission| Admission { revisions, ..admission }))
+    }
+
+    /// Records that the member has repeated the current revisions of `groups` at `position`, which the
+    /// ledger does not learn.
+    fn record_confirmations(&mut self, groups: Vec<(SettlementDate, Currency)>, position: u64) {
+        let Payments { confirmed_positions, calendar, .. } = &mut self.payments;
+        for group in groups {
+            let confirmed_position = confirmed_positions.entry(group).or_default();
+            *confirmed_position = position.max(*confirmed_position);
+        }
+        confirmed_positions.retain(|&(date, _), _| calendar.get_filing(date).is_some());
     }
 
     pub(crate) fn tag_statement(

@@ -140,6 +140,43 @@ fn delayed_statement_does_not_replace_its_correction() {
 }
 
 #[test]
+fn delayed_statement_does_not_replace_balances_that_were_repeated_after_it() {
+    let mut simulation = start_filing();
+    complete_statement(&mut simulation, 1);
+    let as_of = Some(get_next_position(&simulation));
+    complete_payment(&mut simulation, MEMBER);
+    assert_eq!(complete_statement(&mut simulation, 1), 0);
+    assert_eq!(admit_statement(&mut simulation, 2, as_of), Err(Rejection::OutdatedStatement(0)));
+    let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Empty));
+    simulation.end_fault(crash);
+    simulation.run_for(3000);
+    assert_eq!(admit_statement(&mut simulation, 2, as_of), Err(Rejection::OutdatedStatement(0)));
+    assert_eq!(complete_statement(&mut simulation, 2), 1);
+    assert_clean(simulation);
+}
+
+#[test]
+#[should_panic(expected = "the delayed statement became a revision")]
+fn known_issue_delayed_statement_with_the_as_of_of_a_later_repetition_is_outdated() {
+    let mut simulation = start_filing();
+    complete_statement(&mut simulation, 1);
+    let as_of = Some(get_next_position(&simulation));
+    complete_statement(&mut simulation, 1);
+    let result = admit_statement(&mut simulation, 2, as_of);
+    assert!(result.is_err(), "the delayed statement became a revision");
+}
+
+#[test]
+#[should_panic(expected = "the delayed statement became a revision")]
+fn known_issue_delayed_first_copy_of_a_statement_without_as_of_is_outdated() {
+    let mut simulation = start_filing();
+    // The member has sent the balance 1 before this correction.
+    complete_statement(&mut simulation, 2);
+    let result = admit_statement(&mut simulation, 1, None);
+    assert!(result.is_err(), "the delayed statement became a revision");
+}
+
+#[test]
 fn refused_correction_leaves_the_accepted_statement_its_revision() {
     let mut simulation = start_filing();
     assert_eq!(complete_statement(&mut simulation, 1), 0);
