@@ -22,7 +22,7 @@ struct Candidate {
 
 impl PaymentFile {
     /// Makes later reads give the former id to each payment that was accepted under it, with the same
-    /// content, before the upgrade. Several payments may share that id and content; the first gets it.
+    /// content. Several payments may share that id and content; the first gets it.
     pub async fn resolve_former_ids(&self, gateways: &Gateways) -> anyhow::Result<()> {
         if gateways.select_reader().await?.get_status().await?.first_revised_position == Some(0) {
             return Ok(());
@@ -71,14 +71,11 @@ async fn check_candidates(
     let current_ids = Vec::from_iter(candidates.iter().map(|it| &*it.current_id));
     let (former_lookups, current_lookups) =
         tokio::try_join!(client.get_payments(&former_ids), client.get_payments(&current_ids))?;
-    // One payment's former id may be the current id of another.
-    let first_revised_position =
-        client.get_status().await?.first_revised_position.unwrap_or(u64::MAX);
+    // The position does not matter: a member may run an earlier `submit` after the network's upgrade.
     let mut results =
         Vec::from_iter(former_lookups.into_iter().zip(current_lookups).map(|(former, current)| {
             let (former, current) = (get_position(former)?, get_position(current)?);
-            Ok(former.is_some_and(|position| position < first_revised_position)
-                && (current.is_none() || current == former))
+            Ok(former.is_some() && (current.is_none() || current == former))
         }));
     let (records, known_results): (Vec<_>, Vec<_>) =
         (candidates.iter().map(|it| &it.former_record))

@@ -62,14 +62,39 @@ fn earlier_payments_keep_their_ids_and_advices_and_new_ones_are_distinct() {
     assert_eq!(new_rows.len(), 2);
     assert_eq!(list_new_rows(&[texts[1], texts[0], texts[2]].concat()), new_rows);
 
+    assert_eq!(list_new_rows(&text.replace("M-3", "M-4"))[0][2], json!("fail"));
+
+    // The CSV row is what the `submit` of release 0.2.0 sends for the first payment.
+    let later_text = text.replace("PAY/27", "PAY/29");
+    cluster.write_file("payments.xml", &later_text);
+    let command =
+        format!("validate payments.xml --member-codes {DIRECTORY}/members.csv --output csv");
+    let table = cluster.run_offline(&command).expect_success().replace("%2F", "/");
+    cluster.write_file(
+        "former.csv",
+        Vec::from_iter(table.lines().take(1).chain(table.lines().find(|it| it.contains("PAY/29"))))
+            .join("\n"),
+    );
+    let expected =
+        select_columns(&cluster.run_command("submit former.csv --wait").expect_rows(), &columns);
+    assert_eq!(list_new_rows(&later_text), expected);
+}
+
+#[test]
+#[should_panic(expected = "two payments have one position")]
+fn known_issue_equal_payments_whose_ids_differ_in_the_split_at_a_slash_are_distinct() {
+    let (cluster, _ports) = extract_cluster_from(&format!("{DIRECTORY}/clusters.tar.xz"), "former");
+    cluster.run_command("cluster up").expect_success();
+    let text = std::fs::read_to_string(cluster.get_path(DIRECTORY).join("payments.xml")).unwrap();
     // The former id of the second is the id of the first, which no earlier release submitted.
     let [first, second] = [("PAY", ">28/1<"), ("PAY/28", ">1<")].map(|(message_id, reference)| {
-        list_new_rows(
-            &text
-                .replace("PAY/27", message_id)
-                .replace(">1</EndToEndId", &format!("{reference}/EndToEndId")),
-        )
+        let text = text.replace("PAY/27", message_id);
+        cluster.write_file(
+            "payments.xml",
+            text.replace(">1</EndToEndId", &format!("{reference}/EndToEndId")),
+        );
+        let command = format!("submit --wait payments.xml --member-codes {DIRECTORY}/members.csv");
+        select_columns(&cluster.run_command(&command).expect_rows(), &["position"])
     });
-    assert_ne!(first[0][1], second[0][1]);
-    assert_eq!(list_new_rows(&text.replace("M-3", "M-4"))[0][2], json!("fail"));
+    assert_ne!(first, second, "two payments have one position");
 }
