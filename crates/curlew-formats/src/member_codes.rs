@@ -37,6 +37,13 @@ impl MemberCodes {
         self.0.get(&code).or_else(|| self.0.get(get_institution_bic(&code)?)).map(String::as_str)
     }
 
+    /// Whether `member` has a BIC, and all of its BICs are of `country`.
+    pub(crate) fn has_only_country(&self, member: &str, country: &str) -> bool {
+        let codes = self.0.iter().filter(|(_, owner)| owner.eq_ignore_ascii_case(member));
+        let mut bics = codes.filter_map(|(code, _)| get_institution_bic(code)).peekable();
+        bics.peek().is_some() && bics.all(|bic| bic[4..6].eq_ignore_ascii_case(country))
+    }
+
     fn read(source: Source) -> Result<Self, InputError> {
         let header = (CODE_COLUMNS.iter())
             .find_map(|column| Header::find(&source, &["member", column]).ok())

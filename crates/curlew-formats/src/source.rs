@@ -7,6 +7,7 @@ use std::path::Path;
 use encoding_rs::{Encoding, UTF_8};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use quick_xml::events::Event;
+use unicode_normalization::UnicodeNormalization;
 
 use crate::InputError;
 
@@ -107,6 +108,22 @@ impl<R: Read> Read for Utf16Reader<R> {
     }
 }
 
+/// Whether `bytes` are UTF-8 with a non-ASCII character that a single-byte encoding would not form by
+/// chance. `SPÓŁKA` in windows-1250 is valid UTF-8 too, but has one letter of another alphabet in an
+/// ASCII word.
+pub(crate) fn is_plausible_utf8(bytes: &[u8]) -> bool {
+    let Some(text) = str::from_utf8(bytes).ok().filter(|it| !it.is_ascii()) else { return false };
+    let characters = Vec::from_iter(format!(" {text} ").nfc());
+    characters.array_windows().any(|&[previous, character, next]| {
+        // Latin letters, the modifier letters that stand for apostrophes, punctuation and symbols.
+        let is_latin =
+            matches!(character, '\u{80}'..='\u{24f}' | 'ə' | 'ʹ'..='ʿ' | '\u{1e00}'..='\u{2bff}');
+        let is_in_ascii_word = [previous, next].iter().all(char::is_ascii)
+            && [previous, next].iter().any(char::is_ascii_alphabetic);
+        is_latin || !(character.is_ascii() || is_in_ascii_word)
+    })
+}
+
 /// Returns the encoding that the XML declaration in `raw_prefix` names, unless the text is Unicode.
 fn find_declared_encoding(raw_prefix: &[u8]) -> Option<&'static Encoding> {
     // An editor that saves as UTF-8 keeps the declaration. Obeying it would garble names, and a
@@ -116,7 +133,7 @@ fn find_declared_encoding(raw_prefix: &[u8]) -> Option<&'static Encoding> {
         Err(error) if error.error_len().is_none() => error.valid_up_to(),
         Err(_) => 0,
     };
-    if !raw_prefix[..utf8_length].is_ascii() || Encoding::for_bom(raw_prefix).is_some() {
+    if is_plausible_utf8(&raw_prefix[..utf8_length]) || Encoding::for_bom(raw_prefix).is_some() {
         return None;
     }
     let event = quick_xml::Reader::from_reader(raw_prefix.trim_ascii_start()).read_event();

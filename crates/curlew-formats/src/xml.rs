@@ -8,7 +8,7 @@ use quick_xml::events::{BytesStart, Event};
 use quick_xml::{Reader, XmlVersion};
 
 use crate::InputError;
-use crate::source::{LineCounter, MIXED_ENCODINGS, NOT_UTF8, Source, Stream};
+use crate::source::{LineCounter, MIXED_ENCODINGS, NOT_UTF8, Source, Stream, is_plausible_utf8};
 
 /// The deepest nesting of elements.
 const MAX_DEPTH: usize = 64;
@@ -20,7 +20,14 @@ const MAX_RECORD_BYTES: usize = 8 << 20;
 const MAX_SKIPPED_TEXT_BYTES: usize = 256;
 
 /// An element with one of these terms in its name holds a signature or a credential, of any length.
-const CREDENTIAL_TERMS: [&str; 7] = ["sign", "sgntr", "cert", "x509", "modulus", "token", "key"];
+const CREDENTIAL_TERMS: [&str; 10] =
+    ["sign", "sgntr", "cert", "x509", "modulus", "token", "key", "timestamp", "crl", "ocsp"];
+
+/// With one of these terms too, it may hold the content that is signed.
+const CONTENT_TERMS: [&str; 3] = ["signed", "payload", "content"];
+
+/// The Base64 encodings of `<?xml ` and `<Docum`.
+const BASE64_XML_PREFIXES: [&str; 2] = ["PD94bWwg", "PERvY3Vt"];
 
 /// Text with one of these holds XML, JSON or a SWIFT MT message.
 const PAYLOAD_MARKS: [&str; 6] = ["</", "/>", "{\"", "{4:", ":32A:", ":62F:"];
@@ -96,10 +103,9 @@ struct Transcoding {
 }
 
 impl Transcoding {
-    /// Whether `text` was written in another encoding, as in concatenated files. Text in a single-byte
-    /// encoding is hardly ever valid UTF-8.
+    /// Whether `text` was written in another encoding, as in concatenated files.
     fn is_misdecoded(&self, text: &str) -> bool {
-        let is_utf8 = || str::from_utf8(&self.encoding.encode(text).0).is_ok();
+        let is_utf8 = || is_plausible_utf8(&self.encoding.encode(text).0);
         !text.is_ascii()
             && (!self.is_declared
                 || text.contains(char::REPLACEMENT_CHARACTER)
@@ -228,9 +234,12 @@ impl<'a> XmlReader<'a> {
 
 fn may_be_payload(element_name: &str, text: &str) -> bool {
     let name = element_name.to_ascii_lowercase();
+    // The last term decides, so `PayloadSignature` is a credential and `SignedPayload` is not.
+    let find_last = |terms: &[&str]| terms.iter().filter_map(|term| name.rfind(term)).max();
+    let is_credential = find_last(&CREDENTIAL_TERMS) > find_last(&CONTENT_TERMS);
     PAYLOAD_MARKS.iter().any(|mark| text.contains(mark))
-        || (text.len() > MAX_SKIPPED_TEXT_BYTES
-            && !CREDENTIAL_TERMS.iter().any(|it| name.contains(it)))
+        || BASE64_XML_PREFIXES.iter().any(|prefix| text.starts_with(prefix))
+        || (text.len() > MAX_SKIPPED_TEXT_BYTES && !is_credential)
 }
 
 fn build_element(start: &BytesStart, line: u64) -> Result<Element, quick_xml::Error> {

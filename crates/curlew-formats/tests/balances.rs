@@ -109,8 +109,16 @@ fn debit_mark_in_an_ignored_column_is_rejected_under_any_title() {
     ] {
         assert_error(read_column(title, cell), "seems to hold the sign");
     }
-    for (title, cell) in [("total_debits", "5"), ("credit_limit", "5"), ("note", "-"), ("D/C", "C")]
-    {
+    for (title, cell) in [
+        ("total_debits", "5"),
+        ("credit_limit", "5"),
+        ("note", "-"),
+        ("D/C", "C"),
+        ("overdraft_limit", "-"),
+        ("interest", "-"),
+        ("branch", "-"),
+        ("bank", "DB"),
+    ] {
         assert!(read_column(title, cell).is_ok(), "{title}");
     }
 }

@@ -228,6 +228,18 @@ fn unclosed_quote_never_merges_two_rows() {
 }
 
 #[test]
+fn wallet_in_an_address_column_of_any_title_is_an_error() {
+    let read_column = |title, cell| read_records(format!("{HEADER},{title}\n{ROW},{cell}"));
+    for title in ["btc_address", "Payout Address", "trxAddr"] {
+        assert_error(
+            read_column(title, "1A1zP1eP5QGefi2DMPTfTL5SLmv7DivfNa"),
+            "would not be screened",
+        );
+        assert!(read_column(title, "12 Quay Street").is_ok(), "{title}");
+    }
+}
+
+#[test]
 fn party_in_an_ignored_column_is_found_in_any_spelling() {
     let read_column = |title, cell| read_records(format!("{HEADER},{title}\n{ROW},{cell}"));
     for title in

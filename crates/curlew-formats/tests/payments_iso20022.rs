@@ -205,6 +205,29 @@ fn message_in_another_form_is_not_skipped() {
 }
 
 #[test]
+fn signed_content_is_not_skipped_as_a_signature() {
+    let read_envelope = |name: &str, text: &str| {
+        read_records(format!("<a>{COVER}<{name}>{}</{name}></a>", text.repeat(200)))
+    };
+    for (name, text) in [("SignedPayload", "QUJD"), ("SignedData", "QUJD"), ("Token", "PERvY3Vt")] {
+        assert_error(read_envelope(name, text), "holds a message as text");
+    }
+}
+
+#[test]
+fn long_parts_of_a_signature_are_skipped() {
+    for name in [
+        "EncapsulatedTimeStamp",
+        "EncapsulatedCRLValue",
+        "EncapsulatedOCSPValue",
+        "PayloadSignature",
+    ] {
+        let text = format!("<a>{COVER}<{name}>{}</{name}></a>", "QUJD".repeat(200));
+        assert!(read_records(text).is_ok(), "{name}");
+    }
+}
+
+#[test]
 fn second_encoding_in_a_file_is_an_error() {
     let encode_message = |label: &str, name: &str| {
         let text = TRANSFERS.replace("UTF-8", label).replace("Godwit", name);
@@ -225,6 +248,28 @@ fn second_encoding_in_a_file_is_an_error() {
     }
     for second in [&latin, &encode_message("UTF-8", "Godwit")] {
         assert_eq!(read_records([&latin[..], second].concat()).unwrap().len(), 4);
+    }
+}
+
+#[test]
+fn single_byte_name_that_is_valid_utf8_is_read_as_declared() {
+    for (label, name) in [
+        ("windows-1250", "ORLEN SPÓŁKA AKCYJNA"),
+        ("ISO-8859-2", "RŮŽENA"),
+        ("windows-1250", "MATÚŠ"),
+        ("windows-1250", "Plášť"),
+        ("windows-1250", "VÍŠEK"),
+        ("windows-1252", "JOSÉ’S BAR"),
+        ("windows-1252", "Groß–Gerau"),
+    ] {
+        let encoding = encoding_rs::Encoding::for_label(label.as_bytes()).unwrap();
+        for comment in ["", "<!-- Möwe -->"] {
+            let text = TRANSFERS.replace("UTF-8", label).replace("Godwit Inc", name) + comment;
+            // An editor may save the file as UTF-8, and keep its declaration.
+            for bytes in [&*encoding.encode(&text).0, text.as_bytes()] {
+                assert_eq!(read_records(bytes).unwrap()[1].creditor_name.as_deref(), Some(name));
+            }
+        }
     }
 }
 
@@ -292,6 +337,13 @@ fn number_of_another_clearing_system_selects_no_member() {
     };
     assert_error(read_counterparties("m03,021000021", "021000021", &["RUCBC"]), "is ambiguous");
     assert_error(read_counterparties("m03,400515", "400515", &["GBDSC", "AUBSB"]), "is ambiguous");
+    for rows in ["m03,400515", "m03,400515\nm03,GAMAGB2L"] {
+        assert_error(read_counterparties(rows, "400515", &["AUBSB"]), "is ambiguous");
+    }
+    let rows = "m03,400515\nm03,GAMAGB2L";
+    assert_eq!(read_counterparties(rows, "400515", &["GBDSC"]).unwrap()[1], "m03");
+    let rows = format!("{rows}\nm03,GAMAAU2S");
+    assert_error(read_counterparties(&rows, "400515", &["AUBSB"]), "is ambiguous");
     assert_eq!(read_counterparties("m03,021000021", "021000021", &["USABA"]).unwrap()[1], "m03");
     let members =
         read_counterparties("m03,GBDSC400515\nm04,AUBSB400515", "400515", &["GBDSC", "AUBSB"]);

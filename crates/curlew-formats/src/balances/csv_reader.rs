@@ -21,13 +21,13 @@ const SIGN_STEMS: &str =
     "drcr crdr cdtdbt dbtcdt debitcredit creditdebit debitflag creditflag negative overdrawn";
 
 /// In an ignored column of any title, these cells mark a debit balance.
-const DEBIT_WORDS: &str = "dr db dbt dbit deb debit débit debet debito débito debe dare soll neg \
+const DEBIT_WORDS: &str = "dr dbt dbit deb debit débit debet debito débito debe dare soll neg \
     negative minus od overdrawn";
 
 /// These do too, except in a column with one of [`DESCRIPTION_WORDS`] in its title.
-const DEBIT_SYMBOLS: [&str; 6] = ["d", "s", "-", "\u{2212}", "\u{2013}", "-1"];
+const DEBIT_SYMBOLS: [&str; 7] = ["d", "db", "s", "-", "\u{2212}", "\u{2013}", "-1"];
 
-const DESCRIPTION_WORDS: [&str; 14] = [
+const DESCRIPTION_WORDS: [&str; 25] = [
     "note",
     "notes",
     "comment",
@@ -42,6 +42,17 @@ const DESCRIPTION_WORDS: [&str; 14] = [
     "total",
     "net",
     "difference",
+    "limit",
+    "interest",
+    "rate",
+    "fee",
+    "fees",
+    "charges",
+    "count",
+    "date",
+    "name",
+    "bank",
+    "branch",
 ];
 
 const SIGN_COLUMN: &str = "the column seems to hold the sign of a balance; write a debit balance \

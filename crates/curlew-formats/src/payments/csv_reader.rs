@@ -59,6 +59,8 @@ const ATTRIBUTE_ENDINGS: &str = "street city town country postcode zip type date
 /// A title with one of these terms names a party even if it ends with `address`.
 const NON_POSTAL_TERMS: &str = "name wallet crypto chain coin token swift iban proxy";
 
+const MIN_WALLET_ADDRESS_LENGTH: usize = 26;
+
 /// A payments table whose header has been read.
 pub(super) struct CsvPayments<'a> {
     table: Table<'a>,
@@ -185,7 +187,10 @@ impl RowConverter {
                 return Err(InputError::new(ROUNDED_NUMBER).with_field(field));
             }
         }
-        match self.ignored_columns.iter().find(|(index, _)| is_party_identifier(row.get(*index))) {
+        let has_party = |(index, title): &&(usize, String)| {
+            is_party_identifier(row.get(*index)) || is_wallet_address(title, row.get(*index))
+        };
+        match self.ignored_columns.iter().find(has_party) {
             Some((_, title)) => Err(build_unscreened_error(title)),
             None => Ok(()),
         }
@@ -212,6 +217,13 @@ fn is_party_title(title: &str, normalized_title: &str) -> bool {
 /// Whether `cell` holds an identifier beyond reasonable doubt.
 fn is_party_identifier(cell: &str) -> bool {
     contains_iban(cell) || contains_institution_code(cell) || contains_wallet_address(cell)
+}
+
+/// Whether `cell` is in an address column, and has a code that is too long for a postal address.
+fn is_wallet_address(title: &str, cell: &str) -> bool {
+    let mut words = cell.split(|character: char| !character.is_ascii_alphanumeric());
+    words.any(|word| word.len() >= MIN_WALLET_ADDRESS_LENGTH && word.contains(char::is_numeric))
+        && title.to_ascii_lowercase().contains("addr")
 }
 
 fn build_unscreened_error(title: &str) -> InputError {

@@ -7,11 +7,11 @@ use curlew_rules::{
     has_business_term, is_screened,
 };
 
-use super::annotations::{LineValues, is_institution, is_word, split_line};
+use super::annotations::{LineValues, is_word, split_line};
 use super::entry::{Entry, MIN_NUMBER_DIGIT_COUNT, is_number};
 use super::{Coverage, ListEntry, ListFormat, SanctionsList};
 use crate::InputError;
-use crate::identifier::{Scheme, classify_identifier, compact_identifier, get_institution_bic};
+use crate::identifier::{Scheme, classify_identifier, compact_identifier};
 
 /// Bounds memory while a list is read. Entries may repeat keys, so it exceeds the key limit.
 const MAX_INDEX_LENGTH: usize = 10 * MAX_SANCTIONS_KEY_COUNT;
@@ -58,15 +58,7 @@ impl ListBuilder {
                 "line {line}: is ambiguous, and is also listed as {readings}"
             ));
         }
-        let may_be_person = text.split_once(", ").is_some_and(|(_, given_names)| {
-            classify_identifier(given_names).is_none() && !is_institution(text)
-        });
         for value in values.iter().chain(&possible_values) {
-            // A family name with the syntax of a BIC covers no longer name as a branch.
-            if may_be_person && is_word(value) && get_institution_bic(value) == Some(value) {
-                self.add_keys(entry_index, &[ScreeningKey::from_name(value)]);
-                continue;
-            }
             self.add_identifier(entry_index, value);
             let has_word = !value.is_ascii() || value.split_whitespace().any(is_word);
             // One word beside a number is its prefix, unless it is a legal form.

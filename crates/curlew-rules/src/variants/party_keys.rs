@@ -36,7 +36,8 @@ pub fn derive_party_keys(text: &str) -> SmallVec<[ScreeningKey; 6]> {
         let has_label = remove_label_word(text.trim()).is_some();
         codes.extend(extract_code(if has_label { &uppercase_text } else { text }));
     }
-    let is_one_word = text.is_ascii() && !text.trim().contains(char::is_whitespace);
+    let is_separator = |character: char| character.is_whitespace() || character == ',';
+    let is_one_word = text.is_ascii() && !text.trim_matches(is_separator).contains(is_separator);
     let is_code =
         |it: &NormalizedText| has_iban_syntax(it.as_bytes()) || (is_one_word && it.has_digit());
     // 3 characters beside an IBAN are its currency.

@@ -12,8 +12,9 @@ use crate::{InputError, MemberCodes};
 
 pub(super) struct MemberResolver {
     member_codes: Option<MemberCodes>,
-    /// The clearing system in which each code of the directory was first used.
-    systems_by_code: HashMap<String, String>,
+    /// The clearing system in which each code of the directory was first used, or `None` if the code may
+    /// belong to another one.
+    systems_by_code: HashMap<String, Option<String>>,
 }
 
 impl MemberResolver {
@@ -57,11 +58,16 @@ impl MemberResolver {
                 return Ok(Some(member.to_owned()));
             }
             let Some(member) = directory.get_member(code) else { continue };
-            let first_system =
-                self.systems_by_code.entry(normalize_code(code)).or_insert_with(|| system.into());
             // The code of a clearing system starts with its country.
-            if first_system != system || (is_aba_routing_number(code) && !system.starts_with("US"))
-            {
+            let is_member_system = || match system.get(..2).unwrap_or_default() {
+                "US" => true,
+                country => {
+                    !is_aba_routing_number(code) && directory.has_only_country(member, country)
+                }
+            };
+            let expected_system = (self.systems_by_code.entry(normalize_code(code)))
+                .or_insert_with(|| is_member_system().then(|| system.into()));
+            if expected_system.as_deref() != Some(system) {
                 let cause = "is ambiguous: the member directory may have this number for another \
                     clearing system; write it there after its ClrSysId, as in USABA011000099";
                 return Err(institution.build_error("ClrSysMmbId/MmbId", cause));
