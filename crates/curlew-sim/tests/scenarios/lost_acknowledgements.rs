@@ -81,3 +81,36 @@ fn transaction_with_receipts_from_before_the_losses_is_accepted() {
     assert!(simulation.batches()[&2].get_accepted().contains(0));
     assert_clean(simulation);
 }
+
+#[test]
+#[should_panic(expected = "lost acknowledgements counted")]
+fn known_issue_one_receipt_does_not_restore_lost_acknowledgements_without_a_quorum_of_seals() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    simulation.run_for(1500);
+    // Two witnesses are down, and that of firm 0 never seals: it gave a receipt before it saw the losses.
+    let absent = Vec::from([0, 1, 2].map(|firm| NodeId::Ledger(FirmId(firm))));
+    simulation.begin_fault(Fault::Crash(absent, DiskState::Current));
+    simulation.run_for(3000);
+    let auditors = Vec::from_iter(simulation.network().auditors().map(NodeId::Auditor));
+    let pauses = [5, 6].map(|index| simulation.begin_fault(Fault::Pause(auditors[index])));
+    let frames = capture_frames(&mut simulation, true, |it| matches!(it, Message::Entry(_)));
+    submit_payment(&mut simulation, MEMBER);
+    simulation.run_for(200);
+    simulation.begin_fault(Fault::OneWayPartition(vec![GATEWAY], auditors[..3].to_vec()));
+    lose_disks(&mut simulation, &auditors[..3]);
+    simulation.end_fault(pauses[0]);
+    simulation.run_for(7500);
+    let proof_root = frames.borrow().iter().find_map(|(.., frame)| match decode_entry(frame)? {
+        EntryBody::Report(report) => Some(report.acknowledgements.first()?.proof_root),
+        _ => None,
+    });
+    let report = ReceiptReport {
+        firm: FirmId(0),
+        batch: 1,
+        indices: (0..1).collect(),
+        proof_root: proof_root.unwrap(),
+    };
+    simulation.add_entry(simulation.fixture().sign_entry(EntryBody::ReceiptReport(report)));
+    simulation.run_for(1000);
+    assert!(simulation.batches()[&1].get_accepted().is_empty(), "lost acknowledgements counted");
+}

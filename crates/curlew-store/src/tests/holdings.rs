@@ -120,3 +120,19 @@ fn truncated_identity_file_is_written_again() {
     disk.edit_file("/store/identity".as_ref(), Vec::clear);
     assert_eq!(TestStore::open(&disk).unwrap().1.open_items, [(1, b"share".to_vec())]);
 }
+
+#[test]
+#[should_panic(expected = "the missing rows are not reported")]
+fn known_issue_uncounted_rows_hide_no_missing_ones() {
+    let vault = open_vault(&SimulatedDisk::default(), BTreeSet::new()).unwrap();
+    // The ledger counts the positions 0..32, and has recorded these as lost.
+    insert_rows(&vault, 32..64);
+    let check = HoldingsCheck {
+        expected_count: 32,
+        inserted_count: 32,
+        unsettled: 64..64,
+        ..Default::default()
+    };
+    vault.apply(1, &[Change::CheckHoldings(check)]).unwrap();
+    assert!(vault.get_corrupt_positions().is_some(), "the missing rows are not reported");
+}

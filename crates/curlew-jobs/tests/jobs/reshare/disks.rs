@@ -270,3 +270,13 @@ fn liar_gets_few_findings_recorded_and_one_campaign_of_each_kind() {
     assert_eq!(list_recorded(&network.simulation).len(), 1 + 7);
     assert_repaired(&mut network, 1..6);
 }
+
+#[test]
+#[should_panic(expected = "the latest loss is not recorded")]
+fn known_issue_repeated_loss_is_recorded_as_soon_as_the_first() {
+    let simulation = &mut Network::start(6, 5).simulation;
+    for loss_count in 1..=7 {
+        restart_auditor(simulation, DiskState::Empty, 5000);
+        assert_eq!(count_losses(simulation), loss_count, "the latest loss is not recorded");
+    }
+}
