@@ -25,7 +25,15 @@ pub struct Refusal(String);
     "nothing was approved: this repeats an earlier command, and its subject has changed since; `curlew \
      status` shows the decisions. To propose the change anew, each firm adds `--supersede {0}`"
 )]
-pub struct SupersededCommand(u64);
+pub struct SupersededCommand(pub u64);
+
+/// Another decision has changed one of a command's values while it waited for a quorum.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "the change has passed, but another decision has meanwhile replaced a value that the command names; \
+     `curlew status` shows the decisions"
+)]
+pub struct ConcurrentChange;
 
 /// The ledger's word that all of a proposal is in force.
 #[derive(Clone, Copy, Debug)]
@@ -246,8 +254,12 @@ impl<C: Cluster> Operators<C> {
     /// Approves `changes` as one motion.
     pub async fn change_roster(&mut self, changes: Vec<RosterChange>) -> anyhow::Result<()> {
         let validation = self.check_changes(&changes);
+        let unchanged =
+            Vec::from_iter(changes.iter().filter(|it| it.is_in_force(self.network())).cloned());
         let motion = Motion::ChangeRoster(RosterChanges(changes));
-        self.approve_validated_motion(motion, validation).await.map(drop)
+        self.approve_validated_motion(motion, validation).await?;
+        ensure!(unchanged.iter().all(|it| it.is_in_force(self.network())), ConcurrentChange);
+        Ok(())
     }
 
     /// Whether `command` may have made its change before this run: through the approvals of other

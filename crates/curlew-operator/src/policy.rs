@@ -23,7 +23,7 @@ use serde::Serialize;
 use self::synthetic::{generate_limit_rows, generate_sanctions_keys};
 pub(crate) use self::upload::PolicyUpload;
 use crate::Cluster;
-use crate::operators::Operators;
+use crate::operators::{ConcurrentChange, Operators};
 use crate::output::{Format, RowWriter};
 use crate::session::Session;
 
@@ -119,6 +119,11 @@ impl<C: Cluster> Operators<C> {
         let parts = digests.filter(|&(part, _)| update.has_part(part)).collect();
         let upload = PolicyUpload::new(&self.session, update, &policy);
         let confirmation = self.approve_proposal(&Proposal::Policy(parts), Some(upload)).await?;
+        // The ledger's receipt covers only the parts that were not in force when the run began.
+        let expected = update.apply_to_session(&self.session)?.compute_part_digests();
+        let actual =
+            self.session.ledger.policy().map(|it| it.compiled.policy().compute_part_digests());
+        ensure!(actual.is_none_or(|actual| actual == expected), ConcurrentChange);
         confirmation.result.context("the ledger's receipt has no policy version")
     }
 }

@@ -28,5 +28,5 @@ mod gateways {
 
 mod operators {
     pub use curlew_devnet::Operators;
-    pub use curlew_operator::operators::{Refusal, SupersededCommand};
+    pub use curlew_operator::operators::{ConcurrentChange, Refusal, SupersededCommand};
 }

@@ -85,7 +85,14 @@ pub async fn change_membership(
         }
     };
     let AuditorChange { joiners, leavers, .. } = motion.clone();
-    let validation = operators.check_changes(&motion.list_roster_changes(operators.network()));
+    let may_repeat_loss = |firm| motion.may_repeat_unrecorded_loss(operators.network(), firm);
+    let validation =
+        if operators.superseded_height == Some(0) && lost_firm.is_some_and(may_repeat_loss) {
+            // Height 1 supersedes none of the decisions that the ledger has recorded.
+            Err(SupersededCommand(1).into())
+        } else {
+            operators.check_changes(&motion.list_roster_changes(operators.network()))
+        };
     let motion = match lost_firm {
         Some(firm) => Motion::DeclareFirmLost(firm, motion),
         None => Motion::ChangeAuditors(motion),

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::genesis::Auditor;
 use crate::roster::{RosterChange, Status};
-use crate::{AuditorId, Network, NodeId};
+use crate::{AuditorId, FirmId, Network, NodeId};
 
 /// How auditors leave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,5 +44,28 @@ impl AuditorChange {
             changes.extend(is_lost.then_some(RosterChange::RetireAuditor(leaver)));
         }
         changes
+    }
+
+    /// Whether this loss of `firm` may repeat one from before the revised rules, of which the ledger
+    /// has no record: it has no new joiner, and all of its leavers joined after that loss.
+    pub fn may_repeat_unrecorded_loss(&self, network: &Network, firm: FirmId) -> bool {
+        let changes = network.roster_changes();
+        let is_activation = |it: &_| matches!(it, RosterChange::StartRevisedRules { .. });
+        let default_count = if network.has_revised_rules() { 0 } else { changes.len() };
+        let earlier_count = changes.iter().position(is_activation).unwrap_or(default_count);
+        let is_loss = |pair: &[_]| {
+            matches!(*pair, [RosterChange::DrainAuditor(drained), RosterChange::RetireAuditor(retired)]
+                if drained == retired && network.get_firm(retired) == Some(firm))
+        };
+        let Some(loss_index) = changes[..earlier_count].windows(2).rposition(is_loss) else {
+            return false;
+        };
+        let has_joined_since = |&leaver: &AuditorId| {
+            changes[loss_index..].iter().any(|change| {
+                matches!(change, RosterChange::AddAuditor(it) if network.find_joiner(it) == Some(leaver))
+            })
+        };
+        self.joiners.iter().all(|joiner| network.find_joiner(joiner).is_some())
+            && self.leavers.iter().all(has_joined_since)
     }
 }

@@ -10,11 +10,12 @@ use curlew_messages::maintenance::{Approval, AuditorChange, Departure, Maintenan
 use curlew_messages::report::{Report, Vote};
 use curlew_messages::roster::{RosterChange, RosterChanges, Status};
 use curlew_messages::{NodeId, Outcomes};
+use curlew_sim::Config;
 
 use crate::ledger::Chain;
 use crate::liveness::create_reports;
 use crate::roster::create_keystore;
-use crate::support::MEMBER;
+use crate::support::{MEMBER, start_simulation};
 
 const LOSS: Departure = Departure::Loss { is_forced: false };
 /// The first auditor that is added to 12 firms with one auditor each.
@@ -184,4 +185,33 @@ fn motion_drains_a_firm_but_cannot_start_an_epoch() {
     let purposes: Vec<_> =
         chain.ledger.get_status().campaigns.into_iter().map(|it| it.purpose).collect();
     assert!(purposes.contains(&Purpose::Drain(vec![AuditorId(11)])), "{purposes:?}");
+}
+
+#[test]
+fn loss_of_a_firm_from_before_the_upgrade_is_recognized_when_it_is_repeated() {
+    for has_revised_rules in [false, true] {
+        let simulation = start_simulation(Config { has_revised_rules, ..Config::new(0, 8) });
+        let (network, lost) = (simulation.network(), AuditorId(0));
+        let mut joiner = network.get_auditor_record(lost).unwrap().clone();
+        (joiner.name, joiner.address) = ("later".into(), "later:1".into());
+        joiner.public_key = create_keystore(1).public_key();
+        let firm = joiner.firm;
+        let mut changes = vec![RosterChange::DrainAuditor(lost), RosterChange::RetireAuditor(lost)];
+        changes.extend(
+            (!has_revised_rules).then_some(RosterChange::StartRevisedRules { first_position: 1 }),
+        );
+        changes.push(RosterChange::AddAuditor(joiner));
+        let network = network.apply_changes(&changes).unwrap();
+        let may_repeat_loss = |leaver, firm| {
+            let departure = Departure::Loss { is_forced: false };
+            let change = AuditorChange { joiners: Vec::new(), leavers: vec![leaver], departure };
+            change.may_repeat_unrecorded_loss(&network, firm)
+        };
+        assert_eq!(
+            may_repeat_loss(network.find_auditor("later").unwrap(), firm),
+            !has_revised_rules
+        );
+        assert!(!may_repeat_loss(lost, firm));
+        assert!(!may_repeat_loss(AuditorId(1), network.get_firm(AuditorId(1)).unwrap()));
+    }
 }

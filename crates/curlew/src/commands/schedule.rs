@@ -1,12 +1,14 @@
 //! `curlew schedule`, and the options of the schedule in other commands.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use curlew_messages::genesis::Parameters;
 use curlew_messages::maintenance::{DayWindows, Motion, Setting, Status};
 
 use super::arguments::OperatorArguments;
-use crate::operators::Operators;
+use crate::operators::{ConcurrentChange, Operators};
 use crate::output::{Format, print_object};
 
 const MINUTE_MS: u64 = 60_000;
@@ -122,9 +124,14 @@ async fn change_schedule(
     if !settings.is_empty() {
         // Whether a value is valid does not depend on the others.
         Setting::apply_all(&settings, Default::default()).map_err(anyhow::Error::msg)?;
-        operators.approve_motion(Motion::ChangeSchedule(settings)).await?;
+        operators.approve_motion(Motion::ChangeSchedule(settings.clone())).await?;
     }
-    operators.get_status().await
+    // The ledger's receipt covers only the values that were not in force when the run began.
+    let status = operators.get_status().await?;
+    let actual = describe_schedule(&status);
+    let expected = BTreeMap::from_iter(settings.iter().map(|setting| setting.format_option()));
+    ensure!(expected.into_iter().all(|(option, value)| actual[option] == value), ConcurrentChange);
+    Ok(status)
 }
 
 impl ScheduleOptions {

@@ -58,6 +58,50 @@ fn check_corrections(cluster: &TestCluster, option: &str, values: [&str; 3]) {
     run_for_firms(cluster, &first, 7..=7).expect_success();
 }
 
+/// One firm names the `current` value and an `other` change. `replacement` passes before that change does.
+fn check_concurrent_change(
+    cluster: &TestCluster,
+    command: &str,
+    current: &str,
+    replacement: &str,
+    other: &str,
+) {
+    let mut waiting =
+        cluster.build_command(&format_command(&format!("{command} {current} {other}"), 7..=7));
+    let mut process =
+        BackgroundProcess::spawn(waiting.stderr(Stdio::null()), &cluster.get_path("approval.out"));
+    wait_until("f07 has approved", || (list_approvals(cluster) == [json!(["f07"])]).then_some(()));
+    run_for_firms(cluster, &format!("{command} {replacement}"), 1..=5).expect_success();
+    run_for_firms(cluster, &format!("{command} {other}"), 1..=4).expect_success();
+    let status = wait_until("the command exits", || process.0.try_wait().unwrap());
+    assert_eq!(status.code(), Some(1), "{command}");
+}
+
+#[test]
+fn waiting_schedule_command_fails_if_one_of_its_values_is_replaced() {
+    let cluster = TestCluster::start(1);
+    check_concurrent_change(
+        &cluster,
+        "schedule set",
+        "--retention never",
+        "--retention 400d",
+        "--refresh-interval 50d",
+    );
+}
+
+#[test]
+fn waiting_policy_command_fails_if_one_of_its_values_is_replaced() {
+    let cluster = TestCluster::start(1);
+    cluster.write_file("list.txt", "SUSPECT\n");
+    check_concurrent_change(
+        &cluster,
+        "policy set",
+        "--minimum-size-class 2",
+        "--minimum-size-class 6",
+        "--sanctions list.txt",
+    );
+}
+
 fn check_late_jobs(cluster: &TestCluster) {
     submit_payments(cluster, 1);
     let command = "reaudit --rule sanctions --wait";

@@ -48,6 +48,9 @@ fn certificates_and_shares_outlive_a_firm() {
     assert_eq!(json!(run_change("firm add --wait")), json!(["f08", "active", 1, false]));
     let report = run_change(&format!("firm remove {leaver} --wait"));
     assert_eq!(json!(report), json!([leaver, "retired", 2, false]));
+    // A cluster whose files lag behind the retirement still loads the leaver's key.
+    let configs = ["f08", leaver].map(|it| format!("--config cluster/operators/{it}.toml"));
+    cluster.run_offline(&format!("member list {}", configs.join(" "))).expect_success();
     assert!(leaver_nodes.iter().all(|node| node.pid_file().read_pid().unwrap().is_none()));
     let status = cluster.run_command("status").expect_json();
     let mut campaigns = status["campaigns"].as_array().unwrap().iter();
