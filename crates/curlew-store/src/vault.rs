@@ -60,7 +60,7 @@ struct Memory {
     /// The values in the durable root.
     height: u64,
     flow_start: u64,
-    /// The number of jobs that this process has staged.
+    /// The number of jobs that this process has staged, plus 1 after its first comparison with the ledger.
     stage_count: u64,
     corruption: Vec<Corruption>,
     corrupt_positions: Option<Range<u64>>,
@@ -259,6 +259,7 @@ impl DiskVault {
     }
 
     fn apply_changes(&self, writer: &mut Writer, height: u64, changes: &[Change]) -> Result<()> {
+        let had_checked_holdings = writer.has_checked_manifests;
         if height > writer.root.height {
             writer.root.tally.record_commits(changes);
         }
@@ -278,6 +279,8 @@ impl DiskVault {
         writer.write_root()?;
         let memory = &mut *self.memory.lock();
         (memory.height, memory.flow_start) = (writer.root.height, writer.root.flow_start);
+        // No count covers the shares from before an upgrade, so the counter must record this height.
+        memory.stage_count += u64::from(writer.has_checked_manifests && !had_checked_holdings);
         Ok(())
     }
 }

@@ -8,7 +8,7 @@ use curlew_crypto::SoftwareKeystore;
 use curlew_messages::maintenance::{DiskCounter, JobId, PositionSet};
 use curlew_rules::SizeClass;
 use curlew_store::testing::{OWNER, generate_archive_record, scan_rows, to_plain_row};
-use curlew_store::vault::{Change, Columns, MemoryVault, Vault};
+use curlew_store::vault::{Change, Columns, HoldingsCheck, MemoryVault, Vault};
 use curlew_store::{MAX_ITEM_BYTES, Recovery, RowStatus, ShareStore, StoreError, inspect_vault};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -266,6 +266,18 @@ fn store_without_its_intake_log_or_its_vault_counts_as_empty() {
         fs::remove_dir_all(directory.path().join(name)).unwrap();
         assert_eq!(open_store(directory.path()).0.counter(), DiskCounter::default(), "{name}");
     }
+}
+
+#[test]
+fn vault_from_before_the_first_comparison_with_the_ledger_counts_as_empty() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = commit_counted_item(directory.path(), 1);
+    store.vault().apply(5, &[Change::CheckHoldings(HoldingsCheck::default())]).unwrap();
+    store.commit().unwrap();
+    drop(store);
+    assert_ne!(open_store(directory.path()).0.counter(), DiskCounter::default());
+    fs::remove_dir_all(directory.path().join("vault")).unwrap();
+    assert_eq!(open_store(directory.path()).0.counter(), DiskCounter::default());
 }
 
 #[test]

@@ -30,7 +30,7 @@ pub(super) struct Writer {
     pub(super) corruption: Vec<Corruption>,
     /// The acknowledged shares that this process has inserted, new or not.
     pub(super) inserted_count: u64,
-    has_checked_manifests: bool,
+    pub(super) has_checked_manifests: bool,
     /// Whether [`Root::replay_height`] is new since the last call took this flag.
     pub(super) has_new_replay_height: bool,
 }
