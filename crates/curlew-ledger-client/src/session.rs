@@ -207,6 +207,11 @@ impl LedgerSession {
     /// result is empty only if no such block precedes the session's latest one.
     pub async fn get_maintenance_blocks(&mut self, after_height: u64) -> Vec<CertifiedBlock> {
         self.synchronize().await;
+        self.get_known_maintenance_blocks(after_height).await
+    }
+
+    /// Like [`Self::get_maintenance_blocks`], without a proof that the session's latest block is recent.
+    pub async fn get_known_maintenance_blocks(&mut self, after_height: u64) -> Vec<CertifiedBlock> {
         if self
             .latest_block
             .as_ref()

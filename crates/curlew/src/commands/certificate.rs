@@ -62,10 +62,9 @@ pub async fn run_export(arguments: ExportArguments, format: Format) -> anyhow::R
         return Ok(print_object(format, &certificate)?);
     };
     let query = ReauditCertificateQuery { rule, policy_version, position };
-    let certificate = match target.connect_operator().await? {
-        Some(operator) => fetch_reaudit_certificate(operator, query).await?,
-        None => {
-            let gateways = target.open_gateways().await?;
+    let certificate = match target.open_source().await? {
+        Source::Ledger(reader) => fetch_reaudit_certificate(*reader, query).await?,
+        Source::Gateways(gateways) => {
             (gateways.select_reader().await?.get_reaudit_certificate(&query).await)
                 .with_context(|| format!("no certificate for position {position}"))?
         }

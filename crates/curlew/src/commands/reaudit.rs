@@ -90,7 +90,8 @@ pub async fn run_reaudit(
     let version = policy_version.unwrap_or(policy.version);
     if let Some(position) = certificate {
         let query = api::ReauditCertificateQuery { rule, policy_version: version, position };
-        let certificate = fetch_reaudit_certificate(operators, query).await?;
+        let certificate =
+            fetch_reaudit_certificate(LedgerReader::new(operators.session.ledger), query).await?;
         return Ok(print_object(output.unwrap_or(Format::Json), &certificate)?);
     }
     let format = output.unwrap_or(Format::Table);
@@ -360,26 +361,32 @@ fn write_rows(
 
 /// Returns the verified certificate that `query` names, from the ledger nodes.
 pub async fn fetch_reaudit_certificate(
-    mut operators: Operators,
+    mut ledger: LedgerReader,
     api::ReauditCertificateQuery { rule, policy_version, position }: api::ReauditCertificateQuery,
 ) -> anyhow::Result<ReauditCertificate> {
-    let reader = open_reader(&mut operators, rule, policy_version, 0..0).await?;
-    let (mut height, end_height) = (reader.height, operators.session.ledger.header().height);
+    // A certificate is final, so only its absence needs a recent block. The status shortens the search.
+    let session = ledger.session_mut();
+    let status = match session.check_recency() {
+        Ok(_) => Some(wait_for_response(session.get_status()).await?),
+        Err(_) => None,
+    };
+    let status = status.as_ref().and_then(|status| find_status(status, rule, policy_version));
+    let reader = VerdictReader::new(rule, policy_version, 0..0, status);
+    let (mut height, end_height) = (reader.height, session.header().height);
     while height < end_height {
-        let blocks =
-            wait_for_response(operators.session.ledger.get_maintenance_blocks(height)).await?;
+        let blocks = wait_for_response(session.get_known_maintenance_blocks(height)).await?;
         height = blocks.last().map_or(end_height, |block| block.result.header.height);
         for block in &blocks {
             let found = Recording::list_in_block(block)
                 .find(|(_, it)| reader.is_selected(it.rule_version()) && it.contains(position));
             if let Some((event_index, _)) = found {
-                let mut ledger = LedgerReader::new(operators.session.ledger);
                 return ledger
                     .get_reaudit_certificate(&block.prove_event(event_index), position)
                     .await;
             }
         }
     }
+    session.check_recency()?;
     bail!(
         "position {position} has no re-audit verdict for {} under policy version {policy_version}",
         rule.name()

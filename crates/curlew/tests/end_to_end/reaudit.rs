@@ -140,6 +140,11 @@ fn reaudit_is_exact_without_gateways_after_a_replacement_and_two_losses() {
     };
     assert_eq!(export(3).expect_json(), certificate);
     export(2).expect_error(&["no re-audit verdict"]);
+
+    cluster.run_command("cluster stop f05-ledger f06-ledger f07-ledger").expect_success();
+    let arguments =
+        format!("certificate {position} --rule sanctions --policy-version 3 {operator}");
+    assert_eq!(cluster.run_offline(&arguments).expect_json(), certificate);
 }
 
 #[test]
