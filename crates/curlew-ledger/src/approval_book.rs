@@ -101,7 +101,7 @@ struct Run {
     /// [`ApprovalRequest::height`].
     height: u64,
     recorded_at: Instant,
-    /// If it was counted, the hashes of its identifying values and of its changed subjects.
+    /// If it was counted or in force, the hashes of its identifying values and of its changed subjects.
     approval: Option<[Digest; 2]>,
 }
 
@@ -202,7 +202,13 @@ impl<C: Serialize> ApprovalBook<C> {
         let state = self.firms.get_mut(&request.firm).expect("the firm was inserted");
         let outcome =
             rejection.unwrap_or_else(|| state.apply_run(now, request, change, &mut self.receipts));
-        let approval = matches!(outcome, ApprovalOutcome::Pending(_)).then_some(approval);
+        let is_approval = match outcome {
+            ApprovalOutcome::Unchanged { decision_height: None, .. } => {
+                request.intent != Intent::Confirm
+            }
+            _ => matches!(outcome, ApprovalOutcome::Pending(_)),
+        };
+        let approval = is_approval.then_some(approval);
         state.runs.push_back(Run { digest, height: request.height, recorded_at: now, approval });
         self.receipts.add_receipt(request.firm, request.run_id, outcome);
     }
@@ -252,8 +258,15 @@ impl<C: Serialize> ApprovalBook<C> {
         let earlier_run =
             state.runs.iter().rfind(|run| run.approval.is_some_and(|it| it[0] == approval[0]));
         let outdated_run = earlier_run.filter(|run| {
+            let is_between_runs = |&height: &u64| run.height < height && height <= request.height;
+            let is_withdrawn = run.height > request.get_superseded_height()
+                && changed
+                    .keys()
+                    .any(|it| state.subject_heights.get(it).is_some_and(is_between_runs));
             run.recorded_at.height > request.get_superseded_height()
-                && (latest_height >= run.recorded_at.height || run.approval != Some(approval))
+                && (is_withdrawn
+                    || latest_height >= run.recorded_at.height
+                    || run.approval != Some(approval))
         });
         let run_height = outdated_run.map(|run| run.recorded_at.height);
         (repeats_decision || run_height.is_some())

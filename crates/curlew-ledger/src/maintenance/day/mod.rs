@@ -27,6 +27,7 @@ use self::group::{CountKey, GroupState};
 use self::members::MemberChanges;
 use self::phases::Progress;
 use self::write_offs::WrittenOffGroups;
+use crate::approval_book::Subject;
 
 /// The most groups that one member has on open dates.
 const MAX_GROUP_COUNT: usize = 1024;
@@ -83,6 +84,18 @@ fn get_payment_limit(member_count: usize) -> u64 {
 }
 
 impl Days {
+    /// Whether `subject` is a cut-off or a close that has begun, by a motion or by the schedule.
+    pub(super) fn is_in_force(&self, subject: Subject) -> bool {
+        match subject {
+            Subject::DayCutOff(date) => self.calendar.get_phase(date).is_some(),
+            Subject::DayClose(date) => {
+                self.calendar.get_phase(date).is_some()
+                    && self.progress.get(&date).is_none_or(|it| it.is_close_requested)
+            }
+            _ => false,
+        }
+    }
+
     pub(super) fn new(windows: Option<DayWindows>) -> Self {
         Self { windows, ..Self::default() }
     }

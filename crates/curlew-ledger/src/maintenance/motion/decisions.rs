@@ -37,6 +37,9 @@ impl Services {
         if self.update_approvals(context) {
             self.decide_motions(context);
         }
+        self.motions.book.update_pending(None, |values, _| {
+            values.retain(|&subject, _| !self.days.is_in_force(subject));
+        });
         for request in requests {
             self.add_request(context, request);
             self.decide_motions(context);

@@ -94,7 +94,11 @@ impl StateView<'_> {
             services.motions.decisions.iter().any(|it| it.motion == digest && it.result.is_ok());
         let create_final_item = |subject, value| {
             let has_passed = services.motions.book.find_passed(subject, value).is_some();
-            Item { subject, value, is_in_force: is_decided || has_passed }
+            Item {
+                subject,
+                value,
+                is_in_force: is_decided || has_passed || services.days.is_in_force(subject),
+            }
         };
         let mut motion = match motion {
             Motion::SetSchedule(it) => Motion::ChangeSchedule(it.list_settings().into()),

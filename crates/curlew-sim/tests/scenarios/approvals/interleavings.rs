@@ -154,8 +154,8 @@ struct SubjectModel {
     /// By value, the latest refusal.
     refusal_heights: BTreeMap<usize, u64>,
     passed_values: BTreeSet<usize>,
-    /// By firm and value, the block that last counted an approval.
-    approval_heights: BTreeMap<(u8, usize), u64>,
+    /// By firm and value, the block that last counted an approval or found it in force, and its run's height.
+    approval_heights: BTreeMap<(u8, usize), (u64, u64)>,
     /// By firm, the height of its latest run that took effect.
     run_heights: BTreeMap<u8, u64>,
     /// By firm, the value of that run while it is undecided.
@@ -177,7 +177,10 @@ impl SubjectModel {
         let approval_height = self.approval_heights.get(&(firm, value));
         let mut is_repetition = run.intent == APPROVE
             && (self.passed_values.contains(&value)
-                || approval_height.is_some_and(|&it| it <= self.decision_height));
+                || approval_height.is_some_and(|&(block_height, run_height)| {
+                    block_height <= self.decision_height
+                        || self.run_heights.get(&firm) > Some(&run_height)
+                }));
         if self.kind == REFRESH_KIND {
             is_in_force &= is_stale || run.intent == APPROVE && self.pending_values.is_empty();
             is_repetition = false;
@@ -193,8 +196,10 @@ impl SubjectModel {
             _ => false,
         };
         assert!(is_justified, "kind {}: {run:?} got {outcome:?}", self.kind);
-        if let ApprovalOutcome::Pending(_) = outcome {
-            self.approval_heights.insert((firm, value), height);
+        if let ApprovalOutcome::Pending(_)
+        | ApprovalOutcome::Unchanged { decision_height: None, .. } = outcome
+        {
+            self.approval_heights.insert((firm, value), (height, run.height));
         } else if !is_in_force {
             return;
         }

@@ -318,3 +318,55 @@ fn refresh_is_proposed_again_only_by_a_firm_that_has_seen_the_last_one() {
     chain.run_command(0..1, &refresh, Intent::Confirm);
     chain.pass_command(&refresh);
 }
+
+#[test]
+fn repetition_of_a_withdrawn_command_is_superseded() {
+    check_each_subject(|chain, [current, wrong, _]| {
+        chain.run_command(0..5, wrong, APPROVE);
+        chain.run_command(0..8, current, APPROVE);
+        assert_outcome!(chain.run_command(0..5, wrong, APPROVE), Superseded(_));
+        assert_outcome!(chain.run_command(0..6, wrong, SUPERSEDE), Passed(_));
+    });
+}
+
+#[test]
+fn repetition_of_a_command_that_changed_nothing_undoes_no_later_decision() {
+    check_each_subject(|chain, [first, second, _]| {
+        chain.pass_command(second);
+        assert_outcome!(chain.run_command(0..6, first, APPROVE), Superseded(_));
+        assert_outcome!(chain.run_command(0..6, first, SUPERSEDE), Passed(_));
+    });
+}
+
+#[test]
+fn cut_off_of_a_date_that_is_being_closed_is_in_force() {
+    let mut chain = Chain::with_eight_firms();
+    let [cut_off, close] =
+        [Motion::CutOffDay, Motion::CloseDay].map(|it| Command::Motion(it(SettlementDate(20_000))));
+    assert_outcome!(chain.run_command(6..7, &cut_off, APPROVE), Pending(_));
+    chain.pass_command(&close);
+    assert_outcome!(chain.run_command(7..8, &cut_off, APPROVE), Unchanged { .. });
+    assert!(chain.count_approvals().is_empty());
+}
+
+#[test]
+#[should_panic(expected = "expected Superseded")]
+fn known_issue_repeated_policy_from_before_the_upgrade_is_superseded() {
+    let mut simulation = start_simulation(Config { has_revised_rules: false, ..Config::new(0, 7) });
+    let policies = [1, 2]
+        .map(|it| Policy::new(3, [create_limit_row(it)], create_list(0), SizeClass::Two).unwrap());
+    for policy in &policies {
+        simulation.set_policy(policy.clone());
+        simulation.run_for(1000);
+    }
+    simulation.activate_revised_rules();
+    let proposal = Proposal::Policy(policies[0].compute_part_digests().into_iter().collect());
+    let request = ApprovalRequest::new(FirmId(0), simulation.blocks().len() as u64, proposal);
+    let body =
+        EntryBody::ApprovalRequest(ApprovalRequest { run_id: Some(1), intent: APPROVE, ..request });
+    simulation.add_entry(simulation.fixture().sign_entry(body));
+    simulation.run_for(1000);
+    let receipt =
+        simulation.blocks().iter().flat_map(|block| list_receipts(&block.certified.result)).last();
+    assert_outcome!(&receipt.unwrap().outcome, Superseded(_));
+}
