@@ -10,4 +10,4 @@
 
 **Tests.** `directory_code_matches_as_a_spreadsheet_saves_it_or_is_an_error` and `number_of_another_clearing_system_selects_no_member`. Each failed on release 0.2.0. The case `routing_number_without_zero` passes.
 
-**Cost.** Two members cannot have numbers that differ only in leading zeros. A member's non-US number that a file uses only in another system still selects that member, unless the directory names the system.
+**Cost.** Two members cannot have numbers that differ only in leading zeros. The first fix still let a non-US number select its member if a file used it only in another system. Such a system must now be in the country of all of the member's BICs, so a directory without them has to name it.

@@ -10,7 +10,7 @@ and a write-off erased it.
 
 **Fix** ([docs/protocol.md](../docs/protocol.md#served-verdicts)). The gateway serves the ledger's record, and relays the votes if that is late.
 After 2 s without it, 4 holders store the votes first, and relay them too. Another process asks the holders before it says `pending`.
-The value `unknown` is deleted.
+The value `unknown` was deleted, and [later restored for listings](bug-pending-payment-ends-listing.md), where the limit below is fixed too.
 
 | option | result |
 | --- | --- |
