@@ -16,7 +16,9 @@ transactions close, and the close waits for the others. `day close` and `status`
 | Close the earlier dates too. | Rejected: members that have not filed would get final failures that no firm asked for. |
 | Cut them off, and wait. | Chosen. The dates to wait for are fixed by the request. It uses existing events, so the gateways' calendar is unchanged. |
 
-My first version let the scheduled cut-off skip a date that a later close had already cut off. A new test caught it.
+My first version let the scheduled cut-off skip a date that a later close had already cut off. A new test caught it. A model tester of the fix then
+showed that an upgraded network still took payments for an empty date before one that 0.2.0 had closed. Closed dates now count too, except the future ones that
+0.1.0 could close (`upgrade_closes_the_empty_dates_before_a_closed_one_unless_that_is_in_the_future`).
 
 **Tests.** `checkpoint::close_order` in the `jobs` tests: all 6 orders of 3 closes, late payments and statements, the schedule, and a
 close that is pending at the upgrade. All four fail without the fix, and the script exits with 0. `release_0_2` in the upgrade tests has a date that the old rule skipped.

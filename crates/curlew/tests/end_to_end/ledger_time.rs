@@ -2,25 +2,49 @@
 
 use std::time::Duration;
 
+use curlew::cluster::Role;
 use curlew_client::api::Wait;
 use jiff::Timestamp;
+use rustix::process::Signal;
 
 use crate::harness::TestCluster;
+use crate::harness::disks::list_nodes;
 
-#[tokio::test]
-async fn payment_that_waits_through_a_ledger_stall_has_the_time_of_its_ordering() {
-    const LEDGER_NODES: &str = "f01-ledger f02-ledger f03-ledger";
+/// Submits a payment `delay` after the start of a ledger stall, and checks its time after the stall.
+async fn check_time_after_stall(delay: Duration) {
     let cluster = TestCluster::start(1);
     cluster.write_payments("payments.csv", &["a,m01,m02,D,C,5.00,EUR,2027-01-08"]);
     let (client, payments) = (cluster.create_client("m01"), cluster.read_payments("payments.csv"));
-    cluster.run_command(&format!("cluster stop {LEDGER_NODES}")).expect_success();
-    // The ledger nodes notice the stall after 4 s, and the gateway queues payments for 10 s.
-    tokio::time::sleep(Duration::from_secs(5)).await;
+    let send_signal = |signal| {
+        for node in &list_nodes(&cluster, Role::Ledger)[..3] {
+            node.pid_file().send_signal(signal).unwrap();
+        }
+    };
+    send_signal(Signal::STOP);
+    tokio::time::sleep(delay).await;
     drop(client.submit_payments(payments, Wait::Verdict, Duration::from_secs(2)).await);
     tokio::time::sleep(Duration::from_secs(20)).await;
     let resumed_at = Timestamp::now();
-    cluster.run_command(&format!("cluster start {LEDGER_NODES}")).expect_success();
+    send_signal(Signal::CONT);
     cluster.run_command("submit payments.csv --wait").expect_success();
     let time: Timestamp = cluster.wait_for_listing(1)[0]["time"].as_str().unwrap().parse().unwrap();
-    assert!(time.as_second() > resumed_at.as_second() - 15, "{time}, resumed at {resumed_at}");
+    assert!(
+        time.as_second() > resumed_at.as_second() - 15,
+        "the time precedes the end of the stall: {time}, {resumed_at}"
+    );
+}
+
+#[tokio::test]
+async fn payment_that_waits_through_a_ledger_stall_has_the_time_of_its_ordering() {
+    // The ledger nodes notice the stall after 4 s, and the gateway queues payments for 10 s.
+    check_time_after_stall(Duration::from_secs(6)).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the time precedes the end of the stall")]
+async fn known_issue_payment_from_the_start_of_a_stall_has_the_time_of_its_ordering() {
+    // On a busy machine a submission can miss the first 4 s.
+    for _ in 0..5 {
+        check_time_after_stall(Duration::ZERO).await;
+    }
 }

@@ -90,3 +90,16 @@ fn close_that_is_pending_at_the_upgrade_waits_for_earlier_dates() {
     harness.run_for(60_000);
     check_three_dates(&mut harness);
 }
+
+#[test]
+fn upgrade_closes_the_empty_dates_before_a_closed_one_unless_that_is_in_the_future() {
+    let mut harness = Harness::start(Config { has_revised_rules: false, ..create_config(1, 7) });
+    for offset in [1, 20] {
+        harness.close_day(get_date(offset));
+    }
+    harness.simulation.activate_revised_rules();
+    harness.simulation.attest_time(WallTime::from_date(get_date(1), 0));
+    harness.run_for(2000);
+    let refusals = [0, 2].map(|offset| find_refusal(&mut harness, get_group(0, offset)));
+    assert_eq!(refusals, [Some(RefusalReason::DayClosed), None]);
+}

@@ -114,8 +114,8 @@ fn date_that_an_earlier_release_left_open_closes_after_a_later_one() {
     assert_eq!(list_conservations(&mut harness, DATE), [true]);
     state_balance(&mut harness, 2, 10);
     assert_eq!(list_conservations(&mut harness, get_date(2)), [true]);
-    harness.simulation.activate_revised_rules();
     harness.pay([(get_group(0, 1), 1, 4)]);
+    harness.simulation.activate_revised_rules();
     state_balance(&mut harness, 1, 10);
     assert_eq!(list_conservations(&mut harness, get_date(1)), [true, false, false]);
 }

@@ -204,8 +204,8 @@ fn later_closes_do_not_evict_the_closing_balance_that_an_open_date_needs() {
         harness.state_balances(&[harness.create_statement(get_group(0, offset), 10)]);
         assert_eq!(list_conservations(&mut harness, get_date(offset)), [true]);
     }
-    harness.simulation.activate_revised_rules();
     harness.state_balances(&[harness.create_statement(get_group(0, 1), 1_000_000)]);
+    harness.simulation.activate_revised_rules();
     assert_eq!(list_conservations(&mut harness, get_date(1)), [false]);
 }
 

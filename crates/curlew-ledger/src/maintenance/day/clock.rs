@@ -45,6 +45,10 @@ impl WallClock {
         self.time = self.time.max(times.into_iter().nth_back(network.firm_quorum() - 1));
     }
 
+    pub(super) fn has_attestations(&self) -> bool {
+        !self.attestations.is_empty()
+    }
+
     /// Returns the median of the firms' clocks at the ledger time `now_ms`. That of a quorum lies
     /// between two honest clocks. Ledger time can drift, so no rule depends on it.
     pub(super) fn estimate_time(&self, network: &Network, now_ms: u64) -> Option<WallTime> {

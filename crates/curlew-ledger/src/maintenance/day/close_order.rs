@@ -3,7 +3,7 @@
 //! An opening balance is compared with the previous closing balance, so no earlier date may gain a
 //! payment or a statement once a date has its verdicts.
 
-use curlew_messages::maintenance::day::DayEvent;
+use curlew_messages::maintenance::day::{DayEvent, Phase};
 use curlew_rules::SettlementDate;
 
 use super::Days;
@@ -13,7 +13,7 @@ impl Days {
     /// Cuts off every date before the latest one whose close is requested, and closes those without
     /// transactions. No member can then add a date that the close waits for.
     pub(super) fn cut_off_preceding_dates(&mut self, context: &mut Context<'_>) {
-        let Some(last_date) = self.list_closing_dates().last() else { return };
+        let Some(last_date) = self.find_last_closing_date() else { return };
         if Some(last_date) > self.calendar.cut_off_date {
             for &date in self.list_dates().range(..last_date) {
                 self.bar_payments(context, date);
@@ -25,6 +25,19 @@ impl Days {
                 self.start_close(context, date);
             }
         }
+    }
+
+    /// Returns the latest date that is closed or whose close is requested. Release 0.1.0 could close any
+    /// future date, which counts only from the day before it.
+    fn find_last_closing_date(&self) -> Option<SettlementDate> {
+        let tomorrow = match self.clock.time {
+            Some(time) => SettlementDate(time.to_date().0.saturating_add(1)),
+            None if self.clock.has_attestations() => return None,
+            None => return self.list_closing_dates().last(),
+        };
+        let is_requested = |date| self.progress.get(date).is_some_and(|it| it.is_close_requested);
+        let mut phases = self.calendar.phases.range(..=tomorrow);
+        phases.rfind(|(date, phase)| **phase == Phase::Closed || is_requested(date)).map(|it| *it.0)
     }
 
     /// The dates that must have their final verdicts before `date`, whose close is requested.
