@@ -17,5 +17,5 @@ only in the next block, so its certificate named a policy without it. The ledger
 
 **Test.** `date_keeps_the_daily_limits_of_its_cut_off`, with the change before and after the totals are fixed. It fails without the fix. The tester's script exits with 0.
 
-**Cost.** Up to three more checkpoints for a date whose policy changes between its cut-off and its close. A new policy starts a checkpoint at
+**Cost.** Up to three more checkpoints for a date whose policy changes between its cut-off and its close, and the intraday verdict of its last payments then waits for the checkpoint that fixes its totals. A new policy starts a checkpoint at
 once instead of at the next interval. A date that is already cut off at the upgrade keeps the policy of the upgrade.

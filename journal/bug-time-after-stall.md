@@ -12,7 +12,10 @@ Gateways retransmit. The second condition keeps a wrong clock from stopping paym
 Rejected: a ledger rule that withholds the time or ignores submissions after a long block, since one Byzantine proposer could trigger it at will; and attesting
 during the stall, since only the next leader gets those entries, and it can be a node that was down.
 
-**Tests.** `payment_that_waits_through_a_ledger_stall_has_the_time_of_its_ordering` on real processes, and a unit test of `TimeGate`. The tester's script exits with 0.
+**Tests.** `payment_that_waits_through_a_ledger_stall_has_the_time_of_its_ordering` on real processes, which fails without the fix, and a unit test of `TimeGate`. The tester's script exits with 0.
 
-**Cost.** The first payments after a stall wait for the clock readings: 1.1 s in the script's run. A submission that a node admitted in the first 4 s of a stall still gets
+**Cost.** The first payments after a stall wait for the clock readings: 1.1 s in the script's run.
+
+**Open.** A submission that a node admitted in the first 4 s of a stall still gets
 the time of the stall's start, which is within 4 s of its submission.
+Emptying the mempool would not suffice, since its block can already be proposed. The test is `known_issue_payment_from_the_start_of_a_stall_has_the_time_of_its_ordering`.

@@ -154,7 +154,8 @@ impl MaintenanceEvent {
     }
 }
 
-/// A ledger node's summary of its state, for people. Nothing certifies it.
+/// A ledger node's summary of its state, for people. A reader accepts it from `f + 1` nodes that agree,
+/// so it must depend on the replicated state alone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     /// The last executed block.
