@@ -108,9 +108,9 @@ impl<R: Read> Read for Utf16Reader<R> {
     }
 }
 
-/// Whether `bytes` are UTF-8 with a non-ASCII character that a single-byte encoding would not form by
+/// Whether `bytes` are UTF-8 with a non-ASCII character that another encoding would not form by
 /// chance. `SPÓŁKA` in windows-1250 is valid UTF-8 too, but has one letter of another alphabet in an
-/// ASCII word.
+/// ASCII word. A name in GBK gives adjacent letters of different alphabets.
 pub(crate) fn is_plausible_utf8(bytes: &[u8]) -> bool {
     let Some(text) = str::from_utf8(bytes).ok().filter(|it| !it.is_ascii()) else { return false };
     let characters = Vec::from_iter(format!(" {text} ").nfc());
@@ -120,8 +120,22 @@ pub(crate) fn is_plausible_utf8(bytes: &[u8]) -> bool {
             matches!(character, '\u{80}'..='\u{24f}' | 'ə' | 'ʹ'..='ʿ' | '\u{1e00}'..='\u{2bff}');
         let is_in_ascii_word = [previous, next].iter().all(char::is_ascii)
             && [previous, next].iter().any(char::is_ascii_alphabetic);
-        is_latin || !(character.is_ascii() || is_in_ascii_word)
+        let is_mixed = get_alphabet_index(character).is_some_and(|index| {
+            [previous, next].into_iter().filter_map(get_alphabet_index).any(|it| it != index)
+        });
+        // Phonetic letters, modifiers and combining marks form no word of their own.
+        let is_lone_modifier = matches!(character, '\u{250}'..='\u{36f}') && previous.is_ascii();
+        !is_mixed && (is_latin || !(character.is_ascii() || is_in_ascii_word || is_lone_modifier))
     })
+}
+
+/// Numbers the alphabets whose letters take 2 bytes in UTF-8: Latin, phonetic, Greek, Cyrillic,
+/// Armenian, Hebrew, Arabic and the remaining ones.
+fn get_alphabet_index(character: char) -> Option<usize> {
+    const STARTS: [char; 8] =
+        ['\u{c0}', '\u{260}', '\u{370}', '\u{400}', '\u{530}', '\u{590}', '\u{600}', '\u{700}'];
+    let is_letter = matches!(character, '\u{c0}'..='\u{2af}' | '\u{370}'..='\u{7ff}');
+    is_letter.then(|| STARTS.partition_point(|&start| start <= character))
 }
 
 /// Returns the encoding that the XML declaration in `raw_prefix` names, unless the text is Unicode.

@@ -118,10 +118,35 @@ impl Header {
                 >= self.count_titled_columns()
                 || further_lines.split(['\r', '\n']).any(is_record)
         };
-        if row.is_multiline && (0..row.cell_count()).any(holds_row) {
+        let mut indices = 0..row.cell_count();
+        if row.is_multiline && indices.any(|it| holds_row(it) && !self.is_free_text(row, it)) {
             return Err(InputError::new(UNCLOSED_QUOTE).with_line(row.line));
         }
         Ok(())
+    }
+
+    /// Whether the separators in cell `index` of a data row are punctuation: white space follows each, and
+    /// no line of the cell fits the columns of the table.
+    fn is_free_text(&self, row: Row, index: usize) -> bool {
+        let (cell, separator) = (row.get_untrimmed(index), char::from(self.separator));
+        let Some(currency_index) = self.titles.iter().position(|it| is_title_of(it, "currency"))
+        else {
+            return false;
+        };
+        let column_count = self.count_titled_columns();
+        let fits_columns = |(line_index, line): (usize, &str)| {
+            let first_index = if line_index == 0 { index } else { 0 };
+            let value_count = line.split(separator).count();
+            // A row with a missing or a surplus cell has its currency in an adjacent column.
+            let has_currency = (first_index..).zip(line.split(separator)).any(|(column, value)| {
+                column.abs_diff(currency_index) <= 1
+                    && value.trim_matches([' ', '"']).parse::<Currency>().is_ok()
+            });
+            has_currency || value_count >= column_count || (line_index > 0 && value_count > index)
+        };
+        row.line > self.line
+            && cell.split(separator).skip(1).all(|it| it.starts_with(char::is_whitespace))
+            && !cell.split(['\r', '\n']).enumerate().any(fits_columns)
     }
 
     /// Whether `row`, which precedes the header, may be a record: it has the values of one under any

@@ -2,6 +2,7 @@
 
 use std::io::{self, BufRead, Read};
 
+use curlew_rules::Currency;
 use encoding_rs::Encoding;
 use quick_xml::escape::resolve_predefined_entity;
 use quick_xml::events::{BytesStart, Event};
@@ -29,8 +30,12 @@ const CONTENT_TERMS: [&str; 3] = ["signed", "payload", "content"];
 /// The Base64 encodings of `<?xml ` and `<Docum`.
 const BASE64_XML_PREFIXES: [&str; 2] = ["PD94bWwg", "PERvY3Vt"];
 
-/// Text with one of these holds XML, JSON or a SWIFT MT message.
-const PAYLOAD_MARKS: [&str; 6] = ["</", "/>", "{\"", "{4:", ":32A:", ":62F:"];
+/// Text with one of these holds XML or a SWIFT MT message.
+const PAYLOAD_MARKS: [&str; 5] = ["</", "/>", "{4:", ":32A:", ":62F:"];
+
+/// JSON with one of these terms, or with a currency code, may be a payment or a balance.
+const RECORD_TERMS: [&str; 10] =
+    ["amount", "amt", "balance", "currency", "ccy", "\"sum", "debtor", "creditor", "dbtr", "cdtr"];
 
 /// An element with its local name.
 pub(crate) struct Element {
@@ -122,6 +127,11 @@ impl<'a> XmlReader<'a> {
         let mut reader = Reader::from_reader(stream);
         reader.config_mut().expand_empty_elements = true;
         Self { reader, buffer: Vec::new(), depth: 0, leaf_name: None, transcoding }
+    }
+
+    /// Returns the number of open elements.
+    pub(crate) fn get_depth(&self) -> usize {
+        self.depth
     }
 
     /// Enters the next element at any depth and returns it without content, or `None` at the end of
@@ -238,8 +248,19 @@ fn may_be_payload(element_name: &str, text: &str) -> bool {
     let find_last = |terms: &[&str]| terms.iter().filter_map(|term| name.rfind(term)).max();
     let is_credential = find_last(&CREDENTIAL_TERMS) > find_last(&CONTENT_TERMS);
     PAYLOAD_MARKS.iter().any(|mark| text.contains(mark))
+        || may_be_json_record(text)
         || BASE64_XML_PREFIXES.iter().any(|prefix| text.starts_with(prefix))
         || (text.len() > MAX_SKIPPED_TEXT_BYTES && !is_credential)
+}
+
+fn may_be_json_record(text: &str) -> bool {
+    if !text.contains('{') || !text.contains('"') {
+        return false;
+    }
+    let lowercase_text = text.to_ascii_lowercase();
+    let mut words = text.split(|character: char| !character.is_ascii_alphabetic());
+    RECORD_TERMS.iter().any(|term| lowercase_text.contains(term))
+        || words.any(|word| word.parse::<Currency>().is_ok())
 }
 
 fn build_element(start: &BytesStart, line: u64) -> Result<Element, quick_xml::Error> {

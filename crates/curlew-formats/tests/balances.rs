@@ -90,6 +90,33 @@ fn repeated_row_counts_once_and_other_balances_conflict() {
 }
 
 #[test]
+fn debit_mark_is_rejected_as_a_phrase_and_in_other_languages() {
+    let read_column =
+        |title, cell| read_file(&format!("{HEADER},{title}\nm01,EUR,2027-01-08,1,2,{cell}"));
+    for cell in ["Af", "Débiteur", "Overdraft", "DEBIT BAL", "Dr. Bal.", "Saldo deudor", "in debit"]
+    {
+        assert_error(read_column("type", cell), "line 2: type: the column seems to hold the sign");
+    }
+    for (title, cell) in [("country", "AF"), ("product", "Overdraft"), ("note", "debit card")] {
+        assert!(read_column(title, cell).is_ok(), "{title}");
+    }
+}
+
+#[test]
+fn sign_column_holds_only_known_credit_marks() {
+    let read_column =
+        |title, cell| read_file(&format!("{HEADER},{title}\nm01,EUR,2027-01-08,1,2,{cell}"));
+    for title in ["D/C", "af_bij", "closing_dc", "Sens", "+/-"] {
+        for cell in ["Дт", "Wn", "2"] {
+            assert_error(read_column(title, cell), "seems to hold the sign");
+        }
+        for cell in ["C", "Bij", "Credit balance", "+", ""] {
+            assert!(read_column(title, cell).is_ok(), "{title} {cell}");
+        }
+    }
+}
+
+#[test]
 fn separate_sign_column_is_rejected() {
     assert_error(read_file(&format!("{HEADER},Dr/Cr\nm01,EUR,2027-01-08,1,2,DR\n")), "Dr/Cr: ");
 }

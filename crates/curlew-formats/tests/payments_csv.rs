@@ -240,6 +240,44 @@ fn wallet_in_an_address_column_of_any_title_is_an_error() {
 }
 
 #[test]
+fn quoted_list_of_several_lines_is_one_cell() {
+    for cell in [
+        "Invoices:\nINV-1, 2027-01-01, 100.00, EUR, paid",
+        "Invoices 1, 2, 3, 4, 5,\n6, 7, 8, 9, 10",
+        "A-1, 2027-01-01, 1.00, USD, open\r\nA-2, 2027-01-02, 2.00, USD, paid\r\n",
+    ] {
+        let text = format!("{HEADER},memo\n{ROW},\"{cell}\"\n{ROW},x\n");
+        assert_eq!(read_records(text).unwrap().len(), 2, "{cell}");
+    }
+}
+
+#[test]
+fn unclosed_quote_merges_no_rows_with_spaces_after_their_separators() {
+    let invalid_row = ROW.replace("EUR", "EURO");
+    for text in [
+        format!("{HEADER},memo\n{ROW},\"a\n{ROW},b\"\n"),
+        format!("{HEADER},memo\n{ROW},\"a\n{ROW}\"\n"),
+        format!("{HEADER},memo\n{ROW},\"a\n{invalid_row},b\"\n"),
+        format!("{HEADER},memo\n{ROW},\"a\n{invalid_row},b\nc\"\n"),
+        format!("memo,{HEADER}\n\"a,{ROW}\nb, c\",{ROW}\n"),
+        format!("{HEADER},memo\n{ROW},\"a\n{}\"\n", ROW.replace("D1,", "")),
+    ] {
+        assert_error(read_records(text.replace(',', ", ")), "a quote is not closed");
+    }
+}
+
+#[test]
+fn paid_by_column_may_hold_only_payment_methods() {
+    let read_column = |cell| read_records(format!("{HEADER},Paid by\n{ROW},card\n{ROW},{cell}"));
+    for cell in ["Bank transfer", "SEPA_DIRECT_DEBIT", "cheque", "N/A", ""] {
+        assert_eq!(read_column(cell).unwrap().len(), 2, "{cell}");
+    }
+    for cell in ["Ivan Examplov", "Credit Bank", "Card Ltd", "12345678"] {
+        assert_error(read_column(cell), "line 3: Paid by: the column seems to name a party");
+    }
+}
+
+#[test]
 fn party_in_an_ignored_column_is_found_in_any_spelling() {
     let read_column = |title, cell| read_records(format!("{HEADER},{title}\n{ROW},{cell}"));
     for title in

@@ -228,6 +228,56 @@ fn long_parts_of_a_signature_are_skipped() {
 }
 
 #[test]
+fn json_in_an_envelope_is_skipped_unless_it_may_hold_an_amount() {
+    let read_envelope = |json| read_records(format!("<a><Meta>{json}</Meta>{COVER}</a>"));
+    for json in [r#"{"queue":"out"}"#, r#"{"retries":3,"route":["a","b"]}"#] {
+        assert_eq!(read_envelope(json).unwrap().len(), 1, "{json}");
+    }
+    for json in [r#"{"amount":5}"#, r#"{ "IntrBkSttlmAmt": 5 }"#, r#"{"v":"EUR5.00"}"#] {
+        assert_error(read_envelope(json), "Meta: holds a message as text");
+    }
+}
+
+#[test]
+fn envelope_header_may_repeat_the_amount_of_its_message() {
+    let header = "<Header><Message><Amount Ccy='EUR'>1</Amount></Message><Fee Ccy='EUR'/></Header>";
+    let envelope = format!("<DataPDU>{header}<Body>{COVER}</Body></DataPDU>");
+    assert_eq!(read_records(envelope.repeat(2)).unwrap().len(), 2);
+    let text = format!("{envelope}<DataPDU>{header}<Body href='2'/></DataPDU>");
+    assert_error(read_records(text), "2 envelope headers have an amount");
+    let text = format!("<a>{header}<Body><Amt Ccy='EUR'>1</Amt></Body>{COVER}</a>");
+    assert_error(read_records(text), "Amt: unsupported");
+}
+
+#[test]
+fn batch_may_have_its_own_application_header() {
+    let payload = format!("<Pyld><AppHdr/>{COVER}</Pyld>");
+    let batch = format!("<Xchg><AppHdr/>{payload}{payload}</Xchg>");
+    assert_eq!(read_records(batch.repeat(2)).unwrap().len(), 4);
+    for text in [
+        format!("<Xchg><AppHdr/><AppHdr/>{COVER}</Xchg>"),
+        format!("<Xchg><AppHdr/><Body href='1'/>{payload}</Xchg>"),
+        format!("<Xchg><AppHdr/></Xchg><Xchg>{payload}</Xchg>"),
+        format!("<Xchg><AppHdr/><Pyld><AppHdr/></Pyld>{payload}</Xchg>"),
+    ] {
+        assert_error(read_records(text), "AppHdr: occurs 2");
+    }
+}
+
+#[test]
+fn double_byte_name_that_is_valid_utf8_is_read_as_declared() {
+    for (label, name) in [("GBK", "毛伟"), ("GBK", "谢强"), ("windows-1251", "Лі")] {
+        let encoding = encoding_rs::Encoding::for_label(label.as_bytes()).unwrap();
+        let text = TRANSFERS.replace("UTF-8", label).replace("Godwit Inc", name);
+        let encoded_text = encoding.encode(&text).0;
+        assert!(str::from_utf8(&encoded_text).is_ok(), "{name}");
+        for bytes in [&*encoded_text, text.as_bytes()] {
+            assert_eq!(read_records(bytes).unwrap()[1].creditor_name.as_deref(), Some(name));
+        }
+    }
+}
+
+#[test]
 fn second_encoding_in_a_file_is_an_error() {
     let encode_message = |label: &str, name: &str| {
         let text = TRANSFERS.replace("UTF-8", label).replace("Godwit", name);

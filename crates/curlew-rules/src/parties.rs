@@ -255,10 +255,10 @@ pub fn is_placeholder(text: &str) -> bool {
             .any(|placeholder| letters.clone().eq(placeholder.chars()))
 }
 
-/// Whether `text` is compared with the lists. A placeholder is not, but `Nan` is also a listed name, and
-/// programs write `nan` or `NaN`.
+/// Whether `text` is compared with the lists. A placeholder is not, but `Nan` and `Nil` are also names,
+/// and programs write `nan`, `NaN` or `nil`.
 pub fn is_screened(text: &str) -> bool {
-    matches!(text.trim(), "NAN" | "Nan") || !is_placeholder(text)
+    matches!(text.trim(), "NAN" | "Nan" | "NIL" | "Nil") || !is_placeholder(text)
 }
 
 fn is_spreadsheet_error(text: &str) -> bool {

@@ -22,12 +22,25 @@ const SIGN_STEMS: &str =
 
 /// In an ignored column of any title, these cells mark a debit balance.
 const DEBIT_WORDS: &str = "dr dbt dbit deb debit débit debet debito débito debe dare soll neg \
-    negative minus od overdrawn";
+    negative minus od overdrawn débiteur debiteur deudor devedor debitore negativ negativo négatif \
+    negatief дебет";
 
 /// These do too, except in a column with one of [`DESCRIPTION_WORDS`] in its title.
-const DEBIT_SYMBOLS: [&str; 7] = ["d", "db", "s", "-", "\u{2212}", "\u{2013}", "-1"];
+const DEBIT_SYMBOLS: [&str; 9] =
+    ["d", "db", "s", "af", "overdraft", "-", "\u{2212}", "\u{2013}", "-1"];
 
-const DESCRIPTION_WORDS: [&str; 25] = [
+/// The words beside a mark in a phrase such as `in debit` or `DR BAL`.
+const BALANCE_WORDS: [&str; 6] = ["balance", "bal", "saldo", "solde", "account", "in"];
+
+/// A column with one of these as the stem of its title may hold only [`CREDIT_MARKS`].
+const SIDE_TITLES: [&str; 7] = ["dc", "cd", "sh", "afbij", "bijaf", "sollhaben", "sens"];
+
+const CREDIT_MARKS: &str = "+ c cr cdt crdt cred credit crédit credito crédito créditeur crediteur \
+    acreedor credor h haben haber avere bij pos positive plus";
+
+const DESCRIPTION_WORDS: [&str; 27] = [
+    "country",
+    "product",
     "note",
     "notes",
     "comment",
@@ -149,7 +162,23 @@ fn is_sign_title(title: &str) -> bool {
 /// Whether `cell`, in the ignored column `title`, may make a balance negative.
 fn is_debit_mark(cell: &str, title: &str) -> bool {
     let cell = cell.to_lowercase();
-    let cell = cell.trim_end_matches("balance").trim_matches(['.', '(', ')', '\'', ' ']);
-    DEBIT_WORDS.split(' ').any(|word| word == cell)
-        || (DEBIT_SYMBOLS.contains(&cell) && !has_title_word(title, &DESCRIPTION_WORDS))
+    let words = cell.trim_end_matches("balance").trim_end_matches("saldo");
+    let words = words.split(['.', '(', ')', '\'', ' ', '_']);
+    let mark = String::from_iter(words.filter(|word| !BALANCE_WORDS.contains(word)));
+    let is_any_of = |marks: &str| marks.split(' ').any(|it| it == mark);
+    if has_title_word(title, &DESCRIPTION_WORDS) {
+        is_any_of(DEBIT_WORDS)
+    } else if is_side_title(title) {
+        !mark.is_empty() && !is_any_of(CREDIT_MARKS)
+    } else {
+        is_any_of(DEBIT_WORDS) || DEBIT_SYMBOLS.contains(&&*mark)
+    }
+}
+
+fn is_side_title(title: &str) -> bool {
+    let mut stem = String::from_iter(normalize_title(title));
+    for affix in ["opening", "closing", "balance", "flag", "mark", "ind"] {
+        stem = stem.replace(affix, "");
+    }
+    SIDE_TITLES.contains(&&*stem) || (stem.is_empty() && title.contains("+/-"))
 }

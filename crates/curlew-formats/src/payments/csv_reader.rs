@@ -1,7 +1,7 @@
 //! Reads payments from a table.
 
 use curlew_rules::{
-    MAX_PARTY_LENGTH, PaymentFault, PaymentRecord, contains_iban, is_rounded_number,
+    MAX_PARTY_LENGTH, PaymentFault, PaymentRecord, contains_iban, is_rounded_number, is_screened,
 };
 
 use super::list_cells::{find_wrapped_values, split_values};
@@ -50,7 +50,12 @@ const PARTY_STEMS: &str = "debtor creditor dbtr cdtr name agent swift iban accou
 const PARTY_WORDS: [&str; 8] = ["bic", "bicfi", "lei", "aba", "agt", "imo", "mmsi", "ubo"];
 
 /// Like [`PARTY_STEMS`], for terms that end the title.
-const PARTY_ENDINGS: &str = "payto paidto paidby billto shipto soldto careof";
+const PARTY_ENDINGS: &str = "payto paidto billto shipto soldto careof";
+
+/// In a column such as `paid_by`, any other value may be a party. Spaces and punctuation are omitted.
+const PAYMENT_METHODS: &str = "card creditcard debitcard cash cheque check transfer banktransfer \
+    credittransfer wire wiretransfer directdebit standingorder sepa sepacredittransfer \
+    sepadirectdebit ach bacs chaps eft fedwire rtgs swift";
 
 /// A title with one of these endings describes a party or a file, and does not name a party.
 const ATTRIBUTE_ENDINGS: &str = "street city town country postcode zip type date \
@@ -73,6 +78,8 @@ struct RowConverter {
     other_name_indices: Vec<usize>,
     address_line_indices: Vec<usize>,
     ignored_columns: Vec<(usize, String)>,
+    /// The ignored columns whose title may mean a payment method or a party.
+    payment_method_indices: Vec<usize>,
     amounts: AmountReader,
     dates: DateReader,
 }
@@ -113,6 +120,7 @@ impl RowConverter {
             other_name_indices: Vec::new(),
             address_line_indices: Vec::new(),
             ignored_columns: Vec::new(),
+            payment_method_indices: Vec::new(),
             amounts: AmountReader::new(header.separator),
             dates: DateReader::default(),
         };
@@ -129,6 +137,9 @@ impl RowConverter {
             } else if is_party_title(title, &normalized_title) {
                 return Err(build_unscreened_error(title).with_line(header.line));
             } else {
+                if normalized_title.ends_with("paidby") {
+                    converter.payment_method_indices.push(index);
+                }
                 converter.ignored_columns.push((index, title.clone()));
             }
         }
@@ -188,7 +199,10 @@ impl RowConverter {
             }
         }
         let has_party = |(index, title): &&(usize, String)| {
-            is_party_identifier(row.get(*index)) || is_wallet_address(title, row.get(*index))
+            let cell = row.get(*index);
+            is_party_identifier(cell)
+                || is_wallet_address(title, cell)
+                || (self.payment_method_indices.contains(index) && !is_payment_method(cell))
         };
         match self.ignored_columns.iter().find(has_party) {
             Some((_, title)) => Err(build_unscreened_error(title)),
@@ -224,6 +238,10 @@ fn is_wallet_address(title: &str, cell: &str) -> bool {
     let mut words = cell.split(|character: char| !character.is_ascii_alphanumeric());
     words.any(|word| word.len() >= MIN_WALLET_ADDRESS_LENGTH && word.contains(char::is_numeric))
         && title.to_ascii_lowercase().contains("addr")
+}
+
+fn is_payment_method(cell: &str) -> bool {
+    !is_screened(cell) || PAYMENT_METHODS.split(' ').any(|it| normalize_title(cell).eq(it.chars()))
 }
 
 fn build_unscreened_error(title: &str) -> InputError {

@@ -222,3 +222,20 @@ fn comma_separates_a_name_with_a_digit_from_its_legal_form() {
 fn known_issue_family_name_with_the_syntax_of_a_bic_matches_no_longer_name() {
     assert_matches(&read_list("MARTINEZ, Ivo").unwrap(), "", "Marti Nezana|Martinez Ana");
 }
+
+#[test]
+fn name_nil_is_screened() {
+    for line in ["Nil", "NIL"] {
+        assert_matches(&read_list(line).unwrap(), "Nil|NIL", "<nil>|NULL");
+    }
+}
+
+#[test]
+fn any_punctuation_separates_a_name_with_a_digit_from_its_legal_form() {
+    for name in ["Aviaflight", "Avia2000"] {
+        let list = read_list(&format!("{name} Ltd")).unwrap();
+        let listed = format!("{name}-LLC|{name}.LLC|{name}_LLC|OOO\"{name}\"");
+        assert_matches(&list, &listed, &format!("{name}-17|{name}-EUR"));
+    }
+    assert_matches(&read_list("12345678").unwrap(), "12345678", "AB-12345678|12345678-SA");
+}

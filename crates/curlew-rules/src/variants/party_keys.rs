@@ -9,7 +9,7 @@ use super::identifiers::{
     derive_bank_key, extract_code, find_all_bics, has_iban_syntax, remove_label_word,
     split_all_ibans,
 };
-use super::names::derive_reduced_key;
+use super::names::{derive_reduced_key, has_business_term};
 use crate::normalization::NormalizedText;
 use crate::{PartyKind, ScreeningKey, is_screened};
 
@@ -38,8 +38,10 @@ pub fn derive_party_keys(text: &str) -> SmallVec<[ScreeningKey; 6]> {
     }
     let is_separator = |character: char| character.is_whitespace() || character == ',';
     let is_one_word = text.is_ascii() && !text.trim_matches(is_separator).contains(is_separator);
-    let is_code =
-        |it: &NormalizedText| has_iban_syntax(it.as_bytes()) || (is_one_word && it.has_digit());
+    let is_code = |it: &NormalizedText| {
+        has_iban_syntax(it.as_bytes())
+            || (is_one_word && it.has_digit() && !is_joined_company_name(text))
+    };
     // 3 characters beside an IBAN are its currency.
     let holder = other_words.as_deref().filter(|words| words.len() > 3);
     let name = if codes.iter().any(is_code) { holder } else { Some(text) };
@@ -54,6 +56,17 @@ pub fn derive_party_keys(text: &str) -> SmallVec<[ScreeningKey; 6]> {
     }
     name.and_then(derive_reduced_key).into_iter().chain(derive_bank_keys(&codes)).for_each(add_key);
     keys
+}
+
+/// Whether punctuation joins a legal form to a name, as in `Avia2000-Ltd`. Before a number, as in
+/// `AB-123456`, the same letters are the prefix of an identifier.
+fn is_joined_company_name(text: &str) -> bool {
+    let parts = text.split(|character: char| !character.is_alphanumeric());
+    let mut words = parts.filter(|part| part.contains(char::is_alphabetic));
+    let (Some(first_word), Some(last_word)) = (words.next(), words.next_back()) else {
+        return false;
+    };
+    [first_word, last_word].iter().any(|it| !it.contains(char::is_numeric) && has_business_term(it))
 }
 
 /// Returns those keys of `text` that stand for the bank of an account, or for a BIC beside other text.
