@@ -123,8 +123,9 @@ pub(crate) fn is_plausible_utf8(bytes: &[u8]) -> bool {
         let is_mixed = get_alphabet_index(character).is_some_and(|index| {
             [previous, next].into_iter().filter_map(get_alphabet_index).any(|it| it != index)
         });
-        // Phonetic letters, modifiers and combining marks form no word of their own.
-        let is_lone_modifier = matches!(character, '\u{250}'..='\u{36f}') && previous.is_ascii();
+        // Phonetic and archaic letters, modifiers and combining marks start no word.
+        let is_lone_modifier = previous.is_ascii()
+            && matches!(character, '\u{250}'..='\u{385}' | '\u{590}'..='\u{5cf}');
         !is_mixed && (is_latin || !(character.is_ascii() || is_in_ascii_word || is_lone_modifier))
     })
 }

@@ -103,6 +103,13 @@ fn debit_mark_is_rejected_as_a_phrase_and_in_other_languages() {
 }
 
 #[test]
+#[should_panic(expected = "a dash is an empty cell")]
+fn known_issue_dash_under_an_unknown_title_is_an_empty_cell() {
+    let result = read_file(&format!("{HEADER},cost_center\nm01,EUR,2027-01-08,1,2,-"));
+    assert!(result.is_ok(), "a dash is an empty cell");
+}
+
+#[test]
 fn sign_column_holds_only_known_credit_marks() {
     let read_column =
         |title, cell| read_file(&format!("{HEADER},{title}\nm01,EUR,2027-01-08,1,2,{cell}"));

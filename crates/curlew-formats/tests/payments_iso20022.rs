@@ -265,8 +265,19 @@ fn batch_may_have_its_own_application_header() {
 }
 
 #[test]
-fn double_byte_name_that_is_valid_utf8_is_read_as_declared() {
-    for (label, name) in [("GBK", "毛伟"), ("GBK", "谢强"), ("windows-1251", "Лі")] {
+#[should_panic(expected = "the declared encoding applies")]
+fn known_issue_name_that_is_latin_in_two_encodings_is_read_as_declared() {
+    let text = TRANSFERS.replace("UTF-8", "windows-1250").replace("Godwit Inc", "PÄŤ HVIEZD");
+    let records = read_records(encoding_rs::WINDOWS_1250.encode(&text).0).unwrap();
+    let name = records[1].creditor_name.as_deref();
+    assert_eq!(name, Some("PÄŤ HVIEZD"), "the declared encoding applies");
+}
+
+#[test]
+fn non_latin_name_that_is_valid_utf8_is_read_as_declared() {
+    for (label, name) in
+        [("GBK", "毛伟"), ("GBK", "谢强"), ("windows-1251", "Ні"), ("windows-1251", "Лі Ці")]
+    {
         let encoding = encoding_rs::Encoding::for_label(label.as_bytes()).unwrap();
         let text = TRANSFERS.replace("UTF-8", label).replace("Godwit Inc", name);
         let encoded_text = encoding.encode(&text).0;

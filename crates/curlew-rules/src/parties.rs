@@ -255,10 +255,14 @@ pub fn is_placeholder(text: &str) -> bool {
             .any(|placeholder| letters.clone().eq(placeholder.chars()))
 }
 
-/// Whether `text` is compared with the lists. A placeholder is not, but `Nan` and `Nil` are also names,
-/// and programs write `nan`, `NaN` or `nil`.
+/// Whether `text` is compared with the lists. A placeholder is not, but `Nil` and `Nan` are also names.
+/// An official list has `Nan`, so the `nan` and `NaN` that programs write are not compared.
 pub fn is_screened(text: &str) -> bool {
-    matches!(text.trim(), "NAN" | "Nan" | "NIL" | "Nil") || !is_placeholder(text)
+    if !is_placeholder(text) {
+        return true;
+    }
+    let letters = String::from_iter(text.chars().filter(|character| character.is_alphanumeric()));
+    matches!(&*letters, "NAN" | "Nan") || (letters.eq_ignore_ascii_case("nil") && text != "<nil>")
 }
 
 fn is_spreadsheet_error(text: &str) -> bool {

@@ -226,8 +226,13 @@ fn known_issue_family_name_with_the_syntax_of_a_bic_matches_no_longer_name() {
 #[test]
 fn name_nil_is_screened() {
     for line in ["Nil", "NIL"] {
-        assert_matches(&read_list(line).unwrap(), "Nil|NIL", "<nil>|NULL");
+        assert_matches(
+            &read_list(line).unwrap(),
+            "Nil|NIL|nil|Nil.|/NIL|Nil\u{200b}",
+            "<nil>|NULL",
+        );
     }
+    assert_matches(&read_list("Nan").unwrap(), "Nan.|(NAN)", "nan|NaN");
 }
 
 #[test]
