@@ -209,6 +209,7 @@ impl AdviceLog {
         let nonces = Vec::from_iter(
             sessions.iter().filter(|it| it.first_position >= min_position).map(|it| it.id.nonce),
         );
+        verified.map_or(Ok(()), |it| self.migrate_comparisons(it, sessions))?;
         let is_complete = !coverage.has_lost_file
             && !self.has_majority_changed(&nonces)?
             && self.has_all_writes(&own_sessions, counters)?;
@@ -240,6 +241,23 @@ impl AdviceLog {
             );
         }
         self.session.get_or_init(|| VerifiedSession { nonce, first_complete_position });
+        Ok(())
+    }
+
+    /// Release 0.2.0 recorded no comparisons. If it opened the `verified` session, the `sessions` with the
+    /// same first position count as compared then.
+    fn migrate_comparisons(
+        &self,
+        verified: &SessionRow,
+        sessions: &[SessionRow],
+    ) -> io::Result<()> {
+        if self.store.get(COMPARED_TABLE, &verified.id.nonce.0)?.is_none() {
+            let count = parse_session_nonce(verified.id.nonce).1 as u8;
+            let compared =
+                sessions.iter().filter(|it| it.first_position == verified.first_position);
+            self.store
+                .write(compared.map(|it| (COMPARED_TABLE, it.id.nonce.0.to_vec(), vec![count])));
+        }
         Ok(())
     }
 

@@ -14,7 +14,7 @@ use curlew_ledger_client::LedgerClient;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{MissedTickBehavior, interval, timeout};
 use tracing::warn;
 
 use super::advice_log::AdviceLog;
@@ -34,21 +34,20 @@ type Commands = mpsc::UnboundedReceiver<AdviceCommand>;
 /// Compares the log with the ledger once the index is complete, and then applies `commands`.
 pub(super) async fn run_advice_log(
     storage: Storage,
-    commands: Commands,
+    mut commands: Commands,
     ledger: Arc<LedgerClient>,
     mut driver: DriverHandle,
 ) -> io::Result<()> {
     if driver.has_complete_index.wait_for(|&is_complete| is_complete).await.is_err() {
         return Ok(());
     }
-    let counters = loop {
-        match ledger.swap_advice_counter(None).await {
-            Ok(counters) => break counters,
-            Err(_) => sleep(COUNTER_INTERVAL).await,
-        }
-    };
     let log = storage.advices.clone();
-    spawn_blocking(move || storage.verify_advice_log(&counters)).await??;
+    let verify = async {
+        let counters = ledger.read_advice_counters().await;
+        spawn_blocking(move || storage.verify_advice_log(&counters)).await?
+    };
+    // No grant precedes the comparison, so no command is deferred.
+    abstain_until(verify, &mut commands, &mut Vec::new(), |it| report_results(&driver, it)).await?;
     let mark_verified = |driver: &mut Driver| {
         driver.is_advice_log_verified = true;
         Ok(())
@@ -73,8 +72,7 @@ async fn send_counters(
         let count = log.get_write_count();
         let previous_count = std::mem::replace(&mut last_count, count);
         async move {
-            let (Ok(counters) | Err(counters)) =
-                ledger.swap_advice_counter(Some(log.seal_counter(count))).await;
+            let counters = ledger.swap_advice_counter(log.seal_counter(count)).await;
             log.check_counters(&counters, previous_count).map(|()| count)
         }
     });
@@ -108,15 +106,8 @@ async fn apply_commands(
             "a write to the advice log has taken {WRITE_TIMEOUT:?}; this process grants no advice until it ends"
         );
         report_results(driver, batch.iter().filter_map(create_abstention).collect()).await;
-        let results = loop {
-            tokio::select! {
-                results = &mut write => break results??,
-                Some(command) = commands.recv() => match create_abstention(&command) {
-                    Some(result) => report_results(driver, vec![result]).await,
-                    None => waiting.push(command),
-                },
-            }
-        };
+        let report = |results| report_results(driver, results);
+        let results = abstain_until(write, &mut commands, &mut waiting, report).await??;
         // No coordinator has counted the marks of the late write.
         let answered = batch.iter().filter(|it| create_abstention(it).is_some()).zip(results);
         waiting.extend(answered.filter_map(|(command, result)| {
@@ -126,6 +117,26 @@ async fn apply_commands(
         }));
     }
     Ok(())
+}
+
+/// Returns the output of `operation`. Until then it passes an abstention to `report` for each of `commands`
+/// that has a result, and appends the others to `deferred`.
+async fn abstain_until<T, Report: Future<Output = ()>>(
+    operation: impl Future<Output = T>,
+    commands: &mut Commands,
+    deferred: &mut Vec<AdviceCommand>,
+    mut report: impl FnMut(Vec<AdviceResult>) -> Report,
+) -> T {
+    let mut operation = pin!(operation);
+    loop {
+        tokio::select! {
+            output = &mut operation => return output,
+            Some(command) = commands.recv() => match create_abstention(&command) {
+                Some(result) => report(vec![result]).await,
+                None => deferred.push(command),
+            },
+        }
+    }
 }
 
 /// Returns the result of `command` while the disk does not respond, if it has a result.
@@ -142,4 +153,25 @@ async fn report_results(driver: &DriverHandle, results: Vec<AdviceResult>) {
         Ok(())
     };
     driver.send_call(Box::new(handle_results)).await;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn pending_operation_answers_grants_and_defers_revocations() {
+        let (sender, mut commands) = mpsc::unbounded_channel();
+        sender.send(AdviceCommand::Grant(1, None, None)).unwrap();
+        sender.send(AdviceCommand::Revoke(2)).unwrap();
+        let (mut deferred, mut actual) = (Vec::new(), Vec::new());
+        let report = |results: Vec<AdviceResult>| {
+            actual.extend(results.iter().map(|it| (it.position, it.presentation)));
+            std::future::ready(())
+        };
+        abstain_until(tokio::time::sleep(WRITE_TIMEOUT), &mut commands, &mut deferred, report)
+            .await;
+        assert_eq!(actual, [(1, Presentation::Unavailable)]);
+        assert_eq!(deferred, [AdviceCommand::Revoke(2)]);
+    }
 }

@@ -41,7 +41,9 @@ fn crash_receiver(cluster: &TestCluster, modify_files: impl FnOnce()) {
 #[test]
 fn revert_of_both_logs_fails_closed_and_a_kill_does_not() {
     let cluster = TestCluster::start(1);
-    let (advices, receiver) = (create_advices(&cluster, 3), get_node(&cluster, "m02"));
+    let (advices, receiver) = (create_advices(&cluster, 4), get_node(&cluster, "m02"));
+    verify_with_key(&cluster, &advices[3], "d/0").expect_success();
+    verify_with_key(&cluster, &advices[3], "d").expect_error(&["presented before"]);
     verify_with_key(&cluster, &advices[0], "a").expect_success();
     crash_receiver(&cluster, || ());
 

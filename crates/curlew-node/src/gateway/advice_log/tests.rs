@@ -384,3 +384,21 @@ fn unconfirmed_mark_of_a_reverted_log_grants_nothing() {
     fixture.replace_files(&snapshot);
     assert_eq!(fixture.start_log().unwrap().grant_with_key(1, "a"), Unknown);
 }
+
+#[test]
+fn upgrade_after_a_restored_removal_is_no_loss_unless_it_removes_another_process() {
+    for (count, expected) in [(2, First), (1, Unknown)] {
+        let replicas = ReplicaConfig { own: ReplicaId(0), count: 2 };
+        let mut fixture = Fixture { replicas, ..Fixture::create() };
+        fixture.open_peer_session(2, 3);
+        // This is all that release 0.2.0 wrote for a session.
+        let log = fixture.open_log().unwrap();
+        fixture.open_session(log.create_nonce(0).unwrap());
+        let verified_session = fixture.sessions[1].id.number;
+        log.store_coverage(&Coverage { verified_session, ..Coverage::default() }).unwrap();
+        drop(log);
+        fixture.sessions.iter_mut().for_each(|session| session.first_position = 100);
+        fixture.replicas.count = count;
+        assert_eq!(fixture.run_session([1]), [expected]);
+    }
+}

@@ -138,7 +138,11 @@ impl Delivery {
         chunk_index: usize,
         advices: &[&Advice],
     ) -> Result<Vec<Result<AdviceReceipt, Problem>>, ClientError> {
-        let mut results = client.verify_advices(advices, &self.key).await?;
+        // Without a suffix, the key `a/0` would equal the former key of `a`.
+        let has_index =
+            self.key.rsplit_once('/').is_some_and(|(_, it)| it.parse::<usize>().is_ok());
+        let key = format!("{}{}", self.key, if has_index { "/0" } else { "" });
+        let mut results = client.verify_advices(advices, &key).await?;
         // The advice logs have this key for what release 0.2.0 of the command accepted.
         let former_key = format!("{}/{chunk_index}", self.key);
         let (replays, targets): (Vec<&Advice>, Vec<_>) =
