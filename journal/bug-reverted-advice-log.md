@@ -40,7 +40,7 @@ The file of 0.1.0 names no session, but the uncompressed index beside it has the
 
 1. **A receipt without any ledger node, and a revert before the next contact.** Take two runs from one snapshot. In the first the gateway loses power.
    In the second it is cut off, accepts an advice, and is reverted. Every disk and every ledger node then holds the same in both, so a start that continues in the
-   first accepts twice in the second. The only remedy is to refuse advices without a quorum of ledger nodes: `send_counters` would publish no count on `Err`. Two
+   first accepts twice in the second. The only remedy is to refuse advices without a quorum of ledger nodes: `send_counters` would publish no count without one. Two
    existing tests require verification while no ledger node runs, so I kept that. `known_issue_revert_is_a_loss_although_no_ledger_node_has_the_counter` shows it.
    Ledger nodes do not sync the slots, so a power loss of all of them together with a revert is in the same class.
 2. **Advices that an earlier release accepted and lost within its last session,** or an old `advices` file beside a current index. Those releases left no trace.
