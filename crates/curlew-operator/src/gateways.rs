@@ -14,6 +14,8 @@ use crate::Cluster;
 
 /// The time after which a gateway is passed over as a reader. It exceeds a gateway's wait for the ledger.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(6);
+/// How long a read waits for a gateway that is current, so that a short stall does not fail it.
+const RECENCY_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Why a gateway marks a response as `incomplete`.
@@ -156,11 +158,28 @@ impl<C: Cluster> Gateways<C> {
     /// Returns the gateway that has applied the most blocks, so that a read reflects what any
     /// gateway has reported before. A tie goes to the last member, the least busy one in a bench.
     pub async fn select_reader(&self) -> anyhow::Result<Client> {
-        let results = join_all(self.iter_clients().map(async |client| {
-            let status = tokio::time::timeout(STATUS_TIMEOUT, client.get_status()).await??;
-            anyhow::Ok(((!status.incomplete, status.ledger_height), client))
-        }))
-        .await;
+        self.select_reader_within(Duration::ZERO).await
+    }
+
+    /// Like [`Self::select_reader`], for a read about the present: it first waits for a current gateway.
+    pub async fn wait_for_reader(&self) -> anyhow::Result<Client> {
+        self.select_reader_within(RECENCY_TIMEOUT).await
+    }
+
+    async fn select_reader_within(&self, timeout: Duration) -> anyhow::Result<Client> {
+        let deadline = Instant::now() + timeout;
+        let results = loop {
+            let results = join_all(self.iter_clients().map(async |client| {
+                let status = tokio::time::timeout(STATUS_TIMEOUT, client.get_status()).await??;
+                anyhow::Ok(((!status.incomplete, status.ledger_height), client))
+            }))
+            .await;
+            let is_current = results.iter().flatten().map(|((is_current, _), _)| *is_current).max();
+            if is_current != Some(false) || Instant::now() >= deadline {
+                break results;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        };
         let reader = results.iter().flatten().max_by_key(|(progress, client)| {
             (self.leavers.iter().all(|name| name != client.get_member()), progress)
         });

@@ -152,14 +152,14 @@ pub async fn fetch_report(
     date: SettlementDate,
     member: Option<String>,
 ) -> anyhow::Result<DayReport> {
-    Ok(gateways.select_reader().await?.get_day_report(date, &DayQuery { member }).await?)
+    Ok(gateways.wait_for_reader().await?.get_day_report(date, &DayQuery { member }).await?)
 }
 
 async fn run_exposure(arguments: ReportArguments, format: Format) -> anyhow::Result<()> {
     let ReportArguments { date, target, member } = arguments;
     match target.open_source().await? {
         Source::Gateways(gateways) => {
-            let reader = gateways.select_reader().await?;
+            let reader = gateways.wait_for_reader().await?;
             let read_page = async |from| {
                 let query = ExposureQuery { from, member: member.clone() };
                 Ok(reader.list_exposure_verdicts(date, &query).await?)

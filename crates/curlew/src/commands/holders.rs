@@ -37,7 +37,7 @@ pub async fn run_holders(arguments: HolderArguments, format: Format) -> anyhow::
     }
     let counts = match source {
         Source::Gateways(gateways) => {
-            gateways.select_reader().await?.count_holders(&unavailable).await?
+            gateways.wait_for_reader().await?.count_holders(&unavailable).await?
         }
         Source::Ledger(reader) => count_holders(*reader, &unavailable).await?,
     };
@@ -47,7 +47,7 @@ pub async fn run_holders(arguments: HolderArguments, format: Format) -> anyhow::
 async fn fetch_holders(source: Source, position: u64) -> anyhow::Result<TransactionHolders> {
     match source {
         Source::Gateways(gateways) => {
-            Ok(gateways.select_reader().await?.get_holders(position).await?)
+            Ok(gateways.wait_for_reader().await?.get_holders(position).await?)
         }
         Source::Ledger(reader) => reader.get_holders(position).await?.with_context(|| {
             format!("no retained transaction with final holders has position {position}")

@@ -86,7 +86,7 @@ async fn run_show(
         }
         None => {
             let gateways = target.open_gateways().await?;
-            let client = gateways.select_reader().await?;
+            let client = gateways.wait_for_reader().await?;
             if !limits {
                 return Ok(print_object(format, &client.get_policy_summary().await?)?);
             }
@@ -103,7 +103,7 @@ async fn run_show(
 async fn print_versions(target: &TargetArguments, format: Format) -> anyhow::Result<()> {
     let versions = match target.open_source().await? {
         Source::Gateways(gateways) => {
-            gateways.select_reader().await?.list_policy_versions().await?
+            gateways.wait_for_reader().await?.list_policy_versions().await?
         }
         Source::Ledger(mut reader) => reader.read_index(list_policy_versions).await?,
     };

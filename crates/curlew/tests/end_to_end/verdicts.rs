@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use curlew::cluster::Role;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::harness::disks::list_nodes;
 use crate::harness::{BackgroundProcess, TestCluster, select_columns, wait_until};
 
 const LISTING_COLUMNS: [&str; 6] =
@@ -184,4 +186,23 @@ fn gateway_with_an_incomplete_index_does_not_end_the_listing_early() {
 
     cluster.run_command("cluster up").expect_success();
     assert_eq!(list_verdicts().expect_rows(), expected);
+}
+
+#[test]
+fn listing_outlasts_a_short_ledger_stall() {
+    let cluster = TestCluster::start(1);
+    let ledger_nodes = list_nodes(&cluster, Role::Ledger);
+    let send_signal = |signal| {
+        ledger_nodes.iter().for_each(|node| node.pid_file().send_signal(signal).unwrap());
+    };
+    send_signal(Signal::STOP);
+    // A gateway answers at once that it is incomplete after 4 s without a block.
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    let execution = std::thread::scope(|scope| {
+        let listing = scope.spawn(|| cluster.run_command("verdicts"));
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        send_signal(Signal::CONT);
+        listing.join().unwrap()
+    });
+    assert!(execution.expect_rows().is_empty());
 }

@@ -62,7 +62,7 @@ impl<'a> Listing<Connection<'a>> {
         let (next_position, is_incomplete, connection) = match source {
             Source::Gateways(gateways) => {
                 member.map(|name| gateways.find_member(name)).transpose()?;
-                let client = gateways.select_reader().await?;
+                let client = gateways.wait_for_reader().await?;
                 let status = client.get_status().await?;
                 (status.next_position, status.incomplete, Connection::Gateway(client))
             }
