@@ -9,5 +9,6 @@
 **Fix.** The counter also advances after a process's first comparison with the ledger, as the tester proposed. Any older vault then counts as an empty disk.
 
 **Test.** `vault_from_before_the_first_comparison_with_the_ledger_counts_as_empty`.
+Each new test failed with its fix disabled. The script exits with 0.
 
 **Cost.** One more sync at each start. A vault from before the latest start has all of its shares repaired, not only the missing ones.

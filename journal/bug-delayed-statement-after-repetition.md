@@ -10,6 +10,7 @@
 at the position of its claim. A new revision for each repetition was rejected, because repeated balances must keep their revision.
 
 **Test.** `delayed_statement_does_not_replace_balances_that_were_repeated_after_it`. The script exits with 0.
+Each new test failed with its fix disabled.
 
 **Cost.** A correction whose `as_of` precedes a restart gets `statement-outdated`; the Rust client retries it. If nothing was ordered between B and the repetition, both have one
 `as_of`, and B has the bytes of a new correction. That stays open, like a late first copy without `as_of`.

@@ -19,6 +19,7 @@ The ledger also ignored relayed votes of a retired signer, so a served verdict c
 
 **Tests.** `payment_with_four_unreachable_holders_hides_no_later_entry` and `served_verdict_is_recorded_although_its_signers_are_retired`.
 `pending_payment_blocks_listing.py` exits with 0, also with `--replicas`, and so do both variants of `repro_served_verdict_not_final.py`.
+Each new test failed with its fix disabled.
 
 **Cost.** A served verdict whose votes are only on unreachable disks is listed as `unknown` until one returns. Nothing that the gateway can reach tells this from a payment
 that never had a verdict. A submission that repeats such a payment still gets 503 as a whole. A retired key can still vote on the open transactions of its own seats.

@@ -8,6 +8,6 @@
 
 **Fix.** It connects like the other certificates, and needs the proof only to report an absence.
 
-**Test.** `end_to_end reaudit` exports a certificate with 3 of 7 ledger nodes stopped.
+**Test.** `end_to_end reaudit` exports a certificate with 3 of 7 ledger nodes stopped. It was not run without the fix. The script exits with 0.
 
 **Cost.** In a stall it first waits 10 s. `reaudit --certificate` and `submit` still need a quorum, and exit with 1 without one.

@@ -10,6 +10,7 @@
 | `day close` and `day cut-off` timed out for a closed date. | They looked for an equal decision. | The date's phase counts, also for pending approvals. | `cut_off_of_a_date_that_is_being_closed_is_in_force` |
 
 The model of `approvals::interleavings` has the first two rules too, and still checks both outcomes.
+Each new test failed with its fix disabled. The 6 matching cases of the script exit with 0.
 
 **Cost.** More returns to an earlier value need `--supersede`.
 

@@ -10,5 +10,6 @@
 subject must not split a quorum. So was a second request to confirm, which would withdraw the firm's later approvals.
 
 **Tests.** `waiting_schedule_command_fails_if_one_of_its_values_is_replaced` and `waiting_policy_command_...`, on real processes. The check of keys and addresses has no test.
+Each new test failed with its fix disabled.
 
 **Cost.** A command also exits with 1 if a further decision replaces its value just after its own.

@@ -35,13 +35,23 @@ impl PolicyUpload {
         Ok(self.remainder.merge_policies(&policy, current)?)
     }
 
-    /// Uploads the policy once for each version, and again only if a ledger node lacks it.
+    /// Uploads the policy once for each version, and again only if the ledger lacks and needs it.
     pub(crate) async fn poll_upload(&mut self, session: &mut Session) -> anyhow::Result<()> {
         let version = session.ledger.policy().map_or(1, |loaded| loaded.id.version + 1);
         match &mut self.latest {
             Some((id, content, due_ms)) if id.version == version => {
                 if session.ledger.now_ms() >= *due_ms {
-                    if !session.ledger.get_status().await.policy_uploads.contains(&id.digest) {
+                    let status = session.ledger.get_status().await;
+                    // A firm has one upload, so two of its commands would replace each other's.
+                    let lacks_quorum =
+                        status.pending_policy_changes.iter().any(|(difference, firms)| {
+                            let list_digests = |it: &PolicyDifference| {
+                                Vec::from_iter(it.iter_parts().map(|(part, it)| (part, it.digest)))
+                            };
+                            list_digests(difference) == list_digests(&self.remainder)
+                                && firms.len() < session.ledger.network().firm_quorum()
+                        });
+                    if !lacks_quorum && !status.policy_uploads.contains(&id.digest) {
                         session.upload_policy(*id, content);
                     }
                     *due_ms = session.ledger.now_ms() + RESUBMISSION_INTERVAL_MS;

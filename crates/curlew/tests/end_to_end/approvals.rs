@@ -143,6 +143,8 @@ fn check_replacements(cluster: &TestCluster) {
     run_for_firms(cluster, "auditor remove f01-b", 1..=5).expect_success();
     assert_eq!(wait_until("the command exits", || process.0.try_wait().unwrap()).code(), Some(1));
     run_for_firms(cluster, &command, 7..=7).expect_error(&["would refuse"]);
+    run_for_firms(cluster, "auditor add --firm f01 --part f01/nodes/f01-b/public.json", 1..=5)
+        .expect_error(&["admit it again"]);
 }
 
 fn measure_allocated_bytes(path: &Path) -> u64 {
@@ -169,6 +171,13 @@ fn waiting_command_uploads_its_policy_once() {
     };
     // The first upload, or a snapshot that includes it, can fall into an interval too.
     assert!((0..5).any(|_| measure_growth() < 4 * KEY_COUNT), "the ledger grows by the policy");
+
+    let mut command = cluster
+        .build_command(&format_command("policy set --minimum-size-class 6 --timeout 300", 2..=5));
+    let _other =
+        BackgroundProcess::spawn(command.stderr(Stdio::null()), &cluster.get_path("other.out"));
+    wait_until("both changes are pending", || (list_approvals(&cluster).len() == 2).then_some(()));
+    assert!((0..3).any(|_| measure_growth() < 4 * KEY_COUNT), "the uploads replace each other");
 }
 
 #[test]
