@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 /// Above every ledger position.
 pub(crate) const COUNTER_KEY: u64 = u64::MAX;
 
+/// Set in the recorded height of a vault with a tally, which thus exceeds that of any vault without one.
+pub(crate) const TALLY_HEIGHT_BIT: u64 = 1 << 63;
+
 #[derive(Serialize, Deserialize)]
 struct CounterItem {
     value: DiskCounter,
@@ -64,6 +67,10 @@ impl Counter {
     pub fn advance(&mut self, stage_count: u64, vault_height: u64) -> Vec<u8> {
         self.value.count += 1;
         (self.has_uncounted_item, self.counted_stage_count) = (false, stage_count);
+        self.encode_item(vault_height)
+    }
+
+    pub(crate) fn encode_item(&self, vault_height: u64) -> Vec<u8> {
         CounterItem { value: self.value, vault_height }.to_stored()
     }
 }

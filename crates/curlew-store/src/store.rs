@@ -13,7 +13,7 @@ use curlew_messages::maintenance::DiskCounter;
 use foldhash::HashMap;
 
 use crate::attachment::{Attachments, BatchReferences};
-use crate::counter::{COUNTER_KEY, Counter};
+use crate::counter::{COUNTER_KEY, Counter, TALLY_HEIGHT_BIT};
 use crate::directory::{Directory, INTAKE};
 use crate::error::{Corruption, IoContext, Result, StoreError};
 use crate::intake::Intake;
@@ -82,9 +82,10 @@ impl ShareStore {
         let open_batches = recovery.open_items.iter().map(|item| item.0).collect();
         let vault = DiskVault::open(directory.clone(), layout, owner, open_batches)?;
         vault.record_intake_corruption(&recovery.corruption)?;
-        let store = Self {
+        let tally_bit = if vault.had_tally { TALLY_HEIGHT_BIT } else { 0 };
+        let mut store = Self {
             directory,
-            counter: Counter::recover(counter_item.as_deref(), vault.get_height()),
+            counter: Counter::recover(counter_item.as_deref(), vault.get_height() | tally_bit),
             intake,
             vault: Arc::new(vault),
             uncommitted_references: HashMap::default(),
@@ -97,6 +98,12 @@ impl ShareStore {
             failure: None,
             _lock: lock,
         };
+        // No tally covers the shares from before the upgrade, so a vault of that time must count as old.
+        if counter_item.is_some() && !store.vault.had_tally {
+            let item = store.counter.encode_item(store.vault.get_height() | TALLY_HEIGHT_BIT);
+            store.run_write(|intake| intake.put(COUNTER_KEY, &item))?;
+            store.commit()?;
+        }
         Ok((store, recovery))
     }
 
@@ -143,7 +150,9 @@ impl ShareStore {
     /// were none.
     pub fn commit(&mut self) -> Result<()> {
         if self.is_counter_due() {
-            let item = self.counter.advance(self.vault.get_stage_count(), self.vault.get_height());
+            let item = self
+                .counter
+                .advance(self.vault.get_stage_count(), self.vault.get_height() | TALLY_HEIGHT_BIT);
             self.run_write(|intake| intake.put(COUNTER_KEY, &item))?;
         }
         self.run_operation(|store| store.intake.commit())?;

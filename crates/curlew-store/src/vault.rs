@@ -78,6 +78,8 @@ pub struct DiskVault {
     writer: Mutex<Result<Writer, String>>,
     memory: Mutex<Memory>,
     layout: Layout,
+    /// Whether the vault was neither new nor from release 0.2.0 or earlier when it was opened.
+    pub(crate) had_tally: bool,
 }
 
 impl DiskVault {
@@ -91,7 +93,12 @@ impl DiskVault {
         let writer = Writer::open(directory, layout.clone(), owner)?;
         let Root { height, flow_start, .. } = writer.root;
         let memory = Memory { open_batches, height, flow_start, ..Memory::default() };
-        let vault = Self { writer: Mutex::new(Ok(writer)), memory: Mutex::new(memory), layout };
+        let vault = Self {
+            had_tally: writer.had_tally,
+            writer: Mutex::new(Ok(writer)),
+            memory: Mutex::new(memory),
+            layout,
+        };
         vault.run_operation(|_| Ok(()))?;
         Ok(vault)
     }

@@ -281,6 +281,16 @@ fn vault_from_before_the_first_comparison_with_the_ledger_counts_as_empty() {
 }
 
 #[test]
+fn vault_without_a_tally_is_older_than_a_counter_of_the_same_height() {
+    let directory = tempfile::tempdir().unwrap();
+    drop(commit_counted_item(directory.path(), 1));
+    fs::remove_dir_all(directory.path().join("vault")).unwrap();
+    for _ in 0..2 {
+        assert_eq!(open_store(directory.path()).0.counter(), DiskCounter::default());
+    }
+}
+
+#[test]
 fn corrupt_open_item_is_corruption_at_the_positions_of_its_batch() {
     let directory = tempfile::tempdir().unwrap();
     let mut store = commit_counted_item(directory.path(), 100);

@@ -49,6 +49,9 @@ pub(super) struct Root {
     /// An old copy of a manifest lacks the changes from this height on.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     pub(super) replay_height: Option<u64>,
+    /// Whether a release that keeps `tally` has opened the vault.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub(super) has_tally: bool,
 }
 
 impl Root {

@@ -31,6 +31,8 @@ pub(super) struct Writer {
     /// The acknowledged shares that this process has inserted, new or not.
     pub(super) inserted_count: u64,
     pub(super) has_checked_manifests: bool,
+    /// [`Root::has_tally`] before this process opened the vault.
+    pub(super) had_tally: bool,
     /// Whether [`Root::replay_height`] is new since the last call took this flag.
     pub(super) has_new_replay_height: bool,
 }
@@ -42,7 +44,8 @@ impl Writer {
         owner: AuditorId,
     ) -> Result<Self> {
         let mut corruption = Vec::new();
-        let (root_mirror, root) = Root::open(&directory, &mut corruption)?;
+        let (root_mirror, mut root) = Root::open(&directory, &mut corruption)?;
+        let had_tally = std::mem::replace(&mut root.has_tally, true);
         let process_id = u64::from_le_bytes(generate_random_bytes());
         let mut writer = Self {
             directory,
@@ -55,6 +58,7 @@ impl Writer {
             corruption,
             inserted_count: 0,
             has_checked_manifests: false,
+            had_tally,
         };
         writer.write_root()?;
         Ok(writer)
