@@ -23,3 +23,8 @@ withholding. It now uses substitutes, which give 4 colluding firms further share
 down. The 3 honest verifiers have 3 shares, which by design say nothing. A rule that refuses the first therefore stops all
 payments in any firm's outage. Closing it needs a publicly verifiable proof. See
 `known_issue_seven_firms_give_three_accomplices_no_forged_pass`. Earlier verdicts are final, and are not checked again.
+
+**A model tester of the fix** found two effects.
+- The web page kept the old rule, and said "Payments are still audited" with 6 working firms of 8. It now has the ledger's rule (`6 working firms of 8 are an outage`).
+- Open: with auditors in only 7 of 10 or more firms, one withholder stops all payments, and `auditor remove` does not refuse to get there
+  (`known_issue_seven_auditing_firms_of_ten_accept_payments_with_one_withholder`).

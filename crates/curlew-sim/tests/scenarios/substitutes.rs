@@ -93,6 +93,17 @@ fn known_issue_seven_firms_give_three_accomplices_no_forged_pass() {
 }
 
 #[test]
+#[should_panic(expected = "one withholder stops all payments")]
+fn known_issue_seven_auditing_firms_of_ten_accept_payments_with_one_withholder() {
+    let mut simulation = start_with_withholders(0, 10, &[3]);
+    simulation.change_auditors(0, &[7, 8, 9].map(AuditorId), Departure::Drain);
+    simulation.run_for(10_000);
+    submit_workload(&mut simulation);
+    let is_accepted = simulation.run_until(TIMEOUT_MS, |it| count_accepted(it) > 0);
+    assert!(is_accepted, "one withholder stops all payments");
+}
+
+#[test]
 fn small_network_accepts_payments_with_one_firm_down_or_withholding() {
     for (firm_count, withholders) in [(8, &[3][..]), (8, &[]), (9, &[3]), (9, &[])] {
         let mut simulation = start_with_withholders(0, firm_count, withholders);

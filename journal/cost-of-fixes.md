@@ -1,0 +1,62 @@
+# Cost of the fixes after release 0.2.0
+
+Commit 1e45bee (before) against 767555c (after), at 20,000 payments a second on one machine.
+
+- **The p50 to the verdict rose from 82 to 106 ms** (medians of 3 runs), and it rose in every pair of runs. The mean of the
+  `audit` stage rose from 23 to 48 ms.
+- **A new cluster starts more slowly.** Its first 5 s of load had a p99 of 1,877 to 2,560 ms, against 110 to 907 ms before.
+  The cause was not investigated.
+- The median p99 rose from 190 to 217 ms, and CPU per payment from 883 to 944 µs (7%). Both medians lie inside the range
+  of 1e45bee, so three runs do not establish these differences. Both figures rose in the two pairs with little vCPU wait, and
+  fell in the first pair.
+
+No fix was measured alone.
+
+## Method
+
+All processes shared 32 AMD EPYC vCPUs without AVX-512 IFMA, 128 GiB and one ext4 disk. The virtual machine ran nothing else,
+but its host was shared: *vCPU wait* is the share of the time that the vCPUs waited for the host, from `up` to `down`.
+The commits alternated. Each run had a new default cluster of 60 auditors, 12 ledger nodes and 40 gateways.
+
+```sh
+cargo build --release -p curlew     # once for each commit
+export PATH=$PWD/target/release:$PATH
+d=$(mktemp -d)
+curlew cluster up --cluster $d/net
+curlew bench --cluster $d/net --rate 20000 --duration 5     # warm-up
+curlew bench --cluster $d/net --rate 20000 --duration 40 --timeline
+curlew cluster down --cluster $d/net
+rm -rf $d
+```
+
+## Runs of 40 s
+
+Rows are in the order of execution. In each run all 800,000 payments got their verdicts. *Timed out* is `missing_verdicts`
+plus `unsent`.
+
+| pair | commit | p50, ms | p99, ms | maximum, ms | listed p99, ms | CPU per payment, µs | wrong | refused | timed out | vCPU wait |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1e45bee | 104.5 | 319.7 | 577 | 439 | 1,006 | 0 | 0 | 0 | 5.3% |
+| 1 | 767555c | 119.9 | 300.8 | 439 | 312 | 979 | 0 | 0 | 0 | 3.9% |
+| 2 | 1e45bee | 81.8 | 190.0 | 350 | 259 | 883 | 0 | 0 | 0 | 0.6% |
+| 2 | 767555c | 106.2 | 216.6 | 329 | 225 | 944 | 0 | 0 | 0 | 0.4% |
+| 3 | 1e45bee | 79.7 | 136.7 | 227 | 189 | 866 | 0 | 0 | 0 | 0.2% |
+| 3 | 767555c | 104.5 | 216.3 | 321 | 221 | 933 | 0 | 0 | 0 | 0.2% |
+
+| median CPU per payment, µs | auditors | ledger nodes | gateways | generator |
+| --- | --- | --- | --- | --- |
+| 1e45bee | 211 | 312 | 335 | 25 |
+| 767555c | 213 | 336 | 363 | 32 |
+
+## Warm-ups of 5 s
+
+Each began as soon as `cluster up` returned. None had a wrong verdict, or a refused or timed-out payment.
+
+| pair | commit | p50, ms | p99, ms | CPU per payment, µs |
+| --- | --- | --- | --- | --- |
+| 1 | 1e45bee | 227.2 | 906.8 | 1,169 |
+| 1 | 767555c | 323.6 | 2,490.4 | 767 |
+| 2 | 1e45bee | 77.9 | 110.7 | 832 |
+| 2 | 767555c | 256.6 | 2,560.0 | 727 |
+| 3 | 1e45bee | 77.1 | 110.3 | 822 |
+| 3 | 767555c | 129.2 | 1,877.0 | 756 |
