@@ -19,4 +19,4 @@ the payment; otherwise they must keep that holder away for 30 s.
 
 **Open.** With the member's keys, two valid values exist and nothing tells which is true. Moving one would break the promise that one liar among 5
 changes nothing, so the row waits. See `known_issue_member_and_liar_among_five_holders_stop_no_close`. Two liars that agree on their errors still
-keep a row waiting too; I did not work on that.
+keep a row waiting too; I did not work on that. See `known_issue_row_is_repaired_although_two_liars_without_the_keys_agree_on_their_errors`.

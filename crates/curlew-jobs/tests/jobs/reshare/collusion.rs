@@ -188,3 +188,21 @@ fn member_and_liar_among_five_holders_change_nothing_whichever_holder_is_omitted
         network.assert_unchanged(7, &liar);
     }
 }
+
+#[test]
+#[should_panic(expected = "the repair is unfinished")]
+fn known_issue_row_is_repaired_although_two_liars_without_the_keys_agree_on_their_errors() {
+    let mut network = Network::start(0, 1);
+    let holders = network.list_holders();
+    let old_rows = network.simulation.list_rows().remove(&1).unwrap();
+    forge_shares(&network.simulation, 1, &holders[..2], holders[6], RECORD);
+    // Without the keys, the liars cannot adjust the authenticator.
+    for (holder, old_row) in old_rows {
+        let vault = network.simulation.get_vault(holder);
+        vault.edit_row(1, |row| *row.record.last_mut().unwrap() = *old_row.record.last().unwrap());
+    }
+    network.lose_auditors(&holders[6..]);
+    let is_finished = network.wait_for_campaigns(120_000);
+    network.assert_unchanged(6, &holders[..2]);
+    assert!(is_finished, "the repair is unfinished");
+}

@@ -2,6 +2,7 @@
 
 mod attacks;
 mod blame;
+mod broken_links;
 mod campaigns;
 pub mod collusion;
 mod disks;

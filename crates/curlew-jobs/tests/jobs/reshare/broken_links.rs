@@ -1,0 +1,56 @@
+//! Broken links between auditors that stop or delay jobs.
+
+use curlew_messages::genesis::AuditorId;
+use curlew_rules::MemberId;
+use curlew_sim::{Config, Simulation};
+
+use super::support::*;
+use crate::support::{break_links, erase_disks, run_until, start_with_payments};
+
+fn is_checkpoint_current(simulation: &Simulation) -> bool {
+    let status = simulation.get_status();
+    status.checkpoints.end_position == status.positions.end
+}
+
+#[test]
+#[should_panic(expected = "the repair is unfinished")]
+fn known_issue_row_is_repaired_although_no_four_of_its_holders_reach_each_other() {
+    let mut network = Network::start(0, 1);
+    let holders = network.list_holders();
+    break_links(&mut network.simulation, &[0, 2, 4].map(|seat| [holders[seat], holders[seat + 1]]));
+    erase_disks(&mut network.simulation, &holders[6..]);
+    network.simulation.run_for(2000);
+    let is_finished = network.wait_for_campaigns(120_000);
+    network.assert_unchanged(6, &[]);
+    assert!(is_finished, "the repair is unfinished");
+}
+
+#[test]
+#[should_panic(expected = "no checkpoint completes")]
+fn known_issue_checkpoint_completes_with_one_broken_link_among_seven_firms() {
+    let simulation = &mut start_with_payments(Config::new(0, 7), 8);
+    assert!(run_until(simulation, 120_000, is_checkpoint_current), "the control has no checkpoint");
+    break_links(simulation, &[[0, 1].map(AuditorId)]);
+    simulation.submit_payments(MemberId(0), 8, 3);
+    assert!(run_until(simulation, 10_000, |it| !is_checkpoint_current(it)));
+    assert!(run_until(simulation, 120_000, is_checkpoint_current), "no checkpoint completes");
+}
+
+#[test]
+#[should_panic(expected = "no checkpoint covers the payments within 60 s")]
+fn known_issue_checkpoint_covers_payments_within_sixty_seconds_despite_broken_links() {
+    let links = [[0, 1], [2, 3], [4, 5], [6, 7], [8, 9]].map(|link| link.map(AuditorId));
+    for link_count in 3..=links.len() {
+        let simulation = &mut start_with_payments(Config::new(2, 12), 0);
+        break_links(simulation, &links[..link_count]);
+        for _ in 0..25 {
+            simulation.submit_payments(MemberId(0), 20, 3);
+            simulation.run_for(200);
+        }
+        let is_covered = run_until(simulation, 60_000, is_checkpoint_current);
+        assert!(
+            is_covered,
+            "no checkpoint covers the payments within 60 s: link_count is {link_count}"
+        );
+    }
+}

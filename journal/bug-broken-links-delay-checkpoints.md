@@ -1,0 +1,15 @@
+# Several broken links delay a checkpoint beyond 60 s (open)
+
+**Found by** a model tester of the fixes, with `repro_broken_links_delay_checkpoints.py`.
+
+**Symptom.** Among 12 firms, a checkpoint covered 500 payments after 84 s with 3 disjoint broken links, and after 104 s with 4.
+Three seeds of the simulator take 47 to 50 s with 3 links, and 55 to 63 s with 4.
+
+**Cause.** Fewer than 7 firms have no broken link, so the checkpoint excludes a vertex cover and requests a resharing. In a simulator trace with 4 links,
+the cover leaves about 70 rows with 4 holders, and those wait 30 s for a fifth. The remaining rows then need other covers, one in each retry.
+The first attempt, which omits no holder, takes only 2 s.
+
+**Fix.** None was attempted. Skipping the wait would let one liar's false link reports force the weaker check of 4 holders at once.
+`select_cover` could prefer covers that leave 5 holders during the wait, but a row that has both ends of 3 links as holders would still wait.
+
+**Test.** `known_issue_checkpoint_covers_payments_within_sixty_seconds_despite_broken_links` fails as expected. The script was not rerun.
