@@ -8,7 +8,7 @@ import { formatAge, formatCount, formatQuantity } from "./format.js";
 
 const COMMITTEE_SIZE = 7;
 const ACCEPTANCE_QUORUM = 6;
-/** With this many firms, a seventh one must verify each payment. */
+/** With this many firms, or auditors in more than 7, a seventh one must verify each payment. */
 const MIN_VERIFYING_FIRM_COUNT = 10;
 const THRESHOLD = 4;
 
@@ -56,7 +56,9 @@ function listOutages({ firms, holders, ledger_quorum, not_ready_reason }) {
   }
   /** @param {(node: NodeHealth) => boolean} predicate */
   const countFirms = (predicate) => firms.filter((firm) => firm.auditors.some(predicate)).length;
-  const isLarge = countFirms((node) => !node.is_leaving) >= MIN_VERIFYING_FIRM_COUNT;
+  const isLarge =
+    countFirms((node) => !node.is_leaving) > COMMITTEE_SIZE ||
+    firms.length >= MIN_VERIFYING_FIRM_COUNT;
   const [firmCount, quorum] = [
     countFirms(isAvailable),
     isLarge ? COMMITTEE_SIZE : ACCEPTANCE_QUORUM,

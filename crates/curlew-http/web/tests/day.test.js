@@ -179,6 +179,22 @@ test("paused auditors are no holders, and too many are an outage", async (contex
   await waitForText(page.locator("#holders .bar"), /^7 holders0$/);
 });
 
+test("6 working firms of 8 are an outage", async (context) => {
+  const { page } = await openDayForm(context);
+  await page.route(/v1\/overview/, async (route) => {
+    const json = await (await route.fetch()).json();
+    const [firm] = json.firms;
+    json.firms = Array.from({ length: 8 }, (_, index) => ({
+      ...firm,
+      name: `f0${index + 1}`,
+      auditors: [{ ...firm.auditors[0], is_connected: index < 6, is_suspended: false }],
+    }));
+    await route.fulfill({ json });
+  });
+  await waitForText(page.getByRole("status"), /Outage.*not suspended: 6; acceptance needs 7/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("day does not end where the overview of an incomplete index does", async (context) => {
   const { page, showDay } = await openDayForm(context);
   // The gateway catches up between the overview and the listing.
