@@ -192,7 +192,6 @@ test("6 working firms of 8 are an outage", async (context) => {
     await route.fulfill({ json });
   });
   await waitForText(page.getByRole("status"), /Outage.*not suspended: 6; acceptance needs 7/);
-  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("day does not end where the overview of an incomplete index does", async (context) => {

@@ -13,6 +13,9 @@ use crate::harness::disks::list_nodes;
 /// Submits a payment `delay` after the start of a ledger stall, and checks its time after the stall.
 async fn check_time_after_stall(delay: Duration) {
     let cluster = TestCluster::start(1);
+    // A new ledger admits no submission until it knows the time.
+    cluster.write_payments("first.csv", &["first,m01,m02,D,C,5.00,EUR,2027-01-08"]);
+    cluster.run_command("submit first.csv --wait").expect_success();
     cluster.write_payments("payments.csv", &["a,m01,m02,D,C,5.00,EUR,2027-01-08"]);
     let (client, payments) = (cluster.create_client("m01"), cluster.read_payments("payments.csv"));
     let send_signal = |signal| {
@@ -27,7 +30,7 @@ async fn check_time_after_stall(delay: Duration) {
     let resumed_at = Timestamp::now();
     send_signal(Signal::CONT);
     cluster.run_command("submit payments.csv --wait").expect_success();
-    let time: Timestamp = cluster.wait_for_listing(1)[0]["time"].as_str().unwrap().parse().unwrap();
+    let time: Timestamp = cluster.wait_for_listing(2)[1]["time"].as_str().unwrap().parse().unwrap();
     assert!(
         time.as_second() > resumed_at.as_second() - 15,
         "the time precedes the end of the stall: {time}, {resumed_at}"

@@ -71,7 +71,8 @@ fn check_concurrent_changes(cluster: &TestCluster) {
     let change = cluster.run_offline(command).expect_json();
     assert_eq!([&change["version"], &change["sanctions_key_count"]], [5, 2000]);
     assert_eq!(change["change"], pending[0]["change"]);
-    assert!(process.0.wait().unwrap().success());
+    // Its limits are in force, but the list that it names is not.
+    assert_eq!(process.0.wait().unwrap().code(), Some(1));
 
     let (mut process, _) = start_approval(cluster, "--minimum-size-class 8");
     cluster.run_command("policy set --minimum-size-class 6").expect_success();
