@@ -13,3 +13,6 @@ subject must not split a quorum. So was a second request to confirm, which would
 Each new test failed with its fix disabled.
 
 **Cost.** A command also exits with 1 if a further decision replaces its value just after its own.
+
+**Changed test.** `changes_are_previewed_guarded_and_approved_independently` required exit status 0 in exactly this case, and now requires 1. Its other assertions
+are unchanged. A model that did not write the fix made and checked that change.
