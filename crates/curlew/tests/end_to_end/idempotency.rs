@@ -86,3 +86,25 @@ fn resubmission_has_the_same_results_without_its_currency_and_with_a_starting_ga
     let output = child.wait_with_output().unwrap();
     assert_eq!(String::from_utf8_lossy(&output.stdout), expected, "{notice} {output:?}");
 }
+
+#[test]
+#[should_panic(expected = "the repeated `submit` failed in a ledger stall")]
+fn known_issue_repeated_submission_prints_its_verdicts_in_a_ledger_stall() {
+    let cluster = TestCluster::start(1);
+    cluster.write_payments("p.csv", &["p1,m01,m02,D,C,1.00,EUR,2027-01-08"]);
+    let arguments = "submit p.csv --wait --config cluster/clients/m01.toml --output json";
+    let expected = cluster.run_offline(arguments).expect_rows();
+
+    cluster.run_command("cluster stop f05-ledger f06-ledger f07-ledger").expect_success();
+    let repetition = cluster.run_offline(&format!("{arguments} --timeout 5"));
+    assert_eq!(
+        repetition.exit_code,
+        Some(0),
+        "the repeated `submit` failed in a ledger stall: {}",
+        repetition.stderr
+    );
+    assert_eq!(
+        select_columns(&repetition.expect_rows(), &RESULT_COLUMNS),
+        select_columns(&expected, &RESULT_COLUMNS)
+    );
+}

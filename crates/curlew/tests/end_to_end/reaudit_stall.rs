@@ -1,4 +1,4 @@
-//! What `curlew reaudit --wait` tells an operator while it gets no verdict.
+//! `curlew reaudit` while the evaluations or the ledger stall.
 
 use std::fs::{self, File};
 
@@ -32,4 +32,30 @@ fn waiting_reaudit_names_the_stopped_auditors_and_the_command_that_ends_it() {
     assert_eq!(status.code(), Some(1));
     let stderr = fs::read_to_string(&stderr_path).unwrap();
     assert!(stderr.contains("the re-audit is cancelled"), "{stderr}");
+}
+
+#[test]
+#[should_panic(expected = "`reaudit --certificate` failed in a ledger stall")]
+fn known_issue_reaudit_exports_a_certificate_in_a_ledger_stall() {
+    let cluster = TestCluster::start(1);
+    cluster.write_payments("p.csv", &["p1,m01,m02,D,C,1.00,EUR,2027-01-08"]);
+    cluster.run_command("submit p.csv --wait").expect_success();
+    cluster.write_file("list.txt", "C");
+    cluster.run_command("policy set --sanctions list.txt").expect_success();
+    let rows = cluster.run_command("reaudit --rule sanctions --wait").expect_rows();
+    let arguments = format!(
+        "reaudit --rule sanctions --policy-version {} --certificate {} --config cluster/operators/f01.toml",
+        rows[0]["policy_version"], rows[0]["position"]
+    );
+    let expected = cluster.run_offline(&arguments).expect_json();
+
+    cluster.run_command("cluster stop f05-ledger f06-ledger f07-ledger").expect_success();
+    let export = cluster.run_offline(&format!("{arguments} --timeout 5"));
+    assert_eq!(
+        export.exit_code,
+        Some(0),
+        "`reaudit --certificate` failed in a ledger stall: {}",
+        export.stderr
+    );
+    assert_eq!(export.expect_json(), expected);
 }
