@@ -1,0 +1,34 @@
+# Unconfirmed leads after the fixes to release 0.2.0
+
+Model testers and the authors of the fixes left these. None has been reproduced twice; confirmed bugs are in the README's known issues.
+
+| area | lead | source |
+| --- | --- | --- |
+| payments | An ISO 20022 payment that is undecided at the upgrade may be accepted under both its former and its new id. | reading; 3 runs did not show it |
+| files | An unknown word for a debit under an unknown column title gets only a warning. `ship_to` with a city is refused. | the author of the fix |
+| files | The rates of false matches were not measured again after `Nil`, legal forms after punctuation and BIC lines changed. | |
+| advices | A gateway of 0.1.0 that was killed, and next started by the upgrade, refused an unused advice although its log was intact. | one run |
+| advices | Replicas compare their logs only at a start, so pausing them through a change of their number may escape it. | reading |
+| reads | Holder counts omit batches that stay open. A partitioned replica's `verdict-pending` causes no failover. `reaudit` silently clips positions that expired before the request. | reading |
+| reads | `/v1/holders` answered `advice-mismatch` for an unknown auditor. `certificate --failed` exports the passing certificate of a re-audit failure. | one run; reading |
+| commands | With 3 firms down, 8 of 12 concurrent commands with one operator key failed or hung. | one run |
+| commands | `reaudit --wait` failed with "no ledger node supplied segment" beside other commands. | seen twice, not isolated |
+| commands | Approvals of removals, declared losses, closes and write-offs cannot be withdrawn. `auditor move` to the genesis address stays pending. `--wait` for a joiner or an epoch has no deadline. | reading |
+| commands | A killed `init` leaves temporary files that may hold keys. | one run |
+| ledger | The confirmed time lags far behind on an idle ledger, so timers that use it may run late. | the simulator |
+| ledger | Ledger nodes that are all restored from bare keys lack their marker file, and can start a second history. | reading |
+| ledger | A single step of a job has no check of its result's size. The inactivity timeout of 3 s may cut large messages on slow links. | reading |
+| ledger | The 38 s without verdicts under successive partitions at 20,000 payments a second is unexplained. | not run again |
+| jobs | With 7 firms and one broken link, a refresh leaves a row with 6 holders, and repairs then move it every 7 s. | the simulator |
+| jobs | Three liars with 4 absent holders can hide a row from a job. | reading |
+
+Changed tests that a second reader judged weaker, or has not read:
+
+| test | change |
+| --- | --- |
+| the simulator's `lose_segment_files` | Spares a segment's last honest copy once `f` other nodes are faulty. Seed 20304 passes through that milder fault. |
+| the simulator's replicas | Model the read barrier with global knowledge, so they cannot show a fault of the real one. |
+| `upgrade/former_ids.rs`, `screening/mixed_text.rs` | One case of each became an expected failure, when the fix of a worse bug undid it. Not reviewed. |
+| `stale_reads/table.rs`, `approvals::interleavings` | Follow the idempotency key and the rules for repetitions. Not reviewed. |
+
+The arguments in the journal files of the open bugs, such as [reverted advice logs](bug-reverted-advice-log.md), have had no second reader.
