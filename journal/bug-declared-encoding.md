@@ -10,6 +10,10 @@
 
 **Tests.** `single_byte_name_that_is_valid_utf8_is_read_as_declared`, and `non_latin_name_that_is_valid_utf8_is_read_as_declared`, which failed on the first version. The script's cases `encoding` and `ignored_declaration` pass.
 
-**Open.** `PÄŤ` in windows-1250 is `Pč` in UTF-8, and the bytes do not show which is meant. Obeying every declaration would garble the files that an editor has saved as UTF-8. `known_issue_name_that_is_latin_in_two_encodings_is_read_as_declared` shows it.
+**Second fix.** `PÄŤ` in windows-1250 is `Pč` in UTF-8, so any choice lets some listed party pass. The XML reader now keeps both readings of each text and attribute. A payment screens the second in `address_lines`, and a list loads it as an alias. The choice only decides which reading is printed. A declared reading is dropped only if it is no spelling of a name, as `MÃ¼ller` or `JosÃ©`. Keeping those too would make nearly every file that an editor saved as UTF-8 conflict with its original, and an error would refuse correct files.
 
-**Cost.** A UTF-8 file with a wrong declaration is read as declared if all of its non-ASCII text is implausible.
+The first fix had also made a `MATÚŠ` file conflict with what release 0.2.0 had accepted from it. The UTF-8 reading is now its former record.
+
+**Tests.** `name_that_is_latin_in_two_encodings_is_read_as_declared` was an expected failure. The first four tests of `screening/encodings.rs` failed with the second reading disabled.
+
+**Cost.** An ambiguous name takes its screening keys twice. Its payment conflicts with that of a copy of the file that is converted and declared as UTF-8.

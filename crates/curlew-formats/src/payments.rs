@@ -74,19 +74,14 @@ impl<'a> PaymentReader<'a> {
     }
 
     /// Returns what a user should know about the payments read so far: CSV columns that are
-    /// ignored, and ISO 20022 payments without a settlement date.
+    /// ignored, ISO 20022 payments without a settlement date, and an ambiguous encoding.
     pub fn get_warnings(&self) -> Vec<String> {
         match &self.format {
             Format::Csv(payments) => payments
                 .ignored_columns()
                 .map(|title| format!("column {title:?} is ignored"))
                 .collect(),
-            Format::Iso20022(payments) => match payments.undated_count() {
-                0 => Vec::new(),
-                count => vec![format!(
-                    "IntrBkSttlmDt is missing in {count} of the payments; the date of CreDtTm is used"
-                )],
-            },
+            Format::Iso20022(payments) => payments.get_warnings(),
         }
     }
 

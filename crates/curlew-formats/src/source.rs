@@ -6,7 +6,7 @@ use std::path::Path;
 
 use encoding_rs::{Encoding, UTF_8};
 use encoding_rs_io::DecodeReaderBytesBuilder;
-use quick_xml::events::Event;
+use quick_xml::events::{BytesDecl, Event};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::InputError;
@@ -32,6 +32,9 @@ pub(crate) struct Source<'a> {
     remainder: Box<dyn Read + Send + 'a>,
     /// The encoding of the first XML declaration, if the whole text is decoded with it.
     pub(crate) declared_encoding: Option<&'static Encoding>,
+    /// Whether releases up to 0.2.0 read the text as UTF-8, and not in `declared_encoding`.
+    pub(crate) was_read_as_utf8: bool,
+    pub(crate) has_byte_order_mark: bool,
 }
 
 impl<'a> Source<'a> {
@@ -43,6 +46,9 @@ impl<'a> Source<'a> {
         let mut raw_prefix = Vec::new();
         reader.by_ref().take(PREFIX_BYTES).read_to_end(&mut raw_prefix)?;
         let declared_encoding = find_declared_encoding(&raw_prefix);
+        let was_read_as_utf8 =
+            declared_encoding.is_some() && !get_utf8_prefix(&raw_prefix).is_ascii();
+        let has_byte_order_mark = Encoding::for_bom(&raw_prefix).is_some();
         let is_utf16 = Encoding::for_bom(&raw_prefix).is_some_and(|(it, _)| it != UTF_8);
         let bytes = Cursor::new(raw_prefix).chain(reader);
         let bytes: Box<dyn Read + Send> = match is_utf16 {
@@ -64,7 +70,13 @@ impl<'a> Source<'a> {
                 "the file is a workbook or ZIP archive, expected CSV or XML",
             ));
         }
-        Ok(Self { prefix, remainder: Box::new(remainder), declared_encoding })
+        Ok(Self {
+            prefix,
+            remainder: Box::new(remainder),
+            declared_encoding,
+            was_read_as_utf8,
+            has_byte_order_mark,
+        })
     }
 
     /// The first lines of the text.
@@ -108,10 +120,19 @@ impl<R: Read> Read for Utf16Reader<R> {
     }
 }
 
+/// Whether `bytes` are more likely UTF-8 than text in the `declared` encoding. Two accented capitals,
+/// as in `PÄŤ` in windows-1250, are one Latin letter in UTF-8.
+pub(crate) fn prefers_utf8(bytes: &[u8], declared: &'static Encoding) -> bool {
+    let is_plain_word = |word: &str| word.is_ascii() || word.chars().all(char::is_uppercase);
+    let is_separator = |it: char| it.is_ascii() && !it.is_ascii_alphabetic();
+    is_plausible_utf8(bytes)
+        && !declared.decode_without_bom_handling(bytes).0.split(is_separator).all(is_plain_word)
+}
+
 /// Whether `bytes` are UTF-8 with a non-ASCII character that another encoding would not form by
 /// chance. `SPÓŁKA` in windows-1250 is valid UTF-8 too, but has one letter of another alphabet in an
 /// ASCII word. A name in GBK gives adjacent letters of different alphabets.
-pub(crate) fn is_plausible_utf8(bytes: &[u8]) -> bool {
+fn is_plausible_utf8(bytes: &[u8]) -> bool {
     let Some(text) = str::from_utf8(bytes).ok().filter(|it| !it.is_ascii()) else { return false };
     let characters = Vec::from_iter(format!(" {text} ").nfc());
     characters.array_windows().any(|&[previous, character, next]| {
@@ -141,18 +162,26 @@ fn get_alphabet_index(character: char) -> Option<usize> {
 
 /// Returns the encoding that the XML declaration in `raw_prefix` names, unless the text is Unicode.
 fn find_declared_encoding(raw_prefix: &[u8]) -> Option<&'static Encoding> {
-    // An editor that saves as UTF-8 keeps the declaration. Obeying it would garble names, and a
-    // listed party would pass.
-    let utf8_length = match str::from_utf8(raw_prefix) {
-        Ok(text) => text.len(),
-        Err(error) if error.error_len().is_none() => error.valid_up_to(),
-        Err(_) => 0,
-    };
-    if is_plausible_utf8(&raw_prefix[..utf8_length]) || Encoding::for_bom(raw_prefix).is_some() {
+    if Encoding::for_bom(raw_prefix).is_some() {
         return None;
     }
     let event = quick_xml::Reader::from_reader(raw_prefix.trim_ascii_start()).read_event();
     let Ok(Event::Decl(declaration)) = event else { return None };
+    // An editor that saves as UTF-8 keeps the declaration.
+    get_legacy_encoding(&declaration).filter(|it| !prefers_utf8(get_utf8_prefix(raw_prefix), it))
+}
+
+/// Returns `raw_prefix` without a cut character at its end, or no bytes if it is not UTF-8.
+fn get_utf8_prefix(raw_prefix: &[u8]) -> &[u8] {
+    match str::from_utf8(raw_prefix) {
+        Ok(_) => raw_prefix,
+        Err(error) if error.error_len().is_none() => &raw_prefix[..error.valid_up_to()],
+        Err(_) => &[],
+    }
+}
+
+/// Returns the encoding that `declaration` names, unless that is Unicode.
+pub(crate) fn get_legacy_encoding(declaration: &BytesDecl) -> Option<&'static Encoding> {
     let encoding = Encoding::for_label(declaration.encoding()?.ok()?.as_bytes())?;
     (encoding.output_encoding() != UTF_8).then_some(encoding)
 }

@@ -1,5 +1,7 @@
 //! Streams an XML document and builds a tree for one record at a time. Namespaces are ignored.
 
+mod readings;
+
 use std::io::{self, BufRead, Read};
 
 use curlew_rules::Currency;
@@ -7,9 +9,12 @@ use encoding_rs::Encoding;
 use quick_xml::escape::resolve_predefined_entity;
 use quick_xml::events::{BytesStart, Event};
 use quick_xml::{Reader, XmlVersion};
+use readings::{Readings, decode_second_reading};
 
 use crate::InputError;
-use crate::source::{LineCounter, MIXED_ENCODINGS, NOT_UTF8, Source, Stream, is_plausible_utf8};
+use crate::source::{
+    LineCounter, MIXED_ENCODINGS, NOT_UTF8, Source, Stream, get_legacy_encoding, prefers_utf8,
+};
 
 /// The deepest nesting of elements.
 const MAX_DEPTH: usize = 64;
@@ -43,13 +48,39 @@ pub(crate) struct Element {
     /// The line on which the start tag ends.
     pub(crate) line: u64,
     attributes: Vec<(String, String)>,
-    text: String,
+    /// The `attributes` in the other encoding, if they differ.
+    second_attributes: Option<Vec<(String, String)>>,
+    text: Readings,
     pub(crate) children: Vec<Element>,
 }
 
 impl Element {
     pub(crate) fn text(&self) -> &str {
-        &self.text
+        &self.text.first
+    }
+
+    /// Returns the element as the file's other possible encoding gives it, if that differs. A caller
+    /// screens the parties of both.
+    pub(crate) fn build_second_reading(&self) -> Option<Self> {
+        self.has_second_reading().then(|| self.copy_second_reading())
+    }
+
+    fn has_second_reading(&self) -> bool {
+        self.text.second.is_some()
+            || self.second_attributes.is_some()
+            || self.children.iter().any(Self::has_second_reading)
+    }
+
+    fn copy_second_reading(&self) -> Self {
+        let first = self.text.second.as_ref().unwrap_or(&self.text.first).clone();
+        Self {
+            name: self.name.clone(),
+            line: self.line,
+            attributes: self.second_attributes.as_ref().unwrap_or(&self.attributes).clone(),
+            second_attributes: None,
+            text: Readings { first, second: None },
+            children: self.children.iter().map(Self::copy_second_reading).collect(),
+        }
     }
 
     /// Returns the attribute `name`, or an empty string.
@@ -98,6 +129,12 @@ pub(crate) struct XmlReader<'a> {
     /// The name of the element that was entered last, until its first child or its end.
     leaf_name: Option<String>,
     transcoding: Option<Transcoding>,
+    /// The encoding of the latest declaration, unless that is Unicode.
+    declared_encoding: Option<&'static Encoding>,
+    /// Whether a byte order mark overrides the next declaration.
+    follows_byte_order_mark: bool,
+    /// The first line that has a second reading.
+    ambiguous_line: Option<u64>,
 }
 
 /// The state of a file that is decoded with the encoding of its first declaration.
@@ -110,7 +147,7 @@ struct Transcoding {
 impl Transcoding {
     /// Whether `text` was written in another encoding, as in concatenated files.
     fn is_misdecoded(&self, text: &str) -> bool {
-        let is_utf8 = || is_plausible_utf8(&self.encoding.encode(text).0);
+        let is_utf8 = || prefers_utf8(&self.encoding.encode(text).0, self.encoding);
         !text.is_ascii()
             && (!self.is_declared
                 || text.contains(char::REPLACEMENT_CHARACTER)
@@ -122,11 +159,30 @@ impl<'a> XmlReader<'a> {
     pub(crate) fn new(source: Source<'a>) -> Self {
         let transcoding =
             source.declared_encoding.map(|encoding| Transcoding { encoding, is_declared: true });
-        let lines = LineCounter::default();
+        let (lines, follows_byte_order_mark) = (LineCounter::default(), source.has_byte_order_mark);
         let stream = MeteredStream { stream: source.into_stream(), lines, record_length: 0 };
         let mut reader = Reader::from_reader(stream);
         reader.config_mut().expand_empty_elements = true;
-        Self { reader, buffer: Vec::new(), depth: 0, leaf_name: None, transcoding }
+        Self {
+            reader,
+            buffer: Vec::new(),
+            depth: 0,
+            leaf_name: None,
+            transcoding,
+            declared_encoding: None,
+            follows_byte_order_mark,
+            ambiguous_line: None,
+        }
+    }
+
+    /// Returns a warning if any text so far has a second reading.
+    pub(crate) fn get_encoding_warning(&self) -> Option<String> {
+        self.ambiguous_line.map(|line| {
+            format!(
+                "line {line}: the text is valid both in its declared encoding and in UTF-8, so both \
+                 readings of a party are screened; save the file as UTF-8 and declare that encoding"
+            )
+        })
     }
 
     /// Returns the number of open elements.
@@ -169,16 +225,15 @@ impl<'a> XmlReader<'a> {
             element.children.push(self.read_content(child)?);
         }
         // Trimming on each access would repeat a header's work for every transaction.
-        element.text.truncate(element.text.trim_end().len());
-        element.text.drain(..element.text.len() - element.text.trim_start().len());
+        element.text.trim_whitespace();
         Ok(element)
     }
 
     /// Returns the next tag. The only text that may precede it is the value of an envelope's field.
     fn skip_to_tag(&mut self) -> Result<Tag, InputError> {
         self.reader.get_mut().record_length = 0;
-        let (mut text, line) = (String::new(), self.reader.get_ref().lines.get_line());
-        let tag = self.read_tag(&mut text)?;
+        let (mut text, line) = (Readings::default(), self.reader.get_ref().lines.get_line());
+        let (tag, text) = (self.read_tag(&mut text)?, text.first);
         let error = match (self.leaf_name.take(), &tag) {
             _ if !text.contains(char::is_alphanumeric) => return Ok(tag),
             (Some(name), Tag::End) if !may_be_payload(&name, text.trim()) => return Ok(tag),
@@ -191,7 +246,7 @@ impl<'a> XmlReader<'a> {
     }
 
     /// Appends the text before the next tag to `text` and returns the tag.
-    fn read_tag(&mut self, text: &mut String) -> Result<Tag, InputError> {
+    fn read_tag(&mut self, text: &mut Readings) -> Result<Tag, InputError> {
         loop {
             self.buffer.clear();
             let event = self.reader.read_event_into(&mut self.buffer);
@@ -208,26 +263,37 @@ impl<'a> XmlReader<'a> {
                     return fail(MIXED_ENCODINGS);
                 }
             }
+            if let Event::Decl(declaration) = &event {
+                self.declared_encoding =
+                    get_legacy_encoding(declaration).filter(|_| !self.follows_byte_order_mark);
+            }
+            let second = (self.declared_encoding)
+                .and_then(|it| decode_second_reading(&event, it, self.transcoding.is_some()));
+            self.ambiguous_line = self.ambiguous_line.or(second.as_ref().and(Some(line)));
             match event {
                 Event::Start(_) if self.depth == MAX_DEPTH => {
                     return fail(&format!("elements are nested more than {MAX_DEPTH} deep"));
                 }
                 Event::Start(start) => {
                     self.depth += 1;
-                    return build_element(&start, line).map(Tag::Start).map_err(convert_error);
+                    self.follows_byte_order_mark = false;
+                    let element = build_element(&start, second.as_deref(), line);
+                    return element.map(Tag::Start).map_err(convert_error);
                 }
                 Event::End(_) => {
                     self.depth -= 1;
                     return Ok(Tag::End);
                 }
-                Event::Text(part) if text.is_empty() && part.trim_ascii().is_empty() => {}
-                Event::Text(part) => text.push_str(&part),
-                Event::CData(part) => text.push_str(&part),
+                Event::Text(part) if text.first.is_empty() && part.trim_ascii().is_empty() => {}
+                Event::Text(part) => text.append_part(&part, second.as_deref()),
+                Event::CData(part) => text.append_part(&part, second.as_deref()),
                 Event::GeneralRef(reference) => {
                     match reference.resolve_char_ref().map_err(convert_error)? {
-                        Some(character) => text.push(character),
+                        Some(character) => {
+                            text.append_part(character.encode_utf8(&mut [0; 4]), None)
+                        }
                         None => match resolve_predefined_entity(&reference) {
-                            Some(replacement) => text.push_str(replacement),
+                            Some(replacement) => text.append_part(replacement, None),
                             None => return fail("the XML refers to an undefined entity"),
                         },
                     }
@@ -263,15 +329,35 @@ fn may_be_json_record(text: &str) -> bool {
         || words.any(|word| word.parse::<Currency>().is_ok())
 }
 
-fn build_element(start: &BytesStart, line: u64) -> Result<Element, quick_xml::Error> {
+/// `second_tag` is the content of the tag `start` in the other encoding.
+fn build_element(
+    start: &BytesStart,
+    second_tag: Option<&str>,
+    line: u64,
+) -> Result<Element, quick_xml::Error> {
+    let second_attributes = second_tag.and_then(|tag| {
+        let name_length = tag.find(|it: char| it.is_ascii_whitespace())?;
+        parse_attributes(&BytesStart::from_content(tag, name_length)).ok()
+    });
+    let (name, attributes) = (start.local_name().into_inner().to_owned(), parse_attributes(start)?);
+    Ok(Element {
+        name,
+        line,
+        attributes,
+        second_attributes,
+        text: Readings::default(),
+        children: Vec::new(),
+    })
+}
+
+fn parse_attributes(start: &BytesStart) -> Result<Vec<(String, String)>, quick_xml::Error> {
     let mut attributes = Vec::new();
     for attribute in start.attributes() {
         let attribute = attribute?;
         let value = attribute.normalized_value(XmlVersion::Implicit1_0)?.into_owned();
         attributes.push((attribute.key.local_name().into_inner().to_owned(), value));
     }
-    let name = start.local_name().into_inner().to_owned();
-    Ok(Element { name, line, attributes, text: String::new(), children: Vec::new() })
+    Ok(attributes)
 }
 
 fn convert_xml_error(error: quick_xml::Error) -> InputError {

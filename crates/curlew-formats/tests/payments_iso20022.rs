@@ -265,8 +265,7 @@ fn batch_may_have_its_own_application_header() {
 }
 
 #[test]
-#[should_panic(expected = "the declared encoding applies")]
-fn known_issue_name_that_is_latin_in_two_encodings_is_read_as_declared() {
+fn name_that_is_latin_in_two_encodings_is_read_as_declared() {
     let text = TRANSFERS.replace("UTF-8", "windows-1250").replace("Godwit Inc", "PÄŤ HVIEZD");
     let records = read_records(encoding_rs::WINDOWS_1250.encode(&text).0).unwrap();
     let name = records[1].creditor_name.as_deref();
@@ -320,6 +319,7 @@ fn single_byte_name_that_is_valid_utf8_is_read_as_declared() {
         ("windows-1250", "MATÚŠ"),
         ("windows-1250", "Plášť"),
         ("windows-1250", "VÍŠEK"),
+        ("windows-1250", "PÄŤ HVIEZD"),
         ("windows-1252", "JOSÉ’S BAR"),
         ("windows-1252", "Groß–Gerau"),
     ] {

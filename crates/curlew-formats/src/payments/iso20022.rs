@@ -40,7 +40,10 @@ pub(super) struct IsoPayments<'a> {
     members: MemberResolver,
     open_message: Option<OpenMessage>,
     buffered_payments: VecDeque<LocatedPayment>,
+    /// The payments so far that have no settlement date.
     undated_count: usize,
+    /// Whether releases up to 0.2.0 read only the second reading of the text.
+    was_read_as_utf8: bool,
 }
 
 /// A message whose group header has been read.
@@ -56,6 +59,7 @@ struct OpenMessage {
 impl<'a> IsoPayments<'a> {
     pub(super) fn new(source: Source<'a>, member_codes: Option<MemberCodes>) -> Self {
         Self {
+            was_read_as_utf8: source.was_read_as_utf8,
             reader: XmlReader::new(source),
             finder: MessageFinder::new(MESSAGE_TYPE),
             members: MemberResolver::new(member_codes),
@@ -65,9 +69,14 @@ impl<'a> IsoPayments<'a> {
         }
     }
 
-    /// The payments so far that have no settlement date.
-    pub(super) fn undated_count(&self) -> usize {
-        self.undated_count
+    pub(super) fn get_warnings(&self) -> Vec<String> {
+        let count = self.undated_count;
+        let date_warning = (count > 0).then(|| {
+            format!(
+                "IntrBkSttlmDt is missing in {count} of the payments; the date of CreDtTm is used"
+            )
+        });
+        date_warning.into_iter().chain(self.reader.get_encoding_warning()).collect()
     }
 
     pub(super) fn read_payment(&mut self) -> Result<Option<LocatedPayment>, InputError> {
@@ -172,8 +181,23 @@ impl<'a> IsoPayments<'a> {
             settlement_date: date.to_string(),
             ..parties
         };
-        let TransactionIds { payment_id, former_id, references } = ids.derive_id(transaction)?;
-        let (parties, former_parties) = parties::collect_parties(header, transaction);
+        let second_readings = [header, transaction].map(Element::build_second_reading);
+        let second_roots = match &second_readings {
+            [None, None] => None,
+            [left, right] => {
+                Some([left.as_ref().unwrap_or(header), right.as_ref().unwrap_or(transaction)])
+            }
+        };
+        let former_roots = second_roots.filter(|_| self.was_read_as_utf8);
+        let TransactionIds { payment_id, former_id, references } =
+            ids.derive_id(transaction, former_roots.unwrap_or([header, transaction]))?;
+        let (mut parties, mut former_parties) = parties::collect_parties(header, transaction);
+        if let Some([header, transaction]) = second_roots {
+            let (second_parties, _) = parties::collect_parties(header, transaction);
+            former_parties.get_or_insert_with(|| parties.clone());
+            parties::add_second_reading(&mut parties, &second_parties);
+            former_parties = former_roots.and(Some(second_parties)).or(former_parties);
+        }
         let former_record = (former_id.is_some() || former_parties.is_some()).then(|| {
             let former_id = former_id.unwrap_or_else(|| payment_id.clone());
             Box::new(build_record(former_id, former_parties.unwrap_or_else(|| parties.clone())))

@@ -54,9 +54,14 @@ pub(super) fn read_list(source: Source) -> Result<SanctionsList, InputError> {
                 lines_by_unknown_name.entry(descendant.name.clone()).or_insert(descendant.line);
             }
         });
-        builder
-            .add_entry(convert_entry(&element))
-            .map_err(|error| error.with_line(element.line))?;
+        let second_entry =
+            element.build_second_reading().map(|it| Entry { is_alias: true, ..convert_entry(&it) });
+        for entry in [convert_entry(&element)].into_iter().chain(second_entry) {
+            builder.add_entry(entry).map_err(|error| error.with_line(element.line))?;
+        }
+    }
+    if let Some(warning) = reader.get_encoding_warning() {
+        builder.add_warning(warning);
     }
     for (name, line) in lines_by_unknown_name {
         builder.add_warning(format!(

@@ -55,17 +55,23 @@ impl PaymentIds {
         })
     }
 
-    /// Returns the ids of the message's next `transaction`.
+    /// Returns the ids of the message's next `transaction`. `former_roots` are the group header and
+    /// the transaction as releases up to 0.2.0 decoded them.
     pub(super) fn derive_id(
         &mut self,
         transaction: &Element,
+        former_roots: [&Element; 2],
     ) -> Result<TransactionIds, InputError> {
         let (message_id, reference) =
             (&self.message_id, get_required(transaction, "PmtId/EndToEndId")?.text());
         let count = self.counts_by_reference.entry(hash_text(reference)).or_insert(0);
         *count += 1;
         let suffix = if *count == 1 { String::new() } else { format!("//{count}") };
-        let former_id = format!("{message_id}/{reference}{suffix}");
+        let former_id = format!(
+            "{}/{}{suffix}",
+            former_roots[0].get_text("MsgId"),
+            former_roots[1].get_text("PmtId/EndToEndId")
+        );
 
         let own_references @ [.., uetr] =
             ["PmtId/InstrId", "PmtId/TxId", "PmtId/UETR"].map(|path| transaction.get_text(path));

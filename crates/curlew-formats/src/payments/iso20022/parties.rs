@@ -53,6 +53,18 @@ pub(super) fn collect_parties(
     }
 }
 
+/// Makes `record` also screen the values that only `second`, its reading in another encoding, has.
+pub(super) fn add_second_reading(record: &mut PaymentRecord, second: &PaymentRecord) {
+    fn iter_values(record: &PaymentRecord) -> impl Iterator<Item = &str> {
+        let lines = record.address_lines.iter().map(String::as_str);
+        record.iter_parties().map(|(.., text)| text).chain(lines)
+    }
+    let mut seen_texts: HashSet<&str> = iter_values(record).collect();
+    let texts = iter_values(second).filter(|text| seen_texts.insert(text));
+    let texts = Vec::from_iter(texts.map(str::to_owned));
+    record.address_lines.extend(texts);
+}
+
 fn assign_fields(
     header: &Element,
     transaction: &Element,
