@@ -11,8 +11,7 @@ omitted at most one firm, and never left 4 holders. The ledger had no notion of 
 the seats, and retries omit it as holders. The existing tag check with candidates protects those moves. One liar can report links
 to get honest holders omitted, so with 4 participants a conflicting candidate fails the row instead of moving it with a mark.
 
-An encrypted relay through a third auditor would also cover networks in which no 7 firms reach each other. It was not built,
-because it adds a second cryptographic transport for shares. `status` names the link in that case.
+[Tunnels](bug-no-four-connected-holders.md) came later. The cover now applies only to links without one.
 
 **Tests.** `reshare::outages::row_is_repaired_if_four_of_its_holders_reach_each_other`,
 `reaudit::outages::jobs_finish_with_broken_links_and_lost_disks` and `jobs_finish_while_three_of_ten_firms_reach_only_the_ledger`

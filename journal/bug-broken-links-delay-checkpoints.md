@@ -1,4 +1,4 @@
-# Several broken links delay a checkpoint beyond 60 s (open)
+# Several broken links delayed a checkpoint beyond 60 s
 
 **Found by** a model tester of the fixes, with `repro_broken_links_delay_checkpoints.py`.
 
@@ -9,7 +9,7 @@ Three seeds of the simulator take 47 to 50 s with 3 links, and 55 to 63 s with 4
 the cover leaves about 70 rows with 4 holders, and those wait 30 s for a fifth. The remaining rows then need other covers, one in each retry.
 The first attempt, which omits no holder, takes only 2 s.
 
-**Fix.** None was attempted. Skipping the wait would let one liar's false link reports force the weaker check of 4 holders at once.
-`select_cover` could prefer covers that leave 5 holders during the wait, but a row that has both ends of 3 links as holders would still wait.
+**Fix.** [Tunnels](bug-no-four-connected-holders.md). A link that has one is in no cover, so nothing is reshared. Skipping the wait instead
+would have let one liar's false link reports force the weaker check of 4 holders at once.
 
-**Test.** `known_issue_checkpoint_covers_payments_within_sixty_seconds_despite_broken_links` fails as expected. The script was not rerun.
+**Test.** `checkpoint_covers_payments_within_sixty_seconds_despite_broken_links` was an expected failure before.

@@ -6,5 +6,23 @@
 | --- | --- |
 | A network of 0.1.0 kept the checkpoint interval of 30 s, which allows 68 s. | Fixed: the revised rules replace that default by 15 s. Test: `activation_replaces_only_the_default_checkpoint_interval_of_release_0_1`. It doubles such a network's checkpoints. |
 | A checkpoint waited for a re-audit. | Fixed; see [the seeds](bug-failing-job-seeds.md). |
-| Outliers of 3 s on all links make a checkpoint take up to 109 s. | Open. A checkpoint takes about 90 sequential message delays, each the slowest of a committee, so only a computation with fewer rounds would help. Test: `known_issue_breach_shows_within_sixty_seconds_despite_outliers_on_all_links`. |
+| Outliers of 3 s on all links make a checkpoint take up to 109 s. | Fixed; see below. |
 | One member's currencies delay a date's totals. | Unchanged: this is the documented limit of 224 owed statements, and delays no intraday verdict. `day cut-off` now names it. |
+
+## Outliers
+
+A checkpoint has about 90 rounds, and each waits for the slowest of 42 messages. With 1% outliers, a third of the rounds has one.
+Once any member reports a wait of 400 ms, all now send a second copy through a [tunnel](bug-no-four-connected-holders.md), and the mailbox drops the later one.
+
+| variant | breach shows after, in virtual time, seeds 0 to 99 | seeds over 60 s |
+| --- | --- | --- |
+| any relay, and an acknowledgement for each chunk | 46 to 69 s | 9 |
+| relays outside the committee, and delayed acknowledgements (chosen) | 36 to 56 s | 0 |
+
+In the first variant the copies shared the committee's own connections, and stalled with them.
+
+**Test.** `breach_shows_within_sixty_seconds_despite_outliers_on_all_links`. Its seed 0 also passed with the tunnels alone, only because the run
+changed, so it now has four seeds.
+
+**Cost.** After such a wait, messages of up to 256 KiB cross three links instead of one for the rest of that computation. One liar can cause that.
+Longer messages have no copy, and stalls of all of a node's links at once are not bypassed.

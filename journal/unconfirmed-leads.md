@@ -20,7 +20,6 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 | ledger | Ledger nodes that are all restored from bare keys lack their marker file, and can start a second history. | reading |
 | ledger | A single step of a job has no check of its result's size. The inactivity timeout of 3 s may cut large messages on slow links. | reading |
 | ledger | The 38 s without verdicts under successive partitions at 20,000 payments a second is unexplained. | not run again |
-| jobs | With 7 firms and one broken link, a refresh leaves a row with 6 holders, and repairs then move it every 7 s. | the simulator |
 | jobs | Three liars with 4 absent holders can hide a row from a job. | reading |
 
 Changed tests that a second reader judged weaker, or has not read:

@@ -73,6 +73,7 @@ fn get_cost(input: &MaintenanceInput) -> usize {
             MaintenanceInput::Block(_)
             | MaintenanceInput::Connected(_)
             | MaintenanceInput::Disconnected(_)
+            | MaintenanceInput::TunnelPeers(_)
             | MaintenanceInput::DiskCounter(..)
             | MaintenanceInput::Unreachable(_) => return 0,
         }

@@ -11,6 +11,7 @@ use curlew_messages::block::{CertifiedBlock, PolicyId, SignedResult};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::{DiskCounter, JobId, MaintenanceEvent};
 use curlew_messages::message::JobFragment;
+use curlew_messages::relay::TunnelEvent;
 use curlew_messages::{Network, NodeId};
 use curlew_rules::Policy;
 use curlew_store::vault::HoldingsCheck;
@@ -58,11 +59,13 @@ pub enum MaintenanceInput {
     Fragment(AuditorId, JobFragment),
     /// This gateway process asks for its member's totals.
     TotalsRequest(NodeId),
-    /// The auditors that are now disconnected.
+    /// The auditors that are now disconnected and have no tunnel.
     Unreachable(BTreeSet<AuditorId>),
     /// A connection to this auditor started.
     Connected(AuditorId),
-    /// The connection to this auditor ended, so it may have restarted and left its jobs.
+    /// The auditors to which a tunnel is now open.
+    TunnelPeers(BTreeSet<AuditorId>),
+    /// The connection or the tunnel to this auditor ended, so it may have restarted and left its jobs.
     Disconnected(AuditorId),
     /// The store's durable counter, which covers the rows that the job has staged.
     DiskCounter(JobId, DiskCounter),
@@ -77,6 +80,8 @@ pub enum JobRunnerOutput {
     Entry(Bytes),
     /// The job has staged rows, and waits for [`MaintenanceInput::DiskCounter`].
     CounterRequest(JobId),
+    /// The next messages to these auditors should also take a second path.
+    DuplicationRequest(Vec<AuditorId>),
 }
 
 #[derive(Default)]
@@ -88,11 +93,15 @@ pub(crate) struct MaintenanceLink {
     /// [`MaintenanceBlock::replay_height`] of the next block, unless it is that block's height.
     pub(crate) replay_height: Option<u64>,
     pub(crate) staged_jobs: Vec<JobId>,
+    duplication_requests: Vec<AuditorId>,
     disconnected: BTreeSet<AuditorId>,
+    connected: BTreeSet<AuditorId>,
+    tunnel_peers: BTreeSet<AuditorId>,
 }
 
 impl MaintenanceLink {
     pub(crate) fn set_connection(&mut self, auditor: AuditorId, is_connected: bool) {
+        set_membership(&mut self.connected, auditor, is_connected);
         self.inputs.extend(is_connected.then_some(MaintenanceInput::Connected(auditor)));
         if is_connected && self.disconnected.remove(&auditor) {
             self.forward_unreachable();
@@ -102,9 +111,26 @@ impl MaintenanceLink {
         }
     }
 
-    fn forward_unreachable(&mut self) {
-        self.inputs.push(MaintenanceInput::Unreachable(self.disconnected.clone()));
+    fn set_tunnel(&mut self, auditor: AuditorId, is_open: bool) {
+        set_membership(&mut self.tunnel_peers, auditor, is_open);
+        self.inputs.push(MaintenanceInput::TunnelPeers(self.tunnel_peers.clone()));
+        if !self.connected.contains(&auditor) {
+            self.disconnected.insert(auditor);
+            self.inputs.extend((!is_open).then_some(MaintenanceInput::Disconnected(auditor)));
+            self.forward_unreachable();
+        }
     }
+
+    fn forward_unreachable(&mut self) {
+        self.inputs.push(MaintenanceInput::Unreachable(&self.disconnected - &self.tunnel_peers));
+    }
+}
+
+fn set_membership(set: &mut BTreeSet<AuditorId>, auditor: AuditorId, is_member: bool) {
+    match is_member {
+        true => set.insert(auditor),
+        false => set.remove(&auditor),
+    };
 }
 
 impl Auditor {
@@ -113,12 +139,31 @@ impl Auditor {
         std::mem::take(&mut self.maintenance.inputs)
     }
 
+    /// Removes and returns the auditors of each [`JobRunnerOutput::DuplicationRequest`].
+    pub fn poll_duplication_requests(&mut self) -> Vec<AuditorId> {
+        std::mem::take(&mut self.maintenance.duplication_requests)
+    }
+
+    /// Handles an `event` of the tunnels to the auditors that have no connection.
+    pub fn handle_tunnel_event(&mut self, now_ms: u64, event: TunnelEvent) {
+        match event {
+            TunnelEvent::Opened(peer) => self.maintenance.set_tunnel(peer, true),
+            TunnelEvent::Closed(peer) => self.maintenance.set_tunnel(peer, false),
+            TunnelEvent::Frame(peer, frame) => {
+                self.handle_frame(now_ms, NodeId::Auditor(peer), &frame)
+            }
+        }
+    }
+
     /// Handles an `output` of the job runner.
     pub fn handle_job_output(&mut self, now_ms: u64, output: JobRunnerOutput) {
         match output {
             JobRunnerOutput::Frame(recipient, frame) => self.outbox.send_frame(recipient, frame),
             JobRunnerOutput::Entry(entry) => self.submit_entry(now_ms, &entry),
             JobRunnerOutput::CounterRequest(job) => self.maintenance.staged_jobs.push(job),
+            JobRunnerOutput::DuplicationRequest(peers) => {
+                self.maintenance.duplication_requests.extend(peers)
+            }
         }
     }
 

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use curlew_messages::genesis::AuditorId;
 use curlew_mpc::Exchange;
 
+use crate::JobRunnerOutput;
 use crate::job::Job;
 use crate::pacing::PacedSender;
 
@@ -73,6 +74,11 @@ impl<'a> JobExchange<'a> {
     pub(crate) fn skip_to_round(&mut self, round: u32) {
         assert!(round >= self.round, "round {round} has been used");
         self.round = round;
+    }
+
+    /// Has the next messages to `peers` duplicated through tunnels.
+    pub(crate) fn request_duplication(&self, peers: Vec<AuditorId>) {
+        self.job.shared.borrow_mut().outputs.push(JobRunnerOutput::DuplicationRequest(peers));
     }
 
     /// The straggler of the latest round, if it had one.

@@ -54,6 +54,7 @@ pub struct JobRunner {
     last_job: JobId,
     /// The other auditors that have a connection to this one.
     connected: BTreeSet<AuditorId>,
+    tunnel_peers: BTreeSet<AuditorId>,
     has_new_input: bool,
     request_due_ms: u64,
     policy_wait_timer: WaitTimer,
@@ -130,6 +131,7 @@ impl JobRunner {
             tasks: BTreeMap::new(),
             last_job: JobId(0),
             connected: BTreeSet::new(),
+            tunnel_peers: BTreeSet::new(),
             has_new_input: false,
             request_due_ms: 0,
             policy_wait_timer: WaitTimer::default(),
@@ -174,6 +176,10 @@ impl JobRunner {
             }
             MaintenanceInput::Connected(auditor) => {
                 self.connected.insert(auditor);
+                return Ok(());
+            }
+            MaintenanceInput::TunnelPeers(auditors) => {
+                self.tunnel_peers = auditors;
                 return Ok(());
             }
             MaintenanceInput::Disconnected(auditor) => {
@@ -324,12 +330,15 @@ impl JobRunner {
         self.poll_tasks()
     }
 
-    /// Submits the missing connections ahead of the first post of `job`, whose plan then avoids them.
+    /// Submits the missing connections ahead of the first post of `job`, whose plan then avoids those
+    /// without a tunnel.
     fn report_unreachable_peers(&self, job: JobId) {
         let is_unreachable = |id: &AuditorId| *id != self.auditor && !self.connected.contains(id);
         let peers = Vec::from_iter(self.network.auditors().filter(is_unreachable));
         if !peers.is_empty() {
-            self.create_job(job).submit_post(PostBody::UnreachablePeers(peers));
+            let (relayed, unreachable) =
+                peers.iter().partition(|id| self.tunnel_peers.contains(id));
+            self.create_job(job).submit_post(PostBody::UnreachablePeers { unreachable, relayed });
         }
     }
 

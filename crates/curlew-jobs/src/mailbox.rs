@@ -1,6 +1,6 @@
 //! The messages of other auditors, from their first fragment until a task takes them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::{Bytes, BytesMut};
 use curlew_messages::genesis::AuditorId;
@@ -23,6 +23,8 @@ struct Message {
 #[derive(Default)]
 pub(crate) struct Mailbox {
     messages: BTreeMap<(JobId, u32, AuditorId), Message>,
+    /// The complete messages that a task has taken, whose duplicates are dropped.
+    taken: BTreeSet<(JobId, u32, AuditorId)>,
     charged_bytes: BTreeMap<AuditorId, usize>,
     /// What each running job adds to every sender's budget.
     reserved_bytes: BTreeMap<JobId, usize>,
@@ -49,6 +51,7 @@ impl Mailbox {
         let budget = (TOTAL_BUDGET_BYTES / auditor_count).max(MIN_SENDER_BUDGET_BYTES)
             + self.reserved_bytes.values().sum::<usize>();
         if *charged + cost > budget
+            || self.taken.contains(&(job, round, sender))
             || known.map_or(offset != 0, |message| {
                 message.is_complete || message.length as u64 != offset
             })
@@ -77,6 +80,7 @@ impl Mailbox {
             self.messages.remove(&(job, round, sender))?;
         *self.charged_bytes.entry(sender).or_default() -=
             length + fragments.len() * MESSAGE_OVERHEAD_BYTES;
+        self.taken.extend(is_complete.then_some((job, round, sender)));
         if fragments.len() > 1 && is_complete {
             let mut joined = BytesMut::with_capacity(length);
             fragments.iter().for_each(|fragment| joined.extend_from_slice(fragment));
@@ -92,5 +96,6 @@ impl Mailbox {
         for (job, round, sender) in keys {
             self.take_message(job, round, sender);
         }
+        self.taken.retain(|key| !is_over(key.0));
     }
 }

@@ -23,6 +23,7 @@ pub mod maintenance;
 pub mod message;
 mod network;
 pub mod policy_upload;
+pub mod relay;
 pub mod report;
 pub mod roster;
 pub mod segment;

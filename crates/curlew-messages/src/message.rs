@@ -18,6 +18,7 @@ use crate::evidence::{BatchEvidence, Evidence};
 use crate::maintenance::checkpoint::TotalsShare;
 use crate::maintenance::reaudit::{SignedVerdicts, VoteRequest};
 use crate::maintenance::{JobId, Status};
+use crate::relay::Envelope;
 use crate::report::SignedVote;
 use crate::roster::RosterChanges;
 use crate::segment::{Endorsement, EndorsementRequest, SegmentReply, SegmentRequest};
@@ -283,6 +284,8 @@ pub enum Message<'a> {
         /// `None` if the node lacks one of the blocks.
         evidence: Option<BatchEvidence>,
     },
+    /// From an auditor to a relay, or from that to another auditor: a packet of a tunnel.
+    Relay(#[serde(borrow)] Envelope<'a>),
 }
 
 /// The number of writes to a gateway's advice log, under randomized authenticated encryption with its
@@ -290,6 +293,8 @@ pub enum Message<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SealedCounter(#[serde(with = "serde_bytes")] pub [u8; 40]);
 
+/// The limit on frames other than deals and those from ledger nodes.
+pub const MAX_CONTROL_FRAME_BYTES: usize = 4 << 20;
 /// The most entries in one message, which covers the submissions of any batch.
 pub const MAX_REQUESTED_ENTRY_COUNT: usize = crate::MAX_BATCH_SIZE;
 /// The most blocks in one message.

@@ -7,6 +7,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use curlew_ledger_client::describe_ledger_peer;
 use curlew_messages::entry::MAX_ENTRY_BYTES;
+use curlew_messages::message::MAX_CONTROL_FRAME_BYTES;
 use curlew_messages::shards::{MAX_REPLICA_COUNT, ReplicaId};
 use curlew_messages::{Network, NodeId};
 use curlew_transport::{Config, Endpoint, Events, MAX_FRAME_BYTES, Peer};
@@ -15,8 +16,8 @@ use prometheus_client::registry::Registry;
 use crate::distance::get_link_delay;
 use crate::process::Identity;
 
-/// The limit on frames other than deals and those from ledger nodes.
-const MAX_CONTROL_FRAME_BYTES: usize = 4 << 20;
+/// A relay forwards nothing to a peer with a longer queue, so that its own frames still fit.
+const MAX_RELAY_QUEUE_BYTES: usize = 4 << 20;
 
 /// Starts the transport of `identity` with every peer that its role talks to.
 pub(crate) async fn start_endpoint(
@@ -67,6 +68,13 @@ pub(crate) fn send_frames(endpoint: &Endpoint<NodeId>, frames: Vec<(NodeId, Byte
     for (recipient, frame) in frames {
         let _ = endpoint.send(recipient, frame);
     }
+}
+
+/// Forwards `frame` if `sender` asks this node to relay it, and returns whether it does.
+pub(crate) fn relay_frame(endpoint: &Endpoint<NodeId>, sender: NodeId, frame: &[u8]) -> bool {
+    let Some((recipient, frame)) = curlew_relay::forward_frame(sender, frame) else { return false };
+    let _ = endpoint.send_with_queue_limit(recipient, frame, MAX_RELAY_QUEUE_BYTES);
+    true
 }
 
 /// Gateways and operators only dial, so they need no open port. Of two auditors, the later in the

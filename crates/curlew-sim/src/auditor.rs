@@ -10,6 +10,7 @@ use curlew_jobs::JobRunner;
 use curlew_messages::byzantine::AuditorBehaviour;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::{NodeId, codec};
+use curlew_relay::Router;
 use curlew_store::Store;
 use curlew_store::vault::{Change, Vault};
 use rand::Rng;
@@ -26,6 +27,7 @@ pub(crate) struct AuditorNode {
     pub machine: Option<Auditor>,
     pub job_runner: Option<JobRunner>,
     pub job_queue: JobQueue,
+    pub router: Option<Router>,
     /// While the process is down, the writer that it will start with.
     pub writer: StoreWriter<SimulatedStore>,
     /// The requests that wait for the commit in progress.
@@ -54,6 +56,7 @@ impl AuditorNode {
             id,
             machine: None,
             job_runner: None,
+            router: None,
             job_queue: JobQueue::default(),
             writer: StoreWriter::new(SimulatedStore::create_empty(id)),
             store_requests: Vec::new(),
@@ -80,7 +83,7 @@ impl AuditorNode {
 
     /// Ends the process. A prefix of the unsynced writes reaches the disk.
     pub fn crash(&mut self, disk_state: DiskState, now_ms: u64, random: &mut impl Rng) {
-        (self.machine, self.job_runner, self.job_queue) = Default::default();
+        (self.machine, self.job_runner, self.job_queue, self.router) = Default::default();
         (self.store_requests, self.is_committing) = Default::default();
         self.writer.store_mut().lose_power(random);
         self.writer = StoreWriter::new(match disk_state {
@@ -183,6 +186,7 @@ impl Simulation {
             planted_bug: self.config.planted_bug,
         });
         node.job_runner = Some(JobRunner::new(network.clone(), id, keystore.clone(), vault, seed));
+        node.router = Some(Router::new(network.clone(), id, keystore.clone()));
         let machine = Auditor::new(network.clone(), id, keystore, records);
         let machine = node.machine.insert(machine.expect("the auditor encoded its records"));
         if !self.config.has_bug(PlantedBug::UncheckedDisks) {
@@ -192,6 +196,10 @@ impl Simulation {
 
     pub(crate) fn handle_auditor_input(&mut self, id: AuditorId, input: Input) {
         let now_ms = self.get_local_time(NodeId::Auditor(id));
+        if self.relay_input(NodeId::Auditor(id), &input) {
+            return;
+        }
+        self.handle_router_input(id, now_ms, &input);
         let node = &mut self.auditors[usize::from(id.0)];
         let machine = node.machine.as_mut().expect("only a running process gets input");
         match input {
@@ -245,7 +253,8 @@ impl Simulation {
             timeout_ms = now_ms;
         }
         // The writer needs no timer, because the auditor's own is more frequent.
-        self.finish_round(NodeId::Auditor(id), frames, timeout_ms.min(job_timeout_ms));
+        timeout_ms = timeout_ms.min(job_timeout_ms).min(self.route_frames(id, now_ms, frames));
+        self.finish_round(NodeId::Auditor(id), Vec::new(), timeout_ms);
     }
 
     /// Queues the auditor's request, and applies the queue unless a commit is in progress.

@@ -125,7 +125,7 @@ impl Simulation {
         // Ids one past the roster are included.
         let [first, second] = [(); 2].map(|()| AuditorId(random.random_range(0..=auditor_count)));
         match body {
-            PostBody::UnreachablePeers(peers) => *peers = vec![first, second],
+            PostBody::UnreachablePeers { unreachable, .. } => *unreachable = vec![first, second],
             PostBody::Census(held) => *held = Default::default(),
             PostBody::Reshare(ResharePost::Claim(claim)) => *claim = positions,
             PostBody::Reshare(ResharePost::Frozen | ResharePost::TagsCheckedV1(..)) => {}

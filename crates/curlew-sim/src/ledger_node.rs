@@ -54,7 +54,9 @@ impl Simulation {
             return self.handle_ordering_input(firm, input);
         }
         let behaviour = self.config.faulty_ledger_nodes.get(&firm).copied();
-        if behaviour == Some(FeedBehaviour::Silent) {
+        if behaviour == Some(FeedBehaviour::Silent)
+            || self.relay_input(NodeId::Ledger(firm), &input)
+        {
             return;
         }
         let HostOutput { frames, witness_entries, .. } = self.run_server(firm, behaviour, &input);

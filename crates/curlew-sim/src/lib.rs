@@ -37,6 +37,7 @@ mod random_jobs;
 mod random_replicas;
 mod random_run;
 mod reaudits;
+mod relay;
 mod requests;
 mod restoration;
 mod scheduler;

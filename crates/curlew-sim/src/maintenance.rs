@@ -110,7 +110,7 @@ impl Simulation {
                 Some(JobRunnerOutput::Frame(recipient, self.filter_frame(id, recipient, frame)?))
             }
             JobRunnerOutput::Entry(entry) => self.filter_entry(entry).map(JobRunnerOutput::Entry),
-            JobRunnerOutput::CounterRequest(_) => Some(output),
+            _ => Some(output),
         }));
         let machine = self.auditors[usize::from(id.0)].machine.as_mut().expect("the process runs");
         outputs.into_iter().for_each(|output| machine.handle_job_output(now_ms, output));

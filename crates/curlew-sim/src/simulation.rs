@@ -187,13 +187,25 @@ impl Simulation {
 
     /// Sends `frame` over the link from `sender` to `recipient`.
     pub fn send_frame(&mut self, sender: NodeId, recipient: NodeId, frame: Bytes) {
+        self.transmit_frame(sender, recipient, frame);
+    }
+
+    /// Like [`Self::send_frame`], and returns whether the test has neither dropped nor delayed `frame`.
+    pub(crate) fn transmit_frame(
+        &mut self,
+        sender: NodeId,
+        recipient: NodeId,
+        frame: Bytes,
+    ) -> bool {
         if self.frame_filter.as_mut().is_none_or(|filter| filter(sender, recipient, &frame)) {
             let delay_ms = self.frame_delay.as_mut().map_or(0, |it| it(sender, recipient, &frame));
             let (pair, Scheduler { now_ms, random, .. }) =
                 ((sender, recipient), &mut self.scheduler);
             let path_delay_ms = self.paths.transmit_bytes(pair, *now_ms, frame.len(), random);
             self.links.send_frame(&mut self.scheduler, pair, frame, delay_ms + path_delay_ms);
+            return delay_ms == 0;
         }
+        false
     }
 
     /// Sets the `conditions` of the link from `sender` to `recipient`.

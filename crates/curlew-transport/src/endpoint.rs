@@ -154,6 +154,16 @@ impl<P: PeerId> Endpoint<P> {
         self.with_link(peer, |link| link.send(message))?
     }
 
+    /// Like [`Self::send`], but fails while the peer's queue holds `limit_bytes` or more.
+    pub fn send_with_queue_limit(
+        &self,
+        peer: P,
+        message: Bytes,
+        limit_bytes: usize,
+    ) -> Result<(), SendError> {
+        self.with_link(peer, |link| link.send_with_queue_limit(message, limit_bytes))?
+    }
+
     /// Waits until the peer's queue is below 1 MiB, then queues `message`. Fails if the
     /// connection closes meanwhile. Cancel-safe: a cancelled call has queued nothing.
     pub async fn send_with_backpressure(&self, peer: P, message: Bytes) -> Result<(), SendError> {

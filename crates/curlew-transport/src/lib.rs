@@ -29,6 +29,7 @@ mod socket;
 mod supervisor;
 mod telemetry;
 mod tls;
+mod tunnel;
 
 use std::fmt::Debug;
 use std::hash::Hash;
@@ -42,6 +43,7 @@ pub use delay::start_delay_proxy;
 pub use endpoint::{Endpoint, Events};
 pub use error::SendError;
 pub use tls::PROTOCOL_VERSION;
+pub use tunnel::{TunnelFactory, TunnelSession};
 
 /// The largest message that can be sent, and the ceiling of [`Peer::max_frame_bytes`].
 pub const MAX_FRAME_BYTES: usize = 32 << 20;

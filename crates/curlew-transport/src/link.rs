@@ -115,6 +115,19 @@ impl<P: PeerId> Link<P> {
         self.enqueue_message(&mut self.state.lock(), message)
     }
 
+    pub(crate) fn send_with_queue_limit(
+        &self,
+        message: Bytes,
+        limit_bytes: usize,
+    ) -> Result<(), SendError> {
+        let mut state = self.state.lock();
+        if state.queued_bytes >= limit_bytes {
+            self.metrics.queue_overflows.inc();
+            return Err(SendError::QueueFull { queued_bytes: state.queued_bytes });
+        }
+        self.enqueue_message(&mut state, message)
+    }
+
     pub(crate) async fn send_with_backpressure(&self, message: Bytes) -> Result<(), SendError> {
         let connection_count = self.state.lock().connection_count;
         loop {

@@ -50,6 +50,48 @@ pub(crate) struct Handshaker {
     version: u32,
 }
 
+/// Returns the configurations of both sides, which offer the ALPN `protocols`.
+pub(crate) fn create_configs(
+    keystore: Arc<dyn Keystore>,
+    protocols: Vec<Vec<u8>>,
+) -> Result<(Arc<ClientConfig>, Arc<ServerConfig>), Error> {
+    let provider = Arc::new(CryptoProvider {
+        cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
+        // Recorded traffic contains shares, which must stay secret for decades.
+        kx_groups: vec![kx_group::X25519MLKEM768],
+        ..default_provider()
+    });
+    let verifier = Arc::new(RawKeyVerifier(provider.signature_verification_algorithms));
+    let key_info = [&KEY_INFO_PREFIX[..], &keystore.public_key().0].concat();
+    let identity =
+        Arc::new(CertifiedKey::new(vec![key_info.into()], Arc::new(KeystoreSigner(keystore))));
+
+    let mut client = ClientConfig::builder_with_provider(provider.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .dangerous()
+        .with_custom_certificate_verifier(verifier.clone())
+        .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
+            identity.clone(),
+        )));
+    client.alpn_protocols = protocols.clone();
+    client.enable_sni = false;
+    client.resumption = Resumption::disabled();
+
+    let mut server = ServerConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_client_cert_verifier(verifier)
+        .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
+    server.alpn_protocols = protocols;
+    server.send_tls13_tickets = 0;
+    server.session_storage = Arc::new(NoServerSessionStorage {});
+
+    Ok((client.into(), server.into()))
+}
+
+pub(crate) fn get_server_name() -> ServerName<'static> {
+    ServerName::try_from("curlew").expect("the name is a valid DNS label")
+}
+
 impl Handshaker {
     pub(crate) fn new(
         keystore: Arc<dyn Keystore>,
@@ -57,46 +99,12 @@ impl Handshaker {
         network_id: Digest,
         version: u32,
     ) -> Result<Self, Error> {
-        let provider = Arc::new(CryptoProvider {
-            cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
-            // Recorded traffic contains shares, which must stay secret for decades.
-            kx_groups: vec![kx_group::X25519MLKEM768],
-            ..default_provider()
-        });
-        let verifier = Arc::new(RawKeyVerifier(provider.signature_verification_algorithms));
-        let key_info = [&KEY_INFO_PREFIX[..], &keystore.public_key().0].concat();
-        let identity =
-            Arc::new(CertifiedKey::new(vec![key_info.into()], Arc::new(KeystoreSigner(keystore))));
         let protocols = vec![
             format!("curlew/{version}/{network_id}").into_bytes(),
             VERSION_EXCHANGE_PROTOCOL.into(),
         ];
-
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .dangerous()
-            .with_custom_certificate_verifier(verifier.clone())
-            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
-                identity.clone(),
-            )));
-        client.alpn_protocols = protocols.clone();
-        client.enable_sni = false;
-        client.resumption = Resumption::disabled();
-
-        let mut server = ServerConfig::builder_with_provider(provider)
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(verifier)
-            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
-        server.alpn_protocols = protocols;
-        server.send_tls13_tickets = 0;
-        server.session_storage = Arc::new(NoServerSessionStorage {});
-
-        Ok(Self {
-            connector: Arc::new(client).into(),
-            acceptor: Arc::new(server).into(),
-            instance,
-            version,
-        })
+        let (client, server) = create_configs(keystore, protocols)?;
+        Ok(Self { connector: client.into(), acceptor: server.into(), instance, version })
     }
 
     /// Runs the dialer's side with a peer that must hold the key `expected`.
@@ -107,12 +115,9 @@ impl Handshaker {
         expected_instance: u8,
     ) -> Result<Session, ConnectionError> {
         run_with_timeout("handshake", HANDSHAKE_TIMEOUT, async {
-            let name = ServerName::try_from("curlew").expect("the name is a valid DNS label");
+            let name = get_server_name();
             let mut stream = self.connector.connect(name, socket).await.map_err(convert_error)?;
-            let actual = get_peer_key(stream.get_ref().1)?;
-            if actual != expected {
-                return Err(ConnectionError::KeyMismatch { expected, actual });
-            }
+            check_peer_key(stream.get_ref().1, expected)?;
             if stream.get_ref().1.alpn_protocol() == Some(VERSION_EXCHANGE_PROTOCOL) {
                 return Err(self.exchange_versions(stream).await?);
             }
@@ -180,6 +185,17 @@ fn convert_error(error: std::io::Error) -> ConnectionError {
         Ok(error) => error.into(),
         Err(error) => error.into(),
     }
+}
+
+pub(crate) fn check_peer_key(
+    state: &CommonState,
+    expected: PublicKey,
+) -> Result<(), ConnectionError> {
+    let actual = get_peer_key(state)?;
+    if actual != expected {
+        return Err(ConnectionError::KeyMismatch { expected, actual });
+    }
+    Ok(())
 }
 
 fn get_peer_key(state: &CommonState) -> Result<PublicKey, ConnectionError> {

@@ -119,6 +119,16 @@ async fn waiting_sender_fails_when_the_connection_closes() {
 }
 
 #[tokio::test]
+async fn queue_limit_leaves_space_for_other_messages() {
+    let (_listener, dialer) = start_connected_pair().await;
+    let message = Bytes::from(vec![0; 1 << 20]);
+    let results =
+        (0..100).map(|_| dialer.endpoint.send_with_queue_limit(0, message.clone(), 4 << 20));
+    assert_eq!(results.filter(Result::is_ok).count(), 4);
+    dialer.endpoint.send(0, message).unwrap();
+}
+
+#[tokio::test]
 async fn endpoint_without_an_event_receiver_keeps_reading() {
     let (listener, dialer) = start_connected_pair().await;
     (0..4).for_each(|_| dialer.endpoint.send(0, vec![0; 1 << 20].into()).unwrap());

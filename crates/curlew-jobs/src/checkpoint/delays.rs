@@ -3,7 +3,7 @@
 //! Each message reports how long its sender waited for its last peer alone in the previous round. Either
 //! side of a report can be the liar, so both are charged. See journal/slow-auditor.md.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::{pending, poll_fn};
 use std::pin::pin;
@@ -20,6 +20,9 @@ const REPORT_BYTES: usize = 4;
 /// The weight of the delays that do not involve a member. With 1, rare outliers on honest links often
 /// exceed the budget. A liar can add this many times the others' delays.
 const CREDIT_FACTOR: i64 = 2;
+/// After a report of such a delay, the members send their messages on two paths. A round waits for the
+/// slowest of 42 messages, so even rare stalls of single connections would dominate the computation.
+const MIN_OUTLIER_DELAY_MS: u16 = 400;
 
 struct Report {
     straggler: Straggler,
@@ -37,12 +40,14 @@ pub(super) struct DelayBudget {
     /// By session and member, the delays that involve the member minus its credit for the others.
     /// Uniform latency causes no delay, and uniform jitter lowers this on average.
     excess_ms: RefCell<Vec<BTreeMap<AuditorId, i64>>>,
+    has_outlier: Cell<bool>,
 }
 
 impl DelayBudget {
     pub(super) fn new(members: &[AuditorId], budget_ms: u64) -> Self {
         let (members, excess_ms) = (members.to_vec(), RefCell::default());
-        Self { members, budget_ms: budget_ms.try_into().unwrap_or(i64::MAX), excess_ms }
+        let budget_ms = budget_ms.try_into().unwrap_or(i64::MAX);
+        Self { members, budget_ms, excess_ms, has_outlier: Cell::new(false) }
     }
 
     /// Returns the output of `computation`, or cancels it once the budget is exceeded and returns the
@@ -167,6 +172,9 @@ impl Exchange for BudgetedExchange<'_> {
             message.reserve_exact(REPORT_BYTES);
             message.extend_from_slice(trailer.as_flattened());
         }
+        if self.budget.has_outlier.get() {
+            self.exchange.request_duplication(outgoing.keys().copied().collect());
+        }
         let mut messages = self.exchange.exchange(outgoing, expected).await;
         messages.retain(|_, message| message.len() >= REPORT_BYTES);
         let mut reports = BTreeMap::from([(self.auditor, own_report)]);
@@ -174,6 +182,9 @@ impl Exchange for BudgetedExchange<'_> {
             let mut trailer = message.split_off(message.len() - REPORT_BYTES);
             let peer = AuditorId(trailer.get_u16_le());
             reports.insert(sender, Straggler { peer, delay_ms: trailer.get_u16_le() });
+        }
+        if reports.values().any(|report| report.delay_ms >= MIN_OUTLIER_DELAY_MS) {
+            self.budget.has_outlier.set(true);
         }
         self.previous_reports =
             self.budget.charge_round(self.session_index, &reports, &self.previous_reports);

@@ -1,11 +1,12 @@
 //! Steps that the tests of all jobs share.
 
-use curlew_messages::NodeId;
 use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::{
     ApprovalOutcome, ApprovalRequest, MaintenanceEvent, Motion, Proposal,
 };
+use curlew_messages::message::Message;
+use curlew_messages::{NodeId, codec};
 use curlew_rules::MemberId;
 use curlew_sim::{Config, DiskState, Fault, FaultId, Simulation};
 
@@ -84,6 +85,12 @@ pub fn break_links(simulation: &mut Simulation, links: &[[AuditorId; 2]]) {
         simulation.begin_fault(Fault::OneWayPartition(first.clone(), second.clone()));
         simulation.begin_fault(Fault::OneWayPartition(second, first));
     }
+}
+
+/// Drops every packet for a relay, as if the ends of a broken link had no common peer.
+pub fn disable_relays(simulation: &mut Simulation) {
+    simulation
+        .set_frame_filter(|_, _, frame| !matches!(codec::decode(frame), Ok(Message::Relay(_))));
 }
 
 /// Restarts `auditors` with empty disks.

@@ -26,7 +26,8 @@ impl Services {
             PostBody::Reaudit(post) => self.reaudits.apply_post(context, job, auditor, post),
             PostBody::Census(held) => self.write_offs.apply_post(context, job, auditor, held),
             PostBody::Reshare(post) => self.resharing.apply_post(context, job, auditor, post),
-            PostBody::UnreachablePeers(peers) => {
+            PostBody::UnreachablePeers { unreachable, relayed } => {
+                let peers = [unreachable, relayed];
                 context.fault_table.links.record_report(context.main_path, job, auditor, peers);
             }
         }

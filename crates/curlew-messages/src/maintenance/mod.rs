@@ -70,7 +70,12 @@ pub enum PostBody {
     /// For a census: the rows that the auditor holds.
     Census(PositionSet),
     /// At the start of any job: the auditors to which the author has no connection, if there are any.
-    UnreachablePeers(Vec<AuditorId>),
+    UnreachablePeers {
+        /// Those without a tunnel.
+        unreachable: Vec<AuditorId>,
+        /// Those with one.
+        relayed: Vec<AuditorId>,
+    },
 }
 
 impl PostBody {

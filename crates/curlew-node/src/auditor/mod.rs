@@ -8,6 +8,7 @@ use anyhow::Context;
 use curlew_auditor::{Auditor, log_corruption};
 use curlew_crypto::Secret;
 use curlew_messages::NodeId;
+use curlew_relay::Router;
 use curlew_store::ShareStore;
 use curlew_transport::Event;
 use prometheus_client::registry::Registry;
@@ -17,7 +18,7 @@ use self::job_thread::JobThread;
 use self::store_thread::StoreThread;
 use crate::behaviour::Hooks;
 use crate::config::AuditorConfig;
-use crate::links::{send_frames, start_endpoint};
+use crate::links::{relay_frame, send_frames, start_endpoint};
 use crate::membership::{RosterUpdater, store_roster};
 use crate::monitoring::{Monitor, NodeStatus, Sample};
 use crate::process::{Clock, Identity, wait_for_shutdown};
@@ -64,20 +65,30 @@ async fn drive_auditor(
         start_endpoint(&identity, Some(config.listen_address), &mut registry).await?;
     let mut monitor = Monitor::start(config.node.monitoring_address, registry).await?;
     let roster = RosterUpdater::start(&identity, endpoint.clone(), &config.node.data_directory);
+    let mut router = Router::new(identity.network.clone(), id, identity.keystore.clone());
     let clock = Clock::start();
     loop {
         tokio::select! {
             Some(first) = events.recv() => {
                 let waiting = std::iter::from_fn(|| events.try_recv()).take(MAX_EVENTS_PER_ROUND);
                 for event in [first].into_iter().chain(waiting) {
+                    let now_ms = clock.now_ms();
                     match event {
-                        Event::Connected(peer) => auditor.handle_connection(peer, true),
-                        Event::Disconnected(peer) => auditor.handle_connection(peer, false),
+                        Event::Connected(peer) | Event::Disconnected(peer) => {
+                            let is_connected = matches!(event, Event::Connected(_));
+                            router.handle_connection(now_ms, peer, is_connected);
+                            auditor.handle_connection(peer, is_connected);
+                        }
+                        Event::Message(peer, frame)
+                            if relay_frame(&endpoint, peer, &frame)
+                                || router.handle_frame(now_ms, peer, &frame) => {}
                         Event::Message(peer, frame) => {
                             hooks.observe_frame(&frame);
-                            auditor.handle_frame(clock.now_ms(), peer, &frame);
+                            auditor.handle_frame(now_ms, peer, &frame);
                         }
                     }
+                    // A later frame on the connection must not overtake those of the tunnel.
+                    deliver_tunnel_events(now_ms, &mut router, &mut auditor);
                 }
             }
             completion = store.completions.recv() => {
@@ -88,9 +99,11 @@ async fn drive_auditor(
                     auditor.handle_job_output(clock.now_ms(), output);
                 }
             }
-            () = clock.sleep_until(auditor.poll_timeout()) => {}
+            () = clock.sleep_until(auditor.poll_timeout().min(router.poll_timeout())) => {}
         }
         let now_ms = clock.now_ms();
+        router.update_roster(now_ms, auditor.network());
+        deliver_tunnel_events(now_ms, &mut router, &mut auditor);
         auditor.handle_timeout(now_ms);
         roster.update_roster(auditor.network());
         maintenance.inputs.send_inputs(auditor.poll_job_inputs());
@@ -102,12 +115,23 @@ async fn drive_auditor(
             info!("the auditor is retired; destroy its key_file and data_directory");
             return Ok(store_roster(auditor.network(), &config.node.data_directory)?);
         }
-        send_frames(&endpoint, hooks.filter_frames(auditor.poll_frames()));
-        monitor.refresh(now_ms, || describe_status(&auditor, now_ms));
+        for peer in auditor.poll_duplication_requests() {
+            router.start_duplication(now_ms, peer);
+        }
+        for (recipient, frame) in hooks.filter_frames(auditor.poll_frames()) {
+            router.duplicate_frame(now_ms, recipient, &frame);
+            router.send_frame(recipient, frame);
+        }
+        send_frames(&endpoint, router.poll_frames(now_ms));
+        monitor.refresh(now_ms, || describe_status(&auditor, &router, now_ms));
     }
 }
 
-fn describe_status(auditor: &Auditor, now_ms: u64) -> NodeStatus {
+fn deliver_tunnel_events(now_ms: u64, router: &mut Router, auditor: &mut Auditor) {
+    router.poll_events().into_iter().for_each(|event| auditor.handle_tunnel_event(now_ms, event));
+}
+
+fn describe_status(auditor: &Auditor, router: &Router, now_ms: u64) -> NodeStatus {
     let statistics = auditor.statistics();
     let get_name = |node| auditor.network().get_name(node);
     let invalid_deals = (statistics.invalid_deal_counts.iter())
@@ -120,6 +144,11 @@ fn describe_status(auditor: &Auditor, now_ms: u64) -> NodeStatus {
             "open_batches",
             "Batches that are not settled",
             auditor.open_batch_count() as u64,
+        ),
+        Sample::gauge(
+            "relayed_peers",
+            "Auditors that are reached only through a relay",
+            router.count_relayed_peers() as u64,
         ),
         Sample::counter(
             "verified_shares",

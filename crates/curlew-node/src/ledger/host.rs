@@ -23,6 +23,7 @@ use tokio::sync::{mpsc, watch};
 use super::advice_counters::SwapRequest;
 use super::policies::PolicyFiles;
 use super::time_gate::TimeGate;
+use crate::links::relay_frame;
 use crate::process::Clock;
 
 pub(super) struct ProcessHost {
@@ -48,6 +49,7 @@ pub(super) async fn run_server(
             Some(event) = events.recv() => match event {
                 Event::Connected(peer) => server.handle_connection(clock.now_ms(), peer, true),
                 Event::Disconnected(peer) => server.handle_connection(clock.now_ms(), peer, false),
+                Event::Message(peer, frame) if relay_frame(&server.host().endpoint, peer, &frame) => {}
                 Event::Message(peer, frame) => server.handle_frame(clock.now_ms(), peer, &frame),
             },
             Ok(()) = announcements.changed() => {

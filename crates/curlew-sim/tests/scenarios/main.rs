@@ -40,6 +40,7 @@ mod substitute_deals;
 mod substitutes;
 mod support;
 mod suspension;
+mod tunnels;
 mod wall_clock;
 mod witness_rules;
 mod witnesses;

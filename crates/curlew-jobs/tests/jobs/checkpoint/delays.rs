@@ -207,9 +207,12 @@ fn honest_firm_with_slow_links_stalls_no_checkpoint() {
 }
 
 #[test]
-#[should_panic(expected = "breach_delay_ms is")]
-fn known_issue_breach_shows_within_sixty_seconds_despite_outliers_on_all_links() {
-    let mut harness = start_with_breach(Config { max_link_delay_ms: 150, ..create_config(0, 8) });
-    let breach_delay_ms = Schedule::default().checkpoint_interval_ms + time_breach(&mut harness);
-    assert!(breach_delay_ms < MAX_BREACH_DELAY_MS, "breach_delay_ms is {breach_delay_ms}");
+fn breach_shows_within_sixty_seconds_despite_outliers_on_all_links() {
+    crate::support::sweep_seeds(&[0, 1, 2, 3], |seed| {
+        let mut harness =
+            start_with_breach(Config { max_link_delay_ms: 150, ..create_config(seed, 8) });
+        let breach_delay_ms =
+            Schedule::default().checkpoint_interval_ms + time_breach(&mut harness);
+        assert!(breach_delay_ms < MAX_BREACH_DELAY_MS, "breach_delay_ms is {breach_delay_ms}");
+    });
 }

@@ -5,7 +5,7 @@ use curlew_messages::genesis::AuditorId;
 use curlew_rules::MemberId;
 
 use super::*;
-use crate::support::{break_links, crash_auditors, erase_disks, sweep_seeds};
+use crate::support::{break_links, crash_auditors, disable_relays, erase_disks, sweep_seeds};
 
 #[test]
 fn reaudit_finishes_while_three_of_twelve_firms_are_down() {
@@ -50,9 +50,17 @@ fn payment_whose_holders_are_all_down_stays_pending() {
     assert_eq!(simulation.list_reaudit_verdicts(rule_version), expected);
 }
 
-/// Asserts that repairs, a checkpoint and a re-audit finish with the broken `links` and `lost` disks.
+/// Asserts that repairs, a checkpoint and a re-audit finish with the broken `links` and `lost` disks,
+/// with relays and without.
 fn assert_jobs_finish(seed: u64, firm_count: usize, links: &[[u16; 2]], lost: &[u16]) {
-    let mut simulation = start_with_new_policy(Config::new(seed, firm_count));
+    let start_simulation = || start_with_new_policy(Config::new(seed, firm_count));
+    assert_simulated_jobs_finish(start_simulation(), links, lost);
+    let mut simulation = start_simulation();
+    disable_relays(&mut simulation);
+    assert_simulated_jobs_finish(simulation, links, lost);
+}
+
+fn assert_simulated_jobs_finish(mut simulation: Simulation, links: &[[u16; 2]], lost: &[u16]) {
     let links = Vec::from_iter(links.iter().map(|link| link.map(AuditorId)));
     break_links(&mut simulation, &links);
     // Neither end of this link has seen its connection end.
@@ -85,6 +93,15 @@ fn jobs_finish_while_three_of_ten_firms_reach_only_the_ledger() {
     sweep_seeds(&[0], |seed| {
         let links = (0..3).flat_map(|first| (3..10).map(move |second| [first, second]));
         assert_jobs_finish(seed, 10, &Vec::from_iter(links), &[2]);
+    });
+}
+
+#[test]
+fn jobs_finish_without_any_link_between_auditors() {
+    sweep_seeds(&[0], |seed| {
+        let links = (0..7).flat_map(|first| (first + 1..7).map(move |second| [first, second]));
+        let simulation = start_with_new_policy(Config::new(seed, 7));
+        assert_simulated_jobs_finish(simulation, &Vec::from_iter(links), &[2]);
     });
 }
 

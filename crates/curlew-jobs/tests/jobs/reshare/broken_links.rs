@@ -1,4 +1,4 @@
-//! Broken links between auditors that stop or delay jobs.
+//! Jobs finish through relays while links between auditors are broken.
 
 use curlew_messages::genesis::AuditorId;
 use curlew_rules::MemberId;
@@ -13,8 +13,7 @@ fn is_checkpoint_current(simulation: &Simulation) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the repair is unfinished")]
-fn known_issue_row_is_repaired_although_no_four_of_its_holders_reach_each_other() {
+fn row_is_repaired_although_no_four_of_its_holders_reach_each_other() {
     let mut network = Network::start(0, 1);
     let holders = network.list_holders();
     break_links(&mut network.simulation, &[0, 2, 4].map(|seat| [holders[seat], holders[seat + 1]]));
@@ -26,8 +25,7 @@ fn known_issue_row_is_repaired_although_no_four_of_its_holders_reach_each_other(
 }
 
 #[test]
-#[should_panic(expected = "no checkpoint completes")]
-fn known_issue_checkpoint_completes_with_one_broken_link_among_seven_firms() {
+fn checkpoint_completes_with_one_broken_link_among_seven_firms() {
     let simulation = &mut start_with_payments(Config::new(0, 7), 8);
     assert!(run_until(simulation, 120_000, is_checkpoint_current), "the control has no checkpoint");
     break_links(simulation, &[[0, 1].map(AuditorId)]);
@@ -37,8 +35,7 @@ fn known_issue_checkpoint_completes_with_one_broken_link_among_seven_firms() {
 }
 
 #[test]
-#[should_panic(expected = "no checkpoint covers the payments within 60 s")]
-fn known_issue_checkpoint_covers_payments_within_sixty_seconds_despite_broken_links() {
+fn checkpoint_covers_payments_within_sixty_seconds_despite_broken_links() {
     let links = [[0, 1], [2, 3], [4, 5], [6, 7], [8, 9]].map(|link| link.map(AuditorId));
     for link_count in 3..=links.len() {
         let simulation = &mut start_with_payments(Config::new(2, 12), 0);
@@ -53,4 +50,25 @@ fn known_issue_checkpoint_covers_payments_within_sixty_seconds_despite_broken_li
             "no checkpoint covers the payments within 60 s: link_count is {link_count}"
         );
     }
+}
+
+#[test]
+fn refresh_leaves_seven_holders_with_one_broken_link_among_seven_firms() {
+    let config = Config { auditor_counts: vec![1; 7], ..create_config(0) };
+    let mut network = Network::from_config(config, 1);
+    break_links(&mut network.simulation, &[[0, 1].map(AuditorId)]);
+    network.simulation.run_for(2000);
+    (0..4).for_each(|_| drop(network.refresh()));
+    network.simulation.run_for(30_000);
+    network.assert_unchanged(7, &[]);
+    assert_eq!(network.list_commits().len(), 4);
+}
+
+#[test]
+fn payments_get_verdicts_without_any_link_between_auditors() {
+    let simulation = &mut start_with_payments(Config::new(0, 7), 0);
+    let links = (0..7).flat_map(|last| (0..last).map(move |first| [first, last].map(AuditorId)));
+    break_links(simulation, &Vec::from_iter(links));
+    simulation.submit_payments(MemberId(0), 8, 3);
+    assert!(run_until(simulation, 10_000, |it| it.list_rows().len() == 8));
 }

@@ -9,7 +9,9 @@ use curlew_sim::{Config, Fault, Simulation};
 
 use super::collusion::forge_shares;
 use super::support::*;
-use crate::support::{TIMEOUT_MS, break_links, crash_auditors, erase_disks, run_until};
+use crate::support::{
+    TIMEOUT_MS, break_links, crash_auditors, disable_relays, erase_disks, run_until,
+};
 
 /// Returns 10 firms of 2 auditors. The first auditor in each of `stopped_count` firms has crashed.
 fn start_with_stopped_auditors(stopped_count: u16) -> Network {
@@ -28,6 +30,7 @@ fn row_is_repaired_if_four_of_its_holders_reach_each_other() {
         let mut network = Network::start(0, 1);
         let holders = network.list_holders();
         let links = Vec::from_iter(links.iter().map(|link| link.map(|seat| holders[seat])));
+        disable_relays(&mut network.simulation);
         break_links(&mut network.simulation, &links);
         erase_disks(&mut network.simulation, &holders[7 - lost_count..]);
         network.simulation.run_for(2000);
@@ -42,6 +45,7 @@ fn member_and_one_liar_that_breaks_links_change_no_payment() {
     let mut network = Network::start(1, 1);
     let holders = network.list_holders();
     forge_shares(&network.simulation, 1, &holders[..1], holders[6], |row| &mut row.record);
+    disable_relays(&mut network.simulation);
     break_links(&mut network.simulation, &[[holders[0], holders[4]], [holders[1], holders[4]]]);
     erase_disks(&mut network.simulation, &holders[5..]);
     network.simulation.run_for(90_000);

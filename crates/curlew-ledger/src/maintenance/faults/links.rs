@@ -1,7 +1,8 @@
 //! The broken links between auditors that both reach the ledger.
 //!
 //! Neither end of such a link is faulty, so no conflict describes it. Each auditor instead reports its
-//! missing connections at the start of a job, and the job excludes a vertex cover of the broken links.
+//! missing connections at the start of a job, and the job excludes a vertex cover of the broken links
+//! for which no relay is found.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,12 +20,14 @@ const STATUS_LIFETIME_MS: u64 = 90_000;
 /// The most links that the status shows.
 const MAX_STATUS_LINK_COUNT: usize = 256;
 
-/// The `peers` to which an auditor had no connection at the start of `job`.
+/// The `peers` to which an auditor had neither a connection nor a tunnel at the start of `job`.
 #[derive(Serialize, Deserialize)]
 struct LinkReport {
     job: JobId,
     time_ms: u64,
     peers: BTreeSet<AuditorId>,
+    /// The peers that had only a tunnel.
+    relayed: BTreeSet<AuditorId>,
 }
 
 /// The latest report of each auditor.
@@ -32,32 +35,37 @@ struct LinkReport {
 pub(crate) struct LinkReports(BTreeMap<AuditorId, LinkReport>);
 
 impl LinkReports {
-    /// Records that `reporter` had no connection to `peers` at the start of `job`.
+    /// Records that `reporter` had no connection to `peers` at the start of `job`: first those without a
+    /// tunnel, then those with one.
     pub(crate) fn record_report(
         &mut self,
         main_path: &MainPath<'_>,
         job: JobId,
         reporter: AuditorId,
-        mut peers: Vec<AuditorId>,
+        peers: [Vec<AuditorId>; 2],
     ) {
         let is_latest = self.0.get(&reporter).is_none_or(|report| report.job < job);
         if main_path.network.has_revised_rules() && is_latest {
             let is_current = |id| main_path.network.is_current(NodeId::Auditor(id));
-            peers.retain(|&id| id != reporter && is_current(id) && !main_path.is_unresponsive(id));
-            let (time_ms, peers) = (main_path.now.time_ms, peers.into_iter().collect());
-            self.0.insert(reporter, LinkReport { job, time_ms, peers });
+            let is_valid = |&id: &AuditorId| {
+                id != reporter && is_current(id) && !main_path.is_unresponsive(id)
+            };
+            let [peers, relayed] = peers.map(|ids| ids.into_iter().filter(is_valid).collect());
+            let time_ms = main_path.now.time_ms;
+            self.0.insert(reporter, LinkReport { job, time_ms, peers, relayed });
             self.0.retain(|&id, _| is_current(id));
         }
     }
 
-    /// Returns the links among `auditors` that one end has reported since the start of `job`.
+    /// Returns the links without a tunnel among `auditors` that one end has reported since the start of `job`.
     pub(crate) fn list_broken(&self, job: JobId, auditors: &BTreeSet<AuditorId>) -> BrokenLinks {
-        self.build_graph(|report| report.job >= job, |id| auditors.contains(&id))
+        self.build_graph(false, |report| report.job >= job, |id| auditors.contains(&id))
     }
 
     /// Returns the recently reported links between auditors that both report to the ledger.
     pub(crate) fn list_recent(&self, main_path: &MainPath<'_>) -> Vec<[AuditorId; 2]> {
         let BrokenLinks(links) = self.build_graph(
+            true,
             |report| main_path.now.time_ms - report.time_ms < STATUS_LIFETIME_MS,
             |id| !main_path.is_unresponsive(id),
         );
@@ -68,13 +76,15 @@ impl LinkReports {
 
     fn build_graph(
         &self,
+        includes_relayed: bool,
         is_valid: impl Fn(&LinkReport) -> bool,
         is_vertex: impl Fn(AuditorId) -> bool,
     ) -> BrokenLinks {
         let mut links = BTreeMap::<_, BTreeSet<_>>::new();
         for (&reporter, report) in self.0.iter().filter(|&(&id, it)| is_vertex(id) && is_valid(it))
         {
-            for &peer in report.peers.iter().filter(|&&peer| is_vertex(peer)) {
+            let relayed = report.relayed.iter().filter(|_| includes_relayed);
+            for &peer in report.peers.iter().chain(relayed).filter(|&&peer| is_vertex(peer)) {
                 links.entry(reporter).or_default().insert(peer);
                 links.entry(peer).or_default().insert(reporter);
             }

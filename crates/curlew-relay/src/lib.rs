@@ -1,0 +1,74 @@
+//! Tunnels between auditors through a third node, the *relay*.
+//!
+//! A tunnel is a TLS 1.3 session between the two auditors, with the keys and the ephemeral key exchange
+//! of a connection. The relay, an auditor or a ledger node, [forwards](forward_frame) its records and
+//! has no state. It can drop or delay them, which closes the tunnel; the next one uses another relay.
+//!
+//! A tunnel carries the frames of its opener only. The [`Router`] sits between an auditor's state machine
+//! and its transport, performs no I/O and reads no clock.
+
+mod inbound;
+mod outbound;
+mod route;
+mod router;
+
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use curlew_messages::message::{Message, Outbox};
+use curlew_messages::relay::{Envelope, Packet};
+use curlew_messages::{AuditorId, NodeId, codec};
+pub use router::Router;
+use serde::{Deserialize, Serialize};
+
+/// The most bytes of a frame in one packet.
+const MAX_CHUNK_BYTES: usize = 32 << 10;
+/// The limit on an encoded envelope, and so on a chunk's encoding.
+const MAX_ENVELOPE_BYTES: usize = MAX_CHUNK_BYTES + 1024;
+/// How long the opener waits for the handshake, or for any acknowledgement.
+const REPLY_TIMEOUT_MS: u64 = 5000;
+
+/// A message of the opener inside TLS. The peer's messages are the number of chunks that it has received.
+#[derive(Default, Serialize, Deserialize)]
+struct Chunk {
+    /// Whether `bytes` end a frame.
+    is_last: bool,
+    bytes: Bytes,
+}
+
+/// Returns the recipient and the frame to send it, if `frame` asks this node to relay a packet. The
+/// result must not displace the node's own frames from a queue.
+pub fn forward_frame(sender: NodeId, frame: &[u8]) -> Option<(NodeId, Bytes)> {
+    let NodeId::Auditor(peer) = sender else { return None };
+    let envelope = decode_envelope(frame).filter(|it| !it.is_forwarded)?;
+    let forwarded = Message::Relay(Envelope { is_forwarded: true, peer, ..envelope });
+    Some((NodeId::Auditor(envelope.peer), forwarded.to_frame()))
+}
+
+/// Returns the envelope in `frame`. It reads only the first byte of any other message.
+fn decode_envelope(frame: &[u8]) -> Option<Envelope<'_>> {
+    static VARIANT_TAG: LazyLock<u8> =
+        LazyLock::new(|| encode_packet(AuditorId(0), Packet::Probe)[0]);
+    if frame.first() != Some(&VARIANT_TAG) || frame.len() > MAX_ENVELOPE_BYTES {
+        return None;
+    }
+    let Ok(Message::Relay(envelope)) = codec::decode(frame) else { return None };
+    Some(envelope)
+}
+
+fn encode_packet(peer: AuditorId, packet: Packet<'_>) -> Bytes {
+    Message::Relay(Envelope { is_forwarded: false, peer, packet }).to_frame()
+}
+
+/// The other end of a tunnel, and its relay.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Path {
+    peer: AuditorId,
+    relay: NodeId,
+}
+
+impl Path {
+    fn send_packet(self, packet: Packet<'_>, outbox: &mut Outbox) {
+        outbox.send_frame(self.relay, encode_packet(self.peer, packet));
+    }
+}

@@ -1,0 +1,294 @@
+//! Keeps a tunnel to each auditor without a connection, and selects the path of each frame.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use curlew_crypto::{Keystore, PublicKey};
+use curlew_messages::message::{JobFragment, Message, Outbox};
+use curlew_messages::relay::{Envelope, Packet, TunnelEvent};
+use curlew_messages::{AuditorId, Network, NodeId, codec};
+use curlew_transport::TunnelFactory;
+use tracing::debug;
+
+use crate::inbound::InboundTunnel;
+use crate::outbound::OutboundTunnel;
+use crate::route::Route;
+use crate::{MAX_ENVELOPE_BYTES, Path, decode_envelope};
+
+/// How long a call of [`Router::start_duplication`] lasts.
+const DUPLICATION_PERIOD_MS: u64 = 10_000;
+
+/// The tunnels of one auditor.
+pub struct Router {
+    network: Arc<Network>,
+    auditor: AuditorId,
+    factory: TunnelFactory,
+    /// The auditors and ledger nodes that have a connection.
+    connected: BTreeSet<NodeId>,
+    /// The peers that need a tunnel.
+    routes: BTreeMap<AuditorId, Route>,
+    inbound: BTreeMap<Path, InboundTunnel>,
+    opened_count: u64,
+    events: Vec<TunnelEvent>,
+    outbox: Outbox,
+}
+
+fn get_current_key(network: &Network, auditor: AuditorId) -> Option<PublicKey> {
+    let node = NodeId::Auditor(auditor);
+    network.get_public_key(node).filter(|_| network.is_current(node))
+}
+
+impl Router {
+    /// Creates the router of `auditor`, without connections, at time 0.
+    pub fn new(network: Arc<Network>, auditor: AuditorId, keystore: Arc<dyn Keystore>) -> Self {
+        let mut router = Self {
+            factory: TunnelFactory::new(keystore, network.id(), MAX_ENVELOPE_BYTES),
+            network,
+            auditor,
+            connected: BTreeSet::new(),
+            routes: BTreeMap::new(),
+            inbound: BTreeMap::new(),
+            opened_count: 0,
+            events: Vec::new(),
+            outbox: Outbox::default(),
+        };
+        router.network.auditors().for_each(|peer| router.add_route(0, peer));
+        router
+    }
+
+    /// Follows the roster of `network`. The tunnels of a retired or replaced key end.
+    pub fn update_roster(&mut self, now_ms: u64, network: &Arc<Network>) {
+        if network.roster_id().version <= self.network.roster_id().version {
+            return;
+        }
+        let previous = std::mem::replace(&mut self.network, network.clone());
+        let is_changed = |peer| get_current_key(&previous, peer) != get_current_key(network, peer);
+        self.inbound.retain(|path, _| !is_changed(path.peer));
+        for peer in previous.auditors().filter(|&peer| is_changed(peer)) {
+            self.close_tunnel(
+                now_ms,
+                peer,
+                &io::Error::other("the peer's key has left the roster"),
+            );
+            self.routes.remove(&peer);
+        }
+        network.auditors().for_each(|peer| self.add_route(now_ms, peer));
+    }
+
+    /// Handles the start or the end of a connection.
+    pub fn handle_connection(&mut self, now_ms: u64, node: NodeId, is_connected: bool) {
+        if is_connected && matches!(node, NodeId::Auditor(_) | NodeId::Ledger(_)) {
+            self.connected.insert(node);
+            // The next frames wait for the acknowledgement.
+            if let NodeId::Auditor(peer) = node
+                && let Some(Route { tunnel: Some(tunnel), .. }) = self.routes.get_mut(&peer)
+            {
+                tunnel.send_heartbeat(now_ms, &mut self.outbox);
+            }
+        } else if self.connected.remove(&node) {
+            self.inbound.retain(|path, _| path.relay != node);
+            let paths = self.routes.values().filter_map(|route| Some(route.tunnel.as_ref()?.path));
+            for path in Vec::from_iter(paths.filter(|path| path.relay == node)) {
+                self.close_tunnel(now_ms, path.peer, &io::ErrorKind::NotConnected.into());
+            }
+            if let NodeId::Auditor(peer) = node {
+                self.add_route(now_ms, peer);
+            }
+        }
+    }
+
+    /// Handles `frame` from a connection if it is a relayed packet, and returns whether it is one.
+    pub fn handle_frame(&mut self, now_ms: u64, relay: NodeId, frame: &[u8]) -> bool {
+        let Some(Envelope { is_forwarded: true, peer, packet }) = decode_envelope(frame) else {
+            return false;
+        };
+        let is_valid = self.connected.contains(&relay) && peer != self.auditor;
+        if let Some(peer_key) = get_current_key(&self.network, peer).filter(|_| is_valid) {
+            self.handle_packet(now_ms, Path { peer, relay }, peer_key, packet);
+        }
+        true
+    }
+
+    /// Removes and returns the events, in order.
+    pub fn poll_events(&mut self) -> Vec<TunnelEvent> {
+        std::mem::take(&mut self.events)
+    }
+
+    /// Whether a frame for `recipient` takes its connection at once.
+    pub fn is_direct(&self, recipient: NodeId) -> bool {
+        let NodeId::Auditor(peer) = recipient else { return true };
+        self.routes.get(&peer).is_none_or(|route| {
+            !route.is_established() || !route.is_relaying && self.connected.contains(&recipient)
+        })
+    }
+
+    /// Sends `frame` on the connection to `recipient`, or else through its tunnel. It can be lost.
+    pub fn send_frame(&mut self, recipient: NodeId, frame: Bytes) {
+        let (NodeId::Auditor(peer), false) = (recipient, self.is_direct(recipient)) else {
+            return self.outbox.send_frame(recipient, frame);
+        };
+        let get_total_bytes = || self.routes.values().map(|route| route.queued_bytes).sum();
+        if self.routes[&peer].has_queue_space(get_total_bytes) {
+            self.routes.entry(peer).and_modify(|route| route.queue_frame(frame));
+        }
+    }
+
+    /// Opens a tunnel to `peer` beside its connection, for [`Self::duplicate_frame`].
+    pub fn start_duplication(&mut self, now_ms: u64, peer: AuditorId) {
+        self.add_route(now_ms, peer);
+        let end_ms = now_ms + DUPLICATION_PERIOD_MS;
+        self.routes.entry(peer).and_modify(|route| route.duplication_end_ms = end_ms);
+    }
+
+    /// Sends a copy of `frame` through such a tunnel, if it is a whole message of a job and the window
+    /// has space. The `recipient` uses the one that arrives first.
+    pub fn duplicate_frame(&mut self, now_ms: u64, recipient: NodeId, frame: &Bytes) {
+        if let NodeId::Auditor(peer) = recipient
+            && self.is_direct(recipient)
+            && let Some(Route { tunnel: Some(tunnel), duplication_end_ms, .. }) =
+                self.routes.get_mut(&peer)
+            && now_ms < *duplication_end_ms
+            && tunnel.can_send_frame()
+            && let Ok(Message::JobFragment(JobFragment { offset: 0, is_last: true, .. })) =
+                codec::decode(frame)
+        {
+            tunnel.send_frame(now_ms, frame.clone(), &mut self.outbox);
+        }
+    }
+
+    /// Runs the timers, and returns the frames for the connections. Call it after each round of input,
+    /// and at [`Self::poll_timeout`].
+    pub fn poll_frames(&mut self, now_ms: u64) -> Vec<(NodeId, Bytes)> {
+        let Self { connected, outbox, .. } = self;
+        self.inbound.retain(|&path, tunnel| {
+            tunnel.send_reply(now_ms, path, outbox);
+            now_ms < tunnel.expiry_ms
+        });
+        // A duplicate must not share a connection with the messages to the other peers.
+        let duplicating = self.routes.iter().filter(|(_, route)| now_ms < route.duplication_end_ms);
+        let avoided = Vec::from_iter(duplicating.map(|(&peer, _)| NodeId::Auditor(peer)));
+        let mut failures = Vec::new();
+        self.routes.retain(|&peer, route| {
+            let is_connected = connected.contains(&NodeId::Auditor(peer));
+            route.flush_queue(now_ms, is_connected, outbox);
+            if is_connected && !route.is_relaying && now_ms >= route.duplication_end_ms {
+                self.events.extend(route.is_established().then_some(TunnelEvent::Closed(peer)));
+                return false;
+            }
+            if let Some(tunnel) = &mut route.tunnel {
+                failures.extend(tunnel.handle_timeout(now_ms, outbox).err().map(|it| (peer, it)));
+            } else if now_ms >= route.poll_timeout() {
+                let relays = connected.iter().filter(|it| !(is_connected && avoided.contains(it)));
+                route.send_probe(now_ms, [self.auditor, peer], relays.copied(), outbox);
+            }
+            true
+        });
+        failures.iter().for_each(|(peer, error)| self.close_tunnel(now_ms, *peer, error));
+        self.outbox.take()
+    }
+
+    /// Returns when to poll the frames and the events if no input arrives.
+    pub fn poll_timeout(&self) -> u64 {
+        let inbound_times_ms = self.inbound.values().map(InboundTunnel::poll_timeout);
+        let times_ms = self.routes.values().map(Route::poll_timeout).chain(inbound_times_ms);
+        times_ms.fold(if self.events.is_empty() { u64::MAX } else { 0 }, u64::min)
+    }
+
+    /// The number of auditors that frames reach only through a tunnel.
+    pub fn count_relayed_peers(&self) -> usize {
+        self.routes.keys().filter(|&&peer| !self.is_direct(NodeId::Auditor(peer))).count()
+    }
+
+    /// Starts the search for a relay. [`Self::poll_frames`] ends it if `peer` needs none.
+    fn add_route(&mut self, now_ms: u64, peer: AuditorId) {
+        if peer != self.auditor && self.network.is_current(NodeId::Auditor(peer)) {
+            self.routes.entry(peer).or_insert_with(|| Route::new(now_ms));
+        }
+    }
+
+    fn handle_packet(&mut self, now_ms: u64, path: Path, peer_key: PublicKey, packet: Packet<'_>) {
+        match packet {
+            Packet::Probe => path.send_packet(Packet::ProbeReply, &mut self.outbox),
+            Packet::ProbeReply => {
+                if self.routes.get(&path.peer).is_some_and(|it| it.awaits_probe_reply(path.relay)) {
+                    self.open_tunnel(now_ms, path, peer_key);
+                }
+            }
+            Packet::Open(id, ciphertext) => {
+                let session = self.factory.accept(peer_key);
+                self.inbound.insert(path, InboundTunnel::new(now_ms, id, session));
+                self.handle_data(now_ms, path, peer_key, id, ciphertext);
+            }
+            Packet::Data(id, ciphertext) => {
+                self.handle_data(now_ms, path, peer_key, id, ciphertext)
+            }
+            Packet::Reply(id, ciphertext) => self.handle_reply(now_ms, path, id, Ok(ciphertext)),
+            Packet::Reset(id) => {
+                self.handle_reply(now_ms, path, id, Err(io::ErrorKind::ConnectionReset.into()));
+            }
+        }
+    }
+
+    /// Opens a tunnel on `path` if its peer needs one and has none.
+    fn open_tunnel(&mut self, now_ms: u64, path: Path, peer_key: PublicKey) {
+        if let Some(route) = self.routes.get_mut(&path.peer).filter(|it| it.tunnel.is_none()) {
+            self.opened_count += 1;
+            let (id, session) = (self.opened_count, self.factory.connect(peer_key));
+            route.tunnel = Some(OutboundTunnel::open(now_ms, id, path, session, &mut self.outbox));
+        }
+    }
+
+    fn close_tunnel(&mut self, now_ms: u64, peer: AuditorId, error: &io::Error) {
+        if let Some(route) = self.routes.get_mut(&peer).filter(|it| it.tunnel.is_some()) {
+            debug!(peer = self.network.get_name(NodeId::Auditor(peer)), %error, "tunnel closed");
+            self.events.extend(route.is_established().then_some(TunnelEvent::Closed(peer)));
+            route.restart_search(now_ms, &mut self.outbox);
+        }
+    }
+
+    fn handle_data(
+        &mut self,
+        now_ms: u64,
+        path: Path,
+        peer_key: PublicKey,
+        id: u64,
+        ciphertext: &[u8],
+    ) {
+        let Some(tunnel) = self.inbound.get_mut(&path).filter(|tunnel| tunnel.id == id) else {
+            return path.send_packet(Packet::Reset(id), &mut self.outbox);
+        };
+        let was_established = tunnel.is_established();
+        let Ok(frames) = tunnel.decrypt_frames(now_ms, ciphertext) else {
+            self.inbound.remove(&path);
+            return path.send_packet(Packet::Reset(id), &mut self.outbox);
+        };
+        self.events.extend(frames.into_iter().map(|frame| TunnelEvent::Frame(path.peer, frame)));
+        // Only an authenticated tunnel displaces the peer's earlier ones, and selects the way back.
+        if !was_established && tunnel.is_established() {
+            let start_ms = tunnel.start_ms;
+            self.inbound.retain(|&other, tunnel| {
+                other.peer != path.peer || other == path || tunnel.start_ms > start_ms
+            });
+            match self.routes.get_mut(&path.peer).and_then(|route| route.tunnel.as_mut()) {
+                // A peer that has restarted answers with a reset.
+                Some(tunnel) => tunnel.send_heartbeat(now_ms, &mut self.outbox),
+                None => self.open_tunnel(now_ms, path, peer_key),
+            }
+        }
+    }
+
+    fn handle_reply(&mut self, now_ms: u64, path: Path, id: u64, ciphertext: io::Result<&[u8]>) {
+        let tunnel = self.routes.get_mut(&path.peer).and_then(|route| route.tunnel.as_mut());
+        let Some(tunnel) = tunnel.filter(|it| it.path == path && it.id == id) else { return };
+        let was_established = tunnel.is_established();
+        match ciphertext.and_then(|it| tunnel.handle_reply(now_ms, it, &mut self.outbox)) {
+            Ok(()) if !was_established && tunnel.is_established() => {
+                self.events.push(TunnelEvent::Opened(path.peer));
+            }
+            Ok(()) => {}
+            Err(error) => self.close_tunnel(now_ms, path.peer, &error),
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! The tunnels of the simulated auditors.
+
+use bytes::Bytes;
+use curlew_messages::{AuditorId, NodeId};
+use curlew_relay::forward_frame;
+
+use crate::Simulation;
+use crate::scheduler::Input;
+
+const PROCESS_RUNS: &str = "only a running process gets input";
+
+impl Simulation {
+    /// Forwards `input` if it asks `relay` to do so, and returns whether it does.
+    pub(crate) fn relay_input(&mut self, relay: NodeId, input: &Input) -> bool {
+        let Input::Frame(sender, frame) = input else { return false };
+        let Some((recipient, frame)) = forward_frame(*sender, frame) else { return false };
+        if recipient != relay && self.processes.contains_key(&recipient) {
+            self.send_frame(relay, recipient, frame);
+        }
+        true
+    }
+
+    /// Shows `input` to the router of `id`, and passes its events on. The auditor ignores packets.
+    pub(crate) fn handle_router_input(&mut self, id: AuditorId, now_ms: u64, input: &Input) {
+        let node = &mut self.auditors[usize::from(id.0)];
+        let (router, machine) =
+            node.router.as_mut().zip(node.machine.as_mut()).expect(PROCESS_RUNS);
+        router.update_roster(now_ms, machine.network());
+        match input {
+            &Input::Connection(peer, is_connected) => {
+                router.handle_connection(now_ms, peer, is_connected)
+            }
+            Input::Frame(peer, frame) => drop(router.handle_frame(now_ms, *peer, frame)),
+            _ => {}
+        }
+        router.poll_events().into_iter().for_each(|it| machine.handle_tunnel_event(now_ms, it));
+    }
+
+    /// Sends the `frames` of `id` and those of its router, and returns the router's timeout. The frame
+    /// filter sees a frame before it enters a tunnel, and then each packet.
+    pub(crate) fn route_frames(
+        &mut self,
+        id: AuditorId,
+        now_ms: u64,
+        frames: Vec<(NodeId, Bytes)>,
+    ) -> u64 {
+        let (sender, node) = (NodeId::Auditor(id), &mut self.auditors[usize::from(id.0)]);
+        let (mut router, machine) =
+            node.router.take().zip(node.machine.as_mut()).expect(PROCESS_RUNS);
+        for peer in machine.poll_duplication_requests() {
+            router.start_duplication(now_ms, peer);
+        }
+        for (recipient, frame) in frames {
+            if router.is_direct(recipient)
+                || self.frame_filter.as_mut().is_none_or(|it| it(sender, recipient, &frame))
+            {
+                router.send_frame(recipient, frame);
+            }
+        }
+        // The second pass sends the duplicates. A frame that a test drops or delays has none.
+        for _ in 0..2 {
+            for (recipient, frame) in router.poll_frames(now_ms) {
+                if self.transmit_frame(sender, recipient, frame.clone()) {
+                    router.duplicate_frame(now_ms, recipient, &frame);
+                }
+            }
+        }
+        self.auditors[usize::from(id.0)].router.insert(router).poll_timeout()
+    }
+}
