@@ -23,6 +23,10 @@ const MAX_RETRY_INTERVAL_MS: u64 = 4000;
 pub(crate) struct TrackedBatch {
     /// What deals are verified with, from the ordering until the batch closes.
     pub(crate) ordering: Option<Ordering>,
+    /// The height of the ordering and the end of the batch's positions, once this process has seen that block.
+    pub(crate) ordered_at: Option<(u64, u64)>,
+    /// Whether the ledger no longer counts the auditor's shares of the batch.
+    pub(crate) is_recorded_as_lost: bool,
     /// Whether the one deal that the auditor considers as a holder has arrived.
     pub(crate) has_deal: bool,
     /// The process that counts the votes. After a restart, it is known from a relayed acceptance.

@@ -3,9 +3,12 @@
 
 use std::ops::Range;
 
+use curlew_messages::block::BlockResult;
 use curlew_messages::codec;
 use curlew_messages::entry::EntryBody;
-use curlew_messages::maintenance::{DiskCounter, DiskFinding, DiskReport, Holdings};
+use curlew_messages::maintenance::{
+    DiskCounter, DiskFinding, DiskReport, Holdings, MaintenanceEvent, ShareDigest,
+};
 use curlew_store::vault::HoldingsCheck;
 
 use crate::Auditor;
@@ -30,8 +33,8 @@ pub(crate) struct DiskReporter {
     /// Whether the auditor has seen the block that records its start. The store can be ahead of any
     /// earlier block.
     has_recorded_start: bool,
-    /// The acknowledged shares that this process has archived.
-    pub(crate) archived_share_count: u64,
+    /// The shares that this process has archived, and that the ledger counts.
+    pub(crate) archived_shares: ShareDigest,
 }
 
 impl DiskReporter {
@@ -67,17 +70,34 @@ impl Auditor {
 
     /// Returns what the store must have after the block with `holdings`, which was just applied.
     pub(crate) fn create_holdings_check(&self, holdings: &Holdings) -> Option<HoldingsCheck> {
-        let Holdings { share_counts, unsettled, open_batches } = holdings;
+        let Holdings { share_digests, unsettled, open_batches } = holdings;
         let own_batches = open_batches.iter().filter(|(id, _)| *id == self.id).flat_map(|it| &it.1);
         let is_missing = |positions: &&Range<u64>| {
             self.batches.get(&positions.start).is_none_or(|tracked| tracked.shares.is_none())
         };
         self.disk.has_recorded_start.then(|| HoldingsCheck {
-            expected_count: share_counts.get(usize::from(self.id.0)).copied().unwrap_or(0),
-            inserted_count: self.disk.archived_share_count,
+            expected_shares: share_digests.get(usize::from(self.id.0)).copied().unwrap_or_default(),
+            inserted_shares: self.disk.archived_shares,
             unsettled: unsettled.clone(),
             missing_batches: own_batches.filter(is_missing).cloned().collect(),
         })
+    }
+
+    /// Marks the earlier, unsettled batches whose shares the block of `result` records as lost. Only the
+    /// revised rules do that, and they list the holdings in the same block.
+    pub(crate) fn mark_lost_batches(&mut self, result: &BlockResult) {
+        let list_events = || result.list_maintenance_events();
+        if !list_events().any(|event| matches!(event, MaintenanceEvent::HoldingsListed(_))) {
+            return;
+        }
+        let losses = list_events().filter_map(MaintenanceEvent::get_loss);
+        for (_, positions) in losses.filter(|(auditor, _)| *auditor == self.id) {
+            for (_, tracked) in self.batches.range_mut(..positions.end) {
+                tracked.is_recorded_as_lost |= tracked.ordered_at.is_some_and(|(height, end)| {
+                    height < result.header.height && positions.start < end
+                });
+            }
+        }
     }
 
     /// Handles a new durable value of the store's counter.

@@ -6,6 +6,7 @@ use curlew_beacon::BeaconKeyCertificate;
 use curlew_follower::FollowedBlock;
 use curlew_messages::block::{Acceptance, Batch, CertifiedEvent, Event};
 use curlew_messages::genesis::{AuditorId, FirmId};
+use curlew_messages::maintenance::ShareDigest;
 use curlew_messages::witness::{get_witness_quorum, list_witnesses};
 use curlew_messages::{Draw, IndexSet, LaneDraws, NodeId};
 use curlew_rules::MemberId;
@@ -63,6 +64,7 @@ impl Auditor {
                 _ => {}
             }
         }
+        self.mark_lost_batches(&block.result);
         self.awaited_deals.retain(|batch| self.batches.contains_key(batch));
         self.update_skip_limit();
         self.forward_block(followed, is_first || *follows_gap);
@@ -82,6 +84,7 @@ impl Auditor {
         let assignment = draw.assign_batch(batch.first_position, batch.size());
         let tracked = self.batches.entry(batch.first_position).or_default();
         tracked.stage_start_ms = now_ms;
+        tracked.ordered_at = Some((context.height, batch.first_position + batch.size() as u64));
         if !tracked.has_deal
             && assignment.committees.iter().any(|it| it.find_seat(self.id).is_some())
         {
@@ -198,7 +201,12 @@ impl Auditor {
     /// and whose verdicts it saw. The skip limit ensures that it holds no others.
     pub(crate) fn settle_batch(&mut self, batch: u64) {
         if let Some(TrackedBatch {
-            shares: Some(mut shares), is_closed, missing, verdicts, ..
+            shares: Some(mut shares),
+            is_closed,
+            is_recorded_as_lost,
+            missing,
+            verdicts,
+            ..
         }) = self.batches.remove(&batch).map(|tracked| *tracked)
         {
             shares.retain(verdicts.indices());
@@ -206,8 +214,13 @@ impl Auditor {
                 true => {
                     let own_missing = missing.iter().filter(|(auditor, _)| *auditor == self.id);
                     let held = own_missing.fold(shares.header.indices, |held, it| held - it.1);
-                    self.disk.archived_share_count += held.len() as u64;
-                    StoreCommand::Archive(shares.to_archive_record(missing, verdicts))
+                    if !is_recorded_as_lost {
+                        let positions = held.iter().map(|index| batch + index as u64);
+                        self.disk.archived_shares +=
+                            ShareDigest::from_shares(positions, shares.header.height);
+                    }
+                    let record = shares.to_archive_record(missing, verdicts, is_recorded_as_lost);
+                    StoreCommand::Archive(record)
                 }
                 false => StoreCommand::Remove,
             };

@@ -199,7 +199,7 @@ impl ShareSet {
         if !self.verdict_votes.indices.is_empty() {
             bytes = codec::append(&self.verdict_votes, bytes);
         }
-        self.encode(&bytes, Vec::new(), Outcomes::default())
+        self.create_record(&bytes).to_stored()
     }
 
     /// Encodes what the auditor keeps after the verdicts.
@@ -207,10 +207,13 @@ impl ShareSet {
         &self,
         missing: Vec<(AuditorId, IndexSet)>,
         verdicts: Outcomes,
+        is_recorded_as_lost: bool,
     ) -> Vec<u8> {
         let is_failure = |&index: &usize| verdicts.get(index) != Some(Outcome::PASS);
         let failures = verdicts.select(self.header.indices.iter().filter(is_failure).collect());
-        self.encode(&self.encode_holdings(Holding::write_retained), missing, failures)
+        let bytes = self.encode_holdings(Holding::write_retained);
+        StoredShares { missing, failures, is_recorded_as_lost, ..self.create_record(&bytes) }
+            .to_stored()
     }
 
     fn encode_holdings(&self, write_holding: impl Fn(&Holding, &mut Vec<u8>)) -> Vec<u8> {
@@ -219,14 +222,11 @@ impl ShareSet {
         bytes
     }
 
-    fn encode(
-        &self,
-        shares: &[u8],
-        missing: Vec<(AuditorId, IndexSet)>,
-        failures: Outcomes,
-    ) -> Vec<u8> {
+    /// Returns the record with the encoded `shares`, without the fields of an archived batch.
+    fn create_record<'a>(&self, shares: &'a [u8]) -> StoredShares<'a> {
         let transactions = self.shares.iter().map(|share| (share.terms, share.committee)).collect();
-        StoredShares { header: self.header, transactions, missing, failures, shares }.to_stored()
+        let (header, (missing, failures, is_recorded_as_lost)) = (self.header, Default::default());
+        StoredShares { header, transactions, missing, failures, shares, is_recorded_as_lost }
     }
 
     /// Adds those `votes` on `batch` that make a verdict for a further held transaction, and returns whether

@@ -8,7 +8,9 @@ use std::ops::Range;
 use curlew_messages::Network;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::{Commit, Placement, ReshareEvent};
-use curlew_messages::maintenance::{DiskFinding, DiskReport, Holdings, MaintenanceEvent};
+use curlew_messages::maintenance::{
+    DiskFinding, DiskReport, Holdings, MaintenanceEvent, ShareDigest,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::State;
@@ -23,7 +25,7 @@ const PLACEMENT_CHUNK_LENGTH: usize = 1024;
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct ShareCounts {
     /// By auditor. An auditor beyond its end has received no share.
-    counts: Vec<u64>,
+    digests: Vec<ShareDigest>,
     /// Whether a count has increased since the last event.
     has_increased: bool,
     /// Whether a block was executed under the revised rules.
@@ -31,27 +33,28 @@ pub(crate) struct ShareCounts {
 }
 
 impl ShareCounts {
-    pub(crate) fn add_shares(&mut self, auditor: AuditorId, share_count: u64) {
-        *self.get_count(auditor) += share_count;
-        self.has_increased |= share_count > 0;
+    pub(crate) fn add_shares(&mut self, auditor: AuditorId, shares: ShareDigest) {
+        *self.get_digest(auditor) += shares;
+        self.has_increased |= shares.share_count > 0;
     }
 
-    fn get_count(&mut self, auditor: AuditorId) -> &mut u64 {
+    fn get_digest(&mut self, auditor: AuditorId) -> &mut ShareDigest {
         let index = usize::from(auditor.0);
-        self.counts.resize(self.counts.len().max(index + 1), 0);
-        &mut self.counts[index]
+        self.digests.resize(self.digests.len().max(index + 1), ShareDigest::default());
+        &mut self.digests[index]
     }
 
     fn apply_event(&mut self, network: &Network, event: &MaintenanceEvent) {
         match event {
             // Whatever the disk still has, it is then not behind.
-            MaintenanceEvent::Lost(auditor, _) => *self.get_count(*auditor) = 0,
+            MaintenanceEvent::Lost(auditor, _) => *self.get_digest(*auditor) = Default::default(),
             MaintenanceEvent::Reshare(_, ReshareEvent::Committed(commit)) => {
                 self.add_commit(network, commit);
             }
             MaintenanceEvent::Checkpointed(completion) => {
-                let row_count = completion.totals.end - completion.totals.start;
-                completion.votes.iter().for_each(|vote| self.add_shares(vote.auditor, row_count));
+                let rows =
+                    ShareDigest::from_shares(completion.totals.clone(), completion.draw_height);
+                completion.votes.iter().for_each(|vote| self.add_shares(vote.auditor, rows));
             }
             _ => {}
         }
@@ -61,14 +64,18 @@ impl ShareCounts {
         let placement = Placement::new(network, commit.seed, &commit.excluded);
         let positions = Vec::from_iter(commit.positions.iter());
         let chunks = Vec::from_iter(positions.chunks(PLACEMENT_CHUNK_LENGTH));
-        let committees = map_items(&chunks, positions.len(), |chunk| {
-            Vec::from_iter(chunk.iter().map(|&position| placement.get_committee(position)))
+        let rows = map_items(&chunks, positions.len(), |chunk| {
+            Vec::from_iter(chunk.iter().map(|&position| {
+                let share = ShareDigest::from_share(position, commit.generation);
+                (placement.get_committee(position), share)
+            }))
         });
-        for auditor in committees.iter().flatten().flat_map(|committee| committee.auditors()) {
-            self.add_shares(auditor, 1);
+        for &(committee, share) in rows.iter().flatten() {
+            committee.auditors().into_iter().for_each(|auditor| self.add_shares(auditor, share));
         }
         for (auditor, positions) in &commit.missing {
-            *self.get_count(*auditor) -= positions.len() as u64;
+            let digest = self.get_digest(*auditor);
+            *digest = *digest - ShareDigest::from_shares(positions.iter(), commit.generation);
         }
     }
 }
@@ -92,6 +99,7 @@ impl State {
             self.share_counts.apply_event(network, event);
             if let Some((auditor, positions)) = event.get_loss() {
                 self.record_lost_holder(auditor, positions);
+                is_due = true;
             }
             match *event {
                 MaintenanceEvent::DiskRecorded(DiskReport {
@@ -99,7 +107,6 @@ impl State {
                     finding: DiskFinding::Start(_),
                     ..
                 }) => started.push(auditor),
-                MaintenanceEvent::Lost(..) => is_due = true,
                 MaintenanceEvent::JobEnded(_) => is_due |= self.share_counts.has_increased,
                 _ => {}
             }
@@ -129,7 +136,7 @@ impl State {
         };
         let settled_end = self.batches.keys().next().copied().unwrap_or(self.next_position);
         Holdings {
-            share_counts: self.share_counts.counts.clone(),
+            share_digests: self.share_counts.digests.clone(),
             unsettled: settled_end..self.next_position,
             open_batches: started.into_iter().map(list_open_batches).collect(),
         }

@@ -1,7 +1,7 @@
 //! Ends the batches whose accepted transactions all have a verdict or are written off.
 
 use curlew_messages::block::Event;
-use curlew_messages::maintenance::{MAX_WRITE_OFF_COUNT, MaintenanceEvent};
+use curlew_messages::maintenance::{MAX_WRITE_OFF_COUNT, MaintenanceEvent, ShareDigest};
 use curlew_messages::{IndexSet, Network};
 
 use crate::State;
@@ -39,9 +39,13 @@ impl State {
         let batch = self.batches.get(&first_position).filter(|batch| batch.is_settled())?;
         self.maintenance.settle_batch(first_position, batch.size, &batch.verdicts);
         if network.has_revised_rules() {
+            let positions = first_position..first_position + batch.size as u64;
+            let generation = batch.ordered_at.height;
+            let shares =
+                Vec::from_iter(positions.map(|it| ShareDigest::from_share(it, generation)));
             for &(holder, _) in &batch.verifications.assignment.holders {
                 let archived = batch.get_held(holder) & batch.verdicts.indices();
-                self.share_counts.add_shares(holder, archived.len() as u64);
+                self.share_counts.add_shares(holder, archived.iter().map(|it| shares[it]).sum());
             }
         }
         self.batches.remove(&first_position);

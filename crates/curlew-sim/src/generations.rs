@@ -74,7 +74,8 @@ impl Simulation {
 
     /// Remembers the shares in the archive `record` of an auditor.
     pub(crate) fn record_first_shares(&mut self, auditor: AuditorId, batch: u64, record: &[u8]) {
-        for (info, share) in read_settled_rows(batch, record).expect("the auditor encoded it") {
+        let settled = read_settled_rows(batch, record).expect("the auditor encoded it");
+        for (info, share) in settled.rows {
             if self.is_honest(auditor) {
                 let shares = self.generations.first_shares.entry(info.position).or_default();
                 shares.insert(share.seat(), join_words(&Row::expand(info, &share)));

@@ -1,7 +1,7 @@
 //! The record of one batch in the intake log.
 
 use curlew_crypto::Digest;
-use curlew_messages::codec::Stored;
+use curlew_messages::codec::{self, DecodeError, Stored};
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::{Committee, IndexSet, Outcomes};
 use curlew_rules::{MemberId, PublicTerms};
@@ -38,10 +38,17 @@ pub struct StoredShares<'a> {
     /// `VerdictVotes`.
     #[serde(with = "serde_bytes")]
     pub shares: &'a [u8],
+    /// Once archived, whether the ledger recorded the shares as lost while the batch was unsettled.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    pub is_recorded_as_lost: bool,
 }
 
 impl<'a> Stored<'a> for StoredShares<'a> {
-    const FORMAT_VERSION: u8 = 1;
+    const FORMAT_VERSION: u8 = 2;
+
+    fn from_earlier_version(version: u8, record: &'a [u8]) -> Option<Result<Self, DecodeError>> {
+        (version == 1).then(|| codec::omit_added_fields(|| codec::decode(record)))
+    }
 
     fn estimate_length(&self) -> usize {
         self.shares.len() + 32 * self.transactions.len() + 384

@@ -86,7 +86,8 @@ pub fn generate_archive_record(
     for index in indices.iter().filter(|_| rng.random_ratio(1, 50)) {
         failures.insert(index, Outcome::IllFormed);
     }
-    StoredShares { header, transactions, missing: Vec::new(), failures, shares: &shares }
+    let (missing, is_recorded_as_lost) = Default::default();
+    StoredShares { header, transactions, missing, failures, shares: &shares, is_recorded_as_lost }
         .to_stored()
 }
 

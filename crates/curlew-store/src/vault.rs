@@ -26,7 +26,7 @@ use std::sync::Arc;
 
 use curlew_messages::MAX_BATCH_SIZE;
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::maintenance::{JobId, TOTALS_START};
+use curlew_messages::maintenance::{JobId, ShareDigest, TOTALS_START};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
@@ -34,8 +34,8 @@ use parking_lot::Mutex;
 pub(crate) use self::inspection::inspect_rows;
 pub use self::inspection::{RowStatus, inspect_vault, list_vault_ranges};
 pub use self::interface::{
-    Change, Columns, HoldingsCheck, MAX_RECORD_WORD_COUNT, MemoryVault, Row, RowInfo, Vault,
-    get_covering_range, read_settled_rows,
+    Change, Columns, HoldingsCheck, MAX_RECORD_WORD_COUNT, MemoryVault, Row, RowInfo, SettledRows,
+    Vault, get_covering_range, read_settled_rows,
 };
 pub(crate) use self::layout::Layout;
 use self::root::{Root, cover_corrupt_positions};
@@ -50,8 +50,8 @@ use crate::error::{Corruption, CorruptionKind, Result, StoreError};
 /// The part of the vault that never waits for the disk.
 #[derive(Default)]
 struct Memory {
-    /// Inserted rows that are not durable, in the order of insertion.
-    rows: Vec<StoredRow>,
+    /// Inserted rows that are not durable, in the order of insertion, each with what the ledger counts for it.
+    rows: Vec<(StoredRow, ShareDigest)>,
     row_bytes: usize,
     /// The batches that the intake log holds. Each may be inserted again.
     open_batches: BTreeSet<u64>,
@@ -78,6 +78,7 @@ pub struct DiskVault {
     writer: Mutex<Result<Writer, String>>,
     memory: Mutex<Memory>,
     layout: Layout,
+    owner: AuditorId,
     /// Whether the vault was neither new nor from release 0.2.0 or earlier when it was opened.
     pub(crate) had_tally: bool,
 }
@@ -98,6 +99,7 @@ impl DiskVault {
             writer: Mutex::new(Ok(writer)),
             memory: Mutex::new(memory),
             layout,
+            owner,
         };
         vault.run_operation(|_| Ok(()))?;
         Ok(vault)
@@ -241,7 +243,7 @@ impl DiskVault {
 
     fn run_query(&self, query: &mut Query<'_>) -> Result<()> {
         let mut partitions = self.layout.get_partitions(&query.range);
-        let is_queried = |row: &StoredRow| query.range.contains(&row.position());
+        let is_queried = |(row, _): &(StoredRow, _)| query.range.contains(&row.position());
         if self.memory.lock().rows.iter().any(is_queried) {
             self.sync_rows()?;
         }
@@ -294,16 +296,19 @@ impl DiskVault {
 
 impl Vault for DiskVault {
     fn insert_batch(&self, batch: u64, record: &[u8]) -> io::Result<()> {
-        let shares = read_settled_rows(batch, record)?;
+        let settled = read_settled_rows(batch, record)?;
         let references = self.take_references(batch);
         let create_row = |(info, share): &(RowInfo, _)| {
             let index = references.binary_search_by_key(&info.position, |entry| entry.0);
             StoredRow::from_share(*info, share, index.ok().map(|index| &references[index].1))
         };
-        let rows: Vec<_> = shares.iter().map(create_row).collect();
+        let rows: Vec<_> = settled.rows.iter().map(create_row).collect();
+        let digests = Vec::from_iter(
+            rows.iter().map(|it| settled.compute_digest(self.owner, &it.entry.info)),
+        );
         let mut memory = self.memory.lock();
         memory.row_bytes += partition::count_bytes(&rows) + size_of_val(&*rows);
-        memory.rows.extend(rows);
+        memory.rows.extend(rows.into_iter().zip(digests));
         Ok(())
     }
 

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::ShareDigest;
 use crate::AuditorId;
 
 /// The progress of an auditor's store. An empty store has the default value.
@@ -49,7 +50,7 @@ pub struct DiskReport {
 pub struct Holdings {
     /// By auditor, the shares that it has received from settled batches and committed jobs since its
     /// last loss. Shares that have since moved or expired still count.
-    pub share_counts: Vec<u64>,
+    pub share_digests: Vec<ShareDigest>,
     /// From the first unsettled batch to the next position.
     pub unsettled: Range<u64>,
     /// Each auditor whose start the block records, with the positions of the oldest unsettled batches

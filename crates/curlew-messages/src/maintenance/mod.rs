@@ -17,6 +17,7 @@ pub mod reaudit;
 pub mod reshare;
 mod round;
 pub mod schedule;
+mod share_digest;
 mod write_off;
 
 use std::collections::BTreeMap;
@@ -41,6 +42,7 @@ use self::reaudit::{ReauditEvent, ReauditPost, ReauditStatus, Recorded, SignedSu
 use self::reshare::{CampaignStatus, ReshareEvent, ResharePost};
 pub use self::round::count_firms_by_position;
 pub use self::schedule::{BlockRetention, DayWindows, Schedule, Setting};
+pub use self::share_digest::ShareDigest;
 pub use self::write_off::{Blockage, CensusStart, LostTransaction, MAX_WRITE_OFF_COUNT};
 use crate::{AuditorId, FirmId};
 

@@ -1,10 +1,11 @@
 //! The comparison with the ledger's count, on vaults with old files.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::Path;
 
 use curlew_disk::Disk;
-use curlew_messages::maintenance::JobId;
+use curlew_messages::maintenance::{JobId, ShareDigest};
 
 use super::vault::{create_move, insert_rows, list_vault_paths};
 use super::{SimulatedDisk, TestStore, open_vault};
@@ -17,9 +18,22 @@ const POSITION_COUNT: u64 = 256;
 /// Applies the ledger's count after the first `expected_count` positions, of which this process has
 /// inserted `inserted_count`.
 fn check_holdings(vault: &DiskVault, expected_count: u64, inserted_count: u64) {
-    let unsettled = expected_count..expected_count;
-    let check = HoldingsCheck { expected_count, inserted_count, unsettled, ..Default::default() };
-    vault.apply(vault.get_height() + 1, &[Change::CheckHoldings(check)]).unwrap();
+    let check = create_check(compute_digest(0..expected_count), 0..inserted_count, expected_count);
+    vault.apply(vault.get_height() + 1, &[check]).unwrap();
+}
+
+/// Returns the digest of the rows that [`insert_rows`] adds at `positions`.
+fn compute_digest(positions: Range<u64>) -> ShareDigest {
+    ShareDigest::from_shares(positions, 1)
+}
+
+fn create_check(expected_shares: ShareDigest, inserted: Range<u64>, settled_end: u64) -> Change {
+    Change::CheckHoldings(HoldingsCheck {
+        expected_shares,
+        inserted_shares: compute_digest(inserted),
+        unsettled: settled_end..settled_end,
+        missing_batches: Vec::new(),
+    })
 }
 
 /// Copies the files of `backup` below `prefix` over those of `disk`.
@@ -102,11 +116,10 @@ fn shares_of_later_blocks_do_not_hide_lost_staged_rows() {
         rows.iter_mut().for_each(|row| row.info.generation = 2);
         vault.stage(JobId(1), rows).unwrap();
         insert_rows(&vault, 10..20);
-        let (expected_count, inserted_count, unsettled) = (12, 10, 10..10);
-        let check =
-            HoldingsCheck { expected_count, inserted_count, unsettled, ..Default::default() };
-        vault.apply(2, &[create_move(3..5), Change::CheckHoldings(check)]).unwrap();
-        check_holdings(&vault, 22, 20);
+        let moved = ShareDigest::from_shares(3..5, 2);
+        let check = |end| create_check(compute_digest(0..end) + moved, 0..end, end);
+        vault.apply(2, &[create_move(3..5), check(10)]).unwrap();
+        vault.apply(3, &[check(20)]).unwrap();
         assert_eq!(vault.get_corrupt_positions(), (!has_staged_rows).then_some(3..5));
     }
 }
@@ -122,17 +135,16 @@ fn truncated_identity_file_is_written_again() {
 }
 
 #[test]
-#[should_panic(expected = "the missing rows are not reported")]
-fn known_issue_uncounted_rows_hide_no_missing_ones() {
-    let vault = open_vault(&SimulatedDisk::default(), BTreeSet::new()).unwrap();
-    // The ledger counts the positions 0..32, and has recorded these as lost.
-    insert_rows(&vault, 32..64);
-    let check = HoldingsCheck {
-        expected_count: 32,
-        inserted_count: 32,
-        unsettled: 64..64,
-        ..Default::default()
-    };
-    vault.apply(1, &[Change::CheckHoldings(check)]).unwrap();
-    assert!(vault.get_corrupt_positions().is_some(), "the missing rows are not reported");
+fn uncounted_rows_hide_no_missing_ones() {
+    // The ledger counts the positions 0..32, and none of those that the vault has.
+    for (has_comparison, end) in [(false, 64), (true, 64), (true, 100)] {
+        let vault = open_vault(&SimulatedDisk::default(), BTreeSet::new()).unwrap();
+        if has_comparison {
+            check_holdings(&vault, 0, 0);
+        }
+        insert_rows(&vault, 32..end);
+        vault.apply(2, &[create_check(compute_digest(0..32), 32..end, end)]).unwrap();
+        let actual = vault.get_corrupt_positions();
+        assert_eq!(actual, Some(0..end), "the missing rows are not reported");
+    }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::maintenance::{JobId, PositionSet, TOTALS_START};
+use curlew_messages::maintenance::{JobId, PositionSet, ShareDigest, TOTALS_START};
 use curlew_rules::SizeClass;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -47,7 +47,7 @@ struct Driver {
     past_changes: Vec<Change>,
     height: u64,
     /// The shares that this process of the disk vault has inserted.
-    inserted_count: u64,
+    inserted_shares: ShareDigest,
 }
 
 impl Driver {
@@ -65,7 +65,7 @@ impl Driver {
             jobs: BTreeMap::new(),
             past_changes: Vec::new(),
             height: 1,
-            inserted_count: 0,
+            inserted_shares: ShareDigest::default(),
         }
     }
 
@@ -160,7 +160,10 @@ impl Driver {
                 batches.iter().for_each(|batch| self.vault.register_open_batch(batch.0));
                 self.open_batches.extend(batches.iter().cloned());
                 for (batch, record) in batches {
-                    self.inserted_count += read_settled_rows(*batch, record)?.len() as u64;
+                    for (info, _) in read_settled_rows(*batch, record)?.rows {
+                        self.inserted_shares +=
+                            ShareDigest::from_share(info.position, info.generation);
+                    }
                 }
             }
             &Operation::Sync { releases_batches } => {
@@ -189,7 +192,7 @@ impl Driver {
         self.disk.set_remaining_operations(None);
         let batches = self.open_batches.clone().into_iter().collect();
         let insertion = Operation::Insert(batches);
-        self.inserted_count = 0;
+        self.inserted_shares = ShareDigest::default();
         self.run_on_disk(&insertion).unwrap();
         run_operation(&self.model, &insertion).unwrap();
     }
@@ -247,8 +250,9 @@ impl Driver {
             scan_rows(&self.vault, 0..u64::MAX) == scan_rows(&self.model, 0..u64::MAX),
             "seed {seed}"
         );
-        let (expected_count, inserted_count) = (self.model.get_share_count(), self.inserted_count);
-        let check = HoldingsCheck { expected_count, inserted_count, ..Default::default() };
+        let (expected_shares, inserted_shares) =
+            (self.model.get_share_digest(), self.inserted_shares);
+        let check = HoldingsCheck { expected_shares, inserted_shares, ..Default::default() };
         self.vault.apply(0, &[Change::CheckHoldings(check)]).unwrap();
         assert_eq!(self.vault.take_corruption(), [], "seed {seed}");
         self.vault.sync_rows().unwrap();
@@ -287,6 +291,8 @@ fn run_operation(vault: &dyn Vault, operation: &Operation) -> io::Result<()> {
 
 fn run_seed(seed: u64, failure_probability: f64) -> usize {
     let mut driver = Driver::new(seed);
+    // Only the first comparison allows a surplus.
+    driver.vault.apply(0, &[Change::CheckHoldings(HoldingsCheck::default())]).unwrap();
     let mut failure_count = 0;
     for _ in 0..70 {
         failure_count += usize::from(driver.run_step(failure_probability));

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::maintenance::JobId;
+use curlew_messages::maintenance::{JobId, ShareDigest};
+use foldhash::HashMap;
 
 use super::chunk::{Chunk, RowEdit};
 use super::partition::Update;
@@ -32,10 +33,12 @@ struct Commit {
 
 impl Writer {
     /// Adds the rows of settled batches, unless their positions have rows or were erased.
-    pub(super) fn insert_rows(&mut self, mut rows: Vec<StoredRow>) -> Result<()> {
-        let (owner, tally) = (self.owner, self.root.tally.clone());
-        self.inserted_count +=
-            rows.iter().filter(|row| row.entry.info.has_holder(owner)).count() as u64;
+    pub(super) fn insert_rows(&mut self, rows: Vec<(StoredRow, ShareDigest)>) -> Result<()> {
+        self.inserted_shares += rows.iter().map(|&(_, digest)| digest).sum();
+        let digests = rows.iter().map(|(row, digest)| (row.position(), *digest));
+        let digests: HashMap<_, _> =
+            digests.filter(|&(position, _)| self.root.tally.counts_insertion(position)).collect();
+        let mut rows = Vec::from_iter(rows.into_iter().map(|(row, _)| row));
         rows.sort_by_cached_key(StoredRow::position);
         rows.dedup_by_key(|row| row.position());
         let changes = &self.root.deferred_changes;
@@ -50,9 +53,8 @@ impl Writer {
                     RowEdit::Keep
                 })?;
                 rows.retain(|row| !existing.contains(&row.position()));
-                let counted =
-                    rows.iter().filter(|it| tally.counts_insertion(owner, &it.entry.info));
-                update.added_share_count += counted.count() as u64;
+                update.added_shares +=
+                    rows.iter().filter_map(|row| digests.get(&row.position()).copied()).sum();
                 update.append_rows(&rows, None)
             })?;
         }
@@ -98,8 +100,8 @@ impl Writer {
                     unverified: unverified.iter().collect(),
                 };
                 commit.missing.sort_unstable();
+                self.defer_erasure(open_positions, create_cursor(&commit.positions))?;
                 self.commit_job(&commit)?;
-                self.defer_erasure(open_positions, create_cursor(&commit.positions));
             }
             Change::Discard(job) => {
                 for index in self.root.staged_partitions.get(job).cloned().unwrap_or_default() {
@@ -113,18 +115,23 @@ impl Writer {
             Change::DropFlows(position) => self.drop_flows(*position)?,
             Change::CheckHoldings(check) => self.check_holdings(check)?,
             Change::Erase(range) => {
+                self.defer_erasure(open_positions, |at| range.contains(&at))?;
                 self.erase_range(range)?;
-                self.defer_erasure(open_positions, |at| range.contains(&at));
             }
         }
         Ok(())
     }
 
-    fn defer_erasure(&mut self, open_positions: &[u64], mut is_erased: impl FnMut(u64) -> bool) {
+    /// The deferral is durable before the erasure, so that no restart inserts and counts a row twice.
+    fn defer_erasure(
+        &mut self,
+        open_positions: &[u64],
+        mut is_erased: impl FnMut(u64) -> bool,
+    ) -> Result<()> {
         let erased = open_positions.iter().filter(|&&position| is_erased(position));
-        self.root
-            .deferred_changes
-            .extend(erased.map(|&position| (position, DeferredChange::Erase)));
+        let (changes, erasure) = (&mut self.root.deferred_changes, DeferredChange::Erase);
+        let new_count = erased.filter(|&&it| changes.insert(it, erasure) != Some(erasure)).count();
+        if new_count > 0 { self.write_root() } else { Ok(()) }
     }
 
     fn commit_job(&mut self, commit: &Commit) -> Result<()> {
@@ -206,30 +213,33 @@ impl Commit {
                 RowEdit::Erase
             }
         })?;
-        let mut activated_count = 0;
+        let mut activated = ShareDigest::default();
         update.edit_chunks(
             |chunk| chunk.job == Some(self.job),
             |chunk, files, writer| {
                 let mut is_committed =
                     create_cursor(select_range(&self.positions, &chunk.positions));
                 chunk.job = None;
+                let mut positions = Vec::new();
                 chunk.edit_rows(
                     files,
                     writer,
                     |_| true,
                     |entry| {
                         let position = entry.info.position;
-                        match is_committed(position) && !up_to_date.contains(&position) {
+                        let edit = match is_committed(position) && !up_to_date.contains(&position) {
                             true => self.activate_row(entry, owner),
                             false => RowEdit::Erase,
-                        }
+                        };
+                        positions.extend((!matches!(edit, RowEdit::Erase)).then_some(position));
+                        edit
                     },
                 )?;
-                activated_count += chunk.live_row_count as u64;
+                activated += ShareDigest::from_shares(positions, self.generation);
                 Ok(true)
             },
         )?;
-        update.added_share_count += activated_count;
+        update.added_shares += activated;
         Ok(())
     }
 

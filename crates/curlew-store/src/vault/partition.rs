@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::PathBuf;
 
-use curlew_messages::maintenance::JobId;
+use curlew_messages::maintenance::{JobId, ShareDigest};
 use serde::{Deserialize, Serialize};
 
 use super::Layout;
@@ -42,7 +42,7 @@ pub(super) struct ManifestVersion {
     pub(super) height: u64,
     pub(super) update_count: u64,
     /// The shares that the partition has received, erased ones included.
-    pub(super) share_count: u64,
+    pub(super) shares: ShareDigest,
 }
 
 pub(super) struct Partition {
@@ -102,8 +102,8 @@ pub(super) struct Update<'a> {
     pub(super) files: BlobReader,
     pub(super) writer: BlobWriter<'a>,
     pub(super) is_changed: bool,
-    /// What the update adds to [`ManifestVersion::share_count`].
-    pub(super) added_share_count: u64,
+    /// What the update adds to [`ManifestVersion::shares`].
+    pub(super) added_shares: ShareDigest,
     /// The positions of the chunks that were removed because they are corrupt.
     pub(super) corrupt_positions: Vec<Range<u64>>,
 }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::ShareDigest;
 
 use super::blob::{BlobReader, BlobWriter};
 use super::compaction::Compaction;
@@ -28,8 +29,8 @@ pub(super) struct Writer {
     process_id: u64,
     /// The corruption that was found since the last call took it.
     pub(super) corruption: Vec<Corruption>,
-    /// The acknowledged shares that this process has inserted, new or not.
-    pub(super) inserted_count: u64,
+    /// The counted shares that this process has inserted, new or not.
+    pub(super) inserted_shares: ShareDigest,
     pub(super) has_checked_manifests: bool,
     /// [`Root::has_tally`] before this process opened the vault.
     pub(super) had_tally: bool,
@@ -56,7 +57,7 @@ impl Writer {
             root_mirror,
             process_id,
             corruption,
-            inserted_count: 0,
+            inserted_shares: ShareDigest::default(),
             has_checked_manifests: false,
             had_tally,
         };
@@ -69,7 +70,7 @@ impl Writer {
     }
 
     /// Records the shares that `check` shows to be missing. The first call of a process reads every
-    /// manifest, so that the root's count is that of the files. The scrub repeats that.
+    /// manifest, so that the root's digest is that of the files. The scrub repeats that.
     pub(super) fn check_holdings(&mut self, check: &HoldingsCheck) -> Result<()> {
         if !std::mem::replace(&mut self.has_checked_manifests, true) {
             for index in self.root.partitions.clone().into_iter().flatten() {
@@ -78,7 +79,7 @@ impl Writer {
                 }
             }
         }
-        for positions in self.root.tally.compare_holdings(check, self.inserted_count) {
+        for positions in self.root.tally.compare_holdings(check, self.inserted_shares) {
             self.record_corruption(self.directory.get_path(VAULT), positions);
         }
         Ok(())
@@ -179,7 +180,7 @@ impl Writer {
             is_changed: process_id != self.process_id
                 || partition.mirror.has_invalid_copy()
                 || version != counted,
-            added_share_count: 0,
+            added_shares: ShareDigest::default(),
             corrupt_positions,
         };
         edit(&mut update)?;
@@ -190,7 +191,7 @@ impl Writer {
         let version = ManifestVersion {
             height: version.height.max(counted.height).max(self.root.height),
             update_count: version.update_count.max(counted.update_count) + 1,
-            share_count: version.share_count.max(counted.share_count) + update.added_share_count,
+            shares: version.shares.max(counted.shares) + update.added_shares,
         };
         let manifest = update.finish(self.process_id, version)?;
         // The loss is durable before the manifest that removes its evidence.
@@ -201,7 +202,7 @@ impl Writer {
             self.write_root()?;
         }
         partition.mirror.write(directory, &manifest)?;
-        self.root.tally.share_count += version.share_count - counted.share_count;
+        self.root.tally.shares += version.shares - counted.shares;
         self.root.manifest_versions.insert(index, version);
         partition.remove_unused_files(directory, &manifest.table)?;
         if !manifest.chunks.is_empty() {

@@ -46,7 +46,7 @@ fn add_report(simulation: &mut Simulation, report: DiskReport) {
     simulation.add_entry(simulation.fixture().sign_entry(EntryBody::DiskReport(report)));
 }
 
-fn add_finding(simulation: &mut Simulation, finding: DiskFinding) {
+pub fn add_finding(simulation: &mut Simulation, finding: DiskFinding) {
     let height = simulation.blocks().len() as u64;
     add_report(simulation, DiskReport { auditor: AUDITOR, height, nonce: u64::MAX, finding });
 }

@@ -5,12 +5,14 @@ use std::ops::Range;
 use curlew_messages::NodeId;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::ReshareEvent;
-use curlew_messages::maintenance::{AuditorChange, Departure, MaintenanceEvent, Motion};
+use curlew_messages::maintenance::{
+    AuditorChange, Departure, DiskFinding, MaintenanceEvent, Motion,
+};
 use curlew_rules::MemberId;
 use curlew_sim::{Config, DiskState, Fault, Simulation};
 
 use super::disks::{
-    AUDITOR, add_payments, assert_repaired, crash_at_acknowledgement, restart_auditor,
+    AUDITOR, add_finding, add_payments, assert_repaired, crash_at_acknowledgement, restart_auditor,
 };
 use super::support::*;
 use crate::support::{TIMEOUT_MS, crash_auditors, decide_motion};
@@ -25,6 +27,11 @@ fn add_open_batches(simulation: &mut Simulation) {
         !matches!((sender, recipient), (NodeId::Auditor(_), NodeId::Auditor(_)))
     });
     add_payments(simulation);
+}
+
+fn settle_batches(simulation: &mut Simulation) {
+    simulation.set_frame_filter(|_, _, _| true);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| it.batches().values().all(|it| it.is_settled)));
 }
 
 #[test]
@@ -50,12 +57,37 @@ fn missing_batch_that_settled_during_the_outage_is_repaired() {
     let simulation = &mut network.simulation;
     add_open_batches(simulation);
     let crash = crash_auditors(simulation, &[AUDITOR]);
-    simulation.set_frame_filter(|_, _, _| true);
-    assert!(simulation.run_until(TIMEOUT_MS, |it| it.batches().values().all(|it| it.is_settled)));
+    settle_batches(simulation);
     simulation.erase_open_batches(AUDITOR);
     simulation.end_fault(crash);
     assert_repaired(&mut network, 1..51);
     assert_eq!(list_losses(&network.simulation), [(AUDITOR, 31..51)]);
+}
+
+#[test]
+fn shares_that_are_recorded_as_lost_neither_hide_nor_cause_a_later_finding() {
+    for loses_batch in [false, true] {
+        let mut network = Network::start(8, 30);
+        let simulation = &mut network.simulation;
+        // No job ends, so no comparison precedes the restart.
+        simulation.set_post_filter(|_| false);
+        add_open_batches(simulation);
+        add_finding(simulation, DiskFinding::Corruption(31..51));
+        assert!(simulation.run_until(TIMEOUT_MS, |it| !list_losses(it).is_empty()));
+        settle_batches(simulation);
+        simulation.back_up_disk(AUDITOR);
+        simulation.submit_payments(MemberId(0), 20, 0);
+        simulation.run_for(500);
+        let crash = crash_auditors(simulation, &[AUDITOR]);
+        if loses_batch {
+            simulation.restore_vault(AUDITOR);
+            simulation.erase_open_batches(AUDITOR);
+        }
+        simulation.end_fault(crash);
+        simulation.set_post_filter(|_| true);
+        assert_repaired(&mut network, 1..71);
+        assert_eq!(list_losses(&network.simulation).len(), 1 + usize::from(loses_batch));
+    }
 }
 
 #[test]

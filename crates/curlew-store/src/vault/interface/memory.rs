@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::maintenance::JobId;
+use curlew_messages::maintenance::{JobId, ShareDigest};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
@@ -19,8 +19,8 @@ struct State {
     staged: BTreeMap<JobId, BTreeMap<u64, Row>>,
     /// The positions that [`Vault::insert_batch`] has been given.
     inserted_positions: BTreeSet<u64>,
-    /// The acknowledged shares that this process has given it.
-    inserted_count: u64,
+    /// The counted shares that this process has given it.
+    inserted_shares: ShareDigest,
     tally: ShareTally,
     corrupt_positions: RangeSet<u64>,
     stage_count: u64,
@@ -37,7 +37,7 @@ pub struct MemoryVault {
 /// The copy is the vault as a new process opens it.
 impl Clone for MemoryVault {
     fn clone(&self) -> Self {
-        let state = State { inserted_count: 0, ..self.state.lock().clone() };
+        let state = State { inserted_shares: ShareDigest::default(), ..self.state.lock().clone() };
         Self { owner: self.owner, state: Mutex::new(state) }
     }
 }
@@ -76,8 +76,8 @@ impl MemoryVault {
     }
 
     #[cfg(test)]
-    pub(crate) fn get_share_count(&self) -> u64 {
-        self.state.lock().tally.share_count
+    pub(crate) fn get_share_digest(&self) -> ShareDigest {
+        self.state.lock().tally.shares
     }
 
     /// Returns everything that is stored: current, superseded and staged rows.
@@ -138,12 +138,13 @@ impl State {
                     if self.current.get(&position).is_some_and(is_old) {
                         self.current.remove(&position);
                     }
-                    let is_new = staged.remove(&position).is_some_and(|row| self.insert_row(row));
-                    self.tally.share_count += u64::from(is_new);
+                    if staged.remove(&position).is_some_and(|row| self.insert_row(row)) {
+                        self.tally.shares += ShareDigest::from_share(position, *generation);
+                    }
                 }
             }
             Change::CheckHoldings(check) => {
-                let missing = self.tally.compare_holdings(check, self.inserted_count);
+                let missing = self.tally.compare_holdings(check, self.inserted_shares);
                 self.corrupt_positions.extend(missing);
             }
             Change::Discard(job) => drop(self.staged.remove(job)),
@@ -163,12 +164,16 @@ impl State {
 impl Vault for MemoryVault {
     fn insert_batch(&self, batch: u64, record: &[u8]) -> io::Result<()> {
         let mut state = self.state.lock();
-        for (info, share) in read_settled_rows(batch, record)? {
-            let is_counted = state.inserted_positions.insert(info.position)
-                && state.insert_row(Row::expand(info, &share))
-                && state.tally.counts_insertion(self.owner, &info);
-            state.tally.share_count += u64::from(is_counted);
-            state.inserted_count += u64::from(info.has_holder(self.owner));
+        let settled = read_settled_rows(batch, record)?;
+        for (info, share) in &settled.rows {
+            let digest = settled.compute_digest(self.owner, info);
+            if state.inserted_positions.insert(info.position)
+                && state.insert_row(Row::expand(*info, share))
+                && state.tally.counts_insertion(info.position)
+            {
+                state.tally.shares += digest;
+            }
+            state.inserted_shares += digest;
         }
         Ok(())
     }

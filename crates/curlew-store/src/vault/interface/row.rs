@@ -6,7 +6,7 @@ use curlew_crypto::{Extension, Seat};
 use curlew_messages::Committee;
 use curlew_messages::codec::Stored;
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::maintenance::Losses;
+use curlew_messages::maintenance::{Losses, ShareDigest};
 use curlew_messages::report::SeatSet;
 use curlew_proof::RetainedShare;
 use curlew_proof::authenticator::TaggedVector;
@@ -86,10 +86,32 @@ impl Row {
     }
 }
 
+/// The rows of one settled batch.
+pub struct SettledRows {
+    /// By ascending position.
+    pub rows: Vec<(RowInfo, RetainedShare)>,
+    /// See [`StoredShares::is_recorded_as_lost`].
+    is_recorded_as_lost: bool,
+}
+
+impl SettledRows {
+    /// Returns what the ledger adds to the digest of `owner` for the row of `info`.
+    pub fn compute_digest(&self, owner: AuditorId, info: &RowInfo) -> ShareDigest {
+        let is_counted = !self.is_recorded_as_lost && info.has_holder(owner);
+        ShareDigest::from_shares(is_counted.then_some(info.position), info.generation)
+    }
+}
+
 /// Decodes the archive record of the batch at position `batch` into the first generation's rows.
-pub fn read_settled_rows(batch: u64, record: &[u8]) -> io::Result<Vec<(RowInfo, RetainedShare)>> {
-    let StoredShares { header, transactions, missing, failures, shares: mut bytes } =
-        StoredShares::from_stored(record).map_err(io::Error::other)?;
+pub fn read_settled_rows(batch: u64, record: &[u8]) -> io::Result<SettledRows> {
+    let StoredShares {
+        header,
+        transactions,
+        missing,
+        failures,
+        shares: mut bytes,
+        is_recorded_as_lost,
+    } = StoredShares::from_stored(record).map_err(io::Error::other)?;
     let rows = header.indices.iter().zip(transactions).map(|(index, (terms, committee))| {
         let share = RetainedShare::read(&mut bytes).map_err(io::Error::other)?;
         let is_missing =
@@ -109,5 +131,5 @@ pub fn read_settled_rows(batch: u64, record: &[u8]) -> io::Result<Vec<(RowInfo, 
         };
         Ok((info, share))
     });
-    rows.collect()
+    Ok(SettledRows { rows: rows.collect::<io::Result<_>>()?, is_recorded_as_lost })
 }

@@ -1,24 +1,24 @@
 //! Compares the shares that a vault has received with those that the ledger attributes to its owner.
 //!
 //! Both sides count a share once, when its batch settles or its job commits, and never subtract an
-//! erased one. A missing, shorter or older file therefore leaves the vault with the lower count.
+//! erased one. A missing, shorter or older file therefore leaves the vault with another digest.
 
 use std::ops::Range;
 
-use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::ShareDigest;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use super::{Change, RowInfo};
+use super::Change;
 
 /// What the ledger attributes to an auditor after a block that no earlier process of it has seen.
 #[derive(Clone, Debug, Default)]
 pub struct HoldingsCheck {
-    /// The ledger's count of the auditor's shares.
-    pub expected_count: u64,
-    /// The acknowledged shares that this process has inserted up to the block. The vault may already
+    /// The ledger's digest of the auditor's shares.
+    pub expected_shares: ShareDigest,
+    /// The counted shares that this process has inserted up to the block. The vault may already
     /// have those of later blocks.
-    pub inserted_count: u64,
+    pub inserted_shares: ShareDigest,
     /// From the first unsettled batch to the next position.
     pub unsettled: Range<u64>,
     /// The positions of the unsettled batches that the auditor has acknowledged, and lacks.
@@ -28,19 +28,21 @@ pub struct HoldingsCheck {
 /// The vault's side of the comparison.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(in crate::vault) struct ShareTally {
-    /// The ledger's count at the last comparison, plus the shares that the vault has received since.
-    pub(in crate::vault) share_count: u64,
+    /// The ledger's digest at the last comparison, plus the shares that the vault has received since.
+    pub(in crate::vault) shares: ShareDigest,
     /// Every batch below this position was settled at the last comparison.
     settled_end: u64,
     /// Covers the positions that jobs have committed since.
     committed: RangeSet<u64>,
+    /// Until the first comparison, `shares` can include some from before the ledger began to count.
+    has_comparison: bool,
 }
 
 impl ShareTally {
-    /// Whether the inserted row of `info` adds to the count. An old intake file can offer rows again
+    /// Whether the inserted row at `position` adds to `shares`. An old intake file can offer rows again
     /// that were counted and erased.
-    pub(in crate::vault) fn counts_insertion(&self, owner: AuditorId, info: &RowInfo) -> bool {
-        info.position >= self.settled_end && info.has_holder(owner)
+    pub(in crate::vault) fn counts_insertion(&self, position: u64) -> bool {
+        position >= self.settled_end
     }
 
     /// Records the commits among the `changes` of a block that the vault has not applied before.
@@ -53,21 +55,24 @@ impl ShareTally {
         }
     }
 
-    /// Returns ranges that cover the missing shares, and continues from the ledger's count. This
-    /// process has inserted `inserted_count` acknowledged shares so far.
-    ///
-    /// A higher count is no error: the ledger leaves out the shares that it has recorded as lost.
+    /// Returns ranges that cover the missing shares, and continues from the ledger's digest. This
+    /// process has inserted the counted `inserted_shares` so far.
     pub(in crate::vault) fn compare_holdings(
         &mut self,
         check: &HoldingsCheck,
-        inserted_count: u64,
+        inserted_shares: ShareDigest,
     ) -> RangeSet<u64> {
-        let share_count =
-            (check.expected_count + inserted_count).saturating_sub(check.inserted_count);
-        let next = Self { share_count, settled_end: check.unsettled.start, ..Self::default() };
+        let shares = check.expected_shares + inserted_shares - check.inserted_shares;
+        let (settled_end, committed) = (check.unsettled.start, RangeSet::new());
+        let next = Self { shares, settled_end, committed, has_comparison: true };
         let previous = std::mem::replace(self, next);
+        let is_complete = match previous.has_comparison {
+            // A recorded loss of the whole disk restarts the ledger's digest.
+            true => previous.shares == shares || check.expected_shares.share_count == 0,
+            false => previous.shares == shares || previous.shares.share_count > shares.share_count,
+        };
         let mut missing = check.missing_batches.clone();
-        if previous.share_count < share_count {
+        if !is_complete {
             missing.push(previous.settled_end..check.unsettled.end);
             missing.extend(previous.committed);
         }
