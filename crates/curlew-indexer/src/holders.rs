@@ -7,6 +7,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use curlew_crypto::{COMMITTEE_SIZE, Digest};
 use curlew_messages::block::Header;
@@ -18,6 +19,7 @@ use curlew_messages::maintenance::{
 };
 use curlew_messages::{Draw, Network, NodeId};
 use itertools::Itertools;
+use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::index::{Index, Row, Table};
@@ -73,6 +75,19 @@ pub(crate) struct LossRecord {
 
 impl Stored<'_> for LossRecord {
     const FORMAT_VERSION: u8 = 1;
+}
+
+/// By position, the first generation whose share one auditor has not lost. A lookup takes logarithmic
+/// time in the number of its losses, which a liar can make large.
+type FirstGenerations = Arc<RangeMap<u64, u64>>;
+
+fn merge_losses(losses: &[LossRecord]) -> BTreeMap<AuditorId, FirstGenerations> {
+    let mut merged = BTreeMap::<_, FirstGenerations>::new();
+    for loss in losses.iter().filter(|it| !it.positions.is_empty()).sorted_by_key(|it| it.height) {
+        Arc::make_mut(merged.entry(loss.auditor).or_default())
+            .insert(loss.positions.clone(), loss.height);
+    }
+    merged
 }
 
 /// The transactions below this position are erased.
@@ -184,7 +199,7 @@ pub struct Holders {
 struct PreparedDraw {
     input: DrawInput,
     draw: Placement,
-    gaps: Vec<(AuditorId, Range<u64>)>,
+    gaps: Vec<(AuditorId, FirstGenerations)>,
 }
 
 /// The seats of a payment's latest draw that have no share, whatever losses are recorded.
@@ -198,9 +213,11 @@ enum Missing {
 impl PreparedDraw {
     fn list_live(&self, position: u64, missing: Missing) -> impl Iterator<Item = AuditorId> {
         let holders = self.draw.get_committee(position).seats().map(|(_, auditor)| auditor);
+        let is_lost =
+            move |gap: &FirstGenerations| gap.get(&position) > Some(&self.input.generation);
         holders.filter(move |&auditor| {
             matches!(missing, Missing::Seat(seat) if seat != Some(auditor))
-                && !self.gaps.iter().any(|(id, gap)| *id == auditor && gap.contains(&position))
+                && !self.gaps.iter().any(|(id, gap)| *id == auditor && is_lost(gap))
         })
     }
 
@@ -220,6 +237,7 @@ pub struct HolderReader<'a> {
     pub(crate) network: &'a Network,
     /// The recorded losses, and one at the greatest height for each auditor that holds nothing.
     pub(crate) losses: Vec<LossRecord>,
+    first_generations: BTreeMap<AuditorId, FirstGenerations>,
     pub(crate) retained_start: u64,
     rosters: BTreeMap<u32, Network>,
 }
@@ -237,10 +255,18 @@ impl<'a> HolderReader<'a> {
             .map(|auditor| {
                 Ok(LossRecord { auditor, height: u64::MAX, positions: 0..TOTALS_START })
             });
-        let losses =
+        let losses: Vec<_> =
             index.scan_rows(Table::Losses, &[]).chain(absent).collect::<io::Result<_>>()?;
         let retained_start = index.get_retained_start()?;
-        Ok(Self { index, network, losses, retained_start, rosters: BTreeMap::new() })
+        let first_generations = merge_losses(&losses);
+        Ok(Self {
+            index,
+            network,
+            losses,
+            first_generations,
+            retained_start,
+            rosters: BTreeMap::new(),
+        })
     }
 
     /// Counts the retained payments of closed batches in every `stride`-th range of `range`,
@@ -376,13 +402,11 @@ impl<'a> HolderReader<'a> {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(vacant) => vacant.insert(self.network.to_version(input.roster_version)?),
         };
-        let losses = self.losses.iter().filter(|loss| {
-            input.generation < loss.height
-                && loss.positions.start < positions.end
-                && positions.start < loss.positions.end
-                && roster.is_current(NodeId::Auditor(loss.auditor))
+        let gaps = self.first_generations.iter().filter(|&(&auditor, gap)| {
+            gap.overlapping(positions).any(|(_, &height)| input.generation < height)
+                && roster.is_current(NodeId::Auditor(auditor))
         });
-        let gaps = losses.map(|loss| (loss.auditor, loss.positions.clone())).collect();
+        let gaps = gaps.map(|(&auditor, gap)| (auditor, gap.clone())).collect();
         let draw = match input.lane {
             Some(lane) => Draw::for_lane(roster, input.seed, &input.excluded, lane).into(),
             None => Placement::new(roster, input.seed, &input.excluded),

@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use super::Context;
 use super::reshare::Resharing;
 
-/// The least time between two recorded findings of one auditor. Each loss or corruption doubles it, up
-/// to [`MAX_INTERVAL_MS`], which bounds the scans that a liar can cause.
+/// The least time between two recorded findings of one auditor. The time between two of its repairs
+/// doubles from this to [`MAX_INTERVAL_MS`], which bounds the scans that a liar can cause.
 const MIN_INTERVAL_MS: u64 = 500;
 const MAX_INTERVAL_MS: u64 = 120_000;
 
@@ -31,12 +31,29 @@ struct DiskState {
     has_unrecorded_loss: bool,
     /// The earliest time of the next finding.
     due_ms: u64,
-    /// The interval after the latest loss or corruption, and its end. Only another one waits for that.
+    /// The interval after the start of the latest repair, and its end.
     repair_interval_ms: u64,
     repair_due_ms: u64,
 }
 
 impl DiskState {
+    /// Whether the ledger records a loss or corruption now. The earlier rules waited until its repair was due.
+    fn may_record_loss(&self, context: &Context<'_>) -> bool {
+        context.network.has_revised_rules() || context.now.time_ms >= self.repair_due_ms
+    }
+
+    fn start_due_repair(
+        &mut self,
+        context: &Context<'_>,
+        resharing: &mut Resharing,
+        auditor: AuditorId,
+    ) {
+        let now_ms = context.now.time_ms;
+        if now_ms >= self.repair_due_ms && resharing.start_deferred_repair(context, auditor) {
+            self.delay_after_repair(now_ms);
+        }
+    }
+
     fn delay_after_repair(&mut self, now_ms: u64) {
         let is_repeated = now_ms < self.repair_due_ms + MAX_INTERVAL_MS;
         let doubled_ms = if is_repeated { 2 * self.repair_interval_ms } else { 0 };
@@ -70,21 +87,20 @@ impl Disks {
         self.record_counter(auditor, counter);
     }
 
-    /// Repairs the losses that late reports have shown.
+    /// Records the losses that late reports have shown, and starts the repairs that are due.
     pub(super) fn record_late_losses(
         &mut self,
         context: &mut Context<'_>,
         resharing: &mut Resharing,
     ) {
-        let now = context.now;
         for (&auditor, state) in &mut self.0 {
-            if state.has_unrecorded_loss && now.time_ms >= state.repair_due_ms {
+            if state.has_unrecorded_loss && state.may_record_loss(context) {
                 state.has_unrecorded_loss = false;
-                state.delay_after_repair(now.time_ms);
                 if !resharing.losses.is_permanent(auditor) {
-                    resharing.record_loss(context, vec![auditor], now.height);
+                    resharing.record_disk_loss(context, auditor);
                 }
             }
+            state.start_due_repair(context, resharing, auditor);
         }
     }
 
@@ -105,7 +121,7 @@ impl Disks {
         // An auditor that was declared lost has no share that could be repaired.
         if !(state.height..now.height).contains(&report.height)
             || now.time_ms < state.due_ms
-            || needs_repair && now.time_ms < state.repair_due_ms
+            || needs_repair && !state.may_record_loss(context)
             || resharing.losses.contains(auditor, now.height)
         {
             return;
@@ -116,16 +132,15 @@ impl Disks {
                 context.jobs.record_restart(auditor);
                 if needs_repair {
                     *counter = DiskCounter { incarnation: now.height, count: 0 };
-                    resharing.record_loss(context, vec![auditor], now.height);
-                    state.delay_after_repair(now.time_ms);
+                    resharing.record_disk_loss(context, auditor);
                 }
                 (state.counter, state.start) = (*counter, Some((now.height, counter.count)));
             }
             DiskFinding::Corruption(positions) => {
-                resharing.record_corruption(context, auditor, positions.clone());
-                state.delay_after_repair(now.time_ms);
+                resharing.record_corruption(auditor, positions.clone());
             }
         }
+        state.start_due_repair(context, resharing, auditor);
         context.emit(MaintenanceEvent::DiskRecorded(report));
     }
 }

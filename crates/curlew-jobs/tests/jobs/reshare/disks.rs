@@ -1,6 +1,7 @@
 //! Auditors that come back with an old or an empty disk, or report corruption.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -254,7 +255,7 @@ fn reported_corruption_moves_only_the_rows_in_its_range() {
 }
 
 #[test]
-fn liar_gets_few_findings_recorded_and_one_campaign_of_each_kind() {
+fn liar_gets_few_repairs_started_and_one_campaign_of_each_kind() {
     let mut network = Network::start(6, 5);
     for index in 0..600 {
         let finding = match index % 3 {
@@ -267,16 +268,44 @@ fn liar_gets_few_findings_recorded_and_one_campaign_of_each_kind() {
         let campaigns = network.simulation.get_status().campaigns;
         assert!(campaigns.iter().filter(|campaign| campaign.end_time_ms.is_none()).count() <= 2);
     }
-    assert_eq!(list_recorded(&network.simulation).len(), 1 + 7);
+    assert_eq!(
+        network
+            .simulation
+            .get_status()
+            .campaigns
+            .iter()
+            .map(|it| it.start_time_ms)
+            .collect::<BTreeSet<_>>()
+            .len(),
+        7
+    );
+    assert!(list_recorded(&network.simulation).len() <= 1 + 60_000 / 500);
     assert_repaired(&mut network, 1..6);
 }
 
 #[test]
-#[should_panic(expected = "the latest loss is not recorded")]
-fn known_issue_repeated_loss_is_recorded_as_soon_as_the_first() {
-    let simulation = &mut Network::start(6, 5).simulation;
+fn repeated_loss_is_recorded_as_soon_as_the_first() {
+    let mut network = Network::start(6, 5);
+    let simulation = &mut network.simulation;
     for loss_count in 1..=7 {
         restart_auditor(simulation, DiskState::Empty, 5000);
         assert_eq!(count_losses(simulation), loss_count, "the latest loss is not recorded");
+        assert_index_matches_vaults(simulation, &[]);
     }
+    simulation.run_for(10_000);
+    assert_repaired(&mut network, 1..6);
+}
+
+#[test]
+fn repeated_corruption_is_recorded_before_its_repair_is_due() {
+    let mut network = Network::start(5, 60);
+    let simulation = &mut network.simulation;
+    for start in (1..49).step_by(6) {
+        simulation.get_vault(AUDITOR).apply(0, &[Change::Erase(start..start + 6)]).unwrap();
+        add_finding(simulation, DiskFinding::Corruption(start..start + 6));
+        simulation.run_for(1000);
+        assert_index_matches_vaults(simulation, &[]);
+    }
+    assert_eq!(list_recorded(simulation).len(), 1 + 8);
+    assert_repaired(&mut network, 1..61);
 }

@@ -7,6 +7,7 @@
 
 mod attempt;
 mod campaign;
+mod deferral;
 mod evidence;
 mod planning;
 mod scheduling;
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use self::attempt::{Attempt, Environment};
 use self::campaign::Campaign;
 pub(crate) use self::campaign::Scope;
+use self::deferral::DeferredRepair;
 use self::suspects::Suspects;
 use super::Context;
 use super::driver::JobDriver;
@@ -65,6 +67,8 @@ pub(crate) struct Resharing {
     missing_seats: [Option<Range<u64>>; 2],
     missing_seats_due_ms: Option<u64>,
     last_refresh_ms: u64,
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    deferred_repairs: BTreeMap<AuditorId, DeferredRepair>,
 }
 
 impl Default for Resharing {
@@ -83,6 +87,7 @@ impl Default for Resharing {
             missing_seats: [None, None],
             missing_seats_due_ms: None,
             last_refresh_ms: 0,
+            deferred_repairs: BTreeMap::new(),
         }
     }
 }
@@ -133,29 +138,40 @@ impl Resharing {
         auditors: Vec<AuditorId>,
         height: u64,
     ) -> CampaignId {
-        for &auditor in &auditors {
-            self.losses.insert(auditor, height);
-            context.emit(MaintenanceEvent::Lost(auditor, height));
-        }
+        auditors.iter().for_each(|&auditor| self.announce_loss(context, auditor, height));
+        self.start_loss_campaign(context, auditors, height)
+    }
+
+    fn announce_loss(&mut self, context: &mut Context<'_>, auditor: AuditorId, height: u64) {
+        self.losses.insert(auditor, height);
+        context.emit(MaintenanceEvent::Lost(auditor, height));
+    }
+
+    fn start_loss_campaign(
+        &mut self,
+        context: &Context<'_>,
+        auditors: Vec<AuditorId>,
+        height: u64,
+    ) -> CampaignId {
         let losses = auditors.iter().map(|&auditor| (auditor, height)).collect();
         let purpose = Purpose::Loss(auditors);
         self.campaigns.retain(|_, campaign| campaign.status.purpose != purpose);
         self.start_campaign(context, purpose, self.create_full_scope(context, Vec::new()), losses)
     }
 
-    /// Moves the rows that `auditor` holds in `range`, some of which are corrupt.
-    pub(crate) fn record_corruption(
+    /// Moves the rows that `auditor` holds in `ranges`, some of which are corrupt.
+    fn start_corruption_campaign(
         &mut self,
         context: &Context<'_>,
         auditor: AuditorId,
-        range: Range<u64>,
+        ranges: Vec<Range<u64>>,
     ) -> CampaignId {
         let (purpose, mut scope) =
             (Purpose::Corruption(auditor), self.create_full_scope(context, Vec::new()));
         let earlier =
             self.campaigns.extract_if(.., |_, campaign| campaign.status.purpose == purpose);
         let ranges: Vec<_> =
-            earlier.flat_map(|(_, campaign)| campaign.scope.ranges).chain([range]).collect();
+            earlier.flat_map(|(_, campaign)| campaign.scope.ranges).chain(ranges).collect();
         for stored in &mut scope.ranges {
             let parts =
                 ranges.iter().map(|range| range.start.max(stored.start)..range.end.min(stored.end));
@@ -340,13 +356,19 @@ impl Resharing {
             || purposes.any(|purpose| *purpose == Purpose::MissingSeats)
     }
 
-    /// The auditors whose corrupt rows are being repaired.
+    /// The auditors whose corrupt rows are not repaired yet.
     pub(super) fn list_corrupt(&self) -> Vec<AuditorId> {
         let get_auditor = |campaign: &Campaign| match campaign.status.purpose {
             Purpose::Corruption(auditor) => Some(auditor),
             _ => None,
         };
-        self.campaigns.values().filter_map(get_auditor).collect()
+        let mut auditors = Vec::from_iter(self.campaigns.values().filter_map(get_auditor));
+        for (auditor, repair) in &self.deferred_repairs {
+            if !repair.corrupt_ranges.is_empty() && !auditors.contains(auditor) {
+                auditors.push(*auditor);
+            }
+        }
+        auditors
     }
 
     pub(super) fn list_campaigns(&self) -> Vec<CampaignStatus> {

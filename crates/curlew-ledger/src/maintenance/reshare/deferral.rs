@@ -1,0 +1,51 @@
+//! The losses and corruption that are recorded, and whose campaigns have yet to start.
+
+use std::ops::Range;
+
+use curlew_messages::genesis::AuditorId;
+use serde::{Deserialize, Serialize};
+
+use super::Resharing;
+use crate::maintenance::Context;
+
+/// One auditor's findings since the start of its latest repair.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct DeferredRepair {
+    loss_height: Option<u64>,
+    /// The intervals between findings and between repairs bound its length.
+    pub(super) corrupt_ranges: Vec<Range<u64>>,
+}
+
+impl Resharing {
+    /// Records that `auditor` has no share from before this block.
+    pub(crate) fn record_disk_loss(&mut self, context: &mut Context<'_>, auditor: AuditorId) {
+        let height = context.now.height;
+        self.announce_loss(context, auditor, height);
+        self.deferred_repairs.entry(auditor).or_default().loss_height = Some(height);
+    }
+
+    /// Records that some rows of `auditor` in `range` are corrupt.
+    pub(crate) fn record_corruption(&mut self, auditor: AuditorId, range: Range<u64>) {
+        self.deferred_repairs.entry(auditor).or_default().corrupt_ranges.push(range);
+    }
+
+    /// Starts the campaigns for the recorded findings of `auditor`, and returns whether it had any.
+    pub(crate) fn start_deferred_repair(
+        &mut self,
+        context: &Context<'_>,
+        auditor: AuditorId,
+    ) -> bool {
+        let repair = self.deferred_repairs.remove(&auditor);
+        // The campaign of a declared loss covers every row, and must not be replaced.
+        let Some(repair) = repair.filter(|_| !self.losses.is_permanent(auditor)) else {
+            return false;
+        };
+        if let Some(height) = repair.loss_height {
+            self.start_loss_campaign(context, vec![auditor], height);
+        }
+        if !repair.corrupt_ranges.is_empty() {
+            self.start_corruption_campaign(context, auditor, repair.corrupt_ranges);
+        }
+        true
+    }
+}
