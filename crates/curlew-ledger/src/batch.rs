@@ -46,11 +46,14 @@ pub(crate) struct OpenBatch {
     pub(crate) verdicts: Outcomes,
     /// The accepted transactions that never get a verdict.
     pub(crate) written_off: IndexSet,
-    // The remaining fields track what events have announced.
+    // The next four fields track what events have announced.
     false_voters: BTreeSet<AuditorId>,
     announced_accepted_count: usize,
     announced_verdicts: IndexSet,
     has_new_vote: bool,
+    /// The transactions that each witness has reported in place of a seal.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    reported_receipts: BTreeMap<FirmId, IndexSet>,
 }
 
 /// What the end of a batch's acknowledgements shows.
@@ -92,6 +95,7 @@ impl OpenBatch {
             announced_accepted_count: 0,
             announced_verdicts: IndexSet::default(),
             has_new_vote: false,
+            reported_receipts: BTreeMap::new(),
         }
     }
 
@@ -118,18 +122,33 @@ impl OpenBatch {
     pub(crate) fn apply_seal(&mut self, firm: FirmId) {
         if let Some(seals) = self.seals.as_mut().filter(|_| self.witnesses.contains(&firm)) {
             seals.insert(firm);
+            self.reported_receipts.remove(&firm);
         }
     }
 
     /// Introduces the root of `report`, and counts the acknowledgements of lost holders for its
     /// transactions. Returns whether any needed them.
-    pub(crate) fn apply_receipt_report(&mut self, report: &ReceiptReport) -> bool {
+    ///
+    /// A transaction that could not be repaired waits for the other witnesses while they can still
+    /// refuse it, unless `is_epoch_pending`: the change of ledger nodes may be removing them.
+    pub(crate) fn apply_receipt_report(
+        &mut self,
+        report: &ReceiptReport,
+        is_epoch_pending: bool,
+    ) -> bool {
         let is_unsealed = self.seals.as_ref().is_some_and(|seals| !seals.contains(&report.firm));
         if self.is_closed || !is_unsealed || !self.witnesses.contains(&report.firm) {
             return false;
         }
         self.verifications.introduce_root(report.firm, report.proof_root);
-        let indices = report.indices & self.verifications.get_revoked();
+        *self.reported_receipts.entry(report.firm).or_default() |= report.indices;
+        let mut indices = report.indices & self.verifications.get_revoked();
+        if !is_epoch_pending {
+            let spare_count = self.witnesses.len() - get_witness_quorum(self.witnesses.len());
+            let irrefutable =
+                IndexSet::find_common(self.reported_receipts.values().copied(), spare_count + 1);
+            indices = indices - (self.verifications.get_irreparable() - irrefutable);
+        }
         self.verifications.irrevocable |= indices;
         !indices.is_empty()
     }
@@ -154,8 +173,13 @@ impl OpenBatch {
     /// have a quorum of receipts.
     pub(crate) fn is_sealed(&self) -> bool {
         self.seals.as_ref().is_some_and(|seals| {
+            let missing_count =
+                get_witness_quorum(self.witnesses.len()).saturating_sub(seals.len());
+            let undecided = self.verifications.admitted - self.verifications.get_accepted();
+            let unreceipted = self.reported_receipts.values().map(|&indices| undecided - indices);
             !self.has_undecided_transaction()
-                || seals.len() >= get_witness_quorum(self.witnesses.len())
+                || missing_count == 0
+                || IndexSet::find_common(unreceipted, missing_count) == undecided
         })
     }
 

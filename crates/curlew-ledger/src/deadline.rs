@@ -35,7 +35,7 @@ impl State {
             let age_ms = self.now.confirmed_ms - batch.ordered_at.confirmed_ms;
             network.has_revised_rules()
                 && age_ms >= RECEIPT_TIMEOUT_FACTOR * timeout_ms
-                && batch.apply_receipt_report(report)
+                && batch.apply_receipt_report(report, network.is_epoch_pending())
         })
     }
 

@@ -83,11 +83,21 @@ impl Verifications {
 
     /// Returns the transactions that have 6 acknowledgements only with some that no longer count.
     pub(crate) fn get_revoked(&self) -> IndexSet {
+        self.select_revoked(ACCEPTANCE_QUORUM)
+    }
+
+    /// Returns the revoked transactions that have too few holders for a verdict or a repair.
+    pub(crate) fn get_irreparable(&self) -> IndexSet {
+        self.select_revoked(THRESHOLD)
+    }
+
+    /// Returns the revoked transactions with fewer than `min_holder_count` holders.
+    fn select_revoked(&self, min_holder_count: usize) -> IndexSet {
         if self.lost_holders.is_empty() {
             return IndexSet::default();
         }
         let missing = self.assignment.holders.iter().map(|&(id, seats)| seats - self.get_held(id));
-        (self.get_stored() & IndexSet::find_common(missing, SPARE_SEAT_COUNT + 1))
+        (self.get_stored() & IndexSet::find_common(missing, COMMITTEE_SIZE - min_holder_count + 1))
             - self.irrevocable
     }
 

@@ -23,6 +23,7 @@ pub struct Seal {
 
 /// States that a witness cannot seal `batch`: it receipted some transactions before it knew that a
 /// holder had lost its shares, or under a proof root that none of their holders may still introduce.
+/// It seals the other transactions.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReceiptReport {
     /// The witness's firm.

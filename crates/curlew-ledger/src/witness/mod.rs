@@ -84,6 +84,7 @@ struct UnsyncedOutput {
     receipts: BTreeMap<AuditorId, Vec<(u64, Acceptance)>>,
     releases: BTreeMap<AuditorId, Vec<KeyRelease>>,
     sealed_batches: Vec<u64>,
+    receipt_reports: BTreeMap<u64, Acceptance>,
     /// For each group in `receipts`, when its wait for further batches ends.
     due_times: BTreeMap<GroupKey, u64>,
     is_due: bool,
@@ -285,20 +286,18 @@ impl Witness {
                 && undecided.awaits_evidence(receipt)
             {
                 unaccepted_batches.push(batch);
-                let indices = receipt.indices & undecided.revoked;
-                if !indices.is_empty() || undecided.proof_root.is_none() {
-                    let proof_root = receipt.proof_root;
-                    let report = ReceiptReport { firm: self.firm, batch, indices, proof_root };
-                    let entry = EntryBody::ReceiptReport(report);
-                    let entry = entry.sign(&self.view.network, &*self.keystore);
-                    self.entries.push(codec::encode(&entry).into());
+                if (receipt.indices & undecided.revoked).is_empty()
+                    && undecided.proof_root.is_some()
+                {
+                    continue;
                 }
+                self.unwritten.receipt_reports.insert(batch, receipt);
             } else {
                 witnessed.submission_due_ms = now_ms + SUBMISSION_INTERVAL_MS;
-                self.obligations.add_seal(batch);
                 self.unwritten.sealed_batches.push(batch);
-                self.unwritten.is_due = true;
             }
+            self.obligations.add_seal(batch);
+            self.unwritten.is_due = true;
         }
         // The mempool drops an entry that is already waiting.
         self.entries.extend(self.obligations.list_evidence(&unaccepted_batches));
@@ -332,7 +331,7 @@ impl Witness {
 
     /// Handles the completion of the last [`Self::poll_write`].
     pub fn handle_synced(&mut self) {
-        let UnsyncedOutput { receipts, releases, sealed_batches, .. } =
+        let UnsyncedOutput { receipts, releases, sealed_batches, receipt_reports, .. } =
             self.writing.take().unwrap_or_default();
         for (holder, releases) in releases {
             for releases in releases.chunks(MAX_REQUESTED_BATCH_COUNT) {
@@ -344,10 +343,16 @@ impl Witness {
                 self.outbox.send(NodeId::Auditor(holder), &Message::Receipts(receipts.to_vec()));
             }
         }
-        for batches in sealed_batches.chunks(MAX_EXPIRED_BATCH_COUNT) {
-            let seal = EntryBody::Seal(Seal { firm: self.firm, batches: batches.to_vec() });
+        let firm = self.firm;
+        let seals = (sealed_batches.chunks(MAX_EXPIRED_BATCH_COUNT))
+            .map(|batches| EntryBody::Seal(Seal { firm, batches: batches.to_vec() }));
+        let reports =
+            receipt_reports.into_iter().map(|(batch, Acceptance { proof_root, indices })| {
+                EntryBody::ReceiptReport(ReceiptReport { firm, batch, indices, proof_root })
+            });
+        for body in seals.chain(reports) {
             self.entries
-                .push(codec::encode(&seal.sign(&self.view.network, &*self.keystore)).into());
+                .push(codec::encode(&body.sign(&self.view.network, &*self.keystore)).into());
         }
     }
 

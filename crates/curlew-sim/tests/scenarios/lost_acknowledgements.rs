@@ -8,7 +8,7 @@ use curlew_messages::maintenance::MaintenanceEvent;
 use curlew_messages::message::Message;
 use curlew_messages::witness::ReceiptReport;
 use curlew_messages::{NodeId, codec};
-use curlew_sim::{Config, DiskState, Fault, Simulation};
+use curlew_sim::{Config, DiskState, Fault, FaultId, Simulation};
 
 use crate::support::*;
 
@@ -82,35 +82,86 @@ fn transaction_with_receipts_from_before_the_losses_is_accepted() {
     assert_clean(simulation);
 }
 
+/// A batch of two transactions with 6 acknowledgements, some of them from lost disks. The ledger nodes of
+/// firms 0 to 2 are down, so the batch has no quorum of seals. A test adds their reports.
+struct UnsealedBatch {
+    simulation: Simulation,
+    crashes: [FaultId; 3],
+    proof_root: Digest,
+}
+
+impl UnsealedBatch {
+    fn create_with_losses(lost_count: usize) -> Self {
+        let mut simulation = start_simulation(Config::new(0, 7));
+        simulation.run_for(1500);
+        let crashes = [0, 1, 2].map(|firm| {
+            let nodes = vec![NodeId::Ledger(FirmId(firm))];
+            simulation.begin_fault(Fault::Crash(nodes, DiskState::Current))
+        });
+        simulation.run_for(3000);
+        let auditors = Vec::from_iter(simulation.network().auditors().map(NodeId::Auditor));
+        let pauses = [5, 6].map(|index| simulation.begin_fault(Fault::Pause(auditors[index])));
+        let frames = capture_frames(&mut simulation, true, |it| matches!(it, Message::Entry(_)));
+        simulation.submit_payments(MEMBER, 2, 0);
+        simulation.run_for(200);
+        let lost = &auditors[..lost_count];
+        simulation.begin_fault(Fault::OneWayPartition(vec![GATEWAY], lost.to_vec()));
+        lose_disks(&mut simulation, lost);
+        simulation.end_fault(pauses[0]);
+        simulation.run_for(7500);
+        let acknowledgement =
+            frames.borrow().iter().find_map(|(.., frame)| match decode_entry(frame)? {
+                EntryBody::Report(report) => report.acknowledgements.first().cloned(),
+                _ => None,
+            });
+        let acknowledgement = acknowledgement.unwrap();
+        assert_eq!(acknowledgement.indices.len(), 2);
+        Self { simulation, crashes, proof_root: acknowledgement.proof_root }
+    }
+
+    /// Adds the report of a receipt for `index`, which `firm` gave before it saw the losses. Returns whether the
+    /// batch is then closed, and its accepted indices.
+    fn add_report(&mut self, firm: u8, index: usize) -> (bool, Vec<usize>) {
+        let (firm, indices) = (FirmId(firm), [index].into_iter().collect());
+        let report = ReceiptReport { firm, batch: 1, indices, proof_root: self.proof_root };
+        let simulation = &mut self.simulation;
+        simulation.add_entry(simulation.fixture().sign_entry(EntryBody::ReceiptReport(report)));
+        simulation.run_for(3000);
+        let batch = &simulation.batches()[&1];
+        (batch.is_closed, batch.get_accepted().iter().collect())
+    }
+}
+
+#[test]
+fn one_receipt_does_not_restore_lost_acknowledgements_without_a_quorum_of_seals() {
+    let mut batch = UnsealedBatch::create_with_losses(3);
+    assert_eq!(batch.add_report(0, 0), (false, vec![]), "lost acknowledgements counted");
+    batch.simulation.end_fault(batch.crashes[1]);
+    assert_eq!(batch.add_report(0, 0), (true, vec![]));
+}
+
+#[test]
+fn receipts_that_rule_out_a_quorum_of_seals_restore_lost_acknowledgements() {
+    let mut batch = UnsealedBatch::create_with_losses(3);
+    let actual = [0, 1, 2].map(|firm| batch.add_report(firm, 0));
+    assert_eq!(actual, [(false, vec![]), (false, vec![]), (true, vec![0])]);
+}
+
+#[test]
+fn receipt_report_seals_the_other_transactions() {
+    let mut batch = UnsealedBatch::create_with_losses(3);
+    assert_eq!(batch.add_report(0, 0), (false, vec![]));
+    assert_eq!(batch.add_report(1, 1), (true, vec![]));
+}
+
+#[test]
+fn absent_witnesses_delay_no_transaction_that_can_be_repaired() {
+    assert!(UnsealedBatch::create_with_losses(2).add_report(0, 0).0);
+}
+
 #[test]
 #[should_panic(expected = "lost acknowledgements counted")]
-fn known_issue_one_receipt_does_not_restore_lost_acknowledgements_without_a_quorum_of_seals() {
-    let mut simulation = start_simulation(Config::new(0, 7));
-    simulation.run_for(1500);
-    // Two witnesses are down, and that of firm 0 never seals: it gave a receipt before it saw the losses.
-    let absent = Vec::from([0, 1, 2].map(|firm| NodeId::Ledger(FirmId(firm))));
-    simulation.begin_fault(Fault::Crash(absent, DiskState::Current));
-    simulation.run_for(3000);
-    let auditors = Vec::from_iter(simulation.network().auditors().map(NodeId::Auditor));
-    let pauses = [5, 6].map(|index| simulation.begin_fault(Fault::Pause(auditors[index])));
-    let frames = capture_frames(&mut simulation, true, |it| matches!(it, Message::Entry(_)));
-    submit_payment(&mut simulation, MEMBER);
-    simulation.run_for(200);
-    simulation.begin_fault(Fault::OneWayPartition(vec![GATEWAY], auditors[..3].to_vec()));
-    lose_disks(&mut simulation, &auditors[..3]);
-    simulation.end_fault(pauses[0]);
-    simulation.run_for(7500);
-    let proof_root = frames.borrow().iter().find_map(|(.., frame)| match decode_entry(frame)? {
-        EntryBody::Report(report) => Some(report.acknowledgements.first()?.proof_root),
-        _ => None,
-    });
-    let report = ReceiptReport {
-        firm: FirmId(0),
-        batch: 1,
-        indices: (0..1).collect(),
-        proof_root: proof_root.unwrap(),
-    };
-    simulation.add_entry(simulation.fixture().sign_entry(EntryBody::ReceiptReport(report)));
-    simulation.run_for(1000);
-    assert!(simulation.batches()[&1].get_accepted().is_empty(), "lost acknowledgements counted");
+fn known_issue_one_receipt_accepts_no_transaction_with_five_holders() {
+    let (_, accepted) = UnsealedBatch::create_with_losses(1).add_report(0, 0);
+    assert!(accepted.is_empty(), "lost acknowledgements counted");
 }

@@ -263,6 +263,7 @@ fn batch_closes_although_every_holder_has_introduced_another_root() {
     witnessed.execute_block(&lies.collect::<Vec<_>>());
     let mut events = Vec::new();
     for _ in 0..20 {
+        assert!(!witnessed.poll_receipt());
         let entries = witnessed.witness.poll_entries();
         events.extend(witnessed.execute_block(&entries));
     }
