@@ -17,6 +17,6 @@
 
 The tests of the first six rows failed before their fixes. The script's cases `dash_cell`, `signature_timestamp` and `signed_payload` pass.
 
-**Open.** Under an unknown title, a dash may be a sign or an empty cell. It is refused, since ignoring a sign gives a wrong verdict: `known_issue_dash_under_an_unknown_title_is_an_empty_cell`. An unknown debit mark under an unknown title is still ignored with a warning.
+Dashes and unknown marks under unknown titles have [their own entry](bug-unknown-sign-column.md).
 
 **Cost.** `Overdraft` as an account's type, and `AF` outside a column such as `country`, refuse a balance file.

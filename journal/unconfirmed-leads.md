@@ -6,7 +6,6 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 | --- | --- | --- |
 | payments | An ISO 20022 payment that is undecided at the upgrade may be accepted under both its former and its new id. | reading; 3 runs did not show it |
 | payments | In seed 30056 a payment has its verdict, but its resubmission stays due. The likely cause is the known 503 for an array that also repeats a payment whose holders are gone. | the simulator; not traced |
-| files | An unknown word for a debit under an unknown column title gets only a warning. `ship_to` with a city is refused. | the author of the fix |
 | files | The rates of false matches were not measured again after `Nil`, legal forms after punctuation and BIC lines changed. | |
 | advices | A gateway of 0.1.0 that was killed, and next started by the upgrade, refused an unused advice although its log was intact. | one run |
 | advices | Replicas compare their logs only at a start, so pausing them through a change of their number may escape it. | reading |

@@ -41,6 +41,8 @@ pub struct BalanceFile {
     /// The `statements` that may also cover an earlier day, each with that day: their opening balance
     /// has its date, and their entries are incomplete.
     pub ambiguous_statements: Vec<((u64, StatementRecord), SettlementDate)>,
+    /// The titles of the columns that are not read. One may hold a sign in an unknown notation.
+    pub ignored_columns: Vec<String>,
     /// Whether the file holds ISO 20022 messages, which name no member.
     pub is_camt053: bool,
     /// What a user should know about the file.
@@ -100,10 +102,12 @@ pub fn read_balances(
         Ok(())
     };
     let is_camt053 = source.is_xml();
+    let mut ignored_columns = Vec::new();
     match is_camt053 {
         true => camt053::read_rows(source, options, &mut warnings, add_row)?,
-        false => csv_reader::read_rows(source, &mut warnings, add_row)?,
+        false => ignored_columns = csv_reader::read_rows(source, add_row)?,
     }
+    warnings.extend(ignored_columns.iter().map(|title| format!("column {title:?} is ignored")));
     if rows.is_empty() {
         return Err(InputError::new("the file has no balances"));
     }
@@ -124,6 +128,7 @@ pub fn read_balances(
         statements,
         idle_statements,
         ambiguous_statements,
+        ignored_columns,
         is_camt053,
         warnings,
     })

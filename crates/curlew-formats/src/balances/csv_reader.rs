@@ -26,8 +26,17 @@ const DEBIT_WORDS: &str = "dr dbt dbit deb debit débit debet debito débito deb
     negatief дебет";
 
 /// These do too, except in a column with one of [`DESCRIPTION_WORDS`] in its title.
-const DEBIT_SYMBOLS: [&str; 9] =
-    ["d", "db", "s", "af", "overdraft", "-", "\u{2212}", "\u{2013}", "-1"];
+const DEBIT_SYMBOLS: [&str; 7] = ["d", "db", "s", "af", "overdraft", "\u{2212}", "-1"];
+
+/// A dash is an empty cell, unless its column also has a `+` or a title that may describe a balance.
+const DASHES: [&str; 2] = ["-", "\u{2013}"];
+
+/// Such a title contains one of these words for a sign.
+const SIGN_WORDS: &str = "sign sgn minus vorzeichen segno sinal teken tecken tegn znak знак";
+
+/// Or it has at most 3 letters besides these terms.
+const BALANCE_TERMS: &str = "opening closing open close start end balance bal saldo solde amount \
+    value type typ kind side direction dir position polarity nature flag marker mark ind code";
 
 /// The words beside a mark in a phrase such as `in debit` or `DR BAL`.
 const BALANCE_WORDS: [&str; 6] = ["balance", "bal", "saldo", "solde", "account", "in"];
@@ -76,11 +85,11 @@ pub(super) fn has_balance_column(source: &Source) -> bool {
     BALANCE_COLUMNS[3..].iter().copied().any(has_column) && !has_column("payment_id")
 }
 
+/// Returns the titles of the ignored columns.
 pub(super) fn read_rows(
     source: Source,
-    warnings: &mut Vec<String>,
     mut add_row: impl FnMut(BalanceRow) -> Result<(), InputError>,
-) -> Result<(), InputError> {
+) -> Result<Vec<String>, InputError> {
     let header = Header::find(&source, &BALANCE_COLUMNS)?;
     let indices = header.get_indices(BALANCE_COLUMNS)?;
     let titles = header.titles.iter().enumerate();
@@ -92,7 +101,6 @@ pub(super) fn read_rows(
         if is_sign_title(title) {
             return Err(InputError::new(SIGN_COLUMN).with_line(header.line).with_field(title));
         }
-        warnings.push(format!("column {title:?} is ignored"));
     }
     let (mut amounts, mut dates) = (AmountReader::new(header.separator), DateReader::default());
     header.sample_rows(&source, |row| {
@@ -101,18 +109,22 @@ pub(super) fn read_rows(
         balances.iter().for_each(|cell| amounts.observe_cell(cell));
     });
     let mut table = Table::new(source, header)?;
+    // For each ignored column, whether it has had a plus and whether it has had a dash.
+    let mut seen_signs = vec![[false; 2]; ignored_columns.len()];
     while let Some(row) = table.read_row(|row| {
-        let mut columns = ignored_columns.iter();
-        if let Some((_, title)) =
-            columns.find(|(index, title)| is_debit_mark(row.get(*index), title))
-        {
-            return Err(InputError::new(SIGN_COLUMN).with_field(title));
+        for ((index, title), [has_plus, has_dash]) in ignored_columns.iter().zip(&mut seen_signs) {
+            let mark = extract_mark(row.get(*index));
+            *has_plus |= mark == "+";
+            *has_dash |= DASHES.contains(&&*mark);
+            if is_debit_mark(&mark, title) || (*has_plus && *has_dash) {
+                return Err(InputError::new(SIGN_COLUMN).with_field(title));
+            }
         }
         parse_row(row.line, indices.map(|index| row.get(index)), &mut amounts, &mut dates)
     })? {
         add_row(row)?;
     }
-    Ok(())
+    Ok(ignored_columns.into_iter().map(|(_, title)| title).collect())
 }
 
 fn parse_row(
@@ -159,20 +171,33 @@ fn is_sign_title(title: &str) -> bool {
         || SIGN_STEMS.split(' ').any(|stem| normalized_title.contains(stem))
 }
 
-/// Whether `cell`, in the ignored column `title`, may make a balance negative.
-fn is_debit_mark(cell: &str, title: &str) -> bool {
+/// Returns `cell` in lower case, without punctuation and [`BALANCE_WORDS`].
+fn extract_mark(cell: &str) -> String {
     let cell = cell.to_lowercase();
     let words = cell.trim_end_matches("balance").trim_end_matches("saldo");
     let words = words.split(['.', '(', ')', '\'', ' ', '_']);
-    let mark = String::from_iter(words.filter(|word| !BALANCE_WORDS.contains(word)));
+    String::from_iter(words.filter(|word| !BALANCE_WORDS.contains(word)))
+}
+
+/// Whether `mark`, in the ignored column `title`, may make a balance negative.
+fn is_debit_mark(mark: &str, title: &str) -> bool {
     let is_any_of = |marks: &str| marks.split(' ').any(|it| it == mark);
     if has_title_word(title, &DESCRIPTION_WORDS) {
         is_any_of(DEBIT_WORDS)
     } else if is_side_title(title) {
         !mark.is_empty() && !is_any_of(CREDIT_MARKS)
     } else {
-        is_any_of(DEBIT_WORDS) || DEBIT_SYMBOLS.contains(&&*mark)
+        is_any_of(DEBIT_WORDS)
+            || DEBIT_SYMBOLS.contains(&mark)
+            || (DASHES.contains(&mark) && may_describe_balance(title))
     }
+}
+
+fn may_describe_balance(title: &str) -> bool {
+    let title = title.to_lowercase().replace(|character: char| !character.is_alphabetic(), "");
+    SIGN_WORDS.split(' ').any(|word| title.contains(word))
+        || BALANCE_TERMS.split(' ').fold(title, |rest, term| rest.replace(term, "")).chars().count()
+            <= 3
 }
 
 fn is_side_title(title: &str) -> bool {

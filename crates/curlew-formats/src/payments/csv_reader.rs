@@ -50,7 +50,10 @@ const PARTY_STEMS: &str = "debtor creditor dbtr cdtr name agent swift iban accou
 const PARTY_WORDS: [&str; 8] = ["bic", "bicfi", "lei", "aba", "agt", "imo", "mmsi", "ubo"];
 
 /// Like [`PARTY_STEMS`], for terms that end the title.
-const PARTY_ENDINGS: &str = "payto paidto billto shipto soldto careof";
+const PARTY_ENDINGS: &str = "payto paidto careof";
+
+/// A column whose title ends with one of these holds a place or a party, and is screened as an address.
+const ADDRESS_ENDINGS: [&str; 4] = ["billto", "shipto", "soldto", "deliverto"];
 
 /// In a column such as `paid_by`, any other value may be a party. Spaces and punctuation are omitted.
 const PAYMENT_METHODS: &str = "card creditcard debitcard cash cheque check transfer banktransfer \
@@ -77,6 +80,8 @@ struct RowConverter {
     other_identifier_indices: Vec<usize>,
     other_name_indices: Vec<usize>,
     address_line_indices: Vec<usize>,
+    /// The columns with one of [`ADDRESS_ENDINGS`].
+    recipient_indices: Vec<usize>,
     ignored_columns: Vec<(usize, String)>,
     /// The ignored columns whose title may mean a payment method or a party.
     payment_method_indices: Vec<usize>,
@@ -102,11 +107,14 @@ impl<'a> CsvPayments<'a> {
 
     pub(super) fn read_payment(&mut self) -> Result<Option<LocatedPayment>, InputError> {
         self.table.read_row(|row| {
-            let record = self.converter.convert_row(row)?;
+            let mut record = self.converter.convert_row(row)?;
+            let recipients = list_recipients(row, &self.converter.recipient_indices);
             let id_cell = row.get_untrimmed(self.converter.indices[0]);
-            let former_record = (id_cell != record.payment_id).then(|| {
-                Box::new(PaymentRecord { payment_id: id_cell.to_owned(), ..record.clone() })
-            });
+            let former_record =
+                (id_cell != record.payment_id || !recipients.is_empty()).then(|| {
+                    Box::new(PaymentRecord { payment_id: id_cell.to_owned(), ..record.clone() })
+                });
+            record.address_lines.extend(recipients);
             Ok(((row.line, record), PaymentOrigin { former_record, ..PaymentOrigin::default() }))
         })
     }
@@ -119,6 +127,7 @@ impl RowConverter {
             other_identifier_indices: Vec::new(),
             other_name_indices: Vec::new(),
             address_line_indices: Vec::new(),
+            recipient_indices: Vec::new(),
             ignored_columns: Vec::new(),
             payment_method_indices: Vec::new(),
             amounts: AmountReader::new(header.separator),
@@ -134,6 +143,8 @@ impl RowConverter {
                 converter.other_name_indices.push(index);
             } else if normalized_title == "addresslines" {
                 converter.address_line_indices.push(index);
+            } else if ADDRESS_ENDINGS.iter().any(|ending| normalized_title.ends_with(ending)) {
+                converter.recipient_indices.push(index);
             } else if is_party_title(title, &normalized_title) {
                 return Err(build_unscreened_error(title).with_line(header.line));
             } else {
@@ -214,6 +225,17 @@ impl RowConverter {
 fn split_lists(row: Row, indices: &[usize]) -> Vec<String> {
     let cells = indices.iter().map(|&index| unescape_spreadsheet_text(row.get(index)));
     cells.flat_map(split_values).map(String::from).collect()
+}
+
+/// Returns each line of the addresses at `indices`, and what precedes its first and second comma: the
+/// name in `Acme, Ltd., Hamburg` may end at either.
+fn list_recipients(row: Row, indices: &[usize]) -> Vec<String> {
+    let lines = split_lists(row, indices);
+    let prefixes = lines.iter().flat_map(|line| {
+        let ends = line.match_indices(',').map(|(offset, _)| offset).take(2);
+        ends.chain([line.len()]).filter(|&end| end > 0).map(|end| line[..end].trim().to_owned())
+    });
+    prefixes.collect()
 }
 
 fn is_party_title(title: &str, normalized_title: &str) -> bool {

@@ -49,6 +49,10 @@ static LEADING_CODE: LazyLock<Regex> =
 /// A shorter word before a name is an item number and no identifier.
 const MIN_CODE_LENGTH: usize = 6;
 
+/// Family names that have the syntax of a BIC.
+static FAMILY_NAMES: LazyLock<HashSet<&str>> =
+    LazyLock::new(|| include_str!("../../data/family-names.txt").split_whitespace().collect());
+
 #[derive(Default)]
 pub(super) struct LineValues {
     /// The line without its item mark, and the identifiers and the name in it.
@@ -217,6 +221,16 @@ fn split_possible_bics(words: &[&str]) -> Vec<String> {
     });
     let bics = bics.map(|(_, word)| trim_word(word).to_owned());
     bics.chain((is_institution && is_name(&name)).then(|| name.clone())).collect()
+}
+
+/// Whether `value`, a possible BIC among the other words of `line`, is a person's family name. The
+/// syntax does not tell `MARTINEZ, Ivo` from `SABRRUMM, Moscow`.
+pub(super) fn is_family_name(value: &str, line: &str) -> bool {
+    FAMILY_NAMES.contains(&*value.to_ascii_uppercase())
+        && !is_institution(line)
+        && !line
+            .split(|character: char| !character.is_alphanumeric())
+            .any(|word| ["BIC", "SWIFT"].iter().any(|label| label.eq_ignore_ascii_case(word)))
 }
 
 pub(super) fn is_institution(name: &str) -> bool {

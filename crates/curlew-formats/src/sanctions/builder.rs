@@ -7,7 +7,7 @@ use curlew_rules::{
     has_business_term, is_screened,
 };
 
-use super::annotations::{LineValues, is_word, split_line};
+use super::annotations::{LineValues, is_family_name, is_word, split_line};
 use super::entry::{Entry, MIN_NUMBER_DIGIT_COUNT, is_number};
 use super::{Coverage, ListEntry, ListFormat, SanctionsList};
 use crate::InputError;
@@ -59,7 +59,9 @@ impl ListBuilder {
             ));
         }
         for value in values.iter().chain(&possible_values) {
-            self.add_identifier(entry_index, value);
+            if values.contains(value) || !is_family_name(value, text) {
+                self.add_identifier(entry_index, value);
+            }
             let has_word = !value.is_ascii() || value.split_whitespace().any(is_word);
             // One word beside a number is its prefix, unless it is a legal form.
             let is_code = value.split_whitespace().any(is_number)

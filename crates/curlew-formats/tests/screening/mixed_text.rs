@@ -218,9 +218,45 @@ fn comma_separates_a_name_with_a_digit_from_its_legal_form() {
 }
 
 #[test]
-#[should_panic(expected = "Marti Nezana")]
-fn known_issue_family_name_with_the_syntax_of_a_bic_matches_no_longer_name() {
-    assert_matches(&read_list("MARTINEZ, Ivo").unwrap(), "", "Marti Nezana|Martinez Ana");
+fn family_name_with_the_syntax_of_a_bic_matches_no_longer_name() {
+    for (line, listed, unlisted) in [
+        ("MARTINEZ, Ivo", "Ivo Martinez|MARTINEZ", "Marti Nezana|Martinez Ana"),
+        ("GONZALEZ Pedro", "Gonzalez, Pedro|GONZALEZXXX", "GONZALEZ EVA"),
+        ("3. ANDERSON, Ivo (born 1970)", "Anderson, Ivo", "Anderson Amy"),
+    ] {
+        assert_matches(&read_list(line).unwrap(), listed, unlisted);
+    }
+    for line in ["MARTINEZ", "BIC MARTINEZ", "MARTINEZ, Shrike Bank"] {
+        assert_matches(&read_list(line).unwrap(), "MARTINEZANA", "");
+    }
+}
+
+#[test]
+#[should_panic(expected = "Examplov Ana")]
+fn known_issue_rare_family_name_with_the_syntax_of_a_bic_matches_no_longer_name() {
+    assert_matches(&read_list("EXAMPLOV, Ivan").unwrap(), "", "Examplov Ana");
+}
+
+#[test]
+fn recipient_column_holds_a_place_or_a_screened_party() {
+    let list = read_list("Shrike Trading Ltd").unwrap();
+    for title in ["ship_to", "Bill To", "customer_sold_to", "deliverTo"] {
+        for (cell, expected) in [
+            ("Hamburg", false),
+            ("Quay 1, 20457 Hamburg, Germany", false),
+            ("-", false),
+            ("Shrike Trading", true),
+            ("Shrike Trading Ltd, Hamburg", true),
+            ("Shrike, Trading Ltd., Quay 1, Hamburg", true),
+            ("Gate 4\nShrike Trading Ltd\nHamburg", true),
+        ] {
+            let text = format!(
+                "{CSV_HEADER},creditor,{title}\np,m01,m02,1,EUR,2027-01-08,D0,C0,\"{cell}\""
+            );
+            let keys = read_payment(&text).unwrap().validate().unwrap().screening_keys;
+            assert_eq!(keys.iter().any(|key| list.keys().contains(key)), expected, "{cell}");
+        }
+    }
 }
 
 #[test]

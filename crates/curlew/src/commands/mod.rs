@@ -27,6 +27,7 @@ mod schedule;
 mod screen;
 mod statement;
 mod statement_periods;
+mod statement_signs;
 mod verdicts;
 mod verify;
 mod web;

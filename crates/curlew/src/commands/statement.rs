@@ -16,6 +16,7 @@ use futures::future::try_join_all;
 
 use super::arguments::{PaymentFileArguments, TargetArguments, parse_seconds};
 use super::statement_periods::{check_ambiguous_statements, select_owed_statements};
+use super::statement_signs::SignCheck;
 use crate::cluster::lock_file;
 use crate::day_phases::wait_for_gateway;
 use crate::gateways::Gateways;
@@ -111,10 +112,14 @@ pub async fn submit_file(
 ) -> anyhow::Result<Vec<(MemberId, StatementResult)>> {
     let mut content = read_file(file, member)?;
     let ambiguous_statements = std::mem::take(&mut content.ambiguous_statements);
+    let sign_check = SignCheck::new(&content);
     let groups = read_groups(gateways, file, content).await?;
     let records = groups.values().flat_map(|(_, records)| records);
     cut_off_local_dates(gateways, list_dates(records.clone()), timeout).await?;
     check_ambiguous_statements(gateways, file, ambiguous_statements, timeout).await?;
+    if let Some(sign_check) = sign_check {
+        sign_check.check_signs(gateways, file, timeout).await?;
+    }
     let bar = progress::create_bar("submitting", records.count() as u64);
     send_groups(gateways, groups, "submit", timeout, async |client, chunk| {
         client.submit_statements(chunk, timeout).await.inspect(|_| bar.inc(chunk.len() as u64))

@@ -42,6 +42,17 @@ fn member_finds_an_unannounced_cent_and_passes_the_day() {
         json!([["999.98", "0.00"], ["817.51", "-0.01"], ["1182.51", "-0.01"]])
     );
 
+    // Each pair of balances agrees with the totals of m01 only if one or both are debits.
+    let header = "member,currency,settlement_date,opening_balance,closing_balance,strona";
+    for balances in ["5,5.02,Wn", "0.01,0.01,2", "0,0.02,-"] {
+        cluster.write_file("signs.csv", format!("{header}\nm01,EUR,2027-01-08,{balances}"));
+        let submission = cluster.run_command("statement submit signs.csv");
+        submission.expect_error(&["line 2: strona: an ignored column seems to hold the sign"]);
+    }
+    cluster.write_file("signs.csv", format!("{header}\nm01,EUR,2027-01-08,1000,999.98,Ma"));
+    let rows = cluster.run_command("statement submit signs.csv").expect_rows();
+    assert_eq!(json!(select_columns(&rows, &["status", "revision"])), json!([["accepted", 0]]));
+
     // m02 corrects its books. m03 does not, and is told so again.
     write_balances(["999.98", "817.51", "1182.50"]);
     let submission = cluster.run_command("statement submit balances.csv");
