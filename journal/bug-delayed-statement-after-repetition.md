@@ -12,5 +12,30 @@ at the position of its claim. A new revision for each repetition was rejected, b
 **Test.** `delayed_statement_does_not_replace_balances_that_were_repeated_after_it`. The script exits with 0.
 Each new test failed with its fix disabled.
 
-**Cost.** A correction whose `as_of` precedes a restart gets `statement-outdated`; the Rust client retries it. If nothing was ordered between B and the repetition, both have one
-`as_of`, and B has the bytes of a new correction. That stays open, like a late first copy without `as_of`.
+**Cost.** A correction whose `as_of` precedes a restart gets `statement-outdated`; the Rust client retries it.
+
+## Equal positions
+
+If nothing was ordered between B and the repetition, both had one `as_of`, and B still won. Now B is outdated in a tie, and the gateway then orders a
+[placeholder](bug-refusal-without-attempt.md), so that a real correction finds a greater position. I first ordered it at the repetition, which spared that
+correction its 409. But the ledger then learned of repetitions, against docs/security.md.
+
+`delayed_statement_with_the_as_of_of_a_later_repetition_is_outdated` failed with the fix disabled. On an idle ledger, a correction with `as_of` after a repetition or a restart takes a second request.
+
+## A late first copy without `as_of`
+
+No client sends a request before its TLS handshake, so the opening of the connection bounds the request's age. The gateway uses that position, with its clock for ties, as it
+uses `as_of`. An outdated request gets 503 and loses its connection: a waiting client retries, as release 0.2.0 told it to, and nobody retries an abandoned request.
+
+`statement_without_as_of_on_a_connection_that_precedes_its_correction_is_outdated` failed with the fix disabled, and `statement_order.rs` covers both HTTP versions on processes.
+Two existing tests had a correction queued beside an undecided revision, which is now outdated. One retries it, and the other orders its revision 1 directly.
+
+**Still open.** A proxy that terminates TLS can forward an abandoned request A on a new connection, after the correction B. The gateway then receives exactly what it receives
+from a client that files B and corrects it to A, which release 0.2.0 documents. See `known_issue_statement_without_as_of_that_a_proxy_sends_on_a_new_connection_is_outdated`.
+
+| option | why not |
+| --- | --- |
+| Require `as_of` for every correction. | It closes the bug. But no correction by a program of 0.2.0 would count, so its days would fail without any fault. `repro_k3_retries.py` is such a program. |
+| Let no statement that contradicts the totals replace one that agrees. | It misses a wrong opening balance, and overrules a member that means to report a discrepancy. |
+
+Ties between connections to different processes rest on their clocks. After a takeover on an idle ledger, the new owner does not know the time of a repetition, and admits a tie without `as_of`.

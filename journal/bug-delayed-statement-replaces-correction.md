@@ -9,7 +9,7 @@ symptom, with `accepted_statement_refused_on_retry.py`.
 
 **Fix.** It is compared with every revision, and an equal one is its result, with `replaced_by`. A return to earlier balances needs
 [`as_of`](bug-refused-payment-accepted-later.md). With that parameter, even a copy of a request that never arrived before cannot replace a later revision.
-Without it, such a copy has the same bytes as a new correction, so no gateway can tell them apart.
+Without it, only [its connection](bug-delayed-statement-after-repetition.md) tells such a copy from a new correction.
 
 My first version answered the repetition of a refused statement with `day_cut_off`, because the lookup explained the refusal of a part by the rules for
 payments. A model tester of the clients had noted that from reading.

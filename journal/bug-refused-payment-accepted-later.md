@@ -24,5 +24,4 @@ restored, removed and added, auditors and the ledger failed, and the policy drop
 
 **Cost.** A breaking change: over plain HTTP a refused payment stays refused until the request has `as_of`.
 
-**Still open.** A refusal without an attempt has no position, and is recorded nowhere. A copy that arrives after its reason has ended is admitted. Recording it
-would need a ledger transaction for each such refusal, and a payment without a limit cannot be committed. See `known_issue_refusal_without_an_attempt_outlasts_its_reason`.
+[Refusals without an attempt](bug-refusal-without-attempt.md) needed a further fix.

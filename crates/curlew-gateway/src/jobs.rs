@@ -19,6 +19,7 @@ use curlew_rules::Payment;
 
 use crate::dealer::{Dealer, group_seats_by_holder};
 use crate::keys::GroupKeys;
+use crate::placeholders::create_placeholder;
 use crate::tags::TaggedPayment;
 
 /// The fewest payments that repay the wake-up of another thread.
@@ -68,6 +69,8 @@ pub struct CommitJob {
     pub(crate) policy: Arc<CompiledPolicy>,
     pub(crate) group_keys: Arc<GroupKeys>,
     pub(crate) payments: Vec<TaggedPayment>,
+    /// Whether the submission gets the placeholders of `payments`.
+    pub(crate) has_placeholders: bool,
 }
 
 pub(crate) struct Committed {
@@ -92,6 +95,11 @@ impl CommitJob {
         ) -> Result<CommittedPayment, CommitError>
         + Sync,
     ) -> Committed {
+        if self.has_placeholders {
+            self.submission
+                .records
+                .extend(self.payments.drain(..).map(|it| create_placeholder(&it)));
+        }
         let (session, sequence) = (self.session, self.submission.sequence);
         let (mut payments, mut invalid_tags) =
             (Vec::with_capacity(self.payments.len()), Vec::new());

@@ -115,6 +115,10 @@ impl Gateway {
         let own_batch =
             OwnBatch::new(records.clone(), admission_times_ms, policy.id.version, ordering, now);
         self.own_batches.insert(batch.first_position, own_batch);
+        // A batch of placeholders has no shares.
+        if payments.is_empty() {
+            return Ok(());
+        }
         let (header, beacon) = (&block.result.header, block.beacon());
         self.jobs.push(Job::Deal(DealJob {
             height: header.height,

@@ -18,6 +18,7 @@ mod ledger_events;
 mod own_batch;
 mod payments;
 mod pipeline;
+mod placeholders;
 pub mod recovery;
 mod replicas;
 mod requests;
@@ -37,7 +38,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use curlew_api::{PaymentState, RefusalReason};
 use curlew_beacon::BeaconKeyCertificate;
 use curlew_follower::stages::Stage;
 use curlew_follower::{FIRST_HEIGHT, Follower, LoadedPolicy, VoteRelay};
@@ -298,15 +298,8 @@ impl Gateway {
     pub fn handle_job_output(&mut self, now_ms: u64, JobOutput(output): JobOutput) {
         match output {
             Output::Committed(output) => {
-                let Payments { pipeline, updates, .. } = &mut self.payments;
-                if let Some(output) =
-                    pipeline.handle_committed(self.follower.get_now(now_ms), output)
-                {
-                    let refused = PaymentState::Refused(RefusalReason::PolicyChanged);
-                    updates.extend(output.invalid_tags.iter().map(|&tag| (tag, refused)));
-                    if !output.invalid_tags.is_empty() {
-                        self.publication_due_ms = 0;
-                    }
+                let now = self.follower.get_now(now_ms);
+                if let Some(output) = self.payments.pipeline.handle_committed(now, output) {
                     self.follower.broadcast_entry(now_ms, &output.entry, &mut self.outbox);
                 }
             }

@@ -1,22 +1,23 @@
 //! The admission of a member's payments, the lookup of their states, and the changes to publish.
 
-use curlew_api::{PaymentState, Wait};
+use curlew_api::{PaymentState, RequestTime, Wait};
 use curlew_follower::LoadedPolicy;
 use curlew_follower::stages::Stage;
 use curlew_indexer::Change;
 use curlew_messages::entry::{Tag, TransactionRecord};
-use curlew_messages::maintenance::day::{BarReason, Calendar};
+use curlew_messages::maintenance::day::{BarReason, Calendar, Filing};
 use curlew_messages::shards::Shard;
 use curlew_rules::{Currency, SettlementDate, TransactionKind};
 use foldhash::{HashMap, HashMapExt};
 
 use crate::own_batch::OwnBatch;
 use crate::pipeline::{MAX_PENDING_COUNT, Pipeline};
+use crate::placeholders::{NO_PAYMENT_DATE, explain_placeholder};
 use crate::recovery::Recovery;
 use crate::tags::TaggedPayment;
 use crate::{Admission, Gateway, GatewayError, GatewayStatistics, PUBLICATION_INTERVAL_MS};
 
-const FOREIGN_SHARD_REASON: &str = "another gateway process owns the payment's shard";
+pub(crate) const FOREIGN_SHARD_REASON: &str = "another gateway process owns the payment's shard";
 pub(crate) const FUTURE_POSITION_REASON: &str = "as_of exceeds the gateway's next_position";
 
 /// The reason that none of a request's payments is admitted.
@@ -24,6 +25,8 @@ pub(crate) const FUTURE_POSITION_REASON: &str = "as_of exceeds the gateway's nex
 pub enum Rejection {
     /// The gateway is not ready, for this reason.
     NotReady(&'static str),
+    /// The request has a result once the ledger has assigned a further position, which is imminent.
+    PositionPending,
     /// The payment at this index reuses a payment id with other content.
     Conflict(usize),
     /// The payment at this index [is invalid](TaggedPayment::is_repetition_only), and repeats no attempt.
@@ -43,8 +46,8 @@ pub(crate) struct Payments {
     pub(crate) calendar: Calendar,
     /// Payments of other processes whose verdicts a client waits for, by position.
     pub(crate) watched: HashMap<u64, Tag>,
-    /// The greatest `as_of` with which the member has repeated the current revision of each statement.
-    pub(crate) confirmed_positions: HashMap<(SettlementDate, Currency), u64>,
+    /// By statement, the latest time at which the member may have repeated the current revision.
+    pub(crate) confirmed_positions: HashMap<(SettlementDate, Currency), RequestTime>,
     pub(crate) updates: Vec<(Tag, PaymentState)>,
     pub(crate) statistics: GatewayStatistics,
 }
@@ -65,7 +68,7 @@ impl Payments {
                 continue;
             };
             let TransactionRecord { id_tag, terms, .. } = own_batch.records[index];
-            let state = record.get_state(position);
+            let state = explain_placeholder(record.get_state(position));
             let state = state.explain_refusal(|| {
                 self.calendar.check_admission(terms.kind, terms.settlement_date)
             });
@@ -83,7 +86,8 @@ impl Payments {
                 }
                 PaymentState::WrittenOff { .. } => {}
                 PaymentState::Refused(reason) if !reason.is_transient() && !is_superseded() => {
-                    self.statistics.refused_count += 1;
+                    self.statistics.refused_count +=
+                        u64::from(terms.settlement_date != NO_PAYMENT_DATE);
                     self.pipeline.remove_payment(id_tag);
                 }
                 PaymentState::Pending | PaymentState::Refused(_) => {
@@ -175,7 +179,8 @@ impl Gateway {
             } else if payment.as_of > self.next_position() {
                 Err(Rejection::NotReady(FUTURE_POSITION_REASON))
             } else if first_index == index {
-                self.check_payment(policy, recovery, index, payment, self.find_attempt(payment)?)
+                let attempt = self.find_binding_attempt(policy, payment)?;
+                self.check_payment(policy, recovery, index, payment, attempt)
             } else if payments[first_index].content_tag == payment.content_tag {
                 Ok(CheckedPayment { is_queued: false, ..checked[first_index] })
             } else {
@@ -191,6 +196,31 @@ impl Gateway {
         Ok(Ok(checked))
     }
 
+    /// Returns the latest attempt with the id of `payment`. If that has other content and has freed the id,
+    /// it returns the latest barred attempt with the content of `payment` instead.
+    fn find_binding_attempt(
+        &self,
+        loaded: &LoadedPolicy,
+        payment: &TaggedPayment,
+    ) -> Result<Option<Attempt>, GatewayError> {
+        let (policy, date) = (loaded.compiled.policy(), payment.payment.settlement_date);
+        // The index has no counterparty, so any member that has lost its eligibility since may be that one.
+        let may_be_ineligible = |attempt: &Attempt| {
+            attempt.ordering.is_some_and(|(_, version)| version < loaded.id.version)
+                && policy.eligibilities().iter().any(|it| !it.includes(date))
+        };
+        let frees_id = |attempt: &Attempt| {
+            let reason = attempt.state.get_refusal_reason();
+            reason.is_some_and(|reason| !reason.is_transient() || may_be_ineligible(attempt))
+        };
+        match self.find_attempt(payment)? {
+            Some(other) if other.content_tag != payment.content_tag && frees_id(&other) => {
+                self.find_transaction(payment.content_tag, payment.payment.kind)
+            }
+            attempt => Ok(attempt),
+        }
+    }
+
     /// Decides the admission of `payment`, which has `index` in its request. The result of its latest
     /// `attempt` takes precedence over any check against the present policy.
     fn check_payment(
@@ -204,18 +234,9 @@ impl Gateway {
         let (kind, date) = (payment.payment.kind, payment.payment.settlement_date);
         let policy = loaded.compiled.policy();
         let report = |state| Ok(CheckedPayment { state, is_queued: false, follows_refusal: false });
-        // The index has no counterparty, so any member that has lost its eligibility since may be that one.
-        let may_be_ineligible = |attempt: &Attempt| {
-            attempt.ordering.is_some_and(|(_, version)| version < loaded.id.version)
-                && policy.eligibilities().iter().any(|it| !it.includes(date))
-        };
-        let frees_id = |attempt: &Attempt| {
-            let reason = attempt.state.get_refusal_reason();
-            reason.is_some_and(|reason| !reason.is_transient() || may_be_ineligible(attempt))
-        };
         let refused = match attempt {
             Some(other) if other.content_tag != payment.content_tag => {
-                frees_id(&other).then_some(None).ok_or(Rejection::Conflict(index))?
+                return Err(Rejection::Conflict(index));
             }
             // No response shows the verdicts of a statement's parts.
             Some(known)
@@ -228,9 +249,19 @@ impl Gateway {
             }
             attempt => attempt.filter(Attempt::is_refused),
         };
-        let admission = self.payments.calendar.check_admission(kind, date).and_then(|()| {
-            policy.check_eligibility(&payment.payment).or(Err(BarReason::MemberNotEligible))
-        });
+        let calendar = &self.payments.calendar;
+        let is_early = |filing: &Filing| (1..filing.first_position).contains(&payment.as_of);
+        let admission = match calendar.check_admission(kind, date) {
+            // The window moves, so only the ledger's record of this refusal makes it final.
+            Err(BarReason::DateOutsideWindow) if kind == TransactionKind::Payment => Ok(()),
+            Err(reason) => Err(reason),
+            Ok(()) if calendar.get_filing(date).is_some_and(is_early) => {
+                Err(BarReason::TotalsNotFixed)
+            }
+            Ok(()) => {
+                policy.check_eligibility(&payment.payment).or(Err(BarReason::MemberNotEligible))
+            }
+        };
         match (refused.filter(|it| !it.is_ordered_before(payment.as_of)), admission) {
             (None, _) if payment.is_repetition_only => Err(Rejection::Invalid(index)),
             (_, Err(reason)) => report(PaymentState::Refused(reason.into())),
@@ -345,7 +376,7 @@ impl Gateway {
             .read_batch(row.position, |batch| {
                 (batch.get_state(row.position), batch.is_orphaned, batch.policy_version)
             })?;
-        let state = state
+        let state = explain_placeholder(state)
             .explain_refusal(|| self.payments.calendar.check_admission(kind, row.settlement_date));
         Ok(Some(Attempt {
             content_tag: row.content_tag,

@@ -3,6 +3,7 @@
 //! A payment has one attempt at a time. The next begins only when the ledger has refused the last
 //! or can no longer order it, so no payment is accepted twice.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -46,6 +47,7 @@ struct OutstandingSubmission {
     policy_version: u64,
     start_ms: u64,
     id_tags: Vec<Tag>,
+    has_placeholders: bool,
     /// The output of the commit job, and when to send it again.
     committed: Option<(Committed, Timeout)>,
 }
@@ -54,6 +56,9 @@ struct OutstandingSubmission {
 pub(crate) struct Pipeline {
     payments: HashMap<Tag, PendingPayment>,
     queue: VecDeque<Tag>,
+    /// The payments that the policy does not permit. Their [placeholders](crate::placeholders) must share no
+    /// batch with a commitment, so no other submission is outstanding together with theirs.
+    placeholder_queue: VecDeque<Tag>,
     /// By sequence number.
     submissions: BTreeMap<u64, OutstandingSubmission>,
     next_sequence: u64,
@@ -71,6 +76,10 @@ pub(crate) struct Pipeline {
 impl Pipeline {
     pub(crate) fn pending_count(&self) -> usize {
         self.payments.len()
+    }
+
+    pub(crate) fn has_unordered_payments(&self) -> bool {
+        !(self.queue.is_empty() && self.placeholder_queue.is_empty() && self.submissions.is_empty())
     }
 
     pub(crate) fn get_content_tag(&self, id_tag: Tag) -> Option<Tag> {
@@ -124,7 +133,8 @@ impl Pipeline {
     /// outside `shards`. The process still finishes the ordered ones.
     pub(crate) fn set_shards(&mut self, shards: ShardSet, is_new_session: bool) {
         let lost_shards = std::mem::replace(&mut self.shards, shards) - shards;
-        let Self { payments, queue, submissions, released, .. } = self;
+        let Self { payments, queue, placeholder_queue, submissions, released, .. } = self;
+        queue.append(placeholder_queue);
         let is_lost = |id_tag: &Tag| {
             !lost_shards.is_empty() && lost_shards.contains(payments[id_tag].tagged.get_shard())
         };
@@ -164,6 +174,11 @@ impl Pipeline {
     /// Returns when [`Self::poll_commit_job`] yields a job without further input. Neither a full
     /// submission nor a lone payment waits.
     pub(crate) fn get_due_time(&self, block_time_ms: u64) -> Option<u64> {
+        if !self.placeholder_queue.is_empty() {
+            return self.submissions.is_empty().then_some(0);
+        } else if self.submissions.values().next().is_some_and(|it| it.has_placeholders) {
+            return None;
+        }
         let is_full = self.queue.len() >= MAX_SUBMISSION_SIZE;
         (!self.queue.is_empty() && self.count_in_flight() < self.window.size()).then(|| {
             let (sent_ms, interval_ms) = (self.last_submission_ms, self.get_block_interval_ms());
@@ -185,8 +200,9 @@ impl Pipeline {
     ) -> Option<CommitJob> {
         self.get_due_time(now.block_time_ms).filter(|&due_ms| now.time_ms >= due_ms)?;
         self.last_submission_ms = now.time_ms;
-        let id_tags: Vec<_> =
-            self.queue.drain(..self.queue.len().min(MAX_SUBMISSION_SIZE)).collect();
+        let has_placeholders = !self.placeholder_queue.is_empty();
+        let queue = if has_placeholders { &mut self.placeholder_queue } else { &mut self.queue };
+        let id_tags: Vec<_> = queue.drain(..queue.len().min(MAX_SUBMISSION_SIZE)).collect();
         let payments = id_tags.iter().map(|id_tag| self.payments[id_tag].tagged.clone()).collect();
         for id_tag in &id_tags {
             self.stage_times.record(
@@ -202,6 +218,7 @@ impl Pipeline {
             policy_version,
             start_ms: now.time_ms,
             id_tags,
+            has_placeholders,
             committed: None,
         };
         self.submissions.insert(sequence, outstanding);
@@ -215,15 +232,18 @@ impl Pipeline {
             records,
         };
         let (policy, group_keys) = (policy.compiled.clone(), group_keys.clone());
-        Some(CommitJob { submission, session, policy, group_keys, payments })
+        Some(CommitJob { submission, session, policy, group_keys, payments, has_placeholders })
     }
 
-    /// Stores the output of a commit job, unless a policy change has voided its submission.
+    /// Stores the output of a commit job, unless it has no record or a policy change has voided its submission.
     pub(crate) fn handle_committed(&mut self, now: Now, output: Committed) -> Option<&Committed> {
-        let submission = self.submissions.get_mut(&output.sequence)?;
-        for id_tag in &output.invalid_tags {
-            self.payments.remove(id_tag);
+        let Entry::Occupied(entry) = self.submissions.entry(output.sequence) else { return None };
+        self.placeholder_queue.extend(&output.invalid_tags);
+        if output.records.is_empty() {
+            entry.remove();
+            return None;
         }
+        let submission = entry.into_mut();
         submission.id_tags = output.records.iter().map(|record| record.id_tag).collect();
         Some(
             &submission.committed.insert((output, Timeout::start(now, RESUBMISSION_INTERVAL_MS))).0,
@@ -232,7 +252,6 @@ impl Pipeline {
 
     /// Returns the entries that are due to be sent again.
     pub(crate) fn poll_resubmissions(&mut self, now: Now) -> impl Iterator<Item = &[u8]> {
-        self.submissions.retain(|_, submission| !submission.id_tags.is_empty());
         self.submissions.values_mut().filter_map(move |submission| {
             let (output, timeout) =
                 submission.committed.as_mut().filter(|sent| sent.1.has_expired(now))?;

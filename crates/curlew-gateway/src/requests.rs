@@ -1,7 +1,7 @@
 //! The requests of the member's systems. A sole gateway answers them from its own state, and one of
 //! several [coordinates](crate::replicas) them.
 
-use curlew_api::{PaymentState, Revision};
+use curlew_api::{PaymentState, RequestPosition, Revision};
 use curlew_messages::entry::Tag;
 use curlew_rules::BalanceStatement;
 
@@ -17,9 +17,8 @@ pub enum Request {
     /// that one refused below its [`TaggedPayment::as_of`] starts again. Any other is refused at once if its
     /// date does not admit it.
     SubmitPayments(Vec<TaggedPayment>),
-    /// Admits all of the statements, which differ in currency or date, or none. The position is
-    /// [`StatementQuery::as_of`](curlew_api::StatementQuery::as_of).
-    SubmitStatements(Vec<BalanceStatement>, Option<u64>),
+    /// Admits all of the statements, which differ in currency or date, or none.
+    SubmitStatements(Vec<BalanceStatement>, RequestPosition),
     /// Looks up the payment with this id tag.
     FindPayment(Tag),
     /// Makes the states in later admissions at least those that any of the member's processes has
@@ -99,8 +98,8 @@ impl Gateway {
             Request::SubmitPayments(payments) if is_sole => {
                 self.submit_payments(now_ms, payments)?.map(Response::Admitted)
             }
-            Request::SubmitStatements(statements, as_of) if is_sole => {
-                self.submit_statements(now_ms, &statements, as_of)?.map(Response::Admitted)
+            Request::SubmitStatements(statements, position) if is_sole => {
+                self.submit_statements(now_ms, &statements, position)?.map(Response::Admitted)
             }
             Request::FindPayment(id_tag) if is_sole || self.has_verdict(id_tag)? => {
                 self.look_up_payment(id_tag)?.map(Response::Found).map_err(Rejection::NotReady)

@@ -3,8 +3,8 @@
 //! The tags of a transaction depend on its revision, so the gateway recognizes a repeated statement
 //! like a repeated payment, and stores no balance.
 
-use curlew_api::Revision;
-use curlew_rules::{BalanceStatement, Currency, SettlementDate};
+use curlew_api::{RequestPosition, RequestTime, Revision};
+use curlew_rules::{BalanceStatement, Currency, DayStatus, SettlementDate};
 
 use crate::payments::{FUTURE_POSITION_REASON, Payments};
 use crate::{Admission, Gateway, GatewayError, Rejection, TaggedPayment};
@@ -16,21 +16,20 @@ struct KnownRevision {
     is_equal: bool,
     /// Whether one of them is refused, so that the revision replaces no other.
     is_refused: bool,
-    /// Whether all were ordered below the request's `as_of`.
+    /// Whether all were ordered below [`RequestPosition::min`].
     is_earlier: bool,
 }
 
 /// Returns the revision of the statement at `index` in its request, given the `known` ones in ascending
-/// order. The member may have repeated the current one when the next position was `confirmed_position`.
+/// order. A request below `confirmed_position` may precede a repetition of the current one.
 fn select_revision(
     index: usize,
     known: &[KnownRevision],
-    as_of: Option<u64>,
-    confirmed_position: u64,
+    request: RequestPosition,
+    confirmed_position: RequestTime,
 ) -> Result<Revision, Rejection> {
     let current = known.iter().rfind(|revision| !revision.is_refused);
-    let precedes_confirmation =
-        current.is_some() && as_of.is_some_and(|it| it < confirmed_position);
+    let precedes_confirmation = current.is_some() && request.min < confirmed_position;
     if let Some(&KnownRevision { number, is_earlier, is_refused, .. }) =
         known.iter().rfind(|it| it.is_equal)
     {
@@ -38,13 +37,11 @@ fn select_revision(
         // Only a request that follows the correction returns to the balances that it replaced.
         let is_reversal = replaced_by.is_some() && is_earlier;
         let is_outdated_attempt = is_refused && is_earlier && precedes_confirmation;
-        if !is_reversal && !is_outdated_attempt {
+        if !(request.is_explicit && (is_reversal || is_outdated_attempt)) {
             return Ok(Revision { number, replaced_by });
         }
     }
-    if precedes_confirmation
-        || as_of.is_some() && current.is_some_and(|current| !current.is_earlier)
-    {
+    if precedes_confirmation || current.is_some_and(|current| !current.is_earlier) {
         return Err(Rejection::OutdatedStatement(index));
     }
     let number = known.last().map_or(Some(0), |latest| latest.number.checked_add(1));
@@ -57,24 +54,39 @@ impl Gateway {
         &mut self,
         now_ms: u64,
         statements: &[BalanceStatement],
-        as_of: Option<u64>,
+        request: RequestPosition,
     ) -> Result<Result<Admission, Rejection>, GatewayError> {
-        let position = as_of.unwrap_or(0);
-        if position > self.next_position() {
+        if request.max.position > self.next_position() {
             return Ok(Err(Rejection::NotReady(FUTURE_POSITION_REASON)));
         }
         let (mut revisions, mut transactions) = (Vec::new(), Vec::new());
         let mut confirmed_groups = Vec::new();
         for (index, statement) in statements.iter().enumerate() {
-            let known = self.compare_with_revisions(statement, position)?;
+            let known = self.compare_with_revisions(statement, request.min.position)?;
             let group = (statement.settlement_date, statement.currency);
             let confirmed_position = self.payments.confirmed_positions.get(&group).copied();
-            let confirmed_position =
-                confirmed_position.unwrap_or(0).max(self.ownership.first_statement_position);
-            let revision = match select_revision(index, &known, as_of, confirmed_position) {
+            // An earlier owner of the shard may have answered a repetition just before this one's claim.
+            let claim =
+                RequestTime { position: self.ownership.first_statement_position, clock_us: 1 };
+            let confirmed_position = confirmed_position.unwrap_or_default().max(claim);
+            let is_at_end = request.min.position == self.next_position();
+            let revision = match select_revision(index, &known, request, confirmed_position) {
                 Ok(revision) => revision,
-                Err(rejection) => return Ok(Err(rejection)),
+                Err(rejection) => {
+                    // The client's next request needs a greater position, also on an idle ledger.
+                    if is_at_end && matches!(rejection, Rejection::OutdatedStatement(_)) {
+                        self.request_position(now_ms);
+                    }
+                    return Ok(Err(rejection));
+                }
             };
+            let status = self.payments.calendar.get_status(statement.settlement_date);
+            let is_early =
+                matches!(status, DayStatus::OutsideWindow | DayStatus::Open | DayStatus::CutOff);
+            // The refusal is final only if the totals are fixed at a position above `as_of`.
+            if is_early && request.is_explicit && is_at_end {
+                return Ok(Err(self.request_position(now_ms)));
+            }
             if known
                 .iter()
                 .rfind(|it| !it.is_refused)
@@ -84,18 +96,26 @@ impl Gateway {
             }
             revisions.push(revision);
             let parts = self.tag_statement(statement, revision.number);
-            transactions.extend(parts.map(|part| TaggedPayment { as_of: position, ..part }));
+            let as_of = if request.is_explicit { request.min.position } else { 0 };
+            transactions.extend(parts.map(|part| TaggedPayment { as_of, ..part }));
         }
         let admission = self.submit_payments(now_ms, transactions)?;
         if admission.is_ok() {
-            self.record_confirmations(confirmed_groups, as_of.unwrap_or(self.next_position()));
+            // The process that took a request without `as_of` may lag behind this one.
+            let position =
+                if request.is_explicit { request.max.position } else { self.next_position() };
+            self.record_confirmations(confirmed_groups, RequestTime { position, ..request.max });
         }
         Ok(admission.map(|admission| Admission { revisions, ..admission }))
     }
 
     /// Records that the member has repeated the current revisions of `groups` at `position`, which the
     /// ledger does not learn.
-    fn record_confirmations(&mut self, groups: Vec<(SettlementDate, Currency)>, position: u64) {
+    fn record_confirmations(
+        &mut self,
+        groups: Vec<(SettlementDate, Currency)>,
+        position: RequestTime,
+    ) {
         let Payments { confirmed_positions, calendar, .. } = &mut self.payments;
         for group in groups {
             let confirmed_position = confirmed_positions.entry(group).or_default();

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use curlew_api::{
     DayReport, ExposurePage, LatestReaudits, ListingFilter, Overview, Page, PaymentState,
-    PolicyVersion, ReauditCertificateQuery, ReauditPage, ReauditRule, ReauditSummary, Revision,
-    Status, TimeRange, TransactionHolders,
+    PolicyVersion, ReauditCertificateQuery, ReauditPage, ReauditRule, ReauditSummary,
+    RequestPosition, Revision, Status, TimeRange, TransactionHolders,
 };
 use curlew_rules::{
     Account, BalanceStatement, MemberId, MemberTotals, Outcome, Payment, PaymentError, Policy,
@@ -151,6 +151,9 @@ pub trait GatewayBackend: Send + Sync + 'static {
     /// Returns the genesis document of the network.
     fn get_genesis(&self) -> serde_json::Value;
 
+    /// Returns the first position after the last block that the gateway has applied.
+    fn get_next_position(&self) -> u64;
+
     /// Returns a channel that changes when [`Self::list_transactions`] may have changed.
     fn watch_changes(&self) -> watch::Receiver<u64>;
 
@@ -188,7 +191,7 @@ pub trait GatewayBackend: Send + Sync + 'static {
     fn submit_statements(
         &self,
         statements: Vec<BalanceStatement>,
-        as_of: Option<u64>,
+        position: RequestPosition,
     ) -> impl Future<Output = Result<(Vec<Revision>, Submission), BackendError>> + Send;
 
     /// Returns the state and the latest re-audit verdicts of each of this member's `payment_ids`.

@@ -37,6 +37,7 @@ pub async fn serve_monitoring(
         limits,
         metrics: HttpMetrics::default(),
         drain_signal: Arc::default(),
+        get_position: Box::new(|| 0),
     }
     .start_server(listen_address)
 }

@@ -155,7 +155,9 @@ impl Import {
             let nonce = *(self.nonces.get(&session))
                 .ok_or_else(|| create_data_error(format!("no segment has session {session}")))?;
             let (member, id) = (self.member, SessionId { number: session, nonce });
-            rows.extend(build_own_rows(member, id, first_position, &batch.transactions));
+            let reasons = batch.result.iter().flat_map(|result| &result.barred);
+            let barred = reasons.flat_map(|(_, indices)| indices.iter()).collect();
+            rows.extend(build_own_rows(member, id, first_position, &batch.transactions, barred));
             // The log has no draw. A query that needs one reads the batch from its segment.
             let (suspended, beacon) = (Vec::new(), Digest([0; _]));
             let block = OrderingBlock {

@@ -127,7 +127,13 @@ impl IndexWriter {
         records: &[TransactionRecord],
     ) {
         let transactions = Vec::from_iter(TaggedTransaction::list_batch(batch, records));
-        let rows = build_own_rows(batch.member, session, batch.first_position, &transactions);
+        let rows = build_own_rows(
+            batch.member,
+            session,
+            batch.first_position,
+            &transactions,
+            batch.barred,
+        );
         self.unwritten_rows.extend(rows);
     }
 
@@ -324,18 +330,22 @@ impl IndexWriter {
     }
 }
 
-/// Returns the rows of the `transactions` of `member` from `first_position` on.
+/// Returns the rows of the `transactions` of `member` from `first_position` on. A `barred` one frees its
+/// payment id, so it has a second row under its content tag, which no other content overwrites.
 pub(crate) fn build_own_rows(
     member: MemberId,
     session: SessionId,
     first_position: u64,
     transactions: &[TaggedTransaction],
+    barred: IndexSet,
 ) -> impl Iterator<Item = Row> {
     let rows = (first_position..).zip(transactions).flat_map(move |(position, transaction)| {
         let TaggedTransaction { id_tag, content_tag, terms, sequence } = *transaction;
         let settlement_date = terms.settlement_date;
         let row = PaymentRow { content_tag, position, settlement_date, session, sequence };
-        std::iter::once(row.to_row(id_tag)).chain(RevisionRow::build_row(terms))
+        let is_barred = barred.contains((position - first_position) as usize);
+        let keys = std::iter::once(id_tag).chain(is_barred.then_some(content_tag));
+        keys.map(move |key| row.to_row(key)).chain(RevisionRow::build_row(terms))
     });
     rows.chain(GroupRow::build_rows(member, session, transactions))
 }

@@ -13,6 +13,9 @@ use crate::batch::OpenBatch;
 use crate::result_budget::{ITEM_BYTES, MAX_REPORTED_BYTES};
 use crate::{Ledger, State};
 
+/// The most wholly barred batches that one block closes unreported. Their events take under 2 KiB.
+const MAX_BARRED_BATCH_COUNT: usize = 64;
+
 /// The most `Settled` events that one auditor can have repeated in one block.
 const MAX_REPEATED_EVENT_COUNT: usize = 64;
 
@@ -127,6 +130,12 @@ impl Ledger {
     ) {
         let expired_batches = self.state.expire_batches(&self.network);
         changed_batches.extend(&expired_batches);
+        if self.network.has_revised_rules() {
+            // No auditor need report on a batch that is wholly barred.
+            let is_barred = |it: &&u64| self.state.batches[it].verifications.admitted.is_empty();
+            changed_batches
+                .extend(self.state.unclosed.iter().filter(is_barred).take(MAX_BARRED_BATCH_COUNT));
+        }
         for first_position in changed_batches {
             let State { batches, unclosed, members, suspensions, maintenance, now, .. } =
                 &mut self.state;

@@ -1,7 +1,7 @@
 //! The members' balance statements, the closing of dates, and the record of daily certificates.
 
-use curlew_api::{DayStatus, StatementResult};
-use curlew_gateway::{Request, Response};
+use curlew_api::{DayStatus, RequestPosition, RequestTime, StatementResult};
+use curlew_gateway::{Rejection, Request, Response};
 use curlew_history::Event as HistoryEvent;
 use curlew_indexer::day_reports::{read_exposure_page, read_report};
 use curlew_messages::NodeId;
@@ -27,17 +27,17 @@ impl Simulation {
         let &BalanceStatement { member, currency, settlement_date, .. } = statement;
         let end_ms = self.now_ms() + RETRY_TIMEOUT_MS;
         let mut is_deliberate = false;
-        let admitted = loop {
+        let (admitted, position) = loop {
             let gateway = self.choose_replica(member)?;
-            let as_of =
-                self.get_replica(gateway).filter(|_| is_deliberate).map(|it| it.next_position());
-            match self.execute_request(gateway, Request::SubmitStatements(vec![*statement], as_of))
-            {
+            let position = self.get_replica(gateway).map_or(1, |it| it.next_position());
+            let now = RequestTime { position, clock_us: 1000 * self.now_ms() };
+            let position = RequestPosition::new(is_deliberate.then_some(position), now, now);
+            match self.execute_statement(gateway, statement, position) {
                 Ok(Response::Admitted(admitted)) => {
                     let needs_as_of = admitted.revisions[0].replaced_by.is_some()
                         || admitted.states.iter().any(|it| it.get_refusal_reason().is_some());
                     if !needs_as_of || std::mem::replace(&mut is_deliberate, true) {
-                        break admitted;
+                        break (admitted, position);
                     }
                 }
                 _ if self.is_replicated(gateway) && self.now_ms() < end_ms => self.run_for(100),
@@ -49,6 +49,7 @@ impl Simulation {
             settlement_date,
             admitted.revisions[0],
             &admitted.states,
+            position,
         );
         let name = self.network().get_name(NodeId::Gateway(member));
         let balances = [statement.opening_balance, statement.closing_balance];
@@ -58,6 +59,23 @@ impl Simulation {
             status: result.status,
         });
         Some(result)
+    }
+
+    /// Executes one request for `statement`, and waits for its position as a gateway process does.
+    pub fn execute_statement(
+        &mut self,
+        gateway: NodeId,
+        statement: &BalanceStatement,
+        position: RequestPosition,
+    ) -> Result<Response, Rejection> {
+        let end_ms = self.now_ms() + RETRY_TIMEOUT_MS;
+        loop {
+            let request = Request::SubmitStatements(vec![*statement], position);
+            match self.execute_request(gateway, request) {
+                Err(Rejection::PositionPending) if self.now_ms() < end_ms => self.run_for(50),
+                result => return result,
+            }
+        }
     }
 
     /// Returns the certificate of `group` at `checkpoint`, if the ledger has that verdict.

@@ -122,9 +122,9 @@ impl Gateway {
                         indices.iter().map(|&it| WirePayment(payments[it].clone())).collect();
                     if is_reserving { Call::Reserve(owned) } else { Call::Submit(owned) }
                 }
-                Request::SubmitStatements(statements, as_of) => {
+                Request::SubmitStatements(statements, position) => {
                     let statements = statements.iter().copied().map(WireStatement).collect();
-                    Call::SubmitStatements(statements, *as_of)
+                    Call::SubmitStatements(statements, *position)
                 }
                 &Request::FindPayment(id_tag) => Call::FindPayment(id_tag),
                 &Request::AcceptAdvice { position, key_tag, transaction } => {

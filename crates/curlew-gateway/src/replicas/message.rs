@@ -3,7 +3,7 @@
 //! They carry payments in plaintext, so they travel only on links that both ends authenticate with
 //! the member's key. This is the only encoding of a [`Payment`] that can be decoded.
 
-use curlew_api::{PaymentState, RefusalReason, Revision};
+use curlew_api::{PaymentState, RefusalReason, RequestPosition, Revision};
 use curlew_messages::entry::Tag;
 use curlew_rules::{
     BalanceStatement, Currency, MemberId, Outcome, Payment, PaymentKeys, SettlementDate,
@@ -80,7 +80,7 @@ pub(super) enum Call {
     Commit,
     /// Both at once, for a request with one owner.
     Submit(Vec<WirePayment>),
-    SubmitStatements(Vec<WireStatement>, Option<u64>),
+    SubmitStatements(Vec<WireStatement>, RequestPosition),
     FindPayment(Tag),
     GrantAdvice {
         position: u64,
@@ -115,7 +115,7 @@ pub(super) enum Denial {
 impl From<Rejection> for Denial {
     fn from(rejection: Rejection) -> Self {
         match rejection {
-            Rejection::NotReady(_) => Self::Deferred,
+            Rejection::NotReady(_) | Rejection::PositionPending => Self::Deferred,
             Rejection::Conflict(index) => Self::Conflict(index),
             Rejection::RevisionLimit(index) => Self::RevisionLimit(index),
             Rejection::Invalid(index) => Self::Invalid(index),

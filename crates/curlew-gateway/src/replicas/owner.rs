@@ -89,10 +89,10 @@ impl Gateway {
                 let capacity = self.get_capacity();
                 self.admit_forwarded(now_ms, coordinator, unwrap_payments(payments), capacity)?
             }
-            Call::SubmitStatements(statements, as_of) => {
+            Call::SubmitStatements(statements, position) => {
                 let statements = Vec::from_iter(statements.into_iter().map(|it| it.0));
                 let admission =
-                    self.submit_statements(now_ms, &statements, as_of)?.map_err(Denial::from);
+                    self.submit_statements(now_ms, &statements, position)?.map_err(Denial::from);
                 admission.map(|admission| self.create_reply(coordinator, admission))
             }
             Call::FindPayment(id_tag) => (self.look_up_payment(id_tag)?)

@@ -1,13 +1,16 @@
 //! Submitting balance statements.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::{Query, Request, State};
+use axum::http::Version;
+use axum::http::header::CONNECTION;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use curlew_api::{
-    MAX_STATEMENT_COUNT, Problem, ProblemKind, StatementQuery, StatementRecord, StatementResult,
-    Wait,
+    MAX_STATEMENT_COUNT, Problem, ProblemKind, RequestPosition, StatementQuery, StatementRecord,
+    StatementResult, Wait,
 };
 use curlew_rules::{BalanceStatement, StatementPart};
 
@@ -15,11 +18,12 @@ use super::payments::{check_own_member, parse_wait_timeout, reject_closed_day};
 use super::progress::Progress;
 use super::totals::compare_with_totals;
 use super::{GatewayState, QueryResult};
+use crate::connection::{ConnectionPosition, read_request_time};
 use crate::error::ApiError;
 use crate::gateway::Gateway;
 use crate::openapi::{StatementResults, Statements};
 use crate::parsing::{RecordList, parse_records};
-use crate::{ApiConfig, GatewayBackend};
+use crate::{ApiConfig, BackendError, GatewayBackend};
 
 /// Submit balance statements
 ///
@@ -39,21 +43,38 @@ use crate::{ApiConfig, GatewayBackend};
 pub(crate) async fn submit_statements<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
     query: QueryResult<StatementQuery>,
+    Extension(connection): Extension<Arc<ConnectionPosition>>,
     request: Request,
 ) -> Result<Response, ApiError> {
+    let lock_earliest = || connection.earliest.lock().expect("no holder panics");
+    let get_time = || read_request_time(gateway.backend.get_next_position());
+    let (earliest, version) = (*lock_earliest(), request.version());
     let RecordList { records: statements, is_array } = read_statements(&gateway, request).await?;
     let Query(query) = query?;
     let timeout = parse_wait_timeout(query.timeout_ms)?;
-    let admission = gateway.backend.submit_statements(statements.clone(), query.as_of);
-    let (revisions, submission) = gateway.await_backend(admission).await?;
+    let position = RequestPosition::new(query.as_of, earliest, get_time());
+    let admission = gateway.backend.submit_statements(statements.clone(), position);
+    let (revisions, submission) = match gateway.await_backend(admission).await {
+        Err(BackendError::OutdatedStatement { .. }) if !position.is_explicit => {
+            return Ok(request_new_connection(&connection, version));
+        }
+        result => result?,
+    };
     let (states, checks) = tokio::join!(
         Progress::new(submission, Wait::Accepted, timeout).wait_for_states(),
         tokio::time::timeout(timeout, compare_with_totals(&gateway, &statements)),
     );
+    *lock_earliest() = get_time();
     let mut results: Vec<_> =
         (statements.iter().zip(revisions).zip(states.chunks(StatementPart::ALL.len())))
             .map(|((statement, revision), parts)| {
-                StatementResult::new(statement.currency, statement.settlement_date, revision, parts)
+                StatementResult::new(
+                    statement.currency,
+                    statement.settlement_date,
+                    revision,
+                    parts,
+                    position,
+                )
             })
             .collect();
     results
@@ -65,6 +86,16 @@ pub(crate) async fn submit_statements<B: GatewayBackend>(
     }
     reject_closed_day(results[0].reason)?;
     Ok(Json(&results[0]).into_response())
+}
+
+/// Answers a request without `as_of` that may be older than the current revision. A client that still waits
+/// retries on a new connection, and nobody retries an abandoned request.
+fn request_new_connection(connection: &ConnectionPosition, version: Version) -> Response {
+    let _ = connection.close_signal.set(());
+    let detail = "other balances may have been submitted since this connection opened, or are still \
+                  queued; send the request again";
+    let headers = (version < Version::HTTP_2).then_some([(CONNECTION, "close")]);
+    (headers, ApiError::from(BackendError::Unavailable(detail.into()))).into_response()
 }
 
 /// Reads and validates the body of `request`.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use curlew_api::{
     DayReport, DayStatus, ExposurePage, LatestReaudits, ListedTransaction, ListingFilter, Overview,
-    PolicyVersion, ReauditCertificateQuery, ReauditPage, ReauditRule, ReauditSummary, Revision,
-    TimeRange, TransactionHolders,
+    PolicyVersion, ReauditCertificateQuery, ReauditPage, ReauditRule, ReauditSummary,
+    RequestPosition, Revision, TimeRange, TransactionHolders,
 };
 use curlew_beacon::{BeaconKeyCertificate, BeaconVerifier};
 pub(super) use curlew_gateway::recovery::INCOMPLETE_INDEX_REASON;
@@ -184,6 +184,10 @@ impl GatewayBackend for Backend {
         serde_json::json!(self.identity.network.genesis())
     }
 
+    fn get_next_position(&self) -> u64 {
+        *self.driver.next_position.borrow()
+    }
+
     fn watch_changes(&self) -> watch::Receiver<u64> {
         self.driver.changes.clone()
     }
@@ -224,9 +228,9 @@ impl GatewayBackend for Backend {
     async fn submit_statements(
         &self,
         statements: Vec<BalanceStatement>,
-        as_of: Option<u64>,
+        position: RequestPosition,
     ) -> Result<(Vec<Revision>, Submission), BackendError> {
-        self.execute_submission(Request::SubmitStatements(statements, as_of), &[]).await
+        self.execute_statements(statements, position).await
     }
 
     async fn get_payments(

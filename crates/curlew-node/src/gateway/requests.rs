@@ -1,15 +1,19 @@
 //! Passes requests to the state machine, and its outputs to the tasks that wait for them.
 
-use curlew_api::Revision;
+use std::time::Duration;
+
+use curlew_api::{RequestPosition, Revision};
 use curlew_gateway::{Admission, ClientOutput, Rejection, Request, RequestId, Response};
 use curlew_http::{BackendError, Submission};
-use curlew_rules::PaymentError;
+use curlew_rules::{BalanceStatement, PaymentError};
 use foldhash::HashMap;
 use tokio::sync::oneshot;
 
 use super::backend::{Backend, create_unavailable_error};
 use super::driver::Driver;
 use super::waiters::Waiters;
+
+const POSITION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Runs on the driver's task, so that it precedes the updates that follow the response.
 type ResponseHandler = Box<dyn FnOnce(&mut Waiters, Result<Response, Rejection>) + Send>;
@@ -36,6 +40,7 @@ impl Clients {
 fn convert_rejection(rejection: Rejection, errors: &[Option<PaymentError>]) -> BackendError {
     match rejection {
         Rejection::NotReady(reason) => create_unavailable_error(reason),
+        Rejection::PositionPending => create_unavailable_error("the request has no position yet"),
         Rejection::Conflict(index) => BackendError::Conflict { index },
         Rejection::Invalid(index) => {
             BackendError::Invalid { index, error: errors[index].expect("the payment has an error") }
@@ -102,6 +107,28 @@ impl Backend {
         request: Request,
         errors: &[Option<PaymentError>],
     ) -> Result<(Vec<Revision>, Submission), BackendError> {
+        self.await_admission(request).await.map_err(|it| convert_rejection(it, errors))
+    }
+
+    /// Like [`Self::execute_submission`] for `statements`, whose result can need a further block.
+    pub(super) async fn execute_statements(
+        &self,
+        statements: Vec<BalanceStatement>,
+        position: RequestPosition,
+    ) -> Result<(Vec<Revision>, Submission), BackendError> {
+        loop {
+            let request = Request::SubmitStatements(statements.clone(), position);
+            match self.await_admission(request).await {
+                Err(Rejection::PositionPending) => tokio::time::sleep(POSITION_POLL_INTERVAL).await,
+                result => return result.map_err(|it| convert_rejection(it, &[])),
+            }
+        }
+    }
+
+    async fn await_admission(
+        &self,
+        request: Request,
+    ) -> Result<(Vec<Revision>, Submission), Rejection> {
         let convert = |waiters: &mut Waiters, response| {
             let Response::Admitted(Admission { revisions, id_tags, states }) = response else {
                 return None;
@@ -111,7 +138,6 @@ impl Backend {
                 Submission { updates: waiters.add_request(&id_tags, &states), states },
             ))
         };
-        let result = self.await_responses(vec![request], convert).await.remove(0);
-        result.map_err(|rejection| convert_rejection(rejection, errors))
+        self.await_responses(vec![request], convert).await.remove(0)
     }
 }

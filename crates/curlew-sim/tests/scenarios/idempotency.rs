@@ -55,7 +55,7 @@ pub fn look_up_record(
 }
 
 /// Returns the state of `payment` at its admission.
-fn admit_payment(
+pub fn admit_payment(
     simulation: &mut Simulation,
     payment: TaggedPayment,
 ) -> Result<PaymentState, Rejection> {
@@ -217,4 +217,11 @@ fn removal_of_its_counterparty_frees_the_id_of_a_refused_payment() {
     simulation.approve_motion(&Motion::RemoveMember(OTHER_MEMBER));
     simulation.run_for(2000);
     assert_eq!(admit_payment(&mut simulation, corrected), Ok(PaymentState::Pending));
+}
+
+/// Restarts the gateway with an empty disk.
+pub fn erase_gateway(simulation: &mut Simulation) {
+    let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Empty));
+    simulation.end_fault(crash);
+    simulation.run_for(3000);
 }

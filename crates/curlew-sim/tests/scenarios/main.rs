@@ -14,6 +14,7 @@ mod draw;
 mod early_substitutes;
 mod encrypted_answers;
 mod feeds;
+mod final_refusals;
 mod firms;
 mod gateway_recovery;
 mod hostile_peers;

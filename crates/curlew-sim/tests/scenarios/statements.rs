@@ -1,17 +1,19 @@
 //! A balance statement takes the main path, and a correction always gets a higher revision.
 
-use curlew_api::{PaymentState, PaymentStatus, RefusalReason, Wait};
-use curlew_gateway::{Rejection, Request, Response};
+use curlew_api::{
+    PaymentState, PaymentStatus, RefusalReason, RequestPosition, RequestTime, StatementResult, Wait,
+};
+use curlew_gateway::{Admission, Rejection, Request, Response, TaggedPayment};
 use curlew_messages::codec;
-use curlew_messages::entry::{Entry, EntryBody};
+use curlew_messages::entry::{Entry, EntryBody, Tag};
 use curlew_messages::maintenance::Motion;
 use curlew_messages::message::Message;
-use curlew_rules::{
-    BalanceStatement, Currency, MAX_BALANCE, Outcome, SettlementDate, TransactionKind,
-};
+use curlew_rules::{BalanceStatement, Currency, MAX_BALANCE, Outcome, SettlementDate};
 use curlew_sim::{Config, DiskState, Fault, Simulation};
 
-use crate::idempotency::{drop_deals, get_next_position};
+use crate::idempotency::{
+    create_record, drop_deals, erase_gateway, get_next_position, tag_payment,
+};
 use crate::support::*;
 
 /// The policy has no limits in its currency.
@@ -62,17 +64,22 @@ fn verdicts_of_a_statement_do_not_depend_on_its_balances() {
 #[test]
 fn correction_after_a_crash_skips_a_revision_that_was_never_ordered() {
     let mut simulation = start_filing();
-    capture_frames(&mut simulation, false, |message| {
-        let Message::Entry(entry) = message else { return false };
-        matches!(codec::decode(entry), Ok(Entry { body: EntryBody::Submission(submission), .. })
-            if matches!(submission.records[0].terms.kind, TransactionKind::Statement { revision: 0, .. }))
+    // Release 0.2.0 queued revision 1 beside revision 0, so the ledger could order only the former.
+    let template = tag_payment(&simulation, &create_record(&simulation, "a"));
+    let (network, keys) = (simulation.network().id(), simulation.fixture().get_member_keys(MEMBER));
+    let derive_tag =
+        |purpose, input: &[u8]| Tag::from_secret(&keys.first.derive_secret(purpose, input));
+    let parts = create_statement(2).to_transactions(1).map(|payment| {
+        let id = codec::encode(&(network, payment.currency, payment.settlement_date, payment.kind));
+        let id_tag = derive_tag("gateway/statement-tag", &id);
+        let content = [&id_tag.0[..], &payment.to_canonical_bytes()].concat();
+        let content_tag = derive_tag("gateway/content-tag", &content);
+        TaggedPayment { id_tag, content_tag, payment, ..template.clone() }
     });
-    assert_eq!(simulation.submit_statement(&create_statement(1)).unwrap().revision, 0);
-    simulation.run_for(100);
-    assert_eq!(complete_statement(&mut simulation, 2), 1);
+    simulation.execute_request(GATEWAY, Request::SubmitPayments(parts.into())).unwrap();
+    simulation.run_for(2000);
     let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Empty));
     simulation.end_fault(crash);
-    deliver_all_frames(&mut simulation);
     assert_eq!([2, 1].map(|balance| complete_statement(&mut simulation, balance)), [1, 2]);
     // The gateway has a verdict before a block records the acceptance.
     simulation.run_for(1000);
@@ -108,17 +115,35 @@ fn transactions_that_the_close_overtakes_are_refused_without_a_retry() {
     assert_clean(simulation);
 }
 
+/// Returns the position of a request that has `as_of`, or else a new connection.
+pub fn locate_request(simulation: &Simulation, as_of: Option<u64>) -> RequestPosition {
+    let now = RequestTime {
+        position: get_next_position(simulation),
+        clock_us: 1000 * simulation.now_ms(),
+    };
+    RequestPosition::new(as_of, now, now)
+}
+
+fn execute_statement(
+    simulation: &mut Simulation,
+    closing_balance: i128,
+    position: RequestPosition,
+) -> Result<Admission, Rejection> {
+    match simulation.execute_statement(GATEWAY, &create_statement(closing_balance), position)? {
+        Response::Admitted(admission) => Ok(admission),
+        other => panic!("{other:?}"),
+    }
+}
+
 /// Returns the statement's revision, and the one that has replaced it.
 fn admit_statement(
     simulation: &mut Simulation,
     closing_balance: i128,
     as_of: Option<u64>,
 ) -> Result<(u16, Option<u16>), Rejection> {
-    let request = Request::SubmitStatements(vec![create_statement(closing_balance)], as_of);
-    match simulation.execute_request(GATEWAY, request)? {
-        Response::Admitted(it) => Ok((it.revisions[0].number, it.revisions[0].replaced_by)),
-        other => panic!("{other:?}"),
-    }
+    let position = locate_request(simulation, as_of);
+    let revision = execute_statement(simulation, closing_balance, position)?.revisions[0];
+    Ok((revision.number, revision.replaced_by))
 }
 
 #[test]
@@ -156,19 +181,46 @@ fn delayed_statement_does_not_replace_balances_that_were_repeated_after_it() {
 }
 
 #[test]
-#[should_panic(expected = "the delayed statement became a revision")]
-fn known_issue_delayed_statement_with_the_as_of_of_a_later_repetition_is_outdated() {
+fn delayed_statement_with_the_as_of_of_a_later_repetition_is_outdated() {
+    for (has_as_of, is_erased) in [(false, false), (true, false), (true, true)] {
+        let mut simulation = start_filing();
+        complete_statement(&mut simulation, 1);
+        let as_of = Some(get_next_position(&simulation));
+        assert_eq!(admit_statement(&mut simulation, 1, as_of.filter(|_| has_as_of)), Ok((0, None)));
+        if is_erased {
+            erase_gateway(&mut simulation);
+        }
+        simulation.run_for(1000);
+        assert_eq!(Some(get_next_position(&simulation)), as_of, "the ledger shows a repetition");
+        assert_eq!(
+            admit_statement(&mut simulation, 2, as_of),
+            Err(Rejection::OutdatedStatement(0))
+        );
+        simulation.run_for(1000);
+        let as_of = Some(get_next_position(&simulation));
+        assert_eq!(admit_statement(&mut simulation, 2, as_of), Ok((1, None)));
+        assert_eq!(complete_statement(&mut simulation, 2), 1);
+        assert_clean(simulation);
+    }
+}
+
+#[test]
+fn statement_without_as_of_on_a_connection_that_precedes_its_correction_is_outdated() {
     let mut simulation = start_filing();
-    complete_statement(&mut simulation, 1);
-    let as_of = Some(get_next_position(&simulation));
-    complete_statement(&mut simulation, 1);
-    let result = admit_statement(&mut simulation, 2, as_of);
-    assert!(result.is_err(), "the delayed statement became a revision");
+    let min = locate_request(&simulation, None).min;
+    assert_eq!(admit_statement(&mut simulation, 2, None), Ok((0, None)));
+    // The correction is first queued, and then accepted.
+    for _ in 0..2 {
+        let position = RequestPosition { min, ..locate_request(&simulation, None) };
+        let result = execute_statement(&mut simulation, 1, position);
+        assert_eq!(result, Err(Rejection::OutdatedStatement(0)));
+        simulation.run_for(2000);
+    }
 }
 
 #[test]
 #[should_panic(expected = "the delayed statement became a revision")]
-fn known_issue_delayed_first_copy_of_a_statement_without_as_of_is_outdated() {
+fn known_issue_statement_without_as_of_that_a_proxy_sends_on_a_new_connection_is_outdated() {
     let mut simulation = start_filing();
     // The member has sent the balance 1 before this correction.
     complete_statement(&mut simulation, 2);
@@ -183,10 +235,8 @@ fn refused_correction_leaves_the_accepted_statement_its_revision() {
     drop_deals(&mut simulation);
     assert_eq!(admit_statement(&mut simulation, 2, None), Ok((1, None)));
     simulation.run_for(15_000);
-    let request = Request::SubmitStatements(vec![create_statement(2)], None);
-    let Ok(Response::Admitted(repetition)) = simulation.execute_request(GATEWAY, request) else {
-        panic!("the repetition of the correction is rejected");
-    };
+    let position = locate_request(&simulation, None);
+    let repetition = execute_statement(&mut simulation, 2, position).unwrap();
     assert_eq!(repetition.states, [PaymentState::Refused(RefusalReason::TooFewAuditors); 4]);
     let result = simulation.submit_statement(&create_statement(1)).unwrap();
     assert_eq!(
@@ -197,13 +247,29 @@ fn refused_correction_leaves_the_accepted_statement_its_revision() {
 }
 
 #[test]
-#[should_panic(expected = "a copy of a refused request was accepted")]
-fn known_issue_refusal_without_an_attempt_outlasts_its_reason() {
-    let mut simulation = start_simulation(Config::new(0, 7));
-    let result = simulation.submit_statement(&create_statement(1)).unwrap();
-    assert_eq!(result.reason, Some(RefusalReason::TotalsNotFixed));
-    simulation.fix_totals(result.settlement_date);
-    admit_statement(&mut simulation, 1, None).unwrap();
-    simulation.run_for(2000);
-    assert_eq!(count_accepted(&simulation), 0, "a copy of a refused request was accepted");
+fn refusal_of_an_early_statement_outlasts_its_reason_unless_it_is_not_final() {
+    for has_as_of in [false, true] {
+        let mut simulation = start_simulation(Config::new(0, 7));
+        let position = locate_request(&simulation, has_as_of.then_some(1));
+        let BalanceStatement { currency, settlement_date: date, .. } = create_statement(1);
+        let submit_copy = |simulation: &mut Simulation| {
+            let Admission { revisions, states, .. } =
+                execute_statement(simulation, 1, position).unwrap();
+            StatementResult::new(currency, date, revisions[0], &states, position)
+        };
+        let result = submit_copy(&mut simulation);
+        assert_eq!(result.reason, Some(RefusalReason::TotalsNotFixed));
+        assert_eq!(result.is_final, (!has_as_of).then_some(false));
+        // An open batch would hold up every listing.
+        assert!(simulation.run_until(1000, |it| it.batches().values().all(|it| it.is_closed)));
+        simulation.fix_totals(date);
+        erase_gateway(&mut simulation);
+        assert_eq!(submit_copy(&mut simulation) == result, has_as_of);
+        simulation.run_for(2000);
+        assert_eq!(count_accepted(&simulation), if has_as_of { 0 } else { 4 });
+        let as_of = Some(get_next_position(&simulation));
+        assert_eq!(admit_statement(&mut simulation, 1, as_of), Ok((0, None)));
+        simulation.run_for(2000);
+        assert_eq!(count_accepted(&simulation), 4);
+    }
 }

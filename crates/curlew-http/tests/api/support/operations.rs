@@ -46,6 +46,10 @@ impl GatewayBackend for TestBackend {
         json!({"network": "test"})
     }
 
+    fn get_next_position(&self) -> u64 {
+        1
+    }
+
     fn watch_changes(&self) -> watch::Receiver<u64> {
         self.changes.subscribe()
     }
@@ -97,7 +101,7 @@ impl GatewayBackend for TestBackend {
     async fn submit_statements(
         &self,
         statements: Vec<BalanceStatement>,
-        _: Option<u64>,
+        _: curlew_api::RequestPosition,
     ) -> Result<(Vec<curlew_api::Revision>, Submission), BackendError> {
         let parts = statements.iter().flat_map(|statement| statement.to_transactions(0));
         let payments = parts.map(|payment| {

@@ -6,7 +6,7 @@ use curlew_messages::message::Message;
 use curlew_messages::{AuditorId, codec};
 
 use super::*;
-use crate::statements::create_statement;
+use crate::statements::{create_statement, locate_request};
 
 #[test]
 fn each_batch_is_dealt_by_its_own_process_which_gets_its_votes_and_notices() {
@@ -146,19 +146,27 @@ fn concurrent_statements_get_separate_revisions_and_survive_a_takeover() {
     let mut simulation = start_replicas();
     simulation.fix_totals(create_statement(0).settlement_date);
     let stall = simulation.begin_fault(Fault::LedgerStall);
+    let position = locate_request(&simulation, None);
     let handles = [1, 2].map(|index| {
         let statements = vec![create_statement(index as i128)];
-        simulation.send_request(REPLICAS[index], Request::SubmitStatements(statements, None))
+        simulation.send_request(REPLICAS[index], Request::SubmitStatements(statements, position))
     });
-    let mut revisions = handles.map(|handle| match simulation.wait_for_response(handle) {
-        Ok(Response::Admitted(admission)) => admission.revisions[0].number,
+    let revisions = handles.map(|handle| match simulation.wait_for_response(handle) {
+        Ok(Response::Admitted(admission)) => Some(admission.revisions[0].number),
+        Err(Rejection::OutdatedStatement(0)) => None,
         other => panic!("{other:?}"),
     });
-    revisions.sort();
-    assert_eq!(revisions, [0, 1]);
+    let retried = match revisions {
+        [None, Some(0)] => create_statement(1),
+        [Some(0), None] => create_statement(2),
+        other => panic!("{other:?}"),
+    };
     kill_replica(&mut simulation, GATEWAY);
     simulation.run_for(1000);
     simulation.end_fault(stall);
+    simulation.run_for(3000);
+    assert_eq!(count_accepted(&simulation), 4);
+    assert_eq!(simulation.submit_statement(&retried).unwrap().revision, 1);
     simulation.run_for(3000);
     assert_eq!(count_accepted(&simulation), 8);
 }

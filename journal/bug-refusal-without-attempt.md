@@ -1,0 +1,28 @@
+# A refusal without an attempt was overturned once its reason had ended
+
+**Found by** the author of [the fix of F42](bug-refused-payment-accepted-later.md), from reading.
+
+**Symptom.** A request was refused as `date_outside_window`, `policy_changed` or `totals_not_fixed`. A delayed copy was accepted after the window had
+moved, the currency had returned, or the totals were fixed.
+
+**Cause.** The gateway decided these refusals alone, and stored nothing. A recorded refusal was also forgotten when other content took its id and was refused too.
+
+**Fix.** Every refusal whose reason can end gets a ledger position, so that the rule of `as_of` covers it.
+
+| refusal | its position |
+| --- | --- |
+| a payment outside the window | Its own: it is ordered, and the ledger bars it. |
+| a payment that a new policy does not permit | That of a placeholder with its tags. Placeholders are submitted alone, so their batch needs no deal. |
+| an early statement | Its `as_of`. The refusal waits until the ledger has passed that position, if need be with a placeholder. The totals are then fixed above it, and every copy is early. |
+
+A barred transaction has a second index row under its content tag. A batch of placeholders gets no report, so in my first version it stayed open until the
+acceptance timeout. Under the revised rules the ledger now closes a wholly barred batch in the next block.
+
+An early statement without `as_of` has `"final": false` instead. Release 0.2.0 told clients to send the same bytes again once the totals are fixed. A recorded
+refusal would refuse those for good, and the member would fail the day with `missing_statement`. Ordering the statement itself would also publish its currency
+before every member owes one.
+
+**Tests.** Both tests in `final_refusals.rs`, and `refusal_of_an_early_statement_outlasts_its_reason_unless_it_is_not_final`, failed with the fix disabled.
+
+**Cost.** These refusals take two blocks and a position, and the date and currency of a payment outside the window become public. Over plain HTTP such a payment
+needs `as_of` for a new attempt. A placeholder pauses its process's other submissions for up to two blocks.
