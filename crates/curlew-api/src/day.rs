@@ -125,6 +125,9 @@ pub struct ExposurePage {
     pub verdicts: Vec<DailyVerdicts>,
     /// The `from` of the next page. It equals this page's `from` at the end of the listing.
     pub next: u64,
+    /// Present if the gateway cannot confirm that it has the ledger's latest block. The verdicts are final.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub incomplete: bool,
 }
 
 /// The subject of a daily certificate.

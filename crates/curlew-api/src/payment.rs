@@ -30,6 +30,13 @@ pub enum PaymentState {
         /// The policy version that the transaction was ordered under.
         policy_version: u64,
     },
+    /// The payment is accepted, and its verdicts are [`Verdicts::UNKNOWN`].
+    VerdictUnknown {
+        /// The ledger position of the transaction.
+        position: u64,
+        /// The policy version that the transaction is audited against.
+        policy_version: u64,
+    },
 }
 
 impl PaymentState {
@@ -38,7 +45,9 @@ impl PaymentState {
         match self {
             Self::Pending => PaymentStatus::Pending,
             Self::Refused(_) => PaymentStatus::Refused,
-            Self::Accepted { .. } | Self::WrittenOff { .. } => PaymentStatus::Accepted,
+            Self::Accepted { .. } | Self::WrittenOff { .. } | Self::VerdictUnknown { .. } => {
+                PaymentStatus::Accepted
+            }
         }
     }
 
@@ -55,7 +64,9 @@ impl PaymentState {
     /// Returns the ledger position of an accepted payment.
     pub fn get_position(self) -> Option<u64> {
         match self {
-            Self::Accepted { position, .. } | Self::WrittenOff { position, .. } => Some(position),
+            Self::Accepted { position, .. }
+            | Self::WrittenOff { position, .. }
+            | Self::VerdictUnknown { position, .. } => Some(position),
             _ => None,
         }
     }
@@ -63,9 +74,9 @@ impl PaymentState {
     /// Returns the policy version of an accepted payment.
     pub fn get_policy_version(self) -> Option<u64> {
         match self {
-            Self::Accepted { policy_version, .. } | Self::WrittenOff { policy_version, .. } => {
-                Some(policy_version)
-            }
+            Self::Accepted { policy_version, .. }
+            | Self::WrittenOff { policy_version, .. }
+            | Self::VerdictUnknown { policy_version, .. } => Some(policy_version),
             _ => None,
         }
     }
@@ -74,6 +85,7 @@ impl PaymentState {
     pub fn get_verdicts(self) -> Verdicts {
         match self {
             Self::WrittenOff { .. } => Verdicts::WRITTEN_OFF,
+            Self::VerdictUnknown { .. } => Verdicts::UNKNOWN,
             _ => self.get_outcome().into(),
         }
     }
@@ -91,7 +103,10 @@ impl PaymentState {
         match wait {
             Wait::None => true,
             Wait::Accepted => self != Self::Pending,
-            Wait::Verdict => !matches!(self, Self::Pending | Self::Accepted { outcome: None, .. }),
+            Wait::Verdict => !matches!(
+                self,
+                Self::Pending | Self::Accepted { outcome: None, .. } | Self::VerdictUnknown { .. }
+            ),
         }
     }
 }
@@ -212,6 +227,7 @@ impl TryFrom<StateDocument> for PaymentState {
                     document.policy_version.ok_or("missing field `policy_version`")?;
                 match document.verdicts.ok_or("missing field `verdicts`")? {
                     Verdicts::WRITTEN_OFF => Self::WrittenOff { position, policy_version },
+                    Verdicts::UNKNOWN => Self::VerdictUnknown { position, policy_version },
                     verdicts => {
                         Self::Accepted { position, policy_version, outcome: verdicts.to_outcome() }
                     }
@@ -310,8 +326,9 @@ mod tests {
         let refused =
             [RefusalReason::TooFewAuditors, RefusalReason::PolicyChanged, RefusalReason::DayClosed];
         let written_off = PaymentState::WrittenOff { position: 1, policy_version: 2 };
+        let unknown = PaymentState::VerdictUnknown { position: 1, policy_version: 2 };
         for state in accepted
-            .chain([PaymentState::Pending, written_off])
+            .chain([PaymentState::Pending, written_off, unknown])
             .chain(refused.map(PaymentState::Refused))
         {
             let expected = PaymentResult { payment_id: "a".into(), state };

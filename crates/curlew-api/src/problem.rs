@@ -74,6 +74,14 @@ pub struct Problem {
 }
 
 impl Problem {
+    /// The `field` of a [`ProblemKind::Unavailable`] that concerns only the verdicts of an accepted payment.
+    pub const VERDICTS_FIELD: &str = "verdicts";
+
+    /// Whether the payment is accepted, and only its verdicts are unavailable.
+    pub fn is_verdict_unavailable(&self) -> bool {
+        self.kind == ProblemKind::Unavailable && self.field.as_deref() == Some(Self::VERDICTS_FIELD)
+    }
+
     /// The media type of problem documents.
     pub const MEDIA_TYPE: &str = "application/problem+json";
 

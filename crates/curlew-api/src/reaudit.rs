@@ -116,6 +116,9 @@ pub struct ReauditPage {
     pub verdicts: Vec<ReauditVerdict>,
     /// The `from` of the next page. It equals this page's `from` if no more is known yet.
     pub next: u64,
+    /// Present if the gateway cannot confirm that it has the ledger's latest block. The verdicts are final.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub incomplete: bool,
 }
 
 /// The subject of a re-audit certificate.

@@ -20,8 +20,8 @@ pub enum Verdict {
     /// The rule was not evaluated, because the firms wrote off the payment after it lost its holders.
     /// This is final, and no pass.
     WrittenOff,
-    /// Only in listings: the ledger has no verdict so far, and too few holders reply to rule out that
-    /// another gateway process has served one. Such a verdict remains valid. This is not final.
+    /// Only in listings and arrays of submissions: the ledger has no verdict so far, and too few holders
+    /// reply to rule out that another gateway process has served one, which remains valid. This is not final.
     Unknown,
 }
 
@@ -50,7 +50,7 @@ impl Verdicts {
         sanctions: Verdict::WrittenOff,
     };
 
-    /// Those of a listed payment for which a lookup gets no answer.
+    /// Those of a payment for which a lookup gets no answer.
     pub const UNKNOWN: Self = Self {
         well_formed: Verdict::Unknown,
         counterparty_limit: Verdict::Unknown,

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use curlew_api::INCOMPLETE_HEADER;
+use curlew_api::{INCOMPLETE_HEADER, ProblemKind};
 use http::{Response, StatusCode};
 use hyper::body::Incoming;
 
@@ -82,10 +82,15 @@ impl Endpoints {
     }
 }
 
+/// A gateway that is cut off from the ledger gives this answer for a verdict that the others have.
+fn is_verdict_pending(error: &ClientError) -> bool {
+    error.get_problem().is_some_and(|problem| problem.kind == ProblemKind::VerdictPending)
+}
+
 impl Transport {
     /// Sends a POST request with the JSON `body`, or a GET request if there is none. After a failed
     /// connection or a 503, it sends the request to the next gateway at once. It returns an incomplete
-    /// response only if no gateway has a complete one.
+    /// response or a pending verdict only if no gateway has more.
     pub async fn send_request(
         self: &Arc<Self>,
         routing: Routing,
@@ -111,6 +116,10 @@ impl Transport {
                 }
                 Err(error) => error,
             };
+            if is_verdict_pending(&error) {
+                last_error = Some(error);
+                continue;
+            }
             let status = error.get_problem().map(|problem| problem.status);
             if status != Some(StatusCode::SERVICE_UNAVAILABLE.as_u16())
                 && !matches!(error, ClientError::Connection(_))
@@ -119,7 +128,8 @@ impl Transport {
             }
             endpoint.mark_failed();
             // A gateway's reason says more than a failed connection to another.
-            last_error = last_error.filter(|_| status.is_none()).or(Some(error));
+            last_error =
+                last_error.filter(|it| status.is_none() || is_verdict_pending(it)).or(Some(error));
         }
         let (index, response) =
             incomplete.ok_or_else(|| last_error.expect("a configuration has a URL"))?;

@@ -13,7 +13,6 @@ use foldhash::{HashMap, HashMapExt};
 use crate::own_batch::OwnBatch;
 use crate::pipeline::{MAX_PENDING_COUNT, Pipeline};
 use crate::placeholders::{NO_PAYMENT_DATE, explain_placeholder};
-use crate::recovery::Recovery;
 use crate::tags::TaggedPayment;
 use crate::{Admission, Gateway, GatewayError, GatewayStatistics, PUBLICATION_INTERVAL_MS};
 
@@ -84,7 +83,7 @@ impl Payments {
                     let latency_ms = now_ms - own_batch.admission_times_ms[index];
                     self.pipeline.stage_times.verdict_latencies.record_latency(latency_ms);
                 }
-                PaymentState::WrittenOff { .. } => {}
+                PaymentState::WrittenOff { .. } | PaymentState::VerdictUnknown { .. } => {}
                 PaymentState::Refused(reason) if !reason.is_transient() && !is_superseded() => {
                     self.statistics.refused_count +=
                         u64::from(terms.settlement_date != NO_PAYMENT_DATE);
@@ -128,11 +127,12 @@ impl Attempt {
     }
 
     /// Returns the state to serve. The process that made the attempt may have served a later one.
-    fn filter_state(&self, recovery: Recovery) -> Result<PaymentState, &'static str> {
+    fn filter_state(&self, gateway: &Gateway) -> Result<PaymentState, &'static str> {
         match self.state {
             state if self.is_own => Ok(state),
             PaymentState::Pending => Err("the ledger has yet to decide an earlier attempt"),
-            state => recovery.filter_state(state),
+            state => (gateway.get_recovery().filter_state(state))
+                .or_else(|reason| gateway.verdict_queries.get_state(state).ok_or(reason)),
         }
     }
 }
@@ -166,9 +166,9 @@ impl Gateway {
     ) -> Result<Result<Vec<CheckedPayment>, Rejection>, GatewayError> {
         let policy = match self.check_admission(now_ms) {
             Ok(policy) => policy,
-            Err(reason) => return Ok(Err(Rejection::NotReady(reason))),
+            Err(reason) => return self.check_repetitions(payments, reason),
         };
-        let (recovery, shards) = (self.get_recovery(), self.get_writable_shards());
+        let shards = self.get_writable_shards();
         let mut checked: Vec<CheckedPayment> = Vec::with_capacity(payments.len());
         let mut first_indices = HashMap::with_capacity(payments.len());
         let mut pending_count = self.pending_count();
@@ -180,7 +180,7 @@ impl Gateway {
                 Err(Rejection::NotReady(FUTURE_POSITION_REASON))
             } else if first_index == index {
                 let attempt = self.find_binding_attempt(policy, payment)?;
-                self.check_payment(policy, recovery, index, payment, attempt)
+                self.check_payment(policy, index, payment, attempt)
             } else if payments[first_index].content_tag == payment.content_tag {
                 Ok(CheckedPayment { is_queued: false, ..checked[first_index] })
             } else {
@@ -226,7 +226,6 @@ impl Gateway {
     fn check_payment(
         &self,
         loaded: &LoadedPolicy,
-        recovery: Recovery,
         index: usize,
         payment: &TaggedPayment,
         attempt: Option<Attempt>,
@@ -245,7 +244,7 @@ impl Gateway {
                 return report(known.state);
             }
             Some(known) if known.state.get_refusal_reason().is_none() => {
-                return report(known.filter_state(recovery).map_err(Rejection::NotReady)?);
+                return report(known.filter_state(self).map_err(Rejection::NotReady)?);
             }
             attempt => attempt.filter(Attempt::is_refused),
         };
@@ -271,6 +270,45 @@ impl Gateway {
                 Ok(CheckedPayment { state, is_queued: true, follows_refusal })
             }
         }
+    }
+
+    /// Answers `payments` while no new one is admitted, for `reason`. An acceptance is final, so its
+    /// repetition needs neither the ledger nor the payment's shard.
+    fn check_repetitions(
+        &self,
+        payments: &[TaggedPayment],
+        reason: &'static str,
+    ) -> Result<Result<Vec<CheckedPayment>, Rejection>, GatewayError> {
+        let mut checked = Vec::new();
+        for (index, payment) in payments.iter().enumerate() {
+            // A later revision can replace an accepted statement.
+            let is_final = |attempt: &Attempt| {
+                payment.payment.kind == TransactionKind::Payment
+                    && attempt.state.get_position().is_some()
+                    && (attempt.is_own || attempt.state.satisfies(Wait::Verdict))
+            };
+            match self.find_attempt(payment)?.filter(is_final) {
+                None => return Ok(Err(Rejection::NotReady(reason))),
+                Some(other) if other.content_tag != payment.content_tag => {
+                    return Ok(Err(Rejection::Conflict(index)));
+                }
+                Some(Attempt { state, .. }) => {
+                    checked.push(CheckedPayment {
+                        state,
+                        is_queued: false,
+                        follows_refusal: false,
+                    });
+                }
+            }
+        }
+        Ok(Ok(checked))
+    }
+
+    pub(crate) fn has_all_verdicts(
+        &self,
+        payments: &[TaggedPayment],
+    ) -> Result<bool, GatewayError> {
+        payments.iter().try_fold(true, |has_all, it| Ok(has_all && self.has_verdict(it.id_tag)?))
     }
 
     /// Admits `payments` as [`Self::check_payments`] has just decided.
@@ -326,7 +364,7 @@ impl Gateway {
         Ok(match attempt.filter(|attempt| !attempt.is_interrupted) {
             Some(attempt) if attempt.state.get_outcome().is_some() => Ok(Some(attempt.state)),
             _ if self.is_replicated() && !is_owned => Err(FOREIGN_SHARD_REASON),
-            Some(attempt) => attempt.filter_state(recovery).map(Some),
+            Some(attempt) => attempt.filter_state(self).map(Some),
             None => recovery.check_absence().map(|()| None),
         })
     }

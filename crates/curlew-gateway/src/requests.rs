@@ -5,6 +5,7 @@ use curlew_api::{PaymentState, RequestPosition, Revision};
 use curlew_messages::entry::Tag;
 use curlew_rules::BalanceStatement;
 
+use crate::recovery::UNRECORDED_VERDICT_REASON;
 use crate::{Gateway, GatewayError, Presentation, Rejection, SealedTransaction, TaggedPayment};
 
 /// Identifies a request within one process.
@@ -74,6 +75,18 @@ pub enum Response {
     FoundAdvice(Option<SealedTransaction>),
 }
 
+impl Response {
+    /// A lookup has one payment, so it fails instead of reporting unknown verdicts.
+    pub(crate) fn from_lookup(state: Option<PaymentState>) -> Result<Self, Rejection> {
+        match state {
+            Some(PaymentState::VerdictUnknown { .. }) => {
+                Err(Rejection::NotReady(UNRECORDED_VERDICT_REASON))
+            }
+            state => Ok(Self::Found(state)),
+        }
+    }
+}
+
 /// What the gateway tells the member's systems.
 #[derive(Debug)]
 pub enum ClientOutput {
@@ -95,15 +108,20 @@ impl Gateway {
         self.last_request_id.0 += 1;
         let (id, is_sole) = (self.last_request_id, !self.is_replicated());
         let result = match request {
-            Request::SubmitPayments(payments) if is_sole => {
+            Request::SubmitPayments(payments)
+                if is_sole
+                    || self.check_admission(now_ms).is_err()
+                        && self.has_all_verdicts(&payments)? =>
+            {
                 self.submit_payments(now_ms, payments)?.map(Response::Admitted)
             }
             Request::SubmitStatements(statements, position) if is_sole => {
                 self.submit_statements(now_ms, &statements, position)?.map(Response::Admitted)
             }
-            Request::FindPayment(id_tag) if is_sole || self.has_verdict(id_tag)? => {
-                self.look_up_payment(id_tag)?.map(Response::Found).map_err(Rejection::NotReady)
-            }
+            Request::FindPayment(id_tag) if is_sole || self.has_verdict(id_tag)? => self
+                .look_up_payment(id_tag)?
+                .map_err(Rejection::NotReady)
+                .and_then(Response::from_lookup),
             Request::Synchronize if is_sole => Ok(Response::Synchronized),
             request => {
                 self.coordinate_request(now_ms, id, request);

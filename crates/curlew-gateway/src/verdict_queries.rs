@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use curlew_api::PaymentState;
 use curlew_crypto::THRESHOLD;
 use curlew_indexer::index::BatchRecord;
 use curlew_messages::message::Message;
@@ -26,6 +27,10 @@ const RESULT_LIFETIME_MS: u64 = 500;
 pub(crate) const QUERY_LEASE_MS: u64 = MAX_QUERY_AGE_MS + RESULT_LIFETIME_MS;
 /// A listing waits 2 to 3 times this long for the holders of a payment.
 const TIMEOUT_INTERVAL_MS: u64 = 10_000;
+/// A request that repeats a payment waits for its holders for this long, and for [`REPLY_BLOCK_COUNT`]
+/// blocks, in which the ledger records the votes that any node has stored.
+const REPLY_TIMEOUT_MS: u64 = 3000;
+const REPLY_BLOCK_COUNT: u64 = 3;
 /// The most rows of the index that one evaluation scans for further batches.
 const MAX_SCANNED_BATCH_COUNT: usize = 16_384;
 
@@ -38,6 +43,10 @@ struct QueriedBatch {
     holdings: BTreeMap<AuditorId, IndexSet>,
     /// What the holders have stored.
     votes: VerdictVotes,
+    /// Those of `unfinished` whose verdicts no process has served, by the last evaluation.
+    unserved: IndexSet,
+    /// The time and the height at which requests stop waiting for the holders; `None` after both.
+    deadline: Option<(u64, u64)>,
 }
 
 #[derive(Clone, Copy)]
@@ -76,13 +85,14 @@ fn get_unfinished(record: &BatchRecord) -> IndexSet {
 }
 
 impl QueriedBatch {
-    fn new(network: &Network, record: &BatchRecord) -> Self {
+    fn new(network: &Network, record: &BatchRecord, deadline: (u64, u64)) -> Self {
         let roster = network.to_version(record.roster_version);
         let roster = roster.expect("a complete index is not ahead of the roster");
         let draw = Draw::for_lane(&roster, record.beacon, &record.suspended, record.lane);
         let committees = draw.assign_batch(record.first_position, record.size).committees;
-        let (holdings, votes) = Default::default();
-        Self { committees, unfinished: get_unfinished(record), holdings, votes }
+        let (holdings, votes, unserved) = Default::default();
+        let (unfinished, deadline) = (get_unfinished(record), Some(deadline));
+        Self { committees, unfinished, holdings, votes, unserved, deadline }
     }
 
     /// Whether the verdict of the transaction at `index` may have been served.
@@ -106,6 +116,20 @@ impl QueriedBatch {
 impl VerdictQueries {
     pub(crate) fn has_batches(&self) -> bool {
         !self.batches.is_empty()
+    }
+
+    /// Returns what to report for an accepted payment in `state`, which lacks a verdict, or `None` while the
+    /// result is awaited. Unlike `verified_position`, it depends on no earlier payment.
+    pub(crate) fn get_state(&self, state: PaymentState) -> Option<PaymentState> {
+        let PaymentState::Accepted { position, policy_version, .. } = state else { return None };
+        let (batch, queried) = self.batches.range(..=position).next_back()?;
+        let index =
+            Some((position - batch) as usize).filter(|&it| it < queried.committees.len())?;
+        if queried.unserved.contains(index) {
+            return Some(state);
+        }
+        let is_unknown = queried.deadline.is_none() && !queried.votes.indices.contains(index);
+        is_unknown.then_some(PaymentState::VerdictUnknown { position, policy_version })
     }
 
     fn update_timeout_position(&mut self, now_ms: u64, next_position: u64) {
@@ -160,6 +184,9 @@ impl Gateway {
         let is_replicated = self.is_replicated();
         if is_replicated && now_ms >= self.verdict_queries.expiry_ms {
             self.verdict_queries.verified_position = 0;
+            for queried in self.verdict_queries.batches.values_mut() {
+                queried.unserved = IndexSet::default();
+            }
         }
         // Without blocks, the ledger may have recorded a verdict that the holders no longer report.
         if !self.follower.is_synchronized(now_ms) {
@@ -168,7 +195,7 @@ impl Gateway {
         if now_ms < self.verdict_queries.due_ms || !self.has_complete_index() {
             return Ok(());
         }
-        self.update_queried_batches()?;
+        self.update_queried_batches(now_ms)?;
         let (height, queries) = (self.height(), &mut self.verdict_queries);
         let has_replied = |auditor: &AuditorId| {
             queries.replies.get(auditor).is_some_and(|reply| {
@@ -176,10 +203,16 @@ impl Gateway {
                 reply.height <= height && (is_recent || !is_replicated)
             })
         };
+        for queried in queries.batches.values_mut() {
+            let is_unserved =
+                |&index: &usize| !queried.may_be_served(&self.network, index, has_replied);
+            queried.unserved = queried.unfinished.iter().filter(is_unserved).collect();
+            queried
+                .deadline
+                .take_if(|&mut (due_ms, due_height)| now_ms >= due_ms && height >= due_height);
+        }
         let first_unverified = queries.batches.iter().find_map(|(batch, queried)| {
-            let may_be_served =
-                |&index: &usize| queried.may_be_served(&self.network, index, has_replied);
-            Some(batch + queried.unfinished.iter().find(may_be_served)? as u64)
+            Some(batch + (queried.unfinished - queried.unserved).iter().next()? as u64)
         });
         let position = first_unverified.unwrap_or(queries.scanned_position);
         if is_replicated {
@@ -203,7 +236,8 @@ impl Gateway {
     }
 
     /// Removes the batches that the ledger has finished, and adds further ones from the index.
-    fn update_queried_batches(&mut self) -> Result<(), GatewayError> {
+    fn update_queried_batches(&mut self, now_ms: u64) -> Result<(), GatewayError> {
+        let deadline = (now_ms + REPLY_TIMEOUT_MS, self.height() + REPLY_BLOCK_COUNT);
         let (index, [older, newer]) =
             (self.index_writer.index(), self.verdict_queries.earlier_positions);
         let end_position = if self.is_replicated() { older } else { self.ownership.first_position };
@@ -231,7 +265,9 @@ impl Gateway {
                 && !self.own_batches.contains_key(first_position)
                 && !get_unfinished(record).is_empty()
             {
-                queries.batches.insert(*first_position, QueriedBatch::new(&self.network, record));
+                queries
+                    .batches
+                    .insert(*first_position, QueriedBatch::new(&self.network, record, deadline));
             }
         }
         Ok(())

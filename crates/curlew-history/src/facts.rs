@@ -194,7 +194,8 @@ impl<'a> Facts<'a> {
                 self.payments.entry((member, payment_id)).or_default().states.push((time, *state));
                 if let Some(
                     state @ (PaymentState::Accepted { position, policy_version, .. }
-                    | PaymentState::WrittenOff { position, policy_version }),
+                    | PaymentState::WrittenOff { position, policy_version }
+                    | PaymentState::VerdictUnknown { position, policy_version }),
                 ) = *state
                 {
                     let outcome = state.get_outcome();

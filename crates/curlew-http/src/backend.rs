@@ -92,6 +92,15 @@ pub enum BackendError {
     /// The gateway is not ready, or the nodes that it needs are unreachable (503).
     #[error("{0}")]
     Unavailable(String),
+    /// The payment is accepted, but the gateway cannot state its verdicts (503).
+    #[error(
+        "the payment is accepted, but an earlier or another gateway process may have served a \
+         verdict that the ledger lacks; the gateway waits for the payment's holders"
+    )]
+    VerdictUnavailable,
+    /// A query names an auditor that the roster lacks (400).
+    #[error("no auditor is named {0}")]
+    UnknownAuditor(String),
     /// The payment is unknown, or no accepted transaction has the position (404).
     #[error("no such payment or accepted transaction exists")]
     NotFound,
@@ -196,7 +205,7 @@ pub trait GatewayBackend: Send + Sync + 'static {
 
     /// Returns the state and the latest re-audit verdicts of each of this member's `payment_ids`.
     ///
-    /// An item fails with `NotFound`.
+    /// An item fails with `NotFound`, `Unavailable` or `VerdictUnavailable`.
     fn get_payments(
         &self,
         payment_ids: &[String],

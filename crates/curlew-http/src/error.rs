@@ -103,6 +103,12 @@ impl From<BackendError> for ApiError {
             }
             BackendError::Overloaded => describe(ProblemKind::Overloaded),
             BackendError::Unavailable(_) => describe(ProblemKind::Unavailable),
+            BackendError::VerdictUnavailable => {
+                describe(ProblemKind::Unavailable).with_field(Problem::VERDICTS_FIELD)
+            }
+            BackendError::UnknownAuditor(_) => {
+                describe(ProblemKind::MalformedRequest).with_field("unavailable_auditors")
+            }
             BackendError::TotalsNotFixed(_) => describe(ProblemKind::TotalsNotFixed),
             BackendError::NotFound | BackendError::TotalsNotHeld(_) => {
                 describe(ProblemKind::NotFound)

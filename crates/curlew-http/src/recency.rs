@@ -14,8 +14,19 @@ use crate::{BackendError, GatewayBackend, Page, RecencyQuery};
 pub(crate) struct View(Result<(), BackendError>);
 
 impl View {
+    /// Returns the view of a page that the backend has marked.
+    pub fn from_mark(is_incomplete: bool) -> Self {
+        let cause = || BackendError::Unavailable("the gateway may lack the latest block".into());
+        Self(if is_incomplete { Err(cause()) } else { Ok(()) })
+    }
+
     pub fn is_incomplete(&self) -> bool {
         self.0.is_err()
+    }
+
+    /// Makes the view incomplete, because of `cause`.
+    pub fn mark_incomplete(&mut self, cause: BackendError) {
+        self.0 = Err(cause);
     }
 
     /// Fails with the cause unless the response may state an absence or a present state.

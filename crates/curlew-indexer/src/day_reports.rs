@@ -41,7 +41,8 @@ pub fn read_exposure_page(
     member: Option<MemberId>,
     from: u64,
 ) -> io::Result<ExposurePage> {
-    let (mut page, mut read_count) = (ExposurePage { verdicts: Vec::new(), next: from }, 0);
+    let (mut page, mut read_count) =
+        (ExposurePage { verdicts: Vec::new(), next: from, incomplete: false }, 0);
     for verdicts in index.scan_intraday_verdicts(date, from) {
         let verdicts = verdicts?;
         read_count += verdicts.len();

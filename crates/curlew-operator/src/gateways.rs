@@ -170,7 +170,9 @@ impl<C: Cluster> Gateways<C> {
         let deadline = Instant::now() + timeout;
         let results = loop {
             let results = join_all(self.iter_clients().map(async |client| {
-                let status = tokio::time::timeout(STATUS_TIMEOUT, client.get_status()).await??;
+                // The client tries each of the member's processes before it returns an incomplete status.
+                let status_timeout = STATUS_TIMEOUT * client.count_gateways() as u32;
+                let status = tokio::time::timeout(status_timeout, client.get_status()).await??;
                 anyhow::Ok(((!status.incomplete, status.ledger_height), client))
             }))
             .await;

@@ -63,7 +63,7 @@ impl LedgerReader {
     /// send a block within `timeout`.
     pub async fn connect(config: OperatorConfig, timeout: Duration) -> anyhow::Result<Self> {
         let (_spinner, configs) = (progress::create_spinner("connecting to the ledger"), [config]);
-        let connection = Session::connect_with_timeout(&configs, RECENCY_TIMEOUT);
+        let connection = Session::connect_with_timeout(&configs, RECENCY_TIMEOUT.min(timeout / 2));
         let session =
             tokio::time::timeout(timeout, connection).await.ok().with_context(|| {
                 format!(
@@ -296,10 +296,14 @@ impl LedgerReader {
         member: Option<MemberId>,
         from: u64,
     ) -> anyhow::Result<ExposurePage> {
-        self.read_day(date, move |index, network| {
+        let read = move |index: &_, network: &_| {
             day_reports::read_exposure_page(index, network, date, member, from)
-        })
-        .await
+        };
+        // An intraday verdict is final, so only the end of the listing needs a recent block.
+        match self.read_prefix(read).await? {
+            page if page.next > from => Ok(page),
+            _ => self.read_day(date, read).await,
+        }
     }
 
     /// Returns the certificate of the verdict on `group` at `checkpoint`, or else of its latest one.

@@ -281,7 +281,7 @@ impl Gateway {
                         self.replicas.coordinator.waiting.insert(round.open.id, round.open),
                     );
                 }
-                Ok(Response::Found(state))
+                Response::from_lookup(state)
             }
             Request::FindAdvice(_) => {
                 select_transaction(&Vec::from_iter(advice_results), self.replicas.config.count)

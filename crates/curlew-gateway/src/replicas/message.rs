@@ -190,4 +190,5 @@ enum StateLayout {
     Refused(RefusalReason),
     Accepted { position: u64, policy_version: u64, outcome: Option<Outcome> },
     WrittenOff { position: u64, policy_version: u64 },
+    VerdictUnknown { position: u64, policy_version: u64 },
 }

@@ -12,6 +12,7 @@ use super::verdicts::{parse_member, resolve_member};
 use super::{GatewayState, QueryResult};
 use crate::GatewayBackend;
 use crate::error::ApiError;
+use crate::recency::View;
 
 pub(super) type DateResult = Result<Path<SettlementDate>, PathRejection>;
 
@@ -41,11 +42,12 @@ pub(crate) async fn list_exposure_verdicts<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
     date: DateResult,
     query: QueryResult<ExposureQuery>,
-) -> Result<Json<ExposurePage>, ApiError> {
+) -> Result<(View, Json<ExposurePage>), ApiError> {
     let (Path(date), Query(query)) = (date?, query?);
     let member = parse_member(&gateway, &query.member).await?;
     let page = gateway.backend.list_exposure_verdicts(date, member, query.from);
-    Ok(Json(gateway.await_backend(page).await?))
+    let page = gateway.await_backend(page).await?;
+    Ok((View::from_mark(page.incomplete), Json(page)))
 }
 
 /// Get the certificate of a daily verdict

@@ -10,10 +10,10 @@ use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use curlew_api::{
     ItemOutcome, LatestReaudits, MAX_PAYMENT_COUNT, MAX_WAIT, NDJSON, NEXT_POSITION_HEADER,
-    PaymentLookup, PaymentQuery, PaymentRecord, PaymentResult, PaymentUpdate, Problem, ProblemKind,
-    RefusalReason, SubmitQuery, Wait,
+    PaymentLookup, PaymentQuery, PaymentRecord, PaymentResult, PaymentState, PaymentUpdate,
+    Problem, ProblemKind, RefusalReason, SubmitQuery, Wait,
 };
-use curlew_rules::{MemberId, Policy};
+use curlew_rules::{MemberId, PaymentError, PaymentFault, Policy};
 use tokio::sync::mpsc;
 
 use super::progress::Progress;
@@ -58,13 +58,21 @@ pub(crate) async fn submit_payments<B: GatewayBackend>(
     let body = gateway.body_reader.read_json(request).await?;
     let Query(query) = query?;
     let timeout = parse_wait_timeout(query.timeout_ms)?;
-    let (payments, is_array) = prepare_current_payments(&gateway, body.into()).await?;
-    if query.wait == Wait::None {
+    let readiness = gateway.backend.get_policy().map(drop);
+    let (payments, is_array) = match &readiness {
+        Ok(()) => prepare_current_payments(&gateway, body.into()).await?,
+        Err(cause) => prepare_payments(&gateway, body.into(), None).await.or(Err(cause.clone()))?,
+    };
+    if query.wait == Wait::None && readiness.is_ok() {
         gateway.await_backend(gateway.backend.synchronize_states()).await?;
     }
     let payment_ids =
         (!is_streamed).then(|| Vec::from_iter(payments.iter().map(|it| it.payment_id.clone())));
-    let submission = queue_payments(&gateway, payments, query.as_of).await?;
+    let submission = queue_payments(&gateway, payments, query.as_of).await;
+    if !is_final(&submission) {
+        readiness?;
+    }
+    let submission = submission?;
     let mut headers = HeaderMap::new();
     if submission.states.iter().any(|state| state.get_refusal_reason().is_some()) {
         let status = gateway.await_backend(gateway.backend.get_status()).await?;
@@ -82,7 +90,20 @@ pub(crate) async fn submit_payments<B: GatewayBackend>(
         return Ok((headers, Json(results)).into_response());
     }
     reject_closed_day(results[0].state.get_refusal_reason())?;
+    if let PaymentState::VerdictUnknown { .. } = results[0].state {
+        return Err(BackendError::VerdictUnavailable.into());
+    }
     Ok((headers, Json(&results[0])).into_response())
+}
+
+/// Whether `result` rests only on acceptances, so that a gateway that is not ready may serve it.
+fn is_final(result: &Result<Submission, BackendError>) -> bool {
+    match result {
+        Ok(Submission { states, .. }) => {
+            !states.is_empty() && states.iter().all(|state| state.get_position().is_some())
+        }
+        Err(error) => matches!(error, BackendError::Conflict { .. }),
+    }
 }
 
 /// Get the state of a payment
@@ -120,8 +141,12 @@ async fn find_payments<B: GatewayBackend>(
     gateway: &Gateway<B>,
     payment_ids: Vec<String>,
 ) -> Result<(View, Vec<Result<PaymentLookup, ApiError>>), ApiError> {
-    let view = gateway.open_view(RecencyQuery::Immediate).await;
+    let mut view = gateway.open_view(RecencyQuery::Immediate).await;
     let results = gateway.await_backend(gateway.backend.get_payments(&payment_ids)).await?;
+    let mut errors = results.iter().filter_map(|result| result.as_ref().err());
+    let gap = errors
+        .find(|it| matches!(it, BackendError::Unavailable(_) | BackendError::VerdictUnavailable))
+        .cloned();
     let describe = |(payment_id, result)| match result {
         Ok((state, reaudits)) => {
             let reaudits = LatestReaudits { incomplete: view.is_incomplete(), ..reaudits };
@@ -134,6 +159,10 @@ async fn find_payments<B: GatewayBackend>(
         Err(error) => Err(error.into()),
     };
     let results = payment_ids.into_iter().zip(results).map(describe).collect();
+    // Another of the member's processes may have the missing result.
+    if let Some(cause) = gap {
+        view.mark_incomplete(cause);
+    }
     Ok((view, results))
 }
 
@@ -182,26 +211,28 @@ async fn prepare_current_payments<B: GatewayBackend>(
     gateway: &Arc<Gateway<B>>,
     body: Arc<JsonBody>,
 ) -> Result<(Vec<NewPayment>, bool), ApiError> {
-    match prepare_payments(gateway, body.clone()).await {
+    let get_policy = || gateway.backend.get_policy().map(|(_, policy)| Some(policy));
+    match prepare_payments(gateway, body.clone(), get_policy()?).await {
         Err(error) if error.depends_on_ledger() => {
             gateway.open_view(RecencyQuery::Periodic).await.require_complete()?;
-            prepare_payments(gateway, body).await
+            prepare_payments(gateway, body, get_policy()?).await
         }
         result => result,
     }
 }
 
-/// Returns the valid payments of `body`, and whether it is an array.
+/// Returns the valid payments of `body`, and whether it is an array. Without a `policy`, they are valid
+/// only as repetitions.
 async fn prepare_payments<B: GatewayBackend>(
     gateway: &Arc<Gateway<B>>,
     body: Arc<JsonBody>,
+    policy: Option<Arc<Policy>>,
 ) -> Result<(Vec<NewPayment>, bool), ApiError> {
-    let (_, policy) = gateway.backend.get_policy()?;
     let is_small = body.text.len() <= MAX_INLINE_BODY_BYTES;
     let gateway = gateway.clone();
     let prepare = move || {
         let RecordList { records, is_array } = parse_payments(&body.text)?;
-        Ok((validate_payments(&gateway.config, &policy, records)?, is_array))
+        Ok((validate_payments(&gateway.config, policy.as_deref(), records)?, is_array))
     };
     if is_small {
         return prepare();
@@ -212,14 +243,17 @@ async fn prepare_payments<B: GatewayBackend>(
 
 fn validate_payments(
     config: &ApiConfig,
-    policy: &Policy,
+    policy: Option<&Policy>,
     records: Vec<PaymentRecord>,
 ) -> Result<Vec<NewPayment>, ApiError> {
     let mut payments = Vec::with_capacity(records.len());
     for (index, record) in records.into_iter().enumerate() {
         let placeholder_check = record.check_placeholders();
         let payment = convert_own_payment(config, index, record)?;
-        let error = placeholder_check.and(policy.get_public_terms(&payment.payment)).err();
+        let fault = PaymentFault::CurrencyWithoutLimits(payment.payment.currency);
+        let policy = policy.ok_or(PaymentError::new("currency", fault));
+        let terms = policy.and_then(|policy| policy.get_public_terms(&payment.payment));
+        let error = placeholder_check.and(terms).err();
         payments.push(NewPayment { error, ..payment });
     }
     Ok(payments)

@@ -8,6 +8,7 @@ use super::verdicts::parse_member;
 use super::{GatewayState, QueryResult};
 use crate::GatewayBackend;
 use crate::error::ApiError;
+use crate::recency::View;
 
 /// List the re-audits and their progress
 #[utoipa::path(get, path = "/v1/reaudits", tag = "re-audits",
@@ -29,16 +30,14 @@ pub(crate) async fn list_reaudits<B: GatewayBackend>(
 pub(crate) async fn list_reaudit_verdicts<B: GatewayBackend>(
     State(gateway): GatewayState<B>,
     query: QueryResult<ReauditQuery>,
-) -> Result<Json<ReauditPage>, ApiError> {
+) -> Result<(View, Json<ReauditPage>), ApiError> {
     let Query(ReauditQuery { rule, policy_version, from, member }) = query?;
     let member = parse_member(&gateway, &member).await?;
     let page = gateway.backend.list_reaudit_verdicts(rule, policy_version, member, from);
     let detail = "no re-audit of this rule under this policy version was requested";
-    gateway
-        .await_backend(page)
-        .await?
-        .map(Json)
-        .ok_or_else(|| ApiError::new(ProblemKind::NotFound, detail))
+    let page = gateway.await_backend(page).await?;
+    let page = page.ok_or_else(|| ApiError::new(ProblemKind::NotFound, detail))?;
+    Ok((View::from_mark(page.incomplete), Json(page)))
 }
 
 /// Get the certificate of a re-audit verdict

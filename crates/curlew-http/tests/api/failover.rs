@@ -83,6 +83,20 @@ async fn read_returns_an_incomplete_answer_only_if_no_gateway_is_current() {
 }
 
 #[tokio::test]
+async fn certificate_is_pending_only_if_no_gateway_has_its_verdict() {
+    let fixture = Fixture::start().await;
+    let (_server, stale, url) = fixture.start_replica().await;
+    for backend in [&stale, &fixture.backend] {
+        backend.add_transaction(MemberId(0), None);
+    }
+    let fetch_certificate =
+        async || create_client(&fixture, &url).get_certificate::<serde_json::Value>(0).await;
+    assert_eq!(expect_problem(fetch_certificate().await).status, 409);
+    fixture.backend.set_outcome(0, Outcome::PASS);
+    assert_eq!(fetch_certificate().await.unwrap()["position"], 0);
+}
+
+#[tokio::test]
 async fn only_a_current_gateway_rejects_an_unknown_counterparty() {
     let (fixture, mut payment) = (Fixture::start().await, build_payment(0));
     payment.counterparty = "m09".into();

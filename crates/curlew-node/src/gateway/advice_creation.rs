@@ -106,14 +106,19 @@ async fn find_rows(backend: &Backend, payments: &[TaggedPayment]) -> ItemResults
         let mut is_complete = true;
         let results = Vec::from_iter(rows.into_iter().zip(&positions).zip(payments).map(
             |((row, position), payment)| {
-                let position = position.clone()?;
-                let row = row.filter(|row| row.position == position);
+                let row = match position {
+                    // Other content is a conflict, whatever the verdicts are.
+                    Err(BackendError::VerdictUnavailable) => row,
+                    Err(error) => return Err(error.clone()),
+                    Ok(position) => row.filter(|row| row.position == *position),
+                };
                 is_complete &= row.is_some();
                 let row = row.ok_or_else(|| {
                     create_unavailable_error("the gateway's index lacks the payment so far")
                 })?;
                 let content_key = payment.find_content_key(&backend.keys, row.content_tag);
-                content_key.map(|_| row).ok_or(BackendError::Conflict { index: 0 })
+                content_key.ok_or(BackendError::Conflict { index: 0 })?;
+                position.clone().map(|_| row)
             },
         ));
         if is_complete || !wait.wait_for_change().await {

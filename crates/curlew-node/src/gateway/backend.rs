@@ -147,7 +147,16 @@ impl Backend {
         let convert =
             |_: &mut _, it| if let Response::Found(state) = it { Some(state) } else { None };
         let results = self.execute_requests(requests, convert).await.into_iter();
-        results.map(|result| Ok(result?.ok_or(BackendError::NotFound))).collect()
+        let results = Vec::from_iter(results.map(|result| result?.ok_or(BackendError::NotFound)));
+        // A client tries another gateway if this one can answer for no payment.
+        match results.first() {
+            Some(Err(error))
+                if results.iter().all(|it| matches!(it, Err(BackendError::Unavailable(_)))) =>
+            {
+                Err(error.clone())
+            }
+            _ => Ok(results),
+        }
     }
 
     /// Returns the batch of an accepted payment, which `read_batch` reads, and its index there.
@@ -305,10 +314,20 @@ impl GatewayBackend for Backend {
         member: Option<MemberId>,
         from: u64,
     ) -> Result<ExposurePage, BackendError> {
-        self.read_day(date, move |index, network| {
+        let read = move |index: &_, network: &_| {
             day_reports::read_exposure_page(index, network, date, member, from)
-        })
-        .await
+        };
+        let cause = match self.read_day(date, read).await {
+            Err(cause @ BackendError::Unavailable(_)) => cause,
+            result => return result,
+        };
+        // An intraday verdict is final, so only the end of the listing needs a recent block.
+        let network = self.driver.get_network();
+        let page = self.read_prefix(read).await?.filter(|page| {
+            page.next > from
+                && page.verdicts.iter().all(|it| network.find_member(&it.member).is_some())
+        });
+        page.map(|page| ExposurePage { incomplete: true, ..page }).ok_or(cause)
     }
 
     async fn get_daily_certificate(

@@ -18,7 +18,7 @@ pub(super) async fn count_holders(
     let network = backend.driver.get_network();
     let lost = unavailable_auditors.iter().map(|name| {
         let auditor = network.find_auditor(name);
-        auditor.ok_or_else(|| BackendError::Mismatch(format!("no auditor is named {name}")))
+        auditor.ok_or_else(|| BackendError::UnknownAuditor(name.clone()))
     });
     let lost = lost.collect::<Result<BTreeSet<_>, _>>()?;
     backend.read_holder_counts(network, lost).await

@@ -36,7 +36,19 @@ pub(super) async fn list_verdicts(
         prefetch_recordings(index, rule, policy_version, from)?;
         index.list_reaudit_verdicts(rule, policy_version, from, MAX_PAGE_LENGTH)
     };
-    let Some((verdicts, next)) = backend.read_current(read).await? else { return Ok(None) };
+    let ((verdicts, next), incomplete) = match backend.read_current(read).await {
+        Ok(None) => return Ok(None),
+        Ok(Some(page)) => (page, false),
+        // A recorded verdict is final, so only the end of the listing needs a recent block.
+        Err(cause) => {
+            let member_count = backend.driver.get_network().member_count();
+            let page = backend.read_prefix(read).await?.flatten().filter(|(verdicts, _)| {
+                let last_member = verdicts.iter().map(|it| usize::from(it.member.0)).max();
+                last_member.is_some_and(|index| index < member_count)
+            });
+            (page.ok_or(cause)?, true)
+        }
+    };
     let network = backend.driver.get_network();
     let describe =
         |Verdict { position, member, passes, is_unverified, is_unauthenticated }| ReauditVerdict {
@@ -48,14 +60,25 @@ pub(super) async fn list_verdicts(
         };
     let selected =
         verdicts.into_iter().filter(|verdict| member.is_none_or(|id| id == verdict.member));
-    Ok(Some(ReauditPage { verdicts: selected.map(describe).collect(), next }))
+    Ok(Some(ReauditPage { verdicts: selected.map(describe).collect(), next, incomplete }))
 }
 
+/// A certificate is final and is verified, so only a failure depends on the index being complete.
 pub(super) async fn get_certificate(
+    backend: &Backend,
+    query: ReauditCertificateQuery,
+) -> Result<Option<serde_json::Value>, BackendError> {
+    let completeness = backend.driver.get_recovery().check_absence();
+    match assemble_certificate(backend, query).await {
+        Ok(Some(certificate)) => Ok(Some(certificate)),
+        result => completeness.map_err(create_unavailable_error).and(result),
+    }
+}
+
+async fn assemble_certificate(
     backend: &Backend,
     ReauditCertificateQuery { rule, policy_version, position }: ReauditCertificateQuery,
 ) -> Result<Option<serde_json::Value>, BackendError> {
-    backend.driver.get_recovery().check_absence().map_err(create_unavailable_error)?;
     let find = move |index: &Index| {
         prefetch_recordings(index, rule, policy_version, position)?;
         index.find_reaudit_recording(rule, policy_version, position)

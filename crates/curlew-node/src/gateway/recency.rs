@@ -51,6 +51,21 @@ impl Backend {
         self.get_recency(query_id)
     }
 
+    /// Like [`Self::read_current`], but the ledger may have later blocks, and the index may name a member that
+    /// the roster lacks. Returns `None` during an import, when the index is no prefix of the ledger.
+    pub(super) async fn read_prefix<T: Send + 'static>(
+        &self,
+        read: impl Fn(&Index, &Network) -> io::Result<T> + Send + 'static,
+    ) -> Result<Option<T>, BackendError> {
+        let network = self.driver.get_network();
+        self.read_history(move |index, _| {
+            let was_importing = index.get_coverage()?.is_importing;
+            let value = read(index, &network);
+            (!(was_importing || index.get_coverage()?.is_importing)).then_some(value).transpose()
+        })
+        .await
+    }
+
     /// Calls `read` with the index of all history and the roster, which have every block that is final now.
     pub(super) async fn read_current<T: Send + 'static>(
         &self,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use curlew_api::{RequestPosition, Revision};
+use curlew_gateway::recovery::UNRECORDED_VERDICT_REASON;
 use curlew_gateway::{Admission, ClientOutput, Rejection, Request, RequestId, Response};
 use curlew_http::{BackendError, Submission};
 use curlew_rules::{BalanceStatement, PaymentError};
@@ -68,7 +69,11 @@ impl Backend {
         convert: fn(&mut Waiters, Response) -> Option<T>,
     ) -> Vec<Result<T, BackendError>> {
         let results = self.await_responses(requests, convert).await.into_iter();
-        results.map(|result| result.map_err(|it| convert_rejection(it, &[]))).collect()
+        let convert_error = |rejection| match rejection {
+            Rejection::NotReady(UNRECORDED_VERDICT_REASON) => BackendError::VerdictUnavailable,
+            rejection => convert_rejection(rejection, &[]),
+        };
+        results.map(|result| result.map_err(convert_error)).collect()
     }
 
     async fn await_responses<T: Send + 'static>(

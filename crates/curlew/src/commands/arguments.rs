@@ -109,6 +109,15 @@ impl OperatorArguments {
         Ok(MemberDirectory::clone(self.connect_operators().await?.network().member_directory()))
     }
 
+    /// Connects with the first key, to read final facts, which needs no quorum of ledger nodes.
+    pub async fn connect_reader(&self) -> anyhow::Result<LedgerReader> {
+        let config = match &self.cluster {
+            Some(path) => LocalCluster::open(path)?.load_operators()?.swap_remove(0),
+            None => OperatorConfig::load(&self.config[0])?,
+        };
+        LedgerReader::connect(config, self.timeout).await
+    }
+
     /// Loads the credentials and connects to the ledger.
     pub async fn connect_operators(&self) -> anyhow::Result<Operators> {
         let configs = self.config.iter().map(|file| OperatorConfig::load(file));

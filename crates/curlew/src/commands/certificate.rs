@@ -7,10 +7,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use clap::Args;
 use curlew_client::api::{
-    ProblemKind, ReauditCertificateQuery, ReauditRule, Transaction, VerdictPage, VerdictQuery,
-    Verdicts,
+    LatestReaudit, ProblemKind, ReauditCertificateQuery, ReauditRule, Transaction, Verdict,
+    VerdictPage, VerdictQuery, Verdicts,
 };
 use curlew_messages::certificate::{Claims, TransactionCertificate};
+use curlew_messages::maintenance::reaudit::ReauditCertificate;
 use curlew_operator::ledger_reader::LedgerReader;
 use futures::future::select_ok;
 use futures::{StreamExt, TryStreamExt};
@@ -63,7 +64,7 @@ pub async fn run_export(arguments: ExportArguments, format: Format) -> anyhow::R
     };
     let query = ReauditCertificateQuery { rule, policy_version, position };
     let certificate = match target.open_source().await? {
-        Source::Ledger(reader) => fetch_reaudit_certificate(*reader, query).await?,
+        Source::Ledger(mut reader) => fetch_reaudit_certificate(&mut reader, query).await?,
         Source::Gateways(gateways) => {
             (gateways.select_reader().await?.get_reaudit_certificate(&query).await)
                 .with_context(|| format!("no certificate for position {position}"))?
@@ -72,28 +73,68 @@ pub async fn run_export(arguments: ExportArguments, format: Format) -> anyhow::R
     Ok(print_object(format, &certificate)?)
 }
 
-/// Prints the certificates of the transactions that `query` selects, up to the end of the listing.
+/// The verdicts of a listing that have a certificate.
+#[derive(Default)]
+struct ExportSelection {
+    positions: Vec<Range<u64>>,
+    /// The failed re-audits that make `--failed` select a transaction.
+    reaudits: Vec<ReauditCertificateQuery>,
+}
+
+impl ExportSelection {
+    /// Adds what `query` selects. After an error, it has the pages before that.
+    async fn read_listing(
+        &mut self,
+        source: &mut Source,
+        query: VerdictQuery,
+    ) -> anyhow::Result<()> {
+        let selects_failures = query.failed;
+        let mut listing = Listing::open(source, query).await?;
+        while let Some(transactions) = listing.read_page().await? {
+            for Transaction { position, verdicts, reaudits, .. } in transactions {
+                match self.positions.last_mut() {
+                    _ if verdicts == Verdicts::WRITTEN_OFF => {
+                        print_notice!(
+                            "warning: position {position} is written off, and has no certificate"
+                        );
+                    }
+                    Some(last) if last.end == position => last.end += 1,
+                    _ => self.positions.push(position..position + 1),
+                }
+                for (rule, latest) in [
+                    (ReauditRule::CounterpartyLimit, reaudits.counterparty_limit),
+                    (ReauditRule::Sanctions, reaudits.sanctions),
+                ] {
+                    let failure =
+                        latest.filter(|it| selects_failures && it.verdict == Verdict::Fail);
+                    self.reaudits.extend(failure.map(
+                        |LatestReaudit { policy_version, .. }| ReauditCertificateQuery {
+                            rule,
+                            policy_version,
+                            position,
+                        },
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Prints the certificates of the transactions that `query` selects, up to the end of the listing. If that
+/// is incomplete, it prints those that it has, and then fails.
 async fn export_listing(mut source: Source, query: VerdictQuery) -> anyhow::Result<()> {
+    let mut selection = ExportSelection::default();
+    let completeness = selection.read_listing(&mut source, query).await;
+    let ExportSelection { positions, reaudits } = selection;
+    if positions.is_empty() && completeness.is_err() {
+        return completeness;
+    }
     let mut writer = ArrayWriter::open_stdout();
     let mut write_certificate = |certificate: TransactionCertificate| {
         warn_if_provisional(certificate.claims());
         writer.write_document(&certificate)
     };
-    let mut positions = Vec::<Range<u64>>::new();
-    let mut listing = Listing::open(&mut source, query).await?;
-    while let Some(transactions) = listing.read_page().await? {
-        for Transaction { position, verdicts, .. } in transactions {
-            match positions.last_mut() {
-                _ if verdicts == Verdicts::WRITTEN_OFF => {
-                    print_notice!(
-                        "warning: position {position} is written off, and has no certificate"
-                    );
-                }
-                Some(last) if last.end == position => last.end += 1,
-                _ => positions.push(position..position + 1),
-            }
-        }
-    }
     let positions = positions.into_iter().flatten();
     match source {
         Source::Gateways(gateways) => {
@@ -108,14 +149,24 @@ async fn export_listing(mut source: Source, query: VerdictQuery) -> anyhow::Resu
             while let Some(certificate) = certificates.try_next().await? {
                 write_certificate(certificate)?;
             }
+            let requests = futures::stream::iter(&reaudits)
+                .map(|query| reader.get_reaudit_certificate::<ReauditCertificate>(query));
+            let mut certificates = pin!(requests.buffered(EXPORT_CONCURRENCY));
+            while let Some(certificate) = certificates.try_next().await? {
+                writer.write_document(&certificate)?;
+            }
         }
         Source::Ledger(mut reader) => {
             for position in positions {
                 write_certificate(assemble_certificate(&mut reader, position).await?)?;
             }
+            for query in reaudits {
+                writer.write_document(&fetch_reaudit_certificate(&mut reader, query).await?)?;
+            }
         }
     }
-    Ok(writer.finish()?)
+    writer.finish()?;
+    completeness
 }
 
 /// Returns the certificate of the transaction at `position`, without verifying it.

@@ -184,7 +184,10 @@ async fn print_exposure_pages(
     while page.next > from {
         writer.write_rows(date, &page.verdicts)?;
         from = page.next;
-        page = read_page(from).await?;
+        page = match read_page(from).await {
+            Ok(page) => page,
+            Err(error) => return writer.finish().map_err(Into::into).and(Err(error)),
+        };
     }
     Ok(writer.finish()?)
 }

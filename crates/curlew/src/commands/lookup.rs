@@ -73,13 +73,17 @@ pub async fn run_lookup(arguments: LookupArguments, format: Format) -> anyhow::R
         RowWriter::open_stdout(format, &COLUMNS)?,
         ListingFilter { omits_passes: failed, ..Default::default() },
     );
-    let mut is_incomplete = false;
+    let (mut is_incomplete, mut first_failure, mut failure_count) = (false, None, 0u64);
     while let Some(chunk) = results.try_next().await? {
         for ((member, payment_id), result) in chunk {
             let (state, reaudits) = match result {
                 Ok(PaymentLookup { result, reaudits }) => (Some(result.state), reaudits),
                 Err(problem) if problem.kind == ProblemKind::NotFound => Default::default(),
-                Err(problem) => bail!("cannot look up {payment_id:?}: {}", problem.detail),
+                Err(problem) => {
+                    first_failure.get_or_insert((payment_id, problem.detail));
+                    failure_count += 1;
+                    continue;
+                }
             };
             is_incomplete |= reaudits.incomplete;
             if !filter.matches_result(None, state.and_then(PaymentState::get_outcome), reaudits) {
@@ -101,6 +105,9 @@ pub async fn run_lookup(arguments: LookupArguments, format: Format) -> anyhow::R
         }
     }
     rows.finish()?;
+    if let Some((payment_id, cause)) = first_failure {
+        bail!("payments without a row: {failure_count}; cannot look up {payment_id:?}: {cause}");
+    }
     ensure!(
         !is_incomplete,
         "the result may lack verdicts and re-audit failures: {INCOMPLETE_CAUSE}"

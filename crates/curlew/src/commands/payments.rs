@@ -15,7 +15,9 @@ use crate::gateways::Gateways;
 use crate::output::{Cell, Format, RowWriter, to_milliseconds};
 use crate::payment_file::{FileSummary, PaymentFile};
 use crate::refusals::RefusalCounts;
-use crate::submit::{PaymentReport, SubmitOptions, check_file, retry_request, submit_file};
+use crate::submit::{
+    PaymentReport, SubmitOptions, check_file, is_repetition, retry_request, submit_file,
+};
 
 const SUBMIT_COLUMNS: [&str; 11] = [
     "member",
@@ -60,7 +62,9 @@ pub async fn run_submit(arguments: SubmitArguments, format: Format) -> anyhow::R
     );
     let open_gateways = async || arguments.target.open_gateways().await;
     let mut gateways = retry_request(arguments.timeout, open_gateways).await?;
-    gateways.wait_for_members(arguments.timeout).await?;
+    if gateways.check_members().is_err() && !is_repetition(&gateways, &file).await {
+        gateways.wait_for_members(arguments.timeout).await?;
+    }
     let wait = if arguments.wait { Wait::Verdict } else { Wait::Accepted };
     let options = SubmitOptions { wait, rate: arguments.rate, timeout: arguments.timeout };
     submit_and_print(gateways.into(), &file, options, format).await.map(drop)

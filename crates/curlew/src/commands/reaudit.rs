@@ -10,7 +10,7 @@ use curlew_client::api;
 use curlew_indexer::job_summaries::summarize_reaudit;
 use curlew_ledger_client::{LedgerSession, wait_for_response};
 use curlew_messages::maintenance::reaudit::{
-    ReauditCertificate, ReauditStatus, Recording, Request, Rule, RuleResult, RuleVersion,
+    ReauditCertificate, ReauditStatus, Recording, Request, Rule, RuleResult, RuleVersion, list_gaps,
 };
 use curlew_messages::maintenance::{Motion, Status};
 use curlew_messages::{Network, NodeId};
@@ -85,16 +85,20 @@ pub async fn run_reaudit(
     let last = to.unwrap_or(u64::MAX);
     ensure!(from <= last, "--from is {from}, expected at most --to, which is {last}");
     let range = from..last.saturating_add(1);
+    if let Some(position) = certificate {
+        let (ledger, format) = (operators.connect_reader().await?, output.unwrap_or(Format::Json));
+        return print_certificate(ledger, rule, policy_version, position, format).await;
+    }
+    let format = output.unwrap_or(Format::Table);
+    if let Some(version) = policy_version
+        && !(cancel || wait || dates.get_bounds().is_some())
+    {
+        let ledger = operators.connect_reader().await?;
+        return print_reaudit(ledger, rule, version, range, wait, format).await;
+    }
     let mut operators = operators.connect_operators().await?;
     let policy = operators.session.ledger.header().policy.context("no policy is in force")?;
     let version = policy_version.unwrap_or(policy.version);
-    if let Some(position) = certificate {
-        let query = api::ReauditCertificateQuery { rule, policy_version: version, position };
-        let certificate =
-            fetch_reaudit_certificate(LedgerReader::new(operators.session.ledger), query).await?;
-        return Ok(print_object(output.unwrap_or(Format::Json), &certificate)?);
-    }
-    let format = output.unwrap_or(Format::Table);
     if cancel {
         return cancel_reaudit(&mut operators, rule, version, format).await;
     }
@@ -113,12 +117,68 @@ pub async fn run_reaudit(
         version => version,
     };
     let Some(version) = version else { return Ok(open_rows(format)?.finish()?) };
-    let reader = open_reader(&mut operators, rule, version, range).await?;
-    let status =
-        print_verdicts(LedgerReader::new(operators.session.ledger), reader, wait, format).await?;
+    let ledger = LedgerReader::new(operators.session.ledger);
+    print_reaudit(ledger, rule, version, range, wait, format).await
+}
+
+async fn print_certificate(
+    mut ledger: LedgerReader,
+    rule: Rule,
+    requested_version: Option<u64>,
+    position: u64,
+    format: Format,
+) -> anyhow::Result<()> {
+    let session = ledger.session_mut();
+    let (recency, policy) = (session.check_recency(), session.header().policy);
+    let Some(policy_version) = requested_version.or(policy.map(|it| it.version)) else {
+        recency?;
+        bail!("no policy is in force");
+    };
+    let query = api::ReauditCertificateQuery { rule, policy_version, position };
+    print_object(format, &fetch_reaudit_certificate(&mut ledger, query).await?)?;
+    if requested_version.is_none() {
+        recency.with_context(|| {
+            format!("a later policy may be in force; `--policy-version {policy_version}` selects this one")
+        })?;
+    }
+    Ok(())
+}
+
+/// Returns the ledger's status, or `None` if the session lacks the proof of recency.
+async fn fetch_recent_status(session: &mut LedgerSession) -> anyhow::Result<Option<Status>> {
+    match session.check_recency() {
+        Ok(_) => wait_for_response(session.get_status()).await.map(Some),
+        Err(_) => Ok(None),
+    }
+}
+
+/// Prints the verdicts in `range`. Without the proof of recency it prints the known ones, and then fails.
+async fn print_reaudit(
+    mut ledger: LedgerReader,
+    rule: Rule,
+    version: u64,
+    range: Range<u64>,
+    wait: bool,
+    format: Format,
+) -> anyhow::Result<()> {
+    let recency = ledger.session_mut().check_recency();
+    let ledger_status = fetch_recent_status(ledger.session_mut()).await?;
+    let first_stored_position = ledger_status.as_ref().map_or(0, |it| it.positions.start);
+    // Positions start at 1.
+    let expired = range.start.max(1)..range.end.min(first_stored_position);
+    let hint = ledger_status.as_ref().and_then(|it| find_status(it, rule, version));
+    let reader = VerdictReader::new(rule, version, range, hint);
+    let status = print_verdicts(ledger, reader, wait, format).await?;
+    recency.context("the re-audit may have further verdicts")?;
     let status = status.with_context(|| {
         format!("no re-audit of {} under policy version {version} was requested", rule.name())
     })?;
+    let gaps = list_gaps(&status.requested, expired).into_iter();
+    if let count @ 1.. = gaps.map(|gap| gap.end - gap.start).sum::<u64>() {
+        print_notice!(
+            "warning: the shares of {count} positions in the range have expired, so they have no verdict"
+        );
+    }
     // One auditor's false claim also raises the count, so it is no error.
     if let count @ 1.. = status.stranded_count {
         print_notice!("warning: {count} positions have fewer than 4 holders, and so no verdict");
@@ -179,16 +239,6 @@ fn explain_stall(session: &LedgerSession, status: &ReauditStatus) -> String {
     )
 }
 
-async fn open_reader(
-    operators: &mut Operators,
-    rule: Rule,
-    version: u64,
-    range: Range<u64>,
-) -> anyhow::Result<VerdictReader> {
-    let status = operators.get_status().await?;
-    Ok(VerdictReader::new(rule, version, range, find_status(&status, rule, version)))
-}
-
 fn find_status(status: &Status, rule: Rule, version: u64) -> Option<&ReauditStatus> {
     let is_selected = |it: &&ReauditStatus| {
         (it.rule_version.rule, it.rule_version.policy.version) == (rule, version)
@@ -245,8 +295,13 @@ async fn print_verdicts(
     let start_height = ledger.session_mut().header().height;
     let (mut known_verdict_count, mut progress_time) = (0, Instant::now());
     loop {
-        let blocks =
-            wait_for_response(ledger.session_mut().get_maintenance_blocks(reader.height)).await?;
+        let session = ledger.session_mut();
+        let blocks = match session.check_recency() {
+            Ok(_) => wait_for_response(session.get_maintenance_blocks(reader.height)).await?,
+            Err(_) => {
+                wait_for_response(session.get_known_maintenance_blocks(reader.height)).await?
+            }
+        };
         for block in &blocks {
             let height = block.result.header.height;
             reader.read_events(height, block.result.list_maintenance_events());
@@ -361,15 +416,12 @@ fn write_rows(
 
 /// Returns the verified certificate that `query` names, from the ledger nodes.
 pub async fn fetch_reaudit_certificate(
-    mut ledger: LedgerReader,
+    ledger: &mut LedgerReader,
     api::ReauditCertificateQuery { rule, policy_version, position }: api::ReauditCertificateQuery,
 ) -> anyhow::Result<ReauditCertificate> {
     // A certificate is final, so only its absence needs a recent block. The status shortens the search.
     let session = ledger.session_mut();
-    let status = match session.check_recency() {
-        Ok(_) => Some(wait_for_response(session.get_status()).await?),
-        Err(_) => None,
-    };
+    let (recency, status) = (session.check_recency(), fetch_recent_status(session).await?);
     let status = status.as_ref().and_then(|status| find_status(status, rule, policy_version));
     let reader = VerdictReader::new(rule, policy_version, 0..0, status);
     let (mut height, end_height) = (reader.height, session.header().height);
@@ -386,7 +438,7 @@ pub async fn fetch_reaudit_certificate(
             }
         }
     }
-    session.check_recency()?;
+    recency?;
     bail!(
         "position {position} has no re-audit verdict for {} under policy version {policy_version}",
         rule.name()

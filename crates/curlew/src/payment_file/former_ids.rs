@@ -72,11 +72,12 @@ async fn check_candidates(
     let (former_lookups, current_lookups) =
         tokio::try_join!(client.get_payments(&former_ids), client.get_payments(&current_ids))?;
     // The position does not matter: a member may run an earlier `submit` after the network's upgrade.
-    let mut results =
-        Vec::from_iter(former_lookups.into_iter().zip(current_lookups).map(|(former, current)| {
-            let (former, current) = (get_position(former)?, get_position(current)?);
-            Ok(former.is_some() && (current.is_none() || current == former))
-        }));
+    let lookups = former_lookups.into_iter().zip(current_lookups).zip(&candidates);
+    let mut results = Vec::from_iter(lookups.map(|((former, current), candidate)| {
+        let has_new_id = candidate.current_id != candidate.former_record.payment_id;
+        // An acceptance under the new id needs no proof of an absence, which a ledger stall prevents.
+        Ok(!(has_new_id && is_accepted(current)?) && is_accepted(former)?)
+    }));
     let (records, known_results): (Vec<_>, Vec<_>) =
         (candidates.iter().map(|it| &it.former_record))
             .zip(&mut results)
@@ -91,6 +92,7 @@ async fn check_candidates(
                 ProblemKind::VerdictPending
                 | ProblemKind::WrittenOff
                 | ProblemKind::AdviceMismatch => Ok(true),
+                _ if problem.is_verdict_unavailable() => Ok(true),
                 _ => Err(problem),
             });
         }
@@ -98,10 +100,11 @@ async fn check_candidates(
     Ok(results)
 }
 
-fn get_position(lookup: Result<PaymentLookup, Problem>) -> Result<Option<u64>, Problem> {
+fn is_accepted(lookup: Result<PaymentLookup, Problem>) -> Result<bool, Problem> {
     match lookup {
-        Ok(lookup) => Ok(lookup.result.state.get_position()),
-        Err(problem) if problem.kind == ProblemKind::NotFound => Ok(None),
+        Ok(lookup) => Ok(lookup.result.state.get_position().is_some()),
+        Err(problem) if problem.is_verdict_unavailable() => Ok(true),
+        Err(problem) if problem.kind == ProblemKind::NotFound => Ok(false),
         Err(problem) => Err(problem),
     }
 }

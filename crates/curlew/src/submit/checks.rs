@@ -6,14 +6,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use curlew_client::ClientError;
+use curlew_client::api::{PaymentLookup, Problem, ProblemKind};
+use curlew_client::{Client, ClientError};
 use curlew_rules::{
     Currency, MemberId, PaymentError, PaymentFault, PaymentRecord, ValidatedFields,
 };
 use tokio::time::error::Elapsed;
 
+use crate::bulk::send_by_member;
 use crate::gateways::Gateways;
-use crate::payment_file::{FileSummary, MAX_ERROR_COUNT, PaymentFile};
+use crate::payment_file::{FileSummary, MAX_ERROR_COUNT, PaymentFile, Row};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -23,7 +25,9 @@ pub async fn retry_request<T>(
     request: impl AsyncFn() -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
     let is_transient = |error: &anyhow::Error| {
-        error.is::<Elapsed>() || error.downcast_ref().is_some_and(ClientError::is_transient)
+        error.is::<Elapsed>()
+            || error.downcast_ref().is_some_and(is_unanswered)
+            || error.downcast_ref().is_some_and(ClientError::is_transient)
     };
     let (deadline, mut has_notified) = (Instant::now() + timeout, false);
     loop {
@@ -39,6 +43,36 @@ pub async fn retry_request<T>(
     }
 }
 
+/// Whether the `problem` of a lookup leaves it open that the gateway knows the payment.
+fn is_unanswered(problem: &Problem) -> bool {
+    problem.kind == ProblemKind::Unavailable && !problem.is_verdict_unavailable()
+}
+
+/// Whether the gateways show that every payment of `file` is accepted. Submitting it again then needs
+/// neither the present members nor the policy, which are unavailable in a ledger stall.
+pub async fn is_repetition(gateways: &Gateways, file: &PaymentFile) -> bool {
+    let look_up_rows = async |client: &Client, rows: Vec<&Row>| {
+        client.get_payments(&Vec::from_iter(rows.iter().map(|row| &*row.1.payment_id))).await
+    };
+    let is_accepted = |(_, result): &(Row, Result<PaymentLookup, Problem>)| match result {
+        Ok(lookup) => lookup.result.state.get_position().is_some(),
+        Err(problem) => problem.is_verdict_unavailable(),
+    };
+    let check_rows = async {
+        file.resolve_former_ids(gateways).await?;
+        let mut chunks = file.read_chunks()?;
+        while let Some(rows) = chunks.recv().await.transpose()? {
+            let results = send_by_member(gateways, rows, |row| &row.1.member, look_up_rows).await?;
+            if !results.iter().all(is_accepted) {
+                return Ok(false);
+            }
+        }
+        anyhow::Ok(true)
+    };
+    // The checks of a new file report any error.
+    check_rows.await.unwrap_or(false)
+}
+
 /// Checks every row of `file` against the membership, the credentials and the policy in force,
 /// for which it waits for up to `timeout`. A row whose id its gateway knows is no new payment, so only
 /// the gateway's comparison with that payment decides on it.
@@ -47,9 +81,13 @@ pub async fn check_file(
     file: &PaymentFile,
     timeout: Duration,
 ) -> anyhow::Result<FileSummary> {
-    let read_policy = async || Ok(gateways.select_reader().await?.get_policy_summary().await?);
-    let policy = retry_request(timeout, read_policy).await?;
-    let currencies = policy.currencies.iter().flat_map(|code| code.parse()).collect();
+    let read_currencies = async || match gateways.select_reader().await?.get_policy_summary().await
+    {
+        Err(error) if error.is_transient() && is_repetition(gateways, file).await => Ok(Vec::new()),
+        policy => Ok(policy?.currencies),
+    };
+    let codes = retry_request(timeout, read_currencies).await?;
+    let currencies = codes.iter().flat_map(|code| code.parse()).collect();
     let (hasher, known_ids, needs_lookup) = Default::default();
     let mut checker = RowChecker { gateways, currencies, hasher, known_ids, needs_lookup };
     let result = file.parse_rows(|record| checker.parse_record(record)).await;
@@ -121,11 +159,17 @@ impl RowChecker<'_> {
             }
             for (member, ids) in ids_by_member {
                 let Ok(client) = self.gateways.get_client(member) else { continue };
-                let results =
-                    retry_request(timeout, async || Ok(client.get_payments(&ids).await?));
-                for (&id, result) in ids.iter().zip(results.await?) {
-                    unknown_count += usize::from(result.is_err());
-                    self.known_ids.extend(result.ok().map(|_| self.hasher.hash_one((member, id))));
+                let look_up_ids = async || {
+                    let results = client.get_payments(&ids).await?.into_iter();
+                    anyhow::Result::<Vec<_>>::from_iter(results.map(|result| match result {
+                        Ok(_) => Ok(true),
+                        Err(problem) if is_unanswered(&problem) => Err(problem.into()),
+                        Err(problem) => Ok(problem.is_verdict_unavailable()),
+                    }))
+                };
+                for (&id, is_known) in ids.iter().zip(retry_request(timeout, look_up_ids).await?) {
+                    unknown_count += usize::from(!is_known);
+                    self.known_ids.extend(is_known.then(|| self.hasher.hash_one((member, id))));
                 }
             }
         }

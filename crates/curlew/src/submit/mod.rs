@@ -13,7 +13,7 @@ use curlew_client::api::Wait;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 
-pub use self::checks::{check_file, retry_request};
+pub use self::checks::{check_file, is_repetition, retry_request};
 pub use self::chunk::PaymentReport;
 use self::chunk::{ChunkResult, ChunkSender};
 use self::window::Window;

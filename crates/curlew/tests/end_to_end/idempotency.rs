@@ -88,8 +88,7 @@ fn resubmission_has_the_same_results_without_its_currency_and_with_a_starting_ga
 }
 
 #[test]
-#[should_panic(expected = "the repeated `submit` failed in a ledger stall")]
-fn known_issue_repeated_submission_prints_its_verdicts_in_a_ledger_stall() {
+fn repeated_submission_prints_its_verdicts_in_a_ledger_stall() {
     let cluster = TestCluster::start(1);
     cluster.write_payments("p.csv", &["p1,m01,m02,D,C,1.00,EUR,2027-01-08"]);
     let arguments = "submit p.csv --wait --config cluster/clients/m01.toml --output json";

@@ -13,6 +13,7 @@ mod demo;
 mod deployment;
 mod disk_renewal;
 mod distance;
+mod final_facts;
 mod firms;
 mod gateway_files;
 #[path = "../harness/mod.rs"]

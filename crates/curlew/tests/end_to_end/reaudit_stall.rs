@@ -35,8 +35,7 @@ fn waiting_reaudit_names_the_stopped_auditors_and_the_command_that_ends_it() {
 }
 
 #[test]
-#[should_panic(expected = "`reaudit --certificate` failed in a ledger stall")]
-fn known_issue_reaudit_exports_a_certificate_in_a_ledger_stall() {
+fn reaudit_exports_a_certificate_in_a_ledger_stall() {
     let cluster = TestCluster::start(1);
     cluster.write_payments("p.csv", &["p1,m01,m02,D,C,1.00,EUR,2027-01-08"]);
     cluster.run_command("submit p.csv --wait").expect_success();

@@ -61,6 +61,12 @@ impl GatewayBackend for TestBackend {
     ) -> Result<Submission, BackendError> {
         let state = &mut *self.lock_state();
         for (index, new) in payments.iter().enumerate() {
+            let entry = state.indices_by_id.get(&new.payment_id).map(|&it| &state.entries[it]);
+            if let Some(reason) = state.outage
+                && entry.is_none_or(|it| it.state.get_position().is_none())
+            {
+                return Err(BackendError::Unavailable(reason.into()));
+            }
             if let Some(error) =
                 new.error.filter(|_| !state.indices_by_id.contains_key(&new.payment_id))
             {
@@ -210,7 +216,7 @@ impl GatewayBackend for TestBackend {
             last_position: 9,
             policy_version: POLICY_VERSION,
         };
-        Ok(ExposurePage { verdicts: vec![verdicts], next: from + 2 })
+        Ok(ExposurePage { verdicts: vec![verdicts], next: from + 2, incomplete: false })
     }
 
     async fn get_daily_certificate(
@@ -252,8 +258,11 @@ impl GatewayBackend for TestBackend {
             unverified: false,
             unauthenticated: false,
         };
-        Ok((rule == ReauditRule::Sanctions)
-            .then_some(ReauditPage { verdicts: vec![verdict], next: from + 1 }))
+        Ok((rule == ReauditRule::Sanctions).then_some(ReauditPage {
+            verdicts: vec![verdict],
+            next: from + 1,
+            incomplete: false,
+        }))
     }
 
     async fn get_reaudit_certificate(
