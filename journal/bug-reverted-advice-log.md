@@ -36,13 +36,22 @@ The file of 0.1.0 names no session, but the uncompressed index beside it has the
   The check delays and duplicates requests under two keys for each advice, while 3 processes are killed, paused, reverted, emptied, removed, added and
   restored, and the policy changes.
 
+## A receipt without any ledger node
+
+A receipt waited at most 2 s for the ledger nodes, so a revert before the next contact still went unnoticed. Take two runs from one snapshot. In the first the
+gateway loses power. In the second it is cut off from every node, accepts an advice, and is reverted. All state is then equal, so a start that continues in the first
+accepts twice in the second. A gateway that reaches nobody must therefore refuse.
+
+Refusing whenever the ledger nodes have no quorum would stop advices in most stalls. Instead a majority of the auditors stores the counts that the ledger nodes do not, and a start reads
+both groups. That traffic depends only on the ledger nodes' replies, so it shows no advice. Without either quorum the mark is revoked and the answer is 503.
+
+`revert_is_a_loss_although_no_ledger_node_has_the_counter` runs on processes, and failed with the fix disabled. It replaces an expected failure that called the log directly, below the wait.
+The cost: an isolated gateway accepts no advice, nor does one that has reached no majority of the auditors since its start. A stopped auditor delays a gateway's readiness by 2 s.
+
 ## What stays open
 
-1. **A receipt without any ledger node, and a revert before the next contact.** Take two runs from one snapshot. In the first the gateway loses power.
-   In the second it is cut off, accepts an advice, and is reverted. Every disk and every ledger node then holds the same in both, so a start that continues in the
-   first accepts twice in the second. The only remedy is to refuse advices without a quorum of ledger nodes: `send_counters` would publish no count without one. Two
-   existing tests require verification while no ledger node runs, so I kept that. `known_issue_revert_is_a_loss_although_no_ledger_node_has_the_counter` shows it.
-   Ledger nodes do not sync the slots, so a power loss of all of them together with a revert is in the same class.
+1. **The loss of every copy of the latest count, together with a revert.** The slots are not synced, so a power loss of all nodes can cause it. A process that is resumed from a memory
+   snapshot compares only with the group that stores its counts at that time.
 2. **Advices that an earlier release accepted and lost within its last session,** or an old `advices` file beside a current index. Those releases left no trace.
 
 `restore-advices` now runs in both cases.

@@ -1,32 +1,56 @@
-//! The counter that each ledger node stores for a gateway's advice log.
+//! The counter that ledger nodes store for a gateway's advice log. Auditors store it while they do not.
 
 use std::time::Duration;
 
 use curlew_messages::message::{Message, SealedCounter};
 use curlew_messages::{NodeId, codec};
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 
 use crate::LedgerClient;
 
 const SWAP_TIMEOUT: Duration = Duration::from_secs(2);
+/// The auditors get a counter that no quorum of ledger nodes has stored after this long.
+const FALLBACK_DELAY: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
+/// Nodes of which any two quorums overlap.
+#[derive(Clone, Copy)]
+pub enum CounterGroup {
+    /// They get every counter.
+    LedgerNodes,
+    /// They get a counter only if the ledger nodes do not store it.
+    Auditors,
+}
+
 impl LedgerClient {
-    /// Stores `counter` at every ledger node. Returns the unverified previous values of a quorum of them,
-    /// or of the fewer that reply in time.
-    pub async fn swap_advice_counter(&self, counter: SealedCounter) -> Vec<SealedCounter> {
-        let network = self.get_network();
-        let nodes = network.firms().map(NodeId::Ledger).enumerate();
-        let swaps =
-            FuturesUnordered::from_iter(nodes.map(|it| self.request_swap(it, Some(counter))));
-        swaps.filter_map(std::future::ready).take(network.firm_quorum()).collect().await
+    /// Stores `counter` at a quorum of either group, and returns that quorum's unverified previous values.
+    pub async fn swap_advice_counter(&self, counter: SealedCounter) -> Option<Vec<SealedCounter>> {
+        let swap = async |group| {
+            let (nodes, quorum) = self.list_group(group);
+            let swaps = FuturesUnordered::new();
+            nodes.into_iter().for_each(|node| swaps.push(self.request_swap(node, Some(counter))));
+            let previous: Vec<_> =
+                swaps.filter_map(std::future::ready).take(quorum).collect().await;
+            (previous.len() == quorum).then_some(previous)
+        };
+        let fall_back = async {
+            sleep(FALLBACK_DELAY).await;
+            swap(CounterGroup::Auditors).await
+        };
+        tokio::select! {
+            biased;
+            Some(previous) = swap(CounterGroup::LedgerNodes) => Some(previous),
+            Some(previous) = fall_back => Some(previous),
+            else => None,
+        }
     }
 
-    /// Returns the unverified counters of at least a quorum of ledger nodes. It waits for the others too,
-    /// up to a timeout, because only a minority may have the latest counter.
-    pub async fn read_advice_counters(&self) -> Vec<SealedCounter> {
+    /// Returns the unverified counters of `group`, unless no quorum replies in time. It waits for the others too,
+    /// because a node of the quorum may lie, or have lost its counter.
+    pub async fn read_advice_counters(&self, group: CounterGroup) -> Option<Vec<SealedCounter>> {
         let read = |node| async move {
             loop {
                 match self.request_swap(node, None).await {
@@ -35,14 +59,22 @@ impl LedgerClient {
                 }
             }
         };
-        loop {
-            let network = self.get_network();
-            let nodes = network.firms().map(NodeId::Ledger).enumerate();
-            let reads = Vec::from_iter(nodes.map(|node| timeout(SWAP_TIMEOUT, read(node))));
-            let counters =
-                Vec::from_iter(futures::future::join_all(reads).await.into_iter().flatten());
-            if counters.len() >= network.firm_quorum() {
-                return counters;
+        let (nodes, quorum) = self.list_group(group);
+        let reads = Vec::from_iter(nodes.into_iter().map(|node| timeout(SWAP_TIMEOUT, read(node))));
+        let counters = Vec::from_iter(join_all(reads).await.into_iter().flatten());
+        (counters.len() >= quorum).then_some(counters)
+    }
+
+    /// Returns the nodes of `group`, each with an index among the ledger nodes, and the size of a quorum.
+    fn list_group(&self, group: CounterGroup) -> (Vec<(usize, NodeId)>, usize) {
+        let network = self.get_network();
+        match group {
+            CounterGroup::LedgerNodes => {
+                (network.firms().map(NodeId::Ledger).enumerate().collect(), network.firm_quorum())
+            }
+            CounterGroup::Auditors => {
+                let nodes = network.auditors().map(|auditor| (0, NodeId::Auditor(auditor)));
+                (nodes.collect(), network.auditors().count() / 2 + 1)
             }
         }
     }

@@ -16,6 +16,7 @@ use curlew_messages::genesis::FirmId;
 use curlew_messages::{Network, NodeId};
 use curlew_transport::{MAX_FRAME_BYTES, Peer};
 
+pub use self::advice_counters::CounterGroup;
 pub use self::anonymity_set::{PartRequest, SetFetcher};
 pub use self::client::{LedgerClient, NodeSelection, Query};
 pub use self::segments::{RemoteBlobs, verify_segment_proof};

@@ -249,14 +249,14 @@ pub enum Message<'a> {
     GetEndorsement(u64, EndorsementRequest),
     /// From an auditor: the reply to [`Self::GetEndorsement`].
     Endorsement(u64, Endorsement),
-    /// From a gateway to a ledger node: asks for the sender's stored counter, and replaces it.
+    /// From a gateway to a ledger node or auditor: asks for the sender's stored counter, and replaces it.
     SwapAdviceCounter {
         /// Repeated in the reply.
         request_id: u64,
         /// The new value, or `None` to keep the stored one.
         counter: Option<SealedCounter>,
     },
-    /// From a ledger node: the reply to [`Self::SwapAdviceCounter`].
+    /// The reply to [`Self::SwapAdviceCounter`].
     AdviceCounter {
         /// The request.
         request_id: u64,

@@ -1,6 +1,7 @@
 //! The ledger, auditor and gateway processes: they connect the sans-IO node of each role
 //! to consensus, sockets, disks and clocks. Each `run_*` function blocks until SIGTERM or SIGINT.
 
+mod advice_counters;
 mod auditor;
 mod behaviour;
 pub mod config;

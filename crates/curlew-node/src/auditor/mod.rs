@@ -7,7 +7,8 @@ mod store_thread;
 use anyhow::Context;
 use curlew_auditor::{Auditor, log_corruption};
 use curlew_crypto::Secret;
-use curlew_messages::NodeId;
+use curlew_messages::message::Message;
+use curlew_messages::{NodeId, codec};
 use curlew_relay::Router;
 use curlew_store::ShareStore;
 use curlew_transport::Event;
@@ -16,6 +17,7 @@ use tracing::info;
 
 use self::job_thread::JobThread;
 use self::store_thread::StoreThread;
+use crate::advice_counters::start_counter_store;
 use crate::behaviour::Hooks;
 use crate::config::AuditorConfig;
 use crate::links::{relay_frame, send_frames, start_endpoint};
@@ -25,6 +27,8 @@ use crate::process::{Clock, Identity, wait_for_shutdown};
 
 /// The most transport events handled before the auditor sends what is due.
 const MAX_EVENTS_PER_ROUND: usize = 64;
+/// No [`Message::SwapAdviceCounter`] is longer, so other frames are rarely decoded twice.
+const MAX_SWAP_FRAME_BYTES: usize = 64;
 
 /// Runs an auditor.
 pub fn run_auditor(config: AuditorConfig) -> anyhow::Result<()> {
@@ -66,6 +70,7 @@ async fn drive_auditor(
     let mut monitor = Monitor::start(config.node.monitoring_address, registry).await?;
     let roster = RosterUpdater::start(&identity, endpoint.clone(), &config.node.data_directory);
     let mut router = Router::new(identity.network.clone(), id, identity.keystore.clone());
+    let advice_counters = start_counter_store(&config.node.data_directory, endpoint.clone())?;
     let clock = Clock::start();
     loop {
         tokio::select! {
@@ -82,6 +87,11 @@ async fn drive_auditor(
                         Event::Message(peer, frame)
                             if relay_frame(&endpoint, peer, &frame)
                                 || router.handle_frame(now_ms, peer, &frame) => {}
+                        Event::Message(peer, frame)
+                            if frame.len() <= MAX_SWAP_FRAME_BYTES && let Ok(Message::SwapAdviceCounter { request_id, counter }) = codec::decode(&frame) =>
+                        {
+                            let _ = advice_counters.try_send((peer, request_id, counter));
+                        }
                         Event::Message(peer, frame) => {
                             hooks.observe_frame(&frame);
                             auditor.handle_frame(now_ms, peer, &frame);

@@ -186,7 +186,7 @@ impl AdviceLog {
     }
 
     /// Compares the log with all of the member's `sessions` on the ledger, by ascending number, and with
-    /// the `counters` of a quorum of ledger nodes. The last session of this replica is this process's.
+    /// the `counters` of the ledger nodes and auditors. The last session of this replica is this process's.
     pub(super) fn verify_sessions(
         &self,
         sessions: &[SessionRow],

@@ -1,5 +1,5 @@
 //! The task that applies the state machine's commands to the advice log, and sends the log's write count
-//! to the ledger nodes.
+//! to the ledger nodes, or else to the auditors.
 //!
 //! A revert of the whole disk looks like a crash, so only state outside the member can reveal it. The
 //! count is encrypted and sent at a fixed interval, whether or not an advice was accepted.
@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use curlew_gateway::{AdviceCommand, AdviceResult, Presentation};
-use curlew_ledger_client::LedgerClient;
+use curlew_ledger_client::{CounterGroup, LedgerClient};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
@@ -31,6 +31,14 @@ const MAX_COMMANDS_PER_SYNC: usize = 1 << 16;
 
 type Commands = mpsc::UnboundedReceiver<AdviceCommand>;
 
+/// The result of the latest counter whose sending has ended.
+#[derive(Clone, Copy, Default)]
+struct SentCount {
+    count: u64,
+    /// Whether a quorum has stored it.
+    is_stored: bool,
+}
+
 /// Compares the log with the ledger once the index is complete, and then applies `commands`.
 pub(super) async fn run_advice_log(
     storage: Storage,
@@ -42,29 +50,41 @@ pub(super) async fn run_advice_log(
         return Ok(());
     }
     let log = storage.advices.clone();
+    let mark_verified = || {
+        driver.send_call(Box::new(|driver: &mut Driver| {
+            driver.is_advice_log_verified = true;
+            Ok(())
+        }))
+    };
     let verify = async {
-        let counters = ledger.read_advice_counters().await;
+        let counters = loop {
+            match tokio::join!(
+                ledger.read_advice_counters(CounterGroup::LedgerNodes),
+                ledger.read_advice_counters(CounterGroup::Auditors)
+            ) {
+                (Some(first), Some(second)) => break [first, second].concat(),
+                // Every request but an advice works without the auditors' counters.
+                (Some(_), None) => mark_verified().await,
+                (None, _) => {}
+            }
+        };
         spawn_blocking(move || storage.verify_advice_log(&counters)).await?
     };
     // No grant precedes the comparison, so no command is deferred.
     abstain_until(verify, &mut commands, &mut Vec::new(), |it| report_results(&driver, it)).await?;
-    let mark_verified = |driver: &mut Driver| {
-        driver.is_advice_log_verified = true;
-        Ok(())
-    };
-    driver.send_call(Box::new(mark_verified)).await;
-    let (count_sender, sent_count) = watch::channel(0);
+    mark_verified().await;
+    let (count_sender, sent_count) = watch::channel(SentCount::default());
     tokio::select! {
         result = send_counters(&log, &ledger, count_sender) => result,
         result = apply_commands(&log, commands, sent_count, &driver) => result,
     }
 }
 
-/// Publishes each count to `sent_count` once a quorum has stored it, or the other nodes have timed out.
+/// Publishes each count to `sent_count` once a quorum has stored it, or it has timed out.
 async fn send_counters(
     log: &AdviceLog,
     ledger: &LedgerClient,
-    sent_count: watch::Sender<u64>,
+    sent_count: watch::Sender<SentCount>,
 ) -> io::Result<()> {
     let (mut ticks, mut last_count) = (interval(COUNTER_INTERVAL), 0);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -73,7 +93,8 @@ async fn send_counters(
         let previous_count = std::mem::replace(&mut last_count, count);
         async move {
             let counters = ledger.swap_advice_counter(log.seal_counter(count)).await;
-            log.check_counters(&counters, previous_count).map(|()| count)
+            let sent = SentCount { count, is_stored: counters.is_some() };
+            log.check_counters(&counters.unwrap_or_default(), previous_count).map(|()| sent)
         }
     });
     let mut counts = pin!(swaps.buffered(MAX_PENDING_COUNTER_COUNT));
@@ -87,7 +108,7 @@ async fn send_counters(
 async fn apply_commands(
     log: &Arc<AdviceLog>,
     mut commands: Commands,
-    mut sent_count: watch::Receiver<u64>,
+    mut sent_count: watch::Receiver<SentCount>,
     driver: &DriverHandle,
 ) -> io::Result<()> {
     let write_timeout = if log.replicas.count == 1 { Duration::MAX } else { WRITE_TIMEOUT };
@@ -97,8 +118,22 @@ async fn apply_commands(
         let (writer, input) = (log.clone(), batch.clone());
         let mut write = spawn_blocking(move || writer.apply_commands(&input));
         if let Ok(results) = timeout(write_timeout, &mut write).await {
-            let (results, write_count) = (results??, log.get_write_count());
-            let _ = sent_count.wait_for(|&count| count >= write_count).await;
+            let (mut results, write_count) = (results??, log.get_write_count());
+            let revocations = list_revocations(&batch, &results);
+            if !revocations.is_empty()
+                && !sent_count
+                    .wait_for(|it| it.count >= write_count)
+                    .await
+                    .is_ok_and(|it| it.is_stored)
+            {
+                warn!(
+                    "no quorum of ledger nodes or auditors has stored the advice counter; this process grants no advice"
+                );
+                let first = results.iter_mut().filter(|it| it.presentation == Presentation::First);
+                first.for_each(|result| result.presentation = Presentation::Unavailable);
+                let writer = log.clone();
+                spawn_blocking(move || writer.apply_commands(&revocations)).await??;
+            }
             report_results(driver, results).await;
             continue;
         }
@@ -109,14 +144,18 @@ async fn apply_commands(
         let report = |results| report_results(driver, results);
         let results = abstain_until(write, &mut commands, &mut waiting, report).await??;
         // No coordinator has counted the marks of the late write.
-        let answered = batch.iter().filter(|it| create_abstention(it).is_some()).zip(results);
-        waiting.extend(answered.filter_map(|(command, result)| {
-            let is_marked = matches!(command, AdviceCommand::Grant(..))
-                && result.presentation == Presentation::First;
-            is_marked.then_some(AdviceCommand::Revoke(result.position))
-        }));
+        waiting.extend(list_revocations(&batch, &results));
     }
     Ok(())
+}
+
+/// Returns the commands that remove the marks that `commands` have written, given their `results`.
+fn list_revocations(commands: &[AdviceCommand], results: &[AdviceResult]) -> Vec<AdviceCommand> {
+    let answered = commands.iter().filter(|it| create_abstention(it).is_some()).zip(results);
+    let marked = answered.filter(|(command, result)| {
+        matches!(command, AdviceCommand::Grant(..)) && result.presentation == Presentation::First
+    });
+    marked.map(|(_, result)| AdviceCommand::Revoke(result.position)).collect()
 }
 
 /// Returns the output of `operation`. Until then it passes an abstention to `report` for each of `commands`

@@ -20,9 +20,9 @@ use curlew_transport::{Endpoint, Event, Events};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
-use super::advice_counters::SwapRequest;
 use super::policies::PolicyFiles;
 use super::time_gate::TimeGate;
+use crate::advice_counters::SwapRequest;
 use crate::links::relay_frame;
 use crate::process::Clock;
 

@@ -1,7 +1,6 @@
 //! The ledger process.
 
 mod activation;
-mod advice_counters;
 mod history_marker;
 mod host;
 mod metrics;
@@ -43,6 +42,7 @@ use self::policies::PolicyFiles;
 use self::segments::{SegmentDirectory, run_backfill, run_pruning, serve_peer, start_archiver};
 use self::wall_clock::attest_time;
 use self::witness::WitnessDriver;
+use crate::advice_counters::start_counter_store;
 use crate::behaviour::Hooks;
 use crate::config::LedgerConfig;
 use crate::links::start_endpoint;
@@ -131,9 +131,8 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
             attestations,
             consensus.clone(),
         ));
-        let counters_path = config.node.data_directory.join("advice-counters");
         let host = ProcessHost {
-            advice_counters: advice_counters::start_counter_store(counters_path, endpoint.clone())?,
+            advice_counters: start_counter_store(&config.node.data_directory, endpoint.clone())?,
             consensus,
             endpoint,
             policies: policies.clone(),

@@ -38,6 +38,44 @@ fn crash_receiver(cluster: &TestCluster, modify_files: impl FnOnce()) {
     cluster.run_command("cluster start m02").expect_success();
 }
 
+/// Returns a function that reverts both advice logs of the running `gateway` to their present state.
+pub fn snapshot_logs(gateway: &Node) -> impl FnOnce() + use<> {
+    let directories = [
+        gateway.data_directory().join("accepted-advices"),
+        gateway.directory.join("advice-mirror"),
+    ];
+    gateway.pid_file().send_signal(Signal::STOP).unwrap();
+    let snapshots = directories.each_ref().map(|directory| read_files(directory));
+    gateway.pid_file().send_signal(Signal::CONT).unwrap();
+    move || directories.iter().zip(&snapshots).for_each(|(path, files)| replace_files(path, files))
+}
+
+/// Runs `cluster ACTION` for all nodes with `role`.
+pub fn control_role(cluster: &TestCluster, action: &str, role: Role) {
+    let names = Vec::from_iter(list_nodes(cluster, role).into_iter().map(|it| it.name));
+    cluster.run_command(&format!("cluster {action} {}", names.join(" "))).expect_success();
+}
+
+#[test]
+fn revert_is_a_loss_although_no_ledger_node_has_the_counter() {
+    let cluster = TestCluster::start(1);
+    let advices = create_advices(&cluster, 3);
+    let first_receipt = verify_with_key(&cluster, &advices[2], "a").expect_success();
+    let revert_logs = snapshot_logs(&get_node(&cluster, "m02"));
+    control_role(&cluster, "stop", Role::Ledger);
+    verify_with_key(&cluster, &advices[1], "b").expect_success();
+
+    control_role(&cluster, "stop", Role::Auditor);
+    assert_eq!(verify_with_key(&cluster, &advices[2], "a").expect_success(), first_receipt);
+    let isolated = verify_with_key(&cluster, &advices[0], "c");
+    get_node(&cluster, "m02").pid_file().send_signal(Signal::KILL).unwrap();
+    cluster.run_command("cluster down").expect_success();
+    revert_logs();
+    cluster.run_command("cluster up").expect_success();
+    verify_with_key(&cluster, &advices[1], "d").expect_error(&["409", "restore-advices"]);
+    isolated.expect_error(&["503"]);
+}
+
 #[test]
 fn revert_of_both_logs_fails_closed_and_a_kill_does_not() {
     let cluster = TestCluster::start(1);
@@ -47,21 +85,13 @@ fn revert_of_both_logs_fails_closed_and_a_kill_does_not() {
     verify_with_key(&cluster, &advices[0], "a").expect_success();
     crash_receiver(&cluster, || ());
 
-    let directories = [
-        receiver.data_directory().join("accepted-advices"),
-        receiver.directory.join("advice-mirror"),
-    ];
-    receiver.pid_file().send_signal(Signal::STOP).unwrap();
-    let snapshots = directories.each_ref().map(|directory| read_files(directory));
-    receiver.pid_file().send_signal(Signal::CONT).unwrap();
+    let revert_logs = snapshot_logs(&receiver);
     let expected = verify_with_key(&cluster, &advices[1], "b").expect_success();
     crash_receiver(&cluster, || {
-        directories.iter().zip(&snapshots).for_each(|(path, files)| replace_files(path, files));
+        revert_logs();
         // The counters outlast a restart of the ledger nodes.
-        let names =
-            Vec::from_iter(list_nodes(&cluster, Role::Ledger).into_iter().map(|it| it.name));
         for action in ["stop", "start"] {
-            cluster.run_command(&format!("cluster {action} {}", names.join(" "))).expect_success();
+            control_role(&cluster, action, Role::Ledger);
         }
     });
     verify_with_key(&cluster, &advices[1], "c").expect_error(&["409", "restore-advices"]);

@@ -326,18 +326,6 @@ fn process_that_is_resumed_from_a_snapshot_records_a_loss() {
 }
 
 #[test]
-#[should_panic(expected = "the advice is accepted twice")]
-fn known_issue_revert_is_a_loss_although_no_ledger_node_has_the_counter() {
-    let mut fixture = Fixture::create();
-    let (log, snapshot) = (fixture.start_log().unwrap(), fixture.read_files());
-    fixture.counters = vec![log.seal_counter(log.get_write_count())];
-    log.insert(1).unwrap();
-    drop(log);
-    fixture.replace_files(&snapshot);
-    assert!(fixture.run_session([1]) != [First], "the advice is accepted twice");
-}
-
-#[test]
 fn deleted_file_that_returns_with_other_content_is_no_loss() {
     let mut fixture = Fixture::create();
     let mut log = fixture.start_log().unwrap();

@@ -1,4 +1,4 @@
-//! Stores the latest [`SealedCounter`] of each gateway process, outside consensus.
+//! Stores the latest [`SealedCounter`] of each gateway process, at a ledger node or an auditor.
 //!
 //! A gateway authenticates its own counters, so the file needs no checksum. It is not synced: a counter
 //! that a power loss reverts causes no error, and the gateway replaces it several times a second.
@@ -6,7 +6,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::Path;
 use std::sync::mpsc::{self, SyncSender};
 
 use anyhow::Context;
@@ -21,13 +21,14 @@ use tracing::warn;
 const MAX_QUEUED_REQUEST_COUNT: usize = 4096;
 
 /// The sender and the fields of a [`Message::SwapAdviceCounter`].
-pub(super) type SwapRequest = (NodeId, u64, Option<SealedCounter>);
+pub(crate) type SwapRequest = (NodeId, u64, Option<SealedCounter>);
 
-/// Starts the thread that answers requests from the file at `path`.
-pub(super) fn start_counter_store(
-    path: PathBuf,
+/// Starts the thread that answers requests from a file in `data_directory`.
+pub(crate) fn start_counter_store(
+    data_directory: &Path,
     endpoint: Endpoint<NodeId>,
 ) -> anyhow::Result<SyncSender<SwapRequest>> {
+    let path = data_directory.join("advice-counters");
     let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
     let file = file.with_context(|| format!("cannot open {}", path.display()))?;
     let (sender, requests) = mpsc::sync_channel::<SwapRequest>(MAX_QUEUED_REQUEST_COUNT);
