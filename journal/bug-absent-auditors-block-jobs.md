@@ -23,6 +23,26 @@ see `wait_for_a_fifth_holder_ends_although_short_jobs_alternate_with_idle_blocks
 **Cost.** More rows move from 4 holders, where a member and one lying holder can change that member's payment. Three liars and
 4 absent holders can now hide a row from a job; two cannot.
 
-**Open.** With absences in 5 firms, the ledger cannot tell a refused position from a row that 2 liars deny, so campaigns move
-their rows and stay unfinished. That needs a record of the positions with rows, which upgraded ledgers lack. See
-`known_issue_refresh_finishes_while_five_firms_have_a_stopped_auditor_without_shares`.
+## Absences in 5 firms
+
+**Symptom.** Campaigns moved their rows and stayed unfinished, and so did a re-audit whose range had refused payments or statements.
+
+**Cause.** The ledger could not tell a refused position, or a row that the job does not select, from a row that 2 liars deny.
+
+**Fix.** The ledger records the positions without a row. A retry in such an outage includes a census, and is complete if every other
+position has 3 holders among the claimants. An upgraded ledger finds its earlier positions without a row by censuses of its own.
+
+| option | why not |
+| --- | --- |
+| assume that no row is hidden | Two liars could then keep a payment out of a re-audit. |
+| count only absent auditors that have received a share | An auditor that stops usually has some. |
+| count the rows of fixed blocks of positions | Jobs and the retention cut blocks anywhere. |
+
+**Tests.** `refresh_finishes_while_five_firms_have_a_stopped_auditor_without_shares` was an expected failure before. The two
+`..._despite_refused_positions_and_stopped_auditors` tests and the last case of `leaver_retires_while_many_firms_have_a_stopped_auditor`
+fail if the census is ignored, and the upgraded case fails without the census after the upgrade. `two_liars_hide_no_row_whose_other_holders_are_stopped`
+shows that no row is missed. `unfinished_repairs_of_missing_seats_delay_no_later_one` relied on the bug for its unfinished campaigns, and now
+drops the census posts instead.
+
+**Cost.** Up to about 3 MB of ledger state. A census adds about 4 bytes to the blocks for each position among 60 auditors, by calculation, once after the upgrade
+and in the retries of such an outage. A range with a row that has fewer than 3 running holders still waits, and so does one whose refusals are no longer recorded.

@@ -17,7 +17,7 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 | commands | A killed `init` leaves temporary files that may hold keys. | one run |
 | ledger | The confirmed time lags far behind on an idle ledger, so timers that use it may run late. | the simulator |
 | ledger | Ledger nodes that are all restored from bare keys lack their marker file, and can start a second history. | reading |
-| ledger | A single step of a job has no check of its result's size. The inactivity timeout of 3 s may cut large messages on slow links. | reading |
+| ledger | A single step of a job has no check of its result's size. | reading |
 | ledger | The 38 s without verdicts under successive partitions at 20,000 payments a second is unexplained. | not run again |
 | jobs | Three liars with 4 absent holders can hide a row from a job. | reading |
 

@@ -240,7 +240,7 @@ impl Network for NetworkContext {
         let (sink, stream) = dial.await.or(Err(Error::Timeout))??;
         let round_trip = start.elapsed() + 2 * *added_delay;
         backoff.record_connection(socket, Instant::now(), round_trip, sys_rng().next_u32());
-        Ok((sink, WithTimeout(stream)))
+        Ok((WithTimeout(sink), WithTimeout(stream)))
     }
 }
 

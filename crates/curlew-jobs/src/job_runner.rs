@@ -275,7 +275,7 @@ impl JobRunner {
         let may_start =
             followed.as_ref().is_some_and(|block| block.may_start_jobs) && height > stored_height;
         let open_positions = followed.as_ref().map_or(Vec::new(), |it| it.open_positions.clone());
-        let mut has_new_task = false;
+        let (mut has_new_task, mut added_censuses) = (false, Vec::new());
         if let Some(MaintenanceBlock { network, policy, verifier, .. }) = followed {
             self.verifier = Some(verifier);
             self.network = network;
@@ -292,6 +292,8 @@ impl JobRunner {
                     self.tasks.insert(job, task);
                     has_new_task = true;
                 }
+            } else if let MaintenanceEvent::Census(job, start) = event {
+                added_censuses.extend(may_start.then_some((*job, start)));
             } else if let Some(job) = event.get_job() {
                 let shared = &mut *self.shared.borrow_mut();
                 shared.posts.remove(&job);
@@ -325,6 +327,10 @@ impl JobRunner {
         // takes part in a job a second time.
         if has_new_task || !changes.is_empty() || stored_height == 0 {
             self.vault.apply(height, &changes)?;
+        }
+        for (job, start) in added_censuses {
+            let job = self.create_job(job);
+            job.submit_post(census::create_post(&job, start, Vec::new())?);
         }
         // A task reads the vault as it is at this block, as it does on every other auditor.
         self.poll_tasks()

@@ -7,15 +7,17 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use commonware_runtime::{Error, IoBufs, Listener, Stream};
+use bytes::BufMut;
+use commonware_runtime::{Error, IoBufs, Listener, Sink, Stream};
 
 /// Every peer sends something this often.
 pub const PING_INTERVAL: Duration = Duration::from_millis(500);
 const INACTIVITY_TIMEOUT: Duration = Duration::from_secs(3);
-/// The least that a link must deliver of a large message within [`INACTIVITY_TIMEOUT`].
+/// The most bytes in one write, to which the runtime's timeout applies.
 const CHUNK_BYTES: usize = 256 << 10;
 
-/// A stream that fails after [`INACTIVITY_TIMEOUT`], or a listener of such streams.
+/// A stream that fails after [`INACTIVITY_TIMEOUT`] without a byte, a sink whose timeout restarts after
+/// [`CHUNK_BYTES`], or a listener of both.
 pub struct WithTimeout<T>(pub T);
 
 impl<S: Stream> WithTimeout<S> {
@@ -28,11 +30,17 @@ impl<S: Stream> WithTimeout<S> {
 
 impl<S: Stream> Stream for WithTimeout<S> {
     async fn recv(&mut self, length: usize) -> Result<IoBufs, Error> {
-        let mut buffers = self.receive_chunk(length.min(CHUNK_BYTES)).await?;
-        for offset in (CHUNK_BYTES..length).step_by(CHUNK_BYTES) {
-            buffers.append(self.receive_chunk(CHUNK_BYTES.min(length - offset)).await?.coalesce());
+        if self.peek(length).len() == length {
+            return self.0.recv(length).await;
         }
-        Ok(buffers)
+        let mut message = Vec::with_capacity(length.min(CHUNK_BYTES));
+        while message.len() < length {
+            // The wait for one byte fills the stream's buffer with all that has arrived.
+            let chunk_length = self.peek(length - message.len()).len().max(1);
+            message.put(self.receive_chunk(chunk_length).await?);
+        }
+        message.shrink_to_fit();
+        Ok(message.into())
     }
 
     fn peek(&self, max_length: usize) -> &[u8] {
@@ -40,13 +48,23 @@ impl<S: Stream> Stream for WithTimeout<S> {
     }
 }
 
+impl<S: Sink> Sink for WithTimeout<S> {
+    async fn send(&mut self, buffers: impl Into<IoBufs> + Send) -> Result<(), Error> {
+        let mut buffers: IoBufs = buffers.into();
+        while buffers.len() > CHUNK_BYTES {
+            self.0.send(buffers.split_to(CHUNK_BYTES)).await?;
+        }
+        self.0.send(buffers).await
+    }
+}
+
 impl<L: Listener> Listener for WithTimeout<L> {
-    type Sink = L::Sink;
+    type Sink = WithTimeout<L::Sink>;
     type Stream = WithTimeout<L::Stream>;
 
     async fn accept(&mut self) -> Result<(SocketAddr, Self::Sink, Self::Stream), Error> {
         let (address, sink, stream) = self.0.accept().await?;
-        Ok((address, sink, WithTimeout(stream)))
+        Ok((address, WithTimeout(sink), WithTimeout(stream)))
     }
 
     fn local_addr(&self) -> std::io::Result<SocketAddr> {
@@ -70,6 +88,24 @@ mod tests {
         fn peek(&self, _: usize) -> &[u8] {
             &[]
         }
+    }
+
+    /// Takes 50,000 bytes a second, and has the runtime's timeout of 10 s for each write.
+    struct SlowSink(Vec<u8>);
+
+    impl Sink for SlowSink {
+        async fn send(&mut self, buffers: impl Into<IoBufs> + Send) -> Result<(), Error> {
+            let buffers: IoBufs = buffers.into();
+            (buffers.len() <= 500_000).then(|| self.0.put(buffers)).ok_or(Error::Timeout)
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn large_message_crosses_a_link_of_fifty_kilobytes_a_second() {
+        let received = WithTimeout(SlowStream(Duration::from_micros(20))).recv(600_000).await;
+        let mut sink = WithTimeout(SlowSink(Vec::new()));
+        sink.send(received.unwrap()).await.unwrap();
+        assert!(sink.0.0 == vec![7; 600_000]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -78,6 +78,18 @@ pub fn crash_auditors(simulation: &mut Simulation, auditors: &[AuditorId]) -> Fa
     simulation.begin_fault(Fault::Crash(nodes, DiskState::Current))
 }
 
+/// Submits 4 payments that are refused in their first attempt, so that some positions have no row.
+pub fn submit_refused_payments(simulation: &mut Simulation) {
+    simulation
+        .set_frame_filter(|_, _, frame| !matches!(codec::decode(frame), Ok(Message::Deal(_))));
+    simulation.submit_payments(MemberId(0), 4, 3);
+    assert!(run_until(simulation, TIMEOUT_MS, |simulation| {
+        simulation.batches().values().any(|it| it.is_settled && it.get_accepted().is_empty())
+    }));
+    simulation.set_frame_filter(|_, _, _| true);
+    simulation.run_for(20_000);
+}
+
 /// Drops all frames between the two auditors of each of `links`.
 pub fn break_links(simulation: &mut Simulation, links: &[[AuditorId; 2]]) {
     for link in links {

@@ -9,6 +9,7 @@ use curlew_messages::maintenance::{JobId, MaintenanceEvent, Schedule};
 use curlew_messages::{Committee, Network, codec};
 
 use super::faults::{FailureDetector, FaultTable};
+use super::inventory::Inventory;
 use super::jobs::{Access, Jobs};
 use super::round::count_firms;
 use crate::Instant;
@@ -70,6 +71,7 @@ pub(crate) struct Context<'a> {
     pub(super) jobs: &'a mut Jobs,
     pub(super) fault_table: &'a mut FaultTable,
     pub(super) failure_detector: &'a mut FailureDetector,
+    pub(super) inventory: &'a mut Inventory,
     pub(super) events: Vec<MaintenanceEvent>,
 }
 

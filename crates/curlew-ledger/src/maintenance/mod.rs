@@ -10,6 +10,7 @@ pub mod day;
 mod disk;
 mod driver;
 mod faults;
+mod inventory;
 mod jobs;
 mod membership;
 mod motion;
@@ -18,6 +19,7 @@ pub mod reshare;
 mod retention;
 mod round;
 mod services;
+mod upgrade_census;
 pub(crate) mod version_1;
 mod write_off;
 
@@ -41,12 +43,14 @@ pub(crate) use self::context::{Context, MainPath, UndecidedTransaction, Unsettle
 use self::day::Days;
 use self::disk::Disks;
 use self::faults::{FailureDetector, FaultTable};
+use self::inventory::Inventory;
 use self::jobs::Jobs;
 use self::membership::Membership;
 use self::motion::Motions;
 use self::reaudit::Reaudits;
 use self::reshare::Resharing;
 use self::retention::Retention;
+use self::upgrade_census::UpgradeCensus;
 use self::write_off::WriteOffs;
 
 /// The maintenance entries of one block.
@@ -75,6 +79,8 @@ struct Services {
     reaudits: Reaudits,
     write_offs: WriteOffs,
     block_retention: BlockRetention,
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    upgrade_census: UpgradeCensus,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,6 +92,8 @@ pub(crate) struct Maintenance {
     services: Services,
     /// The latest block with a maintenance event.
     pub(crate) event_height: u64,
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    inventory: Inventory,
 }
 
 impl Maintenance {
@@ -94,8 +102,8 @@ impl Maintenance {
             parameters;
         let services =
             Services { days: Days::new(day_windows), block_retention, ..Services::default() };
-        let (jobs, fault_table, failure_detector) = Default::default();
-        Self { schedule, jobs, fault_table, failure_detector, services, event_height: 0 }
+        let (jobs, fault_table, failure_detector, inventory) = Default::default();
+        Self { schedule, jobs, fault_table, failure_detector, services, event_height: 0, inventory }
     }
 
     pub(crate) fn block_retention(&self) -> BlockRetention {
@@ -138,7 +146,18 @@ impl Maintenance {
     }
 
     /// Records the `verdicts` of the `size` transactions of the settled batch at `first_position`.
-    pub(crate) fn settle_batch(&mut self, first_position: u64, size: usize, verdicts: &Outcomes) {
+    pub(crate) fn settle_batch(
+        &mut self,
+        network: &Network,
+        first_position: u64,
+        size: usize,
+        verdicts: &Outcomes,
+    ) {
+        if network.has_revised_rules() {
+            let indices = IndexSet::from_iter(0..size) - verdicts.indices();
+            self.inventory
+                .record_empty_positions(indices.iter().map(|index| first_position + index as u64));
+        }
         let Services { days, checkpoints, .. } = &mut self.services;
         let window_start = checkpoints.find_window_start(first_position);
         let well_formed = days.settle_batch(first_position, window_start, verdicts);
@@ -190,16 +209,29 @@ impl Maintenance {
         main_path: &MainPath<'_>,
         step: impl FnOnce(&mut Services, &mut Context<'_>),
     ) -> Vec<MaintenanceEvent> {
-        let Self { schedule, jobs, fault_table, failure_detector, services, event_height } = self;
+        let Self {
+            schedule,
+            jobs,
+            fault_table,
+            failure_detector,
+            services,
+            event_height,
+            inventory,
+        } = self;
         let mut context = Context {
             main_path,
             schedule: *schedule,
             jobs,
             fault_table,
             failure_detector,
+            inventory,
             events: Vec::new(),
         };
         step(services, &mut context);
+        if main_path.network.has_revised_rules() {
+            context.events.append(&mut context.inventory.pending_events);
+            context.events.iter().for_each(|event| context.inventory.apply_event(event));
+        }
         *schedule = context.schedule;
         if !context.events.is_empty() {
             *event_height = main_path.now.height;

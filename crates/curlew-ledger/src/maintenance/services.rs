@@ -24,7 +24,11 @@ impl Services {
         match body {
             PostBody::Checkpoint(post) => self.checkpoints.apply_post(context, job, auditor, post),
             PostBody::Reaudit(post) => self.reaudits.apply_post(context, job, auditor, post),
-            PostBody::Census(held) => self.write_offs.apply_post(context, job, auditor, held),
+            PostBody::Census(held) => {
+                context.inventory.apply_post(job, auditor, held.clone());
+                self.upgrade_census.attempts.apply_post(context, job, auditor, held.clone());
+                self.write_offs.apply_post(context, job, auditor, held);
+            }
             PostBody::Reshare(post) => self.resharing.apply_post(context, job, auditor, post),
             PostBody::UnreachablePeers { unreachable, relayed } => {
                 let peers = [unreachable, relayed];
@@ -120,6 +124,7 @@ impl Services {
         self.retention.advance(context, &mut self.resharing, &self.reaudits);
         // Other resharing starts last, so that it cannot keep readers from a range.
         self.resharing.start_jobs(context);
+        self.upgrade_census.advance(context, &self.resharing);
         context.jobs.clear_waiting();
     }
 }

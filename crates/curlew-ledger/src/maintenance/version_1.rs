@@ -32,6 +32,7 @@ impl From<Maintenance> for super::Maintenance {
             failure_detector: Default::default(),
             services: old.services.into(),
             event_height: old.event_height,
+            inventory: Default::default(),
         }
     }
 }
@@ -72,6 +73,7 @@ impl From<Services> for super::Services {
             reaudits: old.reaudits.into(),
             write_offs: Default::default(),
             block_retention: Default::default(),
+            upgrade_census: Default::default(),
         }
     }
 }

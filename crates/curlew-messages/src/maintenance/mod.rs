@@ -123,7 +123,8 @@ pub enum MaintenanceEvent {
     ReauditAdvanced(Box<ReauditStatus>),
     /// From now on, the auditors hold the member vectors of exactly these dates.
     TotalsHeld(Vec<FixedTotals>),
-    /// The only step of a job that counts the holders of rows.
+    /// The only step of a job that counts the holders of rows. After the start of another job, it asks for
+    /// the same post ahead of the claim.
     Census(JobId, Box<CensusStart>),
     /// These transactions are in no total. Those without a verdict never get one.
     WrittenOff(PositionSet),

@@ -5,7 +5,9 @@ use curlew_messages::genesis::AuditorId;
 use curlew_rules::MemberId;
 
 use super::*;
-use crate::support::{break_links, crash_auditors, disable_relays, erase_disks, sweep_seeds};
+use crate::support::{
+    break_links, crash_auditors, disable_relays, erase_disks, submit_refused_payments, sweep_seeds,
+};
 
 #[test]
 fn reaudit_finishes_while_three_of_twelve_firms_are_down() {
@@ -32,6 +34,18 @@ fn reaudit_finishes_while_many_firms_have_a_stopped_auditor() {
         simulation.run_for(3000);
         assert_reaudit_is_exact(&mut change_policy(simulation), Rule::Sanctions, PAYMENT_COUNT);
     }
+}
+
+#[test]
+fn reaudit_finishes_despite_refused_positions_and_stopped_auditors() {
+    let config = Config { auditor_counts: vec![2; 10], ..Config::new(1, 10) };
+    let mut simulation = start_with_payments(config, 0);
+    crash_auditors(&mut simulation, &[0, 2, 4, 6, 8].map(AuditorId));
+    simulation.run_for(8000);
+    simulation.submit_payments(MemberId(0), PAYMENT_COUNT, 3);
+    simulation.run_for(3000);
+    submit_refused_payments(&mut simulation);
+    assert_reaudit_is_exact(&mut change_policy(simulation), Rule::Sanctions, PAYMENT_COUNT + 4);
 }
 
 #[test]

@@ -2,8 +2,8 @@
 
 use curlew_messages::NodeId;
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::maintenance::reshare::Purpose;
-use curlew_messages::maintenance::{Departure, Motion, Setting};
+use curlew_messages::maintenance::reshare::{Purpose, ResharePost};
+use curlew_messages::maintenance::{Departure, Motion, PostBody, Setting};
 use curlew_rules::MemberId;
 use curlew_sim::{Config, Fault, Simulation};
 
@@ -11,6 +11,7 @@ use super::collusion::forge_shares;
 use super::support::*;
 use crate::support::{
     TIMEOUT_MS, break_links, crash_auditors, disable_relays, erase_disks, run_until,
+    submit_refused_payments,
 };
 
 /// Returns 10 firms of 2 auditors. The first auditor in each of `stopped_count` firms has crashed.
@@ -67,8 +68,9 @@ fn leaver_retires_while_three_holders_of_its_row_are_down() {
 
 #[test]
 fn leaver_retires_while_many_firms_have_a_stopped_auditor() {
-    // The last leaver is among the stopped auditors.
-    for (stopped_count, leaver) in [(4, AuditorId(18)), (8, AuditorId(18)), (4, AuditorId(0))] {
+    // The last two leavers are among the stopped auditors.
+    let cases = [(4, AuditorId(18)), (8, AuditorId(18)), (4, AuditorId(0)), (8, AuditorId(0))];
+    for (stopped_count, leaver) in cases {
         let simulation = &mut start_with_stopped_auditors(stopped_count).simulation;
         for _ in 0..8 {
             simulation.submit_payments(MemberId(0), 2, 3);
@@ -84,8 +86,9 @@ fn leaver_retires_while_many_firms_have_a_stopped_auditor() {
 
 #[test]
 fn unfinished_repairs_of_missing_seats_delay_no_later_one() {
-    // The stopped auditors could hold a row that nobody claims, so no campaign finishes.
+    // The stopped auditors could hold a row that nobody claims, so no campaign finishes without a census.
     let simulation = &mut start_with_stopped_auditors(6).simulation;
+    simulation.set_post_filter(|post| !matches!(post.body, PostBody::Census(_)));
     for auditor in [1, 3, 5, 7, 9, 11].map(AuditorId) {
         let pause = simulation.begin_fault(Fault::Pause(NodeId::Auditor(auditor)));
         simulation.submit_payments(MemberId(0), 8, 3);
@@ -139,8 +142,7 @@ fn wait_for_a_fifth_holder_ends_although_short_jobs_alternate_with_idle_blocks()
 }
 
 #[test]
-#[should_panic(expected = "the refresh is unfinished")]
-fn known_issue_refresh_finishes_while_five_firms_have_a_stopped_auditor_without_shares() {
+fn refresh_finishes_while_five_firms_have_a_stopped_auditor_without_shares() {
     let mut network = start_with_stopped_auditors(5);
     network.simulation.submit_payments(MemberId(0), 4, 3);
     network.simulation.run_for(3000);
@@ -148,4 +150,53 @@ fn known_issue_refresh_finishes_while_five_firms_have_a_stopped_auditor_without_
     let is_finished = network.wait_for_campaigns(60_000);
     assert_eq!(network.get_refresh().unwrap().moved_count, 4);
     assert!(is_finished, "the refresh is unfinished");
+}
+
+#[test]
+fn repair_and_refresh_finish_despite_refused_positions_and_stopped_auditors() {
+    for has_revised_rules in [true, false] {
+        let config = Config { auditor_counts: vec![2; 12], has_revised_rules, ..create_config(0) };
+        let mut network = Network::from_config(config, 1);
+        submit_refused_payments(&mut network.simulation);
+        if !has_revised_rules {
+            network.simulation.activate_revised_rules();
+        }
+        network.simulation.run_for(3000);
+        let rows = network.simulation.list_rows();
+        let count_rows = |id: &AuditorId| rows.values().flatten().filter(|it| it.0 == *id).count();
+        let firms = (0..5).map(|firm| [2 * firm, 2 * firm + 1].map(AuditorId));
+        let stopped =
+            Vec::from_iter(firms.filter_map(|ids| ids.into_iter().min_by_key(count_rows)));
+        let lost = network.list_holders().into_iter().max().unwrap();
+        crash_auditors(&mut network.simulation, &stopped);
+        erase_disks(&mut network.simulation, &[lost]);
+        network.simulation.run_for(2000);
+        assert!(network.wait_for_campaigns(60_000), "has_revised_rules is {has_revised_rules}");
+        assert!(!network.list_commits().is_empty());
+        assert_eq!(network.refresh().moved_count, rows.len() as u64);
+    }
+}
+
+#[test]
+fn two_liars_hide_no_row_whose_other_holders_are_stopped() {
+    for is_listed_in_census in [false, true] {
+        let config = Config { auditor_counts: vec![2; 10], ..create_config(0) };
+        let mut network = Network::from_config(config, 1);
+        let holders = network.list_holders();
+        let crash = crash_auditors(&mut network.simulation, &holders[..5]);
+        network.simulation.set_post_filter(move |post| {
+            match &mut post.body {
+                _ if !holders[5..].contains(&post.auditor) => {}
+                PostBody::Reshare(ResharePost::Claim(claim)) => *claim = Default::default(),
+                PostBody::Census(held) if !is_listed_in_census => *held = Default::default(),
+                _ => {}
+            }
+            true
+        });
+        network.start_refresh();
+        assert!(!network.wait_for_campaigns(30_000));
+        network.simulation.end_fault(crash);
+        assert!(network.wait_for_campaigns(TIMEOUT_MS));
+        assert_eq!(network.get_refresh().unwrap().moved_count, 1);
+    }
 }

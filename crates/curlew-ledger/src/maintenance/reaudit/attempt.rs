@@ -237,7 +237,15 @@ impl Attempt {
             liar_count: MAX_LYING_FIRM_COUNT,
         };
         // A position without a claim stays pending while the absent auditors could hold it.
-        let held = match bounds.may_miss_rows(absent_firm_count, missing_firm_count) {
+        let may_miss_rows = bounds.may_miss_rows(absent_firm_count, missing_firm_count)
+            && !context.inventory.has_honest_holders(
+                network,
+                job,
+                range.clone(),
+                &claims,
+                bounds.liar_count,
+            );
+        let held = match may_miss_rows {
             true => remaining.clone().unwrap_or_else(|| range.clone().collect()),
             false => select_positions(&counts, THRESHOLD.saturating_sub(absent_firm_count).max(1)),
         };

@@ -235,6 +235,9 @@ impl Reaudit {
                 losses: resharing.losses.clone(),
                 multiplication_budget: self.multiplication_budget,
             };
+            if task.details.is_some() && !options.is_summarized {
+                context.add_census(job, &task, &start.losses);
+            }
             let lost =
                 start.losses.iter().map(|(auditor, _)| auditor).chain(resharing.list_corrupt());
             let round = Round::open_for_all(context, job, &start.losses);

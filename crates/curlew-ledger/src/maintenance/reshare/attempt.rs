@@ -188,13 +188,16 @@ impl JobProtocol for Attempt {
 impl Attempt {
     /// Returns the attempt at `task` as `job`, with the event that starts it.
     pub(super) fn start(
-        context: &Context<'_>,
+        context: &mut Context<'_>,
         job: JobId,
         campaign: &Campaign,
         task: ReshareTask,
         start: Start,
         suspects: &Suspects,
     ) -> (Self, MaintenanceEvent) {
+        if task.retry.attempt_count > 0 && task.details.exception_count == 0 {
+            context.add_census(job, &task, &start.selector.losses);
+        }
         let planner = Planner::new(context, campaign, &start, task.details.strategy, suspects);
         let attempt = Self {
             step: Step::Claiming(Round::open(context.now, job, planner.expected.iter().copied())),

@@ -132,6 +132,9 @@ impl Planner {
         .map(|(id, _)| id)
         .collect();
         let mut assignment = self.count_claims(context, task, &claims, faults);
+        let (range, liar_count) = (task.range.clone(), faults.bounds.liar_count);
+        assignment.may_miss_rows &=
+            !context.inventory.has_honest_holders(network, job, range, &claims, liar_count);
         let Some(receivers) = receivers.filter(|_| !assignment.positions.is_empty()) else {
             return (assignment, None);
         };

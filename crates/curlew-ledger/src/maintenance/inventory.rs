@@ -1,0 +1,127 @@
+//! Shows that a job has missed no row, although the absent auditors and the liars could be all holders
+//! of one.
+//!
+//! Such a job includes a census of its range. An honest auditor that holds a row also claims it if the
+//! job selects it. No row is missed, therefore, if each position has no row or more holders than can lie.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use curlew_crypto::THRESHOLD;
+use curlew_messages::Network;
+use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::{
+    CensusStart, JobId, Losses, MaintenanceEvent, PositionSet, TOTALS_START,
+    count_firms_by_position,
+};
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use super::Context;
+use super::driver::RangeTask;
+use super::round::count_firms;
+
+/// It bounds the record to about 3 MB of a snapshot.
+const MAX_EMPTY_RANGE_COUNT: usize = 1 << 18;
+/// A census is large, so a task that has failed this often has one only in so many attempts.
+const CENSUS_PERIOD: u32 = 8;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Inventory {
+    /// Positions without a row: refused, written off or erased. One that is missing here can only keep
+    /// a task unfinished.
+    empty_positions: RangeSet<u64>,
+    /// By running job with a census, the positions that each auditor holds.
+    censuses: BTreeMap<JobId, BTreeMap<AuditorId, PositionSet>>,
+    /// The events of this block that must follow the starts of their jobs.
+    #[serde(skip)]
+    pub(super) pending_events: Vec<MaintenanceEvent>,
+}
+
+impl Inventory {
+    /// Records that `positions` will never have a row.
+    pub(super) fn record_empty_range(&mut self, positions: Range<u64>) {
+        if !positions.is_empty() {
+            self.empty_positions.insert(positions);
+        }
+        // The first range has the expired positions.
+        if self.empty_positions.len() > MAX_EMPTY_RANGE_COUNT
+            && let Some(oldest) = self.empty_positions.iter().nth(1).cloned()
+        {
+            self.empty_positions.remove(oldest);
+        }
+    }
+
+    pub(super) fn record_empty_positions(&mut self, positions: impl Iterator<Item = u64>) {
+        for run in Vec::from_iter(positions).chunk_by(|previous, next| previous + 1 == *next) {
+            self.record_empty_range(run[0]..run[0] + run.len() as u64);
+        }
+    }
+
+    pub(super) fn apply_event(&mut self, event: &MaintenanceEvent) {
+        match event {
+            MaintenanceEvent::Expired(position) => self.record_empty_range(0..*position),
+            MaintenanceEvent::Checkpointed(completion) => {
+                self.record_empty_range(TOTALS_START..completion.kept_totals_start);
+            }
+            MaintenanceEvent::WrittenOff(positions) => {
+                self.record_empty_positions(positions.iter())
+            }
+            MaintenanceEvent::JobEnded(job) => drop(self.censuses.remove(job)),
+            _ => {}
+        }
+    }
+
+    pub(super) fn apply_post(&mut self, job: JobId, auditor: AuditorId, held: PositionSet) {
+        if let Some(census) = self.censuses.get_mut(&job) {
+            census.entry(auditor).or_insert(held);
+        }
+    }
+
+    /// Whether the census of `job` shows that each row in `range` has an honest holder among the authors
+    /// of `claims`, if `liar_count` firms lie.
+    pub(super) fn has_honest_holders(
+        &self,
+        network: &Network,
+        job: JobId,
+        range: Range<u64>,
+        claims: &BTreeMap<AuditorId, PositionSet>,
+        liar_count: usize,
+    ) -> bool {
+        let Some(census) = self.censuses.get(&job) else { return false };
+        let sets = claims.keys().filter_map(|id| Some((*id, census.get(id)?)));
+        let counts = count_firms_by_position(network, range.clone(), sets);
+        let mut positions = self.empty_positions.gaps(&range).flatten();
+        positions
+            .all(|position| usize::from(counts[(position - range.start) as usize]) > liar_count)
+    }
+}
+
+impl Context<'_> {
+    /// Adds a census to the new `job` on `task`, if so many auditors are down that it can miss a row.
+    pub(super) fn add_census<T>(&mut self, job: JobId, task: &RangeTask<T>, losses: &Losses) {
+        let failure_count = task.retry.failure_count;
+        if self.network.has_revised_rules()
+            && count_firms(self.network, self.silent.iter().copied()) >= THRESHOLD
+            && (failure_count < CENSUS_PERIOD || failure_count.is_multiple_of(CENSUS_PERIOD))
+        {
+            let start = CensusStart { range: task.range.clone(), losses: losses.clone() };
+            self.inventory.censuses.insert(job, BTreeMap::new());
+            self.inventory.pending_events.push(MaintenanceEvent::Census(job, Box::new(start)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_record_keeps_the_expired_and_the_latest_positions() {
+        let (mut inventory, count) = (Inventory::default(), MAX_EMPTY_RANGE_COUNT as u64);
+        inventory.apply_event(&MaintenanceEvent::Expired(10));
+        inventory.record_empty_positions((0..count).map(|index| 20 + 2 * index));
+        assert_eq!(inventory.empty_positions.len(), MAX_EMPTY_RANGE_COUNT);
+        assert_eq!(Vec::from_iter(inventory.empty_positions.iter().take(2)), [&(0..10), &(22..23)]);
+    }
+}
