@@ -156,6 +156,37 @@ fn two_business_days_are_never_read_as_one() {
     }
 }
 
+#[test]
+fn entry_of_the_first_evening_gives_no_row_for_that_date() {
+    let read_days = |start: &str, entries: &[(u8, Option<u8>, u32)]| {
+        let entries = String::from_iter(entries.iter().map(|&(day, value_day, amount)| {
+            let value_date = value_day.map(|it| format!("<ValDt><Dt>2027-03-{it:02}</Dt></ValDt>"));
+            format_entry(day, amount)
+                .replace("</Ntry>", &(value_date.unwrap_or_default() + "</Ntry>"))
+        }));
+        let statement = format_statement(&format_period(start, "08T18:00"), "OPBD", 8, &[]);
+        read_statements(&[statement + &entries]).map(|file| format_days(&file))
+    };
+    for entries in [
+        [(5, Some(8), 20), (8, None, 10)],
+        [(5, None, 20), (8, None, 10)],
+        [(5, Some(5), 20), (5, Some(9), 10)],
+        [(6, Some(8), 20), (7, Some(8), 10)],
+    ] {
+        assert_eq!(read_days("05T18:00", &entries).unwrap(), ["08 500 530"], "{entries:?}");
+    }
+    assert_eq!(
+        read_days("03T18:00", &[(3, Some(4), 20), (4, Some(5), 10)]).unwrap(),
+        ["04 500 520", "05 520 530", "08 530 530"]
+    );
+    for (start, first_day, second_day) in
+        [("03T18:00", 3, 4), ("05T18:00", 5, 6), ("05T13:00", 5, 8)]
+    {
+        let result = read_days(start, &[(first_day, None, 20), (second_day, None, 10)]);
+        assert_error(result, "period is ambiguous");
+    }
+}
+
 /// Returns the balances of day 8, after `header`.
 fn format_page(header: &str, codes: [&str; 2], [opening, closing]: [u32; 2]) -> String {
     [header, &format_balance(codes[0], 8, opening), &format_balance(codes[1], 8, closing)].concat()

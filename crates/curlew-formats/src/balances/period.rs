@@ -30,10 +30,12 @@ const FIRST_MIDNIGHT_HOUR: i8 = 11;
 const FIRST_EVENING_HOUR: i8 = 16;
 
 /// The sums of a statement's booked entries.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct EntrySums {
     /// `None` collects the entries without a date.
     amounts_by_date: BTreeMap<Option<SettlementDate>, i128>,
+    /// The same if a booking date without a time may be in a night cycle too.
+    amounts_by_cycle_date: BTreeMap<Option<SettlementDate>, i128>,
     currency: Option<Currency>,
     /// The entries have several currencies, or an amount is invalid.
     has_unknown_amount: bool,
@@ -48,13 +50,17 @@ impl EntrySums {
         if ![entry.get_text("Sts"), entry.get_text("Sts/Cd")].contains(&"BOOK") {
             return Ok(());
         }
-        let sum = self.amounts_by_date.entry(find_business_date(entry, closing_date)).or_default();
+        let cycle_date = find_business_date(entry, closing_date);
+        let date = find_date(entry, &["BookgDt/Dt"]).or(cycle_date);
+        let sum = self.amounts_by_date.entry(date).or_default();
+        let cycle_sum = self.amounts_by_cycle_date.entry(cycle_date).or_default();
         match parse_signed_amount(entry) {
             Ok((amount, currency))
                 if *self.currency.get_or_insert(currency) == currency
-                    && sum.abs() <= MAX_BALANCE =>
+                    && sum.abs().max(cycle_sum.abs()) <= MAX_BALANCE =>
             {
-                *sum += amount
+                *sum += amount;
+                *cycle_sum += amount;
             }
             _ => self.has_unknown_amount = true,
         }
@@ -63,6 +69,30 @@ impl EntrySums {
             return Err(entry.build_error("BookgDt", cause));
         }
         Ok(())
+    }
+
+    fn has_date(&self, date: SettlementDate) -> bool {
+        self.amounts_by_date.contains_key(&Some(date))
+    }
+
+    /// Returns the sums by business day of a `period` of several dates. It covers only the end of its
+    /// first date, so a row for that date would replace the true one. `None` if the days are unknown.
+    fn assign_business_days(&self, period: &Period, closing_date: SettlementDate) -> Option<Self> {
+        let first_date = period.first_date;
+        let is_one_weekday = !has_weekday_between(first_date, closing_date);
+        let mut sums = self.clone();
+        if period.start_hour >= FIRST_EVENING_HOUR && (is_one_weekday || self.has_date(first_date))
+        {
+            sums.amounts_by_date = self.amounts_by_cycle_date.clone();
+            let mut inner_dates = (first_date.0 + 1..closing_date.0).map(SettlementDate);
+            if is_one_weekday
+                && !inner_dates.any(|date| sums.has_date(date))
+                && let Some(amount) = sums.amounts_by_date.remove(&Some(first_date))
+            {
+                *sums.amounts_by_date.entry(Some(closing_date)).or_default() += amount;
+            }
+        }
+        (!sums.has_date(first_date)).then_some(sums)
     }
 
     /// Whether the entries lead from the opening to the closing balance of `row`. `None` if there is
@@ -74,22 +104,16 @@ impl EntrySums {
     }
 }
 
-/// Returns the booking date. A booking time may be in the night cycle of the next business day, which
+/// Returns the booking date. A booking may be in the night cycle of the next business day, which
 /// an entry's value date shows unless it is after `closing_date`.
 fn find_business_date(
     entry: &Element,
     closing_date: Option<SettlementDate>,
 ) -> Option<SettlementDate> {
-    find_date(entry, &["BookgDt/Dt"]).or_else(|| {
-        let value_date = find_date(entry, &["ValDt/Dt", "ValDt/DtTm"]);
-        let value_date = value_date.filter(|&date| Some(date) <= closing_date);
-        let Some(date) = find_date(entry, &["BookgDt/DtTm"]) else { return value_date };
-        Some(
-            value_date
-                .filter(|&next| next > date && !has_weekday_between(date, next))
-                .unwrap_or(date),
-        )
-    })
+    let value_date = find_date(entry, &["ValDt/Dt", "ValDt/DtTm"]);
+    let value_date = value_date.filter(|&date| Some(date) <= closing_date);
+    let Some(date) = find_date(entry, &["BookgDt/Dt", "BookgDt/DtTm"]) else { return value_date };
+    Some(value_date.filter(|&next| next > date && !has_weekday_between(date, next)).unwrap_or(date))
 }
 
 fn find_date(parent: &Element, paths: &[&str]) -> Option<SettlementDate> {
@@ -138,6 +162,26 @@ pub(super) fn split_into_days(
 ) -> Result<Vec<BalanceRow>, InputError> {
     let BalanceRow { line, date: closing_date, .. } = row;
     let period = Period::from_statement(statement, closing_date);
+    let build_ambiguity_error = |date| {
+        let cause = format!(
+            "the statement's period is ambiguous: it may or may not include the business day \
+             {date}; expected FrToDt from a morning or an evening, or the balances of each day as CSV"
+        );
+        Err(statement.build_error("Stmt", cause))
+    };
+    let entries = &match &period {
+        Some(period)
+            if !period.is_one_day
+                && period.start_hour >= FIRST_MIDNIGHT_HOUR
+                && period.first_date < closing_date =>
+        {
+            let Some(sums) = entries.assign_business_days(period, closing_date) else {
+                return build_ambiguity_error(period.first_date);
+            };
+            sums
+        }
+        _ => entries.clone(),
+    };
     let opening_date = find_date(opening, &["Dt/Dt", "Dt/DtTm"]);
     let period_start = period.as_ref().map(|period| period.first_date);
     let first_date = opening_date.into_iter().chain(period_start).fold(closing_date, Ord::min);
@@ -156,13 +200,6 @@ pub(super) fn split_into_days(
         is_within_period: period.is_some() || has_other_dates,
     };
     let row = BalanceRow { idle_days: (is_itemized || is_unchanged).then_some(idle_days), ..row };
-    let build_ambiguity_error = |date| {
-        let cause = format!(
-            "the statement's period is ambiguous: it may or may not include the business day \
-             {date}; expected FrToDt from a morning or an evening, or the balances of each day as CSV"
-        );
-        Err(statement.build_error("Stmt", cause))
-    };
 
     let is_one_day = match period {
         Some(Period { is_one_day: true, first_date: period_start, start_hour }) => {

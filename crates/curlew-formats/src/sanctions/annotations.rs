@@ -10,6 +10,7 @@ use regex::Regex;
 
 use super::entry::{NAME_SEPARATOR, is_number};
 use crate::identifier::{Scheme, classify_identifier, compact_identifier};
+use crate::table::is_date;
 
 /// The start of a comment after a value. `Unit #2` has none.
 static COMMENT: LazyLock<Regex> =
@@ -49,6 +50,29 @@ static LEADING_CODE: LazyLock<Regex> =
 /// A shorter word before a name is an item number and no identifier.
 const MIN_CODE_LENGTH: usize = 6;
 
+/// A shorter number after a word in lower case is the end of an identifier, as in `payer 000017`.
+const MIN_SEPARATE_NUMBER_LENGTH: usize = 7;
+
+/// The words of a label before a name, which unlike any other word before a colon are no party.
+const NAME_LABELS: [&str; 11] = [
+    "name",
+    "alias",
+    "entity",
+    "individual",
+    "person",
+    "party",
+    "organization",
+    "organisation",
+    "vessel",
+    "wallet",
+    "address",
+];
+
+/// Text with one of these words is a place, and not a person's given names.
+const PLACE_WORDS: &str = "saint st san new north south east west united great republic federation \
+    kingdom city town port island islands isle oblast krai region province district state street \
+    hong dhabi arabia lanka rica aires lumpur aviv angeles paulo nizhny novgorod";
+
 /// Family names that have the syntax of a BIC.
 static FAMILY_NAMES: LazyLock<HashSet<&str>> =
     LazyLock::new(|| include_str!("../../data/family-names.txt").split_whitespace().collect());
@@ -59,6 +83,8 @@ pub(super) struct LineValues {
     pub(super) values: Vec<String>,
     /// The values if a word is a BIC, a remark follows the name, or a number precedes it.
     pub(super) possible_values: Vec<String>,
+    /// The one word before a comma, which is a family name, or a whole name before a remark.
+    pub(super) leading_word: Option<String>,
 }
 
 /// Returns `line` up to its comment. In `Account # 123456`, `#` is part of the label.
@@ -83,8 +109,8 @@ pub(super) fn split_line(line: &str) -> LineValues {
     let is_code = |part: &str| part != text && classify_identifier(part).is_some();
     let unjoined = text.split(['/', '=']).any(is_code).then(|| text.replace(['/', '='], " "));
     for alias in aliases.chain(unjoined.as_deref()) {
-        if is_name(alias) {
-            let LineValues { values, possible_values } = split_value(alias);
+        if is_name(alias) || is_number(alias) {
+            let LineValues { values, possible_values, .. } = split_value(alias);
             result.possible_values.extend(values.into_iter().chain(possible_values));
         }
     }
@@ -94,15 +120,24 @@ pub(super) fn split_line(line: &str) -> LineValues {
         let is_value = |part: &&str| is_code(part) || (has_business_term(part) && is_name(part));
         result.possible_values.extend(parts.filter(is_value).map(str::to_owned));
     }
-    result.possible_values.extend(find_name_before_remark(&text).map(str::to_owned));
+    // An unknown word before a colon may be a label too.
+    let unlabeled_text = text.split_once(": ").filter(|(label, _)| !label.contains(' '));
+    for text in [&*text].into_iter().chain(unlabeled_text.map(|parts| parts.1)) {
+        match find_name_before_remark(text) {
+            Some((name, ", ")) if !name.contains(' ') => {
+                result.leading_word = (!is_person(text)).then(|| name.to_owned())
+            }
+            name => result.possible_values.extend(name.map(|(name, _)| name.to_owned())),
+        }
+    }
     let mut seen_values: HashSet<_> = result.values.iter().cloned().collect();
     result.possible_values.retain(|value| seen_values.insert(value.clone()));
     result
 }
 
-/// Returns the start of `text` if it has several words and a remark may follow. One word is more
-/// often a label or a family name, and the legal form in `Acme Trading, Ltd.` is no remark.
-fn find_name_before_remark(text: &str) -> Option<&str> {
+/// Returns the start of `text` if a remark may follow, and the start of that remark. The legal form in
+/// `Acme Trading, Ltd.` is no remark, and a number after one word may be part of an identifier.
+fn find_name_before_remark(text: &str) -> Option<(&str, &str)> {
     let text =
         text.split_once(": ").filter(|(label, _)| is_label(label)).map_or(text, |parts| parts.1);
     REMARK.find_iter(text).find_map(|remark| {
@@ -112,15 +147,36 @@ fn find_name_before_remark(text: &str) -> Option<&str> {
             && has_business_term(next_part)
             && !is_distinctive_name(next_part);
         let has_words = name.contains(' ') && name.split_whitespace().any(is_word);
-        (has_words && is_name(name) && !is_legal_form).then_some(name)
+        let next_word = text[remark.start()..].split_whitespace().next().unwrap_or_default();
+        let is_single_value = !name.contains(' ')
+            && (is_word(name) || name.len() >= MIN_CODE_LENGTH)
+            && (!next_word.contains(char::is_numeric)
+                || (!is_number(trim_word(next_word)) && is_date(trim_word(next_word))));
+        let is_value = is_name(name) || is_number(name);
+        ((has_words || is_single_value) && is_value && !is_legal_form)
+            .then_some((name, remark.as_str()))
     })
+}
+
+/// Whether `text` has a known family name before its comma, or several given names after it.
+fn is_person(text: &str) -> bool {
+    let Some((first_word, rest)) = text.split_once(", ") else { return false };
+    let is_given_name = |word: &str| {
+        word.starts_with(char::is_uppercase)
+            && !word.contains(',')
+            && !PLACE_WORDS.split(' ').any(|place| place.eq_ignore_ascii_case(trim_word(word)))
+            && !is_identifier_label(trim_word(word))
+    };
+    is_family_name(first_word, text)
+        || (rest.contains(' ') && rest.split_whitespace().all(is_given_name))
 }
 
 /// Whether `text`, found before a colon, is a label and not a name.
 fn is_label(text: &str) -> bool {
-    !text.contains(' ')
-        || (text.split_whitespace().map(trim_word))
-            .any(|word| is_identifier_label(word) || word.eq_ignore_ascii_case("name"))
+    text.split_whitespace().map(trim_word).any(|word| {
+        is_identifier_label(word)
+            || NAME_LABELS.iter().any(|label| label.eq_ignore_ascii_case(word))
+    })
 }
 
 /// Splits `text`, which describes one party, into its identifiers and its name.
@@ -152,8 +208,14 @@ fn split_value(text: &str) -> LineValues {
         && !is_capitalized(words[0])
         && identifiers.iter().any(|identifier| classify_identifier(identifier).is_none());
     let has_word = name_words.iter().filter(|word| is_word(word)).count() > usize::from(has_prefix);
-    identifiers.retain(|identifier| has_word || classify_identifier(identifier).is_some());
     let name = name_words.join(" ");
+    let may_be_name = words[0].contains(char::is_uppercase)
+        || identifiers.iter().any(|identifier| identifier.len() >= MIN_SEPARATE_NUMBER_LENGTH);
+    if has_prefix && !has_word && may_be_name {
+        result.possible_values.extend(is_name(&name).then(|| name.clone()));
+        result.possible_values.extend(identifiers.iter().cloned());
+    }
+    identifiers.retain(|identifier| has_word || classify_identifier(identifier).is_some());
     if has_word && is_name(&name) {
         result.values.push(name.clone());
     } else if !has_word && identifiers.is_empty() {
@@ -195,35 +257,46 @@ fn count_identifier_words(words: &[&str]) -> usize {
     }
 }
 
-/// Returns the words at either end that have the syntax of a BIC without a digit, as many family
-/// names do. The other words are a value too if they name an institution.
+/// Returns the words that have the syntax of a BIC without a digit, as many family names do, and the
+/// name that precedes them, or else follows them.
 fn split_possible_bics(words: &[&str]) -> Vec<String> {
-    let is_possible_bic = |&(index, word): &(usize, &str)| {
-        let word = trim_word(word);
-        (index == 0 || index + 1 == words.len())
-            && !is_capitalized(word)
+    let line = words.join(" ");
+    // In a line of one case, more words of names than BICs have the syntax, so the context must show it.
+    let may_start_value = |index: usize| {
+        index == 0
+            || words.len() == 2
+            || is_capitalized(&line)
+            || !words[index].starts_with(char::is_alphabetic)
+            || !words[index - 1].ends_with(char::is_alphabetic)
+            || words[index - 1].to_uppercase().ends_with("BANK")
+            || (index + 1 == words.len() && (is_institution(&line) || !is_word(words[index - 1])))
+    };
+    let is_possible_bic = |&index: &usize| {
+        let word = trim_word(words[index]);
+        let has_label = index > 0 && is_identifier_label(trim_word(words[index - 1]));
+        (has_label || (!is_capitalized(word) && may_start_value(index)))
             && classify_identifier(&word.to_ascii_uppercase()) == Some(Scheme::Bic)
             && !has_business_term(word)
     };
-    let (bics, others): (Vec<_>, Vec<_>) =
-        words.iter().copied().enumerate().partition(is_possible_bic);
-    if bics.is_empty() || words.len() == 1 {
+    let bic_indices = Vec::from_iter((0..words.len()).filter(is_possible_bic));
+    if bic_indices.is_empty() || words.len() == 1 {
         return Vec::new();
     }
-    let name = Vec::from_iter(others.into_iter().map(|(_, word)| word)).join(" ");
-    let is_institution = is_institution(&name);
-    let bics = bics.into_iter().filter(|&(index, word)| {
-        index == 0
-            || is_institution
-            || name.is_empty()
-            || word != trim_word(word)
-            || !is_word(words[index - 1])
-    });
-    let bics = bics.map(|(_, word)| trim_word(word).to_owned());
-    bics.chain((is_institution && is_name(&name)).then(|| name.clone())).collect()
+    let name_indices = (0..words.len())
+        .skip_while(|index| bic_indices.contains(index))
+        .take_while(|index| !bic_indices.contains(index));
+    let name = Vec::from_iter(name_indices.map(|index| words[index])).join(" ");
+    let bics = bic_indices.iter().map(|&index| trim_word(words[index]).to_owned());
+    let mut values = Vec::from_iter(bics.filter(|bic| !is_family_name(bic, &line)));
+    // After a comma, and in several words of one case, the remainder is a person's given names.
+    let may_be_party = !line.contains(',') && (is_capitalized(&name) || !name.contains(' '));
+    if !values.is_empty() && is_name(&name) && (may_be_party || is_institution(&name)) {
+        values.push(name);
+    }
+    values
 }
 
-/// Whether `value`, a possible BIC among the other words of `line`, is a person's family name. The
+/// Whether `value`, one of the words of `line`, is a person's family name. The
 /// syntax does not tell `MARTINEZ, Ivo` from `SABRRUMM, Moscow`.
 pub(super) fn is_family_name(value: &str, line: &str) -> bool {
     FAMILY_NAMES.contains(&*value.to_ascii_uppercase())

@@ -48,7 +48,7 @@ impl ListBuilder {
         }
         let entry_index = self.entries.len() as u32;
         self.entries.push(ListEntry { reference: String::new(), name: text.to_owned() });
-        let LineValues { values, possible_values } = split_line(text);
+        let LineValues { values, possible_values, leading_word } = split_line(text);
         if values[0] != text {
             self.add_keys(entry_index, &ScreeningKey::derive_for_listed_identifier(text));
         }
@@ -57,6 +57,9 @@ impl ListBuilder {
             self.add_warning(format!(
                 "line {line}: is ambiguous, and is also listed as {readings}"
             ));
+        }
+        if let Some(word) = leading_word {
+            self.add_keys(entry_index, &expand_listed_name(&word, EntryKind::Unknown));
         }
         for value in values.iter().chain(&possible_values) {
             if values.contains(value) || !is_family_name(value, text) {

@@ -68,6 +68,37 @@ fn plain_list_loads_a_name_beside_any_remark() {
 }
 
 #[test]
+fn plain_list_loads_a_value_of_one_word_beside_other_text() {
+    for (line, listed, unlisted) in [
+        ("Shrikeprom SHRKRUMM", "Shrikeprom|SHRKRUMMKST", ""),
+        ("SHRKRUMM SHRIKEPROM", "Shrikeprom|SHRKRUMM", ""),
+        ("Stilt Knot SHRKRUMM Moscow", "Stilt Knot|SHRKRUMM", "Moscow"),
+        ("SHRIKE BANK SHRKRUMM MOSCOW", "Shrike Bank|SHRKRUMM", "Moscow"),
+        ("Shrike Bank, BIC SHRKRUMM, Russia", "Shrike Bank|SHRKRUMM", "Russia"),
+        ("Shrike Bank - SHRKRUMM - Russia", "Shrike Bank|SHRKRUMM", "Russia"),
+        ("Shrikeprom, swift Shrkrumm, Russia", "Shrikeprom|SHRKRUMM", "Russia"),
+        ("SHRIKEPROM 7707083893", "Shrikeprom|7707083893", ""),
+        ("shrikeprom 7707083893", "Shrikeprom|7707083893", ""),
+        ("ETH 0x52908400098527886E0F70300698", "0x52908400098527886E0F70300698", ""),
+        ("Shrikeprom: DE89370400440532013000", "Shrikeprom|DE89370400440532013000", ""),
+        ("Shrikeprom: fraud case", "Shrikeprom JSC", ""),
+        ("Entity: Shrikeprom, Moscow", "Shrikeprom", "Entity|Moscow"),
+        ("Stilt, Saint Petersburg", "Stilt", ""),
+        ("Stilt, Bandar Abbas, Iran", "Stilt", ""),
+        ("Stilt, Moscow", "Stilt", "Moscow"),
+        ("Shrikeprom   Ruritania", "Shrikeprom", "Ruritania"),
+        ("Shrikeprom 2026-01-01", "Shrikeprom", "2026-01-01"),
+        ("ACCT123456 2026-01-01", "ACCT123456", ""),
+        ("ACCT-17 01.02.2026", "ACCT-17", ""),
+        ("12345678 2026-01-01", "12345678", ""),
+        ("12345678 / 87654321", "12345678|87654321", ""),
+        ("EXAMPLOV, Ivan", "Ivan Examplov", "Ivan"),
+    ] {
+        assert_matches(&read_list(line).unwrap(), listed, unlisted);
+    }
+}
+
+#[test]
 fn exemption_clears_no_guessed_part_of_its_line() {
     let mut list = read_list("Plover Snipe\nSHRKGB2L").unwrap();
     list.remove_keys(&read_exemptions(write_file("Plover Snipe, Ivo\nSHRKGB2L/12345678")).unwrap());
@@ -221,7 +252,7 @@ fn comma_separates_a_name_with_a_digit_from_its_legal_form() {
 fn family_name_with_the_syntax_of_a_bic_matches_no_longer_name() {
     for (line, listed, unlisted) in [
         ("MARTINEZ, Ivo", "Ivo Martinez|MARTINEZ", "Marti Nezana|Martinez Ana"),
-        ("GONZALEZ Pedro", "Gonzalez, Pedro|GONZALEZXXX", "GONZALEZ EVA"),
+        ("GONZALEZ Pedro", "Gonzalez, Pedro", "GONZALEZ EVA"),
         ("3. ANDERSON, Ivo (born 1970)", "Anderson, Ivo", "Anderson Amy"),
     ] {
         assert_matches(&read_list(line).unwrap(), listed, unlisted);
