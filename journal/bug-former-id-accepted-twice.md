@@ -11,5 +11,4 @@
 **Test.** The last case of `earlier_payments_keep_their_ids_and_advices_and_new_ones_are_distinct`. `former_id_accepted_twice.py --old-client` exits with 0.
 Each new test failed with its fix disabled.
 
-**Cost.** On such a network, `PAY` with `28/1` and then `PAY/28` with `1` count once if their content is equal, as in 0.2.0. The gateway has stored the same in both cases, so one of
-the two errors remains, and this one needs a coincidence. Its assertion is now an expected failure. A network that started with this release looks up no former id.
+**Cost.** `PAY` with `28/1` and then `PAY/28` with `1` counted once again, until [the gateway compared references](bug-reused-message-id.md).

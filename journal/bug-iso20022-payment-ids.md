@@ -12,4 +12,4 @@ On an upgraded network, the commands first look up the former id. They keep it i
 
 **Tests.** `separators_in_references_give_no_equal_ids` and `any_other_reference_distinguishes_the_payments_of_a_constant_message_id` failed on release 0.2.0. `transaction_with_another_uetr_is_no_duplicate` and `earlier_payments_keep_their_ids_and_advices_and_new_ones_are_distinct` failed with their fixes disabled. The three cases of the script pass.
 
-**Cost.** Those ids change, and on an upgraded network the commands read a file once more. Two files that reuse an ordinary `MsgId` and `EndToEndId` for equal content are still one payment. So is a payment with the former id, date, amount and parties of one from before the upgrade, unless both are in one file: nothing stored tells them apart.
+**Cost.** Those ids change, and on an upgraded network the commands read a file once more. A reused `MsgId` needed [another fix](bug-reused-message-id.md).

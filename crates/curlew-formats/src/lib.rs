@@ -21,7 +21,7 @@ pub use limits::read_limits;
 pub use member_codes::{MemberCodes, read_member_codes};
 pub use payments::{
     LocatedPayment, PAYMENT_COLUMNS, PaymentOptions, PaymentOrigin, PaymentReader, PaymentWriter,
-    format_list_cell, read_payments,
+    REFERENCES_COLUMN, format_list_cell, read_payments,
 };
 pub use sanctions::{
     Coverage, ListDifference, ListEntry, ListFormat, SanctionsList, read_exemptions, read_sanctions,

@@ -7,7 +7,7 @@ mod list_cells;
 
 use std::io::Read;
 
-pub use csv_reader::PAYMENT_COLUMNS;
+pub use csv_reader::{PAYMENT_COLUMNS, REFERENCES_COLUMN};
 pub use csv_writer::PaymentWriter;
 use curlew_rules::PaymentRecord;
 pub use list_cells::format_list_cell;
@@ -28,11 +28,9 @@ pub struct PaymentOptions {
 /// What a file says about the identity of a payment besides its id.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PaymentOrigin {
-    /// Another form in which releases up to 0.2.0 may have accepted the payment: with the id and the
-    /// fields that they derived from a message, or with the padding of its id, which their API kept.
-    pub former_record: Option<Box<PaymentRecord>>,
-    /// `InstrId`, `TxId` and `UETR`. Two transactions that differ in them are not one payment.
-    pub references: String,
+    /// The other forms in which releases up to 0.2.0 may have accepted the payment: with the id and the
+    /// fields that they derived from the file, or with the padding of its id, which their API kept.
+    pub former_records: Vec<PaymentRecord>,
 }
 
 /// A payment with the line on which it starts, and its origin.

@@ -5,6 +5,7 @@ mod common;
 use std::collections::HashMap;
 
 use common::read_records;
+use curlew_formats::{PaymentOptions, read_payments};
 
 /// Returns the ids of a message with one transaction for each content of `PmtId`.
 fn read_ids(business_id: &str, message_id: &str, references: &[&str]) -> Vec<String> {
@@ -76,10 +77,25 @@ fn unambiguous_id_is_the_message_id_and_the_end_to_end_id() {
 }
 
 #[test]
-#[should_panic(expected = "two UETRs have one payment id")]
-fn known_issue_reused_message_id_hides_a_payment_of_another_file() {
-    let [first, second] = [1, 2].map(|uetr| {
-        read_ids("B", "M-1", &[&format!("<EndToEndId>E-1</EndToEndId><UETR>{uetr}</UETR>")])
-    });
-    assert_ne!(first, second, "two UETRs have one payment id");
+fn former_record_has_the_address_lines_of_release_0_2_0() {
+    let address = "<PstlAdr><CareOf>Knot</CareOf><AdrLine>c/o Stilt</AdrLine></PstlAdr>";
+    let text = include_str!("fixtures/pacs008.xml")
+        .replace("Godwit Inc</Nm>", &format!("Godwit Inc</Nm>{address}"));
+    let mut reader = read_payments(text.as_bytes(), PaymentOptions::default()).unwrap();
+    assert!(reader.read_with_origin().unwrap().unwrap().1.former_records.is_empty());
+    let ((_, record), origin) = reader.read_with_origin().unwrap().unwrap();
+    assert_eq!(record.address_lines, ["Stilt", "Knot"]);
+    assert_eq!(origin.former_records[0].address_lines, ["Stilt"]);
+}
+
+#[test]
+fn former_record_of_a_table_has_the_lists_of_release_0_2_0() {
+    let header = "payment_id,member,counterparty,debtor,creditor,amount,currency,settlement_date,ship_to,other_names";
+    for (cell, expected) in [("A\nB", ["A", "B"]), (r#"""A;B"""#, ["\"A", "B\""])] {
+        let text = format!("{header}\np,m01,m02,D,C,1,EUR,2027-01-08,Hamburg,\"{cell}\"");
+        let mut reader = read_payments(text.as_bytes(), PaymentOptions::default()).unwrap();
+        let former = reader.read_with_origin().unwrap().unwrap().1.former_records.remove(0);
+        assert_eq!(former.other_names, expected);
+        assert!(former.address_lines.is_empty());
+    }
 }

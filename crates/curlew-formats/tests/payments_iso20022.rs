@@ -22,6 +22,7 @@ fn read_members(directory: &str) -> Result<Vec<[String; 2]>, InputError> {
 fn customer_transfer_has_the_settled_amount_and_every_party() {
     let records = read_records(TRANSFERS).unwrap();
     let expected = PaymentRecord {
+        message_references: "MSG-7".into(),
         address_lines: Vec::new(),
         payment_id: "MSG-7/NOTPROVIDED".into(),
         member: "ALFADEFF".into(),
@@ -417,7 +418,7 @@ fn origin_has_the_record_that_an_earlier_release_read() {
     let text = TRANSFERS.replace("Godwit Inc</Nm>", creditor).replace("MSG-7", "MSG/7");
     let mut payments = read_payments(text.as_bytes(), PaymentOptions::default()).unwrap();
     payments.next();
-    let former = payments.read_with_origin().unwrap().unwrap().1.former_record.unwrap();
+    let former = payments.read_with_origin().unwrap().unwrap().1.former_records.remove(0);
     assert_eq!(former.payment_id, "MSG/7/NOTPROVIDED//2");
     assert_eq!(former.creditor_name.as_deref(), Some("NOTPROVIDED"));
 }

@@ -181,7 +181,7 @@ impl Gateway {
             } else if first_index == index {
                 let attempt = self.find_binding_attempt(policy, payment)?;
                 self.check_payment(policy, index, payment, attempt)
-            } else if payments[first_index].content_tag == payment.content_tag {
+            } else if payment.matches_content_tag(payments[first_index].content_tag) {
                 Ok(CheckedPayment { is_queued: false, ..checked[first_index] })
             } else {
                 Err(Rejection::Conflict(index))

@@ -14,6 +14,9 @@ use curlew_rules::Payment;
 
 use crate::MemberKeys;
 
+/// The leading bytes of a content tag, which do not depend on the payment's `message_references`.
+const CONTENT_PREFIX_LENGTH: usize = 10;
+
 /// A payment with the tags that identify it on the ledger and in the gateway's index.
 #[derive(Clone)]
 pub struct TaggedPayment {
@@ -22,6 +25,8 @@ pub struct TaggedPayment {
     /// Depends on the payment id and the content, so equal contents have unrelated tags. It is
     /// under the current key; see [`Self::find_content_key`] for that of an earlier attempt.
     pub content_tag: Tag,
+    /// The `content_tag` of the payment without its `message_references`.
+    pub base_content_tag: Tag,
     /// The content.
     pub payment: Payment,
     /// The request starts a new attempt after the refusal of one below this position. A refusal at or above
@@ -45,6 +50,21 @@ fn derive_content_tag(keystore: &dyn Keystore, id_tag: Tag, content: &[u8]) -> T
     derive_tag(keystore, "gateway/content-tag", &[&id_tag.0, content])
 }
 
+/// Returns the content tag of `payment`, and the one without its references.
+fn derive_content_tags(keystore: &dyn Keystore, id_tag: Tag, payment: &Payment) -> [Tag; 2] {
+    let base_tag = derive_content_tag(keystore, id_tag, &payment.to_identity_bytes());
+    let Some(references) = payment.screening_keys.reference_digest() else { return [base_tag; 2] };
+    let mut tag = derive_tag(keystore, "gateway/reference-tag", &[&base_tag.0, &references.0]);
+    tag.0[..CONTENT_PREFIX_LENGTH].copy_from_slice(&base_tag.0[..CONTENT_PREFIX_LENGTH]);
+    [tag, base_tag]
+}
+
+/// Whether `other_tag` has the content of `tag`. References are compared only if both have them.
+fn matches_content([tag, base_tag]: [Tag; 2], other_tag: Tag) -> bool {
+    [tag, base_tag].contains(&other_tag)
+        || (tag == base_tag && other_tag.0.starts_with(&tag.0[..CONTENT_PREFIX_LENGTH]))
+}
+
 fn derive_tag(keystore: &dyn Keystore, purpose: &'static str, parts: &[&[u8]]) -> Tag {
     Tag::from_secret(&keystore.derive_secret(purpose, &parts.concat()))
 }
@@ -62,8 +82,8 @@ impl TaggedPayment {
     }
 
     fn from_id_tag(keys: &MemberKeys, id_tag: Tag, payment: Payment) -> Self {
-        let content_tag = derive_content_tag(&*keys.current, id_tag, &payment.to_identity_bytes());
-        Self { id_tag, content_tag, payment, as_of: 0, is_repetition_only: false }
+        let [content_tag, base_content_tag] = derive_content_tags(&*keys.current, id_tag, &payment);
+        Self { id_tag, content_tag, base_content_tag, payment, as_of: 0, is_repetition_only: false }
     }
 
     /// Returns the randomness of the attempt in submission `sequence` of `session`. Every attempt
@@ -78,6 +98,11 @@ impl TaggedPayment {
         keystore.derive_secret("gateway/seed", &input)
     }
 
+    /// Whether an attempt with `content_tag` under the current key has this content.
+    pub(crate) fn matches_content_tag(&self, content_tag: Tag) -> bool {
+        matches_content([self.content_tag, self.base_content_tag], content_tag)
+    }
+
     /// Returns the key under which this content has `content_tag`, or `None` for other content.
     pub fn find_content_key<'a>(
         &self,
@@ -85,9 +110,10 @@ impl TaggedPayment {
         content_tag: Tag,
     ) -> Option<&'a dyn Keystore> {
         // The attempt may be of an earlier release.
-        let contents = [self.payment.to_identity_bytes(), self.payment.to_canonical_bytes()];
+        let former_content = self.payment.to_canonical_bytes();
         keys.iter().map(Arc::as_ref).find(|&key| {
-            contents.iter().any(|it| derive_content_tag(key, self.id_tag, it) == content_tag)
+            matches_content(derive_content_tags(key, self.id_tag, &self.payment), content_tag)
+                || derive_content_tag(key, self.id_tag, &former_content) == content_tag
         })
     }
 

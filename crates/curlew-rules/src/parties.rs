@@ -48,22 +48,26 @@ pub struct PaymentKeys {
     /// The variant keys among those that release 0.2.0 derived.
     variant_count: usize,
     party_digest: Option<Digest>,
+    reference_digest: Option<Digest>,
 }
 
 impl PaymentKeys {
     /// Encodes the keys for another process of the member's gateway. The type does not implement
     /// `Serialize`, so that it cannot reach a disk by accident.
     pub fn serialize_keys<S: Serializer>(&self, sink: S) -> Result<S::Ok, S::Error> {
-        let Self { keys, has_overflow, former_keys, variant_count, party_digest } = self;
-        (&keys[..], has_overflow, former_keys, variant_count, party_digest).serialize(sink)
+        let Self { keys, has_overflow, former_keys, variant_count, party_digest, reference_digest } =
+            self;
+        (&keys[..], has_overflow, former_keys, variant_count, party_digest, reference_digest)
+            .serialize(sink)
     }
 
     /// Decodes the output of [`Self::serialize_keys`].
     pub fn deserialize_keys<'de, D: Deserializer<'de>>(source: D) -> Result<Self, D::Error> {
-        let (keys, has_overflow, former_keys, variant_count, party_digest): (
+        let (keys, has_overflow, former_keys, variant_count, party_digest, reference_digest): (
             Vec<_>,
             _,
             Option<Vec<_>>,
+            _,
             _,
             _,
         ) = Deserialize::deserialize(source)?;
@@ -71,7 +75,7 @@ impl PaymentKeys {
         let keys = (KeyArray::try_from(&keys[..]).ok())
             .filter(|_| (variant_count..=MAX_SCREENING_KEY_COUNT).contains(&former_count))
             .ok_or_else(|| serde::de::Error::custom("a count of screening keys is out of range"))?;
-        Ok(Self { keys, has_overflow, former_keys, variant_count, party_digest })
+        Ok(Self { keys, has_overflow, former_keys, variant_count, party_digest, reference_digest })
     }
 
     /// Fails if the largest size class lacks room for a key. Release 0.2.0 dropped some keys instead, so
@@ -92,6 +96,11 @@ impl PaymentKeys {
     /// Identifies the parties of the record that the keys were derived from, if there is one.
     pub fn party_digest(&self) -> Option<Digest> {
         self.party_digest
+    }
+
+    /// Identifies the `message_references` of that record, unless they are empty.
+    pub fn reference_digest(&self) -> Option<Digest> {
+        self.reference_digest
     }
 
     /// The keys that identified the content in earlier releases.
@@ -143,6 +152,8 @@ impl PaymentRecord {
             has_overflow,
             variant_count: former.variant_count,
             party_digest: Some(self.hash_parties()),
+            reference_digest: (!self.message_references.is_empty())
+                .then(|| Digest::compute("payment/references", &self.message_references)),
         })
     }
 

@@ -61,6 +61,10 @@ pub struct PaymentRecord {
     /// Address lines that may hold a name. They are screened as names.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub address_lines: Vec<String>,
+    /// The references of the ISO 20022 transaction that the payment was read from. They are not
+    /// screened. Two payments with one `payment_id` conflict if both have references, and those differ.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub message_references: String,
 }
 
 /// The fields of a valid [`PaymentRecord`] that need no [`MemberDirectory`].
@@ -201,6 +205,7 @@ impl PaymentRecord {
             }
         }
         check_length("payment_id", &self.payment_id, MAX_PAYMENT_ID_LENGTH)?;
+        check_length("message_references", &self.message_references, MAX_PARTY_LENGTH)?;
         if self.payment_id.contains(char::is_control) {
             return Err(PaymentError::new("payment_id", PaymentFault::ControlCharacter));
         }

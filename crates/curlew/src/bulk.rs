@@ -6,6 +6,7 @@ use std::io::{self, BufRead, BufReader, BufWriter, Read, Stdout, Write};
 use std::path::Path;
 
 use anyhow::Context;
+use curlew_client::api::{Advice, PaymentRecord, Problem, ProblemKind};
 use curlew_client::{Client, ClientError};
 use futures::future::try_join_all;
 use futures::{Stream, TryStreamExt};
@@ -202,4 +203,30 @@ pub async fn send_by_member<T, U>(
     let mut outputs = Vec::from_iter(try_join_all(requests).await?.into_iter().flatten());
     outputs.sort_by_key(|&(index, _)| index);
     Ok(items.into_iter().zip(outputs).map(|(item, (_, output))| (item, output)).collect())
+}
+
+/// The response to a request for several advices.
+pub type AdviceResults = Result<Vec<Result<Advice, Problem>>, ClientError>;
+
+/// Repeats the `payments` that the gateway had no time for, as long as each request creates an advice.
+pub async fn create_all_advices(
+    payments: &[&PaymentRecord],
+    send_request: impl AsyncFn(&[&PaymentRecord]) -> AdviceResults,
+) -> AdviceResults {
+    let mut results = send_request(payments).await?;
+    let mut previous_count = payments.len();
+    loop {
+        let is_deferred = |&index: &usize| {
+            results[index].as_ref().is_err_and(|problem| problem.kind == ProblemKind::Unavailable)
+        };
+        let indices = Vec::from_iter((0..results.len()).filter(is_deferred));
+        if indices.is_empty() || indices.len() == previous_count {
+            return Ok(results);
+        }
+        previous_count = indices.len();
+        let deferred = Vec::from_iter(indices.iter().map(|&index| payments[index]));
+        for (index, result) in indices.into_iter().zip(send_request(&deferred).await?) {
+            results[index] = result;
+        }
+    }
 }

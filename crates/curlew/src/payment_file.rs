@@ -12,7 +12,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
 use curlew_crypto::parallel::map_in_parallel;
-use curlew_formats::{LocatedPayment, PaymentOptions, PaymentOrigin, PaymentReader, read_payments};
+use curlew_formats::{LocatedPayment, PaymentOptions, PaymentReader, read_payments};
 use curlew_rules::{PaymentRecord, ValidatedFields};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
@@ -126,16 +126,15 @@ impl PaymentFile {
         let spinner = progress::create_spinner("checking the file");
         let hashers = [(); 3].map(|()| RandomState::new());
         let (mut fingerprints, mut errors) = (Vec::new(), Vec::new());
-        let (mut chunks, parser) = self.spawn_parser(|payment| payment)?;
+        let (mut chunks, parser) = self.spawn_parser(|(row, _)| row)?;
         while errors.len() <= MAX_ERROR_COUNT
             && let Some(chunk) = chunks.recv().await
         {
             let rows = chunk.map_err(|error| errors.push(format!("{error:#}"))).unwrap_or_default();
             let rows = rows.into_iter().zip(fingerprints.len()..).collect();
-            let check_row = |(((line, record), origin), index): (LocatedPayment, usize)| {
-                let result = parse_record(&record).map(|fields| {
-                    Fingerprint::compute(&hashers, index, line, &record, &fields, &origin)
-                });
+            let check_row = |((line, record), index): (Row, usize)| {
+                let result = parse_record(&record)
+                    .map(|fields| Fingerprint::compute(&hashers, index, line, &record, &fields));
                 result.map_err(|error| self.locate_error(line, format_args!("{error:#}")))
             };
             for result in map_in_parallel(rows, MIN_ROWS_PER_THREAD, check_row) {
@@ -214,12 +213,12 @@ impl PaymentFile {
         let (mut reader, path) = (self.open_reader()?, self.path.clone());
         let former_ids = self.former_ids.get().cloned().unwrap_or_default();
         let restore_former_id = move |((line, mut record), mut origin): LocatedPayment| {
-            let former_record = origin.former_record.take_if(|former| {
+            let index = origin.former_records.iter().enumerate().position(|(index, former)| {
                 let key = (former.member.to_ascii_lowercase(), former.payment_id.clone());
-                former_ids.get(&key) == Some(&record.payment_id)
+                former_ids.get(&key).is_some_and(|it| (&it.0, it.1) == (&record.payment_id, index))
             });
-            if let Some(former_record) = former_record {
-                record = *former_record;
+            if let Some(index) = index {
+                record = origin.former_records.swap_remove(index);
             }
             ((line, record), origin)
         };
@@ -253,7 +252,6 @@ impl Fingerprint {
         line: u64,
         record: &PaymentRecord,
         fields: &ValidatedFields,
-        origin: &PaymentOrigin,
     ) -> Self {
         let [member, counterparty] =
             [&record.member, &record.counterparty].map(|name| name.trim().to_ascii_lowercase());
@@ -264,7 +262,7 @@ impl Fingerprint {
             identity: [0, 1].map(|half| hashers[half].hash_one((&member, &record.payment_id))),
             index: index as u32,
             line: line.try_into().unwrap_or(u32::MAX),
-            content: hashers[2].hash_one((content, &origin.references)),
+            content: hashers[2].hash_one((content, &record.message_references)),
         }
     }
 }

@@ -1,10 +1,12 @@
 //! Reads payments from a table.
 
+use std::borrow::Cow;
+
 use curlew_rules::{
     MAX_PARTY_LENGTH, PaymentFault, PaymentRecord, contains_iban, is_rounded_number, is_screened,
 };
 
-use super::list_cells::{find_wrapped_values, split_values};
+use super::list_cells::{find_wrapped_values, split_unquoted_values, split_values};
 use super::{LocatedPayment, PaymentOrigin};
 use crate::InputError;
 use crate::identifier::{contains_institution_code, contains_wallet_address};
@@ -32,6 +34,9 @@ pub const PAYMENT_COLUMNS: [&str; 15] = [
     "other_names",
     "address_lines",
 ];
+
+/// The further column of a file that was converted from ISO 20022 messages.
+pub const REFERENCES_COLUMN: &str = "message_references";
 
 /// The columns that hold one value each. The first [`REQUIRED_COLUMN_COUNT`] are required.
 const COLUMNS: [&str; 12] = *PAYMENT_COLUMNS.first_chunk().unwrap();
@@ -77,6 +82,7 @@ pub(super) struct CsvPayments<'a> {
 
 struct RowConverter {
     indices: [usize; COLUMNS.len()],
+    references_index: usize,
     other_identifier_indices: Vec<usize>,
     other_name_indices: Vec<usize>,
     address_line_indices: Vec<usize>,
@@ -107,15 +113,9 @@ impl<'a> CsvPayments<'a> {
 
     pub(super) fn read_payment(&mut self) -> Result<Option<LocatedPayment>, InputError> {
         self.table.read_row(|row| {
-            let mut record = self.converter.convert_row(row)?;
-            let recipients = list_recipients(row, &self.converter.recipient_indices);
-            let id_cell = row.get_untrimmed(self.converter.indices[0]);
-            let former_record =
-                (id_cell != record.payment_id || !recipients.is_empty()).then(|| {
-                    Box::new(PaymentRecord { payment_id: id_cell.to_owned(), ..record.clone() })
-                });
-            record.address_lines.extend(recipients);
-            Ok(((row.line, record), PaymentOrigin { former_record, ..PaymentOrigin::default() }))
+            let record = self.converter.convert_row(row)?;
+            let former_records = self.converter.list_former_records(row, &record);
+            Ok(((row.line, record), PaymentOrigin { former_records }))
         })
     }
 }
@@ -124,6 +124,7 @@ impl RowConverter {
     fn new(header: &Header) -> Result<Self, InputError> {
         let mut converter = Self {
             indices: header.get_indices(COLUMNS)?,
+            references_index: header.get_indices([REFERENCES_COLUMN])?[0],
             other_identifier_indices: Vec::new(),
             other_name_indices: Vec::new(),
             address_line_indices: Vec::new(),
@@ -135,7 +136,10 @@ impl RowConverter {
         };
         for (index, title) in header.titles.iter().enumerate() {
             let normalized_title: String = normalize_title(title).collect();
-            if title.is_empty() || converter.indices.contains(&index) {
+            if title.is_empty()
+                || converter.indices.contains(&index)
+                || index == converter.references_index
+            {
                 continue;
             } else if normalized_title.starts_with("otheridentifier") {
                 converter.other_identifier_indices.push(index);
@@ -165,6 +169,7 @@ impl RowConverter {
         let [debtor_name, creditor_name, debtor_agent, creditor_agent] =
             optional.map(|cell| (!cell.is_empty()).then(|| cell.to_owned()));
         let currency = parse_currency_cell(code)?;
+        let [other_identifiers, other_names, address_lines] = self.read_lists(row, split_values);
         let mut record = PaymentRecord {
             payment_id: payment_id.to_owned(),
             member: member.to_owned(),
@@ -180,9 +185,11 @@ impl RowConverter {
             creditor_name,
             debtor_agent,
             creditor_agent,
-            other_identifiers: split_lists(row, &self.other_identifier_indices),
-            other_names: split_lists(row, &self.other_name_indices),
-            address_lines: split_lists(row, &self.address_line_indices),
+            other_identifiers,
+            other_names,
+            address_lines,
+            message_references: unescape_spreadsheet_text(row.get(self.references_index))
+                .to_owned(),
         };
         if let Some((field, ..)) = record.iter_parties().find(|(.., text)| is_rounded_number(text))
         {
@@ -193,7 +200,34 @@ impl RowConverter {
         let wrapped_values = list_indices.flat_map(|&index| find_wrapped_values(row.get(index)));
         let wrapped_values = wrapped_values.filter(|it| it.chars().count() <= MAX_PARTY_LENGTH);
         record.address_lines.extend(wrapped_values.map(str::to_owned));
+        record.address_lines.extend(list_recipients(row, &self.recipient_indices));
         Ok(record)
+    }
+
+    fn read_lists(&self, row: Row, split_cell: SplitCell) -> [Vec<String>; 3] {
+        [&self.other_identifier_indices, &self.other_name_indices, &self.address_line_indices]
+            .map(|indices| split_lists(row, indices, split_cell))
+    }
+
+    /// Returns the forms other than `record` in which releases up to 0.2.0 may have accepted `row`.
+    fn list_former_records(&self, row: Row, record: &PaymentRecord) -> Vec<PaymentRecord> {
+        let (lists, mut records) = (self.read_lists(row, split_unquoted_values), Vec::new());
+        if lists.each_ref()
+            != [&record.other_identifiers, &record.other_names, &record.address_lines]
+        {
+            let [other_identifiers, other_names, address_lines] = lists;
+            records.push(PaymentRecord {
+                other_identifiers,
+                other_names,
+                address_lines,
+                ..record.clone()
+            });
+        }
+        let id_cell = row.get_untrimmed(self.indices[0]);
+        if id_cell != record.payment_id {
+            records.push(PaymentRecord { payment_id: id_cell.to_owned(), ..record.clone() });
+        }
+        records
     }
 
     fn check_cells(&self, row: Row, cells: &[&str; COLUMNS.len()]) -> Result<(), InputError> {
@@ -222,15 +256,17 @@ impl RowConverter {
     }
 }
 
-fn split_lists(row: Row, indices: &[usize]) -> Vec<String> {
+type SplitCell = fn(&str) -> Vec<Cow<'_, str>>;
+
+fn split_lists(row: Row, indices: &[usize], split_cell: SplitCell) -> Vec<String> {
     let cells = indices.iter().map(|&index| unescape_spreadsheet_text(row.get(index)));
-    cells.flat_map(split_values).map(String::from).collect()
+    cells.flat_map(split_cell).map(String::from).collect()
 }
 
 /// Returns each line of the addresses at `indices`, and what precedes its first and second comma: the
 /// name in `Acme, Ltd., Hamburg` may end at either.
 fn list_recipients(row: Row, indices: &[usize]) -> Vec<String> {
-    let lines = split_lists(row, indices);
+    let lines = split_lists(row, indices, split_values);
     let prefixes = lines.iter().flat_map(|line| {
         let ends = line.match_indices(',').map(|(offset, _)| offset).take(2);
         ends.chain([line.len()]).filter(|&end| end > 0).map(|end| line[..end].trim().to_owned())

@@ -33,6 +33,14 @@ const MAX_TRANSACTION_COUNT: usize = 500_000;
 /// The most payments that are held until their message has been checked.
 const MAX_BUFFERED_COUNT: usize = 1024;
 
+/// The elements that give the sending and the receiving member.
+const MEMBER_ROLES: [[&str; 3]; 2] =
+    [["InstgAgt", "DbtrAgt", "Dbtr"], ["InstdAgt", "CdtrAgt", "Cdtr"]];
+
+/// Ends the references of a former record. Earlier releases sent no references, so the record matches
+/// their payments and conflicts with any that this reader gave.
+const FORMER_REFERENCES_SUFFIX: &str = "//former";
+
 /// The messages of one file.
 pub(super) struct IsoPayments<'a> {
     reader: XmlReader<'a>,
@@ -169,13 +177,15 @@ impl<'a> IsoPayments<'a> {
             None => get_required(header, "CreDtTm")?,
         })?;
         totals.add_transaction(minor_units, currency, date);
-        let mut get_member = |roles| self.members.resolve_member(header, transaction, roles);
-        let member = get_member(["InstgAgt", "DbtrAgt", "Dbtr"])?;
-        let counterparty = get_member(["InstdAgt", "CdtrAgt", "Cdtr"])?;
+        let [members, counterparties] = MEMBER_ROLES.map(|roles| {
+            let member = self.members.resolve_member(header, transaction, roles);
+            member.map(|it| self.members.list_former_members(header, transaction, roles, &it))
+        });
+        let (members, counterparties) = (members?, counterparties?);
         let build_record = |payment_id, parties| PaymentRecord {
             payment_id,
-            member: member.clone(),
-            counterparty: counterparty.clone(),
+            member: members[0].clone(),
+            counterparty: counterparties[0].clone(),
             amount: amount.text().to_owned(),
             currency: currency.to_string(),
             settlement_date: date.to_string(),
@@ -193,16 +203,30 @@ impl<'a> IsoPayments<'a> {
             ids.derive_id(transaction, former_roots.unwrap_or([header, transaction]))?;
         let (mut parties, mut former_parties) = parties::collect_parties(header, transaction);
         if let Some([header, transaction]) = second_roots {
-            let (second_parties, _) = parties::collect_parties(header, transaction);
-            former_parties.get_or_insert_with(|| parties.clone());
+            let (second_parties, second_former_parties) =
+                parties::collect_parties(header, transaction);
             parties::add_second_reading(&mut parties, &second_parties);
-            former_parties = former_roots.and(Some(second_parties)).or(former_parties);
+            if self.was_read_as_utf8 {
+                former_parties = second_former_parties;
+            }
         }
-        let former_record = (former_id.is_some() || former_parties.is_some()).then(|| {
-            let former_id = former_id.unwrap_or_else(|| payment_id.clone());
-            Box::new(build_record(former_id, former_parties.unwrap_or_else(|| parties.clone())))
-        });
-        Ok((build_record(payment_id, parties), PaymentOrigin { former_record, references }))
+        let record = build_record(payment_id, parties);
+        let mut former_records = Vec::new();
+        if let Some(mut former) = former_id.map(|id| build_record(id, former_parties)) {
+            for member in &members {
+                for counterparty in &counterparties {
+                    (former.member, former.counterparty) = (member.clone(), counterparty.clone());
+                    if former != record {
+                        let message_references = references.clone() + FORMER_REFERENCES_SUFFIX;
+                        former_records.push(PaymentRecord { message_references, ..former.clone() });
+                    }
+                }
+            }
+        }
+        Ok((
+            PaymentRecord { message_references: references, ..record },
+            PaymentOrigin { former_records },
+        ))
     }
 }
 

@@ -18,10 +18,13 @@ pub fn format_list_cell(values: &[String]) -> String {
 
 /// Returns the values of `cell` that are not empty.
 pub(super) fn split_values(cell: &str) -> Vec<Cow<'_, str>> {
-    split_quoted_values(cell).unwrap_or_else(|| {
-        let values = cell.split(LIST_SEPARATORS).map(str::trim);
-        values.filter(|value| !value.is_empty()).map(Cow::from).collect()
-    })
+    split_quoted_values(cell).unwrap_or_else(|| split_unquoted_values(cell))
+}
+
+/// Like [`split_values`] without its rule for quotes, as in releases up to 0.2.0.
+pub(super) fn split_unquoted_values(cell: &str) -> Vec<Cow<'_, str>> {
+    let values = cell.split(LIST_SEPARATORS).map(str::trim);
+    values.filter(|value| !value.is_empty()).map(Cow::from).collect()
 }
 
 /// Returns the parts of `cell` that are one value if a line break wraps it and separates nothing.

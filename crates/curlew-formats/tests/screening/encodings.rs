@@ -94,7 +94,7 @@ fn former_record_is_the_utf8_reading() {
     let utf8_text = str::from_utf8(&content).unwrap().replace("windows-1250", "UTF-8");
     let mut reader = read_payments(&content[..], PaymentOptions::default()).unwrap();
     for expected in read_records(utf8_text).unwrap() {
-        let former = reader.read_with_origin().unwrap().unwrap().1.former_record.unwrap();
+        let former = reader.read_with_origin().unwrap().unwrap().1.former_records.remove(0);
         assert_eq!(former.payment_id, expected.payment_id);
         assert!(former.iter_parties().eq(expected.iter_parties()));
         assert_eq!(former.address_lines, expected.address_lines);

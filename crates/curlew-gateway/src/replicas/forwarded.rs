@@ -44,7 +44,7 @@ impl ForwardedPayments {
     ) {
         let TaggedPayment { id_tag, content_tag, .. } = payment;
         if let Entry::Occupied(earlier) = self.pending.entry(id_tag)
-            && earlier.get().0.content_tag != content_tag
+            && !earlier.get().0.matches_content_tag(content_tag)
         {
             earlier.remove();
             outputs.push(ClientOutput::Interrupted(vec![id_tag]));

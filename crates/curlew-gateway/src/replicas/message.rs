@@ -150,6 +150,7 @@ pub(super) struct WireState(#[serde(with = "StateLayout")] pub PaymentState);
 struct TaggedPaymentLayout {
     id_tag: Tag,
     content_tag: Tag,
+    base_content_tag: Tag,
     #[serde(with = "PaymentLayout")]
     payment: Payment,
     as_of: u64,

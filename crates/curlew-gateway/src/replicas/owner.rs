@@ -52,7 +52,9 @@ impl Reservations {
     }
 
     fn has_other_content(&self, payment: &TaggedPayment) -> bool {
-        self.contents.get(&payment.id_tag).is_some_and(|(tag, _)| *tag != payment.content_tag)
+        self.contents
+            .get(&payment.id_tag)
+            .is_some_and(|(tag, _)| !payment.matches_content_tag(*tag))
     }
 }
 

@@ -136,6 +136,18 @@ fn known_issue_payment_of_an_earlier_release_conflicts_with_other_address_lines(
     assert_eq!(result, Err(Rejection::Conflict(0)), "other address lines are no conflict");
 }
 
+#[test]
+#[should_panic(expected = "two UETRs repeat one payment")]
+fn known_issue_payment_of_an_earlier_release_conflicts_with_one_of_two_uetrs() {
+    let (mut simulation, record) = accept_with_earlier_tag();
+    let results = ["M-1/1", "M-1/2"].map(|references| {
+        let record = PaymentRecord { message_references: references.into(), ..record.clone() };
+        let payment = tag_payment(&simulation, &record);
+        admit_payment(&mut simulation, payment)
+    });
+    assert!(results.contains(&Err(Rejection::Conflict(0))), "two UETRs repeat one payment");
+}
+
 const REFUSED: PaymentState = PaymentState::Refused(RefusalReason::TooFewAuditors);
 
 pub fn drop_deals(simulation: &mut Simulation) {

@@ -6,14 +6,14 @@ use std::pin::pin;
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use curlew_client::api::{Advice, AdviceQuery, Problem, ProblemKind};
-use curlew_client::{Client, ClientError};
+use curlew_client::Client;
+use curlew_client::api::{AdviceQuery, Problem};
 use curlew_rules::PaymentRecord;
 use futures::{TryStreamExt, stream};
 
 use self::verification::{VerifyArguments, run_verify};
 use super::arguments::{PaymentFileArguments, TargetArguments};
-use crate::bulk::{ArrayWriter, CHUNK_CONCURRENCY, send_by_member};
+use crate::bulk::{ArrayWriter, CHUNK_CONCURRENCY, create_all_advices, send_by_member};
 use crate::output::{Format, print_object};
 use crate::payment_file::PaymentFile;
 
@@ -86,7 +86,7 @@ async fn run_create(arguments: &CreateArguments, format: Format) -> anyhow::Resu
     file.resolve_former_ids(&gateways).await?;
     let single = if arguments.all { None } else { Some(select_payment(arguments, &file).await?) };
     let send_request = async |client: &Client, payments: Vec<&PaymentRecord>| {
-        create_all_advices(client, &payments, &query).await
+        create_all_advices(&payments, async |it| client.create_advices(it, &query).await).await
     };
     let create_advices = |payments| {
         send_by_member(&gateways, payments, |it: &PaymentRecord| &it.member, send_request)
@@ -130,32 +130,6 @@ async fn run_create(arguments: &CreateArguments, format: Format) -> anyhow::Resu
     writer.finish()?;
     ensure!(error_count == 0, "{error_count} payments have no advice");
     Ok(())
-}
-
-/// Repeats the `payments` that the gateway had no time for, as long as each request creates an advice.
-async fn create_all_advices(
-    client: &Client,
-    payments: &[&PaymentRecord],
-    query: &AdviceQuery,
-) -> Result<Vec<Result<Advice, Problem>>, ClientError> {
-    let mut results = client.create_advices(payments, query).await?;
-    let mut previous_count = payments.len();
-    loop {
-        let is_deferred = |&index: &usize| {
-            results[index].as_ref().is_err_and(|problem| problem.kind == ProblemKind::Unavailable)
-        };
-        let indices = Vec::from_iter((0..results.len()).filter(is_deferred));
-        if indices.is_empty() || indices.len() == previous_count {
-            return Ok(results);
-        }
-        previous_count = indices.len();
-        let deferred = Vec::from_iter(indices.iter().map(|&index| payments[index]));
-        for (index, result) in
-            indices.into_iter().zip(client.create_advices(&deferred, query).await?)
-        {
-            results[index] = result;
-        }
-    }
 }
 
 fn remove_index(problem: Problem) -> Problem {

@@ -1,12 +1,13 @@
 //! `curlew submit` and `curlew validate`.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use curlew_client::api::Wait;
-use curlew_formats::{PAYMENT_COLUMNS, format_list_cell, is_balance_file};
+use curlew_formats::{PAYMENT_COLUMNS, REFERENCES_COLUMN, format_list_cell, is_balance_file};
 use curlew_rules::{PaymentRecord, format_amount};
 
 use super::arguments::{PaymentFileArguments, TargetArguments, parse_rate, parse_seconds};
@@ -128,8 +129,16 @@ pub async fn run_validate(arguments: PaymentFileArguments, format: Format) -> an
     if is_balance_file(file.open_source()?) {
         return print_balances(&file, format);
     }
-    report_duplicates(&file, &file.check_rows(|_, _| Ok(())).await?);
-    let mut writer = RowWriter::open_stdout(format, &PAYMENT_COLUMNS)?;
+    let has_references = AtomicBool::new(false);
+    let summary = file.check_rows(|record, _| {
+        if !record.message_references.is_empty() {
+            has_references.store(true, Ordering::Relaxed);
+        }
+        Ok(())
+    });
+    report_duplicates(&file, &summary.await?);
+    let column_count = PAYMENT_COLUMNS.len() + usize::from(has_references.into_inner());
+    let mut writer = RowWriter::open_stdout(format, &CONVERTED_COLUMNS[..column_count])?;
     let mut chunks = file.read_chunks()?;
     while let Some(rows) = chunks.recv().await.transpose()? {
         file.ensure_unchanged()?;
@@ -141,31 +150,41 @@ pub async fn run_validate(arguments: PaymentFileArguments, format: Format) -> an
                 settlement_date: fields.settlement_date.to_string(),
                 ..record
             };
-            write_payment_row(&mut writer, &record)?;
+            write_payment_row(&mut writer, &record, column_count)?;
         }
     }
     Ok(writer.finish()?)
 }
 
-/// Writes the [`PAYMENT_COLUMNS`] of `record`.
-pub fn write_payment_row(writer: &mut RowWriter, record: &PaymentRecord) -> std::io::Result<()> {
-    writer.write_row(&[
-        record.payment_id.as_str().into(),
-        record.member.as_str().into(),
-        record.counterparty.as_str().into(),
-        record.debtor.as_str().into(),
-        record.creditor.as_str().into(),
-        record.amount.as_str().into(),
-        record.currency.as_str().into(),
-        record.settlement_date.as_str().into(),
-        record.debtor_name.as_deref().into(),
-        record.creditor_name.as_deref().into(),
-        record.debtor_agent.as_deref().into(),
-        record.creditor_agent.as_deref().into(),
-        format_list_cell(&record.other_identifiers).as_str().into(),
-        format_list_cell(&record.other_names).as_str().into(),
-        format_list_cell(&record.address_lines).as_str().into(),
-    ])
+static CONVERTED_COLUMNS: LazyLock<Vec<&str>> =
+    LazyLock::new(|| [&PAYMENT_COLUMNS[..], &[REFERENCES_COLUMN]].concat());
+
+/// Writes the first `column_count` of the [`CONVERTED_COLUMNS`] of `record`.
+pub fn write_payment_row(
+    writer: &mut RowWriter,
+    record: &PaymentRecord,
+    column_count: usize,
+) -> std::io::Result<()> {
+    writer.write_row(
+        &[
+            record.payment_id.as_str().into(),
+            record.member.as_str().into(),
+            record.counterparty.as_str().into(),
+            record.debtor.as_str().into(),
+            record.creditor.as_str().into(),
+            record.amount.as_str().into(),
+            record.currency.as_str().into(),
+            record.settlement_date.as_str().into(),
+            record.debtor_name.as_deref().into(),
+            record.creditor_name.as_deref().into(),
+            record.debtor_agent.as_deref().into(),
+            record.creditor_agent.as_deref().into(),
+            format_list_cell(&record.other_identifiers).as_str().into(),
+            format_list_cell(&record.other_names).as_str().into(),
+            format_list_cell(&record.address_lines).as_str().into(),
+            record.message_references.as_str().into(),
+        ][..column_count],
+    )
 }
 
 fn report_duplicates(file: &PaymentFile, summary: &FileSummary) {

@@ -8,15 +8,18 @@ use curlew_client::{Client, ClientError};
 use curlew_rules::PaymentRecord;
 
 use super::PaymentFile;
-use crate::bulk::send_by_member;
+use crate::bulk::{AdviceResults, create_all_advices, send_by_member};
 use crate::gateways::Gateways;
 
-/// By member, in lower case, and former id: the current id of the payment that keeps the former one.
-pub(super) type FormerIds = HashMap<(String, String), String>;
+/// By member, in lower case, and former id: the current id of the payment that keeps the former one,
+/// and the index of its former record.
+pub(super) type FormerIds = HashMap<(String, String), (String, usize)>;
 
 /// A payment whose id or fields have changed.
 struct Candidate {
     current_id: String,
+    /// The index of `former_record` among those of the payment.
+    index: usize,
     former_record: PaymentRecord,
 }
 
@@ -31,12 +34,14 @@ impl PaymentFile {
             (self.spawn_parser(|payment| payment)?.0, FormerIds::new());
         // The next read reports an error in the file.
         while let Some(Ok(payments)) = chunks.recv().await {
-            let candidates = payments.into_iter().filter_map(|((_, record), origin)| {
-                gateways.get_client(gateways.members().get_id(&record.member)?).ok()?;
-                Some(Candidate {
-                    current_id: record.payment_id,
-                    former_record: *origin.former_record?,
+            let candidates = payments.into_iter().flat_map(|((_, record), origin)| {
+                origin.former_records.into_iter().enumerate().map(move |(index, former_record)| {
+                    Candidate { current_id: record.payment_id.clone(), index, former_record }
                 })
+            });
+            let candidates = candidates.filter(|candidate| {
+                let member = gateways.members().get_id(&candidate.former_record.member);
+                member.is_some_and(|member| gateways.get_client(member).is_ok())
             });
             let results = send_by_member(
                 gateways,
@@ -44,10 +49,11 @@ impl PaymentFile {
                 |it| &it.former_record.member,
                 check_candidates,
             );
-            for (Candidate { current_id, former_record }, keeps_former_id) in results.await? {
+            for (Candidate { current_id, index, former_record }, keeps_former_id) in results.await?
+            {
                 if keeps_former_id? {
                     let key = (former_record.member.to_ascii_lowercase(), former_record.payment_id);
-                    former_ids.entry(key).or_insert(current_id);
+                    former_ids.entry(key).or_insert((current_id, index));
                 }
             }
         }
@@ -84,20 +90,33 @@ async fn check_candidates(
             .filter(|(_, result)| matches!(result, Ok(true)))
             .unzip();
     if !records.is_empty() {
-        // Creating an advice is the only read that compares a payment's content.
-        let advices = client.create_advices(&records, &AdviceQuery { compact: true }).await?;
-        for (result, advice) in known_results.into_iter().zip(advices) {
-            *result = advice.map(|_| true).or_else(|problem| match problem.kind {
-                ProblemKind::PaymentConflict | ProblemKind::InvalidPayment => Ok(false),
-                ProblemKind::VerdictPending
-                | ProblemKind::WrittenOff
-                | ProblemKind::AdviceMismatch => Ok(true),
-                _ if problem.is_verdict_unavailable() => Ok(true),
-                _ => Err(problem),
-            });
+        let query = AdviceQuery { compact: true };
+        let comparisons =
+            compare_contents(&records, async |it| client.create_advices(it, &query).await);
+        for (result, comparison) in known_results.into_iter().zip(comparisons.await?) {
+            *result = comparison;
         }
     }
     Ok(results)
+}
+
+/// Returns whether each of `records` has the content that was accepted under its id. Creating an advice
+/// is the only read that compares it.
+async fn compare_contents(
+    records: &[&PaymentRecord],
+    create_advices: impl AsyncFn(&[&PaymentRecord]) -> AdviceResults,
+) -> Result<Vec<Result<bool, Problem>>, ClientError> {
+    let advices = create_all_advices(records, create_advices).await?;
+    Ok(Vec::from_iter(advices.into_iter().map(|advice| {
+        advice.map(|_| true).or_else(|problem| match problem.kind {
+            ProblemKind::PaymentConflict | ProblemKind::InvalidPayment => Ok(false),
+            ProblemKind::VerdictPending | ProblemKind::WrittenOff | ProblemKind::AdviceMismatch => {
+                Ok(true)
+            }
+            _ if problem.is_verdict_unavailable() => Ok(true),
+            _ => Err(problem),
+        })
+    })))
 }
 
 fn is_accepted(lookup: Result<PaymentLookup, Problem>) -> Result<bool, Problem> {
@@ -106,5 +125,30 @@ fn is_accepted(lookup: Result<PaymentLookup, Problem>) -> Result<bool, Problem> 
         Err(problem) if problem.is_verdict_unavailable() => Ok(true),
         Err(problem) if problem.kind == ProblemKind::NotFound => Ok(false),
         Err(problem) => Err(problem),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn comparison_repeats_the_payments_that_a_request_had_no_time_for() {
+        let records = ["equal", "other", "equal"]
+            .map(|id| PaymentRecord { payment_id: id.into(), ..PaymentRecord::default() });
+        let create_first_advice = async |records: &[&PaymentRecord]| {
+            let kinds =
+                records.iter().enumerate().map(|(index, it)| match (index, &*it.payment_id) {
+                    (0, "equal") => ProblemKind::VerdictPending,
+                    (0, _) => ProblemKind::PaymentConflict,
+                    _ => ProblemKind::Unavailable,
+                });
+            Ok(kinds.map(|kind| Err(Problem::new(kind, ""))).collect())
+        };
+        let results = compare_contents(&records.each_ref(), create_first_advice).await.unwrap();
+        assert_eq!(
+            Vec::from_iter(results.into_iter().map(Result::ok)),
+            [true, false, true].map(Some)
+        );
     }
 }

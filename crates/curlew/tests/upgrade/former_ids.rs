@@ -64,37 +64,53 @@ fn earlier_payments_keep_their_ids_and_advices_and_new_ones_are_distinct() {
 
     assert_eq!(list_new_rows(&text.replace("M-3", "M-4"))[0][2], json!("fail"));
 
-    // The CSV row is what the `submit` of release 0.2.0 sends for the first payment.
-    let later_text = text.replace("PAY/27", "PAY/29");
-    cluster.write_file("payments.xml", &later_text);
-    let command =
-        format!("validate payments.xml --member-codes {DIRECTORY}/members.csv --output csv");
-    let table = cluster.run_offline(&command).expect_success().replace("%2F", "/");
-    cluster.write_file(
-        "former.csv",
-        Vec::from_iter(table.lines().take(1).chain(table.lines().find(|it| it.contains("PAY/29"))))
-            .join("\n"),
-    );
-    let expected =
-        select_columns(&cluster.run_command("submit former.csv --wait").expect_rows(), &columns);
-    assert_eq!(list_new_rows(&later_text), expected);
-}
-
-#[test]
-#[should_panic(expected = "two payments have one position")]
-fn known_issue_equal_payments_whose_ids_differ_in_the_split_at_a_slash_are_distinct() {
-    let (cluster, _ports) = extract_cluster_from(&format!("{DIRECTORY}/clusters.tar.xz"), "former");
-    cluster.run_command("cluster up").expect_success();
-    let text = std::fs::read_to_string(cluster.get_path(DIRECTORY).join("payments.xml")).unwrap();
-    // The former id of the second is the id of the first, which no earlier release submitted.
+    // The former id of the second payment is the id of the first.
     let [first, second] = [("PAY", ">28/1<"), ("PAY/28", ">1<")].map(|(message_id, reference)| {
         let text = text.replace("PAY/27", message_id);
-        cluster.write_file(
-            "payments.xml",
-            text.replace(">1</EndToEndId", &format!("{reference}/EndToEndId")),
-        );
-        let command = format!("submit --wait payments.xml --member-codes {DIRECTORY}/members.csv");
-        select_columns(&cluster.run_command(&command).expect_rows(), &["position"])
+        list_new_rows(&text.replace(">1</EndToEndId", &format!("{reference}/EndToEndId")))
     });
-    assert_ne!(first, second, "two payments have one position");
+    assert_ne!(first[0][1], second[0][1], "two payments have one position");
+
+    let convert_payment = |text: &str, id_part: &str| {
+        cluster.write_file("payments.xml", text);
+        let command =
+            format!("validate payments.xml --member-codes {DIRECTORY}/members.csv --output csv");
+        let table = cluster.run_offline(&command).expect_success();
+        [table.lines().next(), table.lines().find(|it| it.contains(id_part))]
+            .map(|it| it.unwrap().to_owned())
+    };
+    let submit_lines = |lines: [String; 2]| {
+        cluster.write_file("converted.csv", lines.join("\n"));
+        cluster.run_command("submit converted.csv --wait")
+    };
+    // Release 0.2.0 sends no references, and does not escape the id.
+    let convert_to_former =
+        |lines: [String; 2]| lines.map(|it| it.rsplit_once(',').unwrap().0.replace("%2F", "/"));
+    let later_text = text.replace("PAY/27", "PAY/29");
+    let rows = submit_lines(convert_to_former(convert_payment(&later_text, "F29"))).expect_rows();
+    assert_eq!(list_new_rows(&later_text), select_columns(&rows, &columns));
+
+    // Release 0.2.0 takes `CdtrAgt` for the counterparty if it does not find the code of `InstdAgt`.
+    let agent = "<InstdAgt><FinInstnId><BICFI>ALFADEFF</BICFI></FinInstnId></InstdAgt><Dbtr>";
+    let routed_text = text.replace("PAY/27", "PAY/30").replace("<Dbtr>", agent);
+    let lines = convert_to_former(convert_payment(&routed_text, "F30"));
+    let rows = submit_lines(lines.map(|it| it.replace("m01,m01", "m01,m02"))).expect_rows();
+    assert_eq!(list_new_rows(&routed_text), select_columns(&rows, &columns));
+
+    // Another UETR under one id is a conflict, and a request without references is a repetition.
+    let [first, second] = [1, 2].map(|uetr| {
+        let reference = format!("E-3</EndToEndId><UETR>{uetr}</UETR>");
+        text.replace("M-3", "M-5").replace("E-3</EndToEndId>", &reference)
+    });
+    let (expected, lines) = (list_new_rows(&first), convert_payment(&first, "M-5"));
+    assert_eq!(list_new_rows(&first), expected);
+    for lines in [lines.clone(), convert_to_former(lines)] {
+        assert_eq!(select_columns(&submit_lines(lines).expect_rows(), &columns), expected);
+        let advices = cluster.run_command("advice create converted.csv --all").expect_success();
+        assert!(!advices.contains("message_references"));
+        cluster.write_file("advices.json", advices);
+        cluster.run_command("advice verify advices.json --idempotency-key k").expect_success();
+    }
+    run_on_text("submit", &second).expect_error(&["line 28", "other content"]);
+    submit_lines(convert_payment(&second, "M-5")).expect_error(&["line 2", "other content"]);
 }

@@ -15,14 +15,17 @@ const MAX_MESSAGE_ID_LENGTH: usize = MAX_PAYMENT_ID_LENGTH - 2;
 /// What messages write for an absent reference besides the placeholders, without punctuation.
 const ABSENT_REFERENCES: [&str; 5] = ["NONREF", "NOREF", "NOREFERENCE", "NOTUSED", "NOTAPPLICABLE"];
 
+/// Longer references, which no valid message has, end with a hash.
+const MAX_REFERENCES_LENGTH: usize = 256;
+
 /// The hexadecimal digits of the hash that replaces the end of an id that is too long.
 const HASH_DIGIT_COUNT: usize = 32;
 
 pub(super) struct TransactionIds {
     pub(super) payment_id: String,
-    /// The id that releases up to 0.2.0 derived, if that differs.
+    /// The id that releases up to 0.2.0 derived, unless it was too long.
     pub(super) former_id: Option<String>,
-    /// See [`PaymentOrigin::references`](crate::PaymentOrigin::references).
+    /// `MsgId`, `InstrId`, `TxId` and `UETR`. Two transactions that differ in them are not one payment.
     pub(super) references: String,
 }
 
@@ -88,19 +91,25 @@ impl PaymentIds {
         } else {
             payment_id += &suffix;
         }
-        let has_changed = payment_id != former_id;
-        if has_changed && payment_id.chars().count() > MAX_PAYMENT_ID_LENGTH {
-            let start = payment_id.chars().take(MAX_PAYMENT_ID_LENGTH - HASH_DIGIT_COUNT);
-            let hash = u128::from_be_bytes(hash_text(&payment_id));
-            payment_id = format!("{}{hash:0HASH_DIGIT_COUNT$x}", String::from_iter(start));
+        if payment_id != format!("{message_id}/{reference}{suffix}") {
+            payment_id = shorten_text(payment_id, MAX_PAYMENT_ID_LENGTH);
         }
+        let references = join_references([message_id.as_str()].into_iter().chain(own_references));
         Ok(TransactionIds {
             payment_id,
-            former_id: (has_changed && former_id.chars().count() <= MAX_PAYMENT_ID_LENGTH)
-                .then_some(former_id),
-            references: join_references(own_references),
+            former_id: Some(former_id).filter(|id| id.chars().count() <= MAX_PAYMENT_ID_LENGTH),
+            references: shorten_text(references, MAX_REFERENCES_LENGTH),
         })
     }
+}
+
+/// Replaces the end of `text` with a hash if it has more than `max_length` characters.
+fn shorten_text(text: String, max_length: usize) -> String {
+    if text.chars().count() <= max_length {
+        return text;
+    }
+    let start = String::from_iter(text.chars().take(max_length - HASH_DIGIT_COUNT));
+    format!("{start}{:0HASH_DIGIT_COUNT$x}", u128::from_be_bytes(hash_text(&text)))
 }
 
 fn is_absent(reference: &str) -> bool {

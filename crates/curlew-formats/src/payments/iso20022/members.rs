@@ -30,9 +30,7 @@ impl MemberResolver {
         transaction: &Element,
         roles: [&str; 3],
     ) -> Result<String, InputError> {
-        let institutions = (roles.iter())
-            .filter_map(|role| transaction.find(role).or(header.find(role))?.find("FinInstnId"));
-        for institution in institutions {
+        for institution in iter_institutions(header, transaction, roles) {
             if let Some(member) = self.find_member(institution)? {
                 return Ok(member);
             }
@@ -42,6 +40,28 @@ impl MemberResolver {
             None => "none is an institution with a code",
         };
         Err(transaction.build_error(&roles.join(", "), cause))
+    }
+
+    /// Returns `member`, and the other members among `roles`. Releases up to 0.2.0 selected one of those
+    /// if the directory had the first institution's code in another spelling.
+    pub(super) fn list_former_members(
+        &self,
+        header: &Element,
+        transaction: &Element,
+        roles: [&str; 3],
+        member: &str,
+    ) -> Vec<String> {
+        let codes = iter_institutions(header, transaction, roles)
+            .flat_map(|institution| collect_texts(Some(institution), PartyKind::Identifier));
+        let mut members = vec![member.to_owned()];
+        for other in codes.filter_map(|code| self.member_codes.as_ref()?.get_member(code)) {
+            if members.len() < roles.len()
+                && !members.iter().any(|it| it.eq_ignore_ascii_case(other))
+            {
+                members.push(other.to_owned());
+            }
+        }
+        members
     }
 
     fn find_member(&mut self, institution: &Element) -> Result<Option<String>, InputError> {
@@ -76,4 +96,14 @@ impl MemberResolver {
         }
         Ok(None)
     }
+}
+
+fn iter_institutions<'a>(
+    header: &'a Element,
+    transaction: &'a Element,
+    roles: [&str; 3],
+) -> impl Iterator<Item = &'a Element> {
+    roles
+        .into_iter()
+        .filter_map(|role| transaction.find(role).or(header.find(role))?.find("FinInstnId"))
 }

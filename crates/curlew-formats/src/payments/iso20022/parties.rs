@@ -41,15 +41,17 @@ pub(super) fn check_header_parties(header: &Element) -> Result<(), InputError> {
     Ok(())
 }
 
-/// Returns a record with only its party fields set, and the one that release 0.1.0 read if that differs.
+/// Returns a record with only its party fields set, and the one that releases up to 0.2.0 read.
 pub(super) fn collect_parties(
     header: &Element,
     transaction: &Element,
-) -> (PaymentRecord, Option<PaymentRecord>) {
+) -> (PaymentRecord, PaymentRecord) {
     let record = assign_fields(header, transaction, false);
+    let address_lines = collect_address_lines([transaction, header], collect_former_address_names);
+    let former_record = PaymentRecord { address_lines, ..record.clone() };
     match record.check_placeholders() {
-        Ok(()) => (record, None),
-        Err(_) => (assign_fields(header, transaction, true), Some(record)),
+        Ok(()) => (record, former_record),
+        Err(_) => (assign_fields(header, transaction, true), former_record),
     }
 }
 
@@ -96,10 +98,7 @@ fn assign_fields(
             .map(str::to_owned)
             .collect()
     });
-    let mut address_lines = Vec::new();
-    for root in [transaction, header] {
-        root.visit_descendants(&mut |_, party| address_lines.extend(collect_address_names(party)));
-    }
+    let address_lines = collect_address_lines([transaction, header], collect_address_names);
     PaymentRecord { other_identifiers, other_names, address_lines, ..record }
 }
 
@@ -131,13 +130,47 @@ fn identify_party(
     (identifier.to_owned(), name)
 }
 
-/// Returns the parts of the address of `party` that may be a name: `CareOf`, what follows `c/o`, and all
-/// lines if the party has no name. A conversion from MT numbers the lines, and continues a long name on
-/// the second.
+fn collect_address_lines(
+    roots: [&Element; 2],
+    collect_names: fn(&Element) -> Vec<String>,
+) -> Vec<String> {
+    let mut lines = Vec::new();
+    for root in roots {
+        root.visit_descendants(&mut |_, party| lines.extend(collect_names(party)));
+    }
+    lines
+}
+
+/// Returns the parts of the address of `party` that may be a name: its own, `CareOf`, and what follows `c/o`.
 fn collect_address_names(party: &Element) -> Vec<String> {
     let Some(address) = party.find("PstlAdr").or(party.find("Adr")) else { return Vec::new() };
+    let lines = read_address_lines(address);
+    let mut names = collect_own_names(party, &lines);
+    let recipients = lines.iter().flat_map(|line| CARE_OF.split(line).skip(1));
+    let recipients =
+        recipients.chain(address.get_children("CareOf").flat_map(|it| CARE_OF.split(it.text())));
+    names.extend(recipients.map(str::trim).filter(|name| !name.is_empty()).map(str::to_owned));
+    names
+}
+
+/// Like [`collect_address_names`] in release 0.2.0, whose commitments bind the keys of these names.
+fn collect_former_address_names(party: &Element) -> Vec<String> {
+    let lines = party.find("PstlAdr").map(read_address_lines).unwrap_or_default();
+    let parts = lines.iter().filter_map(|line| line.split_at_checked("c/o".len()));
+    let recipients = parts.filter(|(mark, _)| mark.eq_ignore_ascii_case("c/o"));
+    let mut names = collect_own_names(party, &lines);
+    names.extend(recipients.map(|(_, name)| name.trim().to_owned()));
+    names
+}
+
+/// A conversion from MT numbers the lines.
+fn read_address_lines(address: &Element) -> Vec<&str> {
     let lines = address.get_children("AdrLine").map(|line| line.text().trim_start_matches("1/"));
-    let lines: Vec<_> = lines.filter(|line| !line.is_empty()).collect();
+    lines.filter(|line| !line.is_empty()).collect()
+}
+
+/// Returns all address `lines` if `party` has no name. A long name may continue on the next line.
+fn collect_own_names(party: &Element, lines: &[&str]) -> Vec<String> {
     let mut names = Vec::new();
     if is_placeholder(party.get_text("Nm")) {
         names.extend(lines.iter().map(|&line| line.to_owned()));
@@ -147,9 +180,5 @@ fn collect_address_names(party: &Element) -> Vec<String> {
     {
         names.push(format!("{name} {line}"));
     }
-    let recipients = lines.iter().flat_map(|line| CARE_OF.split(line).skip(1));
-    let recipients =
-        recipients.chain(address.get_children("CareOf").flat_map(|it| CARE_OF.split(it.text())));
-    names.extend(recipients.map(str::trim).filter(|name| !name.is_empty()).map(str::to_owned));
     names
 }

@@ -65,6 +65,33 @@ fn one_of_two_concurrent_conflicting_requests_is_admitted_whole() {
 }
 
 #[test]
+fn concurrent_requests_conflict_only_if_both_have_other_message_references() {
+    let mut simulation = start_replicas();
+    let cases = [(["A", "B"], 1), (["A", "A"], 0), (["A", ""], 0), (["", "A"], 0)];
+    for (case_index, (references, expected_count)) in cases.into_iter().enumerate() {
+        let shared = create_payment(&simulation, REPLICAS[2], &format!("case{case_index}"));
+        let records =
+            references.map(|it| PaymentRecord { message_references: it.into(), ..shared.clone() });
+        // The second round finds the payment in the index.
+        for _ in 0..2 {
+            let handles = [0, 1].map(|index| {
+                simulation.send_request(
+                    REPLICAS[index],
+                    create_submission(&simulation, &[&records[index]]),
+                )
+            });
+            let rejections = handles.map(|handle| simulation.wait_for_response(handle).err());
+            let rejections = Vec::from_iter(rejections.into_iter().flatten());
+            assert_eq!(rejections, [Rejection::Conflict(0)][..expected_count], "{references:?}");
+            simulation.run_for(2000);
+        }
+        let result = submit_once(&mut simulation, REPLICAS[0], &records.each_ref());
+        assert_eq!(usize::from(result.is_err()), expected_count, "{references:?}");
+    }
+    assert_eq!(count_accepted(&simulation), 4);
+}
+
+#[test]
 fn every_process_finds_a_payment_that_is_only_queued() {
     let mut simulation = start_replicas();
     let record = create_payment(&simulation, REPLICAS[0], "a");
