@@ -34,8 +34,8 @@ use parking_lot::Mutex;
 pub(crate) use self::inspection::inspect_rows;
 pub use self::inspection::{RowStatus, inspect_vault, list_vault_ranges};
 pub use self::interface::{
-    Change, Columns, HoldingsCheck, MAX_RECORD_WORD_COUNT, MemoryVault, Row, RowInfo, SettledRows,
-    Vault, get_covering_range, read_settled_rows,
+    Change, Columns, HoldingsCheck, MAX_RECORD_WORD_COUNT, MemoryVault, Provenance, Row, RowInfo,
+    SettledRows, Vault, get_covering_range, read_settled_rows,
 };
 pub(crate) use self::layout::Layout;
 use self::root::{Root, cover_corrupt_positions};

@@ -30,7 +30,7 @@ use crate::exchange::JobExchange;
 use crate::job::Job;
 use crate::pacing::Pacer;
 use crate::totals_tags::tag_rows;
-use crate::vault::{Row, RowInfo};
+use crate::vault::{Provenance, Row, RowInfo};
 
 pub(super) struct Member<'a> {
     pub(super) job: &'a Job,
@@ -188,36 +188,37 @@ impl Member<'_> {
             (group, TransactionKind::Payment)
         });
         let slots = (1..self.layout.slot_count()).map(|slot| {
-            (self.layout.get_elements(totals.shares, slot), totals.is_unverified[slot])
+            let shares = self.layout.get_elements(totals.shares, slot);
+            (shares, totals.is_unverified[slot], totals.provenances[slot])
         });
-        let contents =
-            slots.chain(tagged_vectors.iter().map(|words| (Extension::from_words(words), false)));
+        let contents = slots.chain(
+            tagged_vectors
+                .iter()
+                .map(|words| (Extension::from_words(words), false, Provenance::Original)),
+        );
         let subjects = payments.chain(statements.chain(vectors).map(Some));
         let kept =
             subjects.zip(contents).filter_map(|(subject, content)| Some((subject?, content)));
-        let create_row =
-            |(position, ((group, kind), (shares, is_unverified))): (_, (_, (&[_], _)))| {
-                let Group { date: settlement_date, currency, member } = group;
-                let info = RowInfo {
-                    position,
-                    member,
-                    terms: PublicTerms {
-                        kind,
-                        currency,
-                        settlement_date,
-                        size_class: SizeClass::Two,
-                    },
-                    policy_version: plan.policy.version,
-                    outcome: Outcome::PASS,
-                    generation: self.generation,
-                    committee: self.committee,
-                    holders: Seat::ALL.into_iter().collect(),
-                    is_reshared: false,
-                    is_unverified,
-                };
-
-                Row { info, record: Vec::new(), flow: shares.to_vec() }
+        let create_row = |(position, ((group, kind), (shares, is_unverified, provenance))): (
+            _,
+            (_, (&[_], _, _)),
+        )| {
+            let Group { date: settlement_date, currency, member } = group;
+            let info = RowInfo {
+                position,
+                member,
+                terms: PublicTerms { kind, currency, settlement_date, size_class: SizeClass::Two },
+                policy_version: plan.policy.version,
+                outcome: Outcome::PASS,
+                generation: self.generation,
+                committee: self.committee,
+                holders: Seat::ALL.into_iter().collect(),
+                provenance,
+                is_unverified,
             };
+
+            Row { info, record: Vec::new(), flow: shares.to_vec() }
+        };
         (self.start.first_total..).zip(kept).map(create_row).collect()
     }
 }

@@ -3,7 +3,8 @@
 //! The vector is a sequence of *slots*: the number of folded rows, the totals of each group with
 //! payments by counterparty, the four parts of each statement, then each copied member vector. A group's
 //! totals, each part and each member vector are followed by their authenticator. The last element of
-//! every slot but the first counts its unverified rows.
+//! every slot but the first counts its unverified rows in the real word, and those with
+//! [`Provenance::FewHolders`] in the imaginary word.
 //!
 //! A group has as many totals as its widest flow has entries. A flow or a row of totals from before a
 //! member joined is narrower, and adds nothing to the others.
@@ -20,7 +21,7 @@ use curlew_messages::maintenance::checkpoint::{
 use curlew_messages::maintenance::day::Group;
 use curlew_rules::{StatementPart, TransactionKind};
 
-use crate::vault::Row;
+use crate::vault::{Provenance, Row};
 
 /// The slot with the number of folded rows as its real word, and that of statement parts as its
 /// imaginary word. A constant is its own share at every seat.
@@ -206,8 +207,10 @@ impl<'a> Layout<'a> {
                 slot
             }
         };
-        if info.is_unverified {
-            add(self.get_unverified_index(slot), &[Extension::ONE]);
+        let has_few_holders = info.provenance == Provenance::FewHolders;
+        if info.is_unverified || has_few_holders {
+            let counts = Extension::new(info.is_unverified.into(), has_few_holders.into());
+            add(self.get_unverified_index(slot), &[counts]);
         }
         Some(slot)
     }

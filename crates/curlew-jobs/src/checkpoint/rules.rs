@@ -16,6 +16,7 @@ use curlew_rules::{BALANCE_DIGIT_WEIGHTS, Policy};
 
 use super::authentication::authenticate_slots;
 use super::layout::Layout;
+use crate::vault::Provenance;
 
 /// Shares of the radix-2^24 digits of an integer, which may be negative or exceed the radix.
 type Digits = [Element; INTEGER_LIMB_COUNT];
@@ -26,6 +27,8 @@ pub(super) struct Totals<'a> {
     pub(super) shares: &'a [Extension],
     /// By slot, whether one of its rows is unverified.
     pub(super) is_unverified: Vec<bool>,
+    /// By slot, the provenance of the row that stores it.
+    pub(super) provenances: Vec<Provenance>,
     /// The slots whose owners fail the rules that read them, without an evaluation.
     unauthenticated_slots: BTreeSet<usize>,
 }
@@ -38,16 +41,21 @@ impl<'a> Totals<'a> {
         layout: &'a Layout<'a>,
         shares: &'a [Extension],
     ) -> Result<Self, Abort> {
-        let counts =
-            (1..layout.slot_count()).map(|slot| shares[layout.get_unverified_index(slot)].real);
+        let counts = (1..layout.slot_count()).map(|slot| shares[layout.get_unverified_index(slot)]);
+        let counts = counts.flat_map(|count| [count.real, count.imaginary]);
         let counts = session.open_unauthenticated(&Lanes::from_single(counts.collect())).await;
-        let marks = counts.get_lane(0)?.iter().map(|&count| count != Element::ZERO);
-        let is_unverified = [false].into_iter().chain(marks).collect();
+        let counts = [&[Extension::ZERO], Extension::from_words(counts.get_lane(0)?)].concat();
+        let is_unverified = counts.iter().map(|count| count.real != Element::ZERO).collect();
+        let to_provenance = |count: &Extension| match count.imaginary == Element::ZERO {
+            true => Provenance::Original,
+            false => Provenance::FewHolders,
+        };
+        let provenances = counts.iter().map(to_provenance).collect();
         let mut unauthenticated_slots = BTreeSet::new();
         for (slot, matches) in authenticate_slots(session, layout, shares).await? {
             unauthenticated_slots.extend((!matches).then_some(slot));
         }
-        Ok(Self { layout, shares, is_unverified, unauthenticated_slots })
+        Ok(Self { layout, shares, is_unverified, provenances, unauthenticated_slots })
     }
 
     /// Returns the outcome of each subject of the plan, from the results of the two rules.
@@ -91,7 +99,10 @@ impl<'a> Totals<'a> {
             .filter(|sender| sender.currency == group.currency && sender.member != group.member);
         senders.any(|&sender| {
             let slot = self.layout.find_payment_slot(fixed.get_group(sender));
-            sender.is_unauthenticated || slot.is_some_and(|slot| self.is_unverified[slot])
+            sender.is_unauthenticated
+                || slot.is_some_and(|slot| {
+                    self.is_unverified[slot] || self.provenances[slot] == Provenance::FewHolders
+                })
         })
     }
 

@@ -80,7 +80,7 @@ impl<'a> Computation<'a> {
         };
         // An auditor without a reshared row takes the same rounds, which aligns its deadlines.
         let reshared = select_rows(&|row, method| {
-            row.info.is_reshared && matches!(method, Method::Evaluate(_))
+            row.info.is_reshared() && matches!(method, Method::Evaluate(_))
         });
         let authentications = self.run_stage(None, &LaneResults::new(), reshared).await;
         let mut results = LaneResults::new();

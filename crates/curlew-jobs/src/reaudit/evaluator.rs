@@ -136,7 +136,7 @@ impl Evaluator {
                     * ScreeningList::estimate_multiplication_count(list_length)
             }
         };
-        (count.max(MIN_LANE_COST) + usize::from(info.is_reshared) * AUTHENTICATION_COST) as u64
+        (count.max(MIN_LANE_COST) + usize::from(info.is_reshared()) * AUTHENTICATION_COST) as u64
     }
 
     /// Evaluates `circuit` on `rows`, which are the lanes of `session`.

@@ -20,7 +20,7 @@ use super::values::{
 use crate::auditor_set::AuditorSet;
 use crate::cubic::{Fit, Points};
 use crate::job::Job;
-use crate::vault::{Row, RowInfo};
+use crate::vault::{Provenance, Row, RowInfo};
 
 /// What an old holder sent for a row.
 pub(super) enum OldEntry {
@@ -66,6 +66,8 @@ struct Assurance {
     needs_tags: bool,
     /// Whether the row moves even if no such check passes. It is then marked as unverified.
     is_forced: bool,
+    /// Whether fewer than 6 old holders took part, so that 2 liars leave fewer than 4 honest values.
+    has_few_holders: bool,
 }
 
 /// Returns the rows that pass, those of them that need the tag check, the acknowledgement to post
@@ -136,13 +138,19 @@ impl Checker<'_> {
             part.unverified.extend(assurance.is_forced.then_some(position));
             let (generation, holders) =
                 (self.assignment.generation, Seat::ALL.into_iter().collect());
+            // Nobody knows the keys of the tags that a committee has computed.
+            let has_secret_keys = assurance.needs_tags && position >= TOTALS_START;
+            let provenance = match assurance.has_few_holders && !has_secret_keys {
+                true => Provenance::FewHolders,
+                false => Provenance::Reshared,
+            };
             let flow = elements.split_off(description.record_length.into());
             let row = Row {
                 info: RowInfo {
                     generation,
                     committee,
                     holders,
-                    is_reshared: true,
+                    provenance: provenance.max(description.info.provenance),
                     ..description.info
                 },
                 record: elements,
@@ -200,11 +208,12 @@ impl Checker<'_> {
 
     fn get_assurance(&self, row: &NewRow, old_holder_count: usize) -> Option<Assurance> {
         let (info, repair_mode) = (&row.description.info, self.assignment.plan.repair_mode);
-        if old_holder_count >= ACCEPTANCE_QUORUM
+        let has_few_holders = old_holder_count < ACCEPTANCE_QUORUM;
+        if !has_few_holders
             || old_holder_count > THRESHOLD
                 && self.assignment.list_ambiguous_holders(info).is_empty()
         {
-            return Some(Assurance::default());
+            return Some(Assurance { has_few_holders, ..Assurance::default() });
         }
         // The totals of release 0.1.0 have no tags of their committee.
         let has_tags = info.position < TOTALS_START || row.description.record_length > 0;
@@ -219,7 +228,7 @@ impl Checker<'_> {
             RepairMode::CheckOmittedHolder => self.assignment.has_omitted_fifth_holder(info),
         };
         let needs_tags = has_tags && (!awaits_holder || skips_wait);
-        (needs_tags || is_forced).then_some(Assurance { needs_tags, is_forced })
+        (needs_tags || is_forced).then_some(Assurance { needs_tags, is_forced, has_few_holders })
     }
 
     fn read_old_entries(&mut self, row: &NewRow, holders: &Seats) -> OldEntries {

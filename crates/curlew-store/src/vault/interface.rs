@@ -11,7 +11,9 @@ use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::{JobId, PositionSet};
 
 pub use self::memory::MemoryVault;
-pub use self::row::{MAX_RECORD_WORD_COUNT, Row, RowInfo, SettledRows, read_settled_rows};
+pub use self::row::{
+    MAX_RECORD_WORD_COUNT, Provenance, Row, RowInfo, SettledRows, read_settled_rows,
+};
 pub use self::tally::HoldingsCheck;
 pub(super) use self::tally::ShareTally;
 

@@ -243,7 +243,7 @@ fn authenticators_add_up_across_a_gateways_restart_and_a_refresh() {
     harness.simulation.end_fault(crash);
     harness.pay([(GROUP, 1, 30)]);
     let rows = harness.simulation.list_rows();
-    assert!([2, TOTALS_START].iter().all(|position| rows[position][0].1.info.is_reshared));
+    assert!([2, TOTALS_START].iter().all(|position| rows[position][0].1.info.is_reshared()));
     harness.state_balances(&[harness.create_statement(GROUP, 0)]);
     assert_eq!(summarize(harness.close_day(DATE)[&GROUP]), (true, Some(true), false));
 }

@@ -32,16 +32,18 @@ fn breach_that_its_member_and_two_liars_remove_from_a_flow_gets_no_unmarked_pass
     assert!(marks.contains(&(true, true)) && marks.contains(&(false, false)), "{marks:?}");
 }
 
-/// Has [`GROUP`] and 2 liars change a payment to member 1 while `crashed_count` of its honest holders are
-/// down. Members 1 and 2 file true statements. Returns their final verdicts.
-fn close_with_changed_payment(crashed_count: usize) -> [DailyVerdict; 2] {
+/// Has [`GROUP`] and `liar_count` liars change a payment to member 1 while `crashed_count` of its honest
+/// holders are down. Members 1 and 2 file true statements. Returns their final verdicts.
+fn close_with_changed_payment(liar_count: usize, crashed_count: usize) -> [DailyVerdict; 2] {
     let mut harness = Harness::start(create_config(0, 12));
     let position = harness.pay([(GROUP, 1, 1000)])[0];
     let groups = [1, 2].map(|member| Group { member: MemberId(member), ..GROUP });
     let statements = groups.map(|group| harness.create_statement(group, 0));
     let simulation = &mut harness.simulation;
     let holders = Vec::from_iter(simulation.list_rows()[&position].iter().map(|row| row.0));
-    forge_shares(simulation, position, &holders[3..5], holders[6], |row| &mut row.flow);
+    forge_shares(simulation, position, &holders[3..][..liar_count], holders[6], |row| {
+        &mut row.flow
+    });
     crash_auditors(simulation, &holders[7 - crashed_count..]);
     simulation.approve_motion(&Motion::CutOffDay(DATE));
     assert!(run_until(simulation, 60_000, |it| it.has_fixed_totals(DATE)));
@@ -60,18 +62,55 @@ fn close_with_changed_payment(crashed_count: usize) -> [DailyVerdict; 2] {
 #[test]
 fn true_statement_that_a_marked_payment_fails_is_marked_too() {
     let [receiver, other] =
-        close_with_changed_payment(1).map(|it| (it.conservation, it.unverified));
+        close_with_changed_payment(2, 1).map(|it| (it.conservation, it.unverified));
     assert_eq!(receiver, (Some(false), RuleMarks::Only(DailyRule::Conservation)));
     assert_eq!(other, (Some(true), RuleMarks::None));
 }
 
-#[test]
-#[should_panic(expected = "a true statement fails without a mark")]
-fn known_issue_change_with_three_honest_holders_fails_no_statement_without_a_mark() {
-    let [receiver, other] = close_with_changed_payment(2);
-    assert_eq!(other.conservation, Some(true));
+#[track_caller]
+fn assert_no_unmarked_failure(liar_count: usize, crashed_count: usize) {
+    let [receiver, other] = close_with_changed_payment(liar_count, crashed_count);
+    assert_eq!((other.conservation, other.unverified), (Some(true), RuleMarks::None));
     assert!(
         receiver.conservation == Some(true) || receiver.unverified.is_set(),
         "a true statement fails without a mark"
     );
+}
+
+#[test]
+fn change_with_three_honest_holders_fails_no_statement_without_a_mark() {
+    assert_no_unmarked_failure(2, 2);
+    assert_no_unmarked_failure(1, 3);
+}
+
+#[test]
+fn move_from_five_honest_holders_marks_no_true_statement() {
+    let verdicts = close_with_changed_payment(0, 2).map(|it| (it.conservation, it.unverified));
+    assert_eq!(verdicts, [(Some(true), RuleMarks::None); 2]);
+}
+
+#[test]
+fn wrong_statements_get_the_same_mark_whether_or_not_their_member_is_the_receiver() {
+    for (crashed_count, expected) in
+        [(1, RuleMarks::None), (2, RuleMarks::Only(DailyRule::Conservation))]
+    {
+        let mut harness = Harness::start(create_config(0, 12));
+        let position = harness.pay([(GROUP, 1, 1000)])[0];
+        let rows = &harness.simulation.list_rows()[&position];
+        let crashed = Vec::from_iter(rows[..crashed_count].iter().map(|row| row.0));
+        crash_auditors(&mut harness.simulation, &crashed);
+        let groups = [1, 2].map(|member| Group { member: MemberId(member), ..GROUP });
+        let mut statements = groups.map(|group| harness.create_statement(group, 0));
+        statements.iter_mut().for_each(|statement| statement.closing_balance += 1);
+        harness.state_balances(&statements);
+        let verdicts = harness.close_day(DATE);
+        let actual = groups.map(|it| (verdicts[&it].conservation, verdicts[&it].unverified));
+        assert_eq!(actual, [(Some(false), expected); 2]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a true statement fails without a mark")]
+fn known_issue_member_and_three_lying_firms_fail_no_statement_without_a_mark() {
+    assert_no_unmarked_failure(3, 1);
 }

@@ -180,7 +180,7 @@ fn totals_outlast_the_close_later_checkpoints_a_refresh_and_restarts() {
     (0..3).for_each(|_| drop(harness.run_checkpoint()));
     harness.simulation.approve_motion(&Motion::Refresh);
     harness
-        .wait_until(|it| list_vector_copies(it).iter().flatten().all(|it| it.1.info.is_reshared));
+        .wait_until(|it| list_vector_copies(it).iter().flatten().all(|it| it.1.info.is_reshared()));
     let auditors = harness.simulation.fixture().network.auditors().map(NodeId::Auditor).collect();
     let outage = harness.simulation.begin_fault(Fault::Crash(auditors, DiskState::Current));
     restart_gateway(&mut harness, RECEIVER.member, DiskState::Current);
@@ -227,7 +227,7 @@ fn vectors_that_are_longer_than_any_transaction_survive_a_refresh() {
     harness.state_balances(&groups.map(|group| harness.create_statement(group, 0)));
     harness.simulation.approve_motion(&Motion::Refresh);
     harness
-        .wait_until(|it| list_vector_copies(it).iter().flatten().all(|it| it.1.info.is_reshared));
+        .wait_until(|it| list_vector_copies(it).iter().flatten().all(|it| it.1.info.is_reshared()));
     restart_gateway(&mut harness, RECEIVER.member, DiskState::Current);
     assert_eq!(groups.map(|group| wait_for_totals(&mut harness, group)[127]), [(5, 0); 5]);
     let verdicts = harness.close_day(DATE);

@@ -165,7 +165,7 @@ fn wrong_authenticator_fails_only_its_own_record_and_only_once_it_is_reshared() 
 
     simulation.approve_motion(&Motion::Refresh);
     assert!(run_until(&mut simulation, TIMEOUT_MS, |simulation| {
-        simulation.list_rows().range(..=PAYMENT_COUNT as u64).all(|it| it.1[0].1.info.is_reshared)
+        simulation.list_rows().range(..=PAYMENT_COUNT as u64).all(|it| it.1[0].1.info.is_reshared())
     }));
     let rule_version = get_latest_version(&simulation, Rule::CounterpartyLimit);
     request_reaudit(&mut simulation, rule_version, ALL_POSITIONS).unwrap();

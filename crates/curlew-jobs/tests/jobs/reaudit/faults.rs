@@ -67,7 +67,7 @@ fn check_moves_of_aborted_rows(seed: u64, payment_count: usize) -> bool {
         });
         assert_reaudit_is_exact(&mut simulation, rule, payment_count);
         let mut moved_rows = simulation.list_rows();
-        moved_rows.retain(|_, holders| holders[0].1.info.is_reshared);
+        moved_rows.retain(|_, holders| holders[0].1.info.is_reshared());
         let holds_all = |auditor: &AuditorId| {
             moved_rows.keys().all(|position| first_rows[position].iter().any(|it| it.0 == *auditor))
         };

@@ -7,8 +7,8 @@ use curlew_rules::{MemberId, Outcome, PublicTerms};
 use serde::Deserialize;
 
 use super::Header;
-use crate::vault::RowInfo;
 use crate::vault::row::{Encoding, Entry, Shape};
+use crate::vault::{Provenance, RowInfo};
 
 #[derive(Deserialize)]
 struct Class {
@@ -22,7 +22,7 @@ struct Class {
     holders: SeatSet,
     _repair_key_hashes: [u8; 32],
     _repair_key_state: u8,
-    is_reshared: bool,
+    provenance: Provenance,
     is_unverified: bool,
     is_superseded: bool,
     record_length: u32,
@@ -41,7 +41,7 @@ impl From<Class> for Entry {
             generation: class.generation,
             committee: class.committee,
             holders: class.holders,
-            is_reshared: class.is_reshared,
+            provenance: class.provenance,
             is_unverified: class.is_unverified,
         };
         let Class { is_superseded, record_length, flow_length, encoding, .. } = class;

@@ -19,6 +19,19 @@ use crate::StoredShares;
 /// The most words of [`Row::record`], without the authenticator.
 pub const MAX_RECORD_WORD_COUNT: usize = 2 + 2 * MAX_SCREENING_KEY_COUNT;
 
+/// Which lying holders could have changed a row in a move, from the strongest assurance to the weakest.
+/// Earlier releases stored the first two variants as a `bool`, which has the same encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Provenance {
+    /// The row has never been reshared.
+    Original,
+    /// A change would have needed 3 lying firms.
+    Reshared,
+    /// The row, or one that was added to it, has moved from 4 or 5 holders. Two lying firms with its
+    /// member's keys could have changed it undetected.
+    FewHolders,
+}
+
 /// The public part of a row. It is equal for all honest holders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RowInfo {
@@ -38,13 +51,18 @@ pub struct RowInfo {
     pub committee: Committee,
     /// The seats that acknowledged their shares.
     pub holders: SeatSet,
-    /// Whether the row has ever been reshared, which could have changed it if 3 firms lied.
-    pub is_reshared: bool,
+    /// The weakest move in the row's history.
+    pub provenance: Provenance,
     /// Whether the row has moved without a check that shows it unchanged.
     pub is_unverified: bool,
 }
 
 impl RowInfo {
+    /// Whether a move could have changed the row.
+    pub fn is_reshared(&self) -> bool {
+        self.provenance != Provenance::Original
+    }
+
     /// Whether `auditor` has a seat, and has acknowledged its share.
     pub fn has_holder(&self, auditor: AuditorId) -> bool {
         self.committee.find_seat(auditor).is_some_and(|seat| self.holders.contains(seat))
@@ -126,7 +144,7 @@ pub fn read_settled_rows(batch: u64, record: &[u8]) -> io::Result<SettledRows> {
             generation: header.height,
             committee,
             holders: holders.map(|(seat, _)| seat).collect(),
-            is_reshared: false,
+            provenance: Provenance::Original,
             is_unverified: false,
         };
         Ok((info, share))
