@@ -189,6 +189,12 @@ pub enum RosterError {
     /// No committee could be drawn afterwards.
     #[error("{0} firms would have an active auditor, expected at least {COMMITTEE_SIZE}")]
     TooFewFirms(usize),
+    /// See [`check_substitutes`](crate::substitution::check_substitutes).
+    #[error(
+        "7 firms would have an active auditor, expected at least 8 in a network of 10 or more firms; \
+         add an auditor to another firm first"
+    )]
+    NoSubstitute,
     /// Every auditor identifier is taken.
     #[error("the roster has reached its limit of {MAX_AUDITOR_COUNT} auditors, retired included")]
     TooManyAuditors,

@@ -12,6 +12,7 @@ use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::CampaignId;
 use curlew_messages::maintenance::{AuditorChange, Departure};
 use curlew_messages::roster::{RosterChange, RosterError, Status};
+use curlew_messages::substitution::check_substitutes;
 use curlew_messages::{Network, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -95,6 +96,8 @@ impl Membership {
         }) {
             return Err(MembershipError::MemberChange);
         }
+        let current = context.network.apply_changes(&self.roster_changes)?;
+        check_substitutes(&current, &current.apply_changes(changes)?)?;
         let network = self.stage_changes(context, changes)?;
         let is_new_leaver = |&id: &AuditorId| {
             has_status(&network, id, Status::Leaving) && !self.leavers.contains_key(&id)

@@ -93,14 +93,33 @@ fn known_issue_seven_firms_give_three_accomplices_no_forged_pass() {
 }
 
 #[test]
+fn removal_that_would_let_one_withholder_stop_all_payments_is_refused() {
+    let simulation = assert_accepted_after_removals(&[&[7, 8, 9].map(AuditorId)], Departure::Drain);
+    assert_eq!(simulation.network().auditors().count(), 10);
+    let removals = [&[7, 8].map(AuditorId)[..], &[AuditorId(9)]];
+    let simulation = assert_accepted_after_removals(&removals, Departure::Drain);
+    assert_eq!(simulation.network().auditors().count(), 8);
+}
+
+#[test]
 #[should_panic(expected = "one withholder stops all payments")]
-fn known_issue_seven_auditing_firms_of_ten_accept_payments_with_one_withholder() {
+fn known_issue_ten_firms_accept_payments_with_three_lost_and_one_withholder() {
+    let departure = Departure::Loss { is_forced: true };
+    assert_accepted_after_removals(&[&[7, 8, 9].map(AuditorId)], departure);
+}
+
+/// Proposes each of `removals` in a network of 10 firms, of which one withholds its acknowledgements.
+#[track_caller]
+fn assert_accepted_after_removals(removals: &[&[AuditorId]], departure: Departure) -> Simulation {
     let mut simulation = start_with_withholders(0, 10, &[3]);
-    simulation.change_auditors(0, &[7, 8, 9].map(AuditorId), Departure::Drain);
-    simulation.run_for(10_000);
+    for leavers in removals {
+        simulation.change_auditors(0, leavers, departure);
+        simulation.run_for(10_000);
+    }
     submit_workload(&mut simulation);
     let is_accepted = simulation.run_until(TIMEOUT_MS, |it| count_accepted(it) > 0);
     assert!(is_accepted, "one withholder stops all payments");
+    simulation
 }
 
 #[test]
