@@ -92,7 +92,9 @@ impl FaultyJobRunner {
             | PostBody::Checkpoint(CheckpointPost::Ready)
             | PostBody::Reaudit(ReauditPost::Claim(_) | ReauditPost::Endorsement(_)) => {}
             _ if self.lie == JobLie::WithheldPosts => return None,
-            PostBody::Reshare(ResharePost::Stored(stored)) => stored.blame.accused = others,
+            PostBody::Reshare(
+                ResharePost::Stored(stored) | ResharePost::StoredWithInconsistency(stored, _),
+            ) => stored.blame.accused = others,
             PostBody::Checkpoint(body @ CheckpointPost::Frozen) => {
                 *body = CheckpointPost::Abort(Failure::Suspects(others));
             }

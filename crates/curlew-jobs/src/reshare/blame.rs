@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
 use curlew_messages::Network;
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::maintenance::reshare::Blame;
+use curlew_messages::maintenance::reshare::{Blame, Inconsistency};
 
 use super::assignment::Dealers;
 use super::check::{OldEntries, OldEntry, list_old_points};
@@ -23,13 +23,23 @@ pub(super) struct Evidence {
     fault_counts: BTreeMap<AuditorId, usize>,
     /// For each old holder, the number of its rows whose 5 values are on no cubic.
     inconsistency_counts: BTreeMap<AuditorId, usize>,
+    /// [`Inconsistency::pair_candidates`].
+    pair_candidates: Option<Vec<AuditorId>>,
 }
 
 impl Evidence {
-    /// Adds the evidence of other rows.
+    /// Adds the evidence of later rows.
     pub(super) fn merge(&mut self, other: Self) {
-        let Self { accused, disputes, suspected, ambiguous, fault_counts, inconsistency_counts } =
-            other;
+        let Self {
+            accused,
+            disputes,
+            suspected,
+            ambiguous,
+            fault_counts,
+            inconsistency_counts,
+            pair_candidates,
+        } = other;
+        self.pair_candidates = self.pair_candidates.take().or(pair_candidates);
         for (holder, count) in inconsistency_counts {
             *self.inconsistency_counts.entry(holder).or_default() += count;
         }
@@ -60,11 +70,15 @@ impl Evidence {
             }
         }
         let points = list_old_points(entries, 0);
-        if points.len() == THRESHOLD + 1
-            && entries.iter().all(|(.., entry)| !matches!(entry, OldEntry::Missing))
-            && Fit::new(&points) == Fit::Inconsistent
-        {
-            entries.iter().for_each(|it| *self.inconsistency_counts.entry(it.1).or_default() += 1);
+        if Fit::new(&points).get_secret(points.len()).is_none() {
+            let holders = entries.iter().map(|&(_, holder, _)| holder);
+            if points.len() > THRESHOLD + 1 {
+                self.pair_candidates.get_or_insert_with(|| holders.collect());
+            } else if points.len() > THRESHOLD
+                && entries.iter().all(|(.., entry)| !matches!(entry, OldEntry::Missing))
+            {
+                holders.for_each(|id| *self.inconsistency_counts.entry(id).or_default() += 1);
+            }
         }
         let outliers = list_outliers(&points);
         for &(seat, holder, _) in entries.iter().filter(|(seat, _, entry)| {
@@ -113,12 +127,13 @@ impl Evidence {
         senders.into_iter().for_each(|sender| *self.fault_counts.entry(sender).or_default() += 1);
     }
 
-    /// Returns the old holders that are in the most rows whose 5 values are on no cubic. A lone liar is in
-    /// all of them.
-    pub(super) fn list_inconsistent_holders(&self) -> Vec<AuditorId> {
+    pub(super) fn list_inconsistent_holders(&self) -> Inconsistency {
         let max_count = self.inconsistency_counts.values().max();
         let holders = self.inconsistency_counts.iter().filter(|it| Some(it.1) == max_count);
-        holders.map(|(&holder, _)| holder).take(THRESHOLD + 1).collect()
+        Inconsistency {
+            single_candidates: holders.map(|(&holder, _)| holder).take(THRESHOLD + 1).collect(),
+            pair_candidates: self.pair_candidates.clone().unwrap_or_default(),
+        }
     }
 
     /// A dealer that changes its secret leaves no trace but this: it is in every row that fails.

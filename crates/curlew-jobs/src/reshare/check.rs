@@ -4,7 +4,7 @@ use arrayvec::ArrayVec;
 use curlew_crypto::parallel::map_in_parallel;
 use curlew_crypto::{COMMITTEE_SIZE, Extension, Seat, THRESHOLD};
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::maintenance::reshare::{RepairMode, Stored};
+use curlew_messages::maintenance::reshare::{Inconsistency, RepairMode, Stored};
 use curlew_messages::maintenance::{PositionSet, TOTALS_START};
 use curlew_messages::{ACCEPTANCE_QUORUM, Committee};
 use curlew_rules::Outcome;
@@ -78,7 +78,7 @@ pub(super) async fn check_rows(
     challenge: &Challenge,
     new_seats: Vec<Vec<NewSeat>>,
     mut evidence: Evidence,
-) -> (Vec<Row>, Vec<TaggedRow>, Stored, Vec<AuditorId>) {
+) -> (Vec<Row>, Vec<TaggedRow>, Stored, Inconsistency) {
     let rows = new_seats
         .iter()
         .flatten()

@@ -16,7 +16,9 @@ mod values;
 
 use std::io;
 
-use curlew_messages::maintenance::reshare::{ReshareEvent, ResharePost, Selector, Start};
+use curlew_messages::maintenance::reshare::{
+    Inconsistency, ReshareEvent, ResharePost, Selector, Start,
+};
 use curlew_messages::maintenance::{JobId, MaintenanceEvent, PositionSet, PostBody};
 use tracing::error;
 
@@ -93,7 +95,7 @@ pub(crate) async fn run_job(job: Job, start: Start) -> io::Result<()> {
     if !rows.is_empty() {
         stored.disk_counter = job.stage_rows(rows).await?;
     }
-    post(match inconsistent.is_empty() {
+    post(match inconsistent == Inconsistency::default() {
         true => ResharePost::Stored(Box::new(stored)),
         false => ResharePost::StoredWithInconsistency(Box::new(stored), inconsistent),
     });

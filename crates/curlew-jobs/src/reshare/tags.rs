@@ -7,7 +7,7 @@
 use std::borrow::Cow;
 
 use curlew_crypto::{Element, Extension};
-use curlew_messages::maintenance::reshare::TagResults;
+use curlew_messages::maintenance::reshare::{RepairMode, TagResults};
 use curlew_messages::maintenance::{PositionSet, TOTALS_START};
 use curlew_mpc::{AuthenticatedSum, Lanes, Session, verify_authenticators};
 use curlew_proof::authenticator::get_tagged_flow;
@@ -125,6 +125,10 @@ pub(super) async fn check_tags(
             (true, _) => &mut failed,
             // One liar can get honest holders omitted by reporting them as unreachable.
             (false, true) if assignment.has_omitted_fifth_holder(&tagged.old_info) => &mut failed,
+            // A search omits honest holders too, without any evidence against them.
+            (false, true) if assignment.plan.repair_mode == RepairMode::CheckOmittedHolder => {
+                &mut failed
+            }
             (false, true) => &mut conflicting,
             (false, false) => &mut passed,
         };

@@ -1,11 +1,11 @@
-//! One liar among the 5 running holders of payments that no checkpoint has folded.
+//! One liar among the 5 running holders, or two among 6, of payments that no checkpoint has folded.
 
 use curlew_crypto::Extension;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::Motion;
 
 use super::harness::*;
-use crate::reshare::collusion::forge_shares;
+use crate::reshare::collusion::{forge_shares, forge_shares_without_keys};
 use crate::support::{crash_auditors, run_until};
 
 /// Has [`GROUP`] exceed its limit in `payment_count` payments. Returns the holders of the first.
@@ -30,6 +30,15 @@ fn liar_among_five_holders_stops_no_close_and_marks_no_verdict() {
         let verdict = harness.wait_for_close(DATE)[&GROUP];
         assert!(!verdict.exposure && !verdict.unverified.is_set(), "case {index}: {verdict:?}");
     }
+}
+
+#[test]
+fn two_liars_without_the_keys_among_six_holders_stop_no_close() {
+    let (mut harness, holders) = start_with_breach(0, 1);
+    forge_shares_without_keys(&harness.simulation, &holders[..2], holders[6], |row| &mut row.flow);
+    crash_auditors(&mut harness.simulation, &holders[6..]);
+    let verdict = harness.close_day(DATE)[&GROUP];
+    assert!(!verdict.exposure && !verdict.unverified.is_set(), "{verdict:?}");
 }
 
 #[test]

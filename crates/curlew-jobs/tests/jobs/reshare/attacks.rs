@@ -237,9 +237,9 @@ fn three_firms_cannot_evict_an_auditor_or_make_rows_move() {
             PostBody::Reshare(ResharePost::Claim(claim)) if post.auditor.0 < 3 => {
                 *claim = (1..100).collect()
             }
-            PostBody::Reshare(ResharePost::Stored(stored)) if post.auditor.0 < 3 => {
-                stored.blame.accused.push(AuditorId(5))
-            }
+            PostBody::Reshare(
+                ResharePost::Stored(stored) | ResharePost::StoredWithInconsistency(stored, _),
+            ) if post.auditor.0 < 3 => stored.blame.accused.push(AuditorId(5)),
             _ => {}
         }
         true

@@ -189,20 +189,65 @@ fn member_and_liar_among_five_holders_change_nothing_whichever_holder_is_omitted
     }
 }
 
+/// Like [`forge_shares`] for position 1. Without the keys, the liars cannot adjust the authenticator.
+pub fn forge_shares_without_keys(
+    simulation: &Simulation,
+    liars: &[AuditorId],
+    crashed: AuditorId,
+    select: VectorSelector,
+) {
+    let old_rows = simulation.list_rows().remove(&1).unwrap();
+    forge_shares(simulation, 1, liars, crashed, select);
+    for (holder, mut old_row) in old_rows {
+        let authenticator = *select(&mut old_row).last().unwrap();
+        simulation
+            .get_vault(holder)
+            .edit_row(1, |row| *select(row).last_mut().unwrap() = authenticator);
+    }
+}
+
 #[test]
-#[should_panic(expected = "the repair is unfinished")]
-fn known_issue_row_is_repaired_although_two_liars_without_the_keys_agree_on_their_errors() {
+fn row_is_repaired_although_two_liars_without_the_keys_agree_on_their_errors() {
+    for seed in 0..5 {
+        let mut network = Network::start(seed, 1);
+        let holders = network.list_holders();
+        let liars = &holders[seed as usize..][..2];
+        forge_shares_without_keys(&network.simulation, liars, holders[6], RECORD);
+        network.lose_auditors(&holders[6..]);
+        let is_finished = network.wait_for_campaigns(120_000);
+        network.assert_unchanged(6, liars);
+        assert!(is_finished, "the repair is unfinished with seed {seed}");
+        assert!(network.list_commits().iter().all(|commit| commit.unverified.is_empty()));
+    }
+}
+
+#[test]
+fn refresh_finishes_with_two_liars_without_the_keys_among_six_or_seven_holders() {
+    for (seed, (crashed_count, are_errors_consistent)) in
+        (0..).zip([(0, true), (1, true), (0, false), (1, false)])
+    {
+        let mut network = Network::start(seed, 1);
+        let holders = network.list_holders();
+        let liars = &holders[seed as usize..][..2];
+        forge_shares_without_keys(&network.simulation, liars, holders[6], RECORD);
+        if !are_errors_consistent {
+            network.corrupt_shares(liars[0], 0);
+        }
+        crash_auditors(&mut network.simulation, &holders[7 - crashed_count..]);
+        network.start_refresh();
+        assert!(network.wait_for_campaigns(120_000), "seed {seed}");
+        assert_eq!(network.get_refresh().unwrap().unverified_count, 0, "seed {seed}");
+        network.assert_unchanged(7, &[]);
+    }
+}
+
+#[test]
+fn member_and_two_liars_among_seven_holders_change_nothing_whichever_pair_is_omitted() {
     let mut network = Network::start(0, 1);
     let holders = network.list_holders();
-    let old_rows = network.simulation.list_rows().remove(&1).unwrap();
     forge_shares(&network.simulation, 1, &holders[..2], holders[6], RECORD);
-    // Without the keys, the liars cannot adjust the authenticator.
-    for (holder, old_row) in old_rows {
-        let vault = network.simulation.get_vault(holder);
-        vault.edit_row(1, |row| *row.record.last_mut().unwrap() = *old_row.record.last().unwrap());
-    }
-    network.lose_auditors(&holders[6..]);
-    let is_finished = network.wait_for_campaigns(120_000);
-    network.assert_unchanged(6, &holders[..2]);
-    assert!(is_finished, "the repair is unfinished");
+    network.start_refresh();
+    network.wait_for_campaigns(60_000);
+    assert!(network.list_commits().iter().filter(|it| !it.failed_tags.is_empty()).count() >= 2);
+    network.assert_unchanged(7, &holders[..2]);
 }

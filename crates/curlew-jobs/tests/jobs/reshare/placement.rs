@@ -81,7 +81,9 @@ fn new_holders_that_refuse_every_row_lose_their_seats() {
     for liar_count in 1..=3 {
         let mut network = Network::start(liar_count.into(), 20);
         network.simulation.set_post_filter(move |post| {
-            if let PostBody::Reshare(ResharePost::Stored(stored)) = &mut post.body
+            if let PostBody::Reshare(
+                ResharePost::Stored(stored) | ResharePost::StoredWithInconsistency(stored, _),
+            ) = &mut post.body
                 && post.auditor.0 < liar_count
             {
                 stored.failed = (1..=20).collect();

@@ -101,17 +101,20 @@ fn omission_of_an_honest_holder_lets_two_liars_change_no_record() {
         network.simulation.get_vault(liar).edit_row(1, |row| row.record[0] += error);
     }
     network.simulation.set_post_filter(move |post| {
-        if let PostBody::Reshare(ResharePost::Stored(stored)) = &mut post.body {
+        if let PostBody::Reshare(
+            ResharePost::Stored(stored) | ResharePost::StoredWithInconsistency(stored, _),
+        ) = &mut post.body
+        {
             stored.blame = Default::default();
             stored.blame.accused.extend(liars.contains(&post.auditor).then_some(victim));
         }
         true
     });
     network.start_refresh();
-    assert!(!network.wait_for_campaigns(30_000));
+    network.wait_for_failed_tag();
+    assert!(network.wait_for_campaigns(60_000));
     assert_eq!(network.simulation.get_status().suspects, []);
-    assert_eq!(network.get_refresh().unwrap().failed_tag_count, 1);
-    assert!(network.list_commits().iter().all(|commit| commit.positions.is_empty()));
+    network.assert_unchanged(7, &[]);
 }
 
 /// Has `auditor` miss the freeze of every job until it is evicted.

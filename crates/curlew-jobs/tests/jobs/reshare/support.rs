@@ -65,7 +65,10 @@ pub fn create_ill_formed_config(seed: u64) -> Config {
 }
 
 pub fn is_acknowledgement(post: &Post) -> bool {
-    matches!(post.body, PostBody::Reshare(ResharePost::Stored(_)))
+    matches!(
+        post.body,
+        PostBody::Reshare(ResharePost::Stored(_) | ResharePost::StoredWithInconsistency(..))
+    )
 }
 
 pub fn to_share((auditor, row): &(AuditorId, Row)) -> (Seat, Vec<Extension>) {
@@ -145,6 +148,16 @@ impl Network {
             )
         };
         assert!(self.simulation.run_until(TIMEOUT_MS, has_event));
+    }
+
+    /// Runs until a tag of the refresh's only row fails, and asserts that the row has not moved.
+    #[track_caller]
+    pub fn wait_for_failed_tag(&mut self) {
+        self.wait_for_event(
+            |it| matches!(it, ReshareEvent::Committed(it) if !it.failed_tags.is_empty()),
+        );
+        assert_eq!(self.get_refresh().unwrap().failed_tag_count, 1);
+        assert!(self.list_commits().iter().all(|commit| commit.positions.is_empty()));
     }
 
     /// Crashes `leavers`, declares them lost, and runs until their repair has started.

@@ -143,7 +143,9 @@ fn liar_that_aborts_checks_loses_its_seat_although_honest_holders_lack_rows() {
         // In each job one honest holder lacks every second row, as after a wrong dealing.
         let mut victims = BTreeMap::new();
         network.simulation.set_post_filter(move |post| {
-            if let PostBody::Reshare(ResharePost::Stored(stored)) = &mut post.body
+            if let PostBody::Reshare(
+                ResharePost::Stored(stored) | ResharePost::StoredWithInconsistency(stored, _),
+            ) = &mut post.body
                 && post.auditor != liar
                 && !stored.tagged.is_empty()
                 && *victims.entry(post.job).or_insert(post.auditor) == post.auditor
@@ -202,7 +204,9 @@ fn three_firms_cannot_demand_a_check_or_keep_an_old_generation() {
         let mut network = Network::start(7, 4);
         let height = network.simulation.blocks().len() as u64;
         network.simulation.set_post_filter(move |post| {
-            if let PostBody::Reshare(ResharePost::Stored(stored)) = &mut post.body
+            if let PostBody::Reshare(
+                ResharePost::Stored(stored) | ResharePost::StoredWithInconsistency(stored, _),
+            ) = &mut post.body
                 && post.auditor.0 < 3
             {
                 *if are_tagged { &mut stored.tagged } else { &mut stored.unverified } =

@@ -81,7 +81,8 @@ impl JobProtocol for Attempt {
             (Step::Storing(round), ResharePost::StoredWithInconsistency(stored, mut holders))
                 if context.network.has_revised_rules() =>
             {
-                holders.truncate(THRESHOLD + 1);
+                holders.single_candidates.truncate(THRESHOLD + 1);
+                holders.pair_candidates.truncate(COMMITTEE_SIZE);
                 self.evidence.inconsistent_holders.insert(auditor, holders);
                 round.add_post(now, auditor, *stored)
             }
@@ -225,6 +226,7 @@ impl Attempt {
         if progress.moved_count < progress.planned_count {
             progress.named_firms = self.evidence.count_reporters(context.network);
             progress.inconsistent_firms = self.evidence.list_inconsistent_firms(context.network);
+            progress.inconsistent_pairs = self.evidence.list_inconsistent_pairs(context.network);
             // The reports then name the victims of a liar too, and the fault table tells them apart.
             if context.network.has_revised_rules() && progress.named_firms.len() >= THRESHOLD {
                 let excluded = self.assignment.excluded.iter();

@@ -61,6 +61,8 @@ pub(super) struct Progress {
     pub(super) named_firms: BTreeMap<FirmId, u32>,
     /// The firms among which one has sent a wrong value for rows with 5 holders, the likeliest last.
     pub(super) inconsistent_firms: Vec<FirmId>,
+    /// The pairs of firms that can be the liars of a row with 6 or 7 holders, the likeliest last.
+    pub(super) inconsistent_pairs: Vec<[FirmId; 2]>,
 }
 
 #[derive(Serialize, Deserialize)]

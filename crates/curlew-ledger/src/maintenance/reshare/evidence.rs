@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use curlew_crypto::THRESHOLD;
 use curlew_messages::Network;
 use curlew_messages::genesis::{AuditorId, FirmId};
-use curlew_messages::maintenance::reshare::Blame;
+use curlew_messages::maintenance::reshare::{Blame, Inconsistency};
 use serde::{Deserialize, Serialize};
 
 use crate::maintenance::faults::Conflict;
@@ -24,15 +24,17 @@ pub(super) struct Evidence {
     pub(super) reports: Vec<(AuditorId, Blame)>,
     /// By new holder, the old holders among which it has found a wrong value that it cannot attribute.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
-    pub(super) inconsistent_holders: BTreeMap<AuditorId, Vec<AuditorId>>,
+    pub(super) inconsistent_holders: BTreeMap<AuditorId, Inconsistency>,
 }
 
 impl Evidence {
-    /// Returns the firms that most often have one of [`Self::inconsistent_holders`], the likeliest last.
+    /// Returns the firms that most often have one of [`Inconsistency::single_candidates`], the likeliest last.
     pub(super) fn list_inconsistent_firms(&self, network: &Network) -> Vec<FirmId> {
         let mut reporters = BTreeMap::<_, BTreeSet<_>>::new();
         for (&reporter, holders) in &self.inconsistent_holders {
-            for firm in holders.iter().filter_map(|&holder| network.get_firm(holder)) {
+            for firm in
+                holders.single_candidates.iter().filter_map(|&holder| network.get_firm(holder))
+            {
                 reporters.entry(firm).or_default().extend(network.get_firm(reporter));
             }
         }
@@ -40,6 +42,25 @@ impl Evidence {
         let mut firms = Vec::from_iter(reporters.keys().copied());
         firms.sort_by_key(|firm| reporters[firm].len());
         firms.split_off(firms.len().saturating_sub(THRESHOLD + 1))
+    }
+
+    /// Returns the pairs of firms in the [`Inconsistency::pair_candidates`] of more firms than can lie, the
+    /// likeliest last. All honest new holders of the job's first such row report it.
+    pub(super) fn list_inconsistent_pairs(&self, network: &Network) -> Vec<[FirmId; 2]> {
+        let mut reporters = BTreeMap::<_, Vec<_>>::new();
+        for (&reporter, holders) in &self.inconsistent_holders {
+            let firms = holders.pair_candidates.iter().filter_map(|&id| network.get_firm(id));
+            let firms = BTreeSet::from_iter(firms);
+            for &second in &firms {
+                for &first in firms.range(..second) {
+                    reporters.entry([first, second]).or_default().push(reporter);
+                }
+            }
+        }
+        reporters.retain(|_, ids| count_firms(network, ids.iter().copied()) > MAX_LYING_FIRM_COUNT);
+        let mut pairs = Vec::from_iter(reporters.keys().copied());
+        pairs.sort_by_key(|pair| reporters[pair].len());
+        pairs
     }
 
     /// Returns the firms that the evidence points to, each with the number of firms that name it.

@@ -87,7 +87,7 @@ impl Planner {
     ) -> Self {
         let (network, selector) = (context.network, &start.selector);
         let mut evicted = suspects.list_evicted(network);
-        evicted.retain(|_| strategy != Strategy::IncludeAll);
+        evicted.retain(|_| !matches!(strategy, Strategy::IncludeAll | Strategy::OmitPair(_)));
         let is_available = |&id: &AuditorId| {
             is_active(context, id) && !context.is_unresponsive(id) && !evicted.contains(&id)
         };
@@ -169,9 +169,7 @@ impl Planner {
             ambiguous: [&self.ambiguous[..], &excluded_holders].concat(),
             repair_mode: match &excluded_holders[..] {
                 [] => repair_mode,
-                _ if matches!(strategy, Strategy::OmitFifthHolder(_)) => {
-                    RepairMode::CheckOmittedHolder
-                }
+                _ if strategy.is_search() => RepairMode::CheckOmittedHolder,
                 ids if ids.iter().any(|&id| strategy.excludes_auditor(network, id)) => {
                     RepairMode::Normal
                 }

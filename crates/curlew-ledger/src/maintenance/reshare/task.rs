@@ -26,6 +26,8 @@ const STALL_FAILURE_COUNT: u32 = 4;
 const LONG_ATTEMPT_PERIOD: u32 = 5;
 /// How long a row with 4 participating holders waits for a fifth, which allows a stronger check.
 const FIFTH_HOLDER_TIMEOUT_MS: u64 = 30_000;
+/// The most pairs that a search omits between two other attempts, which bounds the delay of those.
+const MAX_CONSECUTIVE_PAIR_COUNT: u8 = 7;
 
 pub(super) type ReshareTask = RangeTask<ReshareDetails>;
 
@@ -42,12 +44,24 @@ pub(super) enum Strategy {
     IncludeAll,
     /// Like [`Self::ExcludeFirm`], and a row that is left with 4 holders moves if its tags match.
     OmitFifthHolder(FirmId),
+    /// Like [`Self::OmitFifthHolder`] for two firms. Evicted auditors take part, since two liars can get an
+    /// honest holder evicted.
+    OmitPair([FirmId; 2]),
 }
 
 impl Strategy {
     pub(super) fn excludes_auditor(self, network: &Network, auditor: AuditorId) -> bool {
-        let (Self::ExcludeFirm(firm) | Self::OmitFifthHolder(firm)) = self else { return false };
-        network.get_firm(auditor) == Some(firm)
+        let firms = match self {
+            Self::Normal | Self::IncludeAll => return false,
+            Self::ExcludeFirm(firm) | Self::OmitFifthHolder(firm) => [firm; 2],
+            Self::OmitPair(firms) => firms,
+        };
+        network.get_firm(auditor).is_some_and(|firm| firms.contains(&firm))
+    }
+
+    /// Whether the attempt tests one of several candidates for the liars.
+    pub(super) fn is_search(self) -> bool {
+        matches!(self, Self::OmitFifthHolder(_) | Self::OmitPair(_))
     }
 }
 
@@ -82,11 +96,24 @@ pub(super) struct ReshareDetails {
     /// The strategy that follows those attempts.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     deferred_strategy: Strategy,
+    /// Those of [`Progress::inconsistent_pairs`] that no attempt has omitted yet.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    inconsistent_pairs: Vec<[FirmId; 2]>,
+    /// How many of them are omitted before `deferred_strategy`.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    remaining_pair_count: u8,
 }
 
 impl ReshareDetails {
     pub(super) fn new(max_holder_count: u8) -> Self {
         Self { max_holder_count, ..Self::default() }
+    }
+
+    fn pop_search_strategy(&mut self) -> Option<Strategy> {
+        self.inconsistent_firms.pop().map(Strategy::OmitFifthHolder).or_else(|| {
+            self.remaining_pair_count = self.remaining_pair_count.checked_sub(1)?;
+            self.inconsistent_pairs.pop().map(Strategy::OmitPair)
+        })
     }
 }
 
@@ -129,16 +156,23 @@ impl ReshareTask {
         get_initial_score: impl Fn(FirmId) -> u32,
     ) {
         // The omissions of one search count as one attempt, so that all precede a repair's timeout.
-        if matches!(self.details.strategy, Strategy::OmitFifthHolder(_)) {
+        if self.details.strategy.is_search() {
             self.details.strategy = self.details.deferred_strategy;
             self.retry.due_ms = now_ms + BACKOFF.compute_delay_ms(self.retry.failure_count);
         } else {
             self.select_strategy(now_ms, progress, get_initial_score);
             self.details.inconsistent_firms.clone_from(&progress.inconsistent_firms);
+            // The other strategies get past a lone liar, and leave its rows more holders.
+            if self.is_stalled() {
+                self.details.remaining_pair_count = MAX_CONSECUTIVE_PAIR_COUNT;
+                if self.details.inconsistent_pairs.is_empty() {
+                    self.details.inconsistent_pairs.clone_from(&progress.inconsistent_pairs);
+                }
+            }
         }
-        if let Some(firm) = self.details.inconsistent_firms.pop() {
+        if let Some(strategy) = self.details.pop_search_strategy() {
             self.details.deferred_strategy =
-                std::mem::replace(&mut self.details.strategy, Strategy::OmitFifthHolder(firm));
+                std::mem::replace(&mut self.details.strategy, strategy);
             self.retry.due_ms = now_ms + if self.is_stalled() { progress.duration_ms } else { 0 };
         }
     }

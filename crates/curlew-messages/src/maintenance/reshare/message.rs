@@ -184,6 +184,15 @@ pub struct Stored {
     pub disk_counter: DiskCounter,
 }
 
+/// The old holders among which a new holder has found wrong values that it cannot attribute.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inconsistency {
+    /// Those that are in the most rows whose 5 values are on no cubic. A lone liar is in all of them.
+    pub single_candidates: Vec<AuditorId>,
+    /// Those of the first row whose 6 or 7 values give no secret. Two of them can be lying.
+    pub pair_candidates: Vec<AuditorId>,
+}
+
 /// A new holder's result of checking tags. An inconclusive row is in no set.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TagResults {
@@ -211,6 +220,6 @@ pub enum ResharePost {
     TagsCheckedV1(PositionSet, PositionSet),
     /// The auditor has checked the tags.
     TagsChecked(TagResults),
-    /// [`Self::Stored`], with the old holders that are in the most rows whose 5 values are on no cubic.
-    StoredWithInconsistency(Box<Stored>, Vec<AuditorId>),
+    /// [`Self::Stored`], with the old holders of rows whose values are on no cubic.
+    StoredWithInconsistency(Box<Stored>, Inconsistency),
 }

@@ -6,6 +6,7 @@ mod placement;
 
 pub use self::campaign::{CampaignId, CampaignStatus, Purpose};
 pub use self::message::{
-    Blame, Commit, Plan, RepairMode, ReshareEvent, ResharePost, Selector, Start, Stored, TagResults,
+    Blame, Commit, Inconsistency, Plan, RepairMode, ReshareEvent, ResharePost, Selector, Start,
+    Stored, TagResults,
 };
 pub use self::placement::Placement;
