@@ -26,5 +26,23 @@ payments in any firm's outage. Closing it needs a publicly verifiable proof. See
 
 **A model tester of the fix** found two effects.
 - The web page kept the old rule, and said "Payments are still audited" with 6 working firms of 8. It now has the ledger's rule (`6 working firms of 8 are an outage`).
-- Open: with auditors in only 7 of 10 or more firms, one withholder stops all payments, and `auditor remove` does not refuse to get there
-  (`known_issue_seven_auditing_firms_of_ten_accept_payments_with_one_withholder`).
+- With auditors in only 7 of 10 or more firms, one withholder stopped all payments, and `auditor remove` led there without a word. The ledger now refuses
+  every change into that state except a declared loss. `removal_that_would_let_one_withholder_stop_all_payments_is_refused` fails without the check. The cost is that
+  such a removal needs a replacement first.
+
+## Review of the open cases
+
+A model that wrote none of the above tried to refute the argument. With auditors in 7 firms, these two runs look the same to the ledger and to 3 honest verifiers: a
+forger with 3 accomplices skips the fourth honest seat; or the member is honest, and the holder of that seat falsely says that it got no deal. Three shares are independent
+of the payment, so a rule on verified shares accepts both or refuses both.
+
+| candidate | result |
+| --- | --- |
+| always require 7 seats | Tried. The forgery fails, and so do 6 ordinary scenario tests, among them `six_reachable_holders_accept`: one firm's outage stops all payments. |
+| accept 6 only if the seventh holder is suspended, or does not object | A liar that keeps reporting and objects to one member's deals stops that member for good. |
+| another auditor of the late seat's firm substitutes | It does not help when the firm is down or lies. |
+| an auditor of another committee firm substitutes | Three firms then get 4 shares, and an accomplice can be the substitute. |
+| ledger nodes of firms without auditors substitute | It would help only 7 of 10, and gives shares to firms whose auditors the quorum has removed. Not built. |
+
+The argument stands for this proof system. A network of fewer than 10 firms accepts both runs; its ledger does not tolerate 3 whole firms either. A larger one refuses both, which
+takes 3 firms' auditors lost and a fourth firm faulty (`known_issue_ten_firms_accept_payments_with_three_lost_and_one_withholder`).

@@ -16,14 +16,32 @@ mark as the receivers. No `byzantine` behaviour shares a member's keys, so I did
 
 **Cost.** A member that gets itself marked also puts the mark on others' real failures of that currency and date. They remain failures.
 
-**Open.** With the member's keys, 3 lying firms, or liars beside only 3 reachable honest holders, change a value that nothing marks. See
-`known_issue_change_with_three_honest_holders_fails_no_statement_without_a_mark`. The available shares are exactly those of an
-honest payment with the same absences, so a rule must treat both alike. I built neither of the two rules that do:
+## Three honest holders
 
-| rule | effect without any liar |
-| --- | --- |
-| wait for 6 holders | Two lost holders stop all day closes for good, against the first promise. |
-| mark every move from 4 or 5 holders | Each outage of 2 firms marks honest members' verdicts, which the simulator's invariants forbid. |
+With the member's keys, liars beside only 3 reachable honest holders changed a value that nothing marked. The first author argued that the shares are those of an
+honest payment with the same absences, so a rule must wait for 6 holders for ever or mark every such move. A model that wrote none of that reviewed it: the
+shares are indeed equal, but it suffices to mark the *failures* that such a move could explain.
 
-Marking only the failed statements of a date with such a move would cover the 3 honest holders, and not the 3 firms. It needs a further
-flag in the stored rows, and is not built. A complete fix checks the commitment inside the computation.
+**Fix.** A new holder stores `Provenance::FewHolders` in a row that moved from 4 or 5 holders, unless a committee's tags checked it. The value follows from the
+plan and the participants, so liars cannot clear it. Checkpoints count those rows like unverified ones, and carry the value into the totals. It marks no verdict of
+the sender and no pass, only the failed statements of all other members in that currency and date. The value is a third one of the byte that was `is_reshared`,
+so stored rows need no migration, and the ledger's rules do not change.
+
+**Tests.** `change_with_three_honest_holders_fails_no_statement_without_a_mark` (2 liars among 5, and 1 among 4) and
+`wrong_statements_get_the_same_mark_whether_or_not_their_member_is_the_receiver` fail with the rule disabled.
+
+**Cost.** After a move during an outage of 2 holders, real failures of that currency and date carry the mark too. Moves of an earlier release left no such record.
+
+## Open: three lying firms with the sender's keys
+
+See `known_issue_member_and_three_lying_firms_fail_no_statement_without_a_mark`. Three liars among 6 participating holders leave 3 honest shares, so the
+view is that of an honest payment with *one* absent holder, and no move takes place. A rule that marks this failure must mark every real failure of a date
+on which any payment had an absent holder. With 60 auditors that is nearly every date, and one auditor can make it every date. With all 7 holders
+the change could be detected, by runs that avoid each triple of firms, but the member chooses 6 by skipping a seat.
+
+**Attempt.** I marked every failed statement of a currency and date with another sender. The test above then passes, and
+`wrong_statements_get_the_same_mark_whether_or_not_their_member_is_the_receiver` fails, because a plainly wrong statement gets the mark with one holder down. A mark on every
+failure says nothing, and it withdraws the promise that an unmarked verdict exists and is correct against 2 firms, so I reverted it. A real fix evaluates
+the commitment's hash inside the computation.
+
+A sender needs no accomplice for the same effect: it can commit another amount than it pays. In both cases the receiver sees the sender and the amount in its totals before it files.
