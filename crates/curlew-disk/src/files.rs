@@ -40,7 +40,7 @@ pub fn write_durably(path: &Path, content: &[u8]) -> io::Result<()> {
     replace_file(&LabeledDisk, path, &temporary_name, &[content])
 }
 
-fn get_directory(path: &Path) -> &Path {
+pub(crate) fn get_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 

@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::Path;
 
+use crate::files::get_directory;
 use crate::{Disk, ReadableFile, WritableFile};
 
 /// A longer read first asks for the file's length, to bound its buffer.
@@ -12,6 +13,16 @@ const MAX_UNCHECKED_READ_BYTES: usize = 1 << 20;
 
 /// The operating system's file system.
 pub struct SystemDisk;
+
+/// Calls `remove`, which unlinks or replaces `path`, and keeps the inode open until that is durable.
+///
+/// A file system without a journal can otherwise reuse the inode first. After a power loss, `path` would then
+/// be a hard link to another file.
+fn remove_name(path: &Path, remove: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let inode = File::open(path);
+    remove()?;
+    if inode.is_ok() { SystemDisk.sync_directory(get_directory(path)) } else { Ok(()) }
+}
 
 impl Disk for SystemDisk {
     fn create_file(&self, path: &Path) -> io::Result<Box<dyn WritableFile>> {
@@ -44,15 +55,15 @@ impl Disk for SystemDisk {
     }
 
     fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()> {
-        fs::rename(from, to)
+        remove_name(to, || fs::rename(from, to))
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
-        fs::remove_file(path)
+        remove_name(path, || fs::remove_file(path))
     }
 
     fn remove_directory(&self, directory: &Path) -> io::Result<()> {
-        fs::remove_dir(directory)
+        remove_name(directory, || fs::remove_dir(directory))
     }
 
     fn create_directory(&self, directory: &Path) -> io::Result<()> {

@@ -34,11 +34,14 @@ pub(crate) struct Victim {
     /// Above the position of every attachment in the file.
     pub(crate) attachment_end: u64,
     pub(crate) open_items: Vec<(Location, u64)>,
+    /// A file without a readable header has no key to destroy, and may be a hard link that a power loss
+    /// has left. It is deleted without a write.
+    pub(crate) has_header: bool,
 }
 
 impl Victim {
     pub(crate) fn new(label: Label, file_number: FileNumber, attachment_end: u64) -> Self {
-        Self { label, file_number, attachment_end, open_items: Vec::new() }
+        Self { label, file_number, attachment_end, open_items: Vec::new(), has_header: true }
     }
 }
 
@@ -105,19 +108,27 @@ impl Maintainer {
         }
         self.copy_open_items(&mut plan.victims, plan.boundary, &mut outcome)?;
         for victim in plan.victims {
-            let Victim { file_number, attachment_end, .. } = victim;
-            erase_segment(&self.directory, &self.get_path(file_number), attachment_end)?;
-            self.erased_files.insert(file_number, attachment_end);
+            let Victim { file_number, attachment_end, has_header, .. } = victim;
+            if has_header {
+                erase_segment(&self.directory, &self.get_path(file_number), attachment_end)?;
+                self.erased_files.insert(file_number, attachment_end);
+            } else {
+                self.remove_file(file_number)?;
+            }
         }
         for file_number in self.erased_files.take_surplus(plan.release_space) {
-            let path = self.get_path(file_number);
-            match self.directory.disk.remove_file(&path).context("remove", &path) {
-                Err(error) if error.is_not_found() => {}
-                result => result?,
-            }
+            self.remove_file(file_number)?;
         }
         outcome.spare = plan.needs_spare.then(|| self.create_active_segment()).transpose()?;
         Ok(outcome)
+    }
+
+    fn remove_file(&self, file_number: FileNumber) -> Result<()> {
+        let path = self.get_path(file_number);
+        match self.directory.disk.remove_file(&path).context("remove", &path) {
+            Err(error) if error.is_not_found() => Ok(()),
+            result => result,
+        }
     }
 
     pub(crate) fn create_active_segment(&mut self) -> Result<ActiveSegment> {

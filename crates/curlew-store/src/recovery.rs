@@ -54,9 +54,10 @@ pub(crate) fn recover_store(directory: &Arc<Directory>) -> Result<(Intake, Maint
         |number| SegmentReader::open(directory, directory.get_numbered_path(INTAKE, number));
     let mut segments = Vec::new();
     for file_number in directory.list_file_numbers(INTAKE)? {
-        let label = open_segment(file_number)?.get_label().unwrap_or_default();
+        let label = open_segment(file_number)?.get_label();
+        let (has_header, label) = (label.is_some(), label.unwrap_or_default());
         let attachment_end = if label.0 == ERASED_EPOCH { label.1 } else { 0 };
-        segments.push(Victim::new(label, file_number, attachment_end));
+        segments.push(Victim { has_header, ..Victim::new(label, file_number, attachment_end) });
     }
     segments.sort_by_key(|segment| segment.label);
 

@@ -304,3 +304,20 @@ fn corrupt_open_item_is_corruption_at_the_positions_of_its_batch() {
     fs::write(path, content).unwrap();
     assert_eq!(open_store(directory.path()).0.vault().get_corrupt_positions(), Some(100..612));
 }
+
+/// Without a journal, a power loss can restore a removed name as a hard link to a newer file.
+#[test]
+fn restored_names_that_are_hard_links_destroy_no_row_and_stop_no_write() {
+    for name in ["intake/0000000099", "vault/0000/0000001"] {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut store, _) = open_store(directory.path());
+        archive_batch(&mut store, 1, &create_record(2));
+        assert_eq!(list_positions(&**store.vault()), [1, 2]);
+        drop(store);
+        let data_file = directory.path().join("vault/0000/0000000/data.0");
+        fs::hard_link(data_file, directory.path().join(name)).unwrap();
+        let (mut store, _) = open_store(directory.path());
+        archive_batch(&mut store, 1 << 20, &create_record(1));
+        assert_eq!(list_positions(&**store.vault()), [1, 2, 1 << 20], "{name}");
+    }
+}

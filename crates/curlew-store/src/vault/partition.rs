@@ -4,6 +4,7 @@
 //! then replaces the manifest, which commits the new blobs and erases the omitted ones at once.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 
@@ -62,7 +63,15 @@ impl Partition {
     /// Durably creates partition `index` with an empty manifest.
     pub(super) fn create(directory: &Directory, index: u64, process_id: u64) -> Result<()> {
         let path = get_partition_path(directory, index);
-        directory.disk.create_directory(&path).context("create", &path)?;
+        let create_directory = || directory.disk.create_directory(&path);
+        let result = match create_directory() {
+            // A power loss can restore the name of a removed directory as a hard link to a file.
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+                directory.disk.remove_file(&path).and_then(|()| create_directory())
+            }
+            result => result,
+        };
+        result.context("create", &path)?;
         let manifest = Manifest { process_id, ..Manifest::default() };
         Self::open(directory, index)?.mirror.write(directory, &manifest)?;
         // An earlier process may have created the files and directories without syncing them.
