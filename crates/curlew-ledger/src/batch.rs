@@ -249,7 +249,7 @@ impl OpenBatch {
         }
         let describe = |index: usize| {
             let committee = self.verifications.assignment.committees[index];
-            let is_holder = |&id: &_| self.verifications.get_held(id).contains(index);
+            let is_holder = |&id: &_| self.verifications.get_acknowledged(id).contains(index);
             UndecidedTransaction {
                 position: first_position + index as u64,
                 generation: self.ordered_at.height,

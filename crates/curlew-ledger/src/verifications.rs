@@ -70,14 +70,17 @@ impl Verifications {
         }
     }
 
-    /// Returns the transactions that `holder` has acknowledged under the root that most auditors back,
-    /// unless it has lost them.
+    /// Returns the transactions that `holder` has acknowledged under the root that most auditors back.
+    pub(crate) fn get_acknowledged(&self, holder: AuditorId) -> IndexSet {
+        let found = self.find_best_candidate().zip(self.assignment.find_holder(holder));
+        found.map(|(best, (holder_index, _))| best.acknowledged[holder_index]).unwrap_or_default()
+    }
+
+    /// Like [`Self::get_acknowledged`], but empty if the ledger has recorded a loss of `holder`.
     pub(crate) fn get_held(&self, holder: AuditorId) -> IndexSet {
-        match self.find_best_candidate().zip(self.assignment.find_holder(holder)) {
-            Some((best, (holder_index, _))) if !self.lost_holders.contains(&holder) => {
-                best.acknowledged[holder_index]
-            }
-            _ => IndexSet::default(),
+        match self.lost_holders.contains(&holder) {
+            true => IndexSet::default(),
+            false => self.get_acknowledged(holder),
         }
     }
 

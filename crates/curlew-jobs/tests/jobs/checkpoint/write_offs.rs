@@ -7,10 +7,13 @@ use curlew_indexer::holder_reports::count_holders;
 use curlew_indexer::listing::read_page;
 use curlew_messages::NodeId;
 use curlew_messages::byzantine::{AuditorBehaviour, MemberBehaviour};
+use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::checkpoint::{DailyRule, DailyVerdict, RuleMarks};
 use curlew_messages::maintenance::day::Group;
-use curlew_messages::maintenance::{Blockage, Departure, LostTransaction, Motion, PostBody};
+use curlew_messages::maintenance::{
+    Blockage, Departure, DiskFinding, DiskReport, LostTransaction, Motion, PostBody,
+};
 use curlew_rules::{Currency, MemberId, SettlementDate};
 use curlew_sim::{DiskState, Fault};
 use curlew_store::vault::{Change, Vault};
@@ -176,6 +179,46 @@ fn payment_without_a_verdict_is_lost_only_if_its_holders_lack_their_shares() {
         harness.simulation.set_frame_filter(|_, _, _| true);
         harness.wait_until(|it| it.simulation.batches()[&1].is_settled);
         assert_eq!(harness.simulation.batches()[&1].verdicts.get(0).is_some(), erased_count < 3);
+    }
+}
+
+#[test]
+fn payment_is_not_lost_while_holders_with_recorded_disk_faults_are_absent() {
+    for has_old_vaults in [false, true] {
+        let mut harness = Harness::start(create_config(0, 7));
+        let faulty = Vec::from_iter((0..4).map(AuditorId));
+        faulty.iter().for_each(|&auditor| harness.simulation.back_up_disk(auditor));
+        // The restart advances the vaults beyond their backups.
+        let crash = crash_auditors(&mut harness.simulation, &faulty);
+        harness.simulation.end_fault(crash);
+        harness.run_for(3000);
+        harness.simulation.set_frame_filter(|sender, recipient, _| {
+            !matches!((sender, recipient), (NodeId::Auditor(_), NodeId::Auditor(_)))
+        });
+        harness.submit_payment(GROUP, 1, 1);
+        harness.run_for(5000);
+        let simulation = &mut harness.simulation;
+        for &auditor in &faulty {
+            if has_old_vaults {
+                let crash = crash_auditors(simulation, &[auditor]);
+                simulation.restore_vault(auditor);
+                simulation.end_fault(crash);
+            } else {
+                let (height, finding) =
+                    (simulation.blocks().len() as u64, DiskFinding::Corruption(0..100));
+                let report = DiskReport { auditor, height, nonce: u64::MAX, finding };
+                simulation
+                    .add_entry(simulation.fixture().sign_entry(EntryBody::DiskReport(report)));
+            }
+        }
+        simulation.run_for(3000);
+        assert_eq!(simulation.list_maintenance_events().filter_map(|it| it.get_loss()).count(), 4);
+        let outage = crash_auditors(simulation, &faulty);
+        harness.run_for(70_000);
+        assert_write_off_is_refused(&mut harness, &[1]);
+        harness.simulation.end_fault(outage);
+        harness.simulation.set_frame_filter(|_, _, _| true);
+        harness.wait_until(|it| it.simulation.batches()[&1].verdicts.get(0).is_some());
     }
 }
 

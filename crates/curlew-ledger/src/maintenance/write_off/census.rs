@@ -108,7 +108,7 @@ impl Census {
         self.remaining.start = range.end;
         self.blockage.absent.extend(round.list_absent());
         if self.is_counting_undecided {
-            self.count_undecided(context, losses, &round, &range);
+            self.count_undecided(context, &round, &range);
             self.select_remaining(context, checkpoints, range.end);
             return self.remaining.is_empty();
         }
@@ -179,24 +179,21 @@ impl Census {
 
     /// Classifies the transactions without a verdict in `range`. A missing verdict is no evidence of a
     /// loss, since the holders may not reach each other. A share counts as gone only by its auditor's
-    /// own post, or by a recorded loss if the auditor is absent.
+    /// own post or its retirement: a disk with a recorded loss or corruption can still have it.
     fn count_undecided(
         &mut self,
         context: &Context<'_>,
-        losses: &Losses,
         round: &Round<PositionSet>,
         range: &Range<u64>,
     ) {
         let mut claims =
             BTreeMap::from_iter(round.posts.iter().map(|(id, held)| (id, held.to_cursor())));
         for transaction in context.undecided.iter().filter(|it| range.contains(&it.position)) {
-            let UndecidedTransaction { position, generation, committee, ref holders } =
-                *transaction;
+            let UndecidedTransaction { position, committee, ref holders, .. } = *transaction;
             let has_claim = |id: &_| claims.get_mut(id).is_some_and(|contains| contains(position));
             let claim_count = committee.auditors().into_iter().filter(has_claim).count();
             // Even one holder can have stored the votes of a verdict that a gateway has served.
-            let has_absent_holder = (round.list_absent())
-                .any(|auditor| holders.contains(&auditor) && !losses.contains(auditor, generation));
+            let has_absent_holder = round.list_absent().any(|auditor| holders.contains(&auditor));
             self.attended.insert(position);
             self.blockage.add_position(position, claim_count < THRESHOLD && !has_absent_holder);
         }
