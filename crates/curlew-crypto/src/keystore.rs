@@ -97,8 +97,9 @@ impl SoftwareKeystore {
         let write_seed = || {
             let absolute_path = std::path::absolute(path)?;
             let directory = absolute_path.parent().unwrap_or(path);
+            let prefix = format!(".{}.tmp", path.file_name().unwrap_or_default().display());
             // The file has mode 0600, and gets its name only when it is complete.
-            let mut file = tempfile::NamedTempFile::new_in(directory)?;
+            let mut file = tempfile::Builder::new().prefix(&prefix).tempfile_in(directory)?;
             writeln!(file, "{KEY_FILE_PREFIX}{}", *Zeroizing::new(hex::encode(seed.expose())))?;
             file.as_file().sync_all()?;
             file.persist_noclobber(path)?;

@@ -36,7 +36,8 @@ pub fn replace_file(
 /// directory of `path`.
 pub fn write_durably(path: &Path, content: &[u8]) -> io::Result<()> {
     LabeledDisk.create_directory(get_directory(path))?;
-    let temporary_name = format!(".tmp{:016x}", RandomState::new().hash_one(path));
+    let name = path.file_name().unwrap_or_default().display();
+    let temporary_name = format!(".{name}.tmp{:016x}", RandomState::new().hash_one(path));
     replace_file(&LabeledDisk, path, &temporary_name, &[content])
 }
 

@@ -13,6 +13,9 @@ use curlew_messages::shards::{MAX_REPLICA_COUNT, ReplicaId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+/// The file beside a ledger node's key without which it does not vote for a network's first block.
+pub const FIRST_START_FILE_NAME: &str = "first-start";
+
 /// The configuration of `curlew ledger run`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

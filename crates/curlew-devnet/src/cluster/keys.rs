@@ -12,7 +12,7 @@ use curlew_crypto::{Keystore, SoftwareKeystore};
 use curlew_messages::Network;
 use curlew_node::config::{ConfigFile, GatewayConfig, LedgerConfig, OperatorConfig};
 
-use super::files::{copy_file, update_toml};
+use super::files::{copy_file, create_key_file, update_toml};
 use super::{LocalCluster, Node, Role, stop_nodes};
 
 /// The key files of one ledger node, gateway or operator.
@@ -68,7 +68,7 @@ impl KeyFiles<'_> {
         }
         let Self { stem, separator, .. } = self;
         let name = format!("{stem}{separator}{}.key", self.network.roster_id().version + 1);
-        Ok(SoftwareKeystore::create(&self.config_file.with_file_name(name))?)
+        create_key_file(&self.config_file.with_file_name(name))
     }
 }
 

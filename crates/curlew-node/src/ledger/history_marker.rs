@@ -2,34 +2,58 @@
 //!
 //! An empty data directory looks like a first start. Ledger nodes that all have one would generate a
 //! second beacon key and order a second history, whose certificates verify under the same genesis.
+//! A node therefore starts a history only with the file that was created together with its key.
 
 use std::path::PathBuf;
 
 use curlew_consensus::Handle;
-use curlew_disk::write_durably;
+use curlew_disk::{Disk, LabeledDisk, write_durably};
 use curlew_messages::Network;
 use tracing::warn;
 
-use crate::config::NodeConfig;
+use crate::config::{FIRST_START_FILE_NAME, NodeConfig};
 
 const CONTENT: &str =
     "The ledger of this network has started. Keep this file beside the node's key.\n";
 
-/// Returns the path of the marker, which is beside the node's key.
-pub(super) fn get_marker_path(config: &NodeConfig, network: &Network) -> PathBuf {
-    config.key_file.with_file_name(format!("started-{}", network.id()))
+/// The files beside the node's key that say whether the ledger has started.
+pub(super) struct HistoryMarker {
+    first_start_path: PathBuf,
+    /// It overrides a copy of the other file that a restore brings back.
+    started_path: PathBuf,
 }
 
-/// Creates the marker at `path` once a block is certified.
-pub(super) async fn write_marker(path: PathBuf, consensus: Handle) {
-    if consensus.watch_height().wait_for(|&height| height > 0).await.is_ok() {
-        tokio::task::spawn_blocking(move || {
-            if !path.exists()
-                && let Err(error) = write_durably(&path, CONTENT.as_bytes())
-            {
-                let path = path.display();
-                warn!(%error, "cannot record that the ledger has started; create an empty file {path}");
-            }
-        });
+impl HistoryMarker {
+    pub(super) fn new(config: &NodeConfig, network: &Network) -> Self {
+        Self {
+            first_start_path: config.key_file.with_file_name(FIRST_START_FILE_NAME),
+            started_path: config.key_file.with_file_name(format!("started-{}", network.id())),
+        }
+    }
+
+    pub(super) fn may_start_history(&self) -> bool {
+        self.first_start_path.exists() && !self.started_path.exists()
+    }
+
+    /// Records the start once a block is certified.
+    pub(super) async fn record_start(self, consensus: Handle) {
+        if consensus.watch_height().wait_for(|&height| height > 0).await.is_ok() {
+            tokio::task::spawn_blocking(move || {
+                if let Err(error) = self.replace_files() {
+                    let path = self.first_start_path.display();
+                    warn!(%error, "cannot record that the ledger has started; delete {path} if it exists");
+                }
+            });
+        }
+    }
+
+    fn replace_files(&self) -> std::io::Result<()> {
+        if !self.started_path.exists() {
+            write_durably(&self.started_path, CONTENT.as_bytes())?;
+        }
+        if self.first_start_path.exists() {
+            LabeledDisk.remove_file(&self.first_start_path)?;
+        }
+        Ok(())
     }
 }

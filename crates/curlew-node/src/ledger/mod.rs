@@ -35,7 +35,7 @@ use tokio::sync::{mpsc, watch};
 use tracing::info;
 
 use self::activation::request_activation;
-use self::history_marker::{get_marker_path, write_marker};
+use self::history_marker::HistoryMarker;
 use self::host::{ProcessHost, run_server};
 use self::peers::{configure_consensus, describe_peer};
 use self::policies::PolicyFiles;
@@ -102,8 +102,8 @@ pub fn run_ledger(config: LedgerConfig) -> anyhow::Result<()> {
         let monitor =
             Monitor::start_with(config.node.monitoring_address, registry, encode_remainder).await?;
         tokio::spawn(report_status(consensus.clone(), segments.clone(), monitor));
-        let marker_path = get_marker_path(&config.node, &identity.network);
-        tokio::spawn(write_marker(marker_path, consensus.clone()));
+        let marker = HistoryMarker::new(&config.node, &identity.network);
+        tokio::spawn(marker.record_start(consensus.clone()));
         let roster = RosterUpdater::start(&identity, endpoint.clone(), &config.node.data_directory);
         tokio::spawn(roster.follow_ledger(network.clone()));
         let (witness_entries, entries) = mpsc::channel(witness::MAX_QUEUED_ENTRY_COUNT);
@@ -165,9 +165,9 @@ async fn report_status(consensus: Handle, segments: Arc<SegmentStore>, mut monit
     loop {
         let status = consensus.get_status();
         let readiness = match status {
-            _ if status.lacks_history => {
-                Err("the node has lost the ledger's history, and waits for a node that has it")
-            }
+            _ if status.lacks_history => Err(
+                "the node waits for one that has the ledger's history; in a new network, it needs the file first-start beside its key",
+            ),
             _ if !status.is_member => Err("the current epoch does not include the node's key"),
             _ if !status.is_voting => Err("the node has yet to confirm that its disk is current"),
             _ if status.height == 0 => Err("the node has no certified block"),

@@ -5,7 +5,7 @@ use curlew_messages::Network;
 use curlew_messages::genesis::FirmId;
 use curlew_messages::roster::LedgerNode;
 
-use super::history_marker::get_marker_path;
+use super::history_marker::HistoryMarker;
 use crate::config::LedgerConfig;
 use crate::distance::ONE_WAY_DELAY;
 use crate::process::Identity;
@@ -26,8 +26,8 @@ pub(super) fn configure_consensus(
     );
     consensus_config.bootstrap_peers = list_local_peers(network);
     consensus_config.previous_identities = network.list_ledger_keys(firm);
-    consensus_config.has_history =
-        network.roster_id().version > 0 || get_marker_path(&config.node, network).exists();
+    consensus_config.has_history = network.roster_id().version > 0
+        || !HistoryMarker::new(&config.node, network).may_start_history();
     consensus_config.added_delay = *ONE_WAY_DELAY;
     consensus_config
 }

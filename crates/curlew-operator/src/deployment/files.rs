@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::Context;
+use curlew_crypto::SoftwareKeystore;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -12,10 +13,32 @@ pub fn write_file(path: &Path, content: &str) -> anyhow::Result<()> {
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// Copies the text file at `source` to `path`, as [`write_file`] writes it.
+/// Like [`write_file`], but first removes the copies that killed writers of `path` have left. It can
+/// make a concurrent writer fail.
+pub fn write_secret_file(path: &Path, content: &str) -> anyhow::Result<()> {
+    remove_temporary_copies(path)?;
+    write_file(path, content)
+}
+
+/// Calls [`SoftwareKeystore::create`], after the removal of [`write_secret_file`].
+pub fn create_key_file(path: &Path) -> anyhow::Result<SoftwareKeystore> {
+    remove_temporary_copies(path)?;
+    Ok(SoftwareKeystore::create(path)?)
+}
+
+/// The writers of a file `NAME` first create `.NAME.tmp` with a random suffix.
+fn remove_temporary_copies(path: &Path) -> anyhow::Result<()> {
+    let prefix = format!(".{}.tmp", path.file_name().unwrap_or_default().display());
+    // The write reports a directory that is missing or inaccessible.
+    let entries = std::fs::read_dir(path.with_file_name(".")).into_iter().flatten().flatten();
+    let mut copies = entries.filter(|it| it.file_name().to_string_lossy().starts_with(&prefix));
+    copies.try_for_each(|entry| remove_file(&entry.path()))
+}
+
+/// Copies the text file at `source` to `path`, as [`write_secret_file`] writes it.
 pub fn copy_file(source: &Path, path: &Path) -> anyhow::Result<()> {
     let content = std::fs::read_to_string(source);
-    write_file(path, &content.with_context(|| format!("cannot read {}", source.display()))?)
+    write_secret_file(path, &content.with_context(|| format!("cannot read {}", source.display()))?)
 }
 
 /// Deletes the file at `path`.

@@ -10,15 +10,18 @@ use curlew_crypto::{Keystore, SoftwareKeystore};
 use curlew_messages::genesis::{Firm, Member};
 use curlew_messages::shards::{MAX_REPLICA_COUNT, ReplicaId};
 use curlew_node::config::{
-    AuditorConfig, GatewayConfig, LedgerConfig, NodeConfig, OperatorConfig, ReplicaAddresses,
-    get_default_block_interval_growth_ms, get_default_block_interval_ms, get_default_thread_count,
+    AuditorConfig, FIRST_START_FILE_NAME, GatewayConfig, LedgerConfig, NodeConfig, OperatorConfig,
+    ReplicaAddresses, get_default_block_interval_growth_ms, get_default_block_interval_ms,
+    get_default_thread_count,
 };
 
-use super::files::{copy_file, write_file, write_toml};
+use super::files::{copy_file, create_key_file, write_file, write_secret_file, write_toml};
 use super::public_part::PublicAuditor;
 use super::{Endpoint, Layout, Node, PublicPart};
 
 const KEY_FILE_NAME: &str = "node.key";
+const FIRST_START_CONTENT: &str =
+    "This ledger node may start a new ledger. Leave this file out of backups.\n";
 
 /// The nodes of an audit firm.
 #[derive(Debug)]
@@ -58,6 +61,10 @@ pub fn provision_firm(layout: &Layout, plan: &FirmPlan) -> anyhow::Result<Public
         block_interval_growth_ms: get_default_block_interval_growth_ms(),
     };
     write_toml(&node.config_file(), &ledger_config)?;
+    // A restored key may belong to a ledger that has started.
+    if !node.directory.join(KEY_FILE_NAME).exists() {
+        write_file(&node.directory.join(FIRST_START_FILE_NAME), FIRST_START_CONTENT)?;
+    }
     let ledger_keystore = open_node_keystore(&node)?;
 
     let operator_file = layout.operator_config_file(name);
@@ -138,7 +145,7 @@ pub fn provision_member(layout: &Layout, plan: &MemberPlan) -> anyhow::Result<Pu
         };
         write_toml(&node.config_file(), &gateway_config)?;
         write_file(&node.directory.join(gateway_config.tls_certificate_file), &certificate)?;
-        write_file(&node.directory.join(gateway_config.tls_key_file), &tls_key)?;
+        write_secret_file(&node.directory.join(gateway_config.tls_key_file), &tls_key)?;
         match index {
             0 => drop(open_keystore(&first_key_file)?),
             _ => copy_file(&first_key_file, &node.directory.join(KEY_FILE_NAME))?,
@@ -156,7 +163,10 @@ pub fn provision_member(layout: &Layout, plan: &MemberPlan) -> anyhow::Result<Pu
     };
     write_toml(&client_file, &client_config)?;
     write_file(&client_file.with_file_name(client_config.ca_certificate_file), &certificate)?;
-    write_file(&client_file.with_file_name(client_config.token_file), &format!("{token}\n"))?;
+    write_secret_file(
+        &client_file.with_file_name(client_config.token_file),
+        &format!("{token}\n"),
+    )?;
     let public_key = open_keystore(&first_key_file)?.public_key();
     Ok(PublicPart::Member(Member { name: name.clone(), public_key }))
 }
@@ -183,5 +193,5 @@ fn open_node_keystore(node: &Node) -> anyhow::Result<SoftwareKeystore> {
 /// Opens `key_file`, or creates it if it is absent.
 pub fn open_keystore(key_file: &Path) -> anyhow::Result<SoftwareKeystore> {
     let exists = key_file.try_exists().with_context(|| key_file.display().to_string())?;
-    Ok(if exists { SoftwareKeystore::open(key_file) } else { SoftwareKeystore::create(key_file) }?)
+    if exists { Ok(SoftwareKeystore::open(key_file)?) } else { create_key_file(key_file) }
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand, value_parser};
-use curlew_crypto::{Keystore, SoftwareKeystore};
+use curlew_crypto::Keystore;
 use curlew_messages::genesis::{Genesis, Parameters};
 use curlew_messages::roster::{RosterError, check_name};
 use curlew_node::config::load_genesis;
@@ -16,7 +16,7 @@ use serde_json::json;
 use super::read_document;
 use super::schedule::ScheduleOptions;
 use crate::cluster::Layout;
-use crate::deployment::files::write_json;
+use crate::deployment::files::{create_key_file, write_json};
 use crate::deployment::{
     FirmPlan, Interfaces, MemberPlan, PublicAddress, PublicPart, assemble_genesis,
     ensure_disjoint_ports, provision_auditor, provision_firm, provision_member,
@@ -156,7 +156,7 @@ pub fn run_init_command(command: InitCommand, output: Option<Format>) -> anyhow:
             publish_part(&part_file, &part, output)
         }
         InitCommand::Key { file, ledger } => {
-            let keystore = SoftwareKeystore::create(&file)?;
+            let keystore = create_key_file(&file)?;
             let consensus_key = ledger.then(|| curlew_node::derive_consensus_key(&keystore));
             if let Some(format) = output {
                 let keys =

@@ -171,25 +171,37 @@ fn ledger_nodes_that_all_restart_empty_wait_for_the_history() {
     let nodes = list_nodes(&cluster, Role::Ledger);
     let names = Vec::from_iter(nodes.iter().map(|node| &*node.name)).join(" ");
     cluster.run_command(&format!("cluster stop {names}")).expect_success();
-    let start_empty = |node: &Node| {
+    let marker_name = format!("started-{}", cluster.open_cluster().network().id());
+    for node in &nodes {
         std::fs::rename(node.data_directory(), cluster.get_path(&node.name)).unwrap();
-        let mut command = cluster.build_command("ledger run --config");
-        command.arg(node.config_file()).env("CURLEW_LOG", "error");
-        BackgroundProcess::spawn(&mut command, "/dev/null".as_ref())
-    };
-    let processes = Vec::from_iter(nodes.iter().map(start_empty));
-    for node in &nodes {
-        wait_until("the nodes are connected", || {
-            read_metric(node, "curlew_consensus_behind").filter(|&value| value == 0)
-        });
+        assert!(!node.directory.join("first-start").exists(), "{}", node.name);
+        // The files of the set-up are copied over the node's directory.
+        std::fs::write(node.directory.join("first-start"), "").unwrap();
     }
-    // Connected nodes of a new network vote within 200 ms.
-    std::thread::sleep(Duration::from_secs(2));
-    for node in &nodes {
-        assert_eq!(read_metric(node, "curlew_consensus_voting"), Some(0), "{}", node.name);
+    // In the second case a node has only its key and its configuration.
+    for removed_names in [vec![], vec!["first-start", &marker_name]] {
+        let start_empty = |node: &Node| {
+            for name in &removed_names {
+                std::fs::remove_file(node.directory.join(name)).unwrap();
+            }
+            let mut command = cluster.build_command("ledger run --config");
+            command.arg(node.config_file()).env("CURLEW_LOG", "error");
+            BackgroundProcess::spawn(&mut command, "/dev/null".as_ref())
+        };
+        let processes = Vec::from_iter(nodes.iter().map(start_empty));
+        for node in &nodes {
+            wait_until("the nodes are connected", || {
+                read_metric(node, "curlew_consensus_behind").filter(|&value| value == 0)
+            });
+        }
+        // Connected nodes of a new network vote within 200 ms.
+        std::thread::sleep(Duration::from_secs(2));
+        for node in &nodes {
+            assert_eq!(read_metric(node, "curlew_consensus_voting"), Some(0), "{}", node.name);
+        }
+        drop(processes);
     }
 
-    drop(processes);
     for node in &nodes {
         std::fs::remove_dir_all(node.data_directory()).unwrap();
         std::fs::rename(cluster.get_path(&node.name), node.data_directory()).unwrap();

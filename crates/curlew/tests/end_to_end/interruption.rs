@@ -165,3 +165,21 @@ fn auditor_whose_public_part_was_not_written_is_initialized_again() {
         init(name).expect_error(&["in use"]);
     }
 }
+
+#[test]
+fn repeated_init_removes_the_secrets_that_killed_runs_were_writing() {
+    let workspace = Workspace::create();
+    let arguments = "init member m --directory m --gateway h:7000 --gateway h:7100";
+    let list_paths = || curlew_faults::disk::list_files(&workspace.get_path("m")).unwrap();
+    workspace.run_offline(arguments).expect_success();
+    let expected = list_paths();
+    std::fs::remove_file(workspace.get_path("m/public.json")).unwrap();
+    for path in &expected {
+        if path.extension().is_some_and(|it| it == "key" || it == "token") {
+            let name = format!(".{}.tmp1a2b3c", path.file_name().unwrap().display());
+            std::fs::rename(path, path.with_file_name(name)).unwrap();
+        }
+    }
+    workspace.run_offline(arguments).expect_success();
+    assert_eq!(list_paths(), expected);
+}
