@@ -19,6 +19,7 @@ use crate::maintenance::faults::{
     BrokenLinks, CommitteeKind, MAX_SAMPLE_COUNT, Query, Selection, sample_claimants,
 };
 use crate::maintenance::round::{ClaimBounds, count_firms, is_credible_partial_claim};
+use crate::result_budget::limit_partial_claims;
 
 /// The most firms that the fault table excludes from the fixed placement. Each exclusion exposes rows
 /// to a further committee.
@@ -144,12 +145,15 @@ impl Planner {
 
         let (holders, non_holders): (Vec<_>, _) =
             claims.keys().partition(|id| !claims[id].is_empty());
-        let partial_claims = (claims.keys().filter(|id| corrupt.contains(id)))
+        let mut partial_claims: Vec<_> = (claims.keys().filter(|id| corrupt.contains(id)))
             .map(|&id| {
                 let mut is_planned = assignment.positions.to_cursor();
                 (id, claims[&id].iter().filter(|&position| is_planned(position)).collect())
             })
             .collect();
+        if network.has_revised_rules() {
+            limit_partial_claims(&mut partial_claims);
+        }
         let mut suspects = suspects.list();
         // A lying dealer can make every holder a suspect, which then no longer orders the dealers.
         if context.network.has_revised_rules() && suspects.iter().any(|id| !receivers.contains(id))
