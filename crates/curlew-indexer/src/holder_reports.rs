@@ -22,11 +22,14 @@ pub const CLOSING_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Counts the retained payments by their live holders outside `lost`. It scans only the positions that
 /// the certified counts of `history` leave out; `index` must have every block after `history`.
+///
+/// With `counts_open_batches`, an accepted payment of an unclosed batch counts with its fewest possible holders.
 pub fn count_holders(
     index: &Index,
     history: Option<&History>,
     network: &Network,
     lost: &BTreeSet<AuditorId>,
+    counts_open_batches: bool,
 ) -> io::Result<BTreeMap<u8, u64>> {
     let every_position = 0..u64::MAX;
     let (mut counts, ranges) = match history.filter(|it| it.header.next_position >= RANGE_LENGTH) {
@@ -37,6 +40,7 @@ pub fn count_holders(
     let thread_count = std::thread::available_parallelism()?.get().min(MAX_COUNTING_THREAD_COUNT);
     let count_part = |thread_index: usize| -> io::Result<Vec<_>> {
         let mut reader = HolderReader::new(index, network, lost)?;
+        reader.counts_open_batches = counts_open_batches;
         let count_range = |(offset, range): (usize, &Range<u64>)| {
             reader.count_holders(range.clone(), offset % thread_count, thread_count)
         };

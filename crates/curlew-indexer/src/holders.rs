@@ -208,6 +208,8 @@ enum Missing {
     Seat(Option<AuditorId>),
     /// The payment was written off without a verdict, so its holders have erased it.
     AllSeats,
+    /// The batch is not closed, so any one seat may lack its acknowledgement.
+    UnknownSeat,
 }
 
 impl PreparedDraw {
@@ -226,6 +228,9 @@ impl PreparedDraw {
             Missing::Seat(seat) if self.gaps.is_empty() => {
                 COMMITTEE_SIZE - usize::from(seat.is_some())
             }
+            Missing::UnknownSeat => {
+                self.count_live(position, Missing::Seat(None)).saturating_sub(1)
+            }
             _ => self.list_live(position, missing).count(),
         }
     }
@@ -239,6 +244,8 @@ pub struct HolderReader<'a> {
     pub(crate) losses: Vec<LossRecord>,
     first_generations: BTreeMap<AuditorId, FirstGenerations>,
     pub(crate) retained_start: u64,
+    /// Whether counts include the accepted payments of unclosed batches, with their fewest possible holders.
+    pub(crate) counts_open_batches: bool,
     rosters: BTreeMap<u32, Network>,
 }
 
@@ -265,6 +272,7 @@ impl<'a> HolderReader<'a> {
             losses,
             first_generations,
             retained_start,
+            counts_open_batches: false,
             rosters: BTreeMap::new(),
         })
     }
@@ -373,7 +381,8 @@ impl<'a> HolderReader<'a> {
                     DrawInput { generation, seed, roster_version, excluded: batch.suspended, lane };
                 batch_draw = self.prepare_draw(input, &positions);
             }
-            for index in (batch.accepted - batch.statements).iter().filter(|_| batch.is_closed) {
+            let is_counted = batch.is_closed || self.counts_open_batches;
+            for index in (batch.accepted - batch.statements).iter().filter(|_| is_counted) {
                 let position = batch.first_position + index as u64;
                 let latest_move =
                     position.checked_sub(start).and_then(|at| latest_moves.get(at as usize));
@@ -388,6 +397,7 @@ impl<'a> HolderReader<'a> {
                 // The tallies of earlier segments count written-off payments, and never change.
                 let missing = match batch.written_off.contains(index) {
                     true if self.network.has_revised_rules() => Missing::AllSeats,
+                    _ if !batch.is_closed => Missing::UnknownSeat,
                     _ => Missing::Seat(missing),
                 };
                 draw.iter().for_each(|draw| visit(draw, position, missing));

@@ -93,7 +93,7 @@ impl State {
         if holders.as_ref().is_none_or(|(_, time)| time.elapsed() >= HOLDER_COUNT_INTERVAL) {
             let lost = header.suspended.iter().copied().collect();
             let counts = reader.read_replay(move |it, network| {
-                count_holders(it.index(), it.base(), network, &lost)
+                count_holders(it.index(), it.base(), network, &lost, false)
             });
             let snapshot = HolderSnapshot {
                 transactions_by_live_holder_count: counts.await?,

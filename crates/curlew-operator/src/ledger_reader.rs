@@ -260,9 +260,11 @@ impl LedgerReader {
         mut self,
         lost: BTreeSet<AuditorId>,
     ) -> anyhow::Result<BTreeMap<u8, u64>> {
-        self.wait_until_closed(0..self.get_next_position()).await?;
-        self.read_replay(move |it, network| count_holders(it.index(), it.base(), network, &lost))
-            .await
+        let are_closed = self.wait_until_closed(0..self.get_next_position()).await?;
+        self.read_replay(move |it, network| {
+            count_holders(it.index(), it.base(), network, &lost, !are_closed)
+        })
+        .await
     }
 
     /// Returns the holders of the payment at `position`, if it is retained and its batch is closed.

@@ -136,7 +136,7 @@ impl Harness {
         let lost = lost.iter().copied().map(AuditorId).collect();
         self.blobs.read_count.store(0, Ordering::Relaxed);
         let [actual, expected] = [&self.segmented, &self.reference]
-            .map(|it| count_holders(it.index(), it.base(), &self.network, &lost).unwrap());
+            .map(|it| count_holders(it.index(), it.base(), &self.network, &lost, false).unwrap());
         assert_eq!(actual, expected, "height {}, without {lost:?}", self.reference.height());
         self.blobs.read_count.load(Ordering::Relaxed)
     }
@@ -203,7 +203,8 @@ fn write_off_in_a_certified_range_leaves_no_holder() {
     harness.apply_events(vec![Event::Maintenance(event.into()), batch_event]);
     for _ in 0..2 {
         let Harness { segmented, network, .. } = &harness;
-        let counts = count_holders(segmented.index(), segmented.base(), network, &BTreeSet::new());
+        let counts =
+            count_holders(segmented.index(), segmented.base(), network, &BTreeSet::new(), false);
         assert_eq!(counts.unwrap(), [(0, 2), (7, harness.next_position - 3)].into());
         harness.add_batches(1);
         harness.finish_segment();

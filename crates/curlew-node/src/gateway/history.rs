@@ -107,9 +107,10 @@ impl Backend {
         &self,
         network: Arc<Network>,
         lost: BTreeSet<AuditorId>,
+        counts_open_batches: bool,
     ) -> Result<BTreeMap<u8, u64>, BackendError> {
         let count = move |index: &Index, history: Option<&History>| {
-            count_holders(index, history, &network, &lost)
+            count_holders(index, history, &network, &lost, counts_open_batches)
         };
         match self.read_history(count.clone()).await {
             Err(BackendError::Unavailable(_)) => {

@@ -9,19 +9,19 @@ use curlew_indexer::holder_reports::CLOSING_TIMEOUT;
 use super::backend::Backend;
 use super::index_wait::IndexWait;
 
-/// Counts the transactions of the closed batches by their holders outside `unavailable_auditors`.
+/// Counts the transactions by their holders outside `unavailable_auditors`.
 pub(super) async fn count_holders(
     backend: &Backend,
     unavailable_auditors: &[String],
 ) -> Result<BTreeMap<u8, u64>, BackendError> {
-    wait_until_closed(backend, 0..u64::MAX).await?;
+    let are_closed = wait_until_closed(backend, 0..u64::MAX).await?;
     let network = backend.driver.get_network();
     let lost = unavailable_auditors.iter().map(|name| {
         let auditor = network.find_auditor(name);
         auditor.ok_or_else(|| BackendError::UnknownAuditor(name.clone()))
     });
     let lost = lost.collect::<Result<BTreeSet<_>, _>>()?;
-    backend.read_holder_counts(network, lost).await
+    backend.read_holder_counts(network, lost, !are_closed).await
 }
 
 /// Waits for the batches at `positions` that are ordered so far, and returns whether all are closed.

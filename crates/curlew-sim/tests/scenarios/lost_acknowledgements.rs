@@ -2,6 +2,7 @@
 
 use curlew_api::Wait;
 use curlew_crypto::Digest;
+use curlew_indexer::holder_reports::count_holders;
 use curlew_messages::entry::EntryBody;
 use curlew_messages::genesis::FirmId;
 use curlew_messages::maintenance::MaintenanceEvent;
@@ -80,6 +81,22 @@ fn transaction_with_receipts_from_before_the_losses_is_accepted() {
     assert!(simulation.run_until(TIMEOUT_MS, |it| it.batches()[&2].is_closed));
     assert!(simulation.batches()[&2].get_accepted().contains(0));
     assert_clean(simulation);
+}
+
+#[test]
+fn accepted_payment_of_an_open_batch_counts_with_its_fewest_possible_holders() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    simulation.run_for(1500);
+    let auditors = Vec::from_iter(simulation.network().auditors().map(NodeId::Auditor));
+    simulation.begin_fault(Fault::OneWayPartition(vec![GATEWAY], vec![auditors[6]]));
+    submit_payment(&mut simulation, MEMBER);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| count_accepted(it) == 1));
+    lose_disks(&mut simulation, &auditors[..1]);
+    simulation.run_for(100);
+    assert!(!simulation.batches()[&1].is_closed);
+    let (index, network) = (simulation.get_index(MEMBER), simulation.network());
+    let actual = count_holders(&index, None, network, &Default::default(), true).unwrap();
+    assert_eq!(actual, [(5, 1)].into());
 }
 
 /// A batch of two transactions with 6 acknowledgements, some of them from lost disks. The ledger nodes of

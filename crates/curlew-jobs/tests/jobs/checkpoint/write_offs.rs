@@ -111,7 +111,8 @@ fn assert_gateways_serve_write_offs(harness: &mut Harness, positions: &[u64]) {
             );
             let (index, network) =
                 (harness.simulation.get_index(member), harness.simulation.network());
-            let holder_counts = count_holders(&index, None, network, &BTreeSet::new()).unwrap();
+            let holder_counts =
+                count_holders(&index, None, network, &BTreeSet::new(), false).unwrap();
             assert_eq!(holder_counts.get(&0), Some(&(positions.len() as u64)));
             let totals = harness.simulation.get_gateway(member).unwrap().summary().totals;
             let expected = [listed.len(), positions.len()].map(|count| count as u64);
