@@ -81,10 +81,11 @@ fn select_file(data_directory: &Path, prefix: &str, index: usize) -> Option<Path
     matching.cycle().nth(index).map(PathBuf::from)
 }
 
-fn apply_case(case: Case, data_directory: &Path, backup_directory: &Path) -> anyhow::Result<()> {
+/// Returns whether the file of `case` exists. An auditor that has missed a checkpoint has no totals.
+fn apply_case(case: Case, data_directory: &Path, backup_directory: &Path) -> anyhow::Result<bool> {
     match case {
         Case::File(fault, prefix, index) => {
-            let name = select_file(data_directory, prefix, index).expect(prefix);
+            let Some(name) = select_file(data_directory, prefix, index) else { return Ok(false) };
             let [path, backup] = [data_directory, backup_directory].map(|it| it.join(&name));
             match fault {
                 Fault::Truncation => {
@@ -106,7 +107,7 @@ fn apply_case(case: Case, data_directory: &Path, backup_directory: &Path) -> any
             }
         }
     }
-    Ok(())
+    Ok(true)
 }
 
 /// Returns the sorted positions and generations of the payments that `auditor` can decrypt.
@@ -156,7 +157,8 @@ impl Sweep {
         });
     }
 
-    fn run_round(&mut self, round_index: usize, cases: &[Case]) {
+    /// Applies each of `cases` to another auditor, and returns whether all of them had their file.
+    fn run_round(&mut self, round_index: usize, cases: &[Case]) -> bool {
         let auditors = self.auditors.iter().cycle().skip(round_index * CASES_PER_ROUND);
         let nodes = Vec::from_iter(auditors.take(cases.len()).cloned());
         let backups = tempfile::tempdir_in(self.cluster.get_path("")).unwrap();
@@ -173,14 +175,18 @@ impl Sweep {
         // These shares are still in the intake log at the kill, unless a round has just archived them.
         self.submit_payments();
         nodes.iter().for_each(|node| node.pid_file().send_signal(Signal::KILL).unwrap());
+        let mut are_applied = true;
         for (node, &case) in nodes.iter().zip(cases) {
             let has_exited = || node.pid_file().read_pid().unwrap().is_none();
             wait_until("the auditor has exited", || has_exited().then_some(()));
-            apply_case(case, &node.data_directory(), &backups.path().join(&node.name)).unwrap();
+            are_applied &=
+                apply_case(case, &node.data_directory(), &backups.path().join(&node.name)).unwrap();
         }
         let names = Vec::from_iter(nodes.iter().map(|node| &*node.name)).join(" ");
         self.cluster.run_command(&format!("cluster start {names}")).expect_success();
         self.wait_for_shares(cases);
+        self.wait_for_checkpoint();
+        are_applied
     }
 
     /// Lists the creditors of the even payments, and checks every payment's new verdict.
@@ -200,7 +206,7 @@ impl Sweep {
 #[test]
 fn fault_of_any_auditor_file_is_repaired_or_loses_nothing() {
     let cluster = TestCluster::start(1);
-    cluster.run_command("schedule set --checkpoint-interval 5s").expect_success();
+    cluster.run_command("schedule set --checkpoint-interval 2s").expect_success();
     // A node has the file `roster` only after a change of the roster.
     cluster.run_command("member add --wait").expect_success();
     let auditors = list_nodes(&cluster, Role::Auditor);
@@ -211,8 +217,9 @@ fn fault_of_any_auditor_file_is_repaired_or_loses_nothing() {
     let rounds = Vec::from_iter(cases.chunks(CASES_PER_ROUND).enumerate());
     for rounds in rounds.chunks(ROUNDS_PER_REAUDIT) {
         for &(round_index, cases) in rounds {
-            eprintln!("{} {cases:?}", jiff::Timestamp::now());
-            sweep.run_round(round_index, cases);
+            wait_until(&format!("the files of {cases:?} exist"), || {
+                sweep.run_round(round_index, cases).then_some(())
+            });
         }
         sweep.check_reaudit();
     }
