@@ -12,4 +12,7 @@ also have refused a firm's first loss after the loss of one of its auditors.
 
 **Test.** `scenarios repeated_loss_of_a_firm_spares_a_later_auditor` fails without the check. repro_repeated_declare_lost.py exited with 0.
 
-**Cost.** A second loss within 30 days, without other joiners, needs the option. A declaration from over 30 days ago is not recognized; [one from before the upgrade is](bug-unrecognized-repetitions.md).
+On a local cluster each run of `--replace` creates other joiners, so its repetition still retired the replacement. A declaration that retires an auditor now repeats
+any recent one of its firm. `repeated_declaration_of_a_lost_firm_keeps_the_replacement` was an expected failure until then.
+
+**Cost.** A second loss within 30 days needs the option. A declaration from over 30 days ago is not recognized; [one from before the upgrade is](bug-unrecognized-repetitions.md).

@@ -15,5 +15,4 @@ Each new test failed with its fix disabled. The 6 matching cases of the script e
 **Cost.** More returns to an earlier value need `--supersede`.
 
 **Open.** A `policy set` from before the upgrade is not recognized, because the ledger's state has no earlier policy. The history has only digests of whole policies, which
-the upgrade's new sanctions keys change. No fix was tried. On a local cluster each finished `firm declare-lost --replace` creates new joiners, so its repetition is a new command.
-It retires the replacement, which `known_issue_repeated_declaration_of_a_lost_firm_keeps_the_replacement` shows as an expected failure.
+the upgrade's new sanctions keys change. No fix was tried.

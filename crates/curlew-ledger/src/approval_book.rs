@@ -249,8 +249,13 @@ impl<C: Serialize> ApprovalBook<C> {
         }
         let latest = self.list_passed().find(|it| has_common_subject(&it.changed, named));
         let latest_height = latest.map_or(0, |record| record.decided_at.height);
+        let has_leaver = changed.keys().any(|it| matches!(it, Subject::AuditorDeparture(_)));
         let repeats_decision = self.list_passed().any(|record| {
-            let is_named = |(subject, value)| named.get(subject) == Some(value);
+            let is_named = |(subject, value): (&Subject, _)| match subject {
+                // On a local cluster each run creates other joiners.
+                Subject::FirmLoss(_) if has_leaver => named.contains_key(subject),
+                _ => named.get(subject) == Some(value),
+            };
             record.is_repeatable_by(request, now)
                 && has_common_subject(&record.changed, changed)
                 && list_identifying_values(&record.changed).into_iter().all(is_named)

@@ -140,17 +140,19 @@ fn lost_auditors_are_repaired_and_a_refresh_moves_every_transaction() {
 }
 
 #[test]
-#[should_panic(expected = "the repeated declaration retired the replacement")]
-fn known_issue_repeated_declaration_of_a_lost_firm_keeps_the_replacement() {
+fn repeated_declaration_of_a_lost_firm_keeps_the_replacement() {
     let cluster = TestCluster::start(1);
     let arguments = "firm declare-lost f03 --replace --wait";
     assert_eq!(cluster.run_command(arguments).expect_json()["added"], json!(["f03-a2"]));
 
-    // The repetition may succeed or be refused, so its exit status is not checked.
-    cluster.run_command(&format!("{arguments} --timeout 30"));
+    let repetition = cluster.run_command(&format!("{arguments} --timeout 30"));
     let rows = cluster.run_command("auditor list").expect_rows();
     let replacement = rows.iter().find(|row| row["name"] == "f03-a2").unwrap();
     assert_eq!(replacement["status"], "active", "the repeated declaration retired the replacement");
+
+    let option = repetition.stderr.rsplit('`').nth(1).unwrap();
+    let report = cluster.run_command(&format!("{arguments} {option}")).expect_json();
+    assert_eq!([&report["removed"], &report["added"]], [&json!(["f03-a2"]), &json!(["f03-a3"])]);
 }
 
 #[test]
