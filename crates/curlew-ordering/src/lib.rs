@@ -45,6 +45,8 @@ pub struct EntrySource {
     /// Whether the client sends the entry to every node. This node then forwards it only if several
     /// blocks have left it out.
     pub is_broadcast: bool,
+    /// Whether a stall of the ledger discards the entry, so that its client has to send it again.
+    pub expires_in_stall: bool,
 }
 
 /// The reason why an entry was not admitted to the mempool.

@@ -33,6 +33,8 @@ const FORWARD_LIMIT: Size = Size { byte_count: MAX_SENT_BYTES, entry_count: MAX_
 const DEDUPLICATION_WINDOW: Duration = Duration::from_millis(200);
 /// Bounds the record of proposed entries while execution lags.
 const MAX_PROPOSED_VIEWS: u64 = 128;
+/// The time without an executed block after which [`EntrySource::expires_in_stall`] applies.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// An encoded entry with its digest.
 #[derive(Clone, Debug)]
@@ -74,6 +76,8 @@ struct LocalEntry {
     client: Option<u32>,
     /// The number of further blocks during which only this node proposes the entry.
     unforwarded_block_count: u8,
+    /// Each executed block postpones it.
+    expires_at: Option<Instant>,
 }
 
 impl LocalEntry {
@@ -143,8 +147,20 @@ impl Mempool {
             forwarded_view: 0,
             client: source.map(|source| source.client),
             unforwarded_block_count: if is_broadcast { BROADCAST_BLOCK_COUNT } else { 0 },
+            expires_at: source.filter(|it| it.expires_in_stall).map(|_| now + STALL_TIMEOUT),
         });
         Ok(())
+    }
+
+    /// Discards the entries that a stall has outdated. The next execution frees their quota.
+    pub(crate) fn remove_expired_entries(&mut self, now: Instant) {
+        self.local.retain(|local| {
+            let is_expired = local.expires_at.is_some_and(|time| time < now);
+            if is_expired {
+                self.local_by_digest.remove(&local.entry.digest);
+            }
+            !is_expired
+        });
     }
 
     /// Forgets every view. The entries of blocks that the previous epoch left unexecuted wait again.
@@ -232,6 +248,7 @@ impl Mempool {
 
     /// Removes the entries of the finalized block of `view`, and releases those of earlier views.
     pub(crate) fn handle_execution(&mut self, view: u64, entry_digests: &[Digest], now: Instant) {
+        self.remove_expired_entries(now);
         self.proposed.retain(|_, other| *other > view);
         self.executed.retain(|_, executed_at| now < *executed_at + DEDUPLICATION_WINDOW);
         for digest in entry_digests {
@@ -243,6 +260,7 @@ impl Mempool {
         self.client_sizes.clear();
         for local in &mut self.local {
             local.unforwarded_block_count = local.unforwarded_block_count.saturating_sub(1);
+            local.expires_at = local.expires_at.map(|_| now + STALL_TIMEOUT);
             let client_size = local.client.map(|id| self.client_sizes.entry(id).or_default());
             for size in client_size.into_iter().chain([&mut self.local_size]) {
                 size.try_add(&local.entry, LOCAL_LIMIT);

@@ -143,6 +143,7 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
 
     /// Removes and returns the entries for this node's proposal in `view`.
     pub fn select_entries(&mut self, view: u64, now: Instant) -> Vec<SelectedEntry> {
+        self.mempool.remove_expired_entries(now);
         let own_entries = self.mempool.poll_forward(view);
         self.mempool.handle_forward(self.leaders().get_leader_index(view), view, own_entries);
         self.mempool.take_entries(view, now, |client| self.references.may_reference(client))
@@ -239,6 +240,7 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
         let leader = Recipient::Node(self.leaders().get_leader_index(view));
         let has_waiting_entries = self.mempool.has_waiting_entries();
         if !is_leader && now >= self.next_forward_at {
+            self.mempool.remove_expired_entries(now);
             let entries =
                 Vec::from_iter(self.mempool.poll_forward(view).into_iter().map(|it| it.bytes));
             if !entries.is_empty() {

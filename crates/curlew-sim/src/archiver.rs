@@ -170,8 +170,12 @@ impl Simulation {
         let host = node.server.host();
         while node.archiver.advance(now_ms, &ArchiverSource(host)) {}
         for body in node.archiver.poll_entries(now_ms) {
-            let source =
-                EntrySource { client: 0, max_waiting_bytes: usize::MAX, is_broadcast: false };
+            let source = EntrySource {
+                client: 0,
+                max_waiting_bytes: usize::MAX,
+                is_broadcast: false,
+                expires_in_stall: false,
+            };
             host.submit_entry(self.fixture.sign_entry(body), source);
         }
         node.archiver.poll_frames().into_iter().for_each(|(peer, it)| host.send_frame(peer, it));

@@ -265,8 +265,12 @@ async fn serve_commands(handle: Handle) {
                 serde_json::to_string(&handle.submit(create_entry(id, byte_count)).is_ok())
             }
             Command::SubmitAsBroadcast { id } => {
-                let source =
-                    EntrySource { client: 0, max_waiting_bytes: 1 << 20, is_broadcast: true };
+                let source = EntrySource {
+                    client: 0,
+                    max_waiting_bytes: 1 << 20,
+                    is_broadcast: true,
+                    expires_in_stall: false,
+                };
                 serde_json::to_string(&handle.submit_from(create_entry(id, 8), source).is_ok())
             }
             Command::RequestPeers { id, peers } => {

@@ -33,6 +33,8 @@ pub(super) fn describe_source(peer: NodeId, entry: &Entry) -> EntrySource {
         client: role << u16::BITS | u32::from(index),
         max_waiting_bytes: MAX_WAITING_BYTES + extra_bytes,
         is_broadcast: entry.body.is_broadcast(),
+        // The first blocks after a stall have the time of its start.
+        expires_in_stall: matches!(entry.body, EntryBody::Submission(_)),
     }
 }
 

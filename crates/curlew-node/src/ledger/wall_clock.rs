@@ -29,11 +29,13 @@ pub(super) async fn attest_time(
     consensus: Handle,
     time_gate: Arc<Mutex<TimeGate>>,
 ) {
+    let mut next_attestation_at = Instant::now();
     while status.changed().await.is_ok() {
         let time = WallTime(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
         time_gate.lock().record_block(Instant::now(), status.borrow().days.estimated_time, time);
         let (height, network) = (status.borrow().height, network.borrow().clone());
-        let is_due = is_attestation_due(&status.borrow(), firm, time);
+        let is_due = Instant::now() >= next_attestation_at
+            && is_attestation_due(&status.borrow(), firm, time);
         if !is_due || !network.has_revised_rules() || consensus.get_status().is_behind {
             continue;
         }
@@ -42,7 +44,7 @@ pub(super) async fn attest_time(
         if let Err(error) = consensus.submit(codec::encode(&entry).into()) {
             debug!(%error, "cannot submit the time attestation");
         }
-        tokio::time::sleep(ATTESTATION_INTERVAL).await;
-        status.mark_unchanged();
+        // A sleep would keep `time_gate` closed meanwhile.
+        next_attestation_at = Instant::now() + ATTESTATION_INTERVAL;
     }
 }

@@ -76,7 +76,12 @@ fn flooding_origins_do_not_displace_another_origin() {
 }
 
 fn create_source(client: u32) -> Option<EntrySource> {
-    Some(EntrySource { client, max_waiting_bytes: 2 * MAX_BLOCK_BYTES, is_broadcast: true })
+    Some(EntrySource {
+        client,
+        max_waiting_bytes: 2 * MAX_BLOCK_BYTES,
+        is_broadcast: true,
+        expires_in_stall: false,
+    })
 }
 
 #[test]
@@ -148,4 +153,19 @@ fn only_referenced_entries_fill_a_block_beyond_the_size_of_a_message() {
         assert_eq!(entries.len() * MAX_ENTRY_BYTES, expected_bytes);
         assert!(entries.iter().all(|it| it.referenced_client.is_some() == may_reference));
     }
+}
+
+#[test]
+fn stall_discards_the_entries_that_expire_in_one_and_a_backlog_discards_none() {
+    let (mut mempool, start) = (Mempool::default(), Instant::now());
+    for expires_in_stall in [false, true] {
+        let source =
+            EntrySource { client: 0, max_waiting_bytes: 100, is_broadcast: true, expires_in_stall };
+        mempool.submit(create_entry(expires_in_stall.into(), 10), Some(source), start).unwrap();
+    }
+    for (view, seconds, expected_count) in [(1, 9, 2), (2, 18, 2), (3, 29, 1)] {
+        mempool.handle_execution(view, &[], start + Duration::from_secs(seconds));
+        assert_eq!(mempool.count_local_entries(), expected_count, "at {seconds} s");
+    }
+    assert!(mempool.find_local_entry(&create_entry(0, 10).digest).is_some());
 }
