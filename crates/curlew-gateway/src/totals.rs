@@ -38,7 +38,7 @@ pub enum TotalsError {
     NotFixed,
     /// Fewer than 4 holders have sent right shares so far, or the index is incomplete.
     Fetching,
-    /// The date is closed, and the ledger lists no vectors of it.
+    /// The ledger lists no vectors of the date: they are too old or written off, or it had no payments.
     NotHeld,
 }
 
@@ -61,6 +61,8 @@ enum Progress {
 pub(crate) struct TotalsFetcher {
     member: MemberId,
     dates: BTreeMap<SettlementDate, (FixedTotals, Progress)>,
+    /// These include the dates that have no vector of the member.
+    held_dates: Vec<SettlementDate>,
     request_due_ms: u64,
     request_interval_ms: u64,
 }
@@ -69,8 +71,9 @@ impl TotalsFetcher {
     /// Starts to fetch the dates that `index` lists.
     pub(crate) fn open(member: MemberId, index: &Index) -> io::Result<Self> {
         let HeldDates(held) = index.get_row(Table::Days, HELD_DATES_KEY)?.unwrap_or_default();
-        let dates = BTreeMap::new();
-        let mut fetcher = Self { member, dates, request_due_ms: 0, request_interval_ms: 0 };
+        let (dates, held_dates) = Default::default();
+        let mut fetcher =
+            Self { member, dates, held_dates, request_due_ms: 0, request_interval_ms: 0 };
         fetcher.set_dates(&held);
         Ok(fetcher)
     }
@@ -82,7 +85,8 @@ impl TotalsFetcher {
     }
 
     fn set_dates(&mut self, held: &[FixedTotals]) {
-        self.dates.retain(|&date, _| held.iter().any(|fixed| fixed.date == date));
+        self.held_dates = held.iter().map(|fixed| fixed.date).collect();
+        self.dates.retain(|date, _| self.held_dates.contains(date));
         // A date that was fixed before the member joined has no vector for it.
         for fixed in held.iter().filter(|fixed| usize::from(self.member.0) < fixed.member_count) {
             let entry = self.dates.entry(fixed.date);
@@ -139,9 +143,13 @@ impl Gateway {
             None if !self.has_complete_index() => Err(TotalsError::Fetching),
             None => match self.payments.calendar.get_phase(date) {
                 None | Some(Phase::CutOff) => Err(TotalsError::NotFixed),
-                // The vectors stay until the close, so the member has no payments on this date.
-                Some(Phase::TotalsFixed(_) | Phase::Closing) => Ok(MemberTotals::default()),
                 Some(Phase::Closed) => Err(TotalsError::NotHeld),
+                // The member has joined since.
+                Some(_) if self.totals.held_dates.contains(&date) => Ok(MemberTotals::default()),
+                Some(Phase::TotalsFixed(filing)) if filing.currencies.is_empty() => {
+                    Ok(MemberTotals::default())
+                }
+                Some(_) => Err(TotalsError::NotHeld),
             },
         }
     }

@@ -116,9 +116,9 @@ pub enum BackendError {
     /// The date is not cut off, or its checkpoints are running.
     #[error("the totals of {0} are not fixed yet; that follows the day's cut-off")]
     TotalsNotFixed(SettlementDate),
-    /// The date is closed, and the auditors hold no totals of it.
+    /// The auditors hold no totals of the date.
     #[error(
-        "{0} is closed, and the auditors hold no totals of it: it had no payments or is too old"
+        "the auditors hold no totals of {0}: it had no payments or is too old, or they were written off"
     )]
     TotalsNotHeld(SettlementDate),
     /// An advice does not open the commitment at its position (422).

@@ -323,6 +323,15 @@ fn written_off_statement_marks_only_its_own_conservation() {
     let verdicts = close_with_write_off(&mut harness, &[position]);
     assert_eq!(verdicts[&GROUP].written_off, CONSERVATION_ONLY);
     assert_eq!(verdicts[&RECEIVER].conservation, Some(true));
+
+    let groups = [GROUP, RECEIVER].map(|it| Group { date: SettlementDate(DATE.0 + 1), ..it });
+    for (group, opening_balance) in groups.into_iter().zip([-5, 5000]) {
+        harness.state_balances(&[harness.create_statement(group, opening_balance)]);
+    }
+    let verdicts = harness.close_day(groups[0].date);
+    assert!(verdicts[&groups[0]].unverified.is_set(), "its opening balance was not compared");
+    assert!(!verdicts[&groups[1]].unverified.is_set());
+    assert_eq!(verdicts[&groups[1]].conservation, Some(false));
 }
 
 /// The loss hits a closed date, one in its statement window, an open one, and an unfolded payment.
@@ -352,6 +361,8 @@ fn dates_close_after_lost_totals_are_written_off() {
     let motion = Motion::WriteOffTotals(1, vec![describe_transaction(&harness, position)]);
     decide_motion(&mut harness.simulation, &motion).unwrap();
     assert_motion_changes_nothing(&mut harness.simulation, &motion);
+    let totals = harness.simulation.get_totals(fixed.member, fixed.date);
+    assert_eq!(totals.err(), Some(curlew_gateway::TotalsError::NotHeld));
 
     assert_eq!(harness.wait_for_close(filing.date)[&filing].written_off, RuleMarks::All);
     assert_eq!(harness.close_day(fixed.date)[&fixed].written_off, RuleMarks::All);

@@ -87,6 +87,11 @@ impl Closings {
         }
     }
 
+    /// Forgets the closing of `group`, so that the next opening balance is marked as not compared.
+    pub(super) fn remove_closing(&mut self, Group { date, currency, member }: Group) {
+        self.0.entry((currency, member)).and_modify(|history| _ = history.closings.remove(&date));
+    }
+
     /// Forgets every closing that has a statement.
     pub(super) fn remove_balances(&mut self) {
         for history in self.0.values_mut() {

@@ -101,7 +101,13 @@ impl Days {
             self.fix_totals(context, date);
         }
         if let Some(date) = plan.closed_date {
+            let is_lost = |it: &&FinalCheck| {
+                context.network.has_revised_rules()
+                    && self.written_off.covers_statement(it.group, it.revision)
+            };
+            let lost = Vec::from_iter(plan.finals.iter().filter(is_lost));
             self.record_close(context.network.member_count(), date, &plan.finals);
+            lost.into_iter().for_each(|check| self.closings.remove_closing(check.group));
         }
     }
 

@@ -22,8 +22,12 @@ impl WrittenOffGroups {
     /// Whether the conservation of `group`, whose statement of `revision` counts, is not evaluated.
     pub(super) fn covers_conservation(&self, group: Group, revision: Option<u16>) -> bool {
         let [first, last] = [0, u8::MAX].map(|index| Group { member: MemberId(index), ..group });
-        self.payments.range(first..=last).next().is_some()
-            || revision < self.revisions.get(&group).copied()
+        self.payments.range(first..=last).next().is_some() || self.covers_statement(group, revision)
+    }
+
+    /// Whether the statement of `group` has a written-off revision above `revision`.
+    pub(super) fn covers_statement(&self, group: Group, revision: Option<u16>) -> bool {
+        revision < self.revisions.get(&group).copied()
     }
 
     fn add_revision(&mut self, group: Group, revision: u16) {
