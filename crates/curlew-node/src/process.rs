@@ -1,7 +1,7 @@
 //! What the three processes share: their identity, data directory, clock and shutdown.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -11,6 +11,7 @@ use curlew_crypto::{Keystore, SoftwareKeystore};
 use curlew_disk::{Disk, SystemDisk, ignore_missing, write_durably};
 use curlew_messages::genesis::Auditor;
 use curlew_messages::{Network, NodeId};
+use futures::future::{BoxFuture, FutureExt, Shared};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
@@ -180,12 +181,41 @@ impl Clock {
     }
 }
 
-/// Completes at SIGTERM or SIGINT.
+/// Completes once the process has had a SIGTERM or SIGINT since the first call.
 pub(crate) async fn wait_for_shutdown() -> anyhow::Result<()> {
+    // The handlers stay installed, so a signal between two calls would otherwise be lost.
+    static SHUTDOWN: OnceLock<Shared<BoxFuture<'static, ()>>> = OnceLock::new();
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    tokio::select! {
-        _ = terminate.recv() => Ok(()),
-        _ = interrupt.recv() => Ok(()),
+    let shutdown = async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    };
+    SHUTDOWN.get_or_init(|| shutdown.boxed().shared()).clone().await;
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::process::{Signal, getpid, kill_process};
+
+    use super::*;
+
+    #[test]
+    fn signal_between_two_waits_ends_the_second() {
+        let wait_for_signal = |timeout| {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            let wait = async { tokio::time::timeout(timeout, wait_for_shutdown()).await };
+            runtime.unwrap().block_on(wait).is_ok()
+        };
+        assert!(!wait_for_signal(Duration::ZERO));
+        kill_process(getpid(), Signal::TERM).unwrap();
+        std::thread::sleep(Duration::from_millis(100));
+        // Any runtime dispatches the signal to the listeners that exist.
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(async { tokio::time::sleep(Duration::from_millis(100)).await });
+        assert!(wait_for_signal(Duration::from_secs(30)), "the signal is lost");
     }
 }

@@ -15,6 +15,7 @@ use std::net::SocketAddr;
 use anyhow::bail;
 use curlew_ledger_client::list_ledger_peers;
 use curlew_messages::NodeId;
+use curlew_messages::message::Message;
 use curlew_transport::{Event, Peer};
 use prometheus_client::registry::Registry;
 use tracing::info;
@@ -38,11 +39,12 @@ async fn wait_for_ledger_nodes(
     identity: &Identity,
     listen_address: Option<SocketAddr>,
 ) -> anyhow::Result<()> {
-    // A waiting ledger node admits only ledger nodes. One honest ledger node that admits any other
-    // node has therefore seen the quorum.
+    // A waiting ledger node admits only ledger nodes, and answers no request. One honest ledger node that
+    // does either has therefore seen the quorum.
+    let faulty_count = identity.network.max_faulty_firm_count();
     let required_count = match identity.node {
         NodeId::Ledger(_) => identity.network.firm_quorum() - 1,
-        _ => identity.network.max_faulty_firm_count() + 1,
+        _ => faulty_count + 1,
     };
     let mut peers = list_ledger_peers(&identity.network);
     peers.retain(|peer| peer.id != identity.node);
@@ -52,22 +54,28 @@ async fn wait_for_ledger_nodes(
     let (_listener, mut inbound_events) =
         start_endpoint_with_peers(identity, listen_address, inbound_peers.collect(), registry)
             .await?;
-    let (_dialer, mut outbound_events) =
+    let (dialer, mut outbound_events) =
         start_endpoint_with_peers(identity, None, peers, registry).await?;
     info!(required_count, "the data is of the previous release; waiting for upgraded ledger nodes");
-    let mut upgraded_nodes = BTreeSet::new();
+    let (mut upgraded_nodes, mut running_nodes) = (BTreeSet::new(), BTreeSet::new());
     let mut shutdown = std::pin::pin!(wait_for_shutdown());
-    while upgraded_nodes.len() < required_count {
-        let event = tokio::select! {
-            event = inbound_events.recv() => event,
-            event = outbound_events.recv() => event,
+    // A node whose roster is old may know the keys of no quorum.
+    while upgraded_nodes.len() < required_count && running_nodes.len() <= faulty_count {
+        let (event, is_outbound) = tokio::select! {
+            event = inbound_events.recv() => (event, false),
+            event = outbound_events.recv() => (event, true),
             result = &mut shutdown => {
                 result?;
                 bail!("the node was stopped before its upgrade; the data is unchanged");
             }
         };
-        if let Some(Event::Connected(node)) = event {
-            upgraded_nodes.insert(node);
+        match event {
+            Some(Event::Connected(node)) => {
+                upgraded_nodes.insert(node);
+                let _ = dialer.send(node, Message::GetStatus.to_frame());
+            }
+            Some(Event::Message(node, _)) if is_outbound => _ = running_nodes.insert(node),
+            _ => {}
         }
     }
     Ok(())

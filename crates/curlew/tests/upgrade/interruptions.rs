@@ -27,6 +27,10 @@ fn spawn_node(cluster: &TestCluster, node: &Node) -> BackgroundProcess {
     BackgroundProcess::spawn(&mut command, &cluster.get_path("stdout"))
 }
 
+fn is_claimed(node: &Node) -> bool {
+    !fs::read(node.data_directory().join("owner")).unwrap().starts_with(b"curlew-data-1 ")
+}
+
 fn wait_for_log(node: &Node, fragment: &str) {
     wait_until(&format!("{} logs {fragment:?}", node.name), || {
         fs::read_to_string(node.log_file()).unwrap().contains(fragment).then_some(())
@@ -75,9 +79,6 @@ fn no_node_writes_before_a_quorum_of_ledger_nodes_is_upgraded() {
 fn upgrade_survives_crashes_of_every_node_and_lost_disks() {
     let (cluster, ports) = extract_cluster("idle");
     let nodes = cluster.open_cluster().nodes().to_vec();
-    let is_claimed = |node: &Node| {
-        !fs::read(node.data_directory().join("owner")).unwrap().starts_with(b"curlew-data-1 ")
-    };
     let (ledger_nodes, followers): (Vec<_>, Vec<_>) =
         nodes.iter().partition(|node| node.role == Role::Ledger);
     let mut ledger_processes: Vec<_> =
@@ -115,4 +116,18 @@ fn upgrade_survives_crashes_of_every_node_and_lost_disks() {
     cluster.run_command("cluster stop f01-ledger f04-ledger f07-ledger").expect_success();
     cluster.write_payments("new.csv", &["new,m01,m02,XIMPDEFF,XBLKGB2L,1.00,EUR,2027-01-07"]);
     assert_eq!(cluster.run_command("submit new.csv --wait").expect_rows()[0]["sanctions"], "fail");
+}
+
+/// So does a node that has missed the key rotations of the other firms.
+#[test]
+fn late_ledger_node_upgrades_although_it_reaches_no_quorum() {
+    let (cluster, _ports) = extract_cluster("idle");
+    let mut nodes = crate::harness::disks::list_nodes(&cluster, Role::Ledger);
+    let faulty_count = (nodes.len() - 1) / 3;
+    let late_node = nodes.pop().unwrap();
+    let mut processes = Vec::from_iter(nodes.iter().map(|node| spawn_node(&cluster, node)));
+    wait_until("the others are upgraded", || nodes.iter().all(is_claimed).then_some(()));
+    processes.truncate(faulty_count + 1);
+    processes.push(spawn_node(&cluster, &late_node));
+    wait_until("the late node is upgraded", || is_claimed(&late_node).then_some(()));
 }
