@@ -11,3 +11,5 @@
 **Test.** `commands_take_effect_only_as_the_latest_of_a_quorum`. It was not run without the fix.
 
 **Cost.** A late run of an admission exits with 1 once that auditor has been removed.
+
+A model tester of the operator's tools found the same for `member add` and `firm add`. All three now share `Operators::check_joiner`; `removed_member_is_not_reported_as_added` fails without it.

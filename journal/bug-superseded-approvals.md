@@ -38,3 +38,6 @@ exited with 0, in one run each. Those that replace a sanctions list ran with `--
 **Cost.** A command that changes nothing now needs a running ledger and one block. Each run adds a receipt or two to the maintenance events, at most
 1,024 runs for each firm and book in 10 minutes. A return to a value of the last 30 days needs `--supersede`. There is one new entry, one new event, one new motion and new
 fields in the snapshot. Firms repeat the commands that were pending at the upgrade.
+
+`firm move` still skipped its approval if it read the addresses as in force, so it withdrew nothing, as a model tester of the operator's tools found.
+`move_of_a_ledger_node_to_its_addresses_withdraws_another` failed until that check was deleted.

@@ -1,7 +1,6 @@
 //! Cuts off and closes settlement dates, and waits for the ledger and the gateways to follow.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
@@ -60,6 +59,8 @@ impl<C: Cluster> Operators<C> {
         self.approve_motion(Motion::CloseDay(date)).await?;
         let spinner = progress::create_spinner("waiting for the day's verdicts");
         let (start, mut windows, mut named_dates) = (Instant::now(), BTreeMap::new(), Vec::new());
+        // A statement window is in ledger time, which can run slower than this clock.
+        let mut window_advanced_at = start;
         loop {
             let days = self.get_status().await?.days;
             if days.dates.iter().all(|status| status.date != date) {
@@ -81,13 +82,17 @@ impl<C: Cluster> Operators<C> {
                 }
             }
             for status in days.dates.iter().filter(|it| it.date <= date && it.is_close_requested) {
-                if let (Entry::Vacant(window), Some(remaining_ms @ 1..), Some(count @ 1..)) = (
-                    windows.entry(status.date),
-                    status.remaining_window_ms,
-                    status.missing_statement_count,
-                ) {
-                    let remaining =
-                        *window.insert(Duration::from_secs(remaining_ms.div_ceil(1000)));
+                if let (Some(remaining_ms @ 1..), Some(count @ 1..)) =
+                    (status.remaining_window_ms, status.missing_statement_count)
+                {
+                    let previous_ms = windows.insert(status.date, remaining_ms);
+                    if previous_ms != Some(remaining_ms) {
+                        window_advanced_at = Instant::now();
+                    }
+                    if previous_ms.is_some() {
+                        continue;
+                    }
+                    let remaining = Duration::from_secs(remaining_ms.div_ceil(1000));
                     let remaining = humantime::format_duration(remaining);
                     let suffix = if status.date == date {
                         String::new()
@@ -102,7 +107,7 @@ impl<C: Cluster> Operators<C> {
                 }
             }
             ensure!(
-                start.elapsed().saturating_sub(windows.values().sum()) < self.timeout,
+                window_advanced_at.elapsed() < self.timeout,
                 "{date} is closing, but has no final verdicts after {:.0?}: they need working \
                  auditors in 7 firms. The close continues",
                 start.elapsed()

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use curlew_ledger_client::wait_for_response;
-use curlew_messages::Network;
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::maintenance::{ApprovalOutcome, Intent, Motion, Proposal, Status};
-use curlew_messages::roster::{RosterChange, RosterChanges};
+use curlew_messages::roster::{self, RosterChange, RosterChanges};
+use curlew_messages::{Network, NodeId};
 use curlew_node::config::OperatorConfig;
 
 use crate::policy::PolicyUpload;
@@ -249,6 +249,18 @@ impl<C: Cluster> Operators<C> {
             self.network().apply_changes(&changes).context("the ledger would refuse the change")?;
         }
         Ok(())
+    }
+
+    /// Fails if `joiner`, whom the command admits, has been admitted and removed already. On a local
+    /// cluster, the second run of an interrupted command has to finish regardless.
+    pub fn check_joiner(&self, joiner: Option<NodeId>, name: &str) -> anyhow::Result<()> {
+        let status = joiner.and_then(|node| self.network().get_status(node));
+        match status.filter(|&it| it != roster::Status::Active && self.cluster.is_none()) {
+            Some(status) => {
+                bail!("{name} is {status}, and the ledger would refuse to admit it again")
+            }
+            None => Ok(()),
+        }
     }
 
     /// Approves `changes` as one motion.

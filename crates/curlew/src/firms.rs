@@ -62,6 +62,7 @@ pub async fn add_firm(
         RosterChange::AddFirm(firm, record) if *record == identity => Some(*firm),
         _ => None,
     });
+    operators.check_joiner(admitted.map(NodeId::Ledger), &identity.name)?;
     let next_index = u8::try_from(network.firm_records().len()).context("no firm id is free")?;
     let firm = admitted.unwrap_or(FirmId(next_index));
     let joiners: Vec<_> = auditors.into_iter().map(|part| part.into_auditor(firm)).collect();
@@ -157,11 +158,7 @@ pub async fn move_ledger_node(
     wait: bool,
 ) -> anyhow::Result<FirmReport> {
     let change = RosterChange::MoveLedgerNode { firm, ledger_address, consensus_address };
-    let is_move =
-        |it: &&_| matches!(it, RosterChange::MoveLedgerNode { firm: id, .. } if *id == firm);
-    if operators.network().roster_changes().iter().rfind(is_move) != Some(&change) {
-        operators.change_roster(vec![change]).await?;
-    }
+    operators.change_roster(vec![change]).await?;
     create_report(operators, firm, wait).await
 }
 

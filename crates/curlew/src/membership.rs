@@ -85,14 +85,9 @@ pub async fn change_membership(
         }
     };
     let AuditorChange { joiners, leavers, .. } = motion.clone();
-    // On a local cluster, another command may have retired a joiner of an interrupted run.
-    for joiner in joiners.iter().filter(|_| operators.cluster.is_none()) {
-        let network = operators.network();
-        let status =
-            network.find_joiner(joiner).and_then(|id| network.get_status(NodeId::Auditor(id)));
-        if let Some(status @ (Status::Leaving | Status::Retired)) = status {
-            bail!("{} is {status}, and the ledger would refuse to admit it again", joiner.name);
-        }
+    for joiner in &joiners {
+        let admitted = operators.network().find_joiner(joiner);
+        operators.check_joiner(admitted.map(NodeId::Auditor), &joiner.name)?;
     }
     let may_repeat_loss = |firm| motion.may_repeat_unrecorded_loss(operators.network(), firm);
     let validation =

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, anyhow, bail};
 use clap::Subcommand;
+use curlew_messages::NodeId;
 use curlew_messages::genesis::Member;
 use curlew_messages::maintenance::Motion;
 use curlew_messages::roster::{RosterChange, Status};
@@ -96,6 +97,7 @@ async fn add_member(
     let PublicPart::Member(member) = part else {
         bail!("{} is a firm, expected a member", part.get_name());
     };
+    operators.check_joiner(find_admitted(operators, &member).map(NodeId::Gateway), &member.name)?;
     // The roster accepts any date.
     let change = RosterChange::AddMember { member: member.clone(), first_date: SettlementDate(0) };
     let validation = match find_admitted(operators, &member) {

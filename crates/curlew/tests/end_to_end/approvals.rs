@@ -199,3 +199,29 @@ fn commands_take_effect_only_as_the_latest_of_a_quorum() {
     let rows = run_for_firms(&cluster, "firm list", 1..=1).expect_rows();
     assert_eq!(rows[6]["operator_key"], operator_key.trim());
 }
+
+#[test]
+fn move_of_a_ledger_node_to_its_addresses_withdraws_another() {
+    let cluster = TestCluster::start(1);
+    let firm = cluster.run_command("firm list").expect_rows().remove(0);
+    let [ledger, consensus] =
+        ["ledger_address", "consensus_address"].map(|key| firm[key].as_str().unwrap());
+    let format_move = |ledger| format!("firm move f01 --ledger {ledger} --consensus {consensus}");
+    run_for_firms(&cluster, &format_move(ledger), 1..=5).expect_success();
+    let _process = start_approval(&cluster, &format_move("f01.invalid:7000"));
+    run_for_firms(&cluster, &format_move(ledger), 1..=5).expect_success();
+    assert_eq!(list_approvals(&cluster), [] as [Value; 0]);
+}
+
+#[test]
+fn removed_member_is_not_reported_as_added() {
+    let cluster = TestCluster::start(1);
+    cluster
+        .run_offline("init member m09 --directory m09 --gateway 127.0.0.1:7400")
+        .expect_success();
+    let addition = "member add --part m09/public.json";
+    for command in [addition, addition, "member remove m09"] {
+        run_for_firms(&cluster, command, 1..=5).expect_success();
+    }
+    run_for_firms(&cluster, addition, 1..=5).expect_error(&["admit it again"]);
+}

@@ -48,3 +48,21 @@ async fn payment_from_the_start_of_a_stall_has_the_time_of_its_ordering() {
     // The last proposal before the stall is made within 1 s, and a payment in it has that time.
     check_time_after_stall(Duration::from_secs(2)).await;
 }
+
+#[test]
+fn day_close_outlasts_a_statement_window_that_runs_slowly() {
+    let cluster = TestCluster::start(1);
+    cluster.run_command("schedule set --statement-window 20s").expect_success();
+    cluster.write_payments("payments.csv", &["a,m01,m02,D,C,5.00,EUR,2027-01-08"]);
+    cluster.run_command("submit payments.csv --wait").expect_success();
+    cluster.run_command("day cut-off 2027-01-08").expect_success();
+    let nodes = &list_nodes(&cluster, Role::Ledger)[..3];
+    std::thread::scope(|scope| {
+        scope.spawn(|| cluster.run_command("day close 2027-01-08 --timeout 45").expect_success());
+        // Ledger time stands still in each pause, which is shorter than the timeout.
+        for (signal, seconds) in [(Signal::STOP, 4), (Signal::CONT, 20)].repeat(3) {
+            std::thread::sleep(Duration::from_secs(seconds));
+            nodes.iter().for_each(|node| node.pid_file().send_signal(signal).unwrap());
+        }
+    });
+}
