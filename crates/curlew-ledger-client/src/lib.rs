@@ -14,6 +14,7 @@ mod status;
 
 use curlew_messages::genesis::FirmId;
 use curlew_messages::{Network, NodeId};
+pub use curlew_transport::ANY_INSTANCE;
 use curlew_transport::{MAX_FRAME_BYTES, Peer};
 
 pub use self::advice_counters::CounterGroup;

@@ -34,7 +34,7 @@ pub fn is_confirmer(firm: FirmId, follower: NodeId) -> bool {
         NodeId::Auditor(auditor) => auditor.0,
         NodeId::Gateway(member) => member.0.into(),
         NodeId::Replica(member, replica) => (member.0 ^ replica.0).into(),
-        NodeId::Ledger(_) | NodeId::Operator(_) => return false,
+        NodeId::Ledger(_) | NodeId::Operator(_) | NodeId::OperatorConnection(..) => return false,
     };
     u16::from(firm.0) % 2 == follower_index % 2
 }

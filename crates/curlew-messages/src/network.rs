@@ -26,6 +26,8 @@ pub enum NodeId {
     Operator(FirmId),
     /// A further gateway process of a member, with the same key. [`Self::from_replica`] creates it.
     Replica(MemberId, ReplicaId),
+    /// A further connection with the key of a firm's operator, numbered from 1 by a ledger node.
+    OperatorConnection(FirmId, u8),
 }
 
 /// A valid genesis with one version of the roster. It is immutable: a change gives a new value.
@@ -260,7 +262,7 @@ impl Network {
     pub fn get_status(&self, node: NodeId) -> Option<Status> {
         let Roster { firms, auditors, members, .. } = &self.roster;
         match node {
-            NodeId::Ledger(firm) | NodeId::Operator(firm) => {
+            NodeId::Ledger(firm) | NodeId::Operator(firm) | NodeId::OperatorConnection(firm, _) => {
                 Some(firms.get(usize::from(firm.0))?.1)
             }
             NodeId::Auditor(auditor) => Some(auditors.get(usize::from(auditor.0))?.1),
@@ -279,7 +281,9 @@ impl Network {
     pub fn get_public_key(&self, node: NodeId) -> Option<PublicKey> {
         Some(match node {
             NodeId::Ledger(firm) => self.get_firm_record(firm)?.ledger_key,
-            NodeId::Operator(firm) => self.get_firm_record(firm)?.operator_key,
+            NodeId::Operator(firm) | NodeId::OperatorConnection(firm, _) => {
+                self.get_firm_record(firm)?.operator_key
+            }
             NodeId::Auditor(auditor) => self.get_auditor_record(auditor)?.public_key,
             NodeId::Gateway(member) | NodeId::Replica(member, _) => {
                 self.roster.members.get(usize::from(member.0))?.public_key
@@ -312,7 +316,9 @@ impl Network {
         let get_firm_name = |firm| self.get_firm_record(firm).map(|firm| &firm.name);
         let name = match node {
             NodeId::Ledger(firm) => get_firm_name(firm).map(|name| format!("{name}-ledger")),
-            NodeId::Operator(firm) => get_firm_name(firm).map(|name| format!("{name}-operator")),
+            NodeId::Operator(firm) | NodeId::OperatorConnection(firm, _) => {
+                get_firm_name(firm).map(|name| format!("{name}-operator"))
+            }
             NodeId::Auditor(auditor) => self.get_auditor_record(auditor).map(|it| it.name.clone()),
             NodeId::Gateway(member) => {
                 self.roster.members.get(usize::from(member.0)).map(|it| it.name.clone())

@@ -72,7 +72,11 @@ impl NodeId {
 
     /// Returns the roster's name for the key that the process holds.
     pub fn to_identity(self) -> Self {
-        self.as_replica().map_or(self, |(member, _)| Self::Gateway(member))
+        match self {
+            Self::Replica(member, _) => Self::Gateway(member),
+            Self::OperatorConnection(firm, _) => Self::Operator(firm),
+            _ => self,
+        }
     }
 }
 

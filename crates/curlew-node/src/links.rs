@@ -18,6 +18,8 @@ use crate::process::Identity;
 
 /// A relay forwards nothing to a peer with a longer queue, so that its own frames still fit.
 const MAX_RELAY_QUEUE_BYTES: usize = 4 << 20;
+/// The most concurrent commands with one operator key. A further one takes the connection of another.
+const MAX_OPERATOR_CONNECTION_COUNT: u8 = 32;
 
 /// Starts the transport of `identity` with every peer that its role talks to.
 pub(crate) async fn start_endpoint(
@@ -54,13 +56,21 @@ pub(crate) fn list_peers(network: &Network, own: NodeId) -> Vec<Peer<NodeId>> {
     let further_replicas = members.flat_map(|(member, _)| {
         ReplicaId::list(MAX_REPLICA_COUNT).skip(1).map(move |it| NodeId::Replica(member, it))
     });
-    let processes = network.nodes().chain(further_replicas);
+    let further_commands = network.firms().flat_map(|firm| {
+        (1..MAX_OPERATOR_CONNECTION_COUNT).map(move |it| NodeId::OperatorConnection(firm, it))
+    });
+    let processes = network.nodes().chain(further_replicas).chain(further_commands);
     processes.filter_map(|peer| describe_link(network, own, peer)).collect()
 }
 
 /// Returns the number that tells `node` from the other processes with its key.
 pub(crate) fn get_instance(node: NodeId) -> u8 {
-    node.as_replica().map_or(0, |(_, replica)| replica.0)
+    match node {
+        NodeId::Replica(_, ReplicaId(instance)) | NodeId::OperatorConnection(_, instance) => {
+            instance
+        }
+        _ => 0,
+    }
 }
 
 /// Queues `frames`. One that cannot be queued is dropped; the protocol retransmits.

@@ -159,7 +159,8 @@ impl RosterUpdater {
         let mut peers = list_peers(&self.network.borrow(), self.node);
         peers.retain(|peer| {
             let is_rotated = next.get_public_key(peer.id) != Some(peer.public_key);
-            !next.is_current(peer.id) || is_rotated && matches!(peer.id, NodeId::Operator(_))
+            !next.is_current(peer.id)
+                || is_rotated && matches!(peer.id.to_identity(), NodeId::Operator(_))
         });
         peers
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use curlew_crypto::{Keystore, SoftwareKeystore};
 use curlew_ledger::create_upload_entries;
-use curlew_ledger_client::LedgerSession;
+use curlew_ledger_client::{ANY_INSTANCE, LedgerSession};
 use curlew_messages::NodeId;
 use curlew_messages::block::PolicyId;
 use curlew_messages::genesis::FirmId;
@@ -55,7 +55,8 @@ impl Session {
             }
         };
         let keystores = operators.iter().map(open_keystore).collect::<Result<Vec<_>, _>>()?;
-        let mut ledger = LedgerSession::connect(network.clone(), keystores[0].clone(), 0).await?;
+        let mut ledger =
+            LedgerSession::connect(network.clone(), keystores[0].clone(), ANY_INSTANCE).await?;
         ledger.try_synchronize(timeout).await;
         store_ledger_nodes(ledger.network(), &network, &first.genesis_file);
         let mut approvers = Vec::new();

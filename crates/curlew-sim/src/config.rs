@@ -121,7 +121,7 @@ impl Config {
                 self.faulty_members.contains_key(&member)
             }
             NodeId::Ledger(firm) => self.faulty_ledger_nodes.contains_key(&firm),
-            NodeId::Operator(_) => false,
+            NodeId::Operator(_) | NodeId::OperatorConnection(..) => false,
         }
     }
 

@@ -165,7 +165,7 @@ impl Simulation {
                 self.lose_segment_files(firm, disk_state);
                 self.witnesses[usize::from(firm.0)].crash(disk_state, &mut self.scheduler.random);
             }
-            NodeId::Operator(_) => {}
+            NodeId::Operator(_) | NodeId::OperatorConnection(..) => {}
         }
     }
 }

@@ -281,7 +281,7 @@ impl Simulation {
                 self.request_states(member);
             }
             NodeId::Ledger(firm) => self.start_ledger_node(firm),
-            NodeId::Operator(_) => {}
+            NodeId::Operator(_) | NodeId::OperatorConnection(..) => {}
         }
         self.set_timer(node, self.scheduler.now_ms);
     }
@@ -336,7 +336,9 @@ impl Simulation {
             _ if process.pause_count > 0 => process.backlog.push(input),
             NodeId::Auditor(auditor) => self.handle_auditor_input(auditor, input),
             NodeId::Gateway(_) | NodeId::Replica(..) => self.handle_gateway_input(node, input),
-            NodeId::Ledger(firm) | NodeId::Operator(firm) => self.handle_ledger_input(firm, input),
+            NodeId::Ledger(firm) | NodeId::Operator(firm) | NodeId::OperatorConnection(firm, _) => {
+                self.handle_ledger_input(firm, input)
+            }
         }
     }
 

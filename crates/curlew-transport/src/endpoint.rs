@@ -18,7 +18,7 @@ use crate::link::{Delivery, Link};
 use crate::listener::{MAX_CONCURRENT_HANDSHAKES, bind_listener, run_listener};
 use crate::supervisor::{Services, supervise_link};
 use crate::tls::Session;
-use crate::{Config, Event, Peer, PeerId, SendError};
+use crate::{ANY_INSTANCE, Config, Event, Peer, PeerId, SendError};
 
 /// The most long frames that are received at once from all instances of one key. Without it, each further
 /// instance would let the key's holder occupy another [`Peer::max_frame_bytes`].
@@ -206,7 +206,15 @@ impl<P: PeerId> Shared<P> {
         instance: u8,
     ) -> Option<mpsc::Sender<Box<Session>>> {
         let table = self.peers.read();
-        Some(table.by_id.get(table.ids_by_key.get(&(key, instance))?)?.accepted_sessions.clone())
+        let find_task = |instance| table.by_id.get(table.ids_by_key.get(&(key, instance))?);
+        let task = match instance {
+            // Concurrent handshakes see the same free instances. One that is replaced dials again.
+            ANY_INSTANCE => (0..ANY_INSTANCE)
+                .map_while(find_task)
+                .min_by_key(|task| (task.link.is_connected(), rand::random::<u32>())),
+            _ => find_task(instance),
+        };
+        Some(task?.accepted_sessions.clone())
     }
 }
 

@@ -48,6 +48,10 @@ pub use tunnel::{TunnelFactory, TunnelSession};
 /// The largest message that can be sent, and the ceiling of [`Peer::max_frame_bytes`].
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 
+/// The [`Config::instance`] of a dialer that takes any listed instance of its key. The listener prefers one
+/// without a connection.
+pub const ANY_INSTANCE: u8 = u8::MAX;
+
 /// The caller's name for a peer.
 pub trait PeerId: Copy + Ord + Hash + Debug + Send + Sync + 'static {}
 

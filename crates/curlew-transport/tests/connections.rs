@@ -236,3 +236,18 @@ async fn instances_of_one_key_have_separate_connections() {
         assert_eq!(dialer.receive_event().await, Event::Message(0, vec![id].into()));
     }
 }
+
+#[tokio::test]
+async fn dialers_of_any_instance_get_those_without_a_connection() {
+    let peers = (1..=8).map(|id| Peer { id, instance: id - 1, ..create_peer(1, None) });
+    let mut listener = Node::start(create_config(0, peers.collect())).await;
+    let mut dialers = std::collections::BTreeMap::new();
+    for _ in 0..8 {
+        let config = create_config(1, vec![create_peer(0, listener.get_address())]);
+        let dialer =
+            Node::start(Config { instance: curlew_transport::ANY_INSTANCE, ..config }).await;
+        let event = listener.receive_event().await;
+        let Event::Connected(id) = event else { panic!("expected a connection, got {event:?}") };
+        assert!(dialers.insert(id, dialer).is_none());
+    }
+}

@@ -27,7 +27,9 @@ pub(super) fn describe_source(peer: NodeId, entry: &Entry) -> EntrySource {
         NodeId::Gateway(member) | NodeId::Replica(member, _) => {
             (2, member.0.into(), MAX_WAITING_BYTES)
         }
-        NodeId::Operator(firm) => (3, firm.0.into(), curlew_rules::MAX_POLICY_BYTES),
+        NodeId::Operator(firm) | NodeId::OperatorConnection(firm, _) => {
+            (3, firm.0.into(), curlew_rules::MAX_POLICY_BYTES)
+        }
     };
     EntrySource {
         client: role << u16::BITS | u32::from(index),

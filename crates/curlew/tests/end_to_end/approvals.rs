@@ -225,3 +225,22 @@ fn removed_member_is_not_reported_as_added() {
     }
     run_for_firms(&cluster, addition, 1..=5).expect_error(&["admit it again"]);
 }
+
+#[test]
+fn concurrent_commands_with_one_key_succeed_with_a_bare_quorum() {
+    let cluster = TestCluster::create();
+    let arguments = format!("{} --round-trip-ms 100", TestCluster::format_up_arguments(1));
+    cluster.run_command(&arguments).expect_success();
+    submit_payments(&cluster, 1);
+    cluster.run_command("cluster stop f06-ledger f07-ledger").expect_success();
+    let _followers = [(); 8].map(|()| {
+        let mut command = cluster.build_command(&format_command("verdicts --follow", 1..=1));
+        BackgroundProcess::spawn(&mut command, &cluster.get_path("follow.out"))
+    });
+    let commands = ["verdicts", "status", "holders", "schedule set --retention never"];
+    std::thread::scope(|scope| {
+        for command in commands.repeat(3) {
+            scope.spawn(|| run_for_firms(&cluster, command, 1..=1).expect_success());
+        }
+    });
+}
