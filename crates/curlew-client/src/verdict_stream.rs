@@ -33,7 +33,7 @@ impl Client {
         &self,
         query: VerdictStreamQuery,
     ) -> BoxStream<'static, Result<Vec<VerdictEvent>, ClientError>> {
-        self.open_stream(query, false)
+        self.stream_verdicts_with_failover([], query, false)
     }
 
     /// Like [`Self::stream_verdicts`], but waits instead of returning a transaction whose re-audit verdicts
@@ -42,17 +42,20 @@ impl Client {
         &self,
         query: VerdictStreamQuery,
     ) -> BoxStream<'static, Result<Vec<VerdictEvent>, ClientError>> {
-        self.open_stream(query, true)
+        self.stream_verdicts_with_failover([], query, true)
     }
 
-    fn open_stream(
-        &self,
+    /// Like [`Self::stream_verdicts`] or, if `requires_complete`, like [`Self::stream_complete_verdicts`]. After
+    /// each failure it continues at the next of this client and `others`, which may be of other members.
+    pub fn stream_verdicts_with_failover<'a>(
+        &'a self,
+        others: impl IntoIterator<Item = &'a Self>,
         query: VerdictStreamQuery,
         requires_complete: bool,
     ) -> BoxStream<'static, Result<Vec<VerdictEvent>, ClientError>> {
         let follower = Follower {
             requires_complete,
-            transport: self.transport.clone(),
+            transports: [self].into_iter().chain(others).map(|it| it.transport.clone()).collect(),
             next_position: query.from,
             query,
             pending_positions: HashSet::default(),
@@ -66,7 +69,8 @@ impl Client {
 }
 
 struct Follower {
-    transport: Arc<Transport>,
+    /// The first is in use.
+    transports: Vec<Arc<Transport>>,
     requires_complete: bool,
     /// `query.from` is the last cursor.
     query: VerdictStreamQuery,
@@ -88,6 +92,7 @@ impl Follower {
                 Ok(events) => return Ok(events),
                 Err(error) if error.is_transient() => {
                     tracing::warn!(%error, cursor = self.query.from, "resuming the verdict stream");
+                    self.transports.rotate_left(1);
                     sleep(backoff.compute_delay(&error)).await;
                 }
                 Err(error) => return Err(error),
@@ -101,7 +106,7 @@ impl Follower {
             None => {
                 let target = format_target("/v1/verdicts/stream", &self.query);
                 let response =
-                    self.transport.send_request(Routing::Sticky, &target, NDJSON, None).await?;
+                    self.transports[0].send_request(Routing::Sticky, &target, NDJSON, None).await?;
                 if self.requires_complete && response.headers().contains_key(INCOMPLETE_HEADER) {
                     let detail = "the gateway may lack the ledger's latest block";
                     let problem = Problem::new(ProblemKind::Unavailable, detail).into();

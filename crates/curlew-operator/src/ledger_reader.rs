@@ -236,6 +236,26 @@ impl LedgerReader {
         self.read_prefix(move |index, _| index.list_senders(positions)).await
     }
 
+    /// Counts the accepted payments at the disjoint `ranges` of positions.
+    pub async fn count_payments(&mut self, ranges: Vec<Range<u64>>) -> anyhow::Result<u64> {
+        self.read_prefix(move |index, _| {
+            let mut payment_count = 0;
+            for range in ranges {
+                for batch in index.scan_batches(range.start) {
+                    let BatchRecord { first_position, accepted, statements, .. } = batch?;
+                    if first_position >= range.end {
+                        break;
+                    }
+                    let is_in_range = |&it: &usize| range.contains(&(first_position + it as u64));
+                    payment_count +=
+                        (accepted - statements).iter().filter(is_in_range).count() as u64;
+                }
+            }
+            Ok(payment_count)
+        })
+        .await
+    }
+
     /// Returns the verified certificate of the re-audit verdict that `recording` has for `position`.
     pub async fn get_reaudit_certificate(
         &mut self,

@@ -124,6 +124,25 @@ async fn stream_leaves_a_gateway_that_loses_the_ledger() {
 }
 
 #[tokio::test]
+async fn stream_continues_at_another_client_after_its_gateway_has_stopped() {
+    let fixture = Fixture::start().await;
+    let (server, first, url) = fixture.start_replica().await;
+    for backend in [&first, &fixture.backend, &fixture.backend] {
+        backend.add_transaction(MemberId(0), Some(Outcome::PASS));
+    }
+    let client = Client::new(&ClientConfig { url, ..fixture.client_config.clone() }).unwrap();
+    let query = VerdictStreamQuery { from: 0, member: None };
+    let mut batches = client.stream_verdicts_with_failover([&fixture.client], query, false);
+    let mut read_position = async || {
+        let batch = tokio::time::timeout(TIMEOUT, batches.try_next()).await;
+        batch.unwrap().unwrap().unwrap().remove(0).transaction.unwrap().position
+    };
+    assert_eq!(read_position().await, 0);
+    server.stop().await;
+    assert_eq!(read_position().await, 2);
+}
+
+#[tokio::test]
 async fn draining_server_finishes_submissions_and_ends_verdict_streams() {
     let fixture = Fixture::start().await;
     let (server, backend, url) = fixture.start_replica().await;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use curlew_api::{PaymentState, Wait};
+use curlew_gateway::recovery::Recovery;
 use curlew_gateway::{AssemblyError, CertificateAssembler};
 use curlew_http::{BackendError, RecencyQuery};
 use curlew_indexer::index::{BatchRecord, Index};
@@ -22,6 +23,32 @@ pub(super) const RECORDING_TIMEOUT: Duration = Duration::from_secs(2);
 /// Returns the final certificate of `position`. It returns a provisional one only if this process
 /// has the holders' votes, and the ledger has not recorded them within `recording_timeout`.
 pub(super) async fn get_certificate(
+    backend: &Backend,
+    position: u64,
+    recording_timeout: Duration,
+) -> Result<TransactionCertificate, BackendError> {
+    let recovery = backend.driver.get_recovery();
+    let result = assemble_certificate(backend, position, recording_timeout).await;
+    let is_own = |batch: BatchRecord| batch.member == backend.member;
+    // Another process of the member may have served the verdict from a block that this one lacks.
+    if matches!(result, Err(BackendError::VerdictPending))
+        && !matches!(recovery, Recovery::CompleteIndex { .. })
+        && backend.find_batch(position).await?.is_some_and(is_own)
+    {
+        backend.prove_recency(RecencyQuery::Periodic).await?;
+        let recovery = backend.driver.get_recovery();
+        return match assemble_certificate(backend, position, Duration::ZERO).await {
+            Err(error @ BackendError::VerdictPending) => {
+                let check = recovery.check_pending_verdict(backend.member, position);
+                check.map_err(create_unavailable_error).and(Err(error))
+            }
+            result => result,
+        };
+    }
+    result
+}
+
+async fn assemble_certificate(
     backend: &Backend,
     position: u64,
     recording_timeout: Duration,

@@ -14,6 +14,7 @@ use futures::{TryStreamExt, stream};
 use self::verification::{VerifyArguments, run_verify};
 use super::arguments::{PaymentFileArguments, TargetArguments};
 use crate::bulk::{ArrayWriter, CHUNK_CONCURRENCY, create_all_advices, send_by_member};
+use crate::gateways::Gateways;
 use crate::output::{Format, print_object};
 use crate::payment_file::PaymentFile;
 
@@ -52,6 +53,34 @@ pub struct CreateArguments {
 }
 
 impl CreateArguments {
+    /// Fails for a row whose filtered field names no member, since it may mean the selected one.
+    async fn check_filtered_names(
+        &self,
+        file: &PaymentFile,
+        gateways: &Gateways,
+    ) -> anyhow::Result<()> {
+        if self.member.is_none() && self.counterparty.is_none() {
+            return Ok(());
+        }
+        let mut chunks = file.read_chunks()?;
+        while let Some(rows) = chunks.recv().await.transpose()? {
+            for (line, record) in rows {
+                for (field, filter, name) in [
+                    ("member", &self.member, &record.member),
+                    ("counterparty", &self.counterparty, &record.counterparty),
+                ] {
+                    if filter.is_some() && gateways.members().get_id(name).is_none() {
+                        gateways.check_members()?;
+                        let hint =
+                            "expected a member's name, or a code that --member-codes maps to one";
+                        anyhow::bail!(file.locate_error(line, format!("{field}: {hint}")));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn selects_payment(&self, record: &PaymentRecord) -> bool {
         let matches_name = |name: &Option<String>, actual: &str| {
             name.as_ref().is_none_or(|it| it.eq_ignore_ascii_case(actual))
@@ -99,6 +128,7 @@ async fn run_create(arguments: &CreateArguments, format: Format) -> anyhow::Resu
         )?);
     }
     ensure!(format == Format::Json, "many advices need --output json");
+    arguments.check_filtered_names(&file, &gateways).await?;
     let mut receiver = file.read_chunks()?;
     let payments = stream::poll_fn(|context| receiver.poll_recv(context))
         .map_ok(|rows| {

@@ -1,5 +1,7 @@
 //! `curlew certificate`.
 
+use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::pin::pin;
 use std::time::{Duration, Instant};
@@ -73,10 +75,40 @@ pub async fn run_export(arguments: ExportArguments, format: Format) -> anyhow::R
     Ok(print_object(format, &certificate)?)
 }
 
+/// The transactions of a listing that had no verdict.
+#[derive(Default)]
+struct PendingPositions {
+    positions: BTreeSet<u64>,
+    omitted_count: Cell<u64>,
+}
+
+impl PendingPositions {
+    /// Returns the output of `fetch`, or `None` if `position` was pending and has no certificate. After one such
+    /// wait, it waits for no further pending position.
+    async fn fetch_unless_pending(
+        &self,
+        position: u64,
+        fetch: impl Future<Output = anyhow::Result<TransactionCertificate>>,
+    ) -> anyhow::Result<Option<TransactionCertificate>> {
+        if !self.positions.contains(&position) {
+            return fetch.await.map(Some);
+        }
+        if self.omitted_count.get() == 0
+            && let Ok(certificate) = fetch.await
+        {
+            return Ok(Some(certificate));
+        }
+        print_notice!("error: the verdict of position {position} is pending");
+        self.omitted_count.update(|count| count + 1);
+        Ok(None)
+    }
+}
+
 /// The verdicts of a listing that have a certificate.
 #[derive(Default)]
 struct ExportSelection {
     positions: Vec<Range<u64>>,
+    pending: PendingPositions,
     /// The failed re-audits that make `--failed` select a transaction.
     reaudits: Vec<ReauditCertificateQuery>,
 }
@@ -91,6 +123,8 @@ impl ExportSelection {
         let selects_failures = query.failed;
         let mut listing = Listing::open(source, query).await?;
         while let Some(transactions) = listing.read_page().await? {
+            let pending = transactions.iter().filter(|it| it.is_pending());
+            self.pending.positions.extend(pending.map(|it| it.position));
             for Transaction { position, verdicts, reaudits, .. } in transactions {
                 match self.positions.last_mut() {
                     _ if verdicts == Verdicts::WRITTEN_OFF => {
@@ -126,12 +160,13 @@ impl ExportSelection {
 async fn export_listing(mut source: Source, query: VerdictQuery) -> anyhow::Result<()> {
     let mut selection = ExportSelection::default();
     let completeness = selection.read_listing(&mut source, query).await;
-    let ExportSelection { positions, reaudits } = selection;
+    let ExportSelection { positions, pending, reaudits } = selection;
     if positions.is_empty() && completeness.is_err() {
         return completeness;
     }
     let mut writer = ArrayWriter::open_stdout();
-    let mut write_certificate = |certificate: TransactionCertificate| {
+    let mut write_certificate = |certificate: Option<TransactionCertificate>| {
+        let Some(certificate) = certificate else { return Ok(()) };
         warn_if_provisional(certificate.claims());
         writer.write_document(&certificate)
     };
@@ -140,10 +175,13 @@ async fn export_listing(mut source: Source, query: VerdictQuery) -> anyhow::Resu
         Source::Gateways(gateways) => {
             let reader = gateways.select_reader().await?;
             let requests = futures::stream::iter(positions).map(async |position| {
-                match reader.get_certificate(position).await {
-                    Ok(certificate) => Ok(certificate),
-                    Err(_) => fetch_certificate(&gateways, position).await,
-                }
+                let fetch = async {
+                    match reader.get_certificate(position).await {
+                        Ok(certificate) => Ok(certificate),
+                        Err(_) => fetch_certificate(&gateways, position).await,
+                    }
+                };
+                pending.fetch_unless_pending(position, fetch).await
             });
             let mut certificates = pin!(requests.buffered(EXPORT_CONCURRENCY));
             while let Some(certificate) = certificates.try_next().await? {
@@ -158,7 +196,8 @@ async fn export_listing(mut source: Source, query: VerdictQuery) -> anyhow::Resu
         }
         Source::Ledger(mut reader) => {
             for position in positions {
-                write_certificate(assemble_certificate(&mut reader, position).await?)?;
+                let fetch = assemble_certificate(&mut reader, position);
+                write_certificate(pending.fetch_unless_pending(position, fetch).await?)?;
             }
             for query in reaudits {
                 writer.write_document(&fetch_reaudit_certificate(&mut reader, query).await?)?;
@@ -166,7 +205,10 @@ async fn export_listing(mut source: Source, query: VerdictQuery) -> anyhow::Resu
         }
     }
     writer.finish()?;
-    completeness
+    completeness?;
+    let omitted_count = pending.omitted_count.get();
+    ensure!(omitted_count == 0, "{omitted_count} transactions have no certificate yet");
+    Ok(())
 }
 
 /// Returns the certificate of the transaction at `position`, without verifying it.
@@ -240,5 +282,20 @@ pub fn describe_provisional(claims: &Claims) -> String {
 pub fn warn_if_provisional(claims: &Claims) {
     if claims.provisional {
         print_notice!("warning: {}", describe_provisional(claims));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_the_failure_of_a_position_with_a_verdict_ends_an_export() {
+        let pending = PendingPositions { positions: [1, 2].into(), ..Default::default() };
+        let fail_request = async || anyhow::bail!("no certificate");
+        assert!(pending.fetch_unless_pending(1, fail_request()).await.unwrap().is_none());
+        assert!(pending.fetch_unless_pending(2, std::future::pending()).await.unwrap().is_none());
+        assert!(pending.fetch_unless_pending(3, fail_request()).await.is_err());
+        assert_eq!(pending.omitted_count.get(), 2);
     }
 }

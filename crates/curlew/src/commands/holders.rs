@@ -1,8 +1,11 @@
 //! `curlew holders`.
 
+use std::collections::BTreeSet;
+
 use anyhow::Context;
 use clap::Args;
 use curlew_client::api::{HolderCounts, TransactionHolders};
+use curlew_messages::AuditorId;
 use curlew_operator::ledger_reader::LedgerReader;
 
 use super::arguments::{Source, TargetArguments};
@@ -14,7 +17,7 @@ pub struct HolderArguments {
     #[command(flatten)]
     target: TargetArguments,
     /// An auditor to count as lost, besides a local cluster's stopped ones; repeat it for several
-    #[arg(long, value_name = "AUDITOR")]
+    #[arg(long, value_name = "AUDITOR", value_delimiter = ',')]
     unavailable: Vec<String>,
     /// Show the holders of this transaction instead of the counts
     #[arg(long)]
@@ -23,6 +26,7 @@ pub struct HolderArguments {
 
 pub async fn run_holders(arguments: HolderArguments, format: Format) -> anyhow::Result<()> {
     let HolderArguments { target, mut unavailable, position } = arguments;
+    let named_count = unavailable.len();
     let source = target.open_source().await?;
     if let Source::Gateways(gateways) = &source
         && let Some(cluster) = gateways.cluster()
@@ -31,7 +35,7 @@ pub async fn run_holders(arguments: HolderArguments, format: Format) -> anyhow::
         unavailable.extend(stopped_auditors.into_iter().map(|node| node.name));
     }
     if let Some(position) = position {
-        let mut holders = fetch_holders(source, position).await?;
+        let mut holders = fetch_holders(source, position, &unavailable[..named_count]).await?;
         holders.live_holders.retain(|name| !unavailable.contains(name));
         return Ok(print_object(format, &holders)?);
     }
@@ -44,24 +48,44 @@ pub async fn run_holders(arguments: HolderArguments, format: Format) -> anyhow::
     Ok(print_object(format, &counts)?)
 }
 
-async fn fetch_holders(source: Source, position: u64) -> anyhow::Result<TransactionHolders> {
+/// Fails unless each of `names` is an auditor.
+async fn fetch_holders(
+    source: Source,
+    position: u64,
+    names: &[String],
+) -> anyhow::Result<TransactionHolders> {
     match source {
         Source::Gateways(gateways) => {
-            Ok(gateways.wait_for_reader().await?.get_holders(position).await?)
+            let reader = gateways.wait_for_reader().await?;
+            let holders = reader.get_holders(position).await?;
+            // Only the request for the counts has the gateway look names up in its roster.
+            if names.iter().any(|name| !holders.live_holders.contains(name)) {
+                reader.count_holders(names).await?;
+            }
+            Ok(holders)
         }
-        Source::Ledger(reader) => reader.get_holders(position).await?.with_context(|| {
-            format!("no retained transaction with final holders has position {position}")
-        }),
+        Source::Ledger(reader) => {
+            let validation = find_auditors(&reader, names);
+            let holders = reader.get_holders(position).await?;
+            validation?;
+            holders.with_context(|| {
+                format!("no retained transaction with final holders has position {position}")
+            })
+        }
     }
+}
+
+fn find_auditors(reader: &LedgerReader, names: &[String]) -> anyhow::Result<BTreeSet<AuditorId>> {
+    let find_auditor = |name: &String| {
+        reader.network().find_auditor(name).with_context(|| format!("no auditor is named {name}"))
+    };
+    names.iter().map(find_auditor).collect()
 }
 
 async fn count_holders(
     reader: LedgerReader,
     unavailable: &[String],
 ) -> anyhow::Result<HolderCounts> {
-    let find_auditor = |name: &String| {
-        reader.network().find_auditor(name).with_context(|| format!("no auditor is named {name}"))
-    };
-    let lost = unavailable.iter().map(find_auditor).collect::<anyhow::Result<_>>()?;
+    let lost = find_auditors(&reader, unavailable)?;
     Ok(HolderCounts { transactions_by_live_holder_count: reader.count_holders(lost).await? })
 }

@@ -167,21 +167,29 @@ async fn print_reaudit(
     // Positions start at 1.
     let expired = range.start.max(1)..range.end.min(first_stored_position);
     let hint = ledger_status.as_ref().and_then(|it| find_status(it, rule, version));
-    let reader = VerdictReader::new(rule, version, range, hint);
-    let status = print_verdicts(ledger, reader, wait, format).await?;
+    let reader = VerdictReader::new(rule, version, range.clone(), hint);
+    let (status, verdict_count) = print_verdicts(&mut ledger, reader, wait, format).await?;
     recency.context("the re-audit may have further verdicts")?;
     let status = status.with_context(|| {
         format!("no re-audit of {} under policy version {version} was requested", rule.name())
     })?;
-    let gaps = list_gaps(&status.requested, expired).into_iter();
-    if let count @ 1.. = gaps.map(|gap| gap.end - gap.start).sum::<u64>() {
+    if let count @ 1.. = ledger.count_payments(list_gaps(&status.requested, expired)).await? {
         print_notice!(
-            "warning: the shares of {count} positions in the range have expired, so they have no verdict"
+            "warning: the shares of {count} payments in the range have expired, so they have no verdict"
         );
     }
-    // One auditor's false claim also raises the count, so it is no error.
-    if let count @ 1.. = status.stranded_count {
-        print_notice!("warning: {count} positions have fewer than 4 holders, and so no verdict");
+    // The ledger cannot tell a payment that no holder claims from a refused position, but the index can.
+    let finished = status.requested.iter().flat_map(|requested| {
+        list_gaps(&status.pending, requested.start.max(range.start)..requested.end.min(range.end))
+    });
+    let omitted_count = match status.count_cancelled() {
+        0 => ledger.count_payments(finished.collect()).await?.saturating_sub(verdict_count),
+        _ => status.stranded_count,
+    };
+    if omitted_count > 0 {
+        print_notice!(
+            "warning: {omitted_count} positions have fewer than 4 holders, and so no verdict"
+        );
     }
     if let count @ 1.. = status.count_cancelled() {
         let message =
@@ -282,13 +290,13 @@ fn open_rows(format: Format) -> std::io::Result<RowWriter> {
     RowWriter::open_stdout(format, &COLUMNS[..count_columns(format)])
 }
 
-/// Returns the last status, unless the ledger has no request.
+/// Returns the last status, unless the ledger has no request, and the number of printed verdicts.
 async fn print_verdicts(
-    mut ledger: LedgerReader,
+    ledger: &mut LedgerReader,
     mut reader: VerdictReader,
     wait: bool,
     format: Format,
-) -> anyhow::Result<Option<ReauditStatus>> {
+) -> anyhow::Result<(Option<ReauditStatus>, u64)> {
     let (mut rows, mut marks) = (open_rows(format)?, MarkCounts::default());
     let bar = progress::create_estimating_bar("re-auditing");
     let mut notice_timer = progress::NoticeTimer::start();
@@ -333,7 +341,7 @@ async fn print_verdicts(
                     "{pending_count} of {position_count} positions are pending; --wait prints all verdicts"
                 );
             }
-            return Ok(reader.status().cloned());
+            return Ok((reader.status().cloned(), marks.total));
         }
         bar.set_length(position_count);
         bar.set_position(position_count - pending_count);
@@ -360,9 +368,10 @@ async fn print_verdicts(
     }
 }
 
-/// The numbers of printed verdicts with the marks that only JSON shows.
+/// The numbers of printed verdicts, and of those with the marks that only JSON shows.
 #[derive(Default)]
 struct MarkCounts {
+    total: u64,
     unverified: u64,
     unauthenticated: u64,
 }
@@ -370,6 +379,7 @@ struct MarkCounts {
 impl MarkCounts {
     fn add_results(&mut self, results: &[RuleResult]) {
         for result in results {
+            self.total += 1;
             self.unverified += u64::from(result.is_unverified);
             self.unauthenticated += u64::from(result.is_unauthenticated);
         }

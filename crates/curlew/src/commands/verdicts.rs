@@ -127,10 +127,11 @@ pub async fn run_verdicts(arguments: VerdictArguments, format: Format) -> anyhow
             let client = gateways.select_reader().await?;
             let stream_query = VerdictStreamQuery { from, member: query.member.clone() };
             // An incomplete pass may have failed a re-audit, and the stream does not repeat it.
-            let batches = match query.failed {
-                true => client.stream_complete_verdicts(stream_query),
-                false => client.stream_verdicts(stream_query),
-            };
+            let batches = client.stream_verdicts_with_failover(
+                gateways.iter_clients(),
+                stream_query,
+                query.failed,
+            );
             let batches = batches.err_into().map_ok(|events| {
                 events.into_iter().filter_map(|event| event.transaction).collect()
             });

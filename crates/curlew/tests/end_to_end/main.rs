@@ -25,6 +25,7 @@ mod members;
 mod membership;
 mod monitoring;
 mod offline;
+mod omissions;
 mod operator_reads;
 mod plain_client;
 mod policy;
