@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use curlew_messages::entry::Entry;
 use curlew_messages::message::{Message, Outbox};
 use curlew_messages::report::SignedVote;
+use curlew_messages::verdict_votes::RelaySchedule;
 use curlew_messages::{NodeId, codec};
 
 use crate::sources::SOURCE_COUNT;
@@ -50,18 +51,11 @@ impl Follower {
     }
 }
 
-/// Submits holders' signed votes that the ledger lacks, within a quarter of an auditor's entry quota.
+/// Submits holders' signed votes that the ledger lacks.
 #[derive(Default)]
-pub struct VoteRelay {
-    due_ms: u64,
-    /// The number of votes sent so far, which selects the next ones if not all fit in one round.
-    sent_count: usize,
-}
+pub struct VoteRelay(RelaySchedule);
 
 impl VoteRelay {
-    const INTERVAL_MS: u64 = 500;
-    const MAX_ROUND_VOTE_COUNT: usize = 128;
-
     /// Submits the next of `votes` if a round is due.
     pub fn submit_due_votes<'a>(
         &mut self,
@@ -70,15 +64,8 @@ impl VoteRelay {
         follower: &mut Follower,
         outbox: &mut Outbox,
     ) {
-        if now_ms < self.due_ms {
-            return;
-        }
-        let votes = Vec::from_iter(votes);
-        for _ in 0..votes.len().min(Self::MAX_ROUND_VOTE_COUNT) {
-            let entry = Entry::from(votes[self.sent_count % votes.len()].clone());
-            follower.resubmit_entry(now_ms, &codec::encode(&entry), outbox);
-            self.sent_count += 1;
-            self.due_ms = now_ms + Self::INTERVAL_MS;
+        for signed in self.0.poll_votes(now_ms, votes) {
+            follower.resubmit_entry(now_ms, &codec::encode(&Entry::from(signed.clone())), outbox);
         }
     }
 }

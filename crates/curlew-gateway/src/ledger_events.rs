@@ -53,6 +53,7 @@ impl Gateway {
                 _ => {}
             }
             self.activity.record_event(event);
+            self.stored_votes.apply_event(event);
             let Some(change) = self.index_writer.apply_event(&block, event)? else { continue };
             self.activity.record_change(&change);
             if change.record.member != self.member {
@@ -87,6 +88,7 @@ impl Gateway {
         // Only changes from votes wait. A delayed acceptance or refusal could reach a client after
         // a lookup has shown it a later state.
         self.publication_due_ms = 0;
+        self.stored_votes.write_changes(self.index_writer.index())?;
         self.index_writer.write_changes()?;
         self.request_records(now_ms, header.height);
         if was_opening && matches!(self.session, Session::Open(_)) {

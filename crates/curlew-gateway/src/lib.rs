@@ -94,6 +94,7 @@ pub struct Gateway {
     replicas: Replicas,
     verdict_queries: verdict_queries::VerdictQueries,
     vote_relay: VoteRelay,
+    stored_votes: curlew_indexer::StoredVotes,
     follower: Follower,
     catch_up: catch_up::CatchUp,
     index_writer: IndexWriter,
@@ -147,6 +148,7 @@ impl Gateway {
             replicas: Replicas::new(replicas, node_index),
             verdict_queries: Default::default(),
             vote_relay: VoteRelay::default(),
+            stored_votes: curlew_indexer::StoredVotes::load(index_writer.index())?,
             follower,
             catch_up: catch_up::CatchUp::new(&index_writer, node_index)?,
             index_writer,
@@ -173,7 +175,7 @@ impl Gateway {
         if self.is_starting() {
             return Err("the gateway is connecting to the member's other gateway processes");
         }
-        self.replicas.connectivity.map(|()| policy)
+        self.check_replica_readiness().map(|()| policy)
     }
 
     /// Returns the policy in force, or why the process admits no payment in its own shards.
@@ -264,6 +266,9 @@ impl Gateway {
             (NodeId::Ledger(firm), Message::Height { request_id, height }) => {
                 self.replicas.handle_height(firm, request_id, height);
             }
+            (_, Message::VotesStored(batch, indices)) => {
+                self.handle_votes_stored(sender, batch, indices)
+            }
             (NodeId::Ledger(firm), Message::Pruned(event)) => self.catch_up.add_offer(firm, event),
             (NodeId::Ledger(firm), Message::SegmentReply { request_id, reply }) => {
                 self.handle_segment_reply(now_ms, firm, request_id, reply)?;
@@ -282,9 +287,6 @@ impl Gateway {
             }
             (NodeId::Auditor(auditor), Message::Votes(votes)) => {
                 self.queue_votes(now_ms, auditor, votes);
-            }
-            (NodeId::Auditor(holder), Message::VotesStored(batch, indices)) => {
-                self.handle_votes_stored(holder, batch, indices);
             }
             (NodeId::Auditor(auditor), Message::HeldBatches { request_ms, height, batches }) => {
                 self.handle_held_batches(auditor, request_ms, height, batches);
@@ -327,7 +329,7 @@ impl Gateway {
         self.advance_verdict_queries(now_ms)?;
         if now_ms >= self.tick_due_ms {
             self.tick_due_ms = now_ms + TICK_INTERVAL_MS;
-            self.advance_unrecorded_verdicts(now);
+            self.advance_unrecorded_verdicts(now)?;
             if !self.follower.is_synchronized(now_ms) {
                 self.activity.suspend_measurement();
             }

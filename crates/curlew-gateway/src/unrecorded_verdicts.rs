@@ -2,38 +2,76 @@
 //!
 //! A gateway serves a verdict once the ledger has recorded it. If that is late, it submits the votes
 //! itself. If the ledger is stalled or unreachable, it serves the verdict once 4 holders have
-//! [stored the votes](curlew_messages::verdict_votes).
+//! [stored the votes](curlew_messages::verdict_votes). Its own disk and the ledger nodes that it reaches
+//! store them too, so the ledger records the verdict even if no holder returns.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use curlew_crypto::THRESHOLD;
 use curlew_follower::pacing::{Now, Timeout};
+use curlew_indexer::StoredVotes;
+use curlew_messages::entry::MAX_ENTRY_BYTES;
 use curlew_messages::message::{Message, Outbox};
 use curlew_messages::report::SignedVote;
 use curlew_messages::verdict_votes::select_votes;
-use curlew_messages::{AuditorId, IndexSet, NodeId};
+use curlew_messages::{IndexSet, Network, NodeId};
 
-use crate::Gateway;
 use crate::own_batch::OwnBatch;
 use crate::verdict_queries::QUERY_LEASE_MS;
+use crate::{Gateway, GatewayError};
 
 /// How long the ledger may lack a counted verdict before the gateway submits its votes.
 const RELAY_TIMEOUT_MS: u64 = 500;
 /// How long the ledger may lack it before the holders are asked to store them.
 const RECORDING_TIMEOUT_MS: u64 = 2000;
-/// How often a holder is asked until it confirms.
+/// How often a holder or a ledger node is asked until it confirms.
 const STORAGE_RETRY_INTERVAL_MS: u64 = 1000;
+/// How long a verdict with 4 holders' confirmations waits for those of f + 1 ledger nodes.
+const LEDGER_STORAGE_TIMEOUT_MS: u64 = 1000;
 
 /// The progress of one batch, from its first counted verdict until the ledger has recorded all of those.
 pub(crate) struct UnrecordedVerdicts {
     relay_timeout: Timeout,
     request_due_ms: u64,
-    /// The transactions whose votes each holder has stored.
-    confirmations: BTreeMap<AuditorId, IndexSet>,
-    /// The transactions that have 4 confirmations.
+    /// The transactions whose votes each holder and each ledger node has stored.
+    confirmations: BTreeMap<NodeId, IndexSet>,
+    /// The transactions that 4 holders have confirmed.
     stored: IndexSet,
-    /// When each part of `stored` may be served, earliest first.
+    /// When each unserved part of `stored` reached that number, earliest first.
     releases: VecDeque<(u64, IndexSet)>,
+}
+
+impl UnrecordedVerdicts {
+    /// Returns those of the `unrecorded` transactions whose verdicts may be served from now on. That is at least
+    /// `delay_ms` after their fourth holder's confirmation.
+    fn poll_release(
+        &mut self,
+        now_ms: u64,
+        delay_ms: u64,
+        network: &Network,
+        unrecorded: IndexSet,
+    ) -> IndexSet {
+        let find_confirmed = |is_ledger, threshold| {
+            let has_role =
+                |(node, _): &(&NodeId, _)| matches!(node, NodeId::Ledger(_)) == is_ledger;
+            IndexSet::find_common(
+                self.confirmations.iter().filter(has_role).map(|it| *it.1),
+                threshold,
+            )
+        };
+        let stored = find_confirmed(false, THRESHOLD);
+        // Every quorum that resumes the ledger has one of these nodes.
+        let at_ledger = find_confirmed(true, network.max_faulty_firm_count() + 1);
+        if std::mem::replace(&mut self.stored, stored) != stored {
+            self.releases.push_back((now_ms, stored));
+        }
+        let released = self.releases.pop_front_if(|&mut (stored_ms, indices)| {
+            let is_at_ledger = ((indices & unrecorded) - at_ledger).is_empty();
+            let timeout_ms = if is_at_ledger { 0 } else { LEDGER_STORAGE_TIMEOUT_MS };
+            now_ms >= stored_ms + delay_ms.max(timeout_ms)
+        });
+        released.map(|(_, indices)| indices).unwrap_or_default()
+    }
 }
 
 impl OwnBatch {
@@ -43,8 +81,14 @@ impl OwnBatch {
     }
 
     /// Sends the due requests, and returns the transactions whose verdicts may be served from now on.
-    /// That is `delay_ms` after their fourth confirmation.
-    fn advance_storage(&mut self, now: Now, delay_ms: u64, outbox: &mut Outbox) -> IndexSet {
+    fn advance_storage(
+        &mut self,
+        now: Now,
+        delay_ms: u64,
+        network: &Network,
+        own_copy: &mut StoredVotes,
+        outbox: &mut Outbox,
+    ) -> IndexSet {
         let indices = self.get_unrecorded();
         if indices.is_empty() {
             self.unrecorded = None;
@@ -57,49 +101,60 @@ impl OwnBatch {
             stored: IndexSet::default(),
             releases: VecDeque::new(),
         });
-        let stored = IndexSet::find_common(progress.confirmations.values().copied(), THRESHOLD);
-        if std::mem::replace(&mut progress.stored, stored) != stored {
-            progress.releases.push_back((now.time_ms + delay_ms, stored));
-        }
         if now.time_ms >= progress.request_due_ms {
             progress.request_due_ms = now.time_ms + STORAGE_RETRY_INTERVAL_MS;
-            let confirmations = &progress.confirmations;
+            let get_unconfirmed = |node: &NodeId| {
+                indices - progress.confirmations.get(node).copied().unwrap_or_default()
+            };
             let holders = BTreeSet::from_iter(indices.iter().flat_map(|index| {
-                (self.assignment.committees[index].auditors().into_iter())
-                    .filter(move |it| confirmations.get(it).is_none_or(|it| !it.contains(index)))
+                let seats = self.assignment.committees[index].auditors().map(NodeId::Auditor);
+                seats.into_iter().filter(move |it| get_unconfirmed(it).contains(index))
             }));
             let votes = Vec::from_iter(select_votes(&self.votes, indices).cloned());
-            let frame = Message::StoreVotes(votes[0].vote.batch, votes).to_frame();
-            for holder in holders {
-                outbox.send_frame(NodeId::Auditor(holder), frame.clone());
+            let batch = votes[0].vote.batch;
+            own_copy.set_votes(batch, indices, &votes);
+            let frame = Message::StoreVotes(batch, votes).to_frame();
+            // Only liars split their votes into a frame that is too large for a ledger node.
+            let ledger_nodes = (network.firms().map(NodeId::Ledger))
+                .filter(|it| frame.len() <= MAX_ENTRY_BYTES && !get_unconfirmed(it).is_empty());
+            for node in holders.into_iter().chain(ledger_nodes) {
+                outbox.send_frame(node, frame.clone());
             }
         }
-        let released = progress.releases.pop_front_if(|&mut (due_ms, _)| now.time_ms >= due_ms);
-        released.map(|(_, indices)| indices).unwrap_or_default()
+        progress.poll_release(now.time_ms, delay_ms, network, indices)
     }
 }
 
 impl Gateway {
-    /// Handles the confirmation of `holder` that it has stored the votes on `indices` of `batch`.
-    pub(crate) fn handle_votes_stored(&mut self, holder: AuditorId, batch: u64, indices: IndexSet) {
+    /// Handles the confirmation of `sender` that it has stored the votes on `indices` of `batch`.
+    pub(crate) fn handle_votes_stored(&mut self, sender: NodeId, batch: u64, indices: IndexSet) {
         let Some(OwnBatch { unrecorded: Some(progress), assignment, .. }) =
             self.own_batches.get_mut(&batch)
         else {
             return;
         };
-        let has_seat = |&index: &usize| {
-            assignment.committees.get(index).is_some_and(|it| it.find_seat(holder).is_some())
+        let is_counted = |&index: &usize| match sender {
+            NodeId::Auditor(holder) => {
+                assignment.committees.get(index).is_some_and(|it| it.find_seat(holder).is_some())
+            }
+            _ => matches!(sender, NodeId::Ledger(_)),
         };
-        *progress.confirmations.entry(holder).or_default() |=
-            indices.iter().filter(has_seat).collect();
+        *progress.confirmations.entry(sender).or_default() |=
+            indices.iter().filter(is_counted).collect();
     }
 
     /// Serves the verdicts whose votes are stored, and submits all votes that the ledger is late with.
-    pub(crate) fn advance_unrecorded_verdicts(&mut self, now: Now) {
+    pub(crate) fn advance_unrecorded_verdicts(&mut self, now: Now) -> Result<(), GatewayError> {
         // Another process may call a verdict pending until its last query before the storage expires.
         let delay_ms = if self.is_replicated() { QUERY_LEASE_MS } else { 0 };
         for (&batch, own_batch) in &mut self.own_batches {
-            let released = own_batch.advance_storage(now, delay_ms, &mut self.outbox);
+            let released = own_batch.advance_storage(
+                now,
+                delay_ms,
+                &self.network,
+                &mut self.stored_votes,
+                &mut self.outbox,
+            );
             let verdicts = own_batch.count.verdicts.select(released);
             if let Some(change) = self.index_writer.add_verdicts(batch, &verdicts) {
                 self.activity.record_change(&change);
@@ -107,7 +162,11 @@ impl Gateway {
             }
         }
         let own_votes = self.own_batches.values().flat_map(|it| it.list_overdue_votes(now));
-        let votes = own_votes.chain(self.verdict_queries.list_unrecorded_votes());
+        let earlier_votes = (self.stored_votes.list_votes())
+            .filter(|it| !self.own_batches.contains_key(&it.vote.batch));
+        let votes =
+            own_votes.chain(earlier_votes).chain(self.verdict_queries.list_unrecorded_votes());
         self.vote_relay.submit_due_votes(now.time_ms, votes, &mut self.follower, &mut self.outbox);
+        Ok(self.stored_votes.write_changes(self.index_writer.index())?)
     }
 }

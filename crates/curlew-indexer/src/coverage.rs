@@ -28,7 +28,11 @@ impl RowKind {
 
     pub(crate) fn from_key(table: Table, key: &[u8]) -> Self {
         match table {
-            Table::Progress if [CURSOR_KEY, Coverage::KEY].contains(&key) => Self::Local,
+            Table::Progress
+                if [CURSOR_KEY, Coverage::KEY, crate::stored_votes::KEY].contains(&key) =>
+            {
+                Self::Local
+            }
             Table::Batches | Table::Moves | Table::Sessions => Self::Bulk,
             Table::Days if days::is_checkpoint_key(key) => Self::Bulk,
             Table::Reaudits if key.first() != Some(&reaudits::STATUS_PREFIX) => Self::Bulk,

@@ -79,6 +79,9 @@ pub trait KeyValueStore: Send + Sync {
     /// none before one that it keeps, and a read never misses a row of a call that is kept.
     fn write(&self, rows: Vec<Row>) -> io::Result<()>;
 
+    /// Starts to make every earlier write durable, without waiting for that.
+    fn request_flush(&self) {}
+
     /// Returns the latest segment's history, if this store may read from segments.
     fn get_history(&self) -> io::Result<Option<History>> {
         Ok(None)

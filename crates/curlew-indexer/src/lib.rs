@@ -1,6 +1,6 @@
 //! The gateway's read model: an index of the ledger's public results, and the queries on it.
 //!
-//! All of it follows from certified blocks. It holds no plaintext, seed or share.
+//! All of it but [`StoredVotes`] follows from certified blocks. It holds no plaintext, seed or share.
 
 pub mod activity;
 pub mod anonymity;
@@ -26,6 +26,7 @@ mod reaudits;
 pub mod replay;
 mod session;
 mod settled;
+mod stored_votes;
 pub mod summary;
 mod totals;
 
@@ -35,4 +36,5 @@ pub use self::groups::GroupRow;
 pub use self::import::Import;
 pub use self::index_writer::{Change, IndexWriter};
 pub use self::session::SessionId;
+pub use self::stored_votes::StoredVotes;
 pub use self::totals::{HELD_DATES_KEY, HeldDates};

@@ -88,7 +88,10 @@ impl Store {
                         self.state_changed.notify_one();
                     },
                 )?;
-            } else if Instant::now() >= flush_deadline || state.buffer_bytes >= FLUSH_BYTES {
+            } else if std::mem::take(&mut state.is_flush_requested)
+                || Instant::now() >= flush_deadline
+                || state.buffer_bytes >= FLUSH_BYTES
+            {
                 flush_deadline = Instant::now() + flush_interval;
                 MutexGuard::unlocked(&mut state, || self.flush())?;
             } else {

@@ -44,6 +44,7 @@ pub(crate) struct State {
     flushing: Buffer,
     buffer: Buffer,
     pub(crate) buffer_bytes: usize,
+    pub(crate) is_flush_requested: bool,
     /// The first failure of a merge, or corruption that a read found.
     pub(crate) failure: Option<io::Error>,
 }
@@ -203,6 +204,12 @@ impl Store {
         if state.buffer_bytes >= FLUSH_BYTES {
             self.state_changed.notify_one();
         }
+    }
+
+    /// Makes [`Self::run_maintenance`] flush every earlier write at once. It performs no I/O.
+    pub fn request_flush(&self) {
+        self.state.lock().is_flush_requested = true;
+        self.state_changed.notify_one();
     }
 
     /// Whether flushes have fallen so far behind that the caller must defer its writes.

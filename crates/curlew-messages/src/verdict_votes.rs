@@ -61,6 +61,38 @@ pub fn select_votes(votes: &[SignedVote], indices: IndexSet) -> impl Iterator<It
     votes.iter().filter(move |signed| !(signed.vote.outcomes.indices() & indices).is_empty())
 }
 
+/// Paces the submission of votes that the ledger lacks, to a quarter of an auditor's entry quota.
+#[derive(Default)]
+pub struct RelaySchedule {
+    due_ms: u64,
+    /// The number of votes sent so far, which selects the next ones if not all fit in one round.
+    sent_count: usize,
+}
+
+impl RelaySchedule {
+    const INTERVAL_MS: u64 = 500;
+    const MAX_ROUND_VOTE_COUNT: usize = 128;
+
+    /// Returns the next of `votes` to submit, or none unless a round is due.
+    pub fn poll_votes<'a>(
+        &mut self,
+        now_ms: u64,
+        votes: impl Iterator<Item = &'a SignedVote>,
+    ) -> Vec<&'a SignedVote> {
+        if now_ms < self.due_ms {
+            return Vec::new();
+        }
+        let mut votes = Vec::from_iter(votes);
+        if let Some(offset) = self.sent_count.checked_rem(votes.len()) {
+            votes.rotate_left(offset);
+            votes.truncate(Self::MAX_ROUND_VOTE_COUNT);
+            self.sent_count += votes.len();
+            self.due_ms = now_ms + Self::INTERVAL_MS;
+        }
+        votes
+    }
+}
+
 /// What an auditor stores of one unsettled batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HeldBatch {

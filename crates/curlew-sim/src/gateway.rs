@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use curlew_api::{ListedTransaction, VerdictPage};
@@ -36,6 +37,8 @@ const MAX_UNSYNCED_WRITE_COUNT: usize = 20;
 pub(crate) struct RecordingStore {
     rows: MemoryStore,
     writes: Mutex<Vec<Vec<Row>>>,
+    /// How many of `writes` a crash keeps while the disk survives.
+    flushed_count: AtomicUsize,
 }
 
 impl RecordingStore {
@@ -57,6 +60,10 @@ impl KeyValueStore for RecordingStore {
     fn write(&self, rows: Vec<Row>) -> io::Result<()> {
         self.lock_writes().push(rows.clone());
         self.rows.write(rows)
+    }
+
+    fn request_flush(&self) {
+        self.flushed_count.store(self.lock_writes().len(), Ordering::Relaxed);
     }
 }
 
@@ -123,12 +130,16 @@ impl GatewayNode {
         }
         let mut writes = std::mem::take(&mut *self.store.lock_writes());
         self.store.rows.lock_rows().clear();
+        let unflushed_count = writes.len() - self.store.flushed_count.load(Ordering::Relaxed);
         let lost_count = match disk_state {
-            DiskState::Current => random.random_range(0..=MAX_UNSYNCED_WRITE_COUNT),
+            DiskState::Current => {
+                random.random_range(0..=MAX_UNSYNCED_WRITE_COUNT).min(unflushed_count)
+            }
             DiskState::Old => random.random_range(0..=writes.len()),
             DiskState::Empty => writes.len(),
         };
         writes.truncate(writes.len().saturating_sub(lost_count));
+        self.store.flushed_count.fetch_min(writes.len(), Ordering::Relaxed);
         writes.into_iter().for_each(|rows| self.store.write(rows).expect("it is in memory"));
     }
 
@@ -241,6 +252,14 @@ impl Simulation {
     /// Whether every gateway process of `member` admits payments.
     pub fn is_gateway_ready(&self, member: MemberId) -> bool {
         self.config.list_replicas(member).into_iter().all(|gateway| self.is_replica_ready(gateway))
+    }
+
+    /// Tells the process `gateway` that its connection to `peer` has ended, and drops that link's frames.
+    pub fn notify_disconnection(&mut self, gateway: NodeId, peer: NodeId) {
+        for (sender, recipient) in [(gateway, peer), (peer, gateway)] {
+            self.begin_fault(crate::Fault::OneWayPartition(vec![sender], vec![recipient]));
+        }
+        self.handle_gateway_input(gateway, Input::Connection(peer, false));
     }
 
     /// Whether the process `gateway` admits payments.

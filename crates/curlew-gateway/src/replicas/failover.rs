@@ -39,6 +39,7 @@ pub(super) struct Heartbeat {
     pub replica_count: usize,
     pub height: u64,
     pub availability: Availability,
+    pub has_ledger_quorum: bool,
     /// Whether the sender finds the recipient failed, which tells that of a one-way partition.
     pub is_recipient_failed: bool,
 }

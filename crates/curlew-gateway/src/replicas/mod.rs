@@ -173,6 +173,19 @@ impl Gateway {
         self.replicas.record_fetcher.connected_firms.len() >= self.network.firm_quorum()
     }
 
+    /// Fails if clients should use the member's other processes. Without a quorum of ledger nodes this one
+    /// can prove no read recent, although it still receives blocks.
+    pub(crate) fn check_replica_readiness(&self) -> Result<(), &'static str> {
+        let is_usable =
+            |it: Heartbeat| it.has_ledger_quorum && it.availability == Availability::Available;
+        if !self.has_ledger_quorum() && self.replicas.failover.list_heartbeats().any(is_usable) {
+            return Err(
+                "the gateway reaches no quorum of ledger nodes, but another of the member's processes does",
+            );
+        }
+        self.replicas.connectivity
+    }
+
     /// Whether every admitted payment is decided, and no shard is left that another process could own.
     pub fn is_drained(&self) -> bool {
         let Replicas { coordinator, forwarded, .. } = &self.replicas;
@@ -233,6 +246,7 @@ impl Gateway {
                 replica_count: config.count,
                 height,
                 availability,
+                has_ledger_quorum: self.has_ledger_quorum(),
                 is_recipient_failed,
             };
             self.send_to_replica(peer, ReplicaMessage::Heartbeat(heartbeat));

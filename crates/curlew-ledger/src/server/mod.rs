@@ -126,6 +126,17 @@ impl<H: Host> Server<H> {
                     self.host.swap_advice_counter(peer, request_id, counter);
                 }
             }
+            Message::StoreVotes(batch, votes) if peer.as_replica().is_some() => {
+                let (identity, byte_count) = (peer.to_identity(), frame.len());
+                if self
+                    .quotas
+                    .entry(identity)
+                    .or_default()
+                    .charge_entry(identity, now_ms, byte_count)
+                {
+                    self.host.send_to_witness(WitnessInput::Votes(peer, batch, votes));
+                }
+            }
             Message::Subscribe(subscription) => self.replace_subscription(peer, subscription),
             Message::Heartbeat { height } => {
                 let NodeId::Auditor(auditor) = peer else { return };

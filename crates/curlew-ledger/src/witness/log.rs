@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use curlew_messages::NodeId;
 use curlew_messages::block::Acceptance;
-use curlew_messages::codec::{DecodeError, Stored};
+use curlew_messages::codec::{self, DecodeError, Stored};
+use curlew_messages::verdict_votes::VerdictVotes;
 use serde::{Deserialize, Serialize};
 
 /// After this many bytes of records, the log is replaced by one record of what is still needed. If that
@@ -39,10 +40,17 @@ struct Record {
     /// No batch up to this position gets another receipt. A restarted node executes blocks again,
     /// and in those a batch that it has sealed is not yet expiring.
     last_sealed_batch: u64,
+    /// By batch, the votes that a gateway has asked the node to store.
+    #[serde(deserialize_with = "codec::deserialize_added")]
+    verdict_votes: BTreeMap<u64, VerdictVotes>,
 }
 
 impl Stored<'_> for Record {
-    const FORMAT_VERSION: u8 = 1;
+    const FORMAT_VERSION: u8 = 2;
+
+    fn from_earlier_version(version: u8, record: &[u8]) -> Option<Result<Self, DecodeError>> {
+        (version == 1).then(|| codec::omit_added_fields(|| codec::decode(record)))
+    }
 }
 
 impl Record {
@@ -54,6 +62,7 @@ impl Record {
     fn append(&mut self, later: Self) {
         self.evidence.extend(later.evidence);
         self.receipts.extend(later.receipts);
+        self.verdict_votes.extend(later.verdict_votes);
         self.last_sealed_batch = self.last_sealed_batch.max(later.last_sealed_batch);
     }
 }
@@ -131,6 +140,20 @@ impl Obligations {
         is_added
     }
 
+    pub(super) fn get_verdict_votes(&self, batch: u64) -> Option<&VerdictVotes> {
+        self.unwritten.verdict_votes.get(&batch).or(self.written.verdict_votes.get(&batch))
+    }
+
+    pub(super) fn set_verdict_votes(&mut self, batch: u64, votes: VerdictVotes) {
+        self.unwritten.verdict_votes.insert(batch, votes);
+    }
+
+    pub(super) fn retain_verdict_votes(&mut self, is_needed: impl Fn(u64) -> bool) {
+        for record in [&mut self.written, &mut self.unwritten] {
+            record.verdict_votes.retain(|&batch, _| is_needed(batch));
+        }
+    }
+
     pub(super) fn add_seal(&mut self, batch: u64) {
         self.unwritten.last_sealed_batch = self.unwritten.last_sealed_batch.max(batch);
     }
@@ -180,6 +203,14 @@ mod tests {
         assert!(!reloaded.add_receipt(20, create_receipt(2, 1)), "the root differs");
         assert!(reloaded.add_receipt(20, create_receipt(1, 1)));
         assert_eq!(reloaded.get_receipt(20).unwrap().indices.len(), 2);
+    }
+
+    #[test]
+    fn record_of_version_1_is_read() {
+        // No evidence, no receipt, and 10 as the last sealed batch.
+        let mut obligations = Obligations::load([&[1, 0, 0, 10][..]]).unwrap();
+        assert!(!obligations.add_receipt(10, create_receipt(1, 0)));
+        assert!(obligations.add_receipt(11, create_receipt(1, 0)));
     }
 
     #[test]

@@ -12,6 +12,7 @@
 
 mod escrow;
 mod log;
+mod stored_votes;
 mod view;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -25,6 +26,7 @@ use curlew_messages::codec::DecodeError;
 use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::genesis::{AuditorId, FirmId};
 use curlew_messages::message::{MAX_REQUESTED_BATCH_COUNT, Message, Outbox};
+use curlew_messages::report::SignedVote;
 use curlew_messages::witness::{ReceiptReport, Seal};
 use curlew_messages::{Network, NodeId, codec};
 
@@ -60,12 +62,14 @@ struct WitnessedBatch {
     deposits: BTreeMap<AuditorId, KeyDeposit>,
 }
 
-/// What an auditor sends a witness.
+/// What an auditor or a gateway sends a witness.
 pub enum WitnessInput {
     /// A report, with its encoding.
     Entry(Box<Entry>, Bytes),
     /// Shares of the auditor's answer keys.
     Deposits(AuditorId, Vec<KeyDeposit>),
+    /// The votes that a gateway process has counted for a batch.
+    Votes(NodeId, u64, Vec<SignedVote>),
 }
 
 /// Batches with equal keys are of one block and wait for the same kind of report: the holders' or,
@@ -84,6 +88,8 @@ struct UnsyncedOutput {
     receipts: BTreeMap<AuditorId, Vec<(u64, Acceptance)>>,
     releases: BTreeMap<AuditorId, Vec<KeyRelease>>,
     sealed_batches: Vec<u64>,
+    /// By batch, the frame that tells a gateway that its votes are stored.
+    confirmations: BTreeMap<u64, (NodeId, Bytes)>,
     receipt_reports: BTreeMap<u64, Acceptance>,
     /// For each group in `receipts`, when its wait for further batches ends.
     due_times: BTreeMap<GroupKey, u64>,
@@ -100,6 +106,7 @@ pub struct Witness {
     early_entries: BTreeMap<NodeId, VecDeque<(Entry, Bytes)>>,
     early_deposits: BTreeMap<AuditorId, Vec<KeyDeposit>>,
     obligations: Obligations,
+    vote_storage: stored_votes::VoteStorage,
     unwritten: UnsyncedOutput,
     /// The output of the log write in progress.
     writing: Option<UnsyncedOutput>,
@@ -118,11 +125,17 @@ impl Witness {
         Ok(Self {
             firm,
             keystore,
-            view: Arc::new(LedgerView { network, next_position: 0, batches: BTreeMap::new() }),
+            view: Arc::new(LedgerView {
+                network,
+                next_position: 0,
+                batches: BTreeMap::new(),
+                unsettled: BTreeMap::new(),
+            }),
             batches: BTreeMap::new(),
             early_entries: BTreeMap::new(),
             early_deposits: BTreeMap::new(),
             obligations: Obligations::load(records)?,
+            vote_storage: Default::default(),
             unwritten: UnsyncedOutput::default(),
             writing: None,
             outbox: Outbox::default(),
@@ -146,7 +159,9 @@ impl Witness {
             witnessed.verifications.irrevocable = undecided.accepted;
         }
         self.obligations.retain_batches(|batch| !view.is_decided(batch));
+        self.obligations.retain_verdict_votes(|batch| !view.is_settled(batch));
         self.view = view;
+        self.submit_stored_votes(now_ms);
         for (holder, deposits) in std::mem::take(&mut self.early_deposits) {
             self.handle_deposits(holder, deposits);
         }
@@ -162,6 +177,9 @@ impl Witness {
         for input in inputs {
             match input {
                 WitnessInput::Entry(entry, bytes) => entries.push((*entry, bytes)),
+                WitnessInput::Votes(gateway, batch, votes) => {
+                    self.store_votes(gateway, batch, votes)
+                }
                 WitnessInput::Deposits(holder, deposits) => self.handle_deposits(holder, deposits),
             }
         }
@@ -331,8 +349,17 @@ impl Witness {
 
     /// Handles the completion of the last [`Self::poll_write`].
     pub fn handle_synced(&mut self) {
-        let UnsyncedOutput { receipts, releases, sealed_batches, receipt_reports, .. } =
-            self.writing.take().unwrap_or_default();
+        let UnsyncedOutput {
+            confirmations,
+            receipts,
+            releases,
+            sealed_batches,
+            receipt_reports,
+            ..
+        } = self.writing.take().unwrap_or_default();
+        for (gateway, frame) in confirmations.into_values() {
+            self.outbox.send_frame(gateway, frame);
+        }
         for (holder, releases) in releases {
             for releases in releases.chunks(MAX_REQUESTED_BATCH_COUNT) {
                 self.outbox.send(NodeId::Auditor(holder), &Message::KeyReleases(releases.to_vec()));

@@ -17,6 +17,15 @@ pub struct LedgerView {
     pub(super) network: Arc<Network>,
     pub(super) next_position: u64,
     pub(super) batches: BTreeMap<u64, UndecidedBatch>,
+    /// Also those that lack only verdicts.
+    pub(super) unsettled: BTreeMap<u64, UnsettledBatch>,
+}
+
+pub(super) struct UnsettledBatch {
+    pub(super) gateway: NodeId,
+    pub(super) assignment: Arc<IndexedAssignment>,
+    /// The transactions that have a verdict or are written off.
+    pub(super) finished: IndexSet,
 }
 
 pub(super) struct UndecidedBatch {
@@ -34,6 +43,10 @@ pub(super) struct UndecidedBatch {
 }
 
 impl LedgerView {
+    pub(super) fn is_settled(&self, batch: u64) -> bool {
+        batch < self.next_position && !self.unsettled.contains_key(&batch)
+    }
+
     /// Whether the ledger has ordered `batch` and has decided all its transactions.
     pub(super) fn is_decided(&self, batch: u64) -> bool {
         batch < self.next_position && !self.batches.contains_key(&batch)
@@ -73,7 +86,20 @@ impl Ledger {
             };
             (first_position, undecided)
         });
+        let unsettled = self.state.batches.iter().map(|(&first_position, batch)| {
+            let unsettled = UnsettledBatch {
+                gateway: NodeId::from_replica(batch.member, ReplicaId::from_session(batch.session)),
+                assignment: batch.verifications.assignment.clone(),
+                finished: batch.verdicts.indices() | batch.written_off,
+            };
+            (first_position, unsettled)
+        });
         let (network, next_position) = (self.network.clone(), self.state.next_position);
-        LedgerView { network, next_position, batches: batches.collect() }
+        LedgerView {
+            network,
+            next_position,
+            batches: batches.collect(),
+            unsettled: unsettled.collect(),
+        }
     }
 }

@@ -114,6 +114,22 @@ fn stop_during_a_merge_is_no_failure_and_flushes() {
 }
 
 #[test]
+fn requested_flush_does_not_wait_for_the_interval() {
+    let (store, directory) = create_store();
+    std::thread::scope(|scope| {
+        scope.spawn(|| store.run_maintenance(Duration::from_hours(1)).unwrap());
+        store.write([(0, vec![1], vec![2])]);
+        store.request_flush();
+        let deadline = std::time::Instant::now() + Duration::from_secs(60);
+        while list_files(directory.path()).is_empty() && std::time::Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        store.stop_maintenance();
+        assert!(std::time::Instant::now() < deadline, "the store wrote no file");
+    });
+}
+
+#[test]
 fn write_performs_no_io_and_reports_a_full_buffer() {
     let (store, directory) = create_store();
     let write_count = (0..64).take_while(|&key| {

@@ -58,6 +58,10 @@ impl KeyValueStore for IndexStore {
         Ok(())
     }
 
+    fn request_flush(&self) {
+        self.0.request_flush();
+    }
+
     fn is_buffer_full(&self) -> bool {
         self.0.is_buffer_full()
     }

@@ -21,12 +21,21 @@ fn restart_nodes(simulation: &mut Simulation, nodes: Vec<NodeId>, disk_state: Di
     simulation.end_fault(crash);
 }
 
-/// Drops the holders' own reports of votes, and also the relayed votes if `drops_relayed_votes`.
+fn is_vote_entry(frame: &bytes::Bytes, includes_relayed_votes: bool) -> bool {
+    match decode_entry(frame) {
+        Some(EntryBody::Report(report)) => !report.votes.is_empty(),
+        Some(EntryBody::RelayedVote(_)) => includes_relayed_votes,
+        _ => false,
+    }
+}
+
+/// Drops the holders' own reports of votes, and also all other votes for ledger nodes if `drops_relayed_votes`.
 fn drop_vote_entries(simulation: &mut Simulation, drops_relayed_votes: bool) {
-    simulation.set_frame_filter(move |_, _, frame| match decode_entry(frame) {
-        Some(EntryBody::Report(report)) => report.votes.is_empty(),
-        Some(EntryBody::RelayedVote(_)) => !drops_relayed_votes,
-        _ => true,
+    simulation.set_frame_filter(move |_, recipient, frame| {
+        match (recipient, codec::decode(frame)) {
+            (NodeId::Ledger(_), Ok(Message::StoreVotes(..))) => !drops_relayed_votes,
+            _ => !is_vote_entry(frame, drops_relayed_votes),
+        }
     });
 }
 
@@ -180,11 +189,66 @@ fn payment_with_four_unreachable_holders_hides_no_later_entry() {
     }
 }
 
+/// Ends `outage` after a loss of power, from which no auditor returns, and the gateway with `disk_state`.
+fn resume_without_auditors(simulation: &mut Simulation, outage: FaultId, disk_state: DiskState) {
+    simulation.begin_fault(Fault::Crash(list_auditors(0..7), DiskState::Current));
+    restart_nodes(simulation, vec![GATEWAY], disk_state);
+    simulation.end_fault(outage);
+    deliver_all_frames(simulation);
+    simulation.run_for(40_000);
+}
+
+#[test]
+fn one_ledger_node_has_a_served_verdict_recorded_without_its_holders_and_its_gateway() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    let (payment, _) = accept_without_verdict(&mut simulation);
+    let nodes = list_ledger_nodes(&simulation);
+    let outage = simulation.begin_fault(Fault::Crash(nodes[1..].to_vec(), DiskState::Current));
+    let stall = simulation.begin_fault(Fault::LedgerStall);
+    // The simulated mempool would outlast the restart.
+    capture_frames(&mut simulation, false, |message| matches!(message, Message::Entry(_)));
+    let served = wait_for_state(&mut simulation, payment, Wait::Verdict);
+    assert!(!is_recorded(&simulation));
+    restart_nodes(&mut simulation, nodes[..1].to_vec(), DiskState::Current);
+    simulation.end_fault(stall);
+    resume_without_auditors(&mut simulation, outage, DiskState::Empty);
+    assert_final(simulation, payment, served);
+}
+
+/// Returns the index and the state of the payment at position 1, which is served while every ledger node is
+/// down. A later payment exists. The ledger and the gateway then return, the latter with `disk_state`.
+fn serve_without_ledger_nodes(disk_state: DiskState) -> (Simulation, usize, PaymentState) {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    let (payment, _) = accept_without_verdict(&mut simulation);
+    accept_without_verdict(&mut simulation);
+    let outage = Fault::Crash(list_ledger_nodes(&simulation), DiskState::Current);
+    let outage = simulation.begin_fault(outage);
+    drop_vote_entries(&mut simulation, true);
+    let served = wait_for_state(&mut simulation, payment, Wait::Verdict);
+    assert!(!is_recorded(&simulation));
+    resume_without_auditors(&mut simulation, outage, disk_state);
+    (simulation, payment, served)
+}
+
+#[test]
+fn gateway_disk_has_a_served_verdict_recorded_without_its_holders() {
+    let (simulation, payment, served) = serve_without_ledger_nodes(DiskState::Current);
+    assert_final(simulation, payment, served);
+}
+
 #[test]
 #[should_panic(expected = "the listing lacks the served verdict")]
-fn known_issue_served_verdict_is_listed_although_its_votes_are_unreachable() {
+fn known_issue_served_verdict_is_listed_although_every_disk_with_its_votes_is_unreachable() {
+    let (mut simulation, _, served) = serve_without_ledger_nodes(DiskState::Empty);
+    let actual = simulation.request_listing(MEMBER, 1).unwrap().transactions[0].verdicts;
+    assert_eq!(actual, served.get_verdicts(), "the listing lacks the served verdict");
+}
+
+#[test]
+fn served_verdict_is_listed_although_no_holder_has_reached_the_ledger_with_its_votes() {
     let mut simulation = start_simulation(Config::new(0, 7));
-    let (_, served) = serve_unrecorded_verdict(&mut simulation);
+    simulation.set_frame_filter(|_, _, frame| !is_vote_entry(frame, true));
+    let served = complete_payment(&mut simulation, MEMBER);
     complete_payment(&mut simulation, OTHER_MEMBER);
     simulation.begin_fault(Fault::Crash(list_auditors(0..7), DiskState::Current));
     restart_nodes(&mut simulation, vec![GATEWAY], DiskState::Empty);
@@ -253,8 +317,9 @@ fn forged_votes_are_neither_stored_nor_recorded() {
     for signed in &votes {
         simulation.add_entry(codec::encode(&Entry::from(signed.clone())).into());
     }
-    let holder = NodeId::Auditor(AuditorId(6));
-    simulation.send_frame(GATEWAY, holder, Message::StoreVotes(1, votes).to_frame());
+    for recipient in [NodeId::Auditor(AuditorId(6)), list_ledger_nodes(&simulation)[0]] {
+        simulation.send_frame(GATEWAY, recipient, Message::StoreVotes(1, votes.clone()).to_frame());
+    }
     simulation.run_for(2000);
     assert!(frames.borrow().iter().all(|&(_, recipient, _)| recipient != GATEWAY));
     assert!(!is_recorded(&simulation));

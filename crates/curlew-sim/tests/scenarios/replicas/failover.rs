@@ -147,3 +147,15 @@ fn draining_process_finishes_its_ordered_batch_and_hands_over_its_queue() {
     simulation.run_for(1000);
     assert_eq!((simulation.batches().len(), count_accepted(&simulation)), (2, 2));
 }
+
+#[test]
+fn replica_without_a_quorum_of_ledger_nodes_is_ready_only_if_no_other_has_one() {
+    let mut simulation = start_replicas();
+    for (replica, expected) in REPLICAS.into_iter().zip([false, false, true]) {
+        for node in &list_ledger_nodes(&simulation)[..3] {
+            simulation.notify_disconnection(replica, *node);
+        }
+        simulation.run_for(3000);
+        assert_eq!(simulation.is_replica_ready(GATEWAY), expected);
+    }
+}

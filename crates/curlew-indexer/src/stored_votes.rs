@@ -1,0 +1,82 @@
+//! The gateway's own copy of the [votes](curlew_messages::verdict_votes) on verdicts that it serves before
+//! the ledger records them.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use curlew_messages::IndexSet;
+use curlew_messages::block::Event;
+use curlew_messages::codec::Stored;
+use curlew_messages::report::SignedVote;
+use curlew_messages::verdict_votes::{VerdictVotes, select_votes};
+use serde::{Deserialize, Serialize};
+
+use crate::index::{Index, Table};
+
+pub(crate) const KEY: &[u8] = b"stored-votes";
+
+/// One row of the index. It is empty unless the ledger is stalled or late.
+#[derive(Default, Serialize, Deserialize)]
+pub struct StoredVotes {
+    /// By first position.
+    batches: BTreeMap<u64, VerdictVotes>,
+    #[serde(skip)]
+    has_additions: bool,
+    #[serde(skip)]
+    has_removals: bool,
+}
+
+impl Stored<'_> for StoredVotes {
+    const FORMAT_VERSION: u8 = 1;
+}
+
+impl StoredVotes {
+    /// Reads what earlier processes have stored in `index`.
+    pub fn load(index: &Index) -> io::Result<Self> {
+        Ok(index.get_row(Table::Progress, KEY)?.unwrap_or_default())
+    }
+
+    /// Stores the `votes` of `batch`, which make a verdict for each of its unrecorded `indices`.
+    pub fn set_votes(&mut self, batch: u64, indices: IndexSet, votes: &[SignedVote]) {
+        if self.batches.get(&batch).is_none_or(|stored| !(indices - stored.indices).is_empty()) {
+            self.batches.insert(batch, VerdictVotes { indices, votes: votes.to_vec() });
+            self.has_additions = true;
+        }
+    }
+
+    /// Returns the votes that the ledger lacks.
+    pub fn list_votes(&self) -> impl Iterator<Item = &SignedVote> {
+        self.batches.values().flat_map(|stored| select_votes(&stored.votes, stored.indices))
+    }
+
+    /// Removes the votes whose verdicts `event` records.
+    pub fn apply_event(&mut self, event: &Event) {
+        match event {
+            Event::Settled { batch } => self.has_removals |= self.batches.remove(batch).is_some(),
+            Event::Voted { batch, verdicts, .. } => {
+                if let Some(stored) = self.batches.get_mut(batch) {
+                    stored.indices = stored.indices - verdicts.indices();
+                    self.has_removals = true;
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Writes the changes to `index`, and has new votes flushed at once.
+    pub fn write_changes(&mut self, index: &Index) -> io::Result<()> {
+        if !self.batches.is_empty() {
+            // A start from a segment skips the events of the batches below its floor.
+            let floor_position = index.get_coverage()?.get_floor().position;
+            self.has_removals |= self.batches.extract_if(..floor_position, |_, _| true).count() > 0;
+        }
+        let has_additions = std::mem::take(&mut self.has_additions);
+        if std::mem::take(&mut self.has_removals) || has_additions {
+            index.write(vec![(Table::Progress, KEY.to_vec(), self.to_stored())])?;
+        }
+        if has_additions {
+            index.0.request_flush();
+        }
+        Ok(())
+    }
+}
