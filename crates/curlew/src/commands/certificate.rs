@@ -13,7 +13,6 @@ use curlew_client::api::{
     VerdictPage, VerdictQuery, Verdicts,
 };
 use curlew_messages::certificate::{Claims, TransactionCertificate};
-use curlew_messages::maintenance::reaudit::ReauditCertificate;
 use curlew_operator::ledger_reader::LedgerReader;
 use futures::future::select_ok;
 use futures::{StreamExt, TryStreamExt};
@@ -109,8 +108,6 @@ impl PendingPositions {
 struct ExportSelection {
     positions: Vec<Range<u64>>,
     pending: PendingPositions,
-    /// The failed re-audits that make `--failed` select a transaction.
-    reaudits: Vec<ReauditCertificateQuery>,
 }
 
 impl ExportSelection {
@@ -120,7 +117,6 @@ impl ExportSelection {
         source: &mut Source,
         query: VerdictQuery,
     ) -> anyhow::Result<()> {
-        let selects_failures = query.failed;
         let mut listing = Listing::open(source, query).await?;
         while let Some(transactions) = listing.read_page().await? {
             let pending = transactions.iter().filter(|it| it.is_pending());
@@ -139,15 +135,15 @@ impl ExportSelection {
                     (ReauditRule::CounterpartyLimit, reaudits.counterparty_limit),
                     (ReauditRule::Sanctions, reaudits.sanctions),
                 ] {
-                    let failure =
-                        latest.filter(|it| selects_failures && it.verdict == Verdict::Fail);
-                    self.reaudits.extend(failure.map(
-                        |LatestReaudit { policy_version, .. }| ReauditCertificateQuery {
-                            rule,
-                            policy_version,
-                            position,
-                        },
-                    ));
+                    if let Some(LatestReaudit { policy_version, verdict: Verdict::Fail, .. }) =
+                        latest
+                    {
+                        print_notice!(
+                            "warning: position {position} has failed a re-audit since; `curlew certificate \
+                             {position} --rule {} --policy-version {policy_version}` exports that verdict",
+                            rule.name()
+                        );
+                    }
                 }
             }
         }
@@ -160,7 +156,7 @@ impl ExportSelection {
 async fn export_listing(mut source: Source, query: VerdictQuery) -> anyhow::Result<()> {
     let mut selection = ExportSelection::default();
     let completeness = selection.read_listing(&mut source, query).await;
-    let ExportSelection { positions, pending, reaudits } = selection;
+    let ExportSelection { positions, pending } = selection;
     if positions.is_empty() && completeness.is_err() {
         return completeness;
     }
@@ -187,20 +183,11 @@ async fn export_listing(mut source: Source, query: VerdictQuery) -> anyhow::Resu
             while let Some(certificate) = certificates.try_next().await? {
                 write_certificate(certificate)?;
             }
-            let requests = futures::stream::iter(&reaudits)
-                .map(|query| reader.get_reaudit_certificate::<ReauditCertificate>(query));
-            let mut certificates = pin!(requests.buffered(EXPORT_CONCURRENCY));
-            while let Some(certificate) = certificates.try_next().await? {
-                writer.write_document(&certificate)?;
-            }
         }
         Source::Ledger(mut reader) => {
             for position in positions {
                 let fetch = assemble_certificate(&mut reader, position);
                 write_certificate(pending.fetch_unless_pending(position, fetch).await?)?;
-            }
-            for query in reaudits {
-                writer.write_document(&fetch_reaudit_certificate(&mut reader, query).await?)?;
             }
         }
     }

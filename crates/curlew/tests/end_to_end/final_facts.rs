@@ -20,12 +20,8 @@ async fn commands_print_final_facts_in_a_ledger_stall_also_after_a_restart_of_th
         let rows = cluster.run_command("day exposure 2027-01-08").expect_rows();
         rows.into_iter().find(|row| row["policy_version"] == policy_version)
     });
-    let certificates = cluster.run_command("certificate --failed").expect_success();
-    cluster.write_file("failed.json", certificates);
-    let rows =
-        cluster.run_offline("verify failed.json --genesis cluster/genesis.json --output json");
-    let actual = serde_json::json!(select_columns(&rows.expect_rows(), &["sanctions", "verdict"]));
-    assert_eq!(actual, serde_json::json!([["pass", null], [null, "fail"]]));
+    let export = cluster.run_command("certificate --failed");
+    assert!(export.stderr.contains(&format!("`curlew certificate 1 {reaudit}`")), "{export:?}");
 
     // The exit status is 1 if the command cannot prove that its output is complete.
     let mut commands = vec![
