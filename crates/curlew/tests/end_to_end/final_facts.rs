@@ -1,6 +1,6 @@
 //! Every command prints the final facts that it has while the ledger is stalled.
 
-use crate::harness::{BackgroundProcess, TestCluster, select_columns, wait_until};
+use crate::harness::{BackgroundProcess, TestCluster, wait_until};
 
 const MEMBER: &str = "--config cluster/clients/m01.toml";
 const OPERATOR: &str = "--config cluster/operators/f01.toml";
