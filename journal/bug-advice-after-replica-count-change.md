@@ -17,4 +17,8 @@ processes, makes it incomplete. That also covers a process that was down through
 **Test.** `process_that_has_missed_another_majority_refuses_earlier_positions_until_it_is_restored` fails with the comparison disabled.
 The script exits with 0. An existing test asserted that a restoration without a loss fails; it now asserts that an early one hides no loss.
 
-**Cost.** One row for each start. The comparison runs only at a start, so it relies on the documented step that removed processes are stopped.
+**Cost.** One row for each start.
+
+**Paused processes.** A model tester noted that the comparison ran only at a start. The simulator confirmed it: two processes that were paused through their removal accepted the
+sole process's advice again. A running process now stops granting when the ledger shows such a start. `processes_that_were_paused_during_their_removal_grant_nothing` failed with that
+disabled. Until it has read that block it cannot know, so the documented step of stopping removed processes is still needed.

@@ -12,3 +12,6 @@
 Each new test failed with its fix disabled.
 
 **Cost.** `PAY` with `28/1` and then `PAY/28` with `1` counted once again, until [the gateway compared references](bug-reused-message-id.md).
+
+**A pending payment.** A model tester suspected the same for a payment that is undecided at the upgrade. Its lookup gets 503 until the ledger has decided, so that is safe. But one that an earlier
+`submit` had queued at an upgraded gateway was `pending`, which counted as absent. The command now waits. `payment_that_is_pending_under_its_former_id_gets_no_second_id` failed without that.

@@ -13,4 +13,15 @@ remain repetitions of themselves.
 
 **Cost.** Each party is normalized and hashed a second time; not measured.
 
-**Still open.** The tag of a payment from an earlier release cannot show these differences. See `known_issue_payment_of_an_earlier_release_conflicts_with_other_address_lines`.
+## Payments of earlier releases
+
+Their tags cannot show these differences, but the gateway can screen a repetition's address lines itself. If one is listed, under the payment's policy or the present one, and the
+stored verdict is no `fail`, the repetition must open the ordered commitment. Under a policy of 0.1.0 no address line was screened, so a listed one always conflicts.
+`repetition_with_a_listed_party_in_its_address_lines_conflicts` uses the fixtures of both releases, and failed with the fix disabled. Such a repetition needs a ledger node, and on an
+upgraded network each payment with address lines is tagged and looked up twice.
+
+**Still open.** A move between fields that keeps the order of the keys changes neither the tag nor the commitment, so nothing can show it; the same keys were screened. A difference in unlisted
+address lines shows only in the commitment. I did not open that for every repetition: each would need a ledger node, and after pruning a certificate, so a repeated file would time out or fail in a
+stall. The verdict is right in both cases, but a re-audit screens the first payment's lines. See `known_issue_payment_of_an_earlier_release_conflicts_with_other_address_lines`.
+
+A true repetition keeps its `pass` even if only this release's keys would match a party. That verdict is final.

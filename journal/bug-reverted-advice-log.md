@@ -56,6 +56,9 @@ The cost: an isolated gateway accepts no advice, nor does one that has reached n
 
 `restore-advices` now runs in both cases.
 
+A model tester saw a gateway of 0.1.0 fail closed at the upgrade, after it was killed just after a start. That release syncs its index periodically, so the index can lack the session. Its files are then
+those of a backup from before that session, which must fail closed. I left that: no answer is wrong, and `restore-advices` ends it.
+
 **Tests.** `revert_of_both_logs_fails_closed_and_a_kill_does_not` on processes, and in `advice_log/tests.rs` one for each of: a revert, a resumed process, a
 returned file, an unconfirmed mark and a backup of version 1. Each fails with its fix disabled. The four scripts' cases exit with 0.
 

@@ -4,11 +4,8 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 
 | area | lead | source |
 | --- | --- | --- |
-| payments | An ISO 20022 payment that is undecided at the upgrade may be accepted under both its former and its new id. | reading; 3 runs did not show it |
 | payments | In seed 30056 a payment has its verdict, but its resubmission stays due. The likely cause is the known 503 for an array that also repeats a payment whose holders are gone. | the simulator; not traced |
 | files | The rates of false matches were not measured again after `Nil`, legal forms after punctuation and BIC lines changed. | |
-| advices | A gateway of 0.1.0 that was killed, and next started by the upgrade, refused an unused advice although its log was intact. | one run |
-| advices | Replicas compare their logs only at a start, so pausing them through a change of their number may escape it. | reading |
 | reads | Holder counts omit batches that stay open. A partitioned replica's `verdict-pending` causes no failover. `reaudit` silently clips positions that expired before the request. | reading |
 | reads | `/v1/holders` answered `advice-mismatch` for an unknown auditor. `certificate --failed` exports the passing certificate of a re-audit failure. | one run; reading |
 | commands | With 3 firms down, 8 of 12 concurrent commands with one operator key failed or hung. | one run |

@@ -156,6 +156,11 @@ impl RefusalReason {
         self == Self::TooFewAuditors
     }
 
+    /// Whether a statement with this reason may precede the fixing of its totals.
+    pub fn is_early(self) -> bool {
+        matches!(self, Self::TotalsNotFixed | Self::DateOutsideWindow)
+    }
+
     /// Returns a clause that completes "payments refused because".
     pub fn get_explanation(self) -> &'static str {
         match self {

@@ -104,10 +104,7 @@ impl StatementResult {
             .unwrap_or(PaymentStatus::Accepted);
         let reasons = parts.iter().filter_map(|part| part.get_refusal_reason());
         let reason = reasons.min_by_key(|reason| reason.is_transient());
-        let is_early = matches!(
-            reason,
-            Some(RefusalReason::TotalsNotFixed | RefusalReason::DateOutsideWindow)
-        );
+        let is_early = reason.is_some_and(RefusalReason::is_early);
         let is_final = (is_early && !request.is_explicit).then_some(false);
         Self {
             currency,

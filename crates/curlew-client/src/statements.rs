@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use curlew_api::{
-    PaymentStatus, ProblemKind, StatementCheck, StatementQuery, StatementRecord, StatementResult,
+    PaymentStatus, Problem, ProblemKind, StatementCheck, StatementQuery, StatementRecord,
+    StatementResult,
 };
 
 use crate::retry::Backoff;
@@ -27,7 +28,8 @@ impl Client {
     /// submitted again; the gateway recognizes those that it already has.
     ///
     /// The statements replace the revisions from before the call. No request of this call replaces a
-    /// revision from after it, however late it reaches a gateway.
+    /// revision from after it, however late it reaches a gateway. The result then has `replaced_by`, or
+    /// the call fails with [`ProblemKind::StatementOutdated`].
     ///
     /// After [`ClientError::Timeout`] they may still be accepted, and submitting them again is safe.
     pub async fn submit_statements(
@@ -50,8 +52,7 @@ impl Client {
                     {
                         last_error = None;
                     }
-                    Err(error) if error.is_transient() || is_outdated(&error) => {
-                        as_of.take_if(|_| is_outdated(&error));
+                    Err(error) if error.is_transient() || is_ambiguous(&error) => {
                         let delay = backoff.compute_delay(&error);
                         last_error = Some(Box::new(error));
                         tokio::time::sleep(delay).await;
@@ -71,14 +72,39 @@ impl Client {
         as_of: &mut Option<u64>,
     ) -> Result<Vec<StatementResult>, ClientError> {
         if as_of.is_none() {
-            *as_of = Some(self.get_status().await?.next_position);
+            *as_of = Some(self.read_next_position().await?);
         }
         let query = StatementQuery { timeout_ms: Some(ATTEMPT_TIMEOUT_MS), as_of: *as_of };
         let target = format_target("/v1/statements", &query);
-        self.fetch_json(&target, Some(encode_json(&statements))).await
+        let send = || self.fetch_json(&target, Some(encode_json(&statements)));
+        match send().await {
+            Err(error) if is_ambiguous(&error) => {
+                // The same rejection after this read shows that no later revision precedes the new value.
+                let next_position = self.read_next_position().await?;
+                let result = send().await;
+                if result.as_ref().is_err_and(is_ambiguous) {
+                    *as_of = Some(next_position);
+                }
+                result
+            }
+            result => result,
+        }
+    }
+
+    async fn read_next_position(&self) -> Result<u64, ClientError> {
+        let status = self.get_status().await?;
+        if status.incomplete {
+            let detail = "the gateway may lack the ledger's latest block";
+            let problem = Box::new(Problem::new(ProblemKind::Unavailable, detail));
+            return Err(ClientError::Rejected { problem, retry_after: None });
+        }
+        Ok(status.next_position)
     }
 }
 
-fn is_outdated(error: &ClientError) -> bool {
-    error.get_problem().is_some_and(|problem| problem.kind == ProblemKind::StatementOutdated)
+/// Whether the gateway needs a later `as_of`, although it knows of no later balances.
+fn is_ambiguous(error: &ClientError) -> bool {
+    error
+        .get_problem()
+        .is_some_and(|it| it.kind == ProblemKind::StatementOutdated && it.field.is_some())
 }

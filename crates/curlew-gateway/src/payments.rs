@@ -32,6 +32,8 @@ pub enum Rejection {
     Invalid(usize),
     /// The statement at this index would replace a revision that is later than its request.
     OutdatedStatement(usize),
+    /// The statement at this index follows every revision, but may precede a repetition of the current one.
+    AmbiguousStatement(usize),
     /// The statement at this index has been corrected too often.
     RevisionLimit(usize),
     /// The request would exceed [`MAX_PENDING_COUNT`].

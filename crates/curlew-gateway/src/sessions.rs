@@ -4,10 +4,10 @@ use curlew_messages::block::Header;
 use curlew_messages::codec;
 use curlew_messages::entry::{EntryBody, SessionOpening};
 use curlew_messages::shards::{Shard, ShardClaim, ShardSet};
-use tracing::info;
+use tracing::{error, info};
 
 use crate::replicas::Takeover;
-use crate::{Gateway, GatewayError};
+use crate::{Gateway, GatewayError, ReplicaConfig, parse_session_nonce};
 
 /// How often a claim is sent until the ledger orders it.
 const CLAIM_RETRY_INTERVAL_MS: u64 = 500;
@@ -26,6 +26,9 @@ pub(crate) struct Ownership {
     pub first_position: u64,
     /// The first position after the block that last gave this process the shard of the statements.
     pub first_statement_position: u64,
+    /// Whether another process has started since, with a replica count that excludes this one or with an index
+    /// that this one's count excludes. Their majorities need not overlap.
+    pub has_outdated_count: bool,
     /// The block that opened its latest session.
     opening_height: u64,
     /// The shards that were writable just before that block.
@@ -98,6 +101,24 @@ impl Gateway {
         self.ownership.claim_start_ms.get_or_insert(now_ms);
     }
 
+    /// Sets [`Ownership::has_outdated_count`] from a `claim` that the index does not have yet.
+    fn compare_replica_counts(&mut self, claim: &ShardClaim) {
+        let (ReplicaConfig { own, count }, claimant) = (self.replicas.config, claim.get_replica());
+        let previous = self.index_writer.cursor.sessions.get_session(claimant);
+        let claimant_count = parse_session_nonce(claim.opening.nonce).1;
+        if self.session != Session::Opening
+            && previous.is_none_or(|it| it.state != claim.opening.nonce)
+            && (claimant_count <= usize::from(own.0) || count <= usize::from(claimant.0))
+        {
+            error!(
+                count,
+                claimant_count,
+                "a gateway process has started with another number of replicas; this one grants no advice until it is restarted"
+            );
+            self.ownership.has_outdated_count = true;
+        }
+    }
+
     /// Applies a `claim` of the member that the block with `header` has granted.
     pub(crate) fn apply_claim(
         &mut self,
@@ -107,6 +128,7 @@ impl Gateway {
     ) -> Result<(), GatewayError> {
         let (previous_shards, writable_shards) =
             (self.get_owned_shards(), self.get_writable_shards());
+        self.compare_replica_counts(claim);
         self.index_writer.apply_own_claim(claim)?;
         // A claim in progress may name a session that has ended.
         (self.ownership.claim_due_ms, self.ownership.claim_start_ms) = (0, None);

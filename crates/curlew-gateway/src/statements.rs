@@ -21,15 +21,19 @@ struct KnownRevision {
 }
 
 /// Returns the revision of the statement at `index` in its request, given the `known` ones in ascending
-/// order. A request below `confirmed_position` may precede a repetition of the current one.
+/// order. A request below `confirmed_position` may precede a repetition of the current one, and so may one
+/// up to the `claim_position` at which this process gained the shard.
 fn select_revision(
     index: usize,
     known: &[KnownRevision],
     request: RequestPosition,
     confirmed_position: RequestTime,
+    claim_position: u64,
 ) -> Result<Revision, Rejection> {
     let current = known.iter().rfind(|revision| !revision.is_refused);
-    let precedes_confirmation = current.is_some() && request.min < confirmed_position;
+    let claim = RequestTime { position: claim_position, clock_us: 1 };
+    let precedes_confirmation =
+        current.is_some() && (request.min < confirmed_position || request.min < claim);
     if let Some(&KnownRevision { number, is_earlier, is_refused, .. }) =
         known.iter().rfind(|it| it.is_equal)
     {
@@ -41,8 +45,12 @@ fn select_revision(
             return Ok(Revision { number, replaced_by });
         }
     }
-    if precedes_confirmation || current.is_some_and(|current| !current.is_earlier) {
+    if current
+        .is_some_and(|it| !it.is_earlier || request.min.position < confirmed_position.position)
+    {
         return Err(Rejection::OutdatedStatement(index));
+    } else if precedes_confirmation {
+        return Err(Rejection::AmbiguousStatement(index));
     }
     let number = known.last().map_or(Some(0), |latest| latest.number.checked_add(1));
     Ok(Revision { number: number.ok_or(Rejection::RevisionLimit(index))?, replaced_by: None })
@@ -60,25 +68,27 @@ impl Gateway {
             return Ok(Err(Rejection::NotReady(FUTURE_POSITION_REASON)));
         }
         let (mut revisions, mut transactions) = (Vec::new(), Vec::new());
-        let mut confirmed_groups = Vec::new();
+        let (mut confirmed_groups, mut ambiguity) = (Vec::new(), None);
+        let is_at_end = request.min.position == self.next_position();
         for (index, statement) in statements.iter().enumerate() {
             let known = self.compare_with_revisions(statement, request.min.position)?;
             let group = (statement.settlement_date, statement.currency);
             let confirmed_position = self.payments.confirmed_positions.get(&group).copied();
-            // An earlier owner of the shard may have answered a repetition just before this one's claim.
-            let claim =
-                RequestTime { position: self.ownership.first_statement_position, clock_us: 1 };
-            let confirmed_position = confirmed_position.unwrap_or_default().max(claim);
-            let is_at_end = request.min.position == self.next_position();
-            let revision = match select_revision(index, &known, request, confirmed_position) {
+            let claim_position = self.ownership.first_statement_position;
+            let revision = match select_revision(
+                index,
+                &known,
+                request,
+                confirmed_position.unwrap_or_default(),
+                claim_position,
+            ) {
                 Ok(revision) => revision,
-                Err(rejection) => {
-                    // The client's next request needs a greater position, also on an idle ledger.
-                    if is_at_end && matches!(rejection, Rejection::OutdatedStatement(_)) {
-                        self.request_position(now_ms);
-                    }
-                    return Ok(Err(rejection));
+                // A client retries this rejection, so that of any other statement takes precedence.
+                Err(rejection @ Rejection::AmbiguousStatement(_)) => {
+                    ambiguity.get_or_insert(rejection);
+                    continue;
                 }
+                Err(rejection) => return Ok(Err(rejection)),
             };
             let status = self.payments.calendar.get_status(statement.settlement_date);
             let is_early =
@@ -98,6 +108,13 @@ impl Gateway {
             let parts = self.tag_statement(statement, revision.number);
             let as_of = if request.is_explicit { request.min.position } else { 0 };
             transactions.extend(parts.map(|part| TaggedPayment { as_of, ..part }));
+        }
+        if let Some(rejection) = ambiguity {
+            // The client's next request needs a greater position, also on an idle ledger.
+            if is_at_end {
+                self.request_position(now_ms);
+            }
+            return Ok(Err(rejection));
         }
         let admission = self.submit_payments(now_ms, transactions)?;
         if admission.is_ok() {

@@ -17,6 +17,8 @@ use tokio::sync::{mpsc, watch};
 /// A validated payment of this gateway's member.
 #[derive(Clone)]
 pub struct NewPayment {
+    /// The content tag of an earlier release does not cover these.
+    pub address_lines: Vec<String>,
     /// The idempotency key.
     pub payment_id: String,
     /// The content.
@@ -81,8 +83,10 @@ pub enum BackendError {
         index: usize,
     },
     /// The statement at `index` would replace a revision that is later than its request (409).
-    #[error("other balances were submitted for this currency and date after as_of")]
+    #[error("other balances may have been submitted for this currency and date after as_of")]
     OutdatedStatement {
+        /// Whether none is known to have been.
+        is_ambiguous: bool,
         /// The index in the request.
         index: usize,
     },

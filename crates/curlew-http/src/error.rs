@@ -98,7 +98,10 @@ impl From<BackendError> for ApiError {
             BackendError::RevisionLimit { index } => {
                 describe(ProblemKind::InvalidStatement).with_index(index)
             }
-            BackendError::OutdatedStatement { index } => {
+            BackendError::OutdatedStatement { index, is_ambiguous: true } => {
+                describe(ProblemKind::StatementOutdated).with_index(index).with_field("as_of")
+            }
+            BackendError::OutdatedStatement { index, .. } => {
                 describe(ProblemKind::StatementOutdated).with_index(index)
             }
             BackendError::Overloaded => describe(ProblemKind::Overloaded),

@@ -288,6 +288,11 @@ impl Gateway {
         self.replicas.grants.start_queued(position);
         let result = match status {
             GrantStatus::Abandoned | GrantStatus::Cancelled => Err(Denial::Deferred),
+            _ if self.ownership.has_outdated_count
+                && matches!(presentation, Presentation::First | Presentation::Unconfirmed) =>
+            {
+                Ok(Reply::Advice(AdviceResult { presentation: Presentation::Unknown, ..result }))
+            }
             _ => Ok(Reply::Advice(result)),
         };
         self.send_to_replica(coordinator, ReplicaMessage::Reply { round, result });

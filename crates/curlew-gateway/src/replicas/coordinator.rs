@@ -232,6 +232,7 @@ impl Gateway {
             Denial::RevisionLimit(index) => Rejection::RevisionLimit(index),
             Denial::Invalid(index) => Rejection::Invalid(index),
             Denial::OutdatedStatement(index) => Rejection::OutdatedStatement(index),
+            Denial::AmbiguousStatement(index) => Rejection::AmbiguousStatement(index),
             // That rejection states that nothing is queued.
             Denial::Overloaded if !open.is_partly_queued => Rejection::Overloaded,
             Denial::Overloaded | Denial::Deferred | Denial::Unsynchronized => {

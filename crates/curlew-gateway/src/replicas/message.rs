@@ -109,6 +109,7 @@ pub(super) enum Denial {
     Invalid(usize),
     RevisionLimit(usize),
     OutdatedStatement(usize),
+    AmbiguousStatement(usize),
     Overloaded,
 }
 
@@ -120,6 +121,7 @@ impl From<Rejection> for Denial {
             Rejection::RevisionLimit(index) => Self::RevisionLimit(index),
             Rejection::Invalid(index) => Self::Invalid(index),
             Rejection::OutdatedStatement(index) => Self::OutdatedStatement(index),
+            Rejection::AmbiguousStatement(index) => Self::AmbiguousStatement(index),
             Rejection::Overloaded => Self::Overloaded,
         }
     }

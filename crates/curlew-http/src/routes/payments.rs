@@ -58,21 +58,17 @@ pub(crate) async fn submit_payments<B: GatewayBackend>(
     let body = gateway.body_reader.read_json(request).await?;
     let Query(query) = query?;
     let timeout = parse_wait_timeout(query.timeout_ms)?;
-    let readiness = gateway.backend.get_policy().map(drop);
-    let (payments, is_array) = match &readiness {
-        Ok(()) => prepare_current_payments(&gateway, body.into()).await?,
-        Err(cause) => prepare_payments(&gateway, body.into(), None).await.or(Err(cause.clone()))?,
+    let body = Arc::new(body);
+    let admit = || admit_payments(&gateway, body.clone(), query, is_streamed);
+    let Admission { submission, payment_ids, is_array } = match admit().await {
+        // An outdated roster or policy must reject no payment.
+        Err(error) if error.depends_on_ledger() => {
+            gateway.open_view(RecencyQuery::Periodic).await.require_complete()?;
+            admit().await?
+        }
+        result => result?,
     };
-    if query.wait == Wait::None && readiness.is_ok() {
-        gateway.await_backend(gateway.backend.synchronize_states()).await?;
-    }
-    let payment_ids =
-        (!is_streamed).then(|| Vec::from_iter(payments.iter().map(|it| it.payment_id.clone())));
-    let submission = queue_payments(&gateway, payments, query.as_of).await;
-    if !is_final(&submission) {
-        readiness?;
-    }
-    let submission = submission?;
+    drop(body);
     let mut headers = HeaderMap::new();
     if submission.states.iter().any(|state| state.get_refusal_reason().is_some()) {
         let status = gateway.await_backend(gateway.backend.get_status()).await?;
@@ -206,19 +202,35 @@ fn accepts_stream(headers: &HeaderMap) -> bool {
         .any(|media_range| is_media_type(media_range, NDJSON))
 }
 
-/// Like [`prepare_payments`], but rejects no payment because of an outdated roster or policy.
-async fn prepare_current_payments<B: GatewayBackend>(
+struct Admission {
+    submission: Submission,
+    /// `None` if the response is streamed.
+    payment_ids: Option<Vec<String>>,
+    is_array: bool,
+}
+
+/// Validates and queues the payments of `body`, by the gateway's present view of the ledger.
+async fn admit_payments<B: GatewayBackend>(
     gateway: &Arc<Gateway<B>>,
     body: Arc<JsonBody>,
-) -> Result<(Vec<NewPayment>, bool), ApiError> {
-    let get_policy = || gateway.backend.get_policy().map(|(_, policy)| Some(policy));
-    match prepare_payments(gateway, body.clone(), get_policy()?).await {
-        Err(error) if error.depends_on_ledger() => {
-            gateway.open_view(RecencyQuery::Periodic).await.require_complete()?;
-            prepare_payments(gateway, body, get_policy()?).await
-        }
-        result => result,
+    query: SubmitQuery,
+    is_streamed: bool,
+) -> Result<Admission, ApiError> {
+    let readiness = gateway.backend.get_policy();
+    let (payments, is_array) = match readiness.clone() {
+        Ok((_, policy)) => prepare_payments(gateway, body, Some(policy)).await?,
+        Err(cause) => prepare_payments(gateway, body, None).await.or(Err(cause))?,
+    };
+    if query.wait == Wait::None && readiness.is_ok() {
+        gateway.await_backend(gateway.backend.synchronize_states()).await?;
     }
+    let payment_ids =
+        (!is_streamed).then(|| Vec::from_iter(payments.iter().map(|it| it.payment_id.clone())));
+    let submission = queue_payments(gateway, payments, query.as_of).await;
+    if !is_final(&submission) {
+        readiness?;
+    }
+    Ok(Admission { submission: submission?, payment_ids, is_array })
 }
 
 /// Returns the valid payments of `body`, and whether it is an array. Without a `policy`, they are valid
@@ -271,7 +283,12 @@ pub(super) fn convert_own_payment(
         let problem = Problem::new(ProblemKind::InvalidPayment, detail);
         return Err(problem.with_index(index).with_field("member").into());
     }
-    Ok(NewPayment { payment_id: record.payment_id, payment, error: None })
+    Ok(NewPayment {
+        payment_id: record.payment_id,
+        address_lines: record.address_lines,
+        payment,
+        error: None,
+    })
 }
 
 async fn queue_payments<B: GatewayBackend>(

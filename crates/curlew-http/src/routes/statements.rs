@@ -9,8 +9,8 @@ use axum::http::header::CONNECTION;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use curlew_api::{
-    MAX_STATEMENT_COUNT, Problem, ProblemKind, RequestPosition, StatementQuery, StatementRecord,
-    StatementResult, Wait,
+    MAX_STATEMENT_COUNT, Problem, ProblemKind, RefusalReason, RequestPosition, StatementQuery,
+    StatementRecord, StatementResult, Wait,
 };
 use curlew_rules::{BalanceStatement, StatementPart};
 
@@ -23,7 +23,7 @@ use crate::error::ApiError;
 use crate::gateway::Gateway;
 use crate::openapi::{StatementResults, Statements};
 use crate::parsing::{RecordList, parse_records};
-use crate::{ApiConfig, BackendError, GatewayBackend};
+use crate::{ApiConfig, BackendError, GatewayBackend, RecencyQuery, Submission};
 
 /// Submit balance statements
 ///
@@ -53,8 +53,17 @@ pub(crate) async fn submit_statements<B: GatewayBackend>(
     let Query(query) = query?;
     let timeout = parse_wait_timeout(query.timeout_ms)?;
     let position = RequestPosition::new(query.as_of, earliest, get_time());
-    let admission = gateway.backend.submit_statements(statements.clone(), position);
-    let (revisions, submission) = match gateway.await_backend(admission).await {
+    let admit =
+        || gateway.await_backend(gateway.backend.submit_statements(statements.clone(), position));
+    let mut admission = admit().await;
+    if let Ok((_, Submission { states, .. })) = &admission
+        && states.iter().filter_map(|it| it.get_refusal_reason()).any(RefusalReason::is_early)
+    {
+        // An outdated calendar must refuse no statement.
+        gateway.open_view(RecencyQuery::Periodic).await.require_complete()?;
+        admission = admit().await;
+    }
+    let (revisions, submission) = match admission {
         Err(BackendError::OutdatedStatement { .. }) if !position.is_explicit => {
             return Ok(request_new_connection(&connection, version));
         }

@@ -95,3 +95,42 @@ async fn totals_are_decimals_or_a_problem_that_names_the_date() {
         }
     }
 }
+
+#[tokio::test]
+async fn client_retries_an_outdated_statement_only_while_no_later_balances_are_known() {
+    let fixture = Fixture::start().await;
+    for errors in [&[false][..], &[false, true], &[false, true, true]] {
+        fixture.backend.lock_state().outdated_statements = errors.to_vec();
+        let result = fixture.client.submit_statements(&[build_statement("EUR")], TIMEOUT).await;
+        assert_eq!(result.unwrap_err().get_problem().unwrap().kind, ProblemKind::StatementOutdated);
+        assert!(fixture.backend.lock_state().outdated_statements.is_empty());
+    }
+}
+
+#[tokio::test]
+async fn client_takes_no_as_of_from_an_incomplete_status() {
+    let fixture = Fixture::start().await;
+    fixture.backend.lock_state().is_stale = true;
+    let timeout = std::time::Duration::from_secs(1);
+    fixture.client.submit_statements(&[build_statement("EUR")], timeout).await.unwrap_err();
+    assert!(fixture.backend.lock_state().request_lengths.is_empty());
+}
+
+#[tokio::test]
+async fn stale_gateway_rejects_no_currency_and_calls_no_statement_early() {
+    let fixture = Fixture::start().await;
+    fixture.backend.lock_state().is_day_open = true;
+    let payment = serde_json::json!({
+        "payment_id": "a", "member": "m01", "counterparty": "m02", "debtor": "D", "creditor": "C",
+        "amount": "5", "currency": "ISK", "settlement_date": "2027-01-08",
+    });
+    let statement = serde_json::json!(build_statement("EUR"));
+    for (target, body, current_status) in
+        [("/v1/payments", payment, 422), ("/v1/statements", statement, 200)]
+    {
+        for (is_stale, expected) in [(true, 503), (false, current_status)] {
+            fixture.backend.lock_state().is_stale = is_stale;
+            assert_eq!(fixture.send_post(target, &body).await.status(), expected, "{target}");
+        }
+    }
+}

@@ -249,7 +249,7 @@ pub(super) async fn wait_for_verdicts(
                 Some((PaymentState::Pending, _)) => {
                     readiness.clone().and(Err(BackendError::VerdictPending))
                 }
-                _ => recency.clone().and(Err(BackendError::NotAccepted)),
+                _ => Err(BackendError::NotAccepted),
             }
         };
         let read_verdicts = move |index: &Index| {
@@ -264,8 +264,9 @@ pub(super) async fn wait_for_verdicts(
         };
         verdicts = backend.read_index(read_verdicts).await?;
         positions = (verdicts.iter())
-            .filter(|(_, it)| {
-                matches!(it, Err(BackendError::VerdictPending | BackendError::NotAccepted))
+            .filter(|(_, it)| match it {
+                Err(BackendError::NotAccepted) => recency.is_err(),
+                _ => matches!(it, Err(BackendError::VerdictPending)),
             })
             .map(|(&position, _)| position)
             .collect();
@@ -273,6 +274,11 @@ pub(super) async fn wait_for_verdicts(
             || Instant::now() >= deadline
             || !matches!(timeout_at(deadline, changes.changed()).await, Ok(Ok(())))
         {
+            for denial in
+                verdicts.values_mut().filter(|it| matches!(it, Err(BackendError::NotAccepted)))
+            {
+                *denial = recency.clone().and(Err(BackendError::NotAccepted));
+            }
             return Ok(verdicts);
         }
     }

@@ -206,6 +206,7 @@ impl GatewayBackend for Backend {
         payments: Vec<NewPayment>,
         as_of: Option<u64>,
     ) -> Result<Submission, BackendError> {
+        super::former_payments::check_address_lines(self, &payments).await?;
         let errors = Vec::from_iter(payments.iter().map(|new| new.error));
         let tag_payment = |new: NewPayment| TaggedPayment {
             as_of: as_of.unwrap_or(0),

@@ -10,6 +10,7 @@ mod background_cache;
 mod certificates;
 mod commitment_copy;
 mod driver;
+mod former_payments;
 mod history;
 mod holder_metrics;
 pub(crate) mod holders;

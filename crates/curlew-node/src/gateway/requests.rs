@@ -46,7 +46,12 @@ fn convert_rejection(rejection: Rejection, errors: &[Option<PaymentError>]) -> B
         Rejection::Invalid(index) => {
             BackendError::Invalid { index, error: errors[index].expect("the payment has an error") }
         }
-        Rejection::OutdatedStatement(index) => BackendError::OutdatedStatement { index },
+        Rejection::OutdatedStatement(index) => {
+            BackendError::OutdatedStatement { index, is_ambiguous: false }
+        }
+        Rejection::AmbiguousStatement(index) => {
+            BackendError::OutdatedStatement { index, is_ambiguous: true }
+        }
         Rejection::RevisionLimit(index) => BackendError::RevisionLimit { index },
         Rejection::Overloaded => BackendError::Overloaded,
     }

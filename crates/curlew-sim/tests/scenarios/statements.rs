@@ -175,7 +175,7 @@ fn delayed_statement_does_not_replace_balances_that_were_repeated_after_it() {
     let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Empty));
     simulation.end_fault(crash);
     simulation.run_for(3000);
-    assert_eq!(admit_statement(&mut simulation, 2, as_of), Err(Rejection::OutdatedStatement(0)));
+    assert_eq!(admit_statement(&mut simulation, 2, as_of), Err(Rejection::AmbiguousStatement(0)));
     assert_eq!(complete_statement(&mut simulation, 2), 1);
     assert_clean(simulation);
 }
@@ -194,7 +194,7 @@ fn delayed_statement_with_the_as_of_of_a_later_repetition_is_outdated() {
         assert_eq!(Some(get_next_position(&simulation)), as_of, "the ledger shows a repetition");
         assert_eq!(
             admit_statement(&mut simulation, 2, as_of),
-            Err(Rejection::OutdatedStatement(0))
+            Err(Rejection::AmbiguousStatement(0))
         );
         simulation.run_for(1000);
         let as_of = Some(get_next_position(&simulation));

@@ -100,6 +100,11 @@ pub async fn run_statement_command(
     let checks =
         results.iter().filter_map(|(member, result)| Some((*member, result.check.as_ref()?)));
     print_discrepancies(&gateways, checks);
+    let replaced_count = results.iter().filter(|(_, result)| result.replaced_by.is_some()).count();
+    anyhow::ensure!(
+        replaced_count == 0,
+        "a later submission has replaced {replaced_count} of these statements; submit them again if they should count"
+    );
     Ok(())
 }
 

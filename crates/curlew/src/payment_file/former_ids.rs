@@ -3,7 +3,7 @@
 
 use std::collections::HashMap;
 
-use curlew_client::api::{AdviceQuery, PaymentLookup, Problem, ProblemKind};
+use curlew_client::api::{AdviceQuery, PaymentLookup, PaymentState, Problem, ProblemKind};
 use curlew_client::{Client, ClientError};
 use curlew_rules::PaymentRecord;
 
@@ -82,7 +82,10 @@ async fn check_candidates(
     let mut results = Vec::from_iter(lookups.map(|((former, current), candidate)| {
         let has_new_id = candidate.current_id != candidate.former_record.payment_id;
         // An acceptance under the new id needs no proof of an absence, which a ledger stall prevents.
-        Ok(!(has_new_id && is_accepted(current)?) && is_accepted(former)?)
+        match has_new_id {
+            true => Ok(!is_accepted(current)? && is_accepted(former.and_then(require_decision))?),
+            false => is_accepted(former),
+        }
     }));
     let (records, known_results): (Vec<_>, Vec<_>) =
         (candidates.iter().map(|it| &it.former_record))
@@ -117,6 +120,17 @@ async fn compare_contents(
             _ => Err(problem),
         })
     })))
+}
+
+/// Fails with a transient problem if the payment of `lookup` may yet be accepted.
+fn require_decision(lookup: PaymentLookup) -> Result<PaymentLookup, Problem> {
+    match lookup.result.state {
+        PaymentState::Pending => Err(Problem::new(
+            ProblemKind::Unavailable,
+            "a payment is pending under its id from before the upgrade",
+        )),
+        _ => Ok(lookup),
+    }
 }
 
 fn is_accepted(lookup: Result<PaymentLookup, Problem>) -> Result<bool, Problem> {

@@ -203,3 +203,13 @@ fn stalled_disk_of_one_process_stops_no_advice() {
     assert!(log.contains("a write to the advice log has taken"), "{log}");
     stalled.pid_file().send_signal(Signal::KILL).unwrap();
 }
+
+#[test]
+fn advice_with_an_unassigned_position_affects_only_itself() {
+    let cluster = TestCluster::start(1);
+    let mut advices = create_advices(&cluster, 2);
+    advices[0]["position"] = json!(1000);
+    let rows = verify_with_key(&cluster, &json!(advices), "a").expect_error(&["1 of 2"]);
+    let rows: Vec<Value> = serde_json::from_str(&rows).unwrap();
+    assert_eq!(select_columns(&rows, &["valid"]), [[false], [true]]);
+}

@@ -27,6 +27,7 @@ mod monitoring;
 mod offline;
 mod omissions;
 mod operator_reads;
+mod outcome_history;
 mod plain_client;
 mod policy;
 mod privacy;

@@ -1,9 +1,10 @@
 //! Payments whose ids and screening keys release 0.2.0 derived differently.
 
+use curlew_client::api::{PaymentState, Wait};
 use serde_json::{Value, json};
 
 use crate::fixture::extract_cluster_from;
-use crate::harness::{select_columns, wait_until};
+use crate::harness::{TIMEOUT, select_columns, wait_until};
 
 const DIRECTORY: &str = "fixture/../0.2.0/former-ids";
 
@@ -113,4 +114,35 @@ fn earlier_payments_keep_their_ids_and_advices_and_new_ones_are_distinct() {
     }
     run_on_text("submit", &second).expect_error(&["line 28", "other content"]);
     submit_lines(convert_payment(&second, "M-5")).expect_error(&["line 2", "other content"]);
+}
+
+#[tokio::test]
+async fn payment_that_is_pending_under_its_former_id_gets_no_second_id() {
+    let (cluster, _ports) = extract_cluster_from(&format!("{DIRECTORY}/clusters.tar.xz"), "former");
+    cluster.run_command("cluster up").expect_success();
+    let text = std::fs::read_to_string(cluster.get_path(DIRECTORY).join("payments.xml")).unwrap();
+    cluster.write_file("payments.xml", text.replace("PAY/27", "PAY/29"));
+    let arguments = format!("payments.xml --member-codes {DIRECTORY}/members.csv --output csv");
+    cluster.write_file(
+        "new.csv",
+        cluster.run_offline(&format!("validate {arguments}")).expect_success(),
+    );
+    let mut record = cluster
+        .read_payments("new.csv")
+        .into_iter()
+        .find(|it| it.payment_id.contains("%2F"))
+        .unwrap();
+    let (client, new_id) = (cluster.create_client("m01"), record.payment_id.clone());
+    record.payment_id = new_id.replace("%2F", "/");
+
+    // The payment stays pending for three acceptance timeouts.
+    cluster.run_command("cluster stop f01-a1 f02-a1").expect_success();
+    client.submit_payments([record.clone()], Wait::None, TIMEOUT).await.unwrap();
+    cluster.run_command(&format!("submit {arguments} --timeout 1"));
+    let has_new_id = client.get_payments(&[&new_id]).await.unwrap()[0].is_ok();
+    let former = client.get_payments(&[&record.payment_id]).await.unwrap().remove(0).unwrap();
+    assert!(
+        !(has_new_id && former.result.state == PaymentState::Pending),
+        "both ids were submitted"
+    );
 }

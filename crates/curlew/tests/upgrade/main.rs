@@ -1,5 +1,6 @@
 //! Starts the clusters that earlier releases filled, in `fixtures/`, under the current executable.
 
+mod address_lines;
 mod fixture;
 mod former_ids;
 #[path = "../harness/mod.rs"]

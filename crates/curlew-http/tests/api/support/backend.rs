@@ -30,6 +30,10 @@ pub struct State {
     pub is_stalled: bool,
     /// Whether `check_recency` fails.
     pub is_stale: bool,
+    /// The `is_ambiguous` of the `OutdatedStatement` errors that the next submissions get, the last first.
+    pub outdated_statements: Vec<bool>,
+    /// Whether statements are refused as `TotalsNotFixed`.
+    pub is_day_open: bool,
     /// The payment count of every call of `submit_payments`.
     pub request_lengths: Vec<usize>,
     entries: Vec<Entry>,

@@ -109,11 +109,23 @@ impl GatewayBackend for TestBackend {
         statements: Vec<BalanceStatement>,
         _: curlew_api::RequestPosition,
     ) -> Result<(Vec<curlew_api::Revision>, Submission), BackendError> {
+        if let Some(is_ambiguous) = self.lock_state().outdated_statements.pop() {
+            return Err(BackendError::OutdatedStatement { index: 0, is_ambiguous });
+        }
+        if self.lock_state().is_day_open {
+            let refusal = PaymentState::Refused(curlew_api::RefusalReason::TotalsNotFixed);
+            let (states, updates) =
+                (vec![refusal; 4 * statements.len()], mpsc::unbounded_channel().1);
+            return Ok((
+                vec![Default::default(); statements.len()],
+                Submission { states, updates },
+            ));
+        }
         let parts = statements.iter().flat_map(|statement| statement.to_transactions(0));
         let payments = parts.map(|payment| {
             let payment_id =
                 format!("{:?}", (payment.currency, payment.settlement_date, payment.kind));
-            NewPayment { payment_id, payment, error: None }
+            NewPayment { payment_id, payment, address_lines: Vec::new(), error: None }
         });
         Ok((
             vec![Default::default(); statements.len()],

@@ -151,3 +151,18 @@ fn mark_of_a_crashed_request_changes_no_later_result() {
         .map(|key| get_presentation(simulation.execute_request(GATEWAY, create_request(key))));
     assert_eq!(actual, [First, Retried, Repeated].map(Some));
 }
+
+#[test]
+fn processes_that_were_paused_during_their_removal_grant_nothing() {
+    let mut simulation = start_replicas();
+    let pauses = [1, 2].map(|index| simulation.begin_fault(Fault::Pause(REPLICAS[index])));
+    simulation.reduce_replica_count(1);
+    let restart = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Current));
+    simulation.end_fault(restart);
+    simulation.run_for(5000);
+    assert_eq!(present_advice(&mut simulation, GATEWAY, 7), Some(First));
+    simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Current));
+    pauses.into_iter().for_each(|pause| simulation.end_fault(pause));
+    simulation.run_for(5000);
+    assert_eq!(present_advice(&mut simulation, REPLICAS[1], 7), Some(Unknown));
+}

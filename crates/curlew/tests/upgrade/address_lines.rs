@@ -1,0 +1,39 @@
+//! The content tags of earlier releases cover no address line.
+
+use curlew_client::api::{ProblemKind, Wait};
+use curlew_rules::PaymentRecord;
+
+use crate::fixture::{extract_cluster, extract_cluster_from};
+use crate::harness::{TIMEOUT, TestCluster};
+
+/// Returns the position of `record` after submitting it, or `None` for a conflict.
+fn repeat_payment(cluster: &TestCluster, record: &PaymentRecord) -> Option<u64> {
+    let (runtime, client) = (tokio::runtime::Runtime::new().unwrap(), cluster.create_client("m01"));
+    match runtime.block_on(client.submit_payments([record.clone()], Wait::Verdict, TIMEOUT)) {
+        Ok(states) => Some(states[0].get_position().unwrap()),
+        Err(error) => {
+            assert_eq!(
+                error.get_problem().map(|it| it.kind),
+                Some(ProblemKind::PaymentConflict),
+                "{error}"
+            );
+            None
+        }
+    }
+}
+
+#[test]
+fn repetition_with_a_listed_party_in_its_address_lines_conflicts() {
+    let extractors: [fn() -> _; 2] = [
+        || extract_cluster("idle"),
+        || extract_cluster_from("fixture/../0.2.0/clusters.tar.xz", "busy"),
+    ];
+    for extract in extractors {
+        let (cluster, _ports) = extract();
+        cluster.run_command("cluster up").expect_success();
+        let original = cluster.read_payments("fixture/inputs/payments-closed-day.csv").remove(0);
+        let altered = PaymentRecord { address_lines: vec!["XBLKGB2L".into()], ..original.clone() };
+        assert_eq!(repeat_payment(&cluster, &altered), None);
+        assert!(repeat_payment(&cluster, &original).is_some());
+    }
+}
