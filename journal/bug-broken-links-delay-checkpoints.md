@@ -13,3 +13,4 @@ The first attempt, which omits no holder, takes only 2 s.
 would have let one liar's false link reports force the weaker check of 4 holders at once.
 
 **Test.** `checkpoint_covers_payments_within_sixty_seconds_despite_broken_links` was an expected failure before.
+The script exits with 0, and its checkpoint takes 7 s.

@@ -22,7 +22,31 @@ Once any member reports a wait of 400 ms, all now send a second copy through a [
 In the first variant the copies shared the committee's own connections, and stalled with them.
 
 **Test.** `breach_shows_within_sixty_seconds_despite_outliers_on_all_links`. Its seed 0 also passed with the tunnels alone, only because the run
-changed, so it now has four seeds.
+changed, so it now has four seeds. Without tunnels they take 61 to 90 s.
 
 **Cost.** After such a wait, messages of up to 256 KiB cross three links instead of one for the rest of that computation. One liar can cause that.
 Longer messages have no copy, and stalls of all of a node's links at once are not bypassed.
+
+## Seed 41085
+
+At `5dea80e` a daily verdict took 80 s. Outliers of up to 1.2 s made each computation take 16 to 21 s. A member crashed late in the first one,
+and a policy change after the cut-off gave the date a checkpoint of its own, so the verdict waited for four.
+
+`breach_shows_within_sixty_seconds_despite_a_crash_a_cut_off_and_a_new_policy` scripts that. Of 20 seeds, 16 exceed 60 s without the second
+copies, with up to 73 s. With them all take 38 to 47 s.
+
+The members also run the remaining rounds of a step after a peer is silent. Cancelling those saved about 3 s, but a liar that withholds from one member then failed
+4 attempts instead of 1 in `firm_that_withheld_from_one_member_is_not_on_the_next_committees`, so that was undone.
+
+## Open
+
+With outliers of 3 s a computation still takes about 20 s or more. A breach just after the start of a checkpoint waits for two:
+
+| variant | breach shows after | seeds over 60 s |
+| --- | --- | --- |
+| the copies prefer auditors as relays, of which 8 firms leave one | 48 to 76 s | 11 of 30 |
+| they use auditors and ledger nodes alike (chosen) | 44 to 65 s | 2 of 40 |
+| the same, with copies from the second round on | 40 to 64 s | 2 of 40 |
+
+With the four computations of seed 41085 it exceeds 60 s; see
+`known_issue_breach_shows_within_sixty_seconds_after_four_computations_with_long_outliers`. That needs a computation with fewer rounds, which was not attempted.

@@ -24,5 +24,10 @@ can lack a common peer, and every plan would otherwise include both. Its tests n
 `reaudit::outages::jobs_finish_without_any_link_between_auditors` uses only ledger nodes. `tunnels` in the scenarios has hostile relays, wrong
 keys, recorded packets, the bounds and the return to a connection.
 
+**Scripts.** `repro_three_links_block_checkpoints.py` and both forms of `repro_broken_links_block_repair.py` exit with 0. Real processes also ran with
+5 of 21, 18 of 45 and 21 of 21 links dropped at random, about 16,000 payments and a light load. Each run changed the links and erased a disk three times.
+Every repair and checkpoint finished within 16 s, all payments had 7 holders after a refresh, and a re-audit had no missing or wrong verdict.
+Tunnels were not measured at 20,000 payments a second.
+
 **Cost.** A new message. An auditor sends one probe a second for each peer that is down, and a tunnel one heartbeat. A relay carries the
 pair's traffic, and learns its sizes and times. A job that is running when a link breaks still fails once.

@@ -84,8 +84,10 @@ impl Route {
         let interval_ms = if is_fast { MIN_PROBE_INTERVAL_MS } else { MAX_PROBE_INTERVAL_MS };
         self.probe_due_ms = (now_ms + 1).next_multiple_of(interval_ms);
         let uses_ledger = self.probe_count.is_multiple_of(LEDGER_PROBE_PERIOD);
+        // Duplicates spread over all relays, so that few of them stall together.
+        let is_duplicating = now_ms < self.duplication_end_ms;
         let mut candidates = Vec::from_iter(relays.filter(|&relay| {
-            matches!(relay, NodeId::Ledger(_)) == uses_ledger
+            (is_duplicating || matches!(relay, NodeId::Ledger(_)) == uses_ledger)
                 && relay != NodeId::Auditor(peer)
                 && !(is_fast && self.failed_relay == Some(relay))
         }));

@@ -18,6 +18,7 @@ mod omissions;
 mod owed_statements;
 mod phases;
 mod progress;
+mod slow_links;
 mod totals;
 mod totals_liars;
 mod verdicts;
