@@ -14,5 +14,15 @@ Each new test failed with its fix disabled. The 6 matching cases of the script e
 
 **Cost.** More returns to an earlier value need `--supersede`.
 
-**Open.** A `policy set` from before the upgrade is not recognized, because the ledger's state has no earlier policy. The history has only digests of whole policies, which
-the upgrade's new sanctions keys change. No fix was tried.
+## Policies that the ledger cannot recognize
+
+A `policy set` from before the upgrade has no record, since the ledger's state has no earlier policy. A model tester of the operator's tools found a second case: after
+`member remove` the same limits file gives another digest, because the leaver's rows are added.
+
+For 30 days after either event, the status names the parts and their last version. The command compares its parts with the verified earlier versions, and refuses as the ledger would.
+Sanctions keys are compared by majority, because this release derives more of them from one file. The ledger cannot do this: a node that starts from a snapshot lacks those versions.
+
+`repeated_policy_from_before_the_upgrade_is_superseded` replaces an expected failure that asked the ledger for this answer. It and
+`repeated_limits_undo_no_correction_after_a_member_has_left` run the commands, and fail without the comparison.
+
+**Cost.** In those periods a `policy set --config` downloads up to 30 days of versions, and all of 0.1.0. A list that only drops recent additions needs `--supersede` too.

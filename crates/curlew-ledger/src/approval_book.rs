@@ -18,7 +18,7 @@ const DAY_MS: u64 = 24 * 3_600_000;
 /// How long an approval counts. Like all periods here, it is in confirmed ledger time.
 const APPROVAL_LIFETIME_MS: u64 = 7 * DAY_MS;
 /// How long a command is taken for a repetition of an equal one.
-const REPETITION_PERIOD_MS: u64 = 30 * DAY_MS;
+pub const REPETITION_PERIOD_MS: u64 = 30 * DAY_MS;
 /// The limits of one firm's pending approvals.
 const MAX_PENDING_COUNT: usize = 128;
 const MAX_PENDING_BYTES: usize = 2 << 20;

@@ -17,7 +17,7 @@ use curlew_messages::block::PolicyId;
 use curlew_messages::entry::{EntryBody, POLICY_CHUNK_BYTES, PolicyChunk, PolicyProposal};
 use curlew_messages::genesis::FirmId;
 use curlew_messages::{Network, NodeId, codec};
-use curlew_rules::{Policy, PolicyDifference};
+use curlew_rules::{Policy, PolicyDifference, PolicyPart};
 use serde::{Deserialize, Serialize};
 
 use self::approvals::Approvals;
@@ -109,6 +109,12 @@ impl Governance {
         self.daily_limits = Some(policy.compute_daily_limits_digest());
         self.approvals.carry_over(&PolicyDifference::default(), now.confirmed_ms);
         self.changes.keep_leavers_rows(&policy, id.version);
+        let count_leavers =
+            |it: &Policy| it.eligibilities().iter().filter(|it| it.is_removed).count();
+        if network.has_revised_rules() && count_leavers(&policy) > count_leavers(&previous) {
+            // The same file now gives limits with the leaver's rows, and so another digest.
+            self.changes.unrecorded_parts.insert(PolicyPart::Limits, (id.version - 1, now));
+        }
     }
 
     /// Returns the time from `now` until the daily limits can change again.

@@ -51,6 +51,7 @@ use curlew_messages::{FirmId, LaneDraws, Network};
 use curlew_rules::MemberId;
 use serde::{Deserialize, Serialize};
 
+pub use self::approval_book::REPETITION_PERIOD_MS;
 pub use self::audience::Audiences;
 use self::batch::OpenBatch;
 use self::clock::Clock;
@@ -328,6 +329,7 @@ impl Ledger {
             governance.get_daily_limit_delay_ms(*now),
             governance.list_pending(&self.network, *now),
             governance.list_uploads(),
+            governance.list_unrecorded_parts(*now),
             members.iter().map(|member| member.abandoned_count).collect(),
         )
     }

@@ -172,13 +172,16 @@ impl<C: Cluster> Operators<C> {
         Ok(outcome.try_into().ok())
     }
 
+    pub(crate) fn get_superseded_height(&self) -> u64 {
+        self.superseded_height.unwrap_or(if self.cluster.is_some() { u64::MAX } else { 0 })
+    }
+
     pub(crate) async fn approve_proposal(
         &mut self,
         proposal: &Proposal,
         upload: Option<PolicyUpload>,
     ) -> anyhow::Result<Confirmation> {
-        let default_height = if self.cluster.is_some() { u64::MAX } else { 0 };
-        let superseded_height = self.superseded_height.unwrap_or(default_height);
+        let superseded_height = self.get_superseded_height();
         self.run_proposal(proposal, Intent::Approve { superseded_height }, upload).await?.try_into()
     }
 

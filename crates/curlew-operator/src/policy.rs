@@ -1,6 +1,7 @@
 //! Changes to the policy in force.
 
 mod preview;
+mod repetition;
 pub mod synthetic;
 mod upload;
 
@@ -196,7 +197,8 @@ impl PolicyPlan {
         update: &PolicyUpdate,
     ) -> anyhow::Result<Self> {
         // This request advances the session, so it precedes the read of the policy in force.
-        let minute_count = operators.get_status().await?.daily_limit_delay_ms.div_ceil(60_000);
+        let status = operators.get_status().await?;
+        let minute_count = status.daily_limit_delay_ms.div_ceil(60_000);
         let previous = operators.session.ledger.policy();
         let previous = previous.map(|loaded| (loaded.id.version, loaded.compiled.policy().clone()));
         let current = previous.as_ref().map(|(_, policy)| &**policy);
@@ -216,7 +218,14 @@ impl PolicyPlan {
                 preview::check_removed_count(current, &policy, update.max_removed_key_count)
             }
         };
-        let refusal = current.and_then(|current| check_change(current).err());
+        let refusal = match current {
+            Some(current) => {
+                repetition::find_repetition(operators, status.unrecorded_parts, current, &policy)
+                    .await?
+                    .map_or_else(|| check_change(current).err(), |error| Some(error.into()))
+            }
+            None => None,
+        };
         Ok(Self {
             difference: PolicyDifference::compute(current, &policy),
             previous,

@@ -77,6 +77,14 @@ impl Session {
         Ok(Self { ledger, approvers })
     }
 
+    /// Opens a further connection with the same key, and follows the ledger to its latest block.
+    pub(crate) async fn open_connection(&self) -> anyhow::Result<LedgerSession> {
+        let (network, keystore) = (self.ledger.network().clone(), self.approvers[0].1.clone());
+        let mut ledger = LedgerSession::connect(network, keystore, ANY_INSTANCE).await?;
+        ledger.synchronize().await;
+        Ok(ledger)
+    }
+
     /// The firm whose key the connection uses.
     pub fn firm(&self) -> FirmId {
         self.approvers[0].0

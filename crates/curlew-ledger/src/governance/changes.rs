@@ -6,14 +6,16 @@ use bytes::Bytes;
 use curlew_crypto::Digest;
 use curlew_messages::entry::PolicyProposal;
 use curlew_messages::genesis::FirmId;
-use curlew_messages::maintenance::{ApprovalOutcome, ApprovalReceipt, ApprovalRequest};
+use curlew_messages::maintenance::{
+    ApprovalOutcome, ApprovalReceipt, ApprovalRequest, UnrecordedPart,
+};
 use curlew_messages::{Network, NodeId};
 use curlew_rules::{PartDifference, Policy, PolicyDifference, PolicyPart, ReauditRule, SizeClass};
 use serde::{Deserialize, Serialize};
 
 use super::{Governance, Proposal, Upload};
 use crate::Instant;
-use crate::approval_book::{ApprovalBook, Change, Record, Subject, Values};
+use crate::approval_book::{ApprovalBook, Change, REPETITION_PERIOD_MS, Record, Subject, Values};
 
 /// The policy version in which the parts that each rule reads last changed.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -47,6 +49,8 @@ pub(super) struct Changes {
     has_current_encoding: bool,
     rule_versions: RuleVersions,
     pending_parts: BTreeMap<(PolicyPart, Digest), PendingPart>,
+    /// The last version and the time of each [`UnrecordedPart`].
+    pub(super) unrecorded_parts: BTreeMap<PolicyPart, (u64, Instant)>,
 }
 
 impl Changes {
@@ -121,7 +125,7 @@ impl Governance {
     /// Applies the effects of time and of the roster, before the entries of a block.
     pub(crate) fn advance(&mut self, network: &Network, now: Instant) {
         if self.changes.part_digests.is_empty() {
-            self.start_revised_rules(network);
+            self.start_revised_rules(network, now);
         }
         self.changes.book.remove_expired(network, now);
         self.proposals.retain(|&firm, _| network.is_current(NodeId::Operator(firm)));
@@ -130,7 +134,7 @@ impl Governance {
 
     /// The approvals of the earlier rules are void, since those rules kept the ones that a firm had
     /// corrected, and those of rotated keys.
-    fn start_revised_rules(&mut self, network: &Network) {
+    fn start_revised_rules(&mut self, network: &Network, now: Instant) {
         (self.approvals, self.proposals) = Default::default();
         let version = self.policy().map_or(0, |(id, _)| id.version);
         let policy = match self.policy() {
@@ -141,6 +145,21 @@ impl Governance {
         self.changes.part_digests = policy.compute_part_digests();
         self.changes.has_current_encoding = version > 0 && policy.has_current_encoding();
         self.changes.rule_versions = RuleVersions { limits: version, sanctions: version };
+        if version > 0 {
+            self.changes.unrecorded_parts = PolicyPart::ALL.map(|it| (it, (version, now))).into();
+        }
+    }
+
+    pub(crate) fn list_unrecorded_parts(&self, now: Instant) -> Vec<UnrecordedPart> {
+        let parts = self.changes.unrecorded_parts.iter();
+        parts
+            .filter(|(_, (_, at))| now.confirmed_ms - at.confirmed_ms <= REPETITION_PERIOD_MS)
+            .map(|(&part, &(last_version, at))| UnrecordedPart {
+                part,
+                last_version,
+                height: at.height,
+            })
+            .collect()
     }
 
     /// Applies a `request` whose proposal is `parts`.

@@ -31,7 +31,7 @@ use curlew_messages::genesis::{AuditorId, FirmId, Parameters};
 use curlew_messages::maintenance::day::{BarReason, ClockReading, WallTime};
 use curlew_messages::maintenance::{
     Approval, ApprovalReceipt, ApprovalRequest, BlockRetention, DiskCounter, DiskReport,
-    MaintenanceEvent, Post, Schedule, Status,
+    MaintenanceEvent, Post, Schedule, Status, UnrecordedPart,
 };
 use curlew_messages::roster::RosterChange;
 use curlew_messages::{IndexSet, Network, Outcomes};
@@ -251,6 +251,7 @@ impl Maintenance {
         daily_limit_delay_ms: u64,
         pending_policy_changes: Vec<(PolicyDifference, Vec<FirmId>)>,
         policy_uploads: Vec<Digest>,
+        unrecorded_parts: Vec<UnrecordedPart>,
         abandoned_draw_counts: Vec<u64>,
     ) -> Status {
         let Services { motions, resharing, .. } = &self.services;
@@ -272,6 +273,7 @@ impl Maintenance {
             daily_limit_delay_ms,
             pending_policy_changes,
             policy_uploads,
+            unrecorded_parts,
             motion_descriptions: motions.describe_motions(main_path.network),
             abandoned_draw_counts,
         }

@@ -200,8 +200,22 @@ pub struct Status {
     pub pending_policy_changes: Vec<(PolicyDifference, Vec<FirmId>)>,
     /// The digests of the complete uploads for the next policy version.
     pub policy_uploads: Vec<Digest>,
+    /// The parts of the policy for which a command has to recognize its repetition by itself.
+    pub unrecorded_parts: Vec<UnrecordedPart>,
     /// The motions of `pending_motions` and `decisions` in words, except those that version 1 recorded.
     pub motion_descriptions: BTreeMap<Digest, String>,
     /// By member, the transactions that were ill-formed, or refused although their holders were available.
     pub abandoned_draw_counts: Vec<u64>,
+}
+
+/// A part of the policy whose recent commands the ledger no longer recognizes, since they precede the
+/// revised rules or, for the limits, the removal of a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnrecordedPart {
+    /// The part.
+    pub part: curlew_rules::PolicyPart,
+    /// The last policy version before that event.
+    pub last_version: u64,
+    /// The height of that event.
+    pub height: u64,
 }

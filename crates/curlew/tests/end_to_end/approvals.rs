@@ -244,3 +244,18 @@ fn concurrent_commands_with_one_key_succeed_with_a_bare_quorum() {
         }
     });
 }
+
+#[test]
+fn repeated_limits_undo_no_correction_after_a_member_has_left() {
+    let cluster = TestCluster::start(1);
+    let set_limits = |rows: &str| {
+        let header = "member,counterparty,currency,transaction_limit,daily_limit";
+        cluster.write_file("limits.csv", format!("{header}\n{rows}\n"));
+        run_for_firms(&cluster, "policy set --limits limits.csv", 1..=5)
+    };
+    set_limits("*,*,EUR,2000,9000").expect_success();
+    set_limits("*,*,EUR,200,9000\nm03,*,EUR,100,9000").expect_success();
+    run_for_firms(&cluster, "member remove m03 --wait", 1..=5).expect_success();
+    set_limits("*,*,EUR,2000,9000").expect_error(&["repeats an earlier command"]);
+    set_limits("*,*,EUR,300,9000").expect_success();
+}

@@ -85,3 +85,26 @@ fn check_reaudit(cluster: &TestCluster) {
     cluster.run_command("policy set --sanctions fixture/inputs/sanctions-3.txt").expect_success();
     crate::history::check_reaudit(cluster, &[2, 3, 5], read_answer);
 }
+
+#[test]
+fn repeated_policy_from_before_the_upgrade_is_superseded() {
+    let (cluster, _) = extract_cluster_from(&format!("{DIRECTORY}/clusters.tar.xz"), "busy");
+    cluster.run_command("cluster up").expect_success();
+    let firms = cluster.run_command("firm list").expect_rows();
+    let configs =
+        String::from_iter(firms.iter().map(|it| {
+            format!(" --config cluster/operators/{}.toml", it["name"].as_str().unwrap())
+        }));
+    let set_list = |number: u8, option: &str| {
+        cluster.run_offline(&format!(
+            "policy set --sanctions fixture/inputs/sanctions-{number}.txt --allow-large-removal {option}{configs}"
+        ))
+    };
+    set_list(1, "").expect_error(&["repeats an earlier command"]);
+    set_list(3, "").expect_success();
+    let repetition = set_list(2, "");
+    let stderr = repetition.stderr.clone();
+    repetition.expect_error(&["repeats an earlier command"]);
+    set_list(2, stderr.rsplit('`').nth(1).unwrap()).expect_success();
+    set_list(2, "").expect_success();
+}

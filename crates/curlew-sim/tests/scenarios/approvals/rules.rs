@@ -348,25 +348,3 @@ fn cut_off_of_a_date_that_is_being_closed_is_in_force() {
     assert_outcome!(chain.run_command(7..8, &cut_off, APPROVE), Unchanged { .. });
     assert!(chain.count_approvals().is_empty());
 }
-
-#[test]
-#[should_panic(expected = "expected Superseded")]
-fn known_issue_repeated_policy_from_before_the_upgrade_is_superseded() {
-    let mut simulation = start_simulation(Config { has_revised_rules: false, ..Config::new(0, 7) });
-    let policies = [1, 2]
-        .map(|it| Policy::new(3, [create_limit_row(it)], create_list(0), SizeClass::Two).unwrap());
-    for policy in &policies {
-        simulation.set_policy(policy.clone());
-        simulation.run_for(1000);
-    }
-    simulation.activate_revised_rules();
-    let proposal = Proposal::Policy(policies[0].compute_part_digests().into_iter().collect());
-    let request = ApprovalRequest::new(FirmId(0), simulation.blocks().len() as u64, proposal);
-    let body =
-        EntryBody::ApprovalRequest(ApprovalRequest { run_id: Some(1), intent: APPROVE, ..request });
-    simulation.add_entry(simulation.fixture().sign_entry(body));
-    simulation.run_for(1000);
-    let receipt =
-        simulation.blocks().iter().flat_map(|block| list_receipts(&block.certified.result)).last();
-    assert_outcome!(&receipt.unwrap().outcome, Superseded(_));
-}
