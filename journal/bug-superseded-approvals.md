@@ -41,3 +41,6 @@ fields in the snapshot. Firms repeat the commands that were pending at the upgra
 
 `firm move` still skipped its approval if it read the addresses as in force, so it withdrew nothing, as a model tester of the operator's tools found.
 `move_of_a_ledger_node_to_its_addresses_withdraws_another` failed until that check was deleted.
+
+Three leads break no promise. No command asks for the value in force of a removal, a close or a write-off, so those approvals last until they expire or are decided.
+An `auditor move` to the genesis address needs a quorum, because each node may have edited that address; it still replaces the firm's approval. `--wait` has no documented deadline.
