@@ -8,7 +8,7 @@ use curlew_messages::Network;
 use curlew_messages::certificate::Certificate;
 use curlew_messages::evidence::Evidence;
 
-use crate::Gateway;
+use crate::{Gateway, GatewayError};
 
 /// Why a gateway serves no certificate for an accepted transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -37,6 +37,17 @@ impl Gateway {
     pub fn collect_evidence(&self, position: u64) -> Evidence {
         let own_batch = self.find_own_batch(position);
         own_batch.map(|(batch, index)| batch.collect_evidence(index)).unwrap_or_default()
+    }
+
+    /// Like [`Self::collect_evidence`], but only if this process has dealt `position` and serves its verdict.
+    pub(crate) fn find_served_evidence(
+        &self,
+        position: u64,
+    ) -> Result<Option<Evidence>, GatewayError> {
+        let Some((batch, index)) = self.find_own_batch(position) else { return Ok(None) };
+        let verdict =
+            self.index_writer.read_batch(position, |record| record.verdicts.get(index))?;
+        Ok(verdict.map(|_| batch.collect_evidence(index)))
     }
 
     /// Returns the assembler for `position`, or `None` until the gateway has the beacon key.

@@ -2,6 +2,7 @@
 //! several [coordinates](crate::replicas) them.
 
 use curlew_api::{PaymentState, RequestPosition, Revision};
+use curlew_messages::certificate::Certificate;
 use curlew_messages::entry::Tag;
 use curlew_rules::BalanceStatement;
 
@@ -36,6 +37,9 @@ pub enum Request {
     },
     /// Looks up the transaction of an accepted advice by its position.
     FindAdvice(u64),
+    /// Asks the member's processes for the certificate of a position. The one that dealt it has it before
+    /// the ledger does.
+    FindCertificate(u64),
 }
 
 impl Request {
@@ -73,6 +77,8 @@ pub enum Response {
     Advice(Presentation),
     /// Of [`Request::FindAdvice`].
     FoundAdvice(Option<SealedTransaction>),
+    /// Of [`Request::FindCertificate`].
+    FoundCertificate(Option<Box<Certificate>>),
 }
 
 impl Response {

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use curlew_api::{PaymentState, Wait};
 use curlew_messages::codec;
 use curlew_messages::entry::Tag;
+use curlew_messages::evidence::Evidence;
 use curlew_messages::shards::{ReplicaId, Shard};
 
 use super::advices::{Presentation, count_grants, select_transaction};
@@ -19,6 +20,7 @@ use crate::{
 /// A request that no round has executed after this long fails.
 const REQUEST_TIMEOUT_MS: u64 = 10_000;
 const TIMEOUT_REASON: &str = "the responsible gateway process gave no result in 10 s";
+const PARTLY_QUEUED_REASON: &str = "a takeover interrupted the request, which is now rejected although a part of it may be queued; look up its items";
 const NO_MAJORITY_REASON: &str =
     "no majority of the member's gateway processes can record the advice";
 
@@ -100,7 +102,8 @@ impl Gateway {
 
     fn abort_rounds(&mut self, is_selected: impl Fn(&Round) -> bool) {
         let rounds = self.replicas.coordinator.rounds.extract_if(.., |_, round| is_selected(round));
-        for (round_id, round) in Vec::from_iter(rounds) {
+        for (round_id, mut round) in Vec::from_iter(rounds) {
+            round.open.is_partly_queued |= !round.is_reserving;
             self.deny_round(round_id, round, Denial::Deferred);
         }
     }
@@ -132,6 +135,7 @@ impl Gateway {
                     Call::GrantAdvice { position, key_tag, transaction }
                 }
                 &Request::FindAdvice(position) => Call::FindAdvice(position),
+                &Request::FindCertificate(position) => Call::FindEvidence(position),
                 Request::Synchronize => continue,
             };
             self.send_call(replica, round_id, &open, call);
@@ -172,6 +176,11 @@ impl Gateway {
             Request::SubmitStatements(..) => select_owner(Shard::STATEMENTS),
             &Request::FindPayment(id_tag) => select_owner(Shard::from_id_tag(id_tag)),
             Request::Synchronize => Some(BTreeMap::new()),
+            Request::FindCertificate(_) => {
+                let replicas = ReplicaId::list(self.replicas.config.count);
+                let reachable = replicas.filter(|&it| self.replicas.failover.is_reachable(it));
+                Some(reachable.map(|it| (it, Participant::default())).collect())
+            }
             Request::AcceptAdvice { .. } | Request::FindAdvice(_) => {
                 // A process that has not restarted since a removal still trusts its log, although the
                 // removed processes may have had the only marks of an accepted position.
@@ -189,7 +198,13 @@ impl Gateway {
     }
 
     fn send_call(&mut self, replica: ReplicaId, round: u64, open: &OpenRequest, call: Call) {
-        let min_height = self.replicas.barrier.recency().map_or(0, |recency| recency.height());
+        let min_height = match (&call, self.replicas.barrier.recency()) {
+            // The reservation has passed this check, and the other owners admit their parts in any case.
+            (Call::Commit, _) => 0,
+            // A certificate is valid at any height.
+            (Call::FindEvidence(_), _) | (_, None) => 0,
+            (_, Some(recency)) => recency.height(),
+        };
         let is_synchronized = open.barrier_id > 0;
         self.send_to_replica(
             replica,
@@ -224,6 +239,7 @@ impl Gateway {
 
     fn deny_round(&mut self, round_id: u64, round: Round, denial: Denial) {
         let Round { mut open, participants, is_reserving, .. } = round;
+        open.is_partly_queued |= !is_reserving && participants.len() > 1;
         for replica in participants.into_keys() {
             self.send_to_replica(replica, ReplicaMessage::Abort { round: round_id });
         }
@@ -233,15 +249,19 @@ impl Gateway {
             Denial::Invalid(index) => Rejection::Invalid(index),
             Denial::OutdatedStatement(index) => Rejection::OutdatedStatement(index),
             Denial::AmbiguousStatement(index) => Rejection::AmbiguousStatement(index),
-            // That rejection states that nothing is queued.
             Denial::Overloaded if !open.is_partly_queued => Rejection::Overloaded,
             Denial::Overloaded | Denial::Deferred | Denial::Unsynchronized => {
                 if matches!(denial, Denial::Unsynchronized) {
                     open.barrier_id = self.replicas.barrier.request_query();
                 }
-                open.is_partly_queued |= !is_reserving;
                 return drop(self.replicas.coordinator.waiting.insert(open.id, open));
             }
+        };
+        // Each of those rejections states that nothing is queued.
+        let rejection = if open.is_partly_queued {
+            Rejection::NotReady(PARTLY_QUEUED_REASON)
+        } else {
+            rejection
         };
         self.finish_request(open, Err(rejection));
     }
@@ -283,6 +303,13 @@ impl Gateway {
                     );
                 }
                 Response::from_lookup(state)
+            }
+            Request::FindCertificate(position) => {
+                Ok(Response::FoundCertificate(replies.into_iter().find_map(|reply| {
+                    let Reply::Evidence(Some(evidence)) = reply else { return None };
+                    let evidence = Evidence::clone(evidence);
+                    evidence.assemble(&self.network, self.beacon_key()?, position).map(Box::new)
+                })))
             }
             Request::FindAdvice(_) => {
                 select_transaction(&Vec::from_iter(advice_results), self.replicas.config.count)

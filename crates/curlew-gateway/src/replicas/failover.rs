@@ -18,6 +18,9 @@ const FAILURE_TICK_COUNT: u32 = 10;
 const RECONNECTION_TICK_COUNT: u32 = 3;
 /// After this process's start it has this long, which covers the transport's longest redial interval.
 const STARTUP_TICK_COUNT: u32 = 25;
+/// A replica that has just started or reconnected finds this process failed until a heartbeat arrives. It
+/// is in a one-way partition if it still does so after this many ticks.
+const PARTITION_TICK_COUNT: u32 = 5;
 /// The bounds of the wait of a fenced process. Two processes that reach the ledger but not each other
 /// would otherwise fence each other without end, and abandon batches each time.
 const MIN_BACKOFF_MS: u64 = 4000;
@@ -50,6 +53,8 @@ struct PeerHealth {
     remaining_tick_count: u32,
     /// The ticks with progress since this process was last fenced.
     progress_tick_count: u32,
+    /// The ticks with progress for which it has found this process failed without interruption.
+    partition_tick_count: u32,
 }
 
 /// What this process's next claim changes.
@@ -75,6 +80,7 @@ impl Failover {
             heartbeat: None,
             remaining_tick_count: STARTUP_TICK_COUNT,
             progress_tick_count: 0,
+            partition_tick_count: 0,
         };
         let peers = config.list_peers().map(|peer| (peer, create_health())).collect();
         Self { config, peers, height: 0, stalled_tick_count: 0, backoff_ms: 0, backoff_end_ms: 0 }
@@ -105,6 +111,11 @@ impl Failover {
             let has_progressed = peer.remaining_tick_count == FAILURE_TICK_COUNT;
             peer.progress_tick_count =
                 peer.progress_tick_count.saturating_add(has_progressed.into());
+            peer.partition_tick_count =
+                match peer.heartbeat.is_some_and(|it| it.is_recipient_failed) {
+                    true => peer.partition_tick_count.saturating_add(has_progressed.into()),
+                    false => 0,
+                };
             failed.extend((peer.remaining_tick_count == 1).then_some(replica));
             peer.remaining_tick_count = peer.remaining_tick_count.saturating_sub(1);
         }
@@ -148,6 +159,12 @@ impl Failover {
 
     pub(super) fn is_reachable(&self, replica: ReplicaId) -> bool {
         replica == self.config.own || self.get_heartbeat(replica).is_some()
+    }
+
+    /// Whether the heartbeats of `replica` arrive, but it keeps finding this process failed.
+    pub(super) fn has_one_way_partition(&self, replica: ReplicaId) -> bool {
+        self.get_heartbeat(replica).is_some_and(|it| it.is_recipient_failed)
+            && self.peers[&replica].partition_tick_count >= PARTITION_TICK_COUNT
     }
 
     /// Whether the backoff keeps this process from the shards of `owner`, which it cannot reach. An

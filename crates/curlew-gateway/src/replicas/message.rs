@@ -5,6 +5,7 @@
 
 use curlew_api::{PaymentState, RefusalReason, RequestPosition, Revision};
 use curlew_messages::entry::Tag;
+use curlew_messages::evidence::Evidence;
 use curlew_rules::{
     BalanceStatement, Currency, MemberId, Outcome, Payment, PaymentKeys, SettlementDate,
     TransactionKind,
@@ -88,6 +89,8 @@ pub(super) enum Call {
         transaction: Option<SealedTransaction>,
     },
     FindAdvice(u64),
+    /// Asks for the parts of the certificate of a position, if the recipient has dealt it and serves its verdict.
+    FindEvidence(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -96,6 +99,7 @@ pub(super) enum Reply {
     Admitted { revisions: Vec<Revision>, states: Vec<WireState> },
     Found(Option<WireState>),
     Advice(AdviceResult),
+    Evidence(Option<Box<Evidence>>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -346,8 +346,7 @@ impl Gateway {
         let sessions = self.index_writer.cursor.sessions.list_owning_sessions(ShardSet::ALL);
         let mut owners = sessions.map(ReplicaId::from_session);
         let is_cut_off = |owner| {
-            failover.is_takeover_deferred(now_ms, owner)
-                || failover.get_heartbeat(owner).is_some_and(|it| it.is_recipient_failed)
+            failover.is_takeover_deferred(now_ms, owner) || failover.has_one_way_partition(owner)
         };
         if !self.is_replicated() {
             Ok(())

@@ -100,6 +100,9 @@ impl Gateway {
             Call::FindPayment(id_tag) => (self.look_up_payment(id_tag)?)
                 .map(|state| Reply::Found(state.map(WireState)))
                 .map_err(|_| Denial::Deferred),
+            Call::FindEvidence(position) => {
+                Ok(Reply::Evidence(self.find_served_evidence(position)?.map(Box::new)))
+            }
             Call::GrantAdvice { position, key_tag, transaction } => {
                 self.start_advice_command(
                     round,

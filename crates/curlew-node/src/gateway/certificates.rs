@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use curlew_api::{PaymentState, Wait};
 use curlew_gateway::recovery::Recovery;
-use curlew_gateway::{AssemblyError, CertificateAssembler};
+use curlew_gateway::{AssemblyError, CertificateAssembler, Request, Response};
 use curlew_http::{BackendError, RecencyQuery};
 use curlew_indexer::index::{BatchRecord, Index};
 use curlew_ledger_client::{PartRequest, verify_segment_proof};
 use curlew_messages::IndexSet;
-use curlew_messages::certificate::TransactionCertificate;
+use curlew_messages::certificate::{Certificate, TransactionCertificate};
 use curlew_messages::evidence::Evidence;
 use curlew_messages::message::{EvidenceRequest, Message};
 use curlew_messages::segment::Floor;
@@ -20,8 +20,8 @@ use super::index_wait::IndexWait;
 /// How long a request for a certificate waits for the ledger to record a verdict that the holders have signed.
 pub(super) const RECORDING_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Returns the final certificate of `position`. It returns a provisional one only if this process
-/// has the holders' votes, and the ledger has not recorded them within `recording_timeout`.
+/// Returns the final certificate of `position`. It returns a provisional one only if a process of
+/// the member has the holders' votes, and the ledger has not recorded them within `recording_timeout`.
 pub(super) async fn get_certificate(
     backend: &Backend,
     position: u64,
@@ -30,6 +30,13 @@ pub(super) async fn get_certificate(
     let recovery = backend.driver.get_recovery();
     let result = assemble_certificate(backend, position, recording_timeout).await;
     let is_own = |batch: BatchRecord| batch.member == backend.member;
+    if matches!(result, Err(BackendError::VerdictPending | BackendError::Unavailable(_)))
+        && matches!(recovery, Recovery::Replicated { .. })
+        && backend.find_batch(position).await?.is_none_or(is_own)
+        && let Some(certificate) = fetch_replica_certificate(backend, position).await
+    {
+        return Ok((*certificate).into());
+    }
     // Another process of the member may have served the verdict from a block that this one lacks.
     if matches!(result, Err(BackendError::VerdictPending))
         && !matches!(recovery, Recovery::CompleteIndex { .. })
@@ -46,6 +53,13 @@ pub(super) async fn get_certificate(
         };
     }
     result
+}
+
+/// Returns the certificate from the member's process that dealt `position`, if that serves its verdict.
+async fn fetch_replica_certificate(backend: &Backend, position: u64) -> Option<Box<Certificate>> {
+    let convert =
+        |_: &mut _, it| if let Response::FoundCertificate(it) = it { Some(it) } else { None };
+    backend.execute_request(Request::FindCertificate(position), convert).await.ok()?
 }
 
 async fn assemble_certificate(

@@ -7,6 +7,7 @@ use curlew_messages::{AuditorId, codec};
 
 use super::*;
 use crate::statements::{create_statement, locate_request};
+use crate::witnesses::order_and_stall;
 
 #[test]
 fn each_batch_is_dealt_by_its_own_process_which_gets_its_votes_and_notices() {
@@ -89,6 +90,101 @@ fn concurrent_requests_conflict_only_if_both_have_other_message_references() {
         assert_eq!(usize::from(result.is_err()), expected_count, "{references:?}");
     }
     assert_eq!(count_accepted(&simulation), 4);
+}
+
+#[test]
+fn owner_that_falls_behind_after_its_reservation_admits_its_part() {
+    let mut simulation = start_replicas();
+    let [first, shared, third] = REPLICAS.map(|owner| create_payment(&simulation, owner, "a"));
+    let changed = PaymentRecord { amount: "1".into(), ..shared.clone() };
+    let ledger_nodes = list_ledger_nodes(&simulation);
+    simulation.begin_fault(Fault::OneWayPartition(ledger_nodes, vec![REPLICAS[1]]));
+    let pause = simulation.begin_fault(Fault::Pause(REPLICAS[2]));
+    let request = create_submission(&simulation, &[&first, &shared, &third]);
+    let earlier = simulation.send_request(REPLICAS[0], request);
+    submit_payment(&mut simulation, OTHER_MEMBER);
+    simulation.run_for(250);
+    simulation.execute_request(REPLICAS[0], Request::Synchronize).unwrap();
+    let later = simulation.send_request(REPLICAS[1], create_submission(&simulation, &[&changed]));
+    simulation.end_fault(pause);
+    simulation.run_for(250);
+    simulation.end_all_faults();
+    let rejections = [earlier, later].map(|handle| simulation.wait_for_response(handle).err());
+    assert_eq!(rejections, [None, Some(Rejection::Conflict(0))]);
+    assert_eq!(heal_and_count_accepted(&mut simulation), 4);
+}
+
+#[test]
+fn request_that_a_takeover_leaves_partly_queued_is_not_rejected_as_a_conflict() {
+    let mut simulation = start_replicas();
+    let [first, _, third] = REPLICAS.map(|owner| create_payment(&simulation, owner, "a"));
+    // The third process is the standby of these shards.
+    let shared = (0..100)
+        .map(|index| create_payment(&simulation, REPLICAS[1], &format!("shared{index}-")))
+        .find(|record| tag_payment(&simulation, record).get_shard().index() % 6 == 1)
+        .unwrap();
+    let pause = simulation.begin_fault(Fault::Pause(REPLICAS[2]));
+    let request = create_submission(&simulation, &[&first, &shared, &third]);
+    let handle = simulation.send_request(REPLICAS[0], request);
+    simulation.run_for(150);
+    simulation.begin_fault(Fault::Pause(REPLICAS[1]));
+    simulation.end_fault(pause);
+    simulation.run_for(150);
+    kill_replica(&mut simulation, REPLICAS[1]);
+    let pause = simulation.begin_fault(Fault::Pause(REPLICAS[0]));
+    let changed = PaymentRecord { amount: "1".into(), ..shared };
+    submit_once(&mut simulation, REPLICAS[2], &[&changed]).unwrap();
+    simulation.end_fault(pause);
+    let result = simulation.wait_for_response(handle);
+    assert_eq!(heal_and_count_accepted(&mut simulation), 3);
+    assert!(
+        matches!(result, Err(Rejection::NotReady(reason)) if reason.contains("may be queued")),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn return_of_an_owner_interrupts_no_request_at_another_process() {
+    let mut simulation = start_replicas();
+    let record = create_payment(&simulation, REPLICAS[0], "a");
+    // The failed process keeps its shards, because no claim is ordered.
+    simulation.begin_fault(Fault::LedgerStall);
+    simulation.prefer_replica(Some(REPLICAS[0]));
+    simulation.submit_record(record);
+    let crash = Fault::Crash(vec![REPLICAS[1]], DiskState::Current);
+    for (fault, duration_ms) in [(crash, 100), (Fault::Isolation(vec![REPLICAS[1]]), 1200)] {
+        let fault = simulation.begin_fault(fault);
+        simulation.run_for(duration_ms);
+        simulation.end_fault(fault);
+        // A process ends the waits of its clients when it stops being ready.
+        let has_interruption = |it: &Simulation| {
+            !it.is_replica_ready(REPLICAS[0]) || !it.is_replica_ready(REPLICAS[2])
+        };
+        assert!(!simulation.run_until(500, has_interruption), "after {duration_ms} ms");
+    }
+}
+
+#[test]
+fn every_process_gives_a_provisional_certificate_once_the_verdict_is_served() {
+    let mut simulation = start_replicas();
+    let (payment, _) = order_and_stall(&mut simulation, 1);
+    let list_certificates = |simulation: &mut Simulation| {
+        REPLICAS.map(|replica| {
+            match simulation.execute_request(replica, Request::FindCertificate(1)) {
+                Ok(Response::FoundCertificate(certificate)) => certificate,
+                other => panic!("{other:?}"),
+            }
+        })
+    };
+    // The dealer has counted the votes by now, but no holder has stored them.
+    simulation.run_for(1000);
+    assert_eq!(list_certificates(&mut simulation), [None, None, None]);
+    let outcome = wait_for_state(&mut simulation, payment, Wait::Verdict).get_outcome();
+    for certificate in list_certificates(&mut simulation).map(Option::unwrap) {
+        let claims = certificate.verify(simulation.network().genesis()).unwrap();
+        assert_eq!((claims.provisional, Some(claims.get_outcome())), (true, outcome));
+    }
+    assert_clean(simulation);
 }
 
 #[test]
