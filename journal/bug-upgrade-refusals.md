@@ -19,16 +19,13 @@ lacked its suspensions.
 The replay keeps the probes of 0.1.0 until a block has an entry of an upgraded ledger node. A node whose disk does not replay
 installs a later snapshot from its peers.
 
-The stuck checkpoint is open. Two designs were worked out, and neither was built. An exact replay needs the checkpoint and
-resharing rules of 0.1.0, because such a network keeps starting attempts and repairs. Taking the stored results as input fails at
-the end of the chain: nodes stop at different blocks, and one that only a minority has certified would get a second result from
-the others.
+The stuck checkpoint has [its own entry](bug-stuck-checkpoint-upgrade.md).
 
 ## Tests
 
 `archive_of_an_earlier_release_is_skipped_with_a_snapshot_from_peers` failed without the fix.
 `suspensions_start_and_end_with_the_same_results_and_states_from_any_snapshot` has a new fixture. It failed without the probes.
-Both testers' scripts exit with 0. `known_issue_network_with_a_stuck_checkpoint_upgrades` is expected to fail.
+Both testers' scripts exit with 0.
 
 ## Cost
 

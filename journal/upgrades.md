@@ -63,5 +63,5 @@ its terms, and the dates whose close waits.
 
 ## Limit
 
-A network that keeps running jobs cannot upgrade, because their steps have changed and cannot be replayed. A transaction that
-loses 4 holders between its verdict and the next checkpoint causes that. The ledger nodes refuse it without a write.
+A network that keeps running jobs cannot upgrade, because their steps have changed and cannot be replayed. The ledger nodes refuse it
+without a write. [A checkpoint that keeps failing](bug-stuck-checkpoint-upgrade.md) has since become an exception.

@@ -65,7 +65,7 @@ pub use self::replica::{Execution, Replica};
 use self::reports::ReportedBatches;
 use self::segments::Segments;
 use self::suspension::Suspensions;
-pub use self::upgrade::IdleError;
+pub use self::upgrade::{IdleCheck, IdleError};
 use crate::maintenance::{Maintenance, MaintenanceEntries};
 
 /// The entries whose signatures are verified together. A larger batch saves little more.

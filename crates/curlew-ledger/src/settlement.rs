@@ -18,7 +18,7 @@ impl State {
         let undecided = (unsettled.iter().zip(self.batches.values()))
             .take_while(|(unsettled, _)| unsettled.is_stuck(self.now))
             .flat_map(|(unsettled, batch)| batch.list_undecided(unsettled.positions.start));
-        let (silent, slow) = self.suspensions.list_silent_and_slow();
+        let (silent, slow) = self.suspensions.list_silent_and_slow(self.now);
         MainPath {
             network,
             now: self.now,

@@ -143,7 +143,10 @@ impl Suspensions {
     }
 
     /// Returns the auditors that are down, and those that lag or have only just become unreachable.
-    pub(crate) fn list_silent_and_slow(&self) -> (Vec<AuditorId>, Vec<AuditorId>) {
+    pub(crate) fn list_silent_and_slow(&self, now: Instant) -> (Vec<AuditorId>, Vec<AuditorId>) {
+        if let Some(old) = &self.version_1 {
+            return old.list_silent_and_slow(now);
+        }
         let unhealthy = self.list_auditors(|state| state.condition.is_some()).into_iter();
         unhealthy
             .partition(|id| self.states[usize::from(id.0)].condition == Some(Condition::Silent))

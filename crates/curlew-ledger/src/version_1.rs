@@ -3,7 +3,7 @@
 //! Each part of the state has a module `version_1` with its fields in that release and their
 //! conversion. A field has the current type as long as that type's encoding is unchanged; before
 //! changing the type, copy it into the module. Only an idle state is read, so work in progress other
-//! than a re-audit, a closed batch and what waits for that batch is [`Unfinished`],
+//! than a re-audit, a failing checkpoint, a closed batch and what waits for those is [`Unfinished`],
 //! and its types change freely.
 //!
 //! Nodes can start from different snapshots, so a conversion must commute with the execution of idle

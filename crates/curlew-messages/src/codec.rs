@@ -63,6 +63,7 @@ pub fn decode_prefix<'a, T: Deserialize<'a>>(
 
 /// Work in progress in the layout of an earlier release. It never decodes, so an `Option` of it must
 /// be `None`, and a `Vec` of it, which also stands for a set or a map, must be empty.
+#[derive(Serialize)]
 pub enum Unfinished {}
 
 impl<'de> Deserialize<'de> for Unfinished {

@@ -39,6 +39,7 @@ use curlew_rules::{MemberId, PolicyDifference, PublicTerms};
 use serde::{Deserialize, Serialize};
 
 use self::checkpoint::Checkpoints;
+use self::checkpoint::version_1::StuckCheckpoint;
 pub(crate) use self::context::{Context, MainPath, UndecidedTransaction, UnsettledBatch};
 use self::day::Days;
 use self::disk::Disks;
@@ -81,6 +82,9 @@ struct Services {
     block_retention: BlockRetention,
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     upgrade_census: UpgradeCensus,
+    /// It runs in place of `checkpoints` while the blocks can be those of release 0.1.0.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    stuck_checkpoint: Option<StuckCheckpoint>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -243,6 +247,9 @@ impl Maintenance {
     pub(crate) fn apply_beacon(&mut self, beacon: Digest) {
         self.services.resharing.apply_beacon(beacon);
         self.services.checkpoints.apply_beacon(beacon);
+        if let Some(checkpoint) = &mut self.services.stuck_checkpoint {
+            checkpoint.apply_beacon(beacon);
+        }
     }
 
     pub(crate) fn get_status(

@@ -21,6 +21,9 @@ impl Services {
         if let Some(counter) = body.get_disk_counter() {
             self.disks.record_counter(auditor, counter);
         }
+        if let Some(checkpoint) = &mut self.stuck_checkpoint {
+            checkpoint.apply_post(context, job, auditor, &body);
+        }
         match body {
             PostBody::Checkpoint(post) => self.checkpoints.apply_post(context, job, auditor, post),
             PostBody::Reaudit(post) => self.reaudits.apply_post(context, job, auditor, post),
@@ -115,7 +118,15 @@ impl Services {
         context.failure_detector.remove_expired(now_ms);
         self.resharing.advance_jobs(context);
         self.days.advance(context);
-        self.checkpoints.advance(context, &mut self.days, &mut self.resharing);
+        if let Some(checkpoint) =
+            self.stuck_checkpoint.take_if(|_| !self.days.is_replaying_version_1)
+        {
+            checkpoint.cancel_task(context, &mut self.checkpoints);
+        }
+        match &mut self.stuck_checkpoint {
+            Some(checkpoint) => checkpoint.advance(context, &self.checkpoints, &mut self.resharing),
+            None => self.checkpoints.advance(context, &mut self.days, &mut self.resharing),
+        }
         if !self.days.is_replaying_version_1 {
             self.write_offs.advance(context, &self.checkpoints, &self.resharing.losses);
         }

@@ -1,9 +1,10 @@
 //! The work on stored shares in a version 1 snapshot.
 
+use curlew_messages::codec::DecodeError;
 use curlew_messages::maintenance::schedule::version_1::Schedule;
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 
-use super::checkpoint::version_1::Checkpoints;
+use super::checkpoint::version_1::{Checkpoints, StuckCheckpoint};
 use super::day::version_1::Days;
 use super::disk::Disks;
 use super::jobs::Jobs;
@@ -19,7 +20,8 @@ const DEFAULT_CHECKPOINT_INTERVAL_MS: u64 = 30_000;
 pub(crate) struct Maintenance {
     schedule: Schedule,
     jobs: Jobs,
-    services: Services,
+    #[serde(deserialize_with = "convert_services")]
+    services: super::Services,
     event_height: u64,
 }
 
@@ -30,7 +32,7 @@ impl From<Maintenance> for super::Maintenance {
             jobs: old.jobs,
             fault_table: Default::default(),
             failure_detector: Default::default(),
-            services: old.services.into(),
+            services: old.services,
             event_height: old.event_height,
             inventory: Default::default(),
         }
@@ -38,6 +40,10 @@ impl From<Maintenance> for super::Maintenance {
 }
 
 impl super::Maintenance {
+    pub(crate) fn get_stuck_checkpoint(&self) -> Option<&StuckCheckpoint> {
+        self.services.stuck_checkpoint.as_ref()
+    }
+
     /// Replaces the default checkpoint interval of release 0.1.0, with which a daily breach can take over
     /// 60 s to show. Any other interval stays.
     pub(crate) fn upgrade_checkpoint_interval(&mut self) {
@@ -60,20 +66,28 @@ struct Services {
     reaudits: Reaudits,
 }
 
-impl From<Services> for super::Services {
-    fn from(old: Services) -> Self {
-        Self {
-            membership: old.membership,
-            motions: old.motions.into(),
-            resharing: old.resharing.into(),
-            retention: old.retention,
-            disks: old.disks,
-            days: old.days.into(),
-            checkpoints: old.checkpoints.into(),
-            reaudits: old.reaudits.into(),
-            write_offs: Default::default(),
-            block_retention: Default::default(),
-            upgrade_census: Default::default(),
-        }
+/// Fails if a resharing job runs, other than for a stuck checkpoint.
+fn convert_services<'de, D: Deserializer<'de>>(source: D) -> Result<super::Services, D::Error> {
+    let mut old = Services::deserialize(source)?;
+    let days = super::Days::from(old.days);
+    let has_closing_date = days.list_closing_dates().next().is_some();
+    let stuck_checkpoint =
+        old.checkpoints.take_stuck_checkpoint(&mut old.resharing, has_closing_date);
+    if old.resharing.has_running_job() {
+        return Err(serde::de::Error::custom(DecodeError::NotIdle));
     }
+    Ok(super::Services {
+        membership: old.membership,
+        motions: old.motions.into(),
+        resharing: old.resharing.into(),
+        retention: old.retention,
+        disks: old.disks,
+        days,
+        checkpoints: old.checkpoints.into(),
+        reaudits: old.reaudits.into(),
+        write_offs: Default::default(),
+        block_retention: Default::default(),
+        upgrade_census: Default::default(),
+        stuck_checkpoint,
+    })
 }

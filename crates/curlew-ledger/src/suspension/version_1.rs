@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use curlew_messages::entry::EntryBody;
 use curlew_messages::liveness::Condition;
-use curlew_messages::{Network, NodeId};
+use curlew_messages::{AuditorId, Network, NodeId};
 use curlew_rules::MemberId;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,8 @@ use crate::Instant;
 
 /// The least number of blocks that a probe lasts.
 const MIN_PROBE_BLOCK_COUNT: u64 = 8;
+/// A suspended auditor without a new report for this long is silent, and otherwise slow.
+const SILENCE_MS: u64 = 3000;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct AuditorState {
@@ -24,7 +26,8 @@ struct AuditorState {
     /// A block that the auditor must report having processed within the silence timeout.
     probe: Option<Instant>,
     last_report_ms: u64,
-    _latest_report: Instant,
+    /// The greatest height that it has reported, and when.
+    latest_report: Instant,
     unserved_members: BTreeSet<MemberId>,
     penalty_ms: u64,
     penalty_end_ms: u64,
@@ -33,9 +36,20 @@ struct AuditorState {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Suspensions(Vec<AuditorState>);
 
+impl Suspensions {
+    pub(super) fn list_silent_and_slow(&self, now: Instant) -> (Vec<AuditorId>, Vec<AuditorId>) {
+        let late = ((0..).map(AuditorId).zip(&self.0))
+            .filter(|(_, state)| state.is_suspended && now.time_ms >= state.penalty_end_ms);
+        late.map(|(auditor, _)| auditor).partition(|auditor| {
+            let report = self.0[usize::from(auditor.0)].latest_report;
+            now.confirmed_ms - report.confirmed_ms >= SILENCE_MS
+        })
+    }
+}
+
 impl From<Suspensions> for super::Suspensions {
     /// A suspended auditor counts as silent until the ledger nodes report its heartbeats.
-    fn from(mut old: Suspensions) -> Self {
+    fn from(old: Suspensions) -> Self {
         let convert = |old: AuditorState| super::AuditorState {
             is_retired: old.is_retired,
             condition: old.is_suspended.then_some(Condition::Silent),
@@ -47,8 +61,6 @@ impl From<Suspensions> for super::Suspensions {
             penalty_due_ms: None,
         };
         let states = old.0.iter().cloned().map(convert).collect();
-        // Nothing updates this field, and the state must not depend on the snapshot's height.
-        old.0.iter_mut().for_each(|state| state._latest_report = Instant::default());
         Self { version_1: Some(old), ..Self::from_states(states) }
     }
 }
@@ -61,11 +73,14 @@ impl super::Suspensions {
             EntryBody::Report(report) => {
                 let is_answered =
                     |probe: &mut Instant| (probe.height..now.height).contains(&report.height);
-                if let Some(state) = old.0.get_mut(usize::from(report.auditor.0))
-                    && state.probe.take_if(is_answered).is_some()
-                {
-                    state.last_report_ms = now.time_ms;
-                    state.is_suspended &= now.time_ms < state.penalty_end_ms;
+                if let Some(state) = old.0.get_mut(usize::from(report.auditor.0)) {
+                    if (state.latest_report.height + 1..now.height).contains(&report.height) {
+                        state.latest_report = Instant { height: report.height, ..now };
+                    }
+                    if state.probe.take_if(is_answered).is_some() {
+                        state.last_report_ms = now.time_ms;
+                        state.is_suspended &= now.time_ms < state.penalty_end_ms;
+                    }
                 }
             }
             EntryBody::Submission(_) => return,

@@ -61,12 +61,12 @@ fn replay_idle_blocks(
     let mut ledger = Ledger::new(network.clone());
     let describe_snapshot = || format!("the last snapshot is that of block {}", state.height);
     ledger.restore_snapshot(&state.snapshot).with_context(describe_snapshot)?;
-    ledger.check_idle().with_context(describe_snapshot)?;
+    let mut check = ledger.check_idle().with_context(describe_snapshot)?;
     let mut next_height = state.height + 1;
     let replay_block = |StoredBlock { block, outcome }| {
         let OrderedBlock { height, epoch, proposer, elapsed_ms, ref entries } = block;
         let input = BlockInput { height, proposer, elapsed_ms, entries };
-        ledger.check_idle_entries(input)?;
+        check.check_entries(ledger.network(), input)?;
         let Some(outcome) = outcome.filter(|_| height == next_height) else { return Ok(()) };
         next_height += 1;
         ledger.enter_epoch(epoch);

@@ -7,7 +7,7 @@ mod exclusion;
 mod fixed_totals;
 mod inputs;
 mod recovery;
-pub(super) mod version_1;
+pub(crate) mod version_1;
 mod windows;
 
 use std::ops::Range;

@@ -1,14 +1,18 @@
 //! The checkpoints in a version 1 snapshot.
 
-use std::collections::BTreeMap;
+mod attempt;
+mod fault_scores;
+mod task;
 
-use curlew_messages::codec::Unfinished;
-use curlew_messages::genesis::{AuditorId, FirmId};
 use serde::Deserialize;
 
+use self::fault_scores::FaultScores;
+pub(crate) use self::task::StuckCheckpoint;
+use self::task::Task;
 use super::Base;
 use super::fixed_totals::HeldTotals;
 use super::windows::Windows;
+use crate::maintenance::reshare::version_1::Resharing;
 
 #[derive(Deserialize)]
 pub(crate) struct Checkpoints {
@@ -19,18 +23,21 @@ pub(crate) struct Checkpoints {
     policy_version: u64,
     sealed_ms: u64,
     stored_ms: Option<u64>,
-    _task: Option<Unfinished>,
-    _fault_scores: FaultScores,
+    task: Option<Task>,
+    fault_scores: FaultScores,
 }
 
-#[derive(Deserialize)]
-struct FaultScores {
-    _scores: [BTreeMap<AuditorId, u32>; 3],
-    _report_count: u64,
-    _exclusion_candidate: Option<FirmId>,
-    _rejected_candidates: Vec<FirmId>,
-    _avoided_firms: BTreeMap<FirmId, u64>,
-    _evicted: Vec<AuditorId>,
+impl Checkpoints {
+    /// Removes the running checkpoint, and its repair from `resharing`.
+    pub(crate) fn take_stuck_checkpoint(
+        &mut self,
+        resharing: &mut Resharing,
+        has_closing_date: bool,
+    ) -> Option<StuckCheckpoint> {
+        let (task, fault_scores) = (self.task.take()?, std::mem::take(&mut self.fault_scores));
+        let repair = resharing.take_repair(task.repair.map(|(campaign, _)| campaign));
+        Some(StuckCheckpoint { task, fault_scores, repair, has_closing_date })
+    }
 }
 
 impl From<Checkpoints> for super::Checkpoints {

@@ -70,6 +70,12 @@ impl Windows {
             well_formed_count;
     }
 
+    /// Reverts [`Self::take_settled`] for the window that begins at `start`.
+    pub(super) fn restore_window(&mut self, start: Boundary) {
+        let end = std::mem::replace(&mut self.start, start);
+        self.sealed.push_front((end.position, end.well_formed_count - start.well_formed_count));
+    }
+
     /// Removes the first sealed window if it lies below `settled_end`, and returns its start.
     pub(super) fn take_settled(&mut self, settled_end: u64) -> Option<u64> {
         let (position, count) = self.sealed.pop_front_if(|&mut (end, _)| end <= settled_end)?;

@@ -1,13 +1,17 @@
 //! Resharing in a version 1 snapshot.
 
+mod repair;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use curlew_messages::codec::Unfinished;
-use curlew_messages::maintenance::Losses;
 use curlew_messages::maintenance::reshare::{CampaignId, CampaignStatus};
+use curlew_messages::maintenance::{JobId, Losses};
 use serde::Deserialize;
 
+use self::repair::Attempt;
+pub(crate) use self::repair::Repair;
 use super::campaign::version_1::Campaign;
 use super::suspects::Suspects;
 
@@ -20,11 +24,25 @@ pub(crate) struct Resharing {
     last_campaign_id: u64,
     campaigns: BTreeMap<CampaignId, Campaign>,
     finished: VecDeque<CampaignStatus>,
-    _attempts: Vec<Unfinished>,
+    attempts: BTreeMap<JobId, Attempt>,
     suspects: Suspects,
     _missing_seats: [Option<Unfinished>; 2],
     missing_seats_due_ms: Option<u64>,
     last_refresh_ms: u64,
+}
+
+impl Resharing {
+    /// Removes `campaign`, and the jobs that then have none.
+    pub(crate) fn take_repair(&mut self, campaign: Option<CampaignId>) -> Repair {
+        let campaign = campaign.and_then(|id| self.campaigns.remove(&id));
+        let attempts =
+            self.attempts.extract_if(.., |_, it| !self.campaigns.contains_key(&it.campaign));
+        Repair { campaign, attempts: attempts.collect() }
+    }
+
+    pub(crate) fn has_running_job(&self) -> bool {
+        !self.attempts.is_empty()
+    }
 }
 
 impl From<Resharing> for super::Resharing {

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use curlew_crypto::{COMMITTEE_SIZE, THRESHOLD};
 use curlew_messages::genesis::AuditorId;
+use curlew_messages::maintenance::checkpoint::Inputs;
 use curlew_messages::maintenance::{
     Blockage, CensusStart, JobId, Losses, MaintenanceEvent, PositionSet, count_firms_by_position,
 };
@@ -67,6 +68,9 @@ pub(super) struct Census {
     /// Whether the count of the totals has reached those that the latest were computed from.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     is_counting_fallback: bool,
+    /// The number of flows without any claim that release 0.1.0 may have refused, and the first of them.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    unclaimed: (u64, Blockage),
 }
 
 impl Census {
@@ -81,6 +85,7 @@ impl Census {
             attended,
             is_counting_undecided: false,
             is_counting_fallback: false,
+            unclaimed: Default::default(),
         }
     }
 
@@ -114,18 +119,15 @@ impl Census {
         }
         let short_rows = list_short_rows(context, &round, range.clone());
         if self.has_counted_totals {
-            let skipped = checkpoints.get_inputs(self.blockage.are_totals_lost).skipped;
-            let mut is_skipped = skipped.to_cursor();
-            for (position, is_lost) in short_rows.filter(|row| !is_skipped(row.0)) {
-                self.blockage.add_position(position, is_lost);
-            }
+            let inputs = checkpoints.get_inputs(self.blockage.are_totals_lost);
+            self.add_short_flows(context, inputs, short_rows);
             if let Some(&first) = self.blockage.waiting.first().filter(|it| range.contains(it)) {
                 let claims = round.posts.iter().filter(|(_, held)| held.to_cursor()(first));
                 self.blockage.claimants = claims.map(|(&auditor, _)| auditor).collect();
             }
             return self.remaining.is_empty();
         }
-        for (_, is_lost) in short_rows {
+        for ShortRow { is_lost, .. } in short_rows {
             self.add_short_total(context, checkpoints, is_lost);
         }
         if self.remaining.is_empty()
@@ -143,6 +145,42 @@ impl Census {
             self.select_remaining(context, checkpoints, 0);
         }
         self.remaining.is_empty()
+    }
+
+    /// Counts the flows of `inputs` that have too few claims. Release 0.1.0 recorded only the number of the
+    /// skipped positions, so that many can lack any claim without a loss.
+    fn add_short_flows(
+        &mut self,
+        context: &Context<'_>,
+        Inputs { totals, flows, skipped, row_count }: Inputs,
+        rows: impl Iterator<Item = ShortRow>,
+    ) {
+        let position_count = totals.end - totals.start + flows.end - flows.start;
+        let unlisted_count = position_count.saturating_sub(row_count + skipped.len() as u64);
+        let may_be_refused = unlisted_count > 0 && context.network.has_revised_rules();
+        let ((unclaimed_count, unclaimed), mut is_skipped) =
+            (&mut self.unclaimed, skipped.to_cursor());
+        for ShortRow { position, has_claim, is_lost } in
+            rows.filter(|row| !is_skipped(row.position))
+        {
+            if may_be_refused && !has_claim {
+                *unclaimed_count += 1;
+                unclaimed.add_position(position, is_lost);
+            } else {
+                self.blockage.add_position(position, is_lost);
+            }
+        }
+        // The write-off of a refused position fails, so these come after all others.
+        if self.remaining.is_empty()
+            && *unclaimed_count > unlisted_count
+            && self.blockage.lost.is_empty()
+        {
+            unclaimed.lost.iter().for_each(|&position| self.blockage.add_position(position, true));
+            unclaimed
+                .waiting
+                .iter()
+                .for_each(|&position| self.blockage.add_position(position, false));
+        }
     }
 
     /// Counts a row of totals that has too few claims.
@@ -231,13 +269,19 @@ impl Census {
     }
 }
 
-/// Returns the positions in `range` that have too few claims to be folded, each with whether it is lost.
+struct ShortRow {
+    position: u64,
+    has_claim: bool,
+    is_lost: bool,
+}
+
+/// Returns the positions in `range` that have too few claims to be folded.
 /// An absent auditor counts as a holder of every row, so 3 liars and an outage lose no healthy one.
 fn list_short_rows(
     context: &Context<'_>,
     round: &Round<PositionSet>,
     range: Range<u64>,
-) -> impl Iterator<Item = (u64, bool)> + use<> {
+) -> impl Iterator<Item = ShortRow> + use<> {
     let all_positions: PositionSet = range.clone().collect();
     let claims = round.posts.iter().map(|(&auditor, positions)| (auditor, positions));
     let absent = round.list_absent().map(|auditor| (auditor, &all_positions));
@@ -245,5 +289,9 @@ fn list_short_rows(
     let max_counts = count_firms_by_position(context.network, range.clone(), claims.chain(absent));
     (range.zip(claim_counts).zip(max_counts))
         .filter(|&((_, claim_count), _)| usize::from(claim_count) < ACCEPTANCE_QUORUM)
-        .map(|((position, _), max_count)| (position, usize::from(max_count) < THRESHOLD))
+        .map(|((position, claim_count), max_count)| ShortRow {
+            position,
+            has_claim: claim_count > 0,
+            is_lost: usize::from(max_count) < THRESHOLD,
+        })
 }

@@ -48,17 +48,35 @@ pub struct Start {
     pub scan_duration_ms: u64,
 }
 
-/// A [`Start`] of format version 1. Nodes only decode and hash it, as a part of its block.
+/// A [`Plan`] of format version 1.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StartV1 {
-    plan_header: (u64, Range<u64>, PolicyId, Option<SettlementDate>),
+pub struct PlanV1 {
+    header: (u64, Range<u64>, PolicyId, Option<SettlementDate>),
     payments: (Vec<Group>, Vec<u64>),
     statements: Vec<(StatementId, PartPositions)>,
     intraday: Vec<Group>,
     finals: Vec<(Group, Option<u16>, Predecessor)>,
-    inputs: (Range<u64>, Range<u64>, u64),
-    losses: Losses,
-    parameters: [u64; 3],
+}
+
+/// A [`Start`] of format version 1. Auditors take no part in such an attempt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StartV1 {
+    /// See [`Start::plan`].
+    pub plan: PlanV1,
+    /// See [`Inputs::totals`].
+    pub totals: Range<u64>,
+    /// See [`Inputs::flows`].
+    pub flows: Range<u64>,
+    /// See [`Inputs::row_count`].
+    pub row_count: u64,
+    /// See [`Start::losses`].
+    pub losses: Losses,
+    /// See [`Start::first_total`].
+    pub first_total: u64,
+    /// See [`Start::receive_timeout_ms`].
+    pub receive_timeout_ms: u64,
+    /// See [`Start::scan_duration_ms`].
+    pub scan_duration_ms: u64,
 }
 
 /// Who takes part in an attempt. The beacon of this event's block draws the committee.
@@ -145,7 +163,12 @@ pub enum CheckpointPost {
     Abort(Failure),
 }
 
-impl StartV1 {
+impl PlanV1 {
+    /// Returns the number of groups that get verdicts.
+    pub fn count_subjects(&self) -> usize {
+        self.intraday.len() + self.finals.len()
+    }
+
     /// The groups that get final verdicts without a complete statement.
     pub(super) fn list_missing_statements(&self) -> Vec<Group> {
         self.finals.iter().filter(|check| check.1.is_none()).map(|check| check.0).collect()
@@ -157,7 +180,7 @@ impl CheckpointEvent {
     /// the checkpoint that closes their date.
     pub fn list_missing_statements(&self) -> Vec<Group> {
         match self {
-            Self::StartedV1(start) => start.list_missing_statements(),
+            Self::StartedV1(start) => start.plan.list_missing_statements(),
             Self::Started(start) => (start.plan.finals.iter())
                 .filter(|check| check.revision.is_none() && !check.is_written_off)
                 .map(|check| check.group)

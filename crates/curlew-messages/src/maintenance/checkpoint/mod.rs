@@ -14,7 +14,8 @@ pub use self::certificate::{DailyCertificate, DailyClaims, DailyProof};
 pub use self::fixed_totals::{FixedTotals, MEMBER_VECTOR_CURRENCY, Sender, TotalsShare};
 pub use self::marks::{DailyRule, RuleMarks};
 pub use self::message::{
-    CheckpointEvent, CheckpointPost, Failure, Inputs, MissingHolders, Selection, Start, StartV1,
+    CheckpointEvent, CheckpointPost, Failure, Inputs, MissingHolders, PlanV1, Selection, Start,
+    StartV1,
 };
 pub use self::plan::{FinalCheck, FlowCount, Plan, Predecessor, StatementId};
 pub use self::report::{

@@ -111,11 +111,20 @@ fn suspensions_start_and_end_with_the_same_results_and_states_from_any_snapshot(
 }
 
 #[test]
-#[should_panic(expected = "a checkpoint that never finishes prevents the upgrade")]
-fn known_issue_network_with_a_stuck_checkpoint_upgrades() {
+fn network_with_a_stuck_checkpoint_upgrades() {
     let fixture = Fixture::extract_from("stuck-checkpoint", "stuck");
     let result = check_idle_ledger(&fixture.network, &fixture.consensus_directory);
-    assert!(result.is_ok(), "a checkpoint that never finishes prevents the upgrade");
+    assert!(result.is_ok(), "a checkpoint that never finishes prevents the upgrade: {result:?}");
+}
+
+#[test]
+fn failing_repairs_and_an_outage_replay_with_the_same_results_and_states_from_any_snapshot() {
+    assert_snapshots_converge(&Fixture::extract_from("lost-holders", "stuck"));
+}
+
+#[test]
+fn aborting_committees_replay_with_the_same_results_and_states_from_any_snapshot() {
+    assert_snapshots_converge(&Fixture::extract_from("unclaimed-rows", "stuck"));
 }
 
 fn assert_snapshots_converge(Fixture { network, consensus_directory, states, .. }: &Fixture) {
@@ -136,10 +145,39 @@ fn assert_snapshots_converge(Fixture { network, consensus_directory, states, .. 
 
 #[test]
 fn ledger_with_work_in_or_after_its_last_snapshot_is_refused() {
-    for (cluster, reason) in [("busy", "has a payment"), ("stalled", "unfinished checkpoint")] {
-        let fixture = Fixture::extract(cluster);
+    for (directory, reason) in [(".", "has a payment"), ("open-batch", "has an open batch")] {
+        let fixture = Fixture::extract_from(directory, "busy");
         let error = check_idle_ledger(&fixture.network, &fixture.consensus_directory).unwrap_err();
         assert!(format!("{error:#}").contains(reason), "{error:#}");
+    }
+}
+
+#[test]
+fn network_whose_day_close_lacks_auditors_upgrades() {
+    let fixture = Fixture::extract("stalled");
+    check_idle_ledger(&fixture.network, &fixture.consensus_directory).unwrap();
+}
+
+/// The posts of the jobs that succeeded before the snapshot stand for those of a later proposal.
+#[test]
+fn stuck_checkpoint_is_refused_once_it_or_its_repair_can_succeed() {
+    for (directory, cluster, reason) in [
+        (".", "stalled", "a vote on a checkpoint"),
+        ("lost-holders", "stuck", "a repair that can move a transaction"),
+    ] {
+        let Fixture { network, consensus_directory, states, .. } =
+            &Fixture::extract_from(directory, cluster);
+        let (state, mut ledger) = (states.last().unwrap(), Ledger::new(network.clone()));
+        ledger.restore_snapshot(&state.snapshot).unwrap();
+        let (mut check, mut errors) = (ledger.check_idle().unwrap(), Vec::new());
+        let check_block = |StoredBlock { block, .. }| {
+            let OrderedBlock { height, proposer, elapsed_ms, ref entries, .. } = block;
+            let input = BlockInput { height, proposer, elapsed_ms, entries };
+            errors.extend(check.check_entries(network, input).err());
+            anyhow::Ok(())
+        };
+        state.visit_blocks(consensus_directory, 1, check_block).unwrap();
+        assert!(errors.iter().any(|error| error.to_string().ends_with(reason)), "{errors:?}");
     }
 }
 
