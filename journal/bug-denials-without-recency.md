@@ -10,3 +10,6 @@
 Both tests failed with the fixes for the payment and the advice disabled.
 
 **Cost.** These denials take up to half a second longer. Without a proof, as in a ledger stall, an unknown position still gives its array 503, so that the client tries another process.
+
+**The converse.** `statement submit --dry-run` waited its whole timeout in a stall, for a day status that needs the proof. Fixed totals now end that wait.
+`dry_run_does_not_wait_for_the_end_of_a_ledger_stall` failed without that.

@@ -144,7 +144,11 @@ async fn send_groups<T>(
     let requests = groups.into_iter().map(async |(member, (lines, records))| {
         let (client, mut results) = (gateways.get_client(member)?, Vec::new());
         for date in list_dates(&records) {
-            wait_for_gateway(client, date, timeout, |status| status != DayStatus::CutOff).await;
+            tokio::select! {
+                _ = wait_for_gateway(client, date, timeout, |status| status != DayStatus::CutOff) => {}
+                // Unlike the day's status, its fixed totals are served in a ledger stall.
+                Ok(_) = client.get_day_totals(date) => {}
+            }
             print_missing_currencies(client, date, &records).await;
         }
         for chunk in records.chunks(MAX_STATEMENT_COUNT) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use curlew_operator::day_phases::wait_for_gateway;
 use serde_json::json;
 
-use crate::harness::{TestCluster, select_columns};
+use crate::harness::{BackgroundProcess, TestCluster, select_columns, wait_until};
 
 #[test]
 fn statement_is_idempotent_and_a_correction_is_the_next_revision() {
@@ -76,4 +76,17 @@ fn camt053_is_filed_for_exactly_the_days_that_it_proves_and_the_member_owes() {
         json!([["2027-01-01", "0.00"], ["2027-01-02", "0.00"], ["2027-01-04", "0.00"]])
     );
     submit_statement((5, 95), (6, 85), 6).expect_error(&["may include 2027-01-05"]);
+}
+
+#[test]
+fn dry_run_does_not_wait_for_the_end_of_a_ledger_stall() {
+    let cluster = TestCluster::start(1);
+    cluster.write_balances("balances.csv", &["m01,EUR,2027-01-07,0,0"]);
+    cluster.run_command("statement submit balances.csv").expect_success();
+    cluster.run_command("cluster stop f05-ledger f06-ledger f07-ledger").expect_success();
+    let arguments =
+        "statement submit balances.csv --dry-run --timeout 86400 --config cluster/clients/m01.toml";
+    let path = cluster.get_path("checks.txt");
+    let _process = BackgroundProcess::spawn(&mut cluster.build_command(arguments), &path);
+    wait_until("the check is printed", || std::fs::read_to_string(&path).ok()?.find("EUR"));
 }
