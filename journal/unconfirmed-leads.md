@@ -6,10 +6,8 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 | --- | --- | --- |
 | commands | The owner's `firm rotate-operator-key` can exit with 1 although the rotation passed. A `refresh` that was pending at the upgrade, when repeated, only follows one that finished that day. | two runs; one run |
 | ledger | Totals stayed unfixed for over 40 s through 4 restarts of all ledger nodes. On an idle ledger `blocked_by` took 90 s instead of 30, since confirmed time [runs slowly](bug-day-close-timeout.md). | one run each, on a loaded machine |
-| payments | In seed 30056 a payment has its verdict, but its resubmission stays due. The likely cause is the known 503 for an array that also repeats a payment whose holders are gone. | the simulator; not traced |
 | files | The rates of false matches were not measured again after `Nil`, legal forms after punctuation and BIC lines changed. | |
-| reads | Holder counts omit batches that stay open. A partitioned replica's `verdict-pending` causes no failover. `reaudit` silently clips positions that expired before the request. | reading |
-| reads | `/v1/holders` answered `advice-mismatch` for an unknown auditor. `certificate --failed` exports the passing certificate of a re-audit failure. | one run; reading |
+| reads | Holder counts omit batches that stay open. | reading |
 | commands | A killed `init` leaves temporary files that may hold keys. | one run |
 | ledger | Ledger nodes that are all restored from bare keys lack their marker file, and can start a second history. | reading |
 | ledger | A single step of a job has no check of its result's size. | reading |
