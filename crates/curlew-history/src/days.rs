@@ -186,8 +186,7 @@ fn find_uncovered_position<'a>(
 }
 
 /// Whether the ledger and `gateway` worked throughout `window`, and the auditors of all firms but
-/// one that the network can spare. A lost disk counts from its start on. A liar can make attempts
-/// time out for minutes, so there must be none.
+/// one that the network can spare, which may also lie. A lost disk counts from its start on.
 fn must_make_checkpoints(facts: &Facts<'_>, gateway: &str, window: Interval) -> bool {
     let mut faulty = BTreeSet::new();
     for &(time, fault) in &facts.faults {
@@ -203,7 +202,6 @@ fn must_make_checkpoints(facts: &Facts<'_>, gateway: &str, window: Interval) -> 
         }
     }
     let spare_count = facts.count_firms(|_| true).saturating_sub(PROMISED_COMMITTEE_SIZE).min(1);
-    facts.count_firms(|name| facts.is_byzantine(name)) == 0
-        && !faulty.contains(gateway)
-        && facts.count_firms(|name| faulty.contains(name)) <= spare_count
+    let is_faulty = |name: &str| faulty.contains(name) || facts.is_byzantine(name);
+    !faulty.contains(gateway) && facts.count_firms(is_faulty) <= spare_count
 }

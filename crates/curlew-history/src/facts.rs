@@ -156,9 +156,11 @@ impl<'a> Facts<'a> {
     }
 
     /// Whether a verdict with this mark must equal the plaintext evaluation. One liar can change a
-    /// record that is reshared without a check.
+    /// record that is reshared without a check, which only [`Event::UnchangedRecords`] rules out.
     pub fn is_guaranteed(&self, is_unverified: bool) -> bool {
-        !is_unverified || self.count_firms(|name| self.is_byzantine(name)) == 0
+        !is_unverified
+            || self.count_firms(|name| self.is_byzantine(name)) == 0
+            || self.maintenance_events.iter().any(|(_, it)| matches!(it, Event::UnchangedRecords))
     }
 
     pub fn list_accepted_payments(&self) -> AcceptedPayments {
@@ -226,6 +228,7 @@ impl<'a> Facts<'a> {
             | Event::DailyVerdicts { .. }
             | Event::Reaudit { .. }
             | Event::ReauditCertificate(_)
+            | Event::UnchangedRecords
             | Event::HoldersAfterRepair(_) => self.maintenance_events.push((time, &record.event)),
             Event::Certificate { gateway, position, certificate } => {
                 self.certificates.push((gateway, *position, certificate));

@@ -132,6 +132,8 @@ pub enum Event {
     ReauditCertificate(Box<ReauditCertificate>),
     /// The holder counts at a time when the network reported that no repair is left.
     HoldersAfterRepair(HolderCounts),
+    /// The recorder has compared the shares of all generations, and no resharing changed a record.
+    UnchangedRecords,
     /// An injected fault.
     Fault(Fault),
 }

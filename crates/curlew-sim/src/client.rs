@@ -166,10 +166,18 @@ impl Simulation {
     pub fn request_listing(&mut self, gateway: MemberId, from: u64) -> Option<VerdictPage> {
         // A member's processes count as one gateway, as they do behind a load balancer.
         let replica = self.choose_replica(gateway)?;
-        let page = self.read_page(replica, from)?;
+        // An immediate answer has no time for the read barrier, so this models its result.
+        let page = self.read_page(replica, from, self.has_every_block(replica))?;
         let gateway = self.network().get_name(NodeId::Gateway(gateway));
         self.record_event(HistoryEvent::Listing { gateway, from, page: page.clone() });
         Some(page)
+    }
+
+    /// Requests the whole listing from a replica of `gateway`, which answers after its read barrier.
+    pub(crate) fn request_synchronized_listing(&mut self, gateway: MemberId) {
+        if let Some(replica) = self.choose_replica(gateway) {
+            self.start_request(replica, Request::Synchronize, Purpose::Listing);
+        }
     }
 
     /// Requests and records the certificate of `position` from `gateway`.

@@ -1,6 +1,6 @@
 //! The end of a simulation: the wait for quiescence, and the checks of the final state.
 
-use curlew_history::{Fault as HistoryFault, Record, Report, check_history};
+use curlew_history::{Event as HistoryEvent, Fault as HistoryFault, Record, Report, check_history};
 use curlew_messages::NodeId;
 use curlew_rules::MemberId;
 use rand::Rng;
@@ -51,6 +51,9 @@ impl Simulation {
         self.check_totals();
         self.request_statement_states();
         self.record_declared_losses();
+        if !self.generations.has_changed_record {
+            self.record_event(HistoryEvent::UnchangedRecords);
+        }
         for node in self.list_nodes() {
             let lies_in_jobs = matches!(node, NodeId::Auditor(id) if !self.is_honest_in_jobs(id));
             if self.config.is_byzantine(node) || lies_in_jobs {

@@ -268,8 +268,18 @@ impl Simulation {
         self.get_replica(gateway).is_some_and(|gateway| gateway.check_readiness(now_ms).is_ok())
     }
 
+    pub(crate) fn has_every_block(&self, gateway: NodeId) -> bool {
+        self.get_replica(gateway).is_some_and(|it| it.height() >= self.blocks().len() as u64)
+    }
+
     /// Answers a request for a listing, which ends before the first undecided position.
-    pub(crate) fn read_page(&self, gateway: NodeId, from: u64) -> Option<VerdictPage> {
+    /// Without `is_current`, a replica lists no pending entry.
+    pub(crate) fn read_page(
+        &self,
+        gateway: NodeId,
+        from: u64,
+        is_current: bool,
+    ) -> Option<VerdictPage> {
         let (recovery, index) =
             (self.get_replica(gateway)?.get_recovery(), self.gateways[&gateway].get_index());
         let index = self.add_segments(&index);
@@ -280,10 +290,8 @@ impl Simulation {
             page.transactions.extend(further.transactions);
             page.next = further.next;
         }
-        // This models the read barrier, which a replica passes only once it has every final block.
-        let is_behind = self.get_replica(gateway)?.height() < self.blocks().len() as u64;
         let recovery = match recovery {
-            Recovery::Replicated { member, .. } if is_behind => {
+            Recovery::Replicated { member, .. } if !is_current => {
                 Recovery::Replicated { member, verified_position: 0, timeout_position: 0 }
             }
             recovery => recovery,

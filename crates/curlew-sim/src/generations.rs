@@ -8,7 +8,7 @@ use curlew_messages::NodeId;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::checkpoint::Completion;
 use curlew_messages::maintenance::day::DayEvent;
-use curlew_messages::maintenance::reshare::{Commit, Placement, RepairMode, ReshareEvent};
+use curlew_messages::maintenance::reshare::{Commit, Placement, Plan, RepairMode, ReshareEvent};
 use curlew_messages::maintenance::{JobId, MaintenanceEvent, TOTALS_START};
 use curlew_rules::Outcome;
 use curlew_store::vault::{Row, read_settled_rows};
@@ -30,8 +30,8 @@ pub(crate) struct Generations {
     moved: BTreeMap<u64, Generation>,
     /// The honest shares of the first generation of each row, as its record and then its flow.
     first_shares: BTreeMap<u64, BTreeMap<Seat, Vec<Extension>>>,
-    /// By generation, the highest repair mode of its plans.
-    repair_modes: BTreeMap<u64, RepairMode>,
+    /// The plans of each generation.
+    plans: BTreeMap<u64, Vec<Plan>>,
     /// The rows that have moved from fewer than 4 honest holders. A liar could strand them until then.
     pub rescued: BTreeSet<u64>,
     /// The flows below this position are erased.
@@ -39,12 +39,12 @@ pub(crate) struct Generations {
     /// The running jobs, with the blocks that started them.
     pub running_jobs: BTreeMap<JobId, u64>,
     pub moved_count: usize,
+    /// Whether the honest shares of some `unverified` generation do not give the row's first secret.
+    pub has_changed_record: bool,
     /// Set once the jobs have finished, if they were all required to.
     pub is_within_bounds: bool,
     /// The auditors that the ledger has evicted at some time.
     evicted: BTreeSet<AuditorId>,
-    /// The auditors that some plan has left out on ambiguous evidence.
-    omitted: BTreeSet<AuditorId>,
 }
 
 fn join_words(row: &Row) -> Vec<Extension> {
@@ -101,11 +101,8 @@ impl Simulation {
                     self.record_event(HistoryEvent::DayClose(date));
                 }
                 MaintenanceEvent::Reshare(_, ReshareEvent::Planned(plan)) => {
-                    self.generations.omitted.extend(&plan.ambiguous);
-                    let repair_mode = self.generations.repair_modes.entry(height).or_default();
-                    if *repair_mode != RepairMode::AssumeLoss {
-                        *repair_mode = plan.repair_mode;
-                    }
+                    self.check_omissions(plan);
+                    self.generations.plans.entry(height).or_default().push(Plan::clone(plan));
                 }
                 MaintenanceEvent::Reshare(_, ReshareEvent::Committed(commit)) => {
                     self.check_commit(commit)
@@ -246,6 +243,7 @@ impl Simulation {
             // The shares of a cheating member can be off the cubic, and a flow can be dropped.
             find_secret(first_shares).is_none_or(|first| first.starts_with(&secret))
         });
+        self.generations.has_changed_record |= may_change && !is_unchanged;
         if shares.len() >= PROMISED_THRESHOLD && !is_unchanged && !may_change {
             let description = format!("generation {height} changes position {position}");
             self.report_violation(Invariant::RecordsPreserved, description);
@@ -253,11 +251,13 @@ impl Simulation {
         self.generations.moved.insert(position, generation);
     }
 
-    /// A row moves without a check only from 4 holders, or from the 5 that are present after an
-    /// eviction or an omission, and only if its tags are not proved or the plan at `height` forces it.
+    /// A row moves without a check only from 4 holders, or from 5 if its plan at `height` evicts or
+    /// omits another, and only if its tags are not proved or that plan forces it.
     fn check_unverified_row(&mut self, position: u64, previous: &Generation, height: u64) {
-        let Generations { evicted, omitted, .. } = &self.generations;
-        let is_left_out = |id: &AuditorId| evicted.contains(id) || omitted.contains(id);
+        let mut plans = self.generations.plans[&height].iter();
+        let plan = plans.find(|plan| plan.positions.iter().any(|it| it == position));
+        let plan = plan.expect("a committed position is planned");
+        let is_left_out = |id: &AuditorId| plan.evicted.contains(id) || plan.ambiguous.contains(id);
         let has_eviction = previous.holders.iter().any(is_left_out);
         let holder_count = previous.holders.iter().filter(|&&id| {
             let mut rows = self.get_vault(id).list_all_rows().into_iter();
@@ -279,15 +279,24 @@ impl Simulation {
                 let outcome = it.batch.find_index(position).map(|index| it.verdicts.get(index));
                 outcome.is_some_and(|outcome| outcome != Some(Outcome::IllFormed))
             });
-        let repair_mode = self.generations.repair_modes[&height];
         let has_valid_tags =
             (is_well_formed || position >= TOTALS_START) && !previous.is_unverified;
-        let needs_tags = has_valid_tags && repair_mode != RepairMode::AssumeLoss;
+        let needs_tags = has_valid_tags && plan.repair_mode != RepairMode::AssumeLoss;
         if holder_count > PROMISED_THRESHOLD + usize::from(has_eviction) || needs_tags {
             let description = format!(
                 "position {position} is unverified with {holder_count} holders; needs its tags: {needs_tags}"
             );
             self.report_violation(Invariant::JustifiedBlame, description);
+        }
+    }
+
+    /// Only a liar can make `plan` omit a holder that has had no fault.
+    fn check_omissions(&mut self, plan: &Plan) {
+        for &auditor in &plan.ambiguous {
+            if !self.has_liar() && !self.auditors[usize::from(auditor.0)].was_disturbed {
+                let description = format!("a plan omits {auditor:?} without a fault or a liar");
+                self.report_violation(Invariant::JustifiedBlame, description);
+            }
         }
     }
 

@@ -248,7 +248,7 @@ impl Simulation {
             {
                 return Some(format!("{replica:?} keeps a pending payment or a settled batch"));
             }
-            let page = self.read_page(replica, 0)?;
+            let page = self.read_page(replica, 0, self.has_every_block(replica))?;
             let decided_count = page.transactions.iter().filter(|it| !it.is_pending()).count();
             let recorded = self
                 .truth

@@ -7,6 +7,8 @@ use rand::seq::SliceRandom;
 use crate::random_run::{Action, TimedActions, add_fault, choose};
 use crate::{Config, DiskState, Fault};
 
+const LISTING_INTERVAL_MS: usize = 200;
+
 pub(crate) fn add_replica_faults(
     config: &Config,
     schedule: &mut TimedActions,
@@ -43,5 +45,7 @@ pub(crate) fn add_replica_faults(
         };
         faults.into_iter().for_each(|fault| add_fault(schedule, time_ms..end_ms, fault));
         schedule.push((end_ms, Action::LookUpPayments(member)));
+        let listing_times_ms = (time_ms..end_ms + 2 * path_ms).step_by(LISTING_INTERVAL_MS);
+        schedule.extend(listing_times_ms.map(|time_ms| (time_ms, Action::RequestListing(member))));
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use curlew_history::VERDICT_TIMEOUT_MS;
+use curlew_history::{PROMISED_COMMITTEE_SIZE, VERDICT_TIMEOUT_MS};
 use curlew_messages::NodeId;
 use curlew_messages::byzantine::{AuditorBehaviour, Behaviour};
 use curlew_messages::genesis::{AuditorId, FirmId};
@@ -55,6 +55,7 @@ pub(crate) enum Action {
     /// Sends SIGTERM to a gateway process.
     Drain(NodeId),
     LookUpPayments(MemberId),
+    RequestListing(MemberId),
     BeginFault(Fault),
     /// With the index of its `BeginFault` in the schedule.
     EndFault(usize),
@@ -156,14 +157,12 @@ fn run_random_schedule(
             Action::Corruption(auditor, positions) => simulation.corrupt_rows(auditor, positions),
             Action::Drain(gateway) => simulation.drain_gateway(gateway),
             Action::LookUpPayments(member) => simulation.request_states(member),
+            Action::RequestListing(member) => simulation.request_synchronized_listing(member),
             Action::BeginFault(fault) => drop(faults.insert(index, simulation.begin_fault(fault))),
             Action::EndFault(index) => simulation.end_fault(faults[&index]),
         }
     }
-    // The network must accept payments again, unless 2 liars can deny every committee its quorum.
-    let mut liars = simulation.config.faulty_auditors.values();
-    let mut find_withholder = || liars.any(|&it| it == AuditorBehaviour::WithheldAcknowledgements);
-    if !(find_withholder() && find_withholder()) {
+    if must_accept_payments(&simulation) {
         let member =
             *simulation.list_honest_senders().choose(&mut random).expect("1 member cheats");
         simulation.submit_payments(member, 1, usize::MAX);
@@ -177,6 +176,18 @@ fn run_random_schedule(
     simulation.record_reaudits();
     simulation.record_holder_counts();
     simulation.finish()
+}
+
+/// Whether enough firms have an active auditor that acknowledges: 7, or 6 in a network without substitutes.
+fn must_accept_payments(simulation: &Simulation) -> bool {
+    let is_withholder = |id| {
+        simulation.config.faulty_auditors.get(&id)
+            == Some(&AuditorBehaviour::WithheldAcknowledgements)
+    };
+    let active_count = simulation.count_firms(|id| simulation.is_active(id));
+    let acknowledging_count =
+        simulation.count_firms(|id| simulation.is_active(id) && !is_withholder(id));
+    acknowledging_count >= PROMISED_COMMITTEE_SIZE.min(active_count - 1)
 }
 
 pub(crate) fn add_fault(schedule: &mut TimedActions, time_ms: Range<u64>, fault: Fault) {

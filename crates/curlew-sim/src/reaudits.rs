@@ -64,6 +64,12 @@ impl Simulation {
         batch.expect("the position is ordered").1.batch.member
     }
 
+    fn is_statement(&self, position: u64) -> bool {
+        self.truth.batches.range(..=position).next_back().is_some_and(|(_, truth)| {
+            truth.batch.find_index(position).is_some_and(|it| truth.batch.statements.contains(it))
+        })
+    }
+
     /// Has a quorum approve a re-audit of `range` under the policy in force, if there is one.
     pub(crate) fn request_reaudit(&mut self, rule: Rule, range: Range<u64>) {
         if let Some((policy, _)) = self.consensus.replica.ledger.policy() {
@@ -73,7 +79,7 @@ impl Simulation {
     }
 
     /// Records the verdicts of every re-audit, and a certificate of its first. Beyond the bounds, a
-    /// finished range can lack the verdicts of transactions that it reported as stranded.
+    /// finished range can lack the verdicts of as many transactions as it reported as stranded.
     pub(crate) fn record_reaudits(&mut self) {
         for status in self.get_status().reaudits {
             let RuleVersion { rule, policy } = status.rule_version;
@@ -82,16 +88,18 @@ impl Simulation {
                 ReauditResult { position, passes, is_unverified }
             });
             let verdicts: Vec<_> = verdicts.collect();
-            let finished =
-                status.requested.iter().flat_map(|it| list_gaps(&status.pending, it.clone()));
-            let rescued = Vec::from_iter(
-                self.generations
-                    .rescued
-                    .iter()
-                    .filter(|_| status.stranded_count > 0)
-                    .map(|&it| it..it + 1),
+            let finished = Vec::from_iter(
+                status.requested.iter().flat_map(|it| list_gaps(&status.pending, it.clone())),
             );
-            let finished = finished.flat_map(|range| list_gaps(&rescued, range));
+            let lacks_verdict = |&position: &u64| {
+                finished.iter().any(|range| range.contains(&position))
+                    && verdicts.iter().all(|verdict| verdict.position != position)
+                    && !self.is_statement(position)
+            };
+            let stranded = self.generations.rescued.iter().copied().filter(lacks_verdict);
+            let stranded = stranded.take(status.stranded_count as usize).map(|it| it..it + 1);
+            let stranded = Vec::from_iter(stranded);
+            let finished = finished.into_iter().flat_map(|range| list_gaps(&stranded, range));
             let finished: Vec<_> = finished.filter(|_| self.generations.is_within_bounds).collect();
             for complete_positions in finished.into_iter().chain(std::iter::once(0..0)) {
                 let (policy_version, verdicts) = (policy.version, verdicts.clone());

@@ -27,6 +27,8 @@ pub(crate) enum Purpose {
     Submission(Vec<usize>),
     /// With the index of the payment.
     Lookup(usize),
+    /// Reads the listing if the read barrier has completed.
+    Listing,
     /// Keeps it for [`Simulation::wait_for_response`].
     Script,
 }
@@ -116,6 +118,7 @@ impl Simulation {
                         self.handle_admission(handle, indices, result)
                     }
                     (handle, Purpose::Lookup(index)) => self.handle_lookup(handle, index, result),
+                    (handle, Purpose::Listing) => self.handle_listing(handle, result),
                     (handle, Purpose::Script) => drop(self.client.responses.insert(handle, result)),
                 }
             }
@@ -200,6 +203,15 @@ impl Simulation {
         let times_ms = &self.client.payments[index].submission_times_ms;
         let start_ms = (0..=handle.start_ms).rfind(|it| !times_ms.contains(it)).unwrap_or(0);
         self.record_state(RequestHandle { start_ms, ..handle }, index, state);
+    }
+
+    fn handle_listing(&mut self, handle: RequestHandle, result: Result<Response, Rejection>) {
+        if result.is_ok()
+            && let Some(page) = self.read_page(handle.gateway, 0, true)
+        {
+            let gateway = self.network().get_name(handle.gateway.to_identity());
+            self.record_response(handle, HistoryEvent::Listing { gateway, from: 0, page });
+        }
     }
 
     fn record_state(&mut self, handle: RequestHandle, index: usize, state: Option<PaymentState>) {

@@ -98,12 +98,12 @@ impl Simulation {
             || (0..self.auditors.len() as u16).any(|id| !self.is_honest_in_jobs(AuditorId(id)))
     }
 
-    fn count_firms(&self, is_selected: impl Fn(AuditorId) -> bool) -> usize {
+    pub(crate) fn count_firms(&self, is_selected: impl Fn(AuditorId) -> bool) -> usize {
         let auditors = self.network().auditors().filter(|&id| is_selected(id));
         auditors.map(|id| self.network().get_firm(id)).collect::<BTreeSet<_>>().len()
     }
 
-    fn is_active(&self, auditor: AuditorId) -> bool {
+    pub(crate) fn is_active(&self, auditor: AuditorId) -> bool {
         self.network().get_status(NodeId::Auditor(auditor)) == Some(Status::Active)
     }
 

@@ -27,6 +27,14 @@ fn assert_detected_in(mut records: Vec<Record>, expected: Promise, edit: impl Fn
     assert!(violations.iter().any(|found| found.promise == expected), "{violations:?}");
 }
 
+fn get_first_auditor_name() -> String {
+    let mut names = HISTORY.iter().filter_map(|record| match &record.event {
+        Event::Genesis(genesis) => Some(genesis.auditors[0].name.clone()),
+        _ => None,
+    });
+    names.next().unwrap()
+}
+
 #[test]
 fn wrong_reaudit_verdict_is_detected() {
     let invert = |record: &mut Record| {
@@ -93,6 +101,31 @@ fn late_exposure_verdict_is_detected() {
         }
         // No fault excuses the empty report.
         Event::Fault(fault) => *fault = Fault::Crash(String::new()),
+        _ => {}
+    });
+}
+
+#[test]
+fn one_liar_excuses_no_late_exposure_verdict() {
+    let liar = get_first_auditor_name();
+    assert_detected(TimelyExposure, |record| match &mut record.event {
+        Event::DayReport { report, .. } => {
+            report.verdicts.clear();
+            (record.start_ms, record.end_ms) = (1_000_000, 1_000_000);
+        }
+        Event::Fault(fault) => *fault = Fault::Byzantine(liar.clone()),
+        _ => {}
+    });
+}
+
+#[test]
+fn liar_excuses_no_wrong_unverified_verdict_of_an_unchanged_record() {
+    let liar = get_first_auditor_name();
+    assert_detected(CorrectReaudits, |record| match &mut record.event {
+        Event::Reaudit { verdicts, .. } => {
+            verdicts.iter_mut().for_each(|it| (it.passes, it.is_unverified) = (!it.passes, true));
+        }
+        Event::Fault(fault) => *fault = Fault::Byzantine(liar.clone()),
         _ => {}
     });
 }

@@ -129,28 +129,29 @@ fn member_that_also_delays_its_dealings_and_posts_is_replaced() {
     }
 }
 
+/// Delays every message of the liar until just before its timeout.
+fn delay_until_timeouts(harness: &mut Harness, has_one_victim: bool) {
+    let (attempts, mut victims) = (harness.attempts.clone(), BTreeMap::new());
+    harness.simulation.set_frame_delay(move |sender, recipient, frame| {
+        match codec::decode(frame) {
+            _ if find_liar(&attempts).map(NodeId::Auditor) != Some(sender) => 0,
+            Ok(Message::JobFragment(JobFragment { job, round, .. })) => match round {
+                SUM_ROUND => MAX_POST_DELAY_MS + MAX_MESSAGE_DELAY_MS,
+                RUN_ROUND => MAX_MESSAGE_DELAY_MS,
+                _ if has_one_victim && *victims.entry(job).or_insert(recipient) != recipient => 0,
+                _ => MAX_MESSAGE_DELAY_MS,
+            },
+            _ => MAX_POST_DELAY_MS,
+        }
+    });
+}
+
 #[test]
 fn auditor_that_nearly_reaches_every_timeout_fails_two_attempts_at_most() {
     for (firm_count, has_one_victim) in [(8, false), (8, true), (12, false), (12, true)] {
         for seed in list_seeds() {
             let mut harness = start_with_breach(create_config(seed, firm_count));
-            let (attempts, mut victims) = (harness.attempts.clone(), BTreeMap::new());
-            harness.simulation.set_frame_delay(
-                move |sender, recipient, frame| match codec::decode(frame) {
-                    _ if find_liar(&attempts).map(NodeId::Auditor) != Some(sender) => 0,
-                    Ok(Message::JobFragment(JobFragment { job, round, .. })) => match round {
-                        SUM_ROUND => MAX_POST_DELAY_MS + MAX_MESSAGE_DELAY_MS,
-                        RUN_ROUND => MAX_MESSAGE_DELAY_MS,
-                        _ if has_one_victim
-                            && *victims.entry(job).or_insert(recipient) != recipient =>
-                        {
-                            0
-                        }
-                        _ => MAX_MESSAGE_DELAY_MS,
-                    },
-                    _ => MAX_POST_DELAY_MS,
-                },
-            );
+            delay_until_timeouts(&mut harness, has_one_victim);
             let duration_ms = time_breach(&mut harness);
             assert!(
                 (1..=2).contains(&harness.list_failed_attempts().len()),
@@ -183,9 +184,9 @@ fn uniformly_slow_links_fail_no_computation() {
 
 #[test]
 fn outliers_of_three_seconds_on_all_links_stall_no_checkpoint() {
-    for seed in list_seeds() {
-        assert!(count_failed_computations(seed, 0, 150) <= 3, "seed {seed}");
-    }
+    crate::support::sweep_seeds(&[0, 1, 2, 3], |seed| {
+        assert_eq!(count_failed_computations(seed, 0, 150), 0);
+    });
 }
 
 #[test]
@@ -215,4 +216,42 @@ fn breach_shows_within_sixty_seconds_despite_outliers_on_all_links() {
             Schedule::default().checkpoint_interval_ms + time_breach(&mut harness);
         assert!(breach_delay_ms < MAX_BREACH_DELAY_MS, "breach_delay_ms is {breach_delay_ms}");
     });
+}
+
+/// Returns the virtual time until a breach shows that is paid at the start of a scheduled checkpoint.
+/// It waits for that checkpoint, even beyond the interval, and then for its own.
+fn time_breach_during_checkpoint(harness: &mut Harness) -> u64 {
+    harness.pay([(GROUP, 1, 1)]);
+    harness.wait_until(|it| it.list_attempts().last().is_some_and(|last| last.totals.is_none()));
+    harness.pay([(GROUP, 1, DAILY_LIMIT)]);
+    let start_ms = harness.simulation.now_ms();
+    harness.wait_until(|it| it.reports.iter().flat_map(|it| &it.verdicts).any(|it| !it.exposure));
+    harness.simulation.now_ms() - start_ms
+}
+
+#[test]
+fn breach_during_a_checkpoint_shows_in_time_although_an_auditor_nearly_reaches_every_timeout() {
+    for (firm_count, has_one_victim) in [(8, false), (8, true), (12, false), (12, true)] {
+        for seed in list_seeds() {
+            let mut harness =
+                Harness::start(Config::new(seed, firm_count).with_short_day_windows());
+            delay_until_timeouts(&mut harness, has_one_victim);
+            let breach_delay_ms = time_breach_during_checkpoint(&mut harness);
+            assert!(
+                breach_delay_ms < MAX_BREACH_DELAY_MS,
+                "{firm_count} firms, seed {seed}: breach_delay_ms is {breach_delay_ms}"
+            );
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "breach_delay_ms is")]
+fn known_issue_breach_during_a_checkpoint_shows_in_time_despite_outliers_on_all_links() {
+    for seed in 0..8 {
+        let config = Config { max_link_delay_ms: 150, ..Config::new(seed, 8) };
+        let mut harness = Harness::start(config.with_short_day_windows());
+        let breach_delay_ms = time_breach_during_checkpoint(&mut harness);
+        assert!(breach_delay_ms < MAX_BREACH_DELAY_MS, "breach_delay_ms is {breach_delay_ms}");
+    }
 }

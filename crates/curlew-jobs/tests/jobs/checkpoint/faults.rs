@@ -72,8 +72,8 @@ fn row_whose_holders_are_all_away_delays_the_verdict_instead_of_changing_it() {
     assert!(!harness.wait_for_close(DATE)[&GROUP].exposure);
 }
 
-/// Runs two checkpoints and returns the second committee, unless one of its inputs cannot move at
-/// once without it. That takes 4 holders of a payment, and 5 of totals, which have no repair tag.
+/// Runs two checkpoints and returns the second committee, unless one of its inputs has fewer than 4
+/// holders outside it.
 fn prepare_committee_loss(seed: u64) -> Option<(Harness, Vec<AuditorId>)> {
     let config = Config { auditor_counts: vec![4; 8], ..create_config(seed, 8) };
     let mut harness = Harness::start(config);
@@ -89,14 +89,19 @@ fn prepare_committee_loss(seed: u64) -> Option<(Harness, Vec<AuditorId>)> {
     let is_recoverable = harness.simulation.list_rows().into_iter().all(|(position, holders)| {
         let survivor_count = holders.iter().filter(|(auditor, _)| !lost.contains(auditor)).count();
         let is_needed = position < lost_totals.start && !holders[0].1.flow.is_empty();
-        !is_needed || survivor_count >= if position < TOTALS_START { 4 } else { 5 }
+        !is_needed || survivor_count >= 4
     });
     is_recoverable.then_some((harness, lost))
 }
 
 #[test]
 fn losing_a_whole_committee_strands_nothing() {
-    let (mut harness, lost) = (3..20).find_map(prepare_committee_loss).unwrap();
+    let losses = (3..20).filter_map(prepare_committee_loss);
+    let loss_count = losses.map(|(harness, lost)| assert_closes_without(harness, &lost)).count();
+    assert!(loss_count > 0, "no seed leaves each input 4 holders");
+}
+
+fn assert_closes_without(mut harness: Harness, lost: &[AuditorId]) {
     let nodes = lost.iter().copied().map(NodeId::Auditor).collect();
     harness.simulation.begin_fault(Fault::Crash(nodes, DiskState::Empty));
     let verdict = harness.close_day(DATE)[&GROUP];

@@ -83,22 +83,34 @@ fn check_moves_of_aborted_rows(seed: u64, payment_count: usize) -> bool {
 
 #[test]
 fn liar_that_is_silent_to_one_peer_spoils_no_lane_without_it() {
-    sweep_seeds(&[4, 5, 12], assert_only_rows_of_the_liar_move);
+    assert_only_rows_of_the_liar_move(12, Some((LIAR, AuditorId(9))));
+    sweep_seeds(&[4, 5, 12], |seed| assert_only_rows_of_the_liar_move(seed, None));
 }
 
-fn assert_only_rows_of_the_liar_move(seed: u64) {
+/// `pair` is the liar and its peer. The default is two holders of a row that is evaluated.
+fn assert_only_rows_of_the_liar_move(seed: u64, pair: Option<(AuditorId, AuditorId)>) {
     let mut simulation =
         start_with_new_policy(Config { auditor_counts: vec![2; 8], ..Config::new(seed, 8) });
     let mut rows = simulation.list_rows().into_values().flatten();
     let (liar, row) = rows.find(|(_, row)| row.info.outcome.to_bits()[2]).unwrap();
-    let held_count = count_held(&simulation, liar);
     let peer = row.info.committee.auditors().into_iter().find(|&id| id != liar).unwrap();
+    let (liar, peer) = pair.unwrap_or((liar, peer));
+    let shared_rows = simulation.list_rows().into_values().flatten().filter(|(holder, row)| {
+        *holder == liar
+            && row.info.committee.find_seat(peer).is_some()
+            && row.info.outcome.to_bits()[2]
+    });
+    let (held_count, min_count) =
+        (count_held(&simulation, liar), shared_rows.count().min(1) as u64);
     simulation.set_fragment_filter(move |sender, recipient, fragment| {
         (sender, recipient, fragment.round) != (liar, peer, ATTACKED_ROUNDS[1])
     });
     assert_reaudit_is_exact(&mut simulation, Rule::Sanctions, PAYMENT_COUNT);
     let moved_count = count_moved(&simulation);
-    assert!((1..=held_count).contains(&moved_count), "{moved_count} moves of {held_count} rows");
+    assert!(
+        (min_count..=held_count).contains(&moved_count),
+        "{moved_count} moves of {held_count} rows"
+    );
 }
 
 #[test]

@@ -193,6 +193,7 @@ fn restarts_under_load_are_never_a_loss() {
         network.simulation.submit_payments(MemberId(0), 5, 40);
         network.simulation.run_for(index * 7 % 150);
         restart_auditor(&mut network.simulation, DiskState::Current, index * 137 % 1500);
+        assert!(index != 39 || list_recorded(&network.simulation).len() > 10);
     }
     // The ledger checks the last start after a delay.
     network.simulation.run_for(10_000);
