@@ -17,7 +17,7 @@ use futures::FutureExt;
 use rand::seq::IteratorRandom;
 
 use crate::ledger_host::SimulatedHost;
-use crate::{DiskState, Invariant, Simulation};
+use crate::{Invariant, Simulation};
 
 struct ArchiverSource<'a>(&'a SimulatedHost);
 
@@ -119,30 +119,6 @@ impl Simulation {
     pub(crate) fn add_segments(&self, index: &Index) -> Index {
         let stores = self.segment_files.values().map(|files| SegmentStore::new(files.clone()));
         index.with_segments(Arc::new(AllSegments(stores.collect())))
-    }
-
-    /// Removes the later half of a crashed node's files, or all of them. If `f` other nodes are Byzantine
-    /// or have lost a disk, it keeps the files of which no other honest node has a copy.
-    pub(crate) fn lose_segment_files(&mut self, firm: FirmId, disk_state: DiskState) {
-        let files = self.get_segment_files(firm);
-        let mut files = files.0.lock();
-        let end = match disk_state {
-            DiskState::Current => u64::MAX,
-            DiskState::Old => files.len() as u64 / 2,
-            DiskState::Empty => 0,
-        };
-        let is_honest = |other| !self.config.is_byzantine(NodeId::Ledger(other));
-        let others = (0..).map(FirmId).zip(&self.witnesses).filter(|&(other, _)| other != firm);
-        let faulty_count =
-            others.filter(|&(other, node)| node.has_lost_log || !is_honest(other)).count();
-        let is_within_bound =
-            faulty_count < curlew_beacon::get_fault_tolerance(self.witnesses.len());
-        let has_copy = |index| {
-            let mut peers =
-                self.segment_files.iter().filter(|&(&other, _)| other != firm && is_honest(other));
-            peers.any(|(_, files)| files.0.lock().contains_key(&index))
-        };
-        files.retain(|&index, _| index < end || !(is_within_bound || has_copy(index)));
     }
 
     /// Returns the floor in force.

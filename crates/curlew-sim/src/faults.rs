@@ -83,9 +83,10 @@ impl Simulation {
         }
     }
 
-    /// Ends every fault.
+    /// Ends every fault, including the loss of a segment's last honest copy.
     pub fn end_all_faults(&mut self) {
         (0..self.faults.len()).for_each(|index| self.end_fault(FaultId(index)));
+        self.restore_segment_backups();
     }
 
     pub(crate) fn list_active_faults(&self) -> impl Iterator<Item = &Fault> {

@@ -36,6 +36,7 @@ impl Simulation {
         (self.frame_filter, self.fragment_filter, self.post_filter) = (None, None, None);
         self.wait_for_quiescence();
         self.wait_for_segments();
+        self.wait_for_segment_downloads();
         self.record_daily_certificates();
         self.list_members().for_each(|member| self.request_states(member));
         self.wait_for_responses();

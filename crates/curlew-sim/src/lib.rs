@@ -41,6 +41,7 @@ mod relay;
 mod requests;
 mod restoration;
 mod scheduler;
+mod segment_faults;
 mod simulation;
 mod store;
 mod totals;

@@ -45,6 +45,8 @@ pub struct Simulation {
     /// The servers of the ledger nodes that are not down.
     pub(crate) servers: BTreeMap<FirmId, ServerNode>,
     pub(crate) segment_files: BTreeMap<FirmId, std::sync::Arc<curlew_archiver::MemoryFiles>>,
+    /// The last honest copies that each ledger node has lost beyond the fault bound.
+    pub(crate) segment_backups: BTreeMap<FirmId, std::sync::Arc<curlew_archiver::MemoryFiles>>,
     pub(crate) witnesses: Vec<WitnessNode>,
     /// The batches and proof roots that the double signers have signed.
     pub(crate) double_signed_roots: BTreeSet<(u64, Digest)>,
@@ -88,6 +90,7 @@ impl Simulation {
             consensus: Consensus::new(&fixture, config.block_interval_growth_ms),
             servers: BTreeMap::new(),
             segment_files: BTreeMap::new(),
+            segment_backups: BTreeMap::new(),
             witnesses: network.firms().map(|_| WitnessNode::default()).collect(),
             double_signed_roots: BTreeSet::new(),
             auditors: extended.auditors().map(AuditorNode::new).collect(),

@@ -308,6 +308,12 @@ fn last_honest_copy_of_each_segment_restores_all_other_ledger_nodes() {
     let nodes = Vec::from_iter((2..7).map(|firm| NodeId::Ledger(FirmId(firm))));
     let crash = simulation.begin_fault(Fault::Crash(nodes, DiskState::Old));
     simulation.end_fault(crash);
+    // Payments continue without any honest copy, and no node deletes a block meanwhile.
+    complete_payments(&mut simulation);
+    for store in (2..7).map(|firm| simulation.get_segment_store(FirmId(firm))) {
+        assert!(store.count_missing_segments() > 0 && store.get_prunable_height().is_none());
+    }
+    simulation.end_all_faults();
     prune_blocks(&mut simulation);
     assert!(
         (2..7).all(|firm| simulation.get_segment_store(FirmId(firm)).count_missing_segments() == 0)
