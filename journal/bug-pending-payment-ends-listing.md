@@ -22,4 +22,4 @@ The ledger also ignored relayed votes of a retired signer, so a served verdict c
 Each new test failed with its fix disabled.
 
 **Cost.** A served verdict whose votes are only on unreachable disks is listed as `unknown` until one returns. Nothing that the gateway can reach tells this from a payment
-that never had a verdict. A submission that repeats such a payment still gets 503 as a whole. A retired key can still vote on the open transactions of its own seats.
+that never had a verdict. A submission that repeats such a payment got 503 as a whole. Both were narrowed later: [the first](bug-served-verdict-without-holders.md), [the second](bug-one-payment-fails-array.md). A retired key can still vote on the open transactions of its own seats.

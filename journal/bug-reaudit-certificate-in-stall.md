@@ -10,7 +10,4 @@
 
 **Test.** `end_to_end reaudit` exports a certificate with 3 of 7 ledger nodes stopped. It was not run without the fix. The script exits with 0.
 
-**Cost.** In a stall it first waits 10 s. `reaudit --certificate` and `submit` still need a quorum, and exit with 1 without one.
-
-**Open.** No fix was tried for those two. `known_issue_reaudit_exports_a_certificate_in_a_ledger_stall` and
-`known_issue_repeated_submission_prints_its_verdicts_in_a_ledger_stall` show them, as expected failures.
+**Cost.** In a stall it first waits 10 s. `reaudit --certificate` and `submit` were [fixed later](bug-final-facts-in-stall.md).
