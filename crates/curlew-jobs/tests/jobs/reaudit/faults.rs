@@ -286,6 +286,20 @@ fn row_that_a_liar_denies_after_losses_is_reported_as_stranded() {
 }
 
 #[test]
+#[should_panic(expected = "stranded_count omits the payment")]
+fn known_issue_payment_without_any_holder_is_counted_as_stranded() {
+    let mut simulation = start_with_payments(Config::new(1, 12), 1);
+    let holders = simulation.list_rows()[&1].iter().map(|row| NodeId::Auditor(row.0)).collect();
+    let crash = simulation.begin_fault(Fault::Crash(holders, DiskState::Empty));
+    simulation.end_fault(crash);
+    simulation.run_for(5000);
+    let rule_version = get_latest_version(&simulation, Rule::Sanctions);
+    request_reaudit(&mut simulation, rule_version, ALL_POSITIONS).unwrap();
+    let status = wait_until_finished(&mut simulation);
+    assert_eq!(status.stranded_count, 1, "stranded_count omits the payment");
+}
+
+#[test]
 fn liar_loses_its_seat_although_only_one_firm_can_be_spared() {
     for seed in 0..3 {
         let mut simulation = start_with_payments(Config::new(seed, 8), 1);
