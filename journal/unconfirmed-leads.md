@@ -4,6 +4,7 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 
 | area | lead | source |
 | --- | --- | --- |
+| upgrade | An auditor was not ready 60 s after an upgrade from 0.1.0, at a load average above 300. | 1 of 3 upgrades; no log |
 | commands | The owner's `firm rotate-operator-key` can exit with 1 although the rotation passed. A `refresh` that was pending at the upgrade, when repeated, only follows one that finished that day. | two runs; one run |
 | ledger | Totals stayed unfixed for over 40 s through 4 restarts of all ledger nodes. On an idle ledger `blocked_by` took 90 s instead of 30, since confirmed time [runs slowly](bug-day-close-timeout.md). | one run each, on a loaded machine |
 | files | The rates of false matches were not measured again after `Nil`, legal forms after punctuation and BIC lines changed. | |
