@@ -180,7 +180,7 @@ impl<'a> XmlReader<'a> {
         self.ambiguous_line.map(|line| {
             format!(
                 "line {line}: the text is valid both in its declared encoding and in UTF-8, so both \
-                 readings of a party are screened; save the file as UTF-8 and declare that encoding"
+                 readings of a party are screened"
             )
         })
     }

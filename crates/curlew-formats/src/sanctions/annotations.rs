@@ -211,7 +211,7 @@ fn split_value(text: &str) -> LineValues {
     let name = name_words.join(" ");
     let may_be_name = words[0].contains(char::is_uppercase)
         || identifiers.iter().any(|identifier| identifier.len() >= MIN_SEPARATE_NUMBER_LENGTH);
-    if has_prefix && !has_word && may_be_name {
+    if has_prefix && !has_word && may_be_name && !is_identifier_label(words[0]) {
         result.possible_values.extend(is_name(&name).then(|| name.clone()));
         result.possible_values.extend(identifiers.iter().cloned());
     }

@@ -63,7 +63,8 @@ fn plain_list_loads_a_name_beside_any_remark() {
     ] {
         assert_matches(&read_list(line).unwrap(), listed, "");
     }
-    let list = read_list("Plover, Ivo\nAvocet Trading Co., Ltd.").unwrap();
+    let list = read_list("Plover, Ivo\nAvocet Trading Co., Ltd.\nIMO 9074729").unwrap();
+    assert_matches(&list, "9074729", "");
     assert_eq!(list.coverage().warnings, [""; 0]);
 }
 
