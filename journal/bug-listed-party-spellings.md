@@ -11,4 +11,4 @@
 
 The tests of `Nil` and of any punctuation failed before their fixes. The script's cases `bic_branch`, `legal_form` and `wallet_column` pass, and no spelling of its comparison matches in release 0.2.0 only.
 
-**Cost.** The line `MARTINEZ, Ivo` then [matched `Martinez Ana`](bug-family-name-as-bic.md). `NIL` for an absent value takes a screening key, and fails under a list with that line; it matches nothing in sample files of the OFAC, EU, UN and UK lists. An identifier such as `LTD-A1234567` may take one more key. The rate of false matches was not measured again.
+**Cost.** The line `MARTINEZ, Ivo` then [matched `Martinez Ana`](bug-family-name-as-bic.md). `NIL` for an absent value takes a screening key, and fails under a list with that line; it matches nothing in sample files of the OFAC, EU, UN and UK lists. An identifier such as `LTD-A1234567` may take one more key. [The rates](input-file-checks.md#rates) were measured again.

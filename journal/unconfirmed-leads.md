@@ -7,7 +7,6 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 | upgrade | An auditor was not ready 60 s after an upgrade from 0.1.0, at a load average above 300. | 1 of 3 upgrades; no log |
 | commands | The owner's `firm rotate-operator-key` can exit with 1 although the rotation passed. A `refresh` that was pending at the upgrade, when repeated, only follows one that finished that day. | two runs; one run |
 | ledger | Totals stayed unfixed for over 40 s through 4 restarts of all ledger nodes. On an idle ledger `blocked_by` took 90 s instead of 30, since confirmed time [runs slowly](bug-day-close-timeout.md). | one run each, on a loaded machine |
-| files | The rates of false matches were not measured again after `Nil`, legal forms after punctuation and BIC lines changed. | |
 | reads | Holder counts omit batches that stay open. | reading |
 | commands | A killed `init` leaves temporary files that may hold keys. | one run |
 | ledger | Ledger nodes that are all restored from bare keys lack their marker file, and can start a second history. | reading |
@@ -21,7 +20,6 @@ Changed tests that a second reader judged weaker, or has not read:
 | --- | --- |
 | the simulator's `lose_segment_files` | Spares a segment's last honest copy once `f` other nodes are faulty. Seed 20304 passes through that milder fault. |
 | the simulator's replicas | Model the read barrier with global knowledge, so they cannot show a fault of the real one. |
-| `upgrade/former_ids.rs`, `screening/mixed_text.rs` | One case of each became an expected failure, when the fix of a worse bug undid it. Not reviewed. |
 | `stale_reads/table.rs`, `approvals::interleavings` | Follow the idempotency key and the rules for repetitions. Not reviewed. |
 
 The arguments in the journal files of the open bugs, such as [reverted advice logs](bug-reverted-advice-log.md), have had no second reader.
