@@ -11,6 +11,10 @@ use serde::{Deserialize, Serialize};
 use super::{BlockResult, Event, Header, hash_result};
 use crate::codec::Stored;
 
+/// The most bytes of several results that are decoded before a signature check. A decoded result can be
+/// over 100 times as large.
+const MAX_UNVERIFIED_BYTES: usize = 1 << 20;
+
 /// A block result or an event that the ledger did not certify.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the ledger's signature does not cover this content at height {height}")]
@@ -81,8 +85,26 @@ impl Stored<'_> for SignedResult {
 }
 
 impl SignedResult {
-    /// Returns the blocks if all decode and are certified. It takes one pairing for all.
-    pub fn verify_all(results: &[Self], verifier: &BeaconVerifier) -> Option<Vec<CertifiedBlock>> {
+    /// Returns the blocks if all decode and are certified. It takes one pairing for each MiB or result,
+    /// whichever is larger.
+    pub fn verify_all(
+        mut results: &[Self],
+        verifier: &BeaconVerifier,
+    ) -> Option<Vec<CertifiedBlock>> {
+        let mut blocks = Vec::new();
+        while !results.is_empty() {
+            let mut byte_count = 0;
+            let fitting = results.iter().take_while(|signed| {
+                byte_count += signed.result.len();
+                byte_count <= MAX_UNVERIFIED_BYTES
+            });
+            let batch = results.split_off(..fitting.count().max(1))?;
+            blocks.extend(Self::verify_batch(batch, verifier)?);
+        }
+        Some(blocks)
+    }
+
+    fn verify_batch(results: &[Self], verifier: &BeaconVerifier) -> Option<Vec<CertifiedBlock>> {
         let blocks: Vec<_> = results.iter().map(Self::decode).collect::<Option<_>>()?;
         let claims = blocks.iter().map(|block| {
             let header = &block.result.header;
