@@ -14,12 +14,6 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 | ledger | The 38 s without verdicts under successive partitions at 20,000 payments a second is unexplained. | not run again |
 | jobs | Three liars with 4 absent holders can hide a row from a job. | reading |
 
-Changed tests that a second reader judged weaker, or has not read:
-
-| test | change |
-| --- | --- |
-| the simulator's `lose_segment_files` | Spares a segment's last honest copy once `f` other nodes are faulty. Seed 20304 passes through that milder fault. |
-| the simulator's replicas | Model the read barrier with global knowledge, so they cannot show a fault of the real one. |
-| `stale_reads/table.rs`, `approvals::interleavings` | Follow the idempotency key and the rules for repetitions. Not reviewed. |
+[triage.md](triage.md) has the older leads and limits, and marks those that are open.
 
 The arguments in the journal files of the open bugs, such as [reverted advice logs](bug-reverted-advice-log.md), have had no second reader.
