@@ -58,6 +58,8 @@ pub struct Config {
     /// The most blocks between two snapshots; the same on every node. A restart executes up to this
     /// many blocks again.
     pub snapshot_interval_blocks: u64,
+    /// What a client or a node may add to the blocks beyond its sustained rate; the same on every node.
+    pub quota_burst_bytes: u64,
     /// Returns whether the application holds all that it keeps beside the archive. Until it does,
     /// the node reports incomplete history and approves no epoch. It must not block.
     pub has_derived_data: Arc<dyn Fn() -> bool + Send + Sync>,
@@ -90,6 +92,7 @@ impl Config {
             data_directory,
             min_block_interval: Duration::from_millis(50),
             snapshot_interval_blocks: 256,
+            quota_burst_bytes: curlew_ordering::QUOTA_BURST_BYTES,
             has_derived_data: Arc::new(|| true),
             serve_peer: Arc::new(|_| Bytes::new()),
             #[cfg(feature = "byzantine")]

@@ -180,6 +180,9 @@ impl Handle {
         metrics.mempool_entries.set(status.mempool_entry_count as i64);
         let client_count = self.node.scheduler.lock().references.count_unreferenced_clients();
         metrics.unreferenced_clients.set(client_count as i64);
+        let now = std::time::Instant::now();
+        let account_count = self.node.scheduler.lock().mempool.quotas.count_depleted_accounts(now);
+        metrics.depleted_quotas.set(account_count as i64);
         self.node.context.encode()
     }
 

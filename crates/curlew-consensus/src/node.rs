@@ -33,6 +33,7 @@ pub struct Metrics {
     pub is_archive_complete: Gauge,
     pub mempool_entries: Gauge,
     pub unreferenced_clients: Gauge,
+    pub depleted_quotas: Gauge,
     pub delayed_proposals: Counter,
     pub nullified_views: Counter,
     pub equivocations: Counter,
@@ -51,6 +52,8 @@ impl Metrics {
             mempool_entries: context.gauge("mempool_entries", "Submitted entries not yet executed"),
             unreferenced_clients: context
                 .gauge("unreferenced_clients", "Clients whose entries are proposed whole"),
+            depleted_quotas: context
+                .gauge("depleted_quotas", "Storage quotas of which over half is used"),
             delayed_proposals: context
                 .counter("delayed_proposals", "Proposals whose entries had to be fetched"),
             nullified_views: context.counter("nullified_views", "Views that a quorum skipped"),

@@ -8,6 +8,7 @@ mod distances;
 mod leaders;
 mod mempool;
 mod pacer;
+mod quotas;
 mod references;
 mod scheduler;
 
@@ -16,6 +17,7 @@ use curlew_crypto::Digest;
 pub use self::leaders::{LeaderSchedule, ViewTimeouts};
 pub use self::mempool::{Entry, Mempool, SelectedEntry};
 pub use self::pacer::Pacer;
+pub use self::quotas::{QUOTA_BURST_BYTES, StorageQuotas};
 pub use self::references::References;
 pub use self::scheduler::{Actions, ELAPSED_TOLERANCE, Forward, Recipient, Scheduler};
 
@@ -55,6 +57,9 @@ pub enum SubmitError {
     /// The mempool is at its limit of bytes or entries; the entry can be submitted again later.
     #[error("the mempool is full")]
     MempoolFull,
+    /// The client has exhausted its quota at this node; the entry can be submitted again later.
+    #[error("the client has exhausted its storage quota")]
+    QuotaExhausted,
     /// The entry fits in no block.
     #[error("entry has {byte_count} bytes, expected at most {MAX_ENTRY_BYTES}")]
     EntryTooLarge {

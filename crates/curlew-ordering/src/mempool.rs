@@ -17,6 +17,7 @@ use curlew_crypto::Digest;
 use foldhash::HashMap;
 
 pub use self::selection::SelectedEntry;
+use crate::quotas::{Account, StorageQuotas};
 use crate::{
     EntrySource, MAX_BLOCK_ENTRIES, MAX_ENTRY_BYTES, MAX_SENT_BYTES, SubmitError, hash_entry,
 };
@@ -74,6 +75,8 @@ struct LocalEntry {
     entry: Entry,
     forwarded_view: u64,
     client: Option<u32>,
+    /// Whether this node has forwarded or proposed the entry, and so charges `client` for it.
+    is_chargeable: bool,
     /// The number of further blocks during which only this node proposes the entry.
     unforwarded_block_count: u8,
     /// Each executed block postpones it.
@@ -97,6 +100,8 @@ struct Inbox {
 /// The entries that were submitted or forwarded to one node.
 #[derive(Default)]
 pub struct Mempool {
+    /// What each party may still add to the blocks.
+    pub quotas: StorageQuotas,
     local: VecDeque<LocalEntry>,
     local_by_digest: HashMap<Digest, Bytes>,
     local_size: Size,
@@ -132,6 +137,11 @@ impl Mempool {
         {
             return Ok(());
         }
+        if source
+            .is_some_and(|it| self.quotas.get_remaining_bytes(Account::Client(it.client), now) == 0)
+        {
+            return Err(SubmitError::QuotaExhausted);
+        }
         let mut local_size = self.local_size;
         let charge_client = |EntrySource { client, max_waiting_bytes, .. }| {
             let limit = Size { byte_count: max_waiting_bytes, entry_count: MAX_CLIENT_ENTRY_COUNT };
@@ -145,6 +155,7 @@ impl Mempool {
         self.local.push_back(LocalEntry {
             entry,
             forwarded_view: 0,
+            is_chargeable: false,
             client: source.map(|source| source.client),
             unforwarded_block_count: if is_broadcast { BROADCAST_BLOCK_COUNT } else { 0 },
             expires_at: source.filter(|it| it.expires_in_stall).map(|_| now + STALL_TIMEOUT),
@@ -209,7 +220,7 @@ impl Mempool {
                 if !self.forwarded.1.try_add(&local.entry, limit) {
                     break;
                 }
-                local.forwarded_view = view;
+                (local.forwarded_view, local.is_chargeable) = (view, true);
                 entries.push(local.entry.clone());
             }
         }
@@ -255,7 +266,13 @@ impl Mempool {
             self.executed.insert(*digest, now);
             self.local_by_digest.remove(digest);
         }
-        self.local.retain(|local| self.local_by_digest.contains_key(&local.entry.digest));
+        self.local.retain(|local| {
+            let is_waiting = self.local_by_digest.contains_key(&local.entry.digest);
+            if let Some(client) = local.client.filter(|_| local.is_chargeable && !is_waiting) {
+                self.quotas.charge_bytes(Account::Client(client), local.entry.bytes.len(), now);
+            }
+            is_waiting
+        });
         self.local_size = Size::default();
         self.client_sizes.clear();
         for local in &mut self.local {

@@ -83,11 +83,13 @@ pub struct Scheduler<C> {
 impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
     /// Creates the state in view 1 of the epoch of `committee`.
     pub fn new(committee: Arc<C>, min_block_interval: Duration, now: Instant) -> Self {
+        let mut mempool = Mempool::default();
+        mempool.quotas.enter_epoch(C::as_ref(&committee).node_count());
         Self {
             pacer: Pacer::new(min_block_interval, C::as_ref(&committee).node_count(), now),
             committee,
             is_voting: false,
-            mempool: Mempool::default(),
+            mempool,
             references: References::default(),
             distances: Distances::default(),
             is_forward_scheduled: false,
@@ -106,6 +108,7 @@ impl<C: AsRef<LeaderSchedule>> Scheduler<C> {
         (self.committee, self.is_voting) = (committee, false);
         self.distances = Distances::default();
         self.mempool.enter_epoch();
+        self.mempool.quotas.enter_epoch(self.leaders().node_count());
         self.pacer.enter_epoch(self.leaders().node_count(), now);
     }
 

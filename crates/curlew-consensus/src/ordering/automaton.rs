@@ -92,8 +92,8 @@ async fn propose_block(adapter: Adapter, context: Context) -> Option<sha256::Dig
     let (header, accepts_entries) =
         crate::byzantine::alter_proposal(&node, header, accepts_entries);
     let (proposal, block) = node.scheduler.update_in_epoch(epoch, |state| {
-        let mut entries = state.select_entries(view, Instant::now());
-        entries.retain(|_| accepts_entries);
+        let entries =
+            if accepts_entries { state.select_entries(view, Instant::now()) } else { Vec::new() };
         let clients = Vec::from_iter(entries.iter().map(|it| it.referenced_client));
         let (digests, entries) =
             entries.into_iter().map(|it| (it.entry.digest, it.entry.bytes)).unzip();
@@ -120,6 +120,12 @@ async fn verify_block(adapter: Adapter, context: Context, digest: Digest) -> Opt
     let candidate = node.chain.wait_for(digest).await;
     let elapsed_ms = candidate.header.elapsed_ms;
     if candidate.header != create_header(&committee, &context, &parent, elapsed_ms) {
+        return Some(false);
+    }
+    // A block without a cached body is stored already.
+    let byte_count = candidate.get_cached_body().map_or(0, |body| body.block.count_entry_bytes());
+    let proposer = candidate.header.proposer;
+    if !node.scheduler.lock().mempool.quotas.admit_proposal(proposer, byte_count, Instant::now()) {
         return Some(false);
     }
     let candidate = accept_proposal(&node, candidate);

@@ -24,11 +24,9 @@ pub struct Scheduler {
 
 impl Scheduler {
     pub fn new(config: &Config, committee: Arc<ValidatorSet>) -> Self {
-        Self {
-            state: Mutex::new(State::new(committee, config.min_block_interval, Instant::now())),
-            changes: watch::Sender::new(()),
-            clock: PacedClock::new(),
-        }
+        let mut state = State::new(committee, config.min_block_interval, Instant::now());
+        state.mempool.quotas.burst_bytes = config.quota_burst_bytes;
+        Self { state: Mutex::new(state), changes: watch::Sender::new(()), clock: PacedClock::new() }
     }
 
     /// Locks the state without waking the tasks that wait for a change.

@@ -16,6 +16,7 @@ pub fn list_trials() -> Vec<Trial> {
         entry_submitted_once_passes_censoring_leaders,
         wrong_and_withheld_shares_do_not_stop_the_beacon,
         proposer_cannot_advance_ledger_time,
+        voters_reject_the_blocks_of_a_proposer_beyond_its_quota,
         client_that_sends_each_node_other_entries_stops_delaying_blocks,
     ]
 }
@@ -94,4 +95,18 @@ fn client_that_sends_each_node_other_entries_stops_delaying_blocks() {
     (0..5).for_each(|_| commit_unshared_entries(&mut cluster));
     assert!(expected >= 8);
     assert_eq!(sum_metric(&mut cluster, "curlew_consensus_delayed_proposals_total"), expected);
+}
+
+fn voters_reject_the_blocks_of_a_proposer_beyond_its_quota() {
+    const BURST_BYTES: usize = 64 << 10;
+    // Node 3 ignores the quota of the others, so only it proposes the large entry.
+    let mut cluster = Cluster::new(4);
+    (0..3).for_each(|index| {
+        cluster.specifications[index].quota_burst_bytes = Some(BURST_BYTES as u64)
+    });
+    let mut cluster = start_all(cluster);
+    let id = cluster.allocate_entry_id();
+    assert!(cluster.call::<bool>(3, Command::Submit { id, byte_count: BURST_BYTES + 1 }));
+    cluster.commit_entries(0, 20);
+    assert!(cluster.history.iter().all(|block| !block.entry_ids.contains(&id)));
 }

@@ -75,6 +75,7 @@ impl Cluster {
             first_replayable_height: 0,
             blocked_height: 0,
             misbehavior: None,
+            quota_burst_bytes: None,
         };
         Self {
             specifications: (0..node_count).map(create_specification).collect(),

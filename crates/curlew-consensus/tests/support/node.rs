@@ -39,6 +39,7 @@ pub struct Specification {
     pub added_delay: Duration,
     pub min_block_interval_ms: u64,
     pub snapshot_interval_blocks: u64,
+    pub quota_burst_bytes: Option<u64>,
     pub has_pending_deadline: bool,
     /// Lower heights get other results, like blocks that an earlier release executed.
     pub first_replayable_height: u64,
@@ -221,6 +222,7 @@ pub fn run_if_node_process() {
     );
     config.min_block_interval = Duration::from_millis(specification.min_block_interval_ms);
     config.snapshot_interval_blocks = specification.snapshot_interval_blocks;
+    config.quota_burst_bytes = specification.quota_burst_bytes.unwrap_or(config.quota_burst_bytes);
     config.bootstrap_peers = specification.bootstrap_peers;
     config
         .previous_identities

@@ -115,14 +115,4 @@ mod tests {
         let byte_count = count_daily_bytes(NodeId::Operator(curlew_messages::FirmId(0)));
         assert_eq!(byte_count.div_ceil(curlew_rules::MAX_POLICY_BYTES), 80);
     }
-
-    /// The commitments and tags of a day at 20,000 payments a second take 110 GB.
-    #[test]
-    #[should_panic(expected = "one auditor exceeds the peak traffic of the network")]
-    fn known_issue_auditor_cannot_fill_the_disks_of_ledger_nodes() {
-        assert!(
-            count_daily_bytes(NodeId::Auditor(AuditorId(0))) < 86_400 * 20_000 * 64,
-            "one auditor exceeds the peak traffic of the network"
-        );
-    }
 }

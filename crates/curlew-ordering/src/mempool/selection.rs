@@ -7,9 +7,9 @@ use std::time::Instant;
 use foldhash::HashSet;
 
 use super::{Entry, Mempool, Size};
+use crate::quotas::Account;
 use crate::{MAX_BLOCK_BYTES, MAX_BLOCK_ENTRIES, MAX_SENT_BYTES};
 
-const BLOCK_LIMIT: Size = Size { byte_count: MAX_BLOCK_BYTES, entry_count: MAX_BLOCK_ENTRIES };
 /// The most that an entry's index and digest add to a proposal.
 const REFERENCE_BYTES: usize = 36;
 
@@ -21,6 +21,8 @@ pub struct SelectedEntry {
     pub referenced_client: Option<u32>,
     /// The order of arrival of a broadcast entry; otherwise 0.
     rank: usize,
+    /// The index of the node that forwarded the entry.
+    origin: Option<usize>,
 }
 
 impl SelectedEntry {
@@ -40,6 +42,13 @@ impl Mempool {
         now: Instant,
         may_reference: impl Fn(u32) -> bool,
     ) -> Vec<SelectedEntry> {
+        self.inboxes
+            .retain(|&origin, _| self.quotas.get_remaining_bytes(Account::Origin(origin), now) > 0);
+        let remaining_bytes = self.quotas.get_remaining_bytes(Account::OwnProposals, now);
+        let limit = Size {
+            byte_count: remaining_bytes.min(MAX_BLOCK_BYTES as u64) as usize,
+            entry_count: MAX_BLOCK_ENTRIES,
+        };
         let mut queues = self.take_queues(view, may_reference);
         let mut costs: BinaryHeap<_> = (0..queues.len()).map(|index| Reverse((0, index))).collect();
         let (mut entries, mut digests) = (Vec::new(), HashSet::default());
@@ -52,7 +61,7 @@ impl Mempool {
                 && digests.insert(entry.digest)
             {
                 if sent_bytes + selected.count_sent_bytes() > MAX_SENT_BYTES
-                    || !size.try_add(entry, BLOCK_LIMIT)
+                    || !size.try_add(entry, limit)
                 {
                     continue;
                 }
@@ -63,6 +72,17 @@ impl Mempool {
             costs.push(Reverse((cost, index)));
         }
         entries.sort_by_key(|selected| selected.rank);
+        for selected in &entries {
+            match selected.origin {
+                Some(origin) => self.quotas.charge_bytes(
+                    Account::Origin(origin),
+                    selected.entry.bytes.len(),
+                    now,
+                ),
+                None => self.local[selected.rank - 1].is_chargeable = true,
+            }
+        }
+        self.quotas.charge_bytes(Account::OwnProposals, size.byte_count, now);
         entries
     }
 
@@ -73,13 +93,16 @@ impl Mempool {
         may_reference: impl Fn(u32) -> bool,
     ) -> Vec<VecDeque<SelectedEntry>> {
         let inboxes: BTreeMap<_, _> = self.inboxes.drain().filter(|it| it.1.view == view).collect();
-        let select = |entry| SelectedEntry { entry, referenced_client: None, rank: 0 };
-        let forwarded =
-            inboxes.into_values().map(|inbox| inbox.entries.into_iter().map(select).collect());
+        let forwarded = inboxes.into_iter().map(|(origin, inbox)| {
+            let origin = Some(origin);
+            let select = |entry| SelectedEntry { entry, referenced_client: None, rank: 0, origin };
+            inbox.entries.into_iter().map(select).collect()
+        });
         let mut broadcast = BTreeMap::<_, VecDeque<_>>::new();
         for (rank, local) in (1..).zip(&self.local).filter(|(_, local)| !local.is_forwarded()) {
             let referenced_client = local.client.filter(|&client| may_reference(client));
-            let selected = SelectedEntry { entry: local.entry.clone(), referenced_client, rank };
+            let selected =
+                SelectedEntry { entry: local.entry.clone(), referenced_client, rank, origin: None };
             broadcast.entry(local.client).or_default().push_back(selected);
         }
         forwarded.chain(broadcast.into_values()).collect()
