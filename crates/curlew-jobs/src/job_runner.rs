@@ -86,10 +86,12 @@ fn create_task(job: Job, event: &MaintenanceEvent, open_positions: &[u64]) -> Op
     }
 }
 
-/// Returns what `event` changes in the vault, whether or not this auditor takes part in its job.
-fn get_changes(event: &MaintenanceEvent) -> Vec<Change> {
+/// Returns what `event` of `block` changes in the vault, whether or not this auditor takes part in its job.
+fn get_changes(block: &CertifiedBlock, event: &MaintenanceEvent) -> Vec<Change> {
     match event {
-        MaintenanceEvent::Reshare(job, event) => reshare::get_changes(*job, event),
+        MaintenanceEvent::Reshare(job, event) => {
+            reshare::get_changes(*job, event, block.result.list_maintenance_events())
+        }
         MaintenanceEvent::Checkpointed(completion) => checkpoint::get_changes(completion),
         MaintenanceEvent::JobEnded(job) => vec![Change::Discard(*job)],
         MaintenanceEvent::Expired(position) => vec![Change::Erase(0..*position)],
@@ -270,7 +272,8 @@ impl JobRunner {
     ) -> io::Result<()> {
         let (height, stored_height) = (block.result.header.height, self.vault.get_height());
         let check = followed.as_ref().and_then(|block| block.holdings_check.clone());
-        let changes = block.result.list_maintenance_events().flat_map(get_changes);
+        let changes =
+            block.result.list_maintenance_events().flat_map(|event| get_changes(block, event));
         let changes: Vec<_> = changes.chain(check.map(Change::CheckHoldings)).collect();
         let may_start =
             followed.as_ref().is_some_and(|block| block.may_start_jobs) && height > stored_height;

@@ -127,7 +127,9 @@ impl Simulation {
         match body {
             PostBody::UnreachablePeers { unreachable, .. } => *unreachable = vec![first, second],
             PostBody::Census(held) => *held = Default::default(),
-            PostBody::Reshare(ResharePost::Claim(claim)) => *claim = positions,
+            PostBody::Reshare(
+                ResharePost::Claim(claim) | ResharePost::OldSharesReceived(claim),
+            ) => *claim = positions,
             PostBody::Reshare(ResharePost::Frozen | ResharePost::TagsCheckedV1(..)) => {}
             PostBody::Reshare(
                 ResharePost::Stored(stored) | ResharePost::StoredWithInconsistency(stored, _),

@@ -135,7 +135,14 @@ fn main() {
     measure_step("commit", auditors, row_count, |auditor| {
         for (job, positions) in (0..).map(JobId).zip(auditor.moved_positions.drain(..)) {
             let (missing, unverified) = Default::default();
-            let change = Change::Commit { job, generation: 100, positions, missing, unverified };
+            let change = Change::Commit {
+                job,
+                generation: 100,
+                positions,
+                missing,
+                unverified,
+                corroborated: Default::default(),
+            };
             auditor.store.vault().apply(job.0, &[change]).unwrap();
         }
     });

@@ -117,8 +117,14 @@ fn batch_that_is_archived_again_after_a_crash_does_not_revive_a_moved_row() {
     store.commit().unwrap();
     archive_batch(&mut store, 10, &create_record(3));
     let (positions, unverified) = ([11].into_iter().collect(), PositionSet::default());
-    let commit =
-        Change::Commit { job: JobId(1), generation: 2, positions, missing: Vec::new(), unverified };
+    let commit = Change::Commit {
+        job: JobId(1),
+        generation: 2,
+        positions,
+        missing: Vec::new(),
+        unverified,
+        corroborated: Default::default(),
+    };
     store.vault().apply(2, &[commit]).unwrap();
     drop(store);
 

@@ -49,6 +49,7 @@ pub(crate) fn get_changes(completion: &Completion) -> Vec<Change> {
         missing: Vec::from_iter(completion.missing.map(|auditor| (auditor, positions.clone()))),
         positions,
         unverified: PositionSet::default(),
+        corroborated: PositionSet::default(),
     };
     let old_totals = TOTALS_START..completion.kept_totals_start;
     vec![commit, Change::Erase(old_totals), Change::DropFlows(completion.kept_flow_start)]

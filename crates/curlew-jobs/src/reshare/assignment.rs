@@ -63,6 +63,9 @@ pub(super) struct Assignment<'a> {
     avoided: AuditorSet,
     /// Random multipliers, one for each seat, that order a row's holders.
     seat_keys: [u64; COMMITTEE_SIZE],
+    /// The auditors that deal only for the tag check: [`Plan::ambiguous`], and while flows move, the other
+    /// evicted ones too, whose shares can corroborate a row.
+    pub(super) omitted: Vec<AuditorId>,
     /// The auditors that can have a new seat.
     pub(super) receivers: BTreeSet<AuditorId>,
 }
@@ -96,6 +99,8 @@ impl<'a> Assignment<'a> {
             suspects: plan.suspects.iter().copied().collect(),
             avoided: start.selector.avoided.iter().copied().collect(),
             seat_keys,
+            omitted: [&plan.ambiguous[..], if start.has_flows { &plan.evicted } else { &[] }]
+                .concat(),
             receivers: job
                 .network
                 .auditors()
@@ -164,6 +169,12 @@ impl<'a> Assignment<'a> {
     pub(super) fn list_ambiguous_holders(&self, info: &RowInfo) -> Seats {
         let holders = info.get_live_seats(&self.selector.losses);
         holders.filter(|(_, auditor)| self.plan.ambiguous.contains(auditor)).collect()
+    }
+
+    /// Returns the holders of a row that are in [`Self::omitted`].
+    pub(super) fn list_omitted_holders(&self, info: &RowInfo) -> Seats {
+        let holders = info.get_live_seats(&self.selector.losses);
+        holders.filter(|(_, auditor)| self.omitted.contains(auditor)).collect()
     }
 
     /// Whether 4 holders of a row take part, and another one is omitted without being evicted.

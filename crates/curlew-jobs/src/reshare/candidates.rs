@@ -16,7 +16,8 @@ use curlew_crypto::sharing::get_quorum_weights;
 use curlew_crypto::vector::add_scaled;
 use curlew_crypto::{Element, Extension, THRESHOLD, expand_key};
 use curlew_messages::genesis::AuditorId;
-use curlew_messages::maintenance::TOTALS_START;
+use curlew_messages::maintenance::reshare::ResharePost;
+use curlew_messages::maintenance::{PositionSet, PostBody, TOTALS_START};
 use curlew_messages::{ACCEPTANCE_QUORUM, Committee};
 use curlew_mpc::Exchange;
 use zeroize::Zeroizing;
@@ -44,7 +45,7 @@ pub(super) struct TaggedRow {
     pub(super) old_info: RowInfo,
 }
 
-/// The old holders of a row, if the plan omits some of them on ambiguous evidence.
+/// The old holders of a row, if the plan omits some of them.
 struct OldHolders {
     participating: Seats,
     omitted: Seats,
@@ -54,7 +55,7 @@ impl OldHolders {
     /// Returns `None` if the row needs no candidates. Nobody knows the keys of a row of totals.
     fn new(assignment: &Assignment<'_>, info: &RowInfo) -> Option<Self> {
         let (participating, _) = assignment.find_dealers(info)?;
-        let omitted = assignment.list_ambiguous_holders(info);
+        let omitted = assignment.list_omitted_holders(info);
         let is_disputed = participating.len() < ACCEPTANCE_QUORUM && !omitted.is_empty();
         (is_disputed && info.position < TOTALS_START).then_some(Self { participating, omitted })
     }
@@ -102,7 +103,7 @@ pub(super) fn deal_shares(
     positions: &[u64],
     columns: Columns,
 ) -> io::Result<()> {
-    let (holders, omitted) = (&assignment.plan.holders, &assignment.plan.ambiguous);
+    let (holders, omitted) = (&assignment.plan.holders, &assignment.omitted);
     if omitted.is_empty() || !holders.iter().chain(omitted).any(|&id| id == job.auditor) {
         return Ok(());
     }
@@ -136,17 +137,25 @@ pub(super) async fn compute_candidates(
     let senders: BTreeSet<_> = old_seats.map(|(_, id)| id).collect();
     let messages = job.receive_messages(SHARE_ROUND, senders, SHARE_TIMEOUT_MS).await;
     let (mut readers, mut writers) = (Readers::<1>::new(&messages), Writers::new([], [0]));
+    let mut complete = Vec::new();
     for (_, row, holders) in &disputed {
         let RowInfo { position, committee, .. } = row.info;
         let (seats, word_count) = (holders.list_seats(), count_words(row));
         let mut subshares = Zeroizing::new(Vec::with_capacity(seats.len() * word_count));
+        let mut is_complete = seats.len() >= ACCEPTANCE_QUORUM;
         for (_, holder) in seats {
             let entry = readers.find(holder, 0, position);
+            is_complete &= entry.is_some();
             subshares.extend_from_slice(&decode_dealing(job, entry, word_count));
         }
+        complete.extend(is_complete.then_some(position));
         push_dealing(job, &mut writers, position, committee, &subshares);
     }
     Writers::send_all(vec![writers], job, SUBSHARE_ROUND);
+    if !complete.is_empty() {
+        let positions = PositionSet::from_ascending(&complete);
+        job.post(PostBody::Reshare(ResharePost::OldSharesReceived(positions)));
+    }
 
     let peers = disputed.iter().flat_map(|(_, row, _)| row.info.committee.auditors()).collect();
     exchange.skip_to_round(SUBSHARE_ROUND);

@@ -140,19 +140,14 @@ impl Checker<'_> {
                 (self.assignment.generation, Seat::ALL.into_iter().collect());
             // Nobody knows the keys of the tags that a committee has computed.
             let has_secret_keys = assurance.needs_tags && position >= TOTALS_START;
-            let provenance = match assurance.has_few_holders && !has_secret_keys {
-                true => Provenance::FewHolders,
-                false => Provenance::Reshared,
+            let provenance = match description.info.provenance {
+                Provenance::FewHolders => Provenance::FewHolders,
+                _ if assurance.has_few_holders && !has_secret_keys => Provenance::Uncorroborated,
+                _ => Provenance::Reshared,
             };
             let flow = elements.split_off(description.record_length.into());
             let row = Row {
-                info: RowInfo {
-                    generation,
-                    committee,
-                    holders,
-                    provenance: provenance.max(description.info.provenance),
-                    ..description.info
-                },
+                info: RowInfo { generation, committee, holders, provenance, ..description.info },
                 record: elements,
                 flow,
             };
@@ -209,16 +204,22 @@ impl Checker<'_> {
     fn get_assurance(&self, row: &NewRow, old_holder_count: usize) -> Option<Assurance> {
         let (info, repair_mode) = (&row.description.info, self.assignment.plan.repair_mode);
         let has_few_holders = old_holder_count < ACCEPTANCE_QUORUM;
-        if !has_few_holders
-            || old_holder_count > THRESHOLD
-                && self.assignment.list_ambiguous_holders(info).is_empty()
-        {
-            return Some(Assurance { has_few_holders, ..Assurance::default() });
+        if !has_few_holders {
+            return Some(Assurance::default());
         }
         // The totals of release 0.1.0 have no tags of their committee.
         let has_tags = info.position < TOTALS_START || row.description.record_length > 0;
         // If a valid tag fails, a holder lies, and the row waits for another one.
         let has_valid_tags = has_tags && info.outcome != Outcome::IllFormed && !info.is_unverified;
+        if old_holder_count > THRESHOLD && self.assignment.list_ambiguous_holders(info).is_empty() {
+            // This check only corroborates the row, so it is left out if it could keep the row from moving.
+            let Assignment { omitted, receivers, .. } = self.assignment;
+            let needs_tags = has_valid_tags
+                && repair_mode == RepairMode::Normal
+                && !self.assignment.list_omitted_holders(info).is_empty()
+                && !omitted.iter().any(|id| receivers.contains(id));
+            return Some(Assurance { needs_tags, is_forced: false, has_few_holders });
+        }
         let awaits_holder =
             old_holder_count == THRESHOLD && !self.assignment.has_only_four_holders(info);
         let is_forced = repair_mode == RepairMode::AssumeLoss || !has_valid_tags && !awaits_holder;

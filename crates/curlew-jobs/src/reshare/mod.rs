@@ -36,8 +36,12 @@ const FIRST_TAG_ROUND: u32 = 2;
 /// A thread of the pool takes a multiple of this many rows, which is a few milliseconds of work.
 const THREAD_ROW_COUNT: usize = 1024;
 
-/// Returns what `event` changes in the vault.
-pub(crate) fn get_changes(job: JobId, event: &ReshareEvent) -> Vec<Change> {
+/// Returns what `event`, one of `block_events`, changes in the vault.
+pub(crate) fn get_changes<'a>(
+    job: JobId,
+    event: &ReshareEvent,
+    mut block_events: impl Iterator<Item = &'a MaintenanceEvent>,
+) -> Vec<Change> {
     match event {
         ReshareEvent::Committed(commit) => {
             let (unverified_count, failed_tag_count) =
@@ -45,12 +49,21 @@ pub(crate) fn get_changes(job: JobId, event: &ReshareEvent) -> Vec<Change> {
             if unverified_count + failed_tag_count > 0 {
                 error!(%job, unverified_count, failed_tag_count, "transactions with too few holders could not be verified");
             }
+            let corroborated = block_events.find_map(|event| match event {
+                MaintenanceEvent::Reshare(id, ReshareEvent::Corroborated(positions))
+                    if *id == job =>
+                {
+                    Some(positions.clone())
+                }
+                _ => None,
+            });
             vec![Change::Commit {
                 job,
                 generation: commit.generation,
                 positions: commit.positions.clone(),
                 missing: commit.missing.clone(),
                 unverified: commit.unverified.clone(),
+                corroborated: corroborated.unwrap_or_default(),
             }]
         }
         _ => Vec::new(),

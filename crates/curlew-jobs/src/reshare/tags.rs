@@ -82,7 +82,7 @@ pub(super) async fn check_tags(
     rows: &[TaggedRow],
 ) -> TagResults {
     // All participants must agree on the rounds, so these depend on the plan alone.
-    let has_candidates = !assignment.plan.ambiguous.is_empty();
+    let has_candidates = !assignment.omitted.is_empty();
     let timeout_ms = assignment.plan.receive_timeout_ms;
     let mut exchange = JobExchange::with_total_timeout(job, timeout_ms, ROUND_ALLOWANCE_MS);
     exchange.skip_to_round(FIRST_TAG_ROUND);

@@ -27,7 +27,14 @@ pub(super) fn insert_rows(vault: &DiskVault, positions: Range<u64>) {
 /// A commit that moves `positions` to other auditors.
 pub(super) fn create_move(positions: impl IntoIterator<Item = u64>) -> Change {
     let (positions, unverified) = (positions.into_iter().collect(), PositionSet::default());
-    Change::Commit { job: JobId(1), generation: 2, positions, missing: Vec::new(), unverified }
+    Change::Commit {
+        job: JobId(1),
+        generation: 2,
+        positions,
+        missing: Vec::new(),
+        unverified,
+        corroborated: Default::default(),
+    }
 }
 
 /// Returns a disk with 3 partitions whose key trees are punctured, and its rows.

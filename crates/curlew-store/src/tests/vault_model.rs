@@ -16,7 +16,7 @@ use crate::testing::{
     OWNER, PlainRow, generate_archive_record, generate_successor, scan_rows, to_plain_row,
 };
 use crate::vault::{
-    Change, Columns, HoldingsCheck, MemoryVault, Row, RowInfo, Vault, read_settled_rows,
+    Change, Columns, HoldingsCheck, MemoryVault, Provenance, Row, RowInfo, Vault, read_settled_rows,
 };
 
 const BATCH_SIZE: u64 = 40;
@@ -102,6 +102,9 @@ impl Driver {
         let totals = self.rng.random_ratio(1, 4).then_some(TOTALS_START + job % 3);
         for (position, mut row) in positions.iter().chain(totals).zip(&mut templates) {
             (row.info.position, row.info.is_unverified) = (position, false);
+            row.info.provenance =
+                [Provenance::Reshared, Provenance::FewHolders, Provenance::Uncorroborated]
+                    [position as usize % 3];
             if position >= TOTALS_START {
                 row.record.truncate(job as usize % 2);
             }
@@ -124,7 +127,15 @@ impl Driver {
                 let unverified =
                     positions.iter().filter(|_| self.rng.random_ratio(1, 20)).collect();
                 let missing = missing.into();
-                Change::Commit { job: JobId(job), generation: job, positions, missing, unverified }
+                let corroborated = positions.iter().step_by(2).collect();
+                Change::Commit {
+                    job: JobId(job),
+                    generation: job,
+                    positions,
+                    missing,
+                    unverified,
+                    corroborated,
+                }
             }
             6 | 7 => Change::Discard(JobId(self.jobs.pop_first().map_or(0, |job| job.0))),
             8..11 => {

@@ -29,6 +29,7 @@ struct Commit {
     /// Sorted by position.
     missing: Vec<(u64, AuditorId)>,
     unverified: Vec<u64>,
+    corroborated: Vec<u64>,
 }
 
 impl Writer {
@@ -89,7 +90,7 @@ impl Writer {
     /// may still be inserted, and then receive the change.
     pub(super) fn apply_change(&mut self, change: &Change, open_positions: &[u64]) -> Result<()> {
         match change {
-            Change::Commit { job, generation, positions, missing, unverified } => {
+            Change::Commit { job, generation, positions, missing, unverified, corroborated } => {
                 let missing = (missing.iter())
                     .flat_map(|(auditor, positions)| positions.iter().map(|at| (at, *auditor)));
                 let mut commit = Commit {
@@ -98,6 +99,7 @@ impl Writer {
                     positions: positions.iter().collect(),
                     missing: missing.collect(),
                     unverified: unverified.iter().collect(),
+                    corroborated: corroborated.iter().collect(),
                 };
                 commit.missing.sort_unstable();
                 self.defer_erasure(open_positions, create_cursor(&commit.positions))?;
@@ -246,6 +248,8 @@ impl Commit {
     fn activate_row(&self, entry: &Entry, owner: AuditorId) -> RowEdit {
         let mut info = entry.info;
         info.is_unverified |= self.is_unverified(entry);
+        let is_corroborated = self.corroborated.binary_search(&info.position).is_ok();
+        info.provenance = info.provenance.to_committed(is_corroborated);
         let start = self.missing.partition_point(|&(position, _)| position < info.position);
         for &(_, auditor) in self.missing[start..].iter().take_while(|at| at.0 == info.position) {
             if auditor == owner {

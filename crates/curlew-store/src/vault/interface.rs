@@ -35,6 +35,9 @@ pub enum Change {
         /// Positions whose activated rows get `is_unverified`. Their previous rows are not erased
         /// but *superseded*: scans skip them, and the next commit without that mark erases them.
         unverified: PositionSet,
+        /// Positions whose activated rows get [`Provenance::Reshared`], if they were staged as
+        /// [`Provenance::Uncorroborated`].
+        corroborated: PositionSet,
     },
     /// Erases the rows that the job staged, if it did not commit.
     Discard(JobId),

@@ -1,5 +1,6 @@
 //! A member that gives the key of its group to lying holders of an unfolded payment.
 
+use curlew_crypto::Extension;
 use curlew_messages::maintenance::checkpoint::{DailyRule, DailyVerdict, RuleMarks};
 use curlew_messages::maintenance::day::Group;
 use curlew_messages::maintenance::{MaintenanceEvent, Motion};
@@ -106,6 +107,27 @@ fn wrong_statements_get_the_same_mark_whether_or_not_their_member_is_the_receive
         let verdicts = harness.close_day(DATE);
         let actual = groups.map(|it| (verdicts[&it].conservation, verdicts[&it].unverified));
         assert_eq!(actual, [(Some(false), expected); 2]);
+    }
+}
+
+#[test]
+fn two_liars_with_wrong_shares_mark_no_wrong_statement() {
+    for seed in 0..4 {
+        let mut harness = Harness::start(create_config(seed, 12));
+        harness.pay_total(1000);
+        for liar in harness.simulation.network().auditors().take(2) {
+            let vault = harness.simulation.get_vault(liar);
+            for row in vault.list_all_rows() {
+                vault.edit_row(row.info.position, |row| row.flow[1] += Extension::ONE);
+            }
+        }
+        let receiver = Group { member: MemberId(1), ..GROUP };
+        let mut statement = harness.create_statement(receiver, 0);
+        statement.closing_balance += 1;
+        harness.state_balances(&[statement]);
+        let verdict = harness.close_day(DATE)[&receiver];
+        let actual = (verdict.conservation, verdict.unverified);
+        assert_eq!(actual, (Some(false), RuleMarks::None), "seed {seed}");
     }
 }
 

@@ -5,7 +5,7 @@ use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::Placement;
 use curlew_proof::authenticator::create_authenticator;
 use curlew_sim::{Config, Simulation};
-use curlew_store::vault::Row;
+use curlew_store::vault::{Provenance, Row};
 
 use super::support::*;
 use crate::support::crash_auditors;
@@ -159,6 +159,14 @@ fn liar_without_the_keys_neither_marks_nor_stalls_a_payment() {
         });
         network.start_refresh();
         assert!(network.wait_for_campaigns(20_000), "seed {seed}");
+        // A dealing that any new holder lacks could be that of the fourth honest holder.
+        let is_dealt = network
+            .list_holders()
+            .into_iter()
+            .all(|id| id == holders[6] || get_error(id).is_some());
+        let expected = if is_dealt { Provenance::Reshared } else { Provenance::FewHolders };
+        let actual = network.simulation.list_rows()[&1].iter().map(|it| it.1.info.provenance).max();
+        assert_eq!(actual, Some(expected), "seed {seed}");
         assert_eq!(network.get_refresh().unwrap().unverified_count, 0, "seed {seed}");
         network.assert_unchanged(7, &[]);
     }

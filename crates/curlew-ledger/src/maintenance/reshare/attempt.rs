@@ -45,6 +45,9 @@ pub(super) struct Attempt {
     evidence: Evidence,
     step: Step,
     pub(super) assignment: Assignment,
+    /// The posts [`ResharePost::OldSharesReceived`].
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    share_receipts: BTreeMap<AuditorId, PositionSet>,
 }
 
 pub(super) struct Environment<'a> {
@@ -85,6 +88,11 @@ impl JobProtocol for Attempt {
                 holders.pair_candidates.truncate(COMMITTEE_SIZE);
                 self.evidence.inconsistent_holders.insert(auditor, holders);
                 round.add_post(now, auditor, *stored)
+            }
+            (Step::CheckingTags { .. }, ResharePost::OldSharesReceived(positions))
+                if context.network.has_revised_rules() =>
+            {
+                self.share_receipts.insert(auditor, positions);
             }
             (Step::CheckingTags { round, .. }, ResharePost::TagsChecked(results)) => {
                 round.add_post(now, auditor, results);
@@ -209,6 +217,7 @@ impl Attempt {
             majority_ms: 0,
             evidence: Evidence::default(),
             assignment: Assignment::default(),
+            share_receipts: BTreeMap::new(),
         };
         (attempt, MaintenanceEvent::Reshare(job, ReshareEvent::Started(Box::new(start))))
     }
@@ -326,6 +335,10 @@ impl Attempt {
         };
         let (generation, seed, excluded) =
             (*generation, seed.expect(PLAN_HAS_SEED), excluded.clone());
+        let corroborated = seats.select_unanimous(&passed, &self.share_receipts);
+        if !corroborated.is_empty() {
+            context.emit(MaintenanceEvent::Reshare(job, ReshareEvent::Corroborated(corroborated)));
+        }
         let commit =
             Commit { generation, seed, excluded, positions, missing, unverified, failed_tags };
         context.emit(MaintenanceEvent::Reshare(job, ReshareEvent::Committed(Box::new(commit))));

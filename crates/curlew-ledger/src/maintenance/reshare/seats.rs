@@ -71,6 +71,22 @@ impl NewSeats {
         (positions.subtract(&PositionSet::from_ascending(&failed)), missing.collect())
     }
 
+    /// Returns the `positions` that are in the `sets` of all 7 new holders.
+    pub(super) fn select_unanimous(
+        &self,
+        positions: &PositionSet,
+        sets: &BTreeMap<AuditorId, PositionSet>,
+    ) -> PositionSet {
+        let mut cursors = BTreeMap::from_iter(sets.iter().map(|(&id, set)| (id, set.to_cursor())));
+        let is_unanimous = |&position: &u64| {
+            let holders = self.placement.get_committee(position).auditors();
+            holders
+                .iter()
+                .all(|id| cursors.get_mut(id).is_some_and(|is_listed| is_listed(position)))
+        };
+        positions.iter().filter(is_unanimous).collect()
+    }
+
     /// Returns the committees of a sample of the `aborted` rows.
     pub(super) fn list_committees(
         &self,

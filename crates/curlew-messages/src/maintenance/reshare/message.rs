@@ -140,6 +140,9 @@ pub enum ReshareEvent {
     },
     /// The new generation replaces the old one.
     Committed(Box<Commit>),
+    /// These rows of the commit in this block have passed the tag check, and all their new holders have
+    /// posted [`ResharePost::OldSharesReceived`]. Two liars cannot have changed them.
+    Corroborated(PositionSet),
 }
 
 /// What a new holder holds responsible for the rows that failed its check.
@@ -222,4 +225,7 @@ pub enum ResharePost {
     TagsChecked(TagResults),
     /// [`Self::Stored`], with the old holders of rows whose values are on no cubic.
     StoredWithInconsistency(Box<Stored>, Inconsistency),
+    /// For the tag check of these rows, the auditor has the dealings of all old holders, which are 6 or 7
+    /// with the omitted ones. No step waits for this post.
+    OldSharesReceived(PositionSet),
 }

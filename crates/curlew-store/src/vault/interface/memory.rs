@@ -108,7 +108,7 @@ impl State {
 
     fn apply_change(&mut self, owner: AuditorId, change: &Change) {
         match change {
-            Change::Commit { job, generation, positions, missing, unverified } => {
+            Change::Commit { job, generation, positions, missing, unverified, corroborated } => {
                 let is_old = |row: &Row| row.info.generation < *generation;
                 let verified = Vec::from_iter(positions.subtract(unverified).iter());
                 self.superseded.retain(|row| {
@@ -133,6 +133,10 @@ impl State {
                 }
                 for position in unverified.iter() {
                     staged.entry(position).and_modify(|row| row.info.is_unverified = true);
+                }
+                let mut is_corroborated = corroborated.to_cursor();
+                for Row { info, .. } in staged.values_mut() {
+                    info.provenance = info.provenance.to_committed(is_corroborated(info.position));
                 }
                 for position in positions.iter() {
                     if self.current.get(&position).is_some_and(is_old) {

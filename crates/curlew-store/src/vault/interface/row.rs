@@ -27,9 +27,21 @@ pub enum Provenance {
     Original,
     /// A change would have needed 3 lying firms.
     Reshared,
-    /// The row, or one that was added to it, has moved from 4 or 5 holders. Two lying firms with its
-    /// member's keys could have changed it undetected.
+    /// The row, or one that was added to it, has moved with the shares of only 4 or 5 holders.
+    /// Two lying firms with its member's keys could have changed it undetected.
     FewHolders,
+    /// A staged row's move from 4 or 5 holders is its first. The commit decides between the two variants above.
+    Uncorroborated,
+}
+
+impl Provenance {
+    /// Returns the provenance of a staged row once it is activated.
+    pub(crate) fn to_committed(self, is_corroborated: bool) -> Self {
+        match self {
+            Self::Uncorroborated if is_corroborated => Self::Reshared,
+            _ => self.min(Self::FewHolders),
+        }
+    }
 }
 
 /// The public part of a row. It is equal for all honest holders.
