@@ -24,13 +24,17 @@ shares are indeed equal, but it suffices to mark the *failures* that such a move
 
 **Fix.** A new holder stores `Provenance::FewHolders` in a row that moved from 4 or 5 holders, unless a committee's tags checked it. The value follows from the
 plan and the participants, so liars cannot clear it. Checkpoints count those rows like unverified ones, and carry the value into the totals. It marks no verdict of
-the sender and no pass, only the failed statements of all other members in that currency and date. The value is a third one of the byte that was `is_reshared`,
-so stored rows need no migration, and the ledger's rules do not change.
+the sender and no pass, only the failed statements of all other members in that currency and date. The value is a new one of the byte that was `is_reshared`,
+so stored rows need no migration.
 
 **Tests.** `change_with_three_honest_holders_fails_no_statement_without_a_mark` (2 liars among 5, and 1 among 4) and
 `wrong_statements_get_the_same_mark_whether_or_not_their_member_is_the_receiver` fail with the rule disabled.
 
-**Cost.** After a move during an outage of 2 holders, real failures of that currency and date carry the mark too. Moves of an earlier release left no such record.
+**Regression.** On processes, `daily/two-lying-firms` then failed: the liars were evicted, rows moved from 5 holders, and real failures got the mark. Omitted and evicted holders
+now deal for the tag check, and the ledger clears the value if all 7 new holders have received 6 or 7 old shares, of which 4 are honest. The scenario passed in one run after that.
+`two_liars_with_wrong_shares_mark_no_wrong_statement` fails without it, and `liar_without_the_keys_neither_marks_nor_stalls_a_payment` checks that a partly withheld dealing corroborates nothing.
+
+**Cost.** A move of flows with an evicted holder takes a tag check, and 3 s more if that holder is silent. After a move during an outage of 2 holders, real failures of that currency and date carry the mark too. Moves of an earlier release left no such record.
 
 ## Open: three lying firms with the sender's keys
 
