@@ -26,7 +26,7 @@ ends. Only the requested certificate is verified, so a node that corrupts some p
 
 **Test.** `requests_to_ledger_nodes_are_equal_for_all_payments_of_an_anonymity_set` records the queries of a real gateway for three positions in different batches and segments:
 certificates before and after pruning, re-audit certificates, listings and holders. It fails with either half of the fix disabled. It has no case with itemized re-audit verdicts, so no test
-records those requests; the upgrade tests check their result.
+records those requests; the upgrade tests check their result. A model that wrote none of it made the gateway fetch only the requested position's part, and saw the test fail.
 
 **Cost.** In one run of each development build on a loaded machine, `curlew certificate` of a new unit took 0.2 to 0.6 s instead of 0.2 to 0.3, and an export of 600 took
 10.4 s instead of 12.6. A sparse export costs a ledger node a unit for each certificate. The cache has up to 64 MiB.

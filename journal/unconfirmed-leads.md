@@ -13,6 +13,7 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 | ledger | A single step of a job has no check of its result's size. | reading |
 | ledger | The 38 s without verdicts under successive partitions at 20,000 payments a second is unexplained. | not run again |
 | jobs | Three liars with 4 absent holders can hide a row from a job. | reading |
+| jobs | In `daily/two-lying-firms` with 12 firms of one auditor, the day was still open after 60 s with the liars, which the scenario allows. | 2 runs at a load average above 150 |
 
 [triage.md](triage.md) has the older leads and limits, and marks those that are open.
 
