@@ -11,7 +11,7 @@
 | `certificate --from 0` printed nothing, and `lookup` stopped at an unknown id. | The first error ended them. | They print what they have, and exit with 1. |
 
 **Tests.** The two former expected failures pass. `every_process_answers_a_repetition_in_a_ledger_stall` failed before the fix. `final_facts` runs the commands
-against a gateway that started in the stall; it was not run without the fix. `repro_operator_reads.py --case stall` and `replicas_block_final_reads_in_stall.py` pass.
+against a gateway that started in the stall; without the fix it fails before it reaches them. `repro_operator_reads.py --case stall` and `replicas_block_final_reads_in_stall.py` pass.
 
 **Cost.** A gateway that is not ready parses a submission before its 503. Some answers are not final, and still need the ledger: a repeated statement, which a later
 revision may have replaced; `reaudit --certificate` without `--policy-version`, which prints the certificate and exits with 1; and an ISO 20022 payment that keeps its id from before the upgrade.

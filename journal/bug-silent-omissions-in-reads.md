@@ -11,7 +11,7 @@
 | `verdicts --follow --cluster` stayed with a gateway that had retired. | It had one client. | It rotates through all. | `stream_continues_at_another_client_after_its_gateway_has_stopped` |
 | `certificate --failed` exported a passing certificate for a re-audit failure. | It exports first audits, as documented. | It names the command for each failed re-audit. Appending those certificates was tried and undone: programs pair the array with the listing. | `final_facts` |
 
-The tests were written with the fixes, and not run without them; the testers' scripts failed before. Those now pass, except `repro_reaudit_omits_lost_payments.py`.
+Each test failed without its fix, at its first affected assertion. The testers' scripts pass, except `repro_reaudit_omits_lost_payments.py`.
 
 **Open.** That script reads `stranded_count`, which the ledger derives from claims alone: it keeps no state for a settled transaction, and a statement has no claim either.
 `known_issue_payment_without_any_holder_is_counted_as_stranded` shows it. An exit status of 1 was rejected, since every re-audit after a write-off would then fail.

@@ -15,6 +15,6 @@
 | Order a nonce. | Rejected: each read would cost a block and ledger space. |
 | Ask `n - f` nodes for their stored height. | Chosen: a quorum stores a block durably before it is final. |
 
-**Tests.** `every_read_gives_the_current_answer_or_an_error` takes every command and endpoint through stale nodes. On release 0.2.0 it fails at an earlier read of the gateway, so its operator rows were not seen to fail. It has no power loss; only the two scripts in `vault/` have one. All five scripts passed 5 of 5 runs.
+**Tests.** `every_read_gives_the_current_answer_or_an_error` takes every command and endpoint through stale nodes. Its operator rows fail in a build whose commands trust one node's height: `verdicts --failed` then prints no failure. It has no power loss; only the two scripts in `vault/` have one. All five scripts passed 5 of 5 runs.
 
 **Cost.** One round trip, and the wait for a block that is being finalized. While the ledger is stalled, `status` and the other reads of the present fail, and final facts take 10 s.
