@@ -33,6 +33,8 @@ pub(crate) struct DiskReporter {
     /// Whether the auditor has seen the block that records its start. The store can be ahead of any
     /// earlier block.
     has_recorded_start: bool,
+    /// The latest batch that a segment has settled. The store is ahead of any block that leaves it unsettled.
+    pub(crate) last_segment_batch: Option<u64>,
     /// The shares that this process has archived, and that the ledger counts.
     pub(crate) archived_shares: ShareDigest,
 }
@@ -75,7 +77,8 @@ impl Auditor {
         let is_missing = |positions: &&Range<u64>| {
             self.batches.get(&positions.start).is_none_or(|tracked| tracked.shares.is_none())
         };
-        self.disk.has_recorded_start.then(|| HoldingsCheck {
+        let is_store_ahead = self.disk.last_segment_batch >= Some(unsettled.start);
+        (self.disk.has_recorded_start && !is_store_ahead).then(|| HoldingsCheck {
             expected_shares: share_digests.get(usize::from(self.id.0)).copied().unwrap_or_default(),
             inserted_shares: self.disk.archived_shares,
             unsettled: unsettled.clone(),

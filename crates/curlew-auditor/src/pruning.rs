@@ -85,6 +85,7 @@ impl Auditor {
         (tracked.is_closed, tracked.missing) = (true, result.missing);
         tracked.verdicts = result.verdicts.select(held);
         self.settle_batch(first_position);
+        self.disk.last_segment_batch = self.disk.last_segment_batch.max(Some(first_position));
         self.update_skip_limit();
         let replay_height = self.maintenance.replay_height.get_or_insert(block.height);
         *replay_height = block.height.min(*replay_height);

@@ -319,3 +319,37 @@ fn last_honest_copy_of_each_segment_restores_all_other_ledger_nodes() {
         (2..7).all(|firm| simulation.get_segment_store(FirmId(firm)).count_missing_segments() == 0)
     );
 }
+
+#[test]
+fn queued_blocks_that_a_segment_has_overtaken_show_no_missing_share() {
+    let mut simulation = start_pruning_simulation();
+    simulation.run_for(1500);
+    accept_without_verdict(&mut simulation);
+    let auditor = NodeId::Auditor(AuditorId(0));
+    // Without the new policy, `auditor` queues the later blocks.
+    let withhold_policy = |simulation: &mut Simulation, delivers_answers| {
+        simulation.set_frame_filter(move |_, recipient, frame| match codec::decode(frame) {
+            Ok(Message::Policy { .. }) => recipient != auditor,
+            Ok(Message::Answers(_) | Message::EncryptedAnswers(_)) => delivers_answers,
+            _ => true,
+        })
+    };
+    withhold_policy(&mut simulation, false);
+    simulation.change_policy();
+    simulation.run_for(300);
+    // The ledger lists the holdings at this start, while the batch is unsettled.
+    let nodes = vec![NodeId::Auditor(AuditorId(1))];
+    let crash = simulation.begin_fault(Fault::Crash(nodes, DiskState::Current));
+    simulation.end_fault(crash);
+    simulation.run_for(1500);
+    let ledgers = Vec::from_iter(simulation.network().firms().map(NodeId::Ledger));
+    let partition = simulation.begin_fault(Fault::OneWayPartition(ledgers, vec![auditor]));
+    withhold_policy(&mut simulation, true);
+    prune_blocks(&mut simulation);
+    simulation.end_fault(partition);
+    simulation.run_for(5000);
+    simulation.set_frame_filter(|_, _, _| true);
+    simulation.run_for(10_000);
+    assert_eq!(simulation.list_maintenance_events().find_map(|it| it.get_loss()), None);
+    assert_clean(simulation);
+}
