@@ -21,3 +21,17 @@ precede a lying or lagging witness. If that witness's own seal is needed for the
 
 **Cost.** Such a payment is refused at the deadline and tried again, and such a job is repeated. The ledger records a receipted one
 6 s after its ordering. There is one new kind of entry.
+
+## One report without a quorum of seals
+
+With `f` ledger nodes down, one lagging witness could have a payment with 3 holders accepted. A transaction with fewer than 4 remaining holders now needs
+`f + 1` reports, which rule out a quorum of seals. Otherwise it waits until an absent witness seals it, or until the firms change the ledger nodes. A report also
+seals the witness's other transactions, and is logged first; without that, receipts of different transactions would keep a batch open with all nodes up.
+
+`one_receipt_does_not_restore_lost_acknowledgements_without_a_quorum_of_seals` was the expected failure. Three tests beside it cover the ways in which the batch closes;
+the change of the ledger nodes has none. The wait delays listings and day closes, as the stranded payment did.
+
+**Open: 4 or 5 remaining holders.** The ledger sees `n - f - 1` seals, one report and `f` absent nodes. Those `f`, the reporter and `n - 2f - 1` sealers that lie or
+have lost their logs could be a quorum of receipts, so a refusal could break the promise on reported acceptances. Waiting would let one lying auditor and one late holder
+stop all listings for as long as `f` nodes are down. The ledger therefore accepts such a payment, which stays auditable and is repaired.
+`known_issue_one_receipt_accepts_no_transaction_with_five_holders` shows it. This argument has had no second reader.

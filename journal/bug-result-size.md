@@ -21,7 +21,9 @@ Reports, deadlines and job steps each have a budget. A report's further items ar
 Deferring only the events was rejected, because a `Voted` event says that its own block holds the votes. Repeated votes on a
 closed batch cost nothing, or stuck batches could use up every block.
 
-One step of one job is still bounded only by the limits on groups, windows and job sizes. Two other sites of the review need no
+One step of one job is bounded by the limits on groups, windows and job sizes, except for a resharing's plan, which repeats the claim of each auditor
+with recorded corruption. About 40 lying auditors could fill it, so the longest claims beyond 8 MiB are emptied. `long_claims_of_many_auditors_*` tests that function alone.
+Two other sites of the review need no
 change: a request for an endorsement above its limit leaves the original votes in place, and a report of 512 acknowledgements and
 512 votes fits in a frame. Its three panics have guards: a job ends when the roster changes, staged roster changes are validated
 together, and members are never removed from a policy's index.

@@ -18,14 +18,15 @@ After the first block, a node writes a marker beside its key. With that, or with
 a chain of which it has seen a block, a finalization or a handover. A flag for the first start was rejected: it breaks every
 existing set-up script, and stays in unit files.
 
-A node that has only its key and the genesis has exactly the files of its first start, so it cannot tell the two apart. A second
-history takes a quorum of such nodes.
+That left nodes that were restored from bare keys. `init firm` now creates the file `first-start` together with a new ledger key, and only
+a node with that file starts a history. The node deletes it after the first block. A quorum of complete copies of the directories from before the first
+start still has exactly the files of that start, and cannot be told from it.
 
 ## Tests
 
-`ledger_nodes_that_all_restart_empty_wait_for_the_history` failed without the fix. The changed systemd units were not run.
+`ledger_nodes_that_all_restart_empty_wait_for_the_history` failed without either file. The changed systemd units were not run.
 
 ## Cost
 
-A ledger node's unit can write to its configuration directory. Where that is read-only, the node warns and the operator creates
-the marker.
+A ledger node's unit can write to its configuration directory. Where that is read-only, the node warns and the operator deletes
+`first-start`. A set-up that copies single files to a ledger node must copy that one too.

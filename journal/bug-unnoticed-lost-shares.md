@@ -45,5 +45,4 @@ had then started the re-audit before the restart. With the restart first, both s
 cache. Later ones took 0.4 to 1.8 ms. Most ends of jobs add an event with one number for each auditor, and ledger nodes compute the committee
 of every committed row; neither was measured. A deficit repairs all of the auditor's rows that were settled or committed since its previous comparison.
 
-**Limits.** A surplus hides a deficit of at most its size that arises before the next comparison. A finding still waits for the
-interval that bounds a liar's reports, which doubles up to 2 minutes when one auditor has repeated faults.
+Later fixes replaced the counts with [digests](bug-surplus-hides-missing-shares.md), and removed [the delay of repeated findings](bug-repeated-loss-recorded-late.md).
