@@ -4,13 +4,10 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 
 | area | lead | source |
 | --- | --- | --- |
+| reads | Seed 52127 with `--pruning` ended without a certificate of one position, at fbcfa866. | the simulator; not traced |
 | upgrade | An auditor was not ready 60 s after an upgrade from 0.1.0, at a load average above 300. | 1 of 3 upgrades; no log |
 | commands | The owner's `firm rotate-operator-key` can exit with 1 although the rotation passed. A `refresh` that was pending at the upgrade, when repeated, only follows one that finished that day. | two runs; one run |
 | ledger | Totals stayed unfixed for over 40 s through 4 restarts of all ledger nodes. On an idle ledger `blocked_by` took 90 s instead of 30, since confirmed time [runs slowly](bug-day-close-timeout.md). | one run each, on a loaded machine |
-| reads | Holder counts omit batches that stay open. | reading |
-| commands | A killed `init` leaves temporary files that may hold keys. | one run |
-| ledger | Ledger nodes that are all restored from bare keys lack their marker file, and can start a second history. | reading |
-| ledger | A single step of a job has no check of its result's size. | reading |
 | ledger | The 38 s without verdicts under successive partitions at 20,000 payments a second is unexplained. | not run again |
 | jobs | Three liars with 4 absent holders can hide a row from a job. | reading |
 | jobs | In `daily/two-lying-firms` with 12 firms of one auditor, the day was still open after 60 s with the liars, which the scenario allows. | 2 runs at a load average above 150 |
