@@ -8,17 +8,22 @@
 
 use std::collections::BTreeMap;
 
+use curlew_crypto::THRESHOLD;
+use curlew_messages::ACCEPTANCE_QUORUM;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::{DiskCounter, DiskFinding, DiskReport, MaintenanceEvent};
 use serde::{Deserialize, Serialize};
 
 use super::Context;
 use super::reshare::Resharing;
+use super::round::count_firms;
 
 /// The least time between two recorded findings of one auditor. The time between two of its repairs
 /// doubles from this to [`MAX_INTERVAL_MS`], which bounds the scans that a liar can cause.
 const MIN_INTERVAL_MS: u64 = 500;
 const MAX_INTERVAL_MS: u64 = 120_000;
+/// The firms whose shares an accepted transaction can lose.
+const MAX_LOST_FIRM_COUNT: usize = ACCEPTANCE_QUORUM - THRESHOLD;
 
 #[derive(Default, Serialize, Deserialize)]
 struct DiskState {
@@ -62,6 +67,25 @@ impl DiskState {
     }
 }
 
+/// Records that `auditor` has an old copy of its disk, which is a loss of all its shares. If that could
+/// strand a row, it is corruption at all positions instead, so the shares on the copy take part in the repair.
+fn record_old_disk(context: &mut Context<'_>, resharing: &mut Resharing, auditor: AuditorId) {
+    let lost = Vec::from_iter(resharing.losses.iter().map(|(lost, _)| lost).chain([auditor]));
+    if !context.network.has_revised_rules()
+        || count_firms(context.network, lost) <= MAX_LOST_FIRM_COUNT
+    {
+        return resharing.record_disk_loss(context, auditor);
+    }
+    resharing.record_corruption(auditor, 0..u64::MAX);
+    let (height, finding) = (context.now.height, DiskFinding::Corruption(0..u64::MAX));
+    context.emit(MaintenanceEvent::DiskRecorded(DiskReport {
+        auditor,
+        height,
+        nonce: u64::MAX,
+        finding,
+    }));
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Disks(BTreeMap<AuditorId, DiskState>);
 
@@ -97,7 +121,7 @@ impl Disks {
             if state.has_unrecorded_loss && state.may_record_loss(context) {
                 state.has_unrecorded_loss = false;
                 if !resharing.losses.is_permanent(auditor) {
-                    resharing.record_disk_loss(context, auditor);
+                    record_old_disk(context, resharing, auditor);
                 }
             }
             state.start_due_repair(context, resharing, auditor);
@@ -131,8 +155,11 @@ impl Disks {
             DiskFinding::Start(counter) => {
                 context.jobs.record_restart(auditor);
                 if needs_repair {
+                    match counter.count {
+                        0 => resharing.record_disk_loss(context, auditor),
+                        _ => record_old_disk(context, resharing, auditor),
+                    }
                     *counter = DiskCounter { incarnation: now.height, count: 0 };
-                    resharing.record_disk_loss(context, auditor);
                 }
                 (state.counter, state.start) = (*counter, Some((now.height, counter.count)));
             }

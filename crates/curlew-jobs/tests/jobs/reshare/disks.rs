@@ -102,6 +102,32 @@ fn copy_from_before_a_loss_is_a_loss_although_its_count_is_higher() {
     assert_eq!(count_losses(&network.simulation), 2);
 }
 
+#[test]
+fn many_old_disks_keep_the_shares_that_they_have() {
+    for has_all_auditors in [false, true] {
+        let mut network = Network::start(3, 30);
+        let simulation = &mut network.simulation;
+        let auditors = match has_all_auditors {
+            true => Vec::from_iter(simulation.network().auditors()),
+            false => simulation.list_rows()[&1][..4].iter().map(|row| row.0).collect(),
+        };
+        auditors.iter().for_each(|&auditor| simulation.back_up_disk(auditor));
+        add_payments(simulation);
+        let height = simulation.blocks().len() as u64;
+        let nodes = auditors.into_iter().map(NodeId::Auditor).collect();
+        let crash = simulation.begin_fault(Fault::Crash(nodes, DiskState::Old));
+        simulation.end_fault(crash);
+        simulation.run_for(10_000);
+        assert!(network.wait_for_campaigns(TIMEOUT_MS));
+        for (&position, rows) in network.simulation.list_rows().range(1..31) {
+            let repaired = rows.iter().filter(|(_, row)| row.info.generation > height);
+            let shares = Vec::from_iter(repaired.map(to_share));
+            assert_eq!(shares.len(), 7, "position {position} is stranded");
+            assert_eq!(combine_shares(&shares), network.get_secret(position));
+        }
+    }
+}
+
 /// Runs a refresh up to the acknowledgement of [`AUDITOR`], which has a backup from before it, and
 /// returns that entry. Neither the entry nor a later report has left the auditor, which is down.
 /// The acknowledgement of `straggler` is withheld too.
