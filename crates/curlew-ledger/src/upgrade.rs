@@ -100,7 +100,9 @@ impl Ledger {
         let result = self.execute(block);
         let error = IdleError { height: block.height, work: "a step of a job or of a day close" };
         let stuck = self.state.maintenance.get_stuck_checkpoint();
-        result.events.iter().all(|it| is_idle_event(it, stuck)).then_some(result).ok_or(error)
+        let is_idle = result.events.iter().all(|it| is_idle_event(it, stuck))
+            && !self.state.maintenance.has_waiting_campaign();
+        is_idle.then_some(result).ok_or(error)
     }
 }
 

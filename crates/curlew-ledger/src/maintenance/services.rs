@@ -121,7 +121,7 @@ impl Services {
         if let Some(checkpoint) =
             self.stuck_checkpoint.take_if(|_| !self.days.is_replaying_version_1)
         {
-            checkpoint.cancel_task(context, &mut self.checkpoints);
+            checkpoint.cancel_task(context, &mut self.checkpoints, &mut self.resharing);
         }
         match &mut self.stuck_checkpoint {
             Some(checkpoint) => checkpoint.advance(context, &self.checkpoints, &mut self.resharing),
@@ -130,11 +130,17 @@ impl Services {
         if !self.days.is_replaying_version_1 {
             self.write_offs.advance(context, &self.checkpoints, &self.resharing.losses);
         }
-        self.resharing.start_priority_jobs(context);
+        match &mut self.stuck_checkpoint {
+            Some(checkpoint) => checkpoint.repair.start_jobs(context, &mut self.resharing, true),
+            None => self.resharing.start_priority_jobs(context),
+        }
         self.reaudits.advance(context, &mut self.resharing);
         self.retention.advance(context, &mut self.resharing, &self.reaudits);
         // Other resharing starts last, so that it cannot keep readers from a range.
-        self.resharing.start_jobs(context);
+        match &mut self.stuck_checkpoint {
+            Some(checkpoint) => checkpoint.repair.start_jobs(context, &mut self.resharing, false),
+            None => self.resharing.start_jobs(context),
+        }
         self.upgrade_census.advance(context, &self.resharing);
         context.jobs.clear_waiting();
     }

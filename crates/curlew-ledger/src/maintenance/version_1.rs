@@ -44,6 +44,12 @@ impl super::Maintenance {
         self.services.stuck_checkpoint.as_ref()
     }
 
+    /// Whether a campaign waits for the end of the stuck checkpoint's rules.
+    pub(crate) fn has_waiting_campaign(&self) -> bool {
+        self.get_stuck_checkpoint()
+            .is_some_and(|it| it.repair.lacks_campaign(&self.services.resharing))
+    }
+
     /// Replaces the default checkpoint interval of release 0.1.0, with which a daily breach can take over
     /// 60 s to show. Any other interval stays.
     pub(crate) fn upgrade_checkpoint_interval(&mut self) {
@@ -66,7 +72,7 @@ struct Services {
     reaudits: Reaudits,
 }
 
-/// Fails if a resharing job runs, other than for a stuck checkpoint.
+/// Fails if a resharing job runs without a stuck checkpoint.
 fn convert_services<'de, D: Deserializer<'de>>(source: D) -> Result<super::Services, D::Error> {
     let mut old = Services::deserialize(source)?;
     let days = super::Days::from(old.days);

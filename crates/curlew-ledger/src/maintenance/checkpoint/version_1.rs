@@ -28,14 +28,14 @@ pub(crate) struct Checkpoints {
 }
 
 impl Checkpoints {
-    /// Removes the running checkpoint, and its repair from `resharing`.
+    /// Removes the running checkpoint, and the jobs of `resharing`.
     pub(crate) fn take_stuck_checkpoint(
         &mut self,
         resharing: &mut Resharing,
         has_closing_date: bool,
     ) -> Option<StuckCheckpoint> {
         let (task, fault_scores) = (self.task.take()?, std::mem::take(&mut self.fault_scores));
-        let repair = resharing.take_repair(task.repair.map(|(campaign, _)| campaign));
+        let repair = resharing.take_repair();
         Some(StuckCheckpoint { task, fault_scores, repair, has_closing_date })
     }
 }

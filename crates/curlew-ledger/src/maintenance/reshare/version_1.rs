@@ -32,12 +32,9 @@ pub(crate) struct Resharing {
 }
 
 impl Resharing {
-    /// Removes `campaign`, and the jobs that then have none.
-    pub(crate) fn take_repair(&mut self, campaign: Option<CampaignId>) -> Repair {
-        let campaign = campaign.and_then(|id| self.campaigns.remove(&id));
-        let attempts =
-            self.attempts.extract_if(.., |_, it| !self.campaigns.contains_key(&it.campaign));
-        Repair { campaign, attempts: attempts.collect() }
+    /// Removes the jobs, and copies the campaigns.
+    pub(crate) fn take_repair(&mut self) -> Repair {
+        Repair { campaigns: self.campaigns.clone(), attempts: std::mem::take(&mut self.attempts) }
     }
 
     pub(crate) fn has_running_job(&self) -> bool {

@@ -127,6 +127,11 @@ fn aborting_committees_replay_with_the_same_results_and_states_from_any_snapshot
     assert_snapshots_converge(&Fixture::extract_from("unclaimed-rows", "stuck"));
 }
 
+#[test]
+fn unfinished_campaigns_replay_with_the_same_results_and_states_from_any_snapshot() {
+    assert_snapshots_converge(&Fixture::extract_from("absent-holder", "stuck"));
+}
+
 fn assert_snapshots_converge(Fixture { network, consensus_directory, states, .. }: &Fixture) {
     let replay_from = |state| {
         let mut snapshots = Vec::new();

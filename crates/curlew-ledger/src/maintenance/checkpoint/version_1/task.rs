@@ -42,7 +42,7 @@ pub(super) struct Task {
     expired_repair_count: u32,
     uses_fallback: bool,
     /// A repair, and the ledger time until which the next attempt waits for it.
-    pub(super) repair: Option<(CampaignId, u64)>,
+    repair: Option<(CampaignId, u64)>,
     due_ms: u64,
 }
 
@@ -88,13 +88,19 @@ impl StuckCheckpoint {
         if self.task.attempt.is_none() {
             self.start_attempt(context, checkpoints, resharing);
         }
-        self.repair.start_job(context, resharing);
     }
 
     /// Ends the running jobs, and has `checkpoints` plan the same positions under the current rules.
-    pub(crate) fn cancel_task(self, context: &mut Context<'_>, checkpoints: &mut Checkpoints) {
-        let jobs = self.repair.list_jobs().chain(self.task.attempt.map(|attempt| attempt.job));
-        jobs.for_each(|job| context.end_job(job));
+    pub(crate) fn cancel_task(
+        self,
+        context: &mut Context<'_>,
+        checkpoints: &mut Checkpoints,
+        resharing: &mut Resharing,
+    ) {
+        self.repair.cancel_jobs(context, resharing);
+        if let Some(attempt) = self.task.attempt {
+            context.end_job(attempt.job);
+        }
         checkpoints.windows.restore_window(checkpoints.latest.end);
     }
 
@@ -102,13 +108,13 @@ impl StuckCheckpoint {
         &mut self,
         context: &mut Context<'_>,
         checkpoints: &Checkpoints,
-        resharing: &Resharing,
+        resharing: &mut Resharing,
     ) {
         let (task, now_ms) = (&mut self.task, context.now.time_ms);
-        if let Some((_, end_ms)) = (task.repair)
-            .take_if(|&mut (_, end_ms)| self.repair.has_moved_claimed_rows() || now_ms >= end_ms)
+        if let Some((id, end_ms)) = (task.repair)
+            .take_if(|&mut (id, end_ms)| self.repair.has_moved_claimed_rows(id) || now_ms >= end_ms)
         {
-            self.repair.cancel_campaign();
+            self.repair.cancel_campaign(resharing, id);
             task.expired_repair_count += u32::from(now_ms >= end_ms);
         }
         if task.repair.is_some() || now_ms < task.due_ms {

@@ -1,12 +1,11 @@
-//! A campaign in a version 1 snapshot. The repair of a stuck checkpoint keeps the rules of release 0.1.0.
-//! Any other campaign is idle only if all its remaining ranges lie in batches that lack a verdict.
-//! Otherwise it starts a job, and the replay then refuses the upgrade.
+//! A campaign in a version 1 snapshot. Beside a stuck checkpoint, it keeps the rules of release 0.1.0 for
+//! jobs that move no row. Without one, it is idle only if all its remaining ranges lie in batches that lack
+//! a verdict; any other starts a job, and the replay then refuses the upgrade.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use curlew_crypto::COMMITTEE_SIZE;
-use curlew_messages::Network;
 use curlew_messages::genesis::FirmId;
 use curlew_messages::maintenance::reshare::{CampaignId, CampaignStatus, Purpose, Selector, Start};
 use curlew_messages::maintenance::{JobId, Losses};
@@ -23,6 +22,7 @@ const MAX_RETRY_COUNT: usize = 1024;
 const FULL_JOB_ROW_COUNT: u64 = 10_240;
 const UNITS_PER_JOB: usize = 4;
 const MIN_JOB_COUNT: usize = 2;
+const MAX_STARVED_BLOCK_COUNT: u64 = 600;
 const STALL_FAILURE_COUNT: u32 = 4;
 /// The attempts that name a firm before one omits it.
 const OMISSION_SCORE: u32 = 3;
@@ -50,11 +50,11 @@ pub(in crate::maintenance::reshare) struct Piece {
     exception_count: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(in crate::maintenance::reshare) struct Campaign {
     pub(crate) status: CampaignStatus,
     scope: Scope,
-    losses: Losses,
+    pub(crate) losses: Losses,
     start_height: u64,
     spacing: u64,
     untried: Vec<Piece>,
@@ -164,28 +164,55 @@ impl Campaign {
         self.untried.is_empty() && self.running_job_count == 0 && self.retries.iter().all(has_moved)
     }
 
-    /// Removes a due piece, and returns it with its new job. A checkpoint's positions are settled.
+    /// Returns the key that orders the starts of jobs at `height`. Its first part is `u64::MAX` unless they
+    /// precede those of re-audits.
+    pub(crate) fn get_priority(&self, height: u64) -> (u64, bool, u8) {
+        let rank = match self.last_start_height {
+            _ if self.scope.deadline.is_some() => 0,
+            last_height if height - last_height > MAX_STARVED_BLOCK_COUNT => last_height,
+            _ => u64::MAX,
+        };
+        let pieces = self.untried.first().into_iter().chain(&self.retries);
+        let holder_count = pieces.map(|piece| piece.max_holder_count).min();
+        (rank, self.status.purpose != Purpose::Request, holder_count.unwrap_or(u8::MAX))
+    }
+
+    /// Takes back the `piece` of a cancelled job.
+    pub(crate) fn return_piece(&mut self, piece: Piece) {
+        self.running_job_count -= 1;
+        self.retries.push(piece);
+    }
+
+    /// Removes a due piece, and returns it with its new job.
     pub(crate) fn take_piece(
         &mut self,
         context: &mut Context<'_>,
         flow_start: u64,
     ) -> Option<(Piece, JobId)> {
         let max_job_count = (self.window_unit_count / UNITS_PER_JOB).max(MIN_JOB_COUNT);
-        if self.has_full_jobs && self.running_job_count >= max_job_count {
+        let is_urgent = !matches!(self.status.purpose, Purpose::MissingSeats | Purpose::Refresh);
+        if self.has_full_jobs && self.running_job_count >= max_job_count
+            || !is_urgent && context.is_congested()
+        {
             return None;
         }
-        self.split_first_piece(context.network, flow_start);
+        while self.split_first_piece(context, flow_start) {}
         let list_retries = |is_stalled, is_included| {
             let retries = self.retries.iter().enumerate().map(|(index, it)| (Some(index), it));
             retries.filter(move |(_, piece)| is_included && piece.is_stalled() == is_stalled)
         };
         let untried = self.untried.first().filter(|_| self.retries.len() < MAX_RETRY_COUNT);
-        let now = context.now;
+        let (now, unsettled) = (context.now, &context.main_path.unsettled);
+        let is_settled = |range: &Range<u64>| {
+            !unsettled
+                .iter()
+                .any(|it| it.positions.start < range.end && range.start < it.positions.end)
+        };
         let (index, job) = list_retries(false, true)
             .chain(list_retries(true, !self.was_last_piece_stalled))
             .chain(untried.map(|piece| (None, piece)))
             .chain(list_retries(true, self.was_last_piece_stalled))
-            .filter(|(_, piece)| piece.due_ms <= now.time_ms)
+            .filter(|(_, piece)| piece.due_ms <= now.time_ms && is_settled(&piece.range))
             .find_map(|(index, piece)| {
                 Some((index, context.start_job(Access::Write, vec![piece.range.clone()])?))
             })?;
@@ -195,9 +222,11 @@ impl Campaign {
         Some((piece, job))
     }
 
-    fn split_first_piece(&mut self, network: &Network, flow_start: u64) {
-        let Some(first) = self.untried.first_mut() else { return };
-        let Range { start, end } = first.range;
+    /// Cuts the first untried range to the size of a job. Returns whether that piece is a stuck batch, and
+    /// has moved to the retries.
+    fn split_first_piece(&mut self, context: &Context<'_>, flow_start: u64) -> bool {
+        let Some(first) = self.untried.first_mut() else { return false };
+        let (network, &Range { start, end }) = (context.network, &first.range);
         let member_count = network.genesis().members.len() as u64;
         let size_factor = if start >= flow_start { 1 + member_count.div_ceil(5) } else { 1 };
         let unit_count = (self.window_unit_count / MIN_JOB_COUNT).min(UNITS_PER_JOB) as u64;
@@ -210,20 +239,31 @@ impl Campaign {
         if start < flow_start {
             split = split.min(flow_start);
         }
+        let stuck = (context.unsettled.iter())
+            .find(|batch| batch.positions.end > start && batch.is_stuck(context.now));
+        let starts_stuck = stuck.is_some_and(|batch| batch.positions.start <= start);
+        if let Some(batch) = stuck {
+            split =
+                split.min(if starts_stuck { batch.positions.end } else { batch.positions.start });
+        }
         if split < end {
             let piece = Piece { range: start..split, ..first.clone() };
             first.range.start = split;
             self.untried.insert(0, piece);
         }
+        let is_deferred = starts_stuck && self.retries.len() < MAX_RETRY_COUNT;
+        self.retries.extend(is_deferred.then(|| self.untried.remove(0)));
+        is_deferred
     }
 
     pub(crate) fn create_start(&self, piece: &Piece, losses: &Losses, flow_start: u64) -> Start {
         let selector = Selector {
             max_holder_count: piece.max_holder_count,
             max_generation: self.start_height,
-            losses: losses.clone(),
+            losses: losses.iter().chain(self.losses.iter()).collect(),
             avoided: self.scope.avoided.clone(),
-            positions: None,
+            positions: (self.scope.positions.as_ref())
+                .map(|set| set.iter_range(piece.range.clone()).collect()),
         };
         Start { range: piece.range.clone(), selector, has_flows: piece.range.end > flow_start }
     }
@@ -236,18 +276,22 @@ impl Campaign {
         ClaimSummary { is_complete, exception_count, stranded_count }: ClaimSummary,
     ) {
         self.running_job_count -= 1;
+        if is_complete && piece.attempt_count == 0 {
+            self.spacing = (1000 * piece.count_positions()).clamp(1000, MAX_SPACING);
+        }
+        // The last pass covers all rows of the earlier ones, which therefore have only one retry.
+        let is_last_pass = piece.max_holder_count == self.scope.max_holder_count;
+        let exception_count = if is_last_pass { exception_count } else { 0 };
         self.status.exception_count += exception_count;
         self.status.exception_count -=
             std::mem::replace(&mut piece.exception_count, exception_count);
-        if !is_complete {
+        if is_complete || !is_last_pass && piece.failure_count > 0 {
+            self.status.finished_position_count += piece.count_positions();
+            self.status.stranded_count += if is_last_pass { stranded_count } else { 0 };
+        } else {
             piece.schedule_retry(times_ms);
-            return self.retries.push(piece);
+            self.retries.push(piece);
         }
-        if piece.attempt_count == 0 {
-            self.spacing = (1000 * piece.count_positions()).clamp(1000, MAX_SPACING);
-        }
-        self.status.finished_position_count += piece.count_positions();
-        self.status.stranded_count += stranded_count;
     }
 }
 

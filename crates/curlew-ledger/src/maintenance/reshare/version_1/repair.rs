@@ -1,5 +1,5 @@
-//! The repair that a stuck checkpoint requests, by the rules of release 0.1.0. Its jobs end after the
-//! claims, because no row has 4 holders.
+//! The campaigns beside a stuck checkpoint, by the rules of release 0.1.0. Their jobs end after the claims,
+//! because no selected row has 4 holders.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,7 +9,7 @@ use curlew_messages::NodeId;
 use curlew_messages::codec::Unfinished;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::{
-    CampaignId, CampaignStatus, RepairMode, ReshareEvent, ResharePost,
+    CampaignId, CampaignStatus, Purpose, RepairMode, ReshareEvent, ResharePost,
 };
 use curlew_messages::maintenance::{JobId, MaintenanceEvent, PositionSet, count_firms_by_position};
 use curlew_messages::roster::Status;
@@ -36,7 +36,7 @@ type EmptyPlan =
 #[derive(Serialize, Deserialize)]
 pub(super) struct Attempt {
     job: JobId,
-    pub(super) campaign: CampaignId,
+    campaign: CampaignId,
     piece: Piece,
     expected: Vec<AuditorId>,
     avoided: Vec<AuditorId>,
@@ -61,8 +61,8 @@ fn reset_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Repair {
-    pub(super) campaign: Option<Campaign>,
-    /// The jobs of `campaign`, and of earlier ones that the checkpoint has cancelled.
+    /// [`Resharing`] has a conversion of each for the other services, and starts no job.
+    pub(super) campaigns: BTreeMap<CampaignId, Campaign>,
     pub(super) attempts: BTreeMap<JobId, Attempt>,
 }
 
@@ -113,6 +113,11 @@ impl Repair {
         self.attempts.keys().copied()
     }
 
+    /// Whether `resharing` has a campaign that the current rules have started.
+    pub(crate) fn lacks_campaign(&self, resharing: &Resharing) -> bool {
+        resharing.campaigns.keys().any(|id| !self.campaigns.contains_key(id))
+    }
+
     /// The claims that the running jobs have received.
     pub(crate) fn list_claims(&self) -> impl Iterator<Item = (&AuditorId, &PositionSet)> {
         self.attempts.values().flat_map(|Attempt { step: Step::Claiming(round), .. }| &round.posts)
@@ -126,16 +131,31 @@ impl Repair {
     ) -> CampaignId {
         resharing.last_campaign_id += 1;
         let id = CampaignId(resharing.last_campaign_id);
-        self.campaign = Some(Campaign::from_request(context, id, scope));
+        self.campaigns.insert(id, Campaign::from_request(context, id, scope));
         id
     }
 
-    pub(crate) fn cancel_campaign(&mut self) {
-        self.campaign = None;
+    pub(crate) fn cancel_campaign(&mut self, resharing: &mut Resharing, id: CampaignId) {
+        self.campaigns.remove(&id);
+        resharing.cancel_campaign(id);
     }
 
-    pub(crate) fn has_moved_claimed_rows(&self) -> bool {
-        self.campaign.as_ref().is_none_or(Campaign::has_moved_claimed_rows)
+    pub(crate) fn has_moved_claimed_rows(&self, id: CampaignId) -> bool {
+        self.campaigns.get(&id).is_none_or(Campaign::has_moved_claimed_rows)
+    }
+
+    /// Ends the jobs, and leaves their ranges to the campaigns of `resharing`.
+    pub(crate) fn cancel_jobs(mut self, context: &mut Context<'_>, resharing: &mut Resharing) {
+        self.campaigns.retain(|&id, _| resharing.is_running(id));
+        for (job, Attempt { campaign, piece, .. }) in std::mem::take(&mut self.attempts) {
+            context.end_job(job);
+            self.campaigns.entry(campaign).and_modify(|campaign| campaign.return_piece(piece));
+        }
+        self.convert_campaigns(resharing);
+    }
+
+    fn convert_campaigns(&self, resharing: &mut Resharing) {
+        resharing.campaigns.extend(self.campaigns.iter().map(|(&id, it)| (id, it.clone().into())));
     }
 
     pub(crate) fn apply_post(
@@ -154,26 +174,51 @@ impl Repair {
 
     pub(crate) fn advance_jobs(&mut self, context: &mut Context<'_>, resharing: &mut Resharing) {
         let now_ms = context.now.time_ms;
+        self.campaigns.retain(|&id, _| resharing.is_running(id));
         for (job, attempt) in std::mem::take(&mut self.attempts) {
             let Some(summary) = attempt.advance(context, resharing) else {
                 self.attempts.insert(job, attempt);
                 continue;
             };
             context.end_job(job);
-            let campaign = self.campaign.as_mut().filter(|it| it.status.id == attempt.campaign);
-            if let Some(campaign) = campaign {
+            if let Some(campaign) = self.campaigns.get_mut(&attempt.campaign) {
                 campaign.record_job(attempt.started_at.time_ms..now_ms, attempt.piece, summary);
             }
         }
-        if let Some(Campaign { status, .. }) = self.campaign.take_if(|it| it.is_finished()) {
+        for (id, Campaign { status, losses, .. }) in
+            self.campaigns.extract_if(.., |_, it| it.is_finished())
+        {
+            if matches!(status.purpose, Purpose::Loss(_)) && status.stranded_count == 0 {
+                resharing.losses.remove_repaired(&losses);
+            }
+            resharing.cancel_campaign(id);
             resharing.finished.push_front(CampaignStatus { end_time_ms: Some(now_ms), ..status });
             resharing.finished.truncate(MAX_FINISHED_COUNT);
         }
     }
 
-    pub(crate) fn start_job(&mut self, context: &mut Context<'_>, resharing: &Resharing) {
+    /// Starts the jobs that precede those of re-audits if `has_priority`, and otherwise the others.
+    pub(crate) fn start_jobs(
+        &mut self,
+        context: &mut Context<'_>,
+        resharing: &mut Resharing,
+        has_priority: bool,
+    ) {
+        if !has_priority {
+            resharing.start_due_campaigns(context);
+        }
+        let height = context.now.height;
+        let mut queue =
+            Vec::from_iter(self.campaigns.iter().map(|(&id, it)| (it.get_priority(height), id)));
+        queue.retain(|&((rank, ..), _)| (rank < u64::MAX) == has_priority);
+        queue.sort_unstable();
+        queue.into_iter().for_each(|(_, id)| self.start_job(context, resharing, id));
+        self.convert_campaigns(resharing);
+    }
+
+    fn start_job(&mut self, context: &mut Context<'_>, resharing: &Resharing, id: CampaignId) {
         let has_room = self.attempts.len() < MAX_RUNNING_JOB_COUNT;
-        let Some(campaign) = self.campaign.as_mut().filter(|_| has_room) else { return };
+        let Some(campaign) = self.campaigns.get_mut(&id).filter(|_| has_room) else { return };
         let Some((piece, job)) = campaign.take_piece(context, resharing.flow_start) else {
             return;
         };
@@ -192,7 +237,7 @@ impl Repair {
         }));
         let attempt = Attempt {
             job,
-            campaign: campaign.status.id,
+            campaign: id,
             piece,
             step: Step::Claiming(Round::open(context.now, job, expected.iter().copied())),
             expected,
