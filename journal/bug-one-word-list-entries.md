@@ -8,7 +8,7 @@
 
 **Fix.** Each of these is a further reading. Only known words are labels. A BIC counts anywhere after a label, after punctuation, or in capitals among other words.
 
-A first version took every word with the syntax of a BIC, and the word before any comma. It listed `Ploversky` for `Ploversky, Ivo Petrovich`, which an existing test forbids, and had more false matches.
+A first version took every word with the syntax of a BIC, and the word before any comma. It listed `Ploversky` for `Ploversky, Ivo Petrovich`, which an existing test forbids, and had more false matches. The second split `payer 000000000000001` into two parties, which an end-to-end test showed.
 
 **Test.** `plain_list_loads_a_value_of_one_word_beside_other_text` failed without the fix.
 

@@ -50,17 +50,17 @@ static LEADING_CODE: LazyLock<Regex> =
 /// A shorter word before a name is an item number and no identifier.
 const MIN_CODE_LENGTH: usize = 6;
 
-/// A shorter number after a word in lower case is the end of an identifier, as in `payer 000017`.
-const MIN_SEPARATE_NUMBER_LENGTH: usize = 7;
-
 /// The words of a label before a name, which unlike any other word before a colon are no party.
-const NAME_LABELS: [&str; 11] = [
+const NAME_LABELS: [&str; 14] = [
     "name",
     "alias",
     "entity",
     "individual",
     "person",
     "party",
+    "payer",
+    "payee",
+    "customer",
     "organization",
     "organisation",
     "vessel",
@@ -209,10 +209,11 @@ fn split_value(text: &str) -> LineValues {
         && identifiers.iter().any(|identifier| classify_identifier(identifier).is_none());
     let has_word = name_words.iter().filter(|word| is_word(word)).count() > usize::from(has_prefix);
     let name = name_words.join(" ");
+    // A number that is padded with zeros after a word in lower case is a serial number.
     let may_be_name = words[0].contains(char::is_uppercase)
-        || identifiers.iter().any(|identifier| identifier.len() >= MIN_SEPARATE_NUMBER_LENGTH);
+        || identifiers.iter().any(|identifier| !identifier.starts_with("00"));
     if has_prefix && !has_word && may_be_name && !is_identifier_label(words[0]) {
-        result.possible_values.extend(is_name(&name).then(|| name.clone()));
+        result.possible_values.extend((is_name(&name) && !is_label(&name)).then(|| name.clone()));
         result.possible_values.extend(identifiers.iter().cloned());
     }
     identifiers.retain(|identifier| has_word || classify_identifier(identifier).is_some());

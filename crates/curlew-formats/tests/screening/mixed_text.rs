@@ -80,6 +80,8 @@ fn plain_list_loads_a_value_of_one_word_beside_other_text() {
         ("Shrikeprom, swift Shrkrumm, Russia", "Shrikeprom|SHRKRUMM", "Russia"),
         ("SHRIKEPROM 7707083893", "Shrikeprom|7707083893", ""),
         ("shrikeprom 7707083893", "Shrikeprom|7707083893", ""),
+        ("debtor 000000000000001", "DEBTOR000000000000001", "debtor|000000000000001"),
+        ("PAYER 7707083893", "7707083893", "Payer"),
         ("ETH 0x52908400098527886E0F70300698", "0x52908400098527886E0F70300698", ""),
         ("Shrikeprom: DE89370400440532013000", "Shrikeprom|DE89370400440532013000", ""),
         ("Shrikeprom: fraud case", "Shrikeprom JSC", ""),
