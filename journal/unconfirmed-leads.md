@@ -4,6 +4,7 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 
 | area | lead | source |
 | --- | --- | --- |
+| upgrade | In `upgrade/lost_payments.rs` a day did not close within 120 s of the write-off. The test may have taken a partial remedy while auditors were starting, and now waits for a complete one. | one run on a loaded machine; 11 others passed |
 | reads | Seed 52127 with `--pruning` ended without a certificate of one position, at fbcfa866. | the simulator; not traced |
 | upgrade | An auditor was not ready 60 s after an upgrade from 0.1.0, at a load average above 300. | 1 of 3 upgrades; no log |
 | commands | The owner's `firm rotate-operator-key` can exit with 1 although the rotation passed. A `refresh` that was pending at the upgrade, when repeated, only follows one that finished that day. | two runs; one run |

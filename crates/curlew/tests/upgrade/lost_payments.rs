@@ -38,7 +38,10 @@ fn checkpoint_that_kept_failing_finishes_after_the_upgrade_and_a_write_off() {
 fn wait_for_remedy(cluster: &TestCluster) -> String {
     wait_until("the status names a write-off", || {
         let status = cluster.run_command("status").expect_json();
-        let remedy = status["checkpoints"]["blocked_by"]["remedy"].as_str()?;
+        let blockage = &status["checkpoints"]["blocked_by"];
+        // While an auditor is still starting, the remedy omits the positions that wait for it.
+        let remedy =
+            blockage["remedy"].as_str().filter(|_| blockage["waiting_positions"][0].is_null())?;
         remedy.strip_prefix("curlew ").map(str::to_owned)
     })
 }
