@@ -19,7 +19,8 @@
 | `unknown` after a restart | The checker and a test excused it. | [Restored with its fix](bug-served-verdict-not-final.md). |
 
 With these checks no seed failed of 0 to 999, 0 to 399 with `--replicas`, and 20,000 to 20,399 with `--pruning`, which includes 20304. The first sweep lacked the
-comparison of `unverified` verdicts, and all three the check that every node regains every segment. A seed's run has changed since it first failed, so
+comparison of `unverified` verdicts, and all three the check that every node regains every segment. With every check, none failed of 1,000 to 1,999, or of
+20,200 to 20,399 with `--pruning`. A seed's run has changed since it first failed, so
 the sweeps say nothing about that first run.
 
 ## Checks that were wrong

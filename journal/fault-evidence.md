@@ -23,7 +23,7 @@ Rows with a star were run for this table. The others rest on the records of the 
 | S5 | A peer fills a ledger node's memory. | the three budget tests in curlew-consensus, `network::tests` | mutant |
 | S6 | An interrupted command cannot resume. | `interrupted_changes_of_membership_happen_once` | release |
 | S7 | The archive is repaired at one record a second. | `corrupt_run_that_nobody_reads_is_repaired_as_one_gap` | release |
-| S8 | A served verdict is pending again. | `verdict_is_not_pending_again_after_a_kill` | release, before the test [also allowed 503](served-verdicts.md) |
+| S8 | A served verdict is pending again. | `verdict_is_not_pending_again_after_a_kill` | release |
 | | The same after a disk loss. | `served_verdict_that_the_ledger_lacks_is_never_pending_again` | mutant* |
 | C1 | An unannounced cent fails its receiver. | `receiver_finds_an_unannounced_cent_in_its_totals_and_passes` | mutant |
 | | Many currencies bar others' statements. | `currencies_of_one_member_bar_no_statement_or_payment_of_another` | mutant* |

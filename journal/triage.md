@@ -47,7 +47,7 @@ No row counts as having no fix: each such argument holds only for the present pr
 | D26, M4 | A member and 3 accomplices forged a pass with 8 or 9 firms. | fixed | [forged pass](bug-forged-pass.md) |
 | D26 | The same with 7 firms. | **open** | Known issue. It needs another proof system. |
 | D27, A9 | Three of fewer than 10 firms can forge blocks. | outside | They exceed `f`. |
-| D28, A3 | One party can fill the ledger's disks. | **open** | Known issue; [ledger disk filling](bug-ledger-disk-filling.md) |
+| D28, A3 | One party can fill the ledger's disks. | **open** | Quotas now bound it, and the rest is a known issue; [ledger disk filling](bug-ledger-disk-filling.md) |
 | D29, M12 | A forgotten or truncated sanctions list took effect. | fixed | [unconfirmed delisting](bug-unconfirmed-delisting.md) |
 | D30, M10 | Typing errors, transliterations and short numbers pass the screening. | outside | Only the documented variants are promised. |
 | D31, M26 | About 0.1% of ordinary names match, and an exemption clears every party with its key. | outside | Matching is documented by key, without a promised rate. |
