@@ -148,13 +148,16 @@ impl Sweep {
         });
     }
 
-    /// A checkpoint needs the flows and the previous totals.
-    fn wait_for_checkpoint(&self) {
+    /// A checkpoint needs the flows and the previous totals. No further one may start, because its repairs
+    /// would hide a loss that the auditor has not noticed.
+    fn run_checkpoint(&self) {
+        self.cluster.run_command("schedule set --checkpoint-interval 2s").expect_success();
         wait_until("a checkpoint covers every payment", || {
             let status = self.cluster.run_command("status").expect_json();
             let end = status["checkpoints"]["end_position"].as_u64()?;
             self.positions.iter().all(|&position| position < end).then_some(())
         });
+        self.cluster.run_command("schedule set --checkpoint-interval 1h").expect_success();
     }
 
     /// Applies each of `cases` to another auditor, and returns whether all of them had their file.
@@ -185,7 +188,7 @@ impl Sweep {
         let names = Vec::from_iter(nodes.iter().map(|node| &*node.name)).join(" ");
         self.cluster.run_command(&format!("cluster start {names}")).expect_success();
         self.wait_for_shares(cases);
-        self.wait_for_checkpoint();
+        self.run_checkpoint();
         are_applied
     }
 
@@ -206,13 +209,12 @@ impl Sweep {
 #[test]
 fn fault_of_any_auditor_file_is_repaired_or_loses_nothing() {
     let cluster = TestCluster::start(1);
-    cluster.run_command("schedule set --checkpoint-interval 2s").expect_success();
     // A node has the file `roster` only after a change of the roster.
     cluster.run_command("member add --wait").expect_success();
     let auditors = list_nodes(&cluster, Role::Auditor);
     let mut sweep = Sweep { cluster, auditors, positions: Vec::new() };
     sweep.submit_payments();
-    sweep.wait_for_checkpoint();
+    sweep.run_checkpoint();
     let cases = list_cases();
     let rounds = Vec::from_iter(cases.chunks(CASES_PER_ROUND).enumerate());
     for rounds in rounds.chunks(ROUNDS_PER_REAUDIT) {
@@ -223,5 +225,5 @@ fn fault_of_any_auditor_file_is_repaired_or_loses_nothing() {
         }
         sweep.check_reaudit();
     }
-    sweep.wait_for_checkpoint();
+    sweep.run_checkpoint();
 }
