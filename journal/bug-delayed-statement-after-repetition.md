@@ -38,4 +38,14 @@ from a client that files B and corrects it to A, which release 0.2.0 documents. 
 | Require `as_of` for every correction. | It closes the bug. But no correction by a program of 0.2.0 would count, so its days would fail without any fault. `repro_k3_retries.py` is such a program. |
 | Let no statement that contradicts the totals replace one that agrees. | It misses a wrong opening balance, and overrules a member that means to report a discrepancy. |
 
-Ties between connections to different processes rest on their clocks. After a takeover on an idle ledger, the new owner does not know the time of a repetition, and admits a tie without `as_of`.
+Ties between connections to different processes rest on their clocks.
+
+## Finds of a model tester of these fixes
+
+| case | result | test, which failed without the fix |
+| --- | --- | --- |
+| The result of one delayed request reset its connection's age, so a second one behind it replaced a correction. | The age is never reset; a result closes the connection instead. | `delayed_statement_behind_another_on_its_connection_replaces_no_correction` |
+| After a takeover on an idle ledger, a delayed request replaced a repetition. | Every request at the position of the claim is retried. | `statement_without_as_of_replaces_no_repetition_that_its_gateway_has_forgotten` |
+| A delayed `statement submit` that still waits retries a tie, and so replaces a repetition. | Not changed. The two commands overlap, and the later one to finish prints the revision that counts. This argument has had no second reader. | |
+
+A statement without `as_of` now costs a TLS handshake, and the first correction after a restart on an idle ledger one 503.

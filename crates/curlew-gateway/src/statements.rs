@@ -31,7 +31,8 @@ fn select_revision(
     claim_position: u64,
 ) -> Result<Revision, Rejection> {
     let current = known.iter().rfind(|revision| !revision.is_refused);
-    let claim = RequestTime { position: claim_position, clock_us: 1 };
+    // The previous owner may have had a repetition at any time of that position.
+    let claim = RequestTime { position: claim_position, clock_us: u64::MAX };
     let precedes_confirmation =
         current.is_some() && (request.min < confirmed_position || request.min < claim);
     if let Some(&KnownRevision { number, is_earlier, is_refused, .. }) =

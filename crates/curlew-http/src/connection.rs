@@ -2,8 +2,8 @@
 
 use std::net::SocketAddr;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
 use axum::{Router, middleware};
@@ -112,10 +112,9 @@ pub(crate) fn read_request_time(position: u64) -> RequestTime {
     RequestTime { position, clock_us: UNIX_EPOCH.elapsed().map_or(0, |it| it.as_micros() as u64) }
 }
 
-/// A request extension with a time that precedes the sending of the connection's next request. It starts
-/// before the TLS handshake, which precedes every request.
+/// A request extension with a time before the connection's TLS handshake, which precedes every request.
 pub(crate) struct ConnectionPosition {
-    pub earliest: Mutex<RequestTime>,
+    pub earliest: RequestTime,
     /// Closes the connection once its requests in progress have their responses.
     pub close_signal: SetOnce<()>,
 }
@@ -176,7 +175,7 @@ impl Endpoint {
             return;
         }
         let socket = MeteredSocket::new(socket, self.metrics.clone());
-        let earliest = Mutex::new(read_request_time((self.get_position)()));
+        let earliest = read_request_time((self.get_position)());
         let position = Arc::new(ConnectionPosition { earliest, close_signal: SetOnce::new() });
         let Some(acceptor) = &self.tls else { return self.serve_requests(socket, position).await };
         match timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await {

@@ -4,8 +4,8 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use axum::extract::{Query, Request, State};
-use axum::http::Version;
 use axum::http::header::CONNECTION;
+use axum::http::{HeaderValue, Version};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use curlew_api::{
@@ -46,13 +46,12 @@ pub(crate) async fn submit_statements<B: GatewayBackend>(
     Extension(connection): Extension<Arc<ConnectionPosition>>,
     request: Request,
 ) -> Result<Response, ApiError> {
-    let lock_earliest = || connection.earliest.lock().expect("no holder panics");
-    let get_time = || read_request_time(gateway.backend.get_next_position());
-    let (earliest, version) = (*lock_earliest(), request.version());
+    let version = request.version();
     let RecordList { records: statements, is_array } = read_statements(&gateway, request).await?;
     let Query(query) = query?;
     let timeout = parse_wait_timeout(query.timeout_ms)?;
-    let position = RequestPosition::new(query.as_of, earliest, get_time());
+    let arrival = read_request_time(gateway.backend.get_next_position());
+    let position = RequestPosition::new(query.as_of, connection.earliest, arrival);
     let admit =
         || gateway.await_backend(gateway.backend.submit_statements(statements.clone(), position));
     let mut admission = admit().await;
@@ -73,7 +72,6 @@ pub(crate) async fn submit_statements<B: GatewayBackend>(
         Progress::new(submission, Wait::Accepted, timeout).wait_for_states(),
         tokio::time::timeout(timeout, compare_with_totals(&gateway, &statements)),
     );
-    *lock_earliest() = get_time();
     let mut results: Vec<_> =
         (statements.iter().zip(revisions).zip(states.chunks(StatementPart::ALL.len())))
             .map(|((statement, revision), parts)| {
@@ -90,21 +88,35 @@ pub(crate) async fn submit_statements<B: GatewayBackend>(
         .iter_mut()
         .zip(checks.unwrap_or_default())
         .for_each(|(result, check)| result.check = check.ok());
-    if is_array {
-        return Ok(Json(results).into_response());
+    let mut response = if is_array {
+        Json(results).into_response()
+    } else {
+        reject_closed_day(results[0].reason)?;
+        Json(&results[0]).into_response()
+    };
+    if !position.is_explicit {
+        // Only a new connection shows that a correction was sent after this response.
+        close_connection(&connection, version, &mut response);
     }
-    reject_closed_day(results[0].reason)?;
-    Ok(Json(&results[0]).into_response())
+    Ok(response)
+}
+
+/// Ends `connection` after `response`.
+fn close_connection(connection: &ConnectionPosition, version: Version, response: &mut Response) {
+    let _ = connection.close_signal.set(());
+    if version < Version::HTTP_2 {
+        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
 }
 
 /// Answers a request without `as_of` that may be older than the current revision. A client that still waits
 /// retries on a new connection, and nobody retries an abandoned request.
 fn request_new_connection(connection: &ConnectionPosition, version: Version) -> Response {
-    let _ = connection.close_signal.set(());
     let detail = "other balances may have been submitted since this connection opened, or are still \
                   queued; send the request again";
-    let headers = (version < Version::HTTP_2).then_some([(CONNECTION, "close")]);
-    (headers, ApiError::from(BackendError::Unavailable(detail.into()))).into_response()
+    let mut response = ApiError::from(BackendError::Unavailable(detail.into())).into_response();
+    close_connection(connection, version, &mut response);
+    response
 }
 
 /// Reads and validates the body of `request`.

@@ -219,6 +219,23 @@ fn statement_without_as_of_on_a_connection_that_precedes_its_correction_is_outda
 }
 
 #[test]
+fn statement_without_as_of_replaces_no_repetition_that_its_gateway_has_forgotten() {
+    let mut simulation = start_filing();
+    assert_eq!(complete_statement(&mut simulation, 1), 0);
+    simulation.run_for(1000);
+    let min = locate_request(&simulation, None).min;
+    assert_eq!(complete_statement(&mut simulation, 1), 0);
+    let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Empty));
+    simulation.end_fault(crash);
+    simulation.run_for(3000);
+    let position = RequestPosition { min, ..locate_request(&simulation, None) };
+    let result = execute_statement(&mut simulation, 2, position);
+    assert_eq!(result, Err(Rejection::AmbiguousStatement(0)));
+    simulation.run_for(1000);
+    assert_eq!(admit_statement(&mut simulation, 2, None), Ok((1, None)));
+}
+
+#[test]
 #[should_panic(expected = "the delayed statement became a revision")]
 fn known_issue_statement_without_as_of_that_a_proxy_sends_on_a_new_connection_is_outdated() {
     let mut simulation = start_filing();
