@@ -26,3 +26,6 @@ before every member owes one.
 
 **Cost.** These refusals take two blocks and a position, and the date and currency of a payment outside the window become public. Over plain HTTP such a payment
 needs `as_of` for a new attempt. A placeholder pauses its process's other submissions for up to two blocks.
+
+A model tester of this fix found that a key rotation hid the refusal of a payment whose id other content had used since. It is now looked up under every key;
+`refusal_outlasts_other_content_and_a_key_rotation` failed without that. The tester also showed that a 422 for a currency is not recorded. It is a validation error and no refusal.

@@ -217,7 +217,11 @@ impl Gateway {
         };
         match self.find_attempt(payment)? {
             Some(other) if other.content_tag != payment.content_tag && frees_id(&other) => {
-                self.find_transaction(payment.content_tag, payment.payment.kind)
+                let tags = payment.iter_content_tags(&self.keys);
+                let attempts = tags.map(|tag| self.find_transaction(tag, payment.payment.kind));
+                let attempts = attempts.collect::<Result<Vec<_>, _>>()?.into_iter().flatten();
+                let latest = attempts.max_by_key(|it| it.ordering.map_or(u64::MAX, |it| it.0));
+                Ok(latest.map(|attempt| Attempt { content_tag: payment.content_tag, ..attempt }))
             }
             attempt => Ok(attempt),
         }

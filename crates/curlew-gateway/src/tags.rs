@@ -103,6 +103,11 @@ impl TaggedPayment {
         matches_content([self.content_tag, self.base_content_tag], content_tag)
     }
 
+    /// Returns the content tag under each of `keys`.
+    pub(crate) fn iter_content_tags(&self, keys: &MemberKeys) -> impl Iterator<Item = Tag> {
+        keys.iter().map(|key| derive_content_tags(&**key, self.id_tag, &self.payment)[0])
+    }
+
     /// Returns the key under which this content has `content_tag`, or `None` for other content.
     pub fn find_content_key<'a>(
         &self,

@@ -107,3 +107,24 @@ fn repeated_submission_prints_its_verdicts_in_a_ledger_stall() {
         select_columns(&expected, &RESULT_COLUMNS)
     );
 }
+
+#[tokio::test]
+async fn refusal_outlasts_other_content_and_a_key_rotation() {
+    let cluster = TestCluster::start(1);
+    let submit_payment = async |date: &str| {
+        let client =
+            crate::plain_client::PlainClient::new(&cluster, "m01", reqwest::Client::builder());
+        let payment = serde_json::json!({
+            "payment_id": "a", "member": "m01", "counterparty": "m02", "debtor": "D", "creditor": "C",
+            "amount": "5.00", "currency": "EUR", "settlement_date": date,
+        });
+        let target = "/v1/payments?wait=verdict";
+        let (_, results) = client.send_request(0, target, Some(&[payment].into())).await.unwrap();
+        assert_eq!(results[0]["reason"], "date_outside_window", "{results}");
+    };
+    submit_payment("2090-01-08").await;
+    submit_payment("2091-01-08").await;
+    cluster.run_command("gateway rotate-key m01").expect_success();
+    cluster.run_command("schedule set --date-window-ahead unlimited").expect_success();
+    submit_payment("2090-01-08").await;
+}
