@@ -22,6 +22,8 @@ The first version missed the last row: seed 52179 with `--pruning` reported a fa
 
 **Real processes.** The scripts of K1, F32, F33, K6a, K7 and F34 pass with their variants, and so does that of a backup from before the upgrade.
 15 power losses and 60 kills under load and refreshes reported no loss. The test target `auditor_files` now runs 57 faults of files and directories on one cluster.
+It also passes with the comparison of digests disabled, with or without checkpoints during a repair, so it does not guard that comparison. The cause is not traced; the other checks,
+or the repair of the second auditor of a round, may restore the rows.
 
 **Cost.** One SHA-256 for each position on a ledger node and two for each share on an auditor, about 10 more bytes for each auditor in the event, and one more write of the root
 when a job moves a batch that is still in the intake log. None was measured. An open batch has format version 2.
