@@ -6,9 +6,9 @@
 
 **Cause.** Signs were recognized only by lists of words and titles, and a dash counted as one under every title that no list had.
 
-**Fix.** `statement submit` compares a table that has an ignored column with the member's totals before it files anything. A row that agrees only after a balance is negated is an error, in any language or code. Refusing every short unknown cell was rejected, because `status` or `region` would refuse ordinary files. With that check behind it, the reader takes a dash for a sign only beside a `+`, or under a title that may describe a balance.
+**Fix.** `statement submit` compares a table that has an ignored column with the member's totals before it files anything. A row that agrees only after a balance is negated is an error, in any language or code. Refusing every short unknown cell was rejected, because `status` or `region` would refuse ordinary files. A dash is an empty cell under a title that describes the account. Accepting it under any unknown title was undone: a model tester of that fix had a debit filed as a credit on a day without payments, where the totals show no sign. That refusal stays open.
 
-**Tests.** `member_finds_an_unannounced_cent_and_passes_the_day` failed without the check. `dash_under_an_unknown_title_is_an_empty_cell` was an expected failure.
+**Tests.** `member_finds_an_unannounced_cent_and_passes_the_day` failed without the check. `dash_under_a_descriptive_title_is_an_empty_cell` was an expected failure.
 
 **Cost.** One more request for each member and date of such a file. A false statement that differs only by a sign is refused until the extra columns are removed.
 

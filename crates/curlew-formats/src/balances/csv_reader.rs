@@ -28,15 +28,12 @@ const DEBIT_WORDS: &str = "dr dbt dbit deb debit débit debet debito débito deb
 /// These do too, except in a column with one of [`DESCRIPTION_WORDS`] in its title.
 const DEBIT_SYMBOLS: [&str; 7] = ["d", "db", "s", "af", "overdraft", "\u{2212}", "-1"];
 
-/// A dash is an empty cell, unless its column also has a `+` or a title that may describe a balance.
+/// A dash may be a sign, unless its column has no `+` and a title with one of [`ATTRIBUTE_STEMS`].
 const DASHES: [&str; 2] = ["-", "\u{2013}"];
 
-/// Such a title contains one of these words for a sign.
-const SIGN_WORDS: &str = "sign sgn minus vorzeichen segno sinal teken tecken tegn znak знак";
-
-/// Or it has at most 3 letters besides these terms.
-const BALANCE_TERMS: &str = "opening closing open close start end balance bal saldo solde amount \
-    value type typ kind side direction dir position polarity nature flag marker mark ind code";
+/// Parts of the titles of an account's attributes.
+const ATTRIBUTE_STEMS: &str = "account approv bank branch cost department division entity kosten \
+    owner project region review segment";
 
 /// The words beside a mark in a phrase such as `in debit` or `DR BAL`.
 const BALANCE_WORDS: [&str; 6] = ["balance", "bal", "saldo", "solde", "account", "in"];
@@ -194,10 +191,8 @@ fn is_debit_mark(mark: &str, title: &str) -> bool {
 }
 
 fn may_describe_balance(title: &str) -> bool {
-    let title = title.to_lowercase().replace(|character: char| !character.is_alphabetic(), "");
-    SIGN_WORDS.split(' ').any(|word| title.contains(word))
-        || BALANCE_TERMS.split(' ').fold(title, |rest, term| rest.replace(term, "")).chars().count()
-            <= 3
+    let title = title.to_lowercase();
+    !ATTRIBUTE_STEMS.split(' ').any(|stem| title.contains(stem))
 }
 
 fn is_side_title(title: &str) -> bool {

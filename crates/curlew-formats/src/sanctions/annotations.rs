@@ -121,7 +121,9 @@ pub(super) fn split_line(line: &str) -> LineValues {
         result.possible_values.extend(parts.filter(is_value).map(str::to_owned));
     }
     // An unknown word before a colon may be a label too.
-    let unlabeled_text = text.split_once(": ").filter(|(label, _)| !label.contains(' '));
+    let unlabeled_text = text
+        .split_once(": ")
+        .filter(|(label, _)| !label.contains(' ') || label.split(' ').any(is_name_label));
     for text in [&*text].into_iter().chain(unlabeled_text.map(|parts| parts.1)) {
         match find_name_before_remark(text) {
             Some((name, ", ")) if !name.contains(' ') => {
@@ -173,10 +175,15 @@ fn is_person(text: &str) -> bool {
 
 /// Whether `text`, found before a colon, is a label and not a name.
 fn is_label(text: &str) -> bool {
-    text.split_whitespace().map(trim_word).any(|word| {
-        is_identifier_label(word)
-            || NAME_LABELS.iter().any(|label| label.eq_ignore_ascii_case(word))
-    })
+    let mut words = text.split_whitespace().map(trim_word);
+    // A name can end with `Party` or `Organisation`, but not with `name`.
+    words.clone().any(is_identifier_label)
+        || words.clone().all(is_name_label)
+        || words.next_back().is_some_and(|word| word.eq_ignore_ascii_case("name"))
+}
+
+fn is_name_label(word: &str) -> bool {
+    NAME_LABELS.iter().any(|label| label.eq_ignore_ascii_case(word))
 }
 
 /// Splits `text`, which describes one party, into its identifiers and its name.
@@ -293,6 +300,12 @@ fn split_possible_bics(words: &[&str]) -> Vec<String> {
     let may_be_party = !line.contains(',') && (is_capitalized(&name) || !name.contains(' '));
     if !values.is_empty() && is_name(&name) && (may_be_party || is_institution(&name)) {
         values.push(name);
+    }
+    // The other words with that syntax may belong to the name, as `DEUTSCHLAND` does.
+    for &index in bic_indices.iter().filter(|&&index| index == 0 || index + 1 == words.len()) {
+        let name = [&words[..index], &words[index + 1..]].concat().join(" ");
+        let name = name.trim_matches([' ', '-', ',', ':']);
+        values.extend((is_institution(name) && is_name(name)).then(|| name.to_owned()));
     }
     values
 }

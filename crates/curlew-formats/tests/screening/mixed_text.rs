@@ -314,3 +314,24 @@ fn any_punctuation_separates_a_name_with_a_digit_from_its_legal_form() {
     }
     assert_matches(&read_list("12345678").unwrap(), "12345678", "AB-12345678|12345678-SA");
 }
+
+#[test]
+fn name_is_listed_although_one_of_its_words_could_be_a_label_or_a_bic() {
+    for (line, name) in [
+        ("Shrike Industries Organisation: UNSCR 1737", "Shrike Industries Organisation"),
+        ("Plover Workers Party: terrorism", "Plover Workers Party"),
+        ("Legal entity: Plover Trading, Moscow", "Plover Trading"),
+        ("SHRKATWW - SHRKBANK EUROPE AG", "Shrkbank Europe AG"),
+        ("PJSC SHRKBANK of Russia SHRKRUMM", "Shrkbank of Russia"),
+        ("STILT BANK DEUTSCHLAND SHRKDEFF", "STILT BANK DEUTSCHLAND"),
+        ("SHRKBANK EUROPE AG SHRKATWW", "Shrkbank Europe AG"),
+    ] {
+        assert_matches(&read_list(line).unwrap(), name, "");
+    }
+}
+
+#[test]
+#[should_panic(expected = "Bosch GmbH")]
+fn known_issue_listed_person_matches_no_company_with_that_family_name() {
+    assert_matches(&read_list("Bosch, Juan").unwrap(), "Juan Bosch", "Bosch GmbH");
+}

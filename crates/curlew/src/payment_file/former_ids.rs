@@ -77,14 +77,21 @@ async fn check_candidates(
     let current_ids = Vec::from_iter(candidates.iter().map(|it| &*it.current_id));
     let (former_lookups, current_lookups) =
         tokio::try_join!(client.get_payments(&former_ids), client.get_payments(&current_ids))?;
-    // The position does not matter: a member may run an earlier `submit` after the network's upgrade.
+    let first_revised_position = client.get_status().await?.first_revised_position;
     let lookups = former_lookups.into_iter().zip(current_lookups).zip(&candidates);
     let mut results = Vec::from_iter(lookups.map(|((former, current), candidate)| {
         let has_new_id = candidate.current_id != candidate.former_record.payment_id;
         // An acceptance under the new id needs no proof of an absence, which a ledger stall prevents.
         match has_new_id {
+            // The position does not matter: a member may run an earlier `submit` after the upgrade.
             true => Ok(!is_accepted(current)? && is_accepted(former.and_then(require_decision))?),
-            false => is_accepted(former),
+            // Under the same id, a later payment that lacks a field is a conflict.
+            false => {
+                let position = former.as_ref().ok().and_then(|it| it.result.state.get_position());
+                let is_later =
+                    position.zip(first_revised_position).is_some_and(|(it, first)| it >= first);
+                Ok(is_accepted(former)? && !is_later)
+            }
         }
     }));
     let (records, known_results): (Vec<_>, Vec<_>) =

@@ -37,3 +37,15 @@ fn repetition_with_a_listed_party_in_its_address_lines_conflicts() {
         assert!(repeat_payment(&cluster, &original).is_some());
     }
 }
+
+#[test]
+fn payment_from_after_the_upgrade_conflicts_with_a_further_recipient() {
+    let (cluster, _ports) = extract_cluster_from("fixture/../0.2.0/clusters.tar.xz", "busy");
+    cluster.run_command("cluster up").expect_success();
+    let header = "payment_id,member,counterparty,debtor,creditor,amount,currency,settlement_date";
+    let row = "new,m01,m02,D,C,5.00,EUR,2027-01-20";
+    cluster.write_file("p.csv", format!("{header}\n{row}\n"));
+    assert_eq!(cluster.run_command("submit p.csv --wait").expect_rows()[0]["status"], "accepted");
+    cluster.write_file("p.csv", format!("{header},ship_to\n{row},XBLKGB2L\n"));
+    cluster.run_command("submit p.csv --wait").expect_error(&["other content"]);
+}
