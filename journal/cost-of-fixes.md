@@ -1,6 +1,7 @@
 # Cost of the fixes after release 0.2.0
 
 Commit 1e45bee (before) against 767555c (after), at 20,000 payments a second on one machine.
+A [second measurement](#second-measurement-663a94b3) covers the later fixes up to 663a94b3, which did not show the slow start.
 
 - **The p50 to the verdict rose from 82 to 106 ms** (medians of 3 runs), and it rose in every pair of runs. The mean of the
   `audit` stage rose from 23 to 48 ms.
@@ -60,3 +61,46 @@ Each began as soon as `cluster up` returned. None had a wrong verdict, or a refu
 | 2 | 767555c | 256.6 | 2,560.0 | 727 |
 | 3 | 1e45bee | 77.1 | 110.3 | 822 |
 | 3 | 767555c | 129.2 | 1,877.0 | 756 |
+
+## Second measurement: 663a94b3
+
+Commit 1e45bee, measured again, against 663a94b3, by the same method on a new virtual machine of the same specification.
+No later commit was measured, and no fix alone.
+
+- **The median p50 rose from 83 to 105 ms**, the p99 from 156 to 194 ms, and CPU per payment from 903 to 950 µs (5%).
+  The mean of the `audit` stage rose from 23 to 46 ms.
+- All four figures rose in the two pairs with little vCPU wait. They fell in the first pair, where 1e45bee had twice the vCPU
+  wait of 663a94b3. All four medians lie inside the range of 1e45bee, so these three runs alone do not establish the differences.
+- **The first 5 s of load had a p99 of 157 to 179 ms**, against 109, 116 and 2,388 ms for 1e45bee. The slow start of 767555c
+  did not recur in 663a94b3. `cluster up` was not timed separately.
+
+### Runs of 40 s
+
+Rows are in the order of execution. In each run all 800,000 payments got their verdicts.
+
+| pair | commit | p50, ms | p99, ms | maximum, ms | listed p99, ms | `audit` mean, ms | CPU per payment, µs | wrong | refused | timed out | vCPU wait |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1e45bee | 160.1 | 577.5 | 884 | 795 | 79.6 | 1,178 | 0 | 0 | 0 | 4.1% |
+| 1 | 663a94b3 | 146.8 | 468.2 | 643 | 492 | 77.3 | 1,068 | 0 | 0 | 0 | 2.0% |
+| 2 | 1e45bee | 82.5 | 156.0 | 219 | 207 | 22.8 | 903 | 0 | 0 | 0 | 0.2% |
+| 2 | 663a94b3 | 104.7 | 187.4 | 252 | 191 | 46.0 | 950 | 0 | 0 | 0 | 0.1% |
+| 3 | 1e45bee | 76.7 | 123.5 | 198 | 181 | 19.5 | 825 | 0 | 0 | 0 | 0.2% |
+| 3 | 663a94b3 | 103.2 | 193.8 | 273 | 200 | 44.6 | 919 | 0 | 0 | 0 | 0.1% |
+
+| median CPU per payment, µs | auditors | ledger nodes | gateways | generator |
+| --- | --- | --- | --- | --- |
+| 1e45bee | 216 | 319 | 343 | 25 |
+| 663a94b3 | 213 | 341 | 365 | 31 |
+
+### Warm-ups of 5 s
+
+Each began as soon as `cluster up` returned. None had a wrong verdict, or a refused or timed-out payment.
+
+| pair | commit | p50, ms | p99, ms | CPU per payment, µs |
+| --- | --- | --- | --- | --- |
+| 1 | 1e45bee | 1,063.9 | 2,388.0 | 1,413 |
+| 1 | 663a94b3 | 119.3 | 179.1 | 995 |
+| 2 | 1e45bee | 81.7 | 115.9 | 876 |
+| 2 | 663a94b3 | 101.6 | 167.2 | 918 |
+| 3 | 1e45bee | 73.7 | 109.3 | 772 |
+| 3 | 663a94b3 | 98.1 | 157.4 | 853 |
