@@ -41,9 +41,9 @@ No row counts as having no fix: each such argument holds only for the present pr
 | D21, D40 | Over `f` faulty ledger nodes stop the ledger or its pruning. | outside | The bound is `f`. |
 | D22, A24 | A ledger node's rollback that no peer remembers lets it vote twice. | outside | It is one of the `f` faults. |
 | D23, A15 | Ledger nodes that all restarted empty began a second history. | fixed | [second history](bug-second-history.md) |
-| D24 | No verdict in a ledger stall once the dealing gateway process is gone. | **open** | Not tried. The brief asks only for 4 reachable holders. |
+| D24 | No verdict in a ledger stall once the dealing gateway process is gone. | **open** | Known issue; [confirmed remainders](confirmed-remainders.md) |
 | D25, M14, A19 | A slow liar delayed a breach to 68 s on an upgraded network. | fixed | [late daily breach](bug-late-daily-breach.md) |
-| D25, M27 | A row with 4 running holders and a wrong tag delays daily verdicts by 10 minutes. | **open** | Not tried. It takes 3 absent holders and a liar or cheater, which the documents exclude. |
+| D25, M27 | A row with 4 running holders and a wrong tag delays daily verdicts by 10 minutes. | **open** | Known issue; [confirmed remainders](confirmed-remainders.md) |
 | D26, M4 | A member and 3 accomplices forged a pass with 8 or 9 firms. | fixed | [forged pass](bug-forged-pass.md) |
 | D26 | The same with 7 firms. | **open** | Known issue. It needs another proof system. |
 | D27, A9 | Three of fewer than 10 firms can forge blocks. | outside | They exceed `f`. |
@@ -55,7 +55,7 @@ No row counts as having no fix: each such argument holds only for the present pr
 | D33, M11 | A delayed retry of a statement replaced its correction. | fixed | [delayed statement replaces correction](bug-delayed-statement-replaces-correction.md) |
 | D33 | So can a delayed first copy without `as_of`. | **open** | Known issue. |
 | D34 | A payment that is sent again under a new `MsgId` counts twice. | outside | It has another `payment_id`. |
-| D34, A14 | An advice also verifies with another payment id. | **open** | Not tried. It is still accepted only once. |
+| D34, A14 | An advice also verifies with another payment id. | **open** | Known issue; [confirmed remainders](confirmed-remainders.md) |
 | A14 | A payment with parties in other fields counted as a repetition. | fixed | [other payment counts as repetition](bug-other-payment-counts-as-repetition.md). Payments of earlier releases are a known issue. |
 | D35 | A date closed before an earlier one. | fixed | [close before earlier date](bug-close-before-earlier-date.md) |
 | D36, M31 | One member's many currencies delay a date's totals. | outside | The limit of 224 owed statements is documented. |
@@ -86,10 +86,10 @@ No row counts as having no fix: each such argument holds only for the present pr
 | M20 | One auditor's votes on old positions inflated block results. | fixed | `Ledger::apply_report` bounds them for each auditor and block. |
 | M24, A26 | Four firms, or a member that abandons draws, can influence committees. | **open** | Not tried. The documented bounds allow for it, but the brief asks for unpredictable committees. |
 | M25 | A camt.053 of two days was filed as one. | fixed | [two day statement](bug-two-day-statement.md) |
-| M29 | Gateways that were cut off from 3 firms refused some payments. | **open** | Not run again. Refusing is safe, but 9 firms were reachable. |
+| M29 | Gateways that were cut off from 3 firms refused some payments. | **open** | Known issue; [confirmed remainders](confirmed-remainders.md) |
 | M30 | A member that abandons draws keeps listings up to 3 s behind. | outside | Within the 60 s. |
 | M32, A29 | Restarts, or over a third of the members, get honest auditors suspended. | outside | They return by themselves, as promised. |
-| M33, A28 | A takeover took 3.1 s on a loaded machine, and a slow ledger node can delay it. | **open** | Not run again. The promise is 3 s. |
+| M33, A28 | A takeover took 3.1 s on a loaded machine, and a slow ledger node can delay it. | **open** | The slow node is a known issue; [confirmed remainders](confirmed-remainders.md). The loaded machine was not run again. |
 | M34 | Followers took the height of a replaying ledger node for the latest. | fixed | [stale operator view](bug-stale-operator-view.md) |
 | M35 | After a power cut, one client got no response for 15 s. | **open** | Not run again; it needs virtual machines. |
 | M36 | An auditor's shares did not verify under QEMU 7.2 with VAES. | **open** | Not run again; it needs that emulator. |
@@ -102,7 +102,7 @@ No row counts as having no fix: each such argument holds only for the present pr
 | A16 | `f` liars and one honest node with a divergent result certify that result. | outside | That is `f + 1` faults. |
 | A21 | With outliers of 3 s on all links, a breach can take over 60 s. | **open** | Known issue. It is much rarer now ([late daily breach](bug-late-daily-breach.md)). |
 | A30 | Overlapping campaigns repeated each other's failures. | fixed | [failing job seeds](bug-failing-job-seeds.md) |
-| A30 | Links of 500 ms time out every first tag check. | **open** | Not run again. |
+| A30 | Links of 500 ms time out every first tag check. | outside | The second check moves the row, and no time is promised for a repair; [confirmed remainders](confirmed-remainders.md) |
 | A31 | A forged block result was decoded before its signature check. | fixed | [forged results memory](bug-forged-results-memory.md). One result still takes about 170 MB. |
 | A33 | A refused batch and its unchanged retry have one public digest. | outside | That shows no amount or party. |
 | A34 | At 190,000 payments a second, an early build had 2,048 "missing or wrong" results. | **open** | Seen once, and not run again. |

@@ -278,3 +278,13 @@ proptest! {
         prop_assert_eq!(format_records(&file.statements), [row]);
     }
 }
+
+#[test]
+#[should_panic(expected = "a code under an unknown title is rejected")]
+fn known_issue_code_of_one_letter_under_an_unknown_title_is_ignored() {
+    let results = ["A", "D", "S"].map(|code| {
+        read_file(&format!("{HEADER},cost_center\nm01,EUR,2027-01-08,1,2,{code}")).is_ok()
+    });
+    assert!(results[0]);
+    assert_eq!(results, [true; 3], "a code under an unknown title is rejected");
+}

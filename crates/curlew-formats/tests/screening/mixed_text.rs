@@ -335,3 +335,10 @@ fn name_is_listed_although_one_of_its_words_could_be_a_label_or_a_bic() {
 fn known_issue_listed_person_matches_no_company_with_that_family_name() {
     assert_matches(&read_list("Bosch, Juan").unwrap(), "Juan Bosch", "Bosch GmbH");
 }
+
+#[test]
+#[should_panic(expected = "the listed name has no entry")]
+fn known_issue_plain_list_loads_a_name_of_one_word_before_a_city_of_two_words() {
+    let list = read_list("Exampleflot, Bandar Abbas").unwrap();
+    assert!(list.find_entry("Exampleflot").is_some(), "the listed name has no entry");
+}

@@ -1,5 +1,6 @@
 //! Which auditors the ledger leaves out of new draws.
 
+use curlew_api::Wait;
 use curlew_gateway::byzantine::FaultyMember;
 use curlew_messages::NodeId;
 use curlew_messages::block::Event;
@@ -165,4 +166,21 @@ fn slowest_holders_of_late_deals_are_not_absent() {
     assert!(simulation.run_until(TIMEOUT_MS, |simulation| count_accepted(simulation) == 60));
     assert_eq!((count_refused(&simulation), get_suspended(&simulation)), (0, &[][..]));
     assert_clean(simulation);
+}
+
+#[test]
+#[should_panic(expected = "payments are refused although 9 firms are reachable")]
+fn known_issue_gateway_that_is_partitioned_from_three_firms_refuses_no_payment() {
+    let mut simulation = start_simulation(Config::new(0, 12));
+    let auditors = Vec::from_iter((0..3).map(AuditorId).map(NodeId::Auditor));
+    simulation.begin_fault(Fault::OneWayPartition(auditors.clone(), vec![GATEWAY]));
+    simulation.begin_fault(Fault::OneWayPartition(vec![GATEWAY], auditors));
+    let mut payments = Vec::new();
+    for _ in 0..10 {
+        payments.extend(simulation.submit_payments(MEMBER, 5, 0));
+        simulation.run_for(300);
+    }
+    payments
+        .retain(|&it| wait_for_state(&mut simulation, it, Wait::Verdict).is_transient_refusal());
+    assert_eq!(payments.len(), 0, "payments are refused although 9 firms are reachable");
 }

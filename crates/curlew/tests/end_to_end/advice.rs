@@ -129,3 +129,16 @@ fn advice_of_either_version_verifies_while_no_ledger_node_runs() {
     run_advice_verify(&cluster, &altered).expect_error(&["does not open"]);
     expect_verdicts(&second, ["pass", "pass", "fail"]);
 }
+
+#[test]
+#[should_panic(expected = "the advice verifies with another payment_id")]
+fn known_issue_advice_with_another_payment_id_is_a_mismatch() {
+    let cluster = TestCluster::start(1);
+    cluster.write_payments("p.csv", &["a,m01,m02,D1,C1,5.00,EUR,2027-01-08"]);
+    cluster.run_command("submit p.csv --wait").expect_success();
+    let mut advice = cluster.run_command("advice create p.csv").expect_json();
+    *advice.pointer_mut("/payment/payment_id").unwrap() = json!("b");
+    let verification = run_advice_verify(&cluster, &advice);
+    assert_ne!(verification.exit_code, Some(0), "the advice verifies with another payment_id");
+    verification.expect_error(&["does not open"]);
+}

@@ -83,3 +83,20 @@ fn member_finds_an_unannounced_cent_and_passes_the_day() {
     cluster.run_command("cluster up").expect_success();
     assert_eq!(Vec::from_iter(get_totals().expect_success().lines()), expected_totals);
 }
+
+#[test]
+#[should_panic(expected = "the debit balances are filed as credits")]
+fn known_issue_unknown_debit_mark_files_no_credit_on_a_day_with_zero_net_flow() {
+    let cluster = TestCluster::start(1);
+    cluster.write_payments("payments.csv", &["a,m01,m02,D,C,1.00,EUR,2027-01-08"]);
+    cluster.run_command("submit payments.csv --wait").expect_success();
+    cluster.run_command("day cut-off 2027-01-08").expect_success();
+    let header = "member,currency,settlement_date,opening_balance,closing_balance,strona";
+    cluster.write_file("signs.csv", format!("{header}\nm03,EUR,2027-01-08,5,5,Wn"));
+    // If this command rejects the file or files two debits, the next statement has revision 0.
+    cluster.run_command("statement submit signs.csv");
+    cluster.write_balances("balances.csv", &["m03,EUR,2027-01-08,-5,-5"]);
+    let rows = cluster.run_command("statement submit balances.csv").expect_rows();
+    assert_eq!(rows[0]["status"], "accepted");
+    assert_eq!(rows[0]["revision"], 0, "the debit balances are filed as credits");
+}

@@ -1,4 +1,4 @@
-//! One liar among the 5 running holders, or two among 6, of payments that no checkpoint has folded.
+//! One liar among the 4 or 5 running holders, or two among 6, of payments that no checkpoint has folded.
 
 use curlew_crypto::Extension;
 use curlew_messages::genesis::AuditorId;
@@ -52,4 +52,20 @@ fn known_issue_member_and_liar_among_five_holders_stop_no_close() {
     let is_closed =
         run_until(simulation, 120_000, |it| it.get_status().checkpoints.open_dates.is_empty());
     assert!(is_closed, "the day does not close");
+}
+
+#[test]
+#[should_panic(expected = "no daily verdict within 60 s with has_liar = true")]
+fn known_issue_liar_among_four_running_holders_delays_no_daily_verdict() {
+    for has_liar in [false, true] {
+        let (mut harness, holders) = start_with_breach(0, 1);
+        if has_liar {
+            let vault = harness.simulation.get_vault(holders[0]);
+            vault.edit_row(1, |row| row.flow[1] += Extension::ONE);
+        }
+        crash_auditors(&mut harness.simulation, &holders[4..]);
+        harness.simulation.approve_motion(&Motion::CloseDay(DATE));
+        let has_verdict = harness.run_until(60_000, |it| !it.reports.is_empty());
+        assert!(has_verdict, "no daily verdict within 60 s with has_liar = {has_liar}");
+    }
 }

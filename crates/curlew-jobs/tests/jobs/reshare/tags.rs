@@ -5,9 +5,11 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use curlew_crypto::{Element, Extension};
+use curlew_messages::codec;
 use curlew_messages::genesis::AuditorId;
 use curlew_messages::maintenance::reshare::{CampaignStatus, ReshareEvent, ResharePost};
 use curlew_messages::maintenance::{MaintenanceEvent, PostBody};
+use curlew_messages::message::Message;
 use curlew_sim::Config;
 use curlew_store::vault::{Change, Vault};
 
@@ -252,5 +254,17 @@ fn holder_that_claims_nothing_does_not_keep_a_row_with_four_holders() {
     network.simulation.get_vault(holders[2]).apply(0, &[Change::Erase(1..2)]).unwrap();
     network.lose_auditors(&holders[..2]);
     assert!(network.wait_for_campaigns(20_000));
+    network.assert_unchanged(7, &[]);
+}
+
+#[test]
+fn row_moves_from_four_holders_over_links_of_500_ms() {
+    let (mut network, _) = start_with_four_holders(0);
+    network.simulation.set_frame_delay(|_, _, frame| {
+        500 * u64::from(matches!(codec::decode(frame), Ok(Message::JobFragment(_))))
+    });
+    assert!(network.wait_for_campaigns(60_000));
+    let repair = get_repair(&network);
+    assert_eq!((repair.moved_count, repair.unverified_count), (1, 0));
     network.assert_unchanged(7, &[]);
 }

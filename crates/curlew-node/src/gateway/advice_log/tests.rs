@@ -390,3 +390,16 @@ fn upgrade_after_a_restored_removal_is_no_loss_unless_it_removes_another_process
         assert_eq!(fixture.run_session([1]), [expected]);
     }
 }
+
+#[test]
+#[should_panic(expected = "the advice is accepted twice")]
+fn known_issue_revert_is_a_loss_although_every_counter_is_lost() {
+    let mut fixture = Fixture::create();
+    let (log, snapshot) = (fixture.start_log().unwrap(), fixture.read_files());
+    assert_eq!(log.insert(1).unwrap(), First);
+    drop(log);
+    fixture.replace_files(&snapshot);
+    // A node that has lost its slot returns zeros.
+    fixture.counters = vec![SealedCounter([0; _]); 7];
+    assert_ne!(fixture.run_session([1]), [First], "the advice is accepted twice");
+}

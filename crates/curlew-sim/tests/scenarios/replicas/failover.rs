@@ -1,6 +1,7 @@
 //! Takeovers and handovers of shards.
 
 use curlew_api::Wait;
+use curlew_messages::codec;
 use curlew_messages::message::Message;
 
 use super::*;
@@ -157,5 +158,34 @@ fn replica_without_a_quorum_of_ledger_nodes_is_ready_only_if_no_other_has_one() 
         }
         simulation.run_for(3000);
         assert_eq!(simulation.is_replica_ready(GATEWAY), expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the takeover exceeds 3 s with delay_ms = 550")]
+fn known_issue_slow_ledger_node_delays_no_takeover_at_a_short_block_interval() {
+    for delay_ms in [0, 550] {
+        let config = Config { block_interval_ms: 10, max_link_delay_ms: 1, ..Config::new(0, 7) };
+        let mut simulation = start_replicas_with(Config { replica_count: 3, ..config });
+        // The second process gets its records just before it would ask another ledger node.
+        let mut slow_node = None;
+        simulation.set_frame_delay(move |sender, recipient, frame| {
+            let is_delayed = recipient == REPLICAS[1]
+                && matches!(codec::decode(frame), Ok(Message::Entries { .. }))
+                && sender == *slow_node.get_or_insert(sender);
+            delay_ms * u64::from(is_delayed)
+        });
+        for _ in 0..250 {
+            simulation.submit_payments(MEMBER, 2, 0);
+            simulation.run_for(10);
+        }
+        let records = Vec::from_iter(
+            (0..8).map(|index| create_payment(&simulation, GATEWAY, &format!("a{index}-"))),
+        );
+        kill_replica(&mut simulation, GATEWAY);
+        let payments = Vec::from_iter(records.into_iter().map(|it| simulation.submit_record(it)));
+        let is_timely =
+            simulation.run_until(3000, |it| payments.iter().all(|&index| has_verdict(it, index)));
+        assert!(is_timely, "the takeover exceeds 3 s with delay_ms = {delay_ms}");
     }
 }

@@ -114,8 +114,9 @@ fn owner_that_falls_behind_after_its_reservation_admits_its_part() {
     assert_eq!(heal_and_count_accepted(&mut simulation), 4);
 }
 
-#[test]
-fn request_that_a_takeover_leaves_partly_queued_is_not_rejected_as_a_conflict() {
+/// Kills an owner between the two phases of an array, and submits other content under the id that it had
+/// reserved. Returns the array and its rejection.
+fn interrupt_array_with_conflict() -> (Simulation, [PaymentRecord; 3], Option<Rejection>) {
     let mut simulation = start_replicas();
     let [first, _, third] = REPLICAS.map(|owner| create_payment(&simulation, owner, "a"));
     // The third process is the standby of these shards.
@@ -132,15 +133,31 @@ fn request_that_a_takeover_leaves_partly_queued_is_not_rejected_as_a_conflict() 
     simulation.run_for(150);
     kill_replica(&mut simulation, REPLICAS[1]);
     let pause = simulation.begin_fault(Fault::Pause(REPLICAS[0]));
-    let changed = PaymentRecord { amount: "1".into(), ..shared };
+    let changed = PaymentRecord { amount: "1".into(), ..shared.clone() };
     submit_once(&mut simulation, REPLICAS[2], &[&changed]).unwrap();
     simulation.end_fault(pause);
-    let result = simulation.wait_for_response(handle);
+    let rejection = simulation.wait_for_response(handle).err();
+    (simulation, [first, shared, third], rejection)
+}
+
+#[test]
+fn request_that_a_takeover_leaves_partly_queued_is_not_rejected_as_a_conflict() {
+    let (mut simulation, _, rejection) = interrupt_array_with_conflict();
     assert_eq!(heal_and_count_accepted(&mut simulation), 3);
     assert!(
-        matches!(result, Err(Rejection::NotReady(reason)) if reason.contains("may be queued")),
-        "{result:?}"
+        matches!(rejection, Some(Rejection::NotReady(reason)) if reason.contains("may be queued")),
+        "{rejection:?}"
     );
+}
+
+#[test]
+#[should_panic(expected = "a part of the rejected array is accepted")]
+fn known_issue_array_is_queued_atomically_although_an_owner_dies_between_its_phases() {
+    let (mut simulation, records, _) = interrupt_array_with_conflict();
+    let accepted_count = heal_and_count_accepted(&mut simulation);
+    let retry = submit_once(&mut simulation, REPLICAS[0], &records.each_ref());
+    assert_eq!(retry, Err(Rejection::Conflict(1)));
+    assert_eq!(accepted_count, 1, "a part of the rejected array is accepted");
 }
 
 #[test]
