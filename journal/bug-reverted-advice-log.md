@@ -65,3 +65,11 @@ returned file, an unconfirmed mark and a backup of version 1. Each fails with it
 **Cost.** In one run of each development build on a loaded machine, one advice took 102 ms instead of 23 (median of 21), and 20,000 compact ones 2.7 s instead
 of 1.9. Each gateway process exchanges 10 small frames a second with each ledger node, and is not ready until a quorum has answered once. With more than `f`
 silent ledger nodes, a receipt takes 2 s. A gateway of 0.1.0 that upgrades without its index fails closed.
+
+## A regression
+
+A model tester of the fix found that SIGTERM just after a 503 left an unrevoked mark, so the advice was a replay without a receipt. The shutdown now waits for the
+revocation. `advice_that_was_unavailable_is_unused_after_a_graceful_restart` failed without that.
+
+As a reviewer, that tester accepted that an isolated gateway must refuse advices. It rejected the arguments for unsynced counters and memory snapshots: syncing, or waiting for
+both groups, would close them at a cost in speed or availability. Neither has been tried.

@@ -12,7 +12,7 @@ use std::time::Duration;
 use curlew_gateway::{AdviceCommand, AdviceResult, Presentation};
 use curlew_ledger_client::{CounterGroup, LedgerClient};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Mutex, mpsc, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 use tracing::warn;
@@ -39,12 +39,14 @@ struct SentCount {
     is_stored: bool,
 }
 
-/// Compares the log with the ledger once the index is complete, and then applies `commands`.
+/// Compares the log with the ledger once the index is complete, and then applies `commands`. It holds
+/// `batch_lock` while the log has marks that it may have to revoke.
 pub(super) async fn run_advice_log(
     storage: Storage,
     mut commands: Commands,
     ledger: Arc<LedgerClient>,
     mut driver: DriverHandle,
+    batch_lock: Arc<Mutex<()>>,
 ) -> io::Result<()> {
     if driver.has_complete_index.wait_for(|&is_complete| is_complete).await.is_err() {
         return Ok(());
@@ -76,7 +78,7 @@ pub(super) async fn run_advice_log(
     let (count_sender, sent_count) = watch::channel(SentCount::default());
     tokio::select! {
         result = send_counters(&log, &ledger, count_sender) => result,
-        result = apply_commands(&log, commands, sent_count, &driver) => result,
+        result = apply_commands(&log, commands, sent_count, &driver, &batch_lock) => result,
     }
 }
 
@@ -110,10 +112,12 @@ async fn apply_commands(
     mut commands: Commands,
     mut sent_count: watch::Receiver<SentCount>,
     driver: &DriverHandle,
+    batch_lock: &Mutex<()>,
 ) -> io::Result<()> {
     let write_timeout = if log.replicas.count == 1 { Duration::MAX } else { WRITE_TIMEOUT };
     let mut waiting = Vec::new();
     while !waiting.is_empty() || commands.recv_many(&mut waiting, MAX_COMMANDS_PER_SYNC).await > 0 {
+        let _guard = batch_lock.lock().await;
         let batch = Arc::<[_]>::from(std::mem::take(&mut waiting));
         let (writer, input) = (log.clone(), batch.clone());
         let mut write = spawn_blocking(move || writer.apply_commands(&input));

@@ -145,11 +145,13 @@ async fn serve_gateway(
     let (advice_sender, advice_commands) = mpsc::unbounded_channel();
     let (driver, handle) =
         Driver::new(hooks, gateway, endpoint, replica_endpoint, advice_sender, roster);
+    let advice_lock = Arc::new(tokio::sync::Mutex::new(()));
     let advice_writer = advice_writer::run_advice_log(
         storage.clone(),
         advice_commands,
         driver.ledger.clone(),
         handle.clone(),
+        advice_lock.clone(),
     );
     // Rotating an API token revokes the viewer tokens that it may have created.
     let token_digests: Vec<_> = config.token_digests.iter().flat_map(|digest| digest.0).collect();
@@ -191,7 +193,13 @@ async fn serve_gateway(
             .await?;
     let drain = async {
         shutdown.await?;
-        if timeout(DRAIN_TIMEOUT, drain_gateway(server, &handle)).await != Ok(true) {
+        let finish = async {
+            let is_drained = drain_gateway(server, &handle).await;
+            // The mark of a request that got 503 must be revoked, and no further one written.
+            std::mem::forget(advice_lock.lock().await);
+            is_drained
+        };
+        if timeout(DRAIN_TIMEOUT, finish).await != Ok(true) {
             warn!("stopping before all requests and payments have finished");
         }
         Ok(())

@@ -22,6 +22,10 @@ async fn commands_print_final_facts_in_a_ledger_stall_also_after_a_restart_of_th
     });
     let export = cluster.run_command("certificate --failed");
     assert!(export.stderr.contains(&format!("`curlew certificate 1 {reaudit}`")), "{export:?}");
+    cluster.write_file("failed.json", export.expect_success());
+    let rows =
+        cluster.run_offline("verify failed.json --genesis cluster/genesis.json --output json");
+    assert_eq!(rows.expect_rows()[0]["valid"], true);
 
     // The exit status is 1 if the command cannot prove that its output is complete.
     let mut commands = vec![

@@ -128,3 +128,24 @@ async fn refusal_outlasts_other_content_and_a_key_rotation() {
     cluster.run_command("schedule set --date-window-ahead unlimited").expect_success();
     submit_payment("2090-01-08").await;
 }
+
+#[tokio::test]
+async fn advice_that_was_unavailable_is_unused_after_a_graceful_restart() {
+    let cluster = TestCluster::start(1);
+    cluster.write_payments("p.csv", &["a,m01,m02,D,C,5.00,EUR,2027-01-08"]);
+    cluster.run_command("submit p.csv --wait").expect_success();
+    let advice = cluster.run_command("advice create p.csv").expect_json();
+    let verify_advice = async || {
+        let client =
+            crate::plain_client::PlainClient::new(&cluster, "m02", reqwest::Client::builder());
+        client.send_request(0, "/v1/advice/verify", Some(&advice)).await.unwrap().0
+    };
+    cluster.run_offline("verdicts --config cluster/clients/m02.toml").expect_success();
+    for node in cluster.open_cluster().select_nodes(&["f01", "f02", "f03", "f04-a1"]).unwrap() {
+        node.pid_file().send_signal(rustix::process::Signal::KILL).unwrap();
+    }
+    assert_eq!(verify_advice().await, 503);
+    cluster.run_command("cluster stop m02").expect_success();
+    cluster.run_command("cluster up").expect_success();
+    assert_eq!(verify_advice().await, 200);
+}
