@@ -290,3 +290,16 @@ fn refusal_of_an_early_statement_outlasts_its_reason_unless_it_is_not_final() {
         assert_eq!(count_accepted(&simulation), 4);
     }
 }
+
+#[test]
+#[should_panic(expected = "a copy of the refused statement is accepted")]
+fn known_issue_refusal_of_an_early_statement_without_as_of_is_final() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    let position = locate_request(&simulation, None);
+    let states = execute_statement(&mut simulation, 1, position).unwrap().states;
+    assert_eq!(states[0], PaymentState::Refused(RefusalReason::TotalsNotFixed));
+    simulation.fix_totals(create_statement(1).settlement_date);
+    let _ = execute_statement(&mut simulation, 1, position);
+    simulation.run_for(2000);
+    assert_eq!(count_accepted(&simulation), 0, "a copy of the refused statement is accepted");
+}

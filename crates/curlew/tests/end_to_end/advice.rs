@@ -142,3 +142,19 @@ fn known_issue_advice_with_another_payment_id_is_a_mismatch() {
     assert_ne!(verification.exit_code, Some(0), "the advice verifies with another payment_id");
     verification.expect_error(&["does not open"]);
 }
+
+#[test]
+#[should_panic(expected = "the retry gets 503")]
+fn known_issue_retry_gets_its_receipt_after_a_restart_without_a_majority_of_auditors() {
+    let cluster = TestCluster::start(1);
+    cluster.write_payments("p.csv", &["a,m01,m02,D1,C1,5.00,EUR,2027-01-08"]);
+    cluster.run_command("submit p.csv --wait").expect_success();
+    cluster.write_file("advice.json", cluster.run_command("advice create p.csv").expect_success());
+    let verify_advice = || cluster.run_command("advice verify advice.json --idempotency-key k");
+    let expected = verify_advice().expect_success();
+    cluster.run_command("cluster stop f01-a1 f02-a1 f03-a1 f04-a1 m02").expect_success();
+    cluster.run_command("cluster start m02").expect_success();
+    let retry = verify_advice();
+    assert!(!retry.stderr.contains("503"), "the retry gets 503: {}", retry.stderr);
+    assert_eq!(retry.expect_success(), expected);
+}

@@ -259,3 +259,19 @@ fn repeated_limits_undo_no_correction_after_a_member_has_left() {
     set_limits("*,*,EUR,2000,9000").expect_error(&["repeats an earlier command"]);
     set_limits("*,*,EUR,300,9000").expect_success();
 }
+
+#[test]
+#[should_panic(expected = "the withdrawn limits replace their correction")]
+fn known_issue_withdrawn_limits_undo_no_correction_after_a_member_has_left() {
+    let cluster = TestCluster::start(1);
+    let header = "member,counterparty,currency,transaction_limit,daily_limit";
+    cluster.write_file("wrong.csv", format!("{header}\n*,*,EUR,2000,9000\n"));
+    cluster.write_file("correct.csv", format!("{header}\n*,*,EUR,200,9000\nm03,*,EUR,100,9000\n"));
+    let command = "policy set --limits wrong.csv";
+    drop(start_approval(&cluster, command));
+    run_for_firms(&cluster, "policy set --limits correct.csv", 1..=7).expect_success();
+    run_for_firms(&cluster, "member remove m03 --wait", 1..=7).expect_success();
+    let repetition = run_for_firms(&cluster, command, 2..=6);
+    assert_ne!(repetition.exit_code, Some(0), "the withdrawn limits replace their correction");
+    repetition.expect_error(&["repeats an earlier command"]);
+}

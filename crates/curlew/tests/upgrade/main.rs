@@ -1,6 +1,7 @@
 //! Starts the clusters that earlier releases filled, in `fixtures/`, under the current executable.
 
 mod address_lines;
+mod converted_files;
 mod fixture;
 mod former_ids;
 #[path = "../harness/mod.rs"]

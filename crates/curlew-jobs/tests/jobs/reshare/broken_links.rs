@@ -1,8 +1,9 @@
 //! Jobs finish through relays while links between auditors are broken.
 
+use curlew_messages::NodeId;
 use curlew_messages::genesis::AuditorId;
 use curlew_rules::MemberId;
-use curlew_sim::{Config, Simulation};
+use curlew_sim::{Config, Fault, Simulation};
 
 use super::support::*;
 use crate::support::{break_links, erase_disks, run_until, start_with_payments};
@@ -71,4 +72,42 @@ fn payments_get_verdicts_without_any_link_between_auditors() {
     break_links(simulation, &Vec::from_iter(links));
     simulation.submit_payments(MemberId(0), 8, 3);
     assert!(run_until(simulation, 10_000, |it| it.list_rows().len() == 8));
+}
+
+/// Returns the greatest age of a payment without a checkpoint, while 5 of the 45 links between auditors are
+/// broken and that set changes every `period_s`.
+fn measure_checkpoint_delay_ms(seed: u64, period_s: usize) -> u64 {
+    let simulation = &mut start_with_payments(Config::new(seed, 10), 0);
+    let links = Vec::from_iter((0..10).flat_map(|last| (0..last).map(move |first| [first, last])));
+    let (mut uncovered, mut max_delay_ms) = (Vec::new(), 0);
+    for elapsed_s in 0..100 {
+        let (set_index, age_s) = (elapsed_s / period_s, elapsed_s % period_s);
+        if age_s == 0 {
+            simulation.end_all_faults();
+        }
+        // A link loses frames for 1 s before its connection closes. The stride 17 is coprime to 45.
+        for link in links.iter().cycle().step_by(17).skip(5 * set_index).take(5) {
+            if age_s < 2 {
+                let [sender, recipient] =
+                    [age_s, 1 - age_s].map(|it| vec![NodeId::Auditor(AuditorId(link[it]))]);
+                simulation.begin_fault(Fault::OneWayPartition(sender, recipient));
+            }
+        }
+        simulation.submit_payments(MemberId(0), 3, 3);
+        simulation.run_for(1000);
+        let (status, now_ms) = (simulation.get_status(), simulation.now_ms());
+        uncovered.retain(|&(end, _)| end > status.checkpoints.end_position);
+        uncovered.push((status.positions.end, now_ms));
+        max_delay_ms = max_delay_ms.max(now_ms - uncovered[0].1);
+    }
+    max_delay_ms
+}
+
+#[test]
+#[should_panic(expected = "no checkpoint within 60 s with period_s = 2")]
+fn known_issue_checkpoint_covers_payments_within_sixty_seconds_while_broken_links_change() {
+    for period_s in [100, 2] {
+        let delay_ms = measure_checkpoint_delay_ms(0, period_s);
+        assert!(delay_ms < 60_000, "no checkpoint within 60 s with period_s = {period_s}");
+    }
 }
