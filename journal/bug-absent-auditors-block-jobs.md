@@ -46,3 +46,6 @@ drops the census posts instead.
 
 **Cost.** Up to about 3 MB of ledger state. A census adds about 4 bytes to the blocks for each position among 60 auditors, by calculation, once after the upgrade
 and in the retries of such an outage. A range with a row that has fewer than 3 running holders still waits, and so does one whose refusals are no longer recorded.
+
+**Open.** A model tester of the fix found that the census after an upgrade waits while 4 or more firms have a stopped auditor, so the stall remains until it has run. No fix was tried.
+The test is `known_issue_refresh_finishes_although_five_auditors_are_stopped_since_the_upgrade`.

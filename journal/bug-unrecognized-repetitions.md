@@ -25,4 +25,6 @@ Sanctions keys are compared by majority, because this release derives more of th
 `repeated_policy_from_before_the_upgrade_is_superseded` replaces an expected failure that asked the ledger for this answer. It and
 `repeated_limits_undo_no_correction_after_a_member_has_left` run the commands, and fail without the comparison.
 
+A model tester of this fix showed that a placeholder in the earlier list defeated the comparison, which now also counts the additions that a list undoes.
+
 **Cost.** In those periods a `policy set --config` downloads up to 30 days of versions, and all of 0.1.0. A list that only drops recent additions needs `--supersede` too.

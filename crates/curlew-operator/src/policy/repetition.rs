@@ -81,7 +81,7 @@ fn restores_part(part: PolicyPart, policies @ [earlier, _, next]: [&Policy; 3]) 
     }
 }
 
-/// Whether `next` has most of `earlier`, and undoes most of the removals since or removes only additions.
+/// Whether `next` has most of `earlier`, and undoes most removals or additions since, or removes only additions.
 /// This release derives further keys from the same file, so the sets of a repetition are not equal.
 fn restores_keys<K: Eq + Hash>([earlier, current, next]: [HashSet<K>; 3]) -> bool {
     let has_majority =
@@ -89,8 +89,11 @@ fn restores_keys<K: Eq + Hash>([earlier, current, next]: [HashSet<K>; 3]) -> boo
     let removed_keys = Vec::from_iter(current.difference(&next));
     let removes_only_additions =
         !removed_keys.is_empty() && !removed_keys.iter().any(|key| earlier.contains(key));
+    let undone_count = removed_keys.iter().filter(|key| !earlier.contains(key)).count();
     has_majority(earlier.iter().collect())
-        && (removes_only_additions || has_majority(earlier.difference(&current).collect()))
+        && (removes_only_additions
+            || 2 * undone_count > current.difference(&earlier).count()
+            || has_majority(earlier.difference(&current).collect()))
 }
 
 #[cfg(test)]
@@ -105,6 +108,9 @@ mod tests {
             ("ab", "aAbBcC", "aAbB", true),
             ("ab", "ac", "aAbB", true),
             ("ab", "abc", "aAbB", true),
+            // This release derives no key from the placeholder `n`.
+            ("abn", "abcn", "aAbB", true),
+            ("abn", "abcn", "aAbBcC", false),
             ("ab", "ab", "aAbB", false),
             ("ab", "abc", "aAbBcCdD", false),
             ("ab", "aAbBcC", "aAcC", false),

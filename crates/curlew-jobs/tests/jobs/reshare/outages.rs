@@ -178,6 +178,26 @@ fn repair_and_refresh_finish_despite_refused_positions_and_stopped_auditors() {
 }
 
 #[test]
+#[should_panic(expected = "the refresh is unfinished")]
+fn known_issue_refresh_finishes_although_five_auditors_are_stopped_since_the_upgrade() {
+    let config =
+        Config { auditor_counts: vec![2; 12], has_revised_rules: false, ..create_config(0) };
+    let mut network = Network::from_config(config, 1);
+    submit_refused_payments(&mut network.simulation);
+    network.simulation.run_for(3000);
+    let rows = network.simulation.list_rows();
+    let count_rows = |id: &AuditorId| rows.values().flatten().filter(|it| it.0 == *id).count();
+    let firms = (0..5).map(|firm| [2 * firm, 2 * firm + 1].map(AuditorId));
+    let stopped = Vec::from_iter(firms.filter_map(|ids| ids.into_iter().min_by_key(count_rows)));
+    crash_auditors(&mut network.simulation, &stopped);
+    network.simulation.activate_revised_rules();
+    network.start_refresh();
+    let is_finished = network.wait_for_campaigns(60_000);
+    assert_eq!(network.get_refresh().unwrap().moved_count, rows.len() as u64);
+    assert!(is_finished, "the refresh is unfinished");
+}
+
+#[test]
 fn two_liars_hide_no_row_whose_other_holders_are_stopped() {
     for is_listed_in_census in [false, true] {
         let config = Config { auditor_counts: vec![2; 10], ..create_config(0) };
