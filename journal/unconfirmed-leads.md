@@ -4,6 +4,13 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 
 | area | lead | source |
 | --- | --- | --- |
+| storage | `curlew-lsm` removes files without keeping their inodes until the removal is durable. Without a journal, a power loss linked index files to those of an advice log. | one run, without advices |
+| reads | With replicas in a ledger stall, a listing showed `pending` after 60 s, or was empty although a verdict had been served. | the simulator, whose read barrier may be the cause |
+| payments | A placeholder for a payment to a member that was just removed may show the ledger its counterparty. A barred payment's far date keeps its group's key after a rotation. An interrupted revision counts as current. | reading |
+| files | `statement submit` with an ignored column needs the totals, and may miss the window while they cannot be fetched. | reading |
+| ledger | A quorum that is restored from the output of `init` has `first-start`, and may start a second history. | reading |
+| ledger | In stalls of 10 to 12 s, a payment's `time` was up to 4 s before its submission. One verdict took 19.7 s after 3 ledger nodes were killed. | one run each |
+| jobs | Without direct links, one faulty relay at a time made honest auditors suspects, and evicted one. | 2 runs; the eviction in one |
 | upgrade | In `upgrade/lost_payments.rs` a day did not close within 120 s of the write-off. The test may have taken a partial remedy while auditors were starting, and now waits for a complete one. | one run on a loaded machine; 11 others passed |
 | reads | Seed 52127 with `--pruning` ended without a certificate of one position, at fbcfa866. | the simulator; not traced |
 | upgrade | An auditor was not ready 60 s after an upgrade from 0.1.0, at a load average above 300. | 1 of 3 upgrades; no log |
@@ -15,4 +22,16 @@ Model testers and the authors of the fixes left these. None has been reproduced 
 
 [triage.md](triage.md) has the older leads and limits, and marks those that are open.
 
-The arguments in the journal files of the open bugs, such as [reverted advice logs](bug-reverted-advice-log.md), have had no second reader.
+Changed tests that a second reader judged weaker, or has not read:
+
+| test | change |
+| --- | --- |
+| `liar_gets_few_findings_recorded_...` | Weaker: it allows 121 records a minute instead of 8, since each loss is recorded at once. It limits repairs to 7. |
+| `screening/mixed_text.rs` | Weaker: `GONZALEZ Pedro` no longer matches `GONZALEZXXX`. |
+| two tests of delayed statements | They expect a rejection that the Rust client retries. |
+| `final_facts.rs` | It verifies the export again, but not the re-audit certificate, which the export no longer has. |
+| `balances.rs` | The rows with `+` and `-` have a descriptive title, since a dash under an unknown one is refused at once. Not reviewed. |
+| `statement_order.rs` | It opens a connection after each result. Not reviewed. |
+| the tests of two liars, quotas and withholders; the upgrade's `open-batch` fixture; `lose_segment_files`; the failed attempts under outliers | Not reviewed. |
+
+The arguments that [a served verdict](bug-served-verdict-not-final.md) and [lost acknowledgements](bug-lost-acknowledgements.md) have no complete fix have no recorded second reader.
