@@ -249,3 +249,45 @@ fn known_issue_verdict_arrives_in_a_stall_after_a_restart_of_the_dealing_gateway
         assert!(has_verdict, "no verdict with is_restarted = {is_restarted}");
     }
 }
+
+/// Returns whether batch 41 closes while `down_count` of 12 ledger nodes are down, if only one witness
+/// has receipted it and 4 holders lose their disks before the ledger has their acknowledgements.
+fn is_closed_after_single_receipt(seed: u64, down_count: u8) -> bool {
+    let mut simulation = start_simulation(Config::new(seed, 12));
+    // The ledger detects an empty disk only after it has recorded a write to that disk.
+    simulation.submit_payments(MEMBER, 40, 0);
+    simulation.run_for(5000);
+    let uninformed = list_firm_nodes(1..12);
+    simulation.set_frame_filter(move |_, recipient, frame| {
+        !(uninformed.contains(&recipient) && decode_entry(frame).is_some_and(|it| it.is_evidence()))
+    });
+    simulation.submit_payments(MEMBER, 1, 0);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| it.batches().contains_key(&41)));
+    let stall = simulation.begin_fault(Fault::LedgerStall);
+    simulation.run_for(600);
+    let holders = simulation.batches()[&41].list_holders(0).into_iter().map(NodeId::Auditor);
+    let loss = simulation.begin_fault(Fault::Crash(holders.take(4).collect(), DiskState::Empty));
+    simulation.run_for(300);
+    simulation.clear_mempool();
+    simulation.set_frame_filter(|_, _, _| true);
+    simulation.end_fault(loss);
+    simulation.run_for(1000);
+    let nodes = list_firm_nodes(12 - down_count..12);
+    let crash = simulation.begin_fault(Fault::Crash(nodes, DiskState::Current));
+    simulation.end_fault(stall);
+    let is_closed = simulation.run_until(120_000, |it| it.batches()[&41].is_closed);
+    simulation.end_fault(crash);
+    assert!(simulation.run_until(TIMEOUT_MS, |it| it.batches()[&41].is_closed));
+    is_closed
+}
+
+#[test]
+fn batch_with_one_receipt_for_lost_disks_closes_while_two_ledger_nodes_are_down() {
+    assert!(is_closed_after_single_receipt(0, 2));
+}
+
+#[test]
+#[should_panic(expected = "batch 41 is not closed")]
+fn known_issue_batch_with_one_receipt_for_lost_disks_closes_while_three_ledger_nodes_are_down() {
+    assert!(is_closed_after_single_receipt(0, 3), "batch 41 is not closed");
+}

@@ -5,6 +5,7 @@ mod close_order;
 mod days;
 mod dealings;
 mod delays;
+mod earlier_policies;
 mod faults;
 mod five_holders;
 mod forged_flows;
