@@ -30,7 +30,7 @@ Changed tests that a second reader judged weaker, or has not read:
 | `screening/mixed_text.rs` | Weaker: `GONZALEZ Pedro` no longer matches `GONZALEZXXX`. |
 | two tests of delayed statements | They expect a rejection that the Rust client retries. |
 | `final_facts.rs` | It verifies the export again, but not the re-audit certificate, which the export no longer has. |
-| `balances.rs` | The rows with `+` and `-` have a descriptive title, since a dash under an unknown one is refused at once. Not reviewed. |
+| `balances.rs`, `totals.rs` | The rows with `-` have a descriptive title, since a dash under an unknown one is refused at once. Not reviewed. |
 | `statement_order.rs` | It opens a connection after each result. Not reviewed. |
 | the tests of two liars, quotas and withholders; the upgrade's `open-batch` fixture; `lose_segment_files`; the failed attempts under outliers | Not reviewed. |
 

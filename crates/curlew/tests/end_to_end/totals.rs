@@ -44,10 +44,14 @@ fn member_finds_an_unannounced_cent_and_passes_the_day() {
 
     // Each pair of balances agrees with the totals of m01 only if one or both are debits.
     let header = "member,currency,settlement_date,opening_balance,closing_balance,strona";
-    for balances in ["5,5.02,Wn", "0.01,0.01,2", "0,0.02,-"] {
+    for (balances, title) in
+        [("5,5.02,Wn", "strona"), ("0.01,0.01,2", "strona"), ("0,0.02,-", "approver")]
+    {
+        let header = header.replace("strona", title);
         cluster.write_file("signs.csv", format!("{header}\nm01,EUR,2027-01-08,{balances}"));
         let submission = cluster.run_command("statement submit signs.csv");
-        submission.expect_error(&["line 2: strona: an ignored column seems to hold the sign"]);
+        submission
+            .expect_error(&[&format!("line 2: {title}: an ignored column seems to hold the sign")]);
     }
     cluster.write_file("signs.csv", format!("{header}\nm01,EUR,2027-01-08,1000,999.98,Ma"));
     let rows = cluster.run_command("statement submit signs.csv").expect_rows();
