@@ -12,4 +12,19 @@
 
 **Cost.** One more request for each member and date of such a file. A false statement that differs only by a sign is refused until the extra columns are removed.
 
-**Limits.** If a day's net flow is zero and both balances are debits, the totals cannot show an unknown mark; the next day with a net flow does. `D` or `S` under an unknown title is ambiguous, and stays an error that names the column.
+## One rule for unfamiliar cells
+
+That fix still filed two `Wn` debits as credits on a day without a net flow, and refused `-`, `D` and `S` under any unfamiliar title.
+
+**Fix.** The reader reports such a cell as a possible sign, and the command files its row only if the network's data excludes every other sign. If the totals agree with a row, only two
+equal credits have a second reading. The previous closing balance decides those: each half of a balance is a transaction with its own content tag, so the gateway can compare one that it does
+not store. A value beside two confirmed credits is no sign in any row. `validate` dropped the column, which made its output a file of credits; it now keeps it.
+
+The lead that `statement submit` may miss the window was right: any ignored column made it wait for totals. Now only a possible sign does, and the notice names the line, the column and the remedy.
+The check also passed a date whose totals were not fixed, although they could be by the time of the submission.
+
+**Tests.** `unknown_debit_mark_files_no_credit_on_a_day_with_zero_net_flow` and the dash and `D` of `short_cell_under_an_unknown_title_is_a_possible_sign` were expected failures.
+`etumerkki` moved from the reader's refusals to that test, since no file distinguishes it from `osasto`.
+
+**Cost.** A new field of `/v1/statements/check`, and a second such request. A possible sign is an error beside a discrepancy, and in a member's first statement if that has no net flow: a debit and a credit
+then give the same file and the same network. Under a familiar title such as `note`, an unknown mark in that first statement is still ignored.

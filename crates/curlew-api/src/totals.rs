@@ -100,6 +100,10 @@ pub struct StatementCheck {
     /// discrepancy is zero.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub written_off: bool,
+    /// Present if the opening balance is the closing balance of the latest statement in the currency that
+    /// the member has filed for the preceding year. A submission's result omits it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub matches_previous_closing: bool,
 }
 
 impl StatementCheck {
@@ -116,6 +120,7 @@ impl StatementCheck {
             discrepancy: format_amount(discrepancy, currency),
             matches_totals: discrepancy == 0,
             written_off,
+            matches_previous_closing: false,
         }
     }
 }

@@ -5,11 +5,13 @@ mod combination;
 mod csv_reader;
 mod pages;
 mod period;
+mod signs;
 
 use std::io::Read;
 
 pub use csv_reader::BALANCE_COLUMNS;
 use curlew_rules::{Currency, SettlementDate, StatementRecord};
+pub use signs::PossibleSign;
 
 use crate::source::Source;
 use crate::{InputError, MemberCodes};
@@ -43,6 +45,9 @@ pub struct BalanceFile {
     pub ambiguous_statements: Vec<((u64, StatementRecord), SettlementDate)>,
     /// The titles of the columns that are not read. One may hold a sign in an unknown notation.
     pub ignored_columns: Vec<String>,
+    /// The values of those columns that may mark a debit. A caller must not drop one, unless other data
+    /// confirms the balances of its rows.
+    pub possible_signs: Vec<PossibleSign>,
     /// Whether the file holds ISO 20022 messages, which name no member.
     pub is_camt053: bool,
     /// What a user should know about the file.
@@ -102,11 +107,16 @@ pub fn read_balances(
         Ok(())
     };
     let is_camt053 = source.is_xml();
-    let mut ignored_columns = Vec::new();
+    let mut columns = Vec::new();
     match is_camt053 {
         true => camt053::read_rows(source, options, &mut warnings, add_row)?,
-        false => ignored_columns = csv_reader::read_rows(source, add_row)?,
+        false => columns = csv_reader::read_rows(source, add_row)?,
     }
+    let ignored_columns = Vec::from_iter(columns.iter().map(|column| column.title.clone()));
+    let has_negative_balance = rows.iter().any(|row| row.balances.iter().any(|&it| it < 0));
+    let possible_signs = (columns.into_iter().enumerate())
+        .flat_map(|(index, column)| column.into_possible_signs(index, has_negative_balance))
+        .collect();
     warnings.extend(ignored_columns.iter().map(|title| format!("column {title:?} is ignored")));
     if rows.is_empty() {
         return Err(InputError::new("the file has no balances"));
@@ -129,6 +139,7 @@ pub fn read_balances(
         idle_statements,
         ambiguous_statements,
         ignored_columns,
+        possible_signs,
         is_camt053,
         warnings,
     })

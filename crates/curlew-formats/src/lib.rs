@@ -15,7 +15,9 @@ mod source;
 mod table;
 mod xml;
 
-pub use balances::{BALANCE_COLUMNS, BalanceFile, BalanceOptions, is_balance_file, read_balances};
+pub use balances::{
+    BALANCE_COLUMNS, BalanceFile, BalanceOptions, PossibleSign, is_balance_file, read_balances,
+};
 pub use error::InputError;
 pub use limits::read_limits;
 pub use member_codes::{MemberCodes, read_member_codes};

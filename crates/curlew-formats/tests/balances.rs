@@ -111,25 +111,37 @@ fn dash_under_a_descriptive_title_is_an_empty_cell() {
     }
 }
 
+/// Returns the possible signs among `cells`, which are in the column `title` of consecutive rows.
+fn list_possible_signs(title: &str, cells: &[&str], opening_balance: i32) -> Vec<String> {
+    let rows = (cells.iter().enumerate())
+        .map(|(index, cell)| format!("m{index},EUR,2027-01-08,{opening_balance},2,{cell}\n"));
+    let file = read_file(&format!("{HEADER},{title}\n{}", String::from_iter(rows))).unwrap();
+    file.possible_signs.into_iter().map(|sign| sign.cell).collect()
+}
+
 #[test]
-#[should_panic(expected = "a dash is an empty cell")]
-fn known_issue_dash_under_an_unknown_title_is_an_empty_cell() {
-    let result = read_file(&format!("{HEADER},osasto\nm01,EUR,2027-01-08,1,2,-"));
-    assert!(result.is_ok(), "a dash is an empty cell");
+fn short_cell_under_an_unknown_title_is_a_possible_sign() {
+    for title in ["osasto", "etumerkki", "strona"] {
+        for cell in ["-", "D", "S", "Wn", "Tartozik", "Má dáti", "借", "40", "*"] {
+            assert_eq!(list_possible_signs(title, &[cell, "", cell], 1), [cell]);
+        }
+        for cell in ["CR", "final", "2027-01-08", "4711", "0.5", "checked against the ledger"] {
+            assert_eq!(list_possible_signs(title, &[cell], 1), [""; 0]);
+        }
+    }
+    assert_eq!(list_possible_signs("cost_center", &["A", "D", "S", "-"], 1), ["D", "S"]);
+}
+
+#[test]
+fn many_values_or_a_negative_balance_leave_only_debit_symbols_as_possible_signs() {
+    assert_eq!(list_possible_signs("osasto", &["A", "B", "E", "F", "G", "D"], 1), ["D"]);
+    assert_eq!(list_possible_signs("osasto", &["A", "D"], -1), ["D"]);
 }
 
 #[test]
 fn dash_is_a_sign_beside_a_plus_or_under_a_title_that_may_describe_a_balance() {
-    for title in [
-        "type",
-        "Closing balance side",
-        "VZ",
-        "Vorzeichen",
-        "sign_2",
-        "Знак",
-        "polarity",
-        "etumerkki",
-    ] {
+    for title in ["type", "Closing balance side", "VZ", "Vorzeichen", "sign_2", "Знак", "polarity"]
+    {
         let result = read_file(&format!("{HEADER},{title}\nm01,EUR,2027-01-08,1,2,-"));
         assert_error(result, "seems to hold the sign");
     }
@@ -277,14 +289,4 @@ proptest! {
         let file = read_file(&format!("{HEADER}\n{row}")).unwrap();
         prop_assert_eq!(format_records(&file.statements), [row]);
     }
-}
-
-#[test]
-#[should_panic(expected = "a code under an unknown title is rejected")]
-fn known_issue_code_of_one_letter_under_an_unknown_title_is_ignored() {
-    let results = ["A", "D", "S"].map(|code| {
-        read_file(&format!("{HEADER},cost_center\nm01,EUR,2027-01-08,1,2,{code}")).is_ok()
-    });
-    assert!(results[0]);
-    assert_eq!(results, [true; 3], "a code under an unknown title is rejected");
 }

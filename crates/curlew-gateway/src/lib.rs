@@ -19,6 +19,7 @@ mod own_batch;
 mod payments;
 mod pipeline;
 mod placeholders;
+mod previous_closing;
 pub mod recovery;
 mod replicas;
 mod requests;
@@ -62,6 +63,7 @@ use self::own_batch::OwnBatch;
 use self::payments::Payments;
 pub use self::payments::{Attempt, Rejection};
 pub use self::pipeline::MAX_PENDING_COUNT;
+pub use self::previous_closing::matches_previous_closing;
 use self::replicas::Replicas;
 pub use self::replicas::{
     AdviceCommand, AdviceMark, AdviceResult, Presentation, ReplicaConfig, ReplicaFrame,

@@ -250,6 +250,14 @@ pub trait GatewayBackend: Send + Sync + 'static {
         date: SettlementDate,
     ) -> impl Future<Output = Result<MemberTotals, BackendError>> + Send;
 
+    /// Returns whether each of `statements` is known to open with the member's previous closing balance.
+    fn compare_opening_balances(
+        &self,
+        statements: Vec<BalanceStatement>,
+    ) -> impl Future<Output = Result<Vec<bool>, BackendError>> + Send {
+        std::future::ready(Ok(vec![false; statements.len()]))
+    }
+
     /// Lists the intraday verdicts of `date`, starting at the checkpoint `from`.
     fn list_exposure_verdicts(
         &self,

@@ -137,7 +137,7 @@ pub fn escape_control_characters(text: &str) -> Cow<'_, str> {
 
 /// Writes the rows of one result. [`Self::finish`] completes the output.
 pub struct RowWriter<W: Write = Stdout> {
-    columns: Vec<&'static str>,
+    columns: Vec<String>,
     encoder: Encoder<W>,
 }
 
@@ -149,14 +149,14 @@ enum Encoder<W: Write> {
 
 impl RowWriter {
     /// Starts a result on stdout.
-    pub fn open_stdout(format: Format, columns: &[&'static str]) -> io::Result<Self> {
+    pub fn open_stdout(format: Format, columns: &[&str]) -> io::Result<Self> {
         Self::new(io::stdout(), format, columns)
     }
 }
 
 impl<W: Write> RowWriter<W> {
     /// Starts a result with the header `columns` on `sink`.
-    pub fn new(sink: W, format: Format, columns: &[&'static str]) -> io::Result<Self> {
+    pub fn new(sink: W, format: Format, columns: &[&str]) -> io::Result<Self> {
         const BUFFER_BYTES: usize = 1 << 16;
         let encoder = match format {
             Format::Table => Encoder::Table(TableEncoder {
@@ -171,7 +171,8 @@ impl<W: Write> RowWriter<W> {
                 Encoder::Json { sink: BufWriter::with_capacity(BUFFER_BYTES, sink), is_empty: true }
             }
         };
-        let mut writer = Self { columns: columns.to_vec(), encoder };
+        let mut writer =
+            Self { columns: columns.iter().map(|&name| name.to_owned()).collect(), encoder };
         if format != Format::Json {
             writer.write_row(&columns.iter().map(|&name| name.into()).collect::<Vec<_>>())?;
         }

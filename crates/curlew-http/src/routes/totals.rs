@@ -40,8 +40,8 @@ pub(crate) async fn get_day_totals<B: GatewayBackend>(
 
 /// Check balance statements without submitting them
 ///
-/// Compares each statement with the member's audited totals. Nothing leaves the gateway. It stores no
-/// balance, so it cannot compare an opening balance with the previous closing balance.
+/// Compares each statement with the member's audited totals and its previous closing balance. Nothing
+/// leaves the gateway.
 #[utoipa::path(post, path = "/v1/statements/check", tag = "days",
     request_body = Statements,
     responses(
@@ -58,6 +58,10 @@ pub(crate) async fn check_statements<B: GatewayBackend>(
     let RecordList { records: statements, is_array } = read_statements(&gateway, request).await?;
     let checks = compare_with_totals(&gateway, &statements).await;
     let mut checks = checks.into_iter().collect::<Result<Vec<_>, _>>()?;
+    let results = gateway.await_backend(gateway.backend.compare_opening_balances(statements));
+    for (check, is_equal) in checks.iter_mut().zip(results.await?) {
+        check.matches_previous_closing = is_equal;
+    }
     Ok(Json(if is_array {
         StatementChecks::Many(checks)
     } else {

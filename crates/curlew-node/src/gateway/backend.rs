@@ -309,6 +309,13 @@ impl GatewayBackend for Backend {
         super::totals::get_totals(self, date).await
     }
 
+    async fn compare_opening_balances(
+        &self,
+        statements: Vec<BalanceStatement>,
+    ) -> Result<Vec<bool>, BackendError> {
+        super::totals::compare_opening_balances(self, statements).await
+    }
+
     async fn list_exposure_verdicts(
         &self,
         date: SettlementDate,

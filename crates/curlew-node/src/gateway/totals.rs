@@ -1,10 +1,11 @@
-//! The member's own totals, from the gateway's memory.
+//! The member's own totals, from the gateway's memory, and its previous closing balances.
 
 use std::time::Duration;
 
-use curlew_gateway::TotalsError;
+use curlew_gateway::{TotalsError, matches_previous_closing};
 use curlew_http::{BackendError, RecencyQuery};
-use curlew_rules::{MemberTotals, SettlementDate};
+use curlew_indexer::index::Index;
+use curlew_rules::{BalanceStatement, MemberTotals, SettlementDate};
 use tokio::time::{Instant, timeout_at};
 
 use super::backend::{Backend, create_unavailable_error};
@@ -48,4 +49,15 @@ pub(super) async fn get_totals(
             }
         }
     }
+}
+
+pub(super) async fn compare_opening_balances(
+    backend: &Backend,
+    statements: Vec<BalanceStatement>,
+) -> Result<Vec<bool>, BackendError> {
+    let (network, keys) = (backend.identity.network.clone(), backend.keys.clone());
+    let compare_balances = move |index: &Index| {
+        statements.iter().map(|it| matches_previous_closing(index, &network, &keys, it)).collect()
+    };
+    backend.read_index(compare_balances).await
 }

@@ -16,9 +16,8 @@ use futures::future::try_join_all;
 
 use super::arguments::{PaymentFileArguments, TargetArguments, parse_seconds};
 use super::statement_periods::{check_ambiguous_statements, select_owed_statements};
-use super::statement_signs::SignCheck;
+use super::statement_signs::{SignCheck, wait_for_totals};
 use crate::cluster::lock_file;
-use crate::day_phases::wait_for_gateway;
 use crate::gateways::Gateways;
 use crate::operators::{Operators, Refusal};
 use crate::output::{Cell, Format, RowWriter};
@@ -72,8 +71,14 @@ pub async fn run_statement_command(
     let own_name = gateways.get_only_member().and_then(|id| gateways.members().get_name(id));
     let member = member.or(own_name.map(str::to_owned));
     if dry_run {
-        let groups = read_groups(&gateways, &file, read_file(&file, member)?).await?;
-        return print_checks(&gateways, groups, timeout, format).await;
+        let content = read_file(&file, member)?;
+        let sign_check = SignCheck::new(&content);
+        let groups = read_groups(&gateways, &file, content).await?;
+        print_checks(&gateways, groups, timeout, format).await?;
+        if let Err(error) = sign_check.check_signs(&gateways, &file, timeout).await {
+            print_notice!("warning: a submission would fail: {error:#}");
+        }
+        return Ok(());
     }
     let results = submit_file(&gateways, &file, member, timeout).await?;
     let column_count =
@@ -122,9 +127,7 @@ pub async fn submit_file(
     let records = groups.values().flat_map(|(_, records)| records);
     cut_off_local_dates(gateways, list_dates(records.clone()), timeout).await?;
     check_ambiguous_statements(gateways, file, ambiguous_statements, timeout).await?;
-    if let Some(sign_check) = sign_check {
-        sign_check.check_signs(gateways, file, timeout).await?;
-    }
+    sign_check.check_signs(gateways, file, timeout).await?;
     let bar = progress::create_bar("submitting", records.count() as u64);
     send_groups(gateways, groups, "submit", timeout, async |client, chunk| {
         client.submit_statements(chunk, timeout).await.inspect(|_| bar.inc(chunk.len() as u64))
@@ -144,11 +147,7 @@ async fn send_groups<T>(
     let requests = groups.into_iter().map(async |(member, (lines, records))| {
         let (client, mut results) = (gateways.get_client(member)?, Vec::new());
         for date in list_dates(&records) {
-            tokio::select! {
-                _ = wait_for_gateway(client, date, timeout, |status| status != DayStatus::CutOff) => {}
-                // Unlike the day's status, its fixed totals are served in a ledger stall.
-                Ok(_) = client.get_day_totals(date) => {}
-            }
+            wait_for_totals(client, date, timeout).await;
             print_missing_currencies(client, date, &records).await;
         }
         for chunk in records.chunks(MAX_STATEMENT_COUNT) {
@@ -316,10 +315,30 @@ fn read_file(file: &PaymentFile, member: Option<String>) -> anyhow::Result<Balan
     Ok(content)
 }
 
-/// Prints the rows of a balance `file`.
+/// Prints the rows of a balance `file`. It keeps the cells that may be signs, so that a submission of
+/// the output checks them.
 pub fn print_balances(file: &PaymentFile, format: Format) -> anyhow::Result<()> {
-    let rows = read_file(file, None)?.rows;
-    Ok(write_balances(std::io::stdout(), format, rows.iter().map(|(_, record)| record))?)
+    let content = read_file(file, None)?;
+    let mut cells_by_column = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for sign in &content.possible_signs {
+        let cells = sign.lines.iter().map(|line| (line, sign.cell.as_str()));
+        cells_by_column.entry(sign.column_index).or_default().extend(cells);
+    }
+    let mut columns = BALANCE_COLUMNS.to_vec();
+    for title in cells_by_column.keys().map(|&index| &content.ignored_columns[index]) {
+        print_notice!(
+            "warning: {}: column {title:?} may hold the sign of a balance, and is kept for the check \
+             of `curlew statement submit`",
+            file.path().display()
+        );
+        columns.push(title);
+    }
+    let mut writer = RowWriter::open_stdout(format, &columns)?;
+    for (line, record) in &content.rows {
+        let signs = cells_by_column.values().map(|cells| cells.get(line).copied().into());
+        writer.write_row(&Vec::from_iter(build_balance_row(record).into_iter().chain(signs)))?;
+    }
+    Ok(writer.finish()?)
 }
 
 /// Writes `records` with the columns of a balance file.
@@ -330,13 +349,17 @@ pub fn write_balances<'a>(
 ) -> std::io::Result<()> {
     let mut writer = RowWriter::new(sink, format, &BALANCE_COLUMNS)?;
     for record in records {
-        writer.write_row(&[
-            record.member.as_str().into(),
-            record.currency.as_str().into(),
-            record.settlement_date.as_str().into(),
-            Cell::Decimal(&record.opening_balance),
-            Cell::Decimal(&record.closing_balance),
-        ])?;
+        writer.write_row(&build_balance_row(record))?;
     }
     writer.finish()
+}
+
+fn build_balance_row(record: &StatementRecord) -> [Cell<'_>; BALANCE_COLUMNS.len()] {
+    [
+        record.member.as_str().into(),
+        record.currency.as_str().into(),
+        record.settlement_date.as_str().into(),
+        Cell::Decimal(&record.opening_balance),
+        Cell::Decimal(&record.closing_balance),
+    ]
 }

@@ -1,81 +1,208 @@
-//! Decides with the member's totals whether an ignored column of a balance file holds a sign, in
-//! any language or code.
+//! Decides with the member's totals and previous closing balances whether an ignored column of a
+//! balance file holds a sign, in any language or code.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
-use curlew_client::api::{ProblemKind, StatementCheck};
-use curlew_formats::BalanceFile;
-use curlew_rules::{DayStatus, StatementRecord, parse_balance};
+use anyhow::Context;
+use curlew_client::Client;
+use curlew_client::api::{DayQuery, ProblemKind, StatementCheck};
+use curlew_formats::{BalanceFile, PossibleSign};
+use curlew_rules::{Currency, DayStatus, SettlementDate, StatementRecord, parse_balance};
+use futures::future::try_join_all;
 
 use crate::day_phases::wait_for_gateway;
 use crate::gateways::Gateways;
 use crate::payment_file::{PaymentFile, fail_on_errors};
 use crate::submit::retry_request;
 
-/// The statements of a table that has ignored columns.
+const REMEDY: &str = "write a debit balance as a negative number, and remove the column";
+
+/// The rows of a table that has ignored columns.
 pub(super) struct SignCheck {
-    statements: Vec<(u64, StatementRecord)>,
-    column_titles: String,
+    rows: Vec<(u64, StatementRecord)>,
+    column_titles: Vec<String>,
+    possible_signs: Vec<PossibleSign>,
 }
 
+/// What the network's data shows about the signs of a row.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Evidence {
+    /// The balances are correct as written, and both are credits.
+    Credits,
+    /// No ignored cell can change what is filed.
+    Unaffected,
+    /// The data agrees only with a negated balance.
+    Negated,
+    /// The data does not exclude a negated balance, for this reason.
+    Inconclusive(&'static str),
+}
+
+/// The lines and the balances of one member and date.
+type DayRows = BTreeMap<Currency, (Vec<u64>, [i128; 2])>;
+
 impl SignCheck {
-    pub(super) fn new(content: &BalanceFile) -> Option<Self> {
-        (!content.ignored_columns.is_empty()).then(|| Self {
-            statements: content.statements.clone(),
-            column_titles: content.ignored_columns.join(", "),
-        })
+    pub(super) fn new(content: &BalanceFile) -> Self {
+        let has_ignored_column = !content.ignored_columns.is_empty();
+        Self {
+            rows: if has_ignored_column { content.rows.clone() } else { Vec::new() },
+            column_titles: content.ignored_columns.clone(),
+            possible_signs: content.possible_signs.clone(),
+        }
     }
 
-    /// Fails if a statement agrees with its member's totals only after a balance is negated.
+    /// Fails if a row agrees with the network's data only after a balance is negated, or has a possible
+    /// sign that the data does not refute.
     pub(super) async fn check_signs(
         self,
         gateways: &Gateways,
         file: &PaymentFile,
         timeout: Duration,
     ) -> anyhow::Result<()> {
-        let mut groups = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
-        for (line, record) in self.statements {
-            let key = (gateways.find_member(&record.member)?, record.settlement_date.parse()?);
-            groups.entry(key).or_default().extend([(line, record)]);
-        }
-        let cause = format!(
-            "{}: an ignored column seems to hold the sign of a balance, since only a negated balance \
-             agrees with the member's totals; write a debit balance as a negative number, and remove \
-             the column",
-            self.column_titles
-        );
-        let mut errors = Vec::new();
-        for ((member, date), (lines, records)) in groups {
-            let client = gateways.get_client(member)?;
-            wait_for_gateway(client, date, timeout, |status| status != DayStatus::CutOff).await;
-            let fetch_checks = async || {
-                Ok(client.check_statements(&records).await.or_else(|error| {
-                    match error.get_problem().map(|problem| problem.kind) {
-                        // A date without totals takes no new statement.
-                        Some(ProblemKind::TotalsNotFixed | ProblemKind::NotFound) => Ok(Vec::new()),
-                        _ => Err(error),
-                    }
-                })?)
-            };
-            let checks = retry_request(timeout, fetch_checks).await?;
-            for ((line, record), check) in lines.into_iter().zip(&records).zip(&checks) {
-                if lacks_sign(record, check)? {
-                    errors.push(file.locate_error(line, &cause));
+        let evidence = self.collect_evidence(gateways, file, timeout).await?;
+        let mut causes = BTreeMap::new();
+        for PossibleSign { column_index, lines, .. } in &self.possible_signs {
+            // A value beside two confirmed credits marks no debit in any row.
+            if lines.iter().any(|line| evidence[line] == Evidence::Credits) {
+                continue;
+            }
+            let title = &self.column_titles[*column_index];
+            for line in lines {
+                if let Evidence::Inconclusive(reason) = evidence[line] {
+                    let cause = format!("the cell may be the sign of a balance, and {reason}");
+                    causes.insert((*line, title.clone()), cause);
                 }
             }
         }
-        fail_on_errors(errors)
+        for (&line, _) in evidence.iter().filter(|(_, it)| **it == Evidence::Negated) {
+            let cause = "an ignored column seems to hold the sign of a balance, since only a negated \
+                balance agrees with the member's totals or its previous closing balance";
+            causes.insert((line, self.column_titles.join(", ")), cause.to_owned());
+        }
+        fail_on_errors(Vec::from_iter(causes.into_iter().map(|((line, title), cause)| {
+            file.locate_error(line, format_args!("{title}: {cause}; {REMEDY}"))
+        })))
+    }
+
+    /// Returns the evidence for the line of each row.
+    async fn collect_evidence(
+        &self,
+        gateways: &Gateways,
+        file: &PaymentFile,
+        timeout: Duration,
+    ) -> anyhow::Result<HashMap<u64, Evidence>> {
+        let mut groups = BTreeMap::<_, BTreeMap<SettlementDate, DayRows>>::new();
+        for (line, record) in &self.rows {
+            let currency = record.currency.parse()?;
+            let [opening, closing] = [&record.opening_balance, &record.closing_balance]
+                .map(|balance| parse_balance(balance, currency));
+            let days = groups.entry(gateways.find_member(&record.member)?).or_default();
+            let rows = days.entry(record.settlement_date.parse()?).or_default();
+            rows.entry(currency).or_insert((Vec::new(), [opening?, closing?])).0.push(*line);
+        }
+        let mut titles_by_line = HashMap::new();
+        for sign in &self.possible_signs {
+            let title = &self.column_titles[sign.column_index];
+            titles_by_line.extend(sign.lines.iter().map(|&line| (line, title)));
+        }
+        let requests = groups.into_iter().map(async |(member, days)| {
+            let (client, mut results) = (gateways.get_client(member)?, Vec::new());
+            for (date, rows) in days {
+                let mut lines = rows.values().flat_map(|(lines, _)| lines);
+                let sign = lines.find_map(|line| titles_by_line.get_key_value(line));
+                wait_for_totals(client, date, timeout).await;
+                let fetch_evidence = async || compare_rows(client, date, &rows).await;
+                let evidence = match sign {
+                    Some((&line, title)) => {
+                        let cause = format!(
+                            "{title}: the cell may be the sign of a balance; to file without the \
+                             member's totals, {REMEDY}"
+                        );
+                        let describe = || file.locate_error(line, &cause);
+                        retry_request(timeout, async || {
+                            fetch_evidence().await.with_context(describe)
+                        })
+                        .await?
+                    }
+                    // These rows must not miss the statement window for a lack of totals. Their
+                    // submission reports any other error.
+                    None => fetch_evidence().await.unwrap_or_default(),
+                };
+                for ((lines, _), evidence) in rows.values().zip(evidence) {
+                    results.extend(lines.iter().map(|&line| (line, evidence)));
+                }
+            }
+            anyhow::Ok(results)
+        });
+        Ok(try_join_all(requests).await?.into_iter().flatten().collect())
     }
 }
 
-fn lacks_sign(record: &StatementRecord, check: &StatementCheck) -> anyhow::Result<bool> {
-    let opening = parse_balance(&record.opening_balance, check.currency)?;
-    let closing = parse_balance(&record.closing_balance, check.currency)?;
+/// Waits for up to `timeout` while the totals of `date` are being fixed.
+pub(super) async fn wait_for_totals(client: &Client, date: SettlementDate, timeout: Duration) {
+    tokio::select! {
+        _ = wait_for_gateway(client, date, timeout, |status| status != DayStatus::CutOff) => {}
+        // Unlike the day's status, its fixed totals are served in a ledger stall.
+        Ok(_) = client.get_day_totals(date) => {}
+    }
+}
+
+/// Returns the evidence for each of `rows`.
+async fn compare_rows(
+    client: &Client,
+    date: SettlementDate,
+    rows: &DayRows,
+) -> anyhow::Result<Vec<Evidence>> {
+    let [records, negated_records] = [1, -1].map(|factor| {
+        Vec::from_iter(rows.iter().map(|(&currency, (_, balances))| {
+            StatementRecord::new(
+                client.get_member(),
+                currency,
+                date,
+                balances.map(|it| factor * it),
+            )
+        }))
+    });
+    let checks = match client.check_statements(&records).await {
+        Err(error) if error.get_problem().is_some_and(|it| it.kind == ProblemKind::NotFound) => {
+            let evidence = match client.get_day_report(date, &DayQuery::default()).await?.status {
+                // A closed date takes no new statement.
+                DayStatus::Closed => Evidence::Unaffected,
+                _ => Evidence::Inconclusive("the date has no totals"),
+            };
+            return Ok(vec![evidence; rows.len()]);
+        }
+        result => result?,
+    };
+    let negated_checks = client.check_statements(&negated_records).await?;
+    (rows.values().zip(checks.iter().zip(&negated_checks)))
+        .map(|((_, balances), (check, negated))| classify_row(*balances, check, negated))
+        .collect()
+}
+
+/// `check` is that of the balances as written, and `negated_check` that of both negated.
+fn classify_row(
+    [opening, closing]: [i128; 2],
+    check: &StatementCheck,
+    negated_check: &StatementCheck,
+) -> anyhow::Result<Evidence> {
     let net_flow = closing - opening - parse_discrepancy(check)?;
     let (opening_debit, closing_debit) = (-opening.abs(), -closing.abs());
     let changes = [closing - opening_debit, closing_debit - opening, closing_debit - opening_debit];
-    Ok(!check.matches_totals && changes.contains(&net_flow))
+    // Of the rows that agree with the totals, only two equal credits also do with other signs.
+    let is_unique = opening != closing || check.matches_previous_closing;
+    Ok(match check.matches_totals {
+        _ if opening <= 0 && closing <= 0 => Evidence::Unaffected,
+        _ if check.written_off => Evidence::Inconclusive("a write-off has cancelled the totals"),
+        false if changes.contains(&net_flow) => Evidence::Negated,
+        false => Evidence::Inconclusive("the row disagrees with the member's totals"),
+        true if is_unique && opening > 0 && closing > 0 => Evidence::Credits,
+        true if is_unique => Evidence::Unaffected,
+        true if negated_check.matches_previous_closing => Evidence::Negated,
+        true => Evidence::Inconclusive(
+            "neither a net flow nor the previous closing balance shows that both are credits",
+        ),
+    })
 }
 
 /// Returns the closing balance minus the expected one, in minor units. It may exceed the range of a balance.

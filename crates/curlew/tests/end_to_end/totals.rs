@@ -89,8 +89,7 @@ fn member_finds_an_unannounced_cent_and_passes_the_day() {
 }
 
 #[test]
-#[should_panic(expected = "the debit balances are filed as credits")]
-fn known_issue_unknown_debit_mark_files_no_credit_on_a_day_with_zero_net_flow() {
+fn unknown_debit_mark_files_no_credit_on_a_day_with_zero_net_flow() {
     let cluster = TestCluster::start(1);
     cluster.write_payments("payments.csv", &["a,m01,m02,D,C,1.00,EUR,2027-01-08"]);
     cluster.run_command("submit payments.csv --wait").expect_success();
@@ -103,4 +102,37 @@ fn known_issue_unknown_debit_mark_files_no_credit_on_a_day_with_zero_net_flow() 
     let rows = cluster.run_command("statement submit balances.csv").expect_rows();
     assert_eq!(rows[0]["status"], "accepted");
     assert_eq!(rows[0]["revision"], 0, "the debit balances are filed as credits");
+
+    let submit_rows = |rows: &str| {
+        cluster.write_file("signs.csv", format!("{header}\n{rows}"));
+        cluster.run_command("statement submit signs.csv")
+    };
+    let expected_error = ["line 2: strona: the cell may be the sign"];
+    for mark in ["Wn", "Winien", "-", "D", "S"] {
+        submit_rows(&format!("m03,EUR,2027-01-08,5,5,{mark}")).expect_error(&expected_error);
+        let table = cluster.run_offline("validate signs.csv --output csv").expect_success();
+        cluster.write_file("converted.csv", table);
+        cluster.run_command("statement submit converted.csv").expect_error(&expected_error);
+        // The totals confirm only the second row.
+        submit_rows(&format!("m01,EUR,2027-01-08,5,3,{mark}")).expect_error(&expected_error);
+        let rows = submit_rows(&format!("m01,EUR,2027-01-08,5,4,{mark}")).expect_rows();
+        assert_eq!(json!(select_columns(&rows, &["status", "revision"])), json!([["accepted", 0]]));
+    }
+
+    // The previous closing balance decides on a day without a net flow.
+    submit_rows("m03,EUR,2027-01-09,5,5,Wn").expect_error(&["line 2: strona: "]);
+    assert_eq!(submit_rows("m01,EUR,2027-01-09,4,4,-").expect_rows()[0]["status"], "accepted");
+    // So does a confirmed row with the same value.
+    let rows = "m02,EUR,2027-01-09,7,7,Ma\nm01,EUR,2027-01-09,4,4,";
+    submit_rows(&format!("{rows}-")).expect_error(&expected_error);
+    let rows = submit_rows(&format!("{rows}Ma")).expect_rows();
+    assert_eq!(select_columns(&rows, &["status"]), [["accepted"]; 2]);
+
+    // A column that cannot hold a sign needs no totals.
+    cluster.run_command("cluster stop f01-a1 f02-a1 f03-a1 f04-a1 m01").expect_success();
+    cluster.run_command("cluster start m01").expect_success();
+    let header = header.replace("strona", "note");
+    cluster.write_file("notes.csv", format!("{header}\nm01,EUR,2027-01-08,5,4,checked"));
+    let rows = cluster.run_command("statement submit notes.csv").expect_rows();
+    assert_eq!(rows[0]["status"], "accepted");
 }
