@@ -31,7 +31,20 @@ seals the witness's other transactions, and is logged first; without that, recei
 `one_receipt_does_not_restore_lost_acknowledgements_without_a_quorum_of_seals` was the expected failure. Three tests beside it cover the ways in which the batch closes;
 the change of the ledger nodes has none. The wait delays listings and day closes, as the stranded payment did.
 
-**Open: 4 or 5 remaining holders.** The ledger sees `n - f - 1` seals, one report and `f` absent nodes. Those `f`, the reporter and `n - 2f - 1` sealers that lie or
-have lost their logs could be a quorum of receipts, so a refusal could break the promise on reported acceptances. Waiting would let one lying auditor and one late holder
-stop all listings for as long as `f` nodes are down. The ledger therefore accepts such a payment, which stays auditable and is repaired.
-`known_issue_one_receipt_accepts_no_transaction_with_five_holders` shows it. This argument has had no second reader.
+## A lagging witness
+
+The case of 4 or 5 remaining holders was left open, with this argument. The ledger sees `n - f - 1` seals, one report and `f` absent nodes. Those `f`, the reporter and
+`n - 2f - 1` sealers that lie or have lost their logs could be a quorum of receipts, so it may not refuse, and waiting stops all listings.
+
+A second model read that and found what it overlooks: each acknowledgement has its holder's height. A witness now counts one only once it has that block. An honest
+receipt therefore rests on 6 acknowledgements from below the height of each of their losses, and the ledger requires exactly that of a report. No number of lagging or lying
+witnesses, and no change of the ledger nodes, makes an acknowledgement count together with one that followed its recorded loss.
+
+What remains is a disk that is lost after its acknowledgement, of which the sixth holder has not heard. No protocol can exclude that: the run is the same, for every other node, as one in which
+the disk is lost just after the acceptance. Such a loss counts toward the 2 that an accepted payment survives.
+
+**Tests,** both seen to fail without the fix: `no_receipt_accepts_a_transaction_that_never_had_six_holders`, which replaces the expected failure, and
+`receipt_waits_for_the_latest_block_of_its_holders`. The fixture of the four tests above forged reports that no honest witness sends any more. Its sixth holder now
+acknowledges before the losses, and their assertions are unchanged.
+
+**Cost.** A witness that is a block behind a holder receipts later. Each open batch keeps a height for each holder. Neither was measured.

@@ -126,15 +126,15 @@ impl OpenBatch {
         }
     }
 
-    /// Introduces the root of `report`, and counts the acknowledgements of lost holders for its
-    /// transactions. Returns whether any needed them.
+    /// Introduces the root of `report`, and counts the acknowledgements of lost holders for those of
+    /// its transactions that had 6 holders before the losses. Returns whether any needed them.
     ///
-    /// A transaction that could not be repaired waits for the other witnesses while they can still
-    /// refuse it, unless `is_epoch_pending`: the change of ledger nodes may be removing them.
+    /// Until `has_seal_timeout_expired`, a transaction that could not be repaired waits for the other
+    /// witnesses if they can still refuse it.
     pub(crate) fn apply_receipt_report(
         &mut self,
         report: &ReceiptReport,
-        is_epoch_pending: bool,
+        has_seal_timeout_expired: bool,
     ) -> bool {
         let is_unsealed = self.seals.as_ref().is_some_and(|seals| !seals.contains(&report.firm));
         if self.is_closed || !is_unsealed || !self.witnesses.contains(&report.firm) {
@@ -142,8 +142,10 @@ impl OpenBatch {
         }
         self.verifications.introduce_root(report.firm, report.proof_root);
         *self.reported_receipts.entry(report.firm).or_default() |= report.indices;
-        let mut indices = report.indices & self.verifications.get_revoked();
-        if !is_epoch_pending {
+        let mut indices = report.indices
+            & self.verifications.get_revoked()
+            & self.verifications.get_stored_before_loss();
+        if !has_seal_timeout_expired {
             let spare_count = self.witnesses.len() - get_witness_quorum(self.witnesses.len());
             let irrefutable =
                 IndexSet::find_common(self.reported_receipts.values().copied(), spare_count + 1);

@@ -20,6 +20,9 @@ const OVERDUE_TIMEOUT_DIVISOR: u64 = 8;
 const DELAY_FACTOR: u64 = 3;
 /// A [`ReceiptReport`] counts after this many times the acceptance timeout.
 const RECEIPT_TIMEOUT_FACTOR: u64 = 2;
+/// How much longer a transaction with fewer than 4 holders waits for the seals of absent witnesses. Listings
+/// end at it meanwhile, so this must leave later verdicts within their 60 s.
+const SEAL_TIMEOUT_MS: u64 = 20_000;
 
 impl State {
     /// Applies `report` if the other witnesses have had the time to seal its batch. Their seals would
@@ -33,9 +36,10 @@ impl State {
         let timeout_ms = network.genesis().parameters.acceptance_timeout_ms;
         self.batches.get_mut(&report.batch).is_some_and(|batch| {
             let age_ms = self.now.confirmed_ms - batch.ordered_at.confirmed_ms;
+            let min_age_ms = RECEIPT_TIMEOUT_FACTOR * timeout_ms;
             network.has_revised_rules()
-                && age_ms >= RECEIPT_TIMEOUT_FACTOR * timeout_ms
-                && batch.apply_receipt_report(report, network.is_epoch_pending())
+                && age_ms >= min_age_ms
+                && batch.apply_receipt_report(report, age_ms >= min_age_ms + SEAL_TIMEOUT_MS)
         })
     }
 

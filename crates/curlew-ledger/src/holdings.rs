@@ -123,7 +123,7 @@ impl State {
             if positions.start < first_position + batch.size as u64
                 && batch.ordered_at.height < self.now.height
             {
-                batch.verifications.record_loss(auditor);
+                batch.verifications.record_loss(auditor, self.now.height);
             }
         }
     }

@@ -69,7 +69,11 @@ impl Ledger {
         for acknowledgement in &report.acknowledgements {
             if let Some(batch) = batches.get_mut(&acknowledgement.batch) {
                 reported.update_batch(acknowledgement.batch, batch, |it| {
-                    it.apply_acknowledgement(report.auditor, acknowledgement)
+                    it.apply_acknowledgement(report.auditor, acknowledgement);
+                    if self.network.has_revised_rules() {
+                        it.verifications
+                            .record_acknowledgement_height(report.auditor, report.height);
+                    }
                 });
             }
         }

@@ -45,9 +45,9 @@ pub(crate) struct Verifications {
     pub(crate) admitted: IndexSet,
     /// Once a candidate has a stored transaction, it is the only one.
     candidates: Vec<Candidate>,
-    /// The holders whose shares the ledger has recorded as lost. They still count as verifiers.
+    /// By holder, the block that recorded the loss of its shares. It still counts as a verifier.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
-    pub(crate) lost_holders: BTreeSet<AuditorId>,
+    pub(crate) lost_holders: BTreeMap<AuditorId, u64>,
     /// The transactions for which those holders' acknowledgements count, because they were accepted or
     /// receipted before the loss was known.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
@@ -55,6 +55,9 @@ pub(crate) struct Verifications {
     /// The witnesses that have introduced a root.
     #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
     reporting_witnesses: BTreeSet<FirmId>,
+    /// By holder, the lowest height in its reports that acknowledge the batch.
+    #[serde(deserialize_with = "curlew_messages::codec::deserialize_added")]
+    acknowledgement_heights: BTreeMap<AuditorId, u64>,
 }
 
 impl Verifications {
@@ -62,12 +65,36 @@ impl Verifications {
         Self { assignment, admitted, ..Self::default() }
     }
 
-    /// Stops counting the acknowledgements of `auditor` toward further acceptances.
-    pub(crate) fn record_loss(&mut self, auditor: AuditorId) {
+    /// Stops counting the acknowledgements of `auditor` toward acceptances from the block at `height` on.
+    pub(crate) fn record_loss(&mut self, auditor: AuditorId, height: u64) {
         if self.assignment.find_holder(auditor).is_some() {
             self.irrevocable |= self.get_accepted();
-            self.lost_holders.insert(auditor);
+            self.lost_holders.entry(auditor).or_insert(height);
         }
+    }
+
+    /// Records that `holder` has acknowledged the batch when its latest block was at `height`.
+    pub(crate) fn record_acknowledgement_height(&mut self, holder: AuditorId, height: u64) {
+        if self.assignment.find_holder(holder).is_some() {
+            let lowest = self.acknowledgement_heights.entry(holder).or_insert(height);
+            *lowest = height.min(*lowest);
+        }
+    }
+
+    /// Returns the transactions that 6 holders had acknowledged by a block that precedes the losses of all 6.
+    /// An honest witness receipts no other revoked transaction, because it counts an acknowledgement only once
+    /// it has the holder's latest block.
+    pub(crate) fn get_stored_before_loss(&self) -> IndexSet {
+        let mut stored = IndexSet::default();
+        for &loss_height in self.lost_holders.values() {
+            let intact = self.acknowledgement_heights.iter().filter(|&(holder, &height)| {
+                height < loss_height
+                    && self.lost_holders.get(holder).is_none_or(|&it| it >= loss_height)
+            });
+            let held = intact.map(|(&holder, _)| self.get_acknowledged(holder));
+            stored |= IndexSet::find_common(held, ACCEPTANCE_QUORUM);
+        }
+        stored
     }
 
     /// Returns the transactions that `holder` has acknowledged under the root that most auditors back.
@@ -78,7 +105,7 @@ impl Verifications {
 
     /// Like [`Self::get_acknowledged`], but empty if the ledger has recorded a loss of `holder`.
     pub(crate) fn get_held(&self, holder: AuditorId) -> IndexSet {
-        match self.lost_holders.contains(&holder) {
+        match self.lost_holders.contains_key(&holder) {
             true => IndexSet::default(),
             false => self.get_acknowledged(holder),
         }

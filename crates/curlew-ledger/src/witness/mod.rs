@@ -8,7 +8,8 @@
 //! lose their disks. See journal/witnessed-acceptance.md.
 //!
 //! The acknowledgements of a disk that is recorded as lost count only for earlier receipts, which a
-//! node then reports in place of its seal.
+//! node then reports in place of its seal. A node counts an acknowledgement only once it has the
+//! holder's latest block, so a lagging node misses no loss that preceded the acknowledgement.
 
 mod escrow;
 mod log;
@@ -44,7 +45,7 @@ const MIN_LATENESS_MS: u64 = 25;
 const RECEIPT_WAIT_DIVISOR: u64 = 4;
 /// How often the seal of an expiring batch is submitted.
 const SUBMISSION_INTERVAL_MS: u64 = 500;
-/// The most entries of one auditor that wait for the blocks of their batches.
+/// The most entries of one auditor that wait for a block.
 const MAX_EARLY_ENTRY_COUNT: usize = 16;
 
 /// A witness's count for a batch that has an undecided transaction.
@@ -127,6 +128,7 @@ impl Witness {
             keystore,
             view: Arc::new(LedgerView {
                 network,
+                height: 0,
                 next_position: 0,
                 batches: BTreeMap::new(),
                 unsettled: BTreeMap::new(),
@@ -195,11 +197,17 @@ impl Witness {
         let (mut unverified, mut claims) = (Vec::new(), Vec::new());
         for (entry, bytes) in entries {
             let author = entry.body.author();
-            if entry.body.list_verified_batches().any(|batch| batch >= self.view.next_position) {
+            let is_needed =
+                entry.body.list_verified_batches().any(|it| self.batches.contains_key(&it));
+            let is_author_ahead =
+                matches!(&entry.body, EntryBody::Report(it) if it.height > self.view.height);
+            if entry.body.list_verified_batches().any(|batch| batch >= self.view.next_position)
+                || is_needed && is_author_ahead
+            {
                 let queue = self.early_entries.entry(author).or_default();
                 queue.truncate(MAX_EARLY_ENTRY_COUNT - 1);
                 queue.push_back((entry, bytes));
-            } else if entry.body.list_verified_batches().any(|it| self.batches.contains_key(&it))
+            } else if is_needed
                 && self.obligations.has_capacity(author, bytes.len())
                 && let Some(claim) = entry.to_claim(&self.view.network)
             {

@@ -15,6 +15,7 @@ use crate::assignment::IndexedAssignment;
 /// The batches that have an undecided transaction after some block.
 pub struct LedgerView {
     pub(super) network: Arc<Network>,
+    pub(super) height: u64,
     pub(super) next_position: u64,
     pub(super) batches: BTreeMap<u64, UndecidedBatch>,
     /// Also those that lack only verdicts.
@@ -33,7 +34,7 @@ pub(super) struct UndecidedBatch {
     pub(super) assignment: Arc<IndexedAssignment>,
     pub(super) admitted: IndexSet,
     pub(super) accepted: IndexSet,
-    pub(super) lost_holders: BTreeSet<AuditorId>,
+    pub(super) lost_holders: BTreeMap<AuditorId, u64>,
     /// The transactions that need the acknowledgements of `lost_holders`.
     pub(super) revoked: IndexSet,
     pub(super) proof_root: Option<Digest>,
@@ -97,6 +98,7 @@ impl Ledger {
         let (network, next_position) = (self.network.clone(), self.state.next_position);
         LedgerView {
             network,
+            height: self.state.now.height,
             next_position,
             batches: batches.collect(),
             unsettled: unsettled.collect(),

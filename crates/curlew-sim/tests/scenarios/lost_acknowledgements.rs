@@ -3,7 +3,7 @@
 use curlew_api::Wait;
 use curlew_crypto::Digest;
 use curlew_indexer::holder_reports::count_holders;
-use curlew_messages::entry::EntryBody;
+use curlew_messages::entry::{Entry, EntryBody};
 use curlew_messages::genesis::FirmId;
 use curlew_messages::maintenance::MaintenanceEvent;
 use curlew_messages::message::Message;
@@ -11,6 +11,7 @@ use curlew_messages::witness::ReceiptReport;
 use curlew_messages::{NodeId, codec};
 use curlew_sim::{Config, DiskState, Fault, FaultId, Simulation};
 
+use self::SixthAcknowledgement::{AfterLosses, BeforeLosses};
 use crate::support::*;
 
 /// Restarts `nodes` with empty disks, and runs until the ledger has recorded that.
@@ -99,6 +100,13 @@ fn accepted_payment_of_an_open_batch_counts_with_its_fewest_possible_holders() {
     assert_eq!(actual, [(5, 1)].into());
 }
 
+/// When the sixth holder acknowledges, relative to the ledger's record of the losses.
+#[derive(Clone, Copy, PartialEq)]
+enum SixthAcknowledgement {
+    BeforeLosses,
+    AfterLosses,
+}
+
 /// A batch of two transactions with 6 acknowledgements, some of them from lost disks. The ledger nodes of
 /// firms 0 to 2 are down, so the batch has no quorum of seals. A test adds their reports.
 struct UnsealedBatch {
@@ -108,7 +116,7 @@ struct UnsealedBatch {
 }
 
 impl UnsealedBatch {
-    fn create_with_losses(lost_count: usize) -> Self {
+    fn create_with_losses(lost_count: usize, sixth: SixthAcknowledgement) -> Self {
         let mut simulation = start_simulation(Config::new(0, 7));
         simulation.run_for(1500);
         let crashes = [0, 1, 2].map(|firm| {
@@ -121,9 +129,22 @@ impl UnsealedBatch {
         let frames = capture_frames(&mut simulation, true, |it| matches!(it, Message::Entry(_)));
         simulation.submit_payments(MEMBER, 2, 0);
         simulation.run_for(200);
+        let delayed_reports = capture_frames(&mut simulation, false, |message| {
+            let Message::Entry(entry) = message else { return false };
+            codec::decode::<Entry>(entry).is_ok_and(|entry| entry.body.is_evidence())
+        });
+        if sixth == BeforeLosses {
+            simulation.end_fault(pauses[0]);
+            simulation.run_for(200);
+        }
         let lost = &auditors[..lost_count];
         simulation.begin_fault(Fault::OneWayPartition(vec![GATEWAY], lost.to_vec()));
         lose_disks(&mut simulation, lost);
+        simulation.run_for(100);
+        deliver_all_frames(&mut simulation);
+        for (sender, recipient, frame) in delayed_reports.take() {
+            simulation.send_frame(sender, recipient, frame);
+        }
         simulation.end_fault(pauses[0]);
         simulation.run_for(7500);
         let acknowledgement =
@@ -151,7 +172,7 @@ impl UnsealedBatch {
 
 #[test]
 fn one_receipt_does_not_restore_lost_acknowledgements_without_a_quorum_of_seals() {
-    let mut batch = UnsealedBatch::create_with_losses(3);
+    let mut batch = UnsealedBatch::create_with_losses(3, BeforeLosses);
     assert_eq!(batch.add_report(0, 0), (false, vec![]), "lost acknowledgements counted");
     batch.simulation.end_fault(batch.crashes[1]);
     assert_eq!(batch.add_report(0, 0), (true, vec![]));
@@ -159,26 +180,33 @@ fn one_receipt_does_not_restore_lost_acknowledgements_without_a_quorum_of_seals(
 
 #[test]
 fn receipts_that_rule_out_a_quorum_of_seals_restore_lost_acknowledgements() {
-    let mut batch = UnsealedBatch::create_with_losses(3);
+    let mut batch = UnsealedBatch::create_with_losses(3, BeforeLosses);
     let actual = [0, 1, 2].map(|firm| batch.add_report(firm, 0));
     assert_eq!(actual, [(false, vec![]), (false, vec![]), (true, vec![0])]);
 }
 
 #[test]
 fn receipt_report_seals_the_other_transactions() {
-    let mut batch = UnsealedBatch::create_with_losses(3);
+    let mut batch = UnsealedBatch::create_with_losses(3, BeforeLosses);
     assert_eq!(batch.add_report(0, 0), (false, vec![]));
     assert_eq!(batch.add_report(1, 1), (true, vec![]));
 }
 
 #[test]
 fn absent_witnesses_delay_no_transaction_that_can_be_repaired() {
-    assert!(UnsealedBatch::create_with_losses(2).add_report(0, 0).0);
+    assert!(UnsealedBatch::create_with_losses(2, BeforeLosses).add_report(0, 0).0);
 }
 
 #[test]
-#[should_panic(expected = "lost acknowledgements counted")]
-fn known_issue_one_receipt_accepts_no_transaction_with_five_holders() {
-    let (_, accepted) = UnsealedBatch::create_with_losses(1).add_report(0, 0);
-    assert!(accepted.is_empty(), "lost acknowledgements counted");
+fn no_receipt_accepts_a_transaction_that_never_had_six_holders() {
+    for lost_count in 1..=3 {
+        let mut batch = UnsealedBatch::create_with_losses(lost_count, AfterLosses);
+        assert_eq!(batch.add_report(0, 0), (false, vec![]), "lost acknowledgements counted");
+        batch.simulation.run_for(30_000);
+        for firm in 0..3 {
+            assert_eq!(batch.add_report(firm, 0), (false, vec![]), "lost acknowledgements counted");
+        }
+        batch.simulation.end_fault(batch.crashes[1]);
+        assert_eq!(batch.add_report(0, 0), (true, vec![]));
+    }
 }

@@ -120,6 +120,20 @@ fn receipt_follows_the_sync_of_its_evidence() {
     assert!(!entries.is_empty() && !entries.iter().any(is_seal));
 }
 
+/// The block that the witness lacks may record the loss of another holder.
+#[test]
+fn receipt_waits_for_the_latest_block_of_its_holders() {
+    let mut witnessed = WitnessedChain::new(&[]);
+    let height = witnessed.chain.execute_block(0, &[]).header.height;
+    for auditor in 0..12 {
+        let report = Report { height, ..create_report(auditor, ROOT, INDICES) };
+        witnessed.deliver_entry(0, witnessed.sign_report(report));
+    }
+    assert!(!witnessed.poll_receipt());
+    witnessed.witness.handle_view(0, Arc::new(witnessed.chain.ledger.create_view()));
+    assert!(witnessed.poll_receipt());
+}
+
 #[test]
 fn receipt_waits_briefly_for_a_batch_of_its_block_that_lacks_one_report() {
     for is_report_delivered in [true, false] {

@@ -275,7 +275,7 @@ fn is_closed_after_single_receipt(seed: u64, down_count: u8) -> bool {
     let nodes = list_firm_nodes(12 - down_count..12);
     let crash = simulation.begin_fault(Fault::Crash(nodes, DiskState::Current));
     simulation.end_fault(stall);
-    let is_closed = simulation.run_until(120_000, |it| it.batches()[&41].is_closed);
+    let is_closed = simulation.run_until(40_000, |it| it.batches()[&41].is_closed);
     simulation.end_fault(crash);
     assert!(simulation.run_until(TIMEOUT_MS, |it| it.batches()[&41].is_closed));
     is_closed
@@ -287,7 +287,6 @@ fn batch_with_one_receipt_for_lost_disks_closes_while_two_ledger_nodes_are_down(
 }
 
 #[test]
-#[should_panic(expected = "batch 41 is not closed")]
-fn known_issue_batch_with_one_receipt_for_lost_disks_closes_while_three_ledger_nodes_are_down() {
+fn batch_with_one_receipt_for_lost_disks_closes_while_three_ledger_nodes_are_down() {
     assert!(is_closed_after_single_receipt(0, 3), "batch 41 is not closed");
 }
