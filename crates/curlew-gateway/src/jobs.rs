@@ -15,7 +15,7 @@ use curlew_proof::{
     BUNDLE_SIZE, BlockChallenge, CommitError, CommittedPayment, CompiledPolicy, Dealing,
     prove_bundle,
 };
-use curlew_rules::Payment;
+use curlew_rules::{Payment, PaymentFault};
 
 use crate::dealer::{Dealer, group_seats_by_holder};
 use crate::keys::GroupKeys;
@@ -78,8 +78,11 @@ pub(crate) struct Committed {
     pub(crate) entry: Vec<u8>,
     pub(crate) records: Vec<TransactionRecord>,
     pub(crate) payments: Vec<CommittedPayment>,
-    /// Payments that the policy no longer permits.
+    /// Payments that the policy does not permit, and a later one may.
     pub(crate) invalid_tags: Vec<Tag>,
+    /// Payments from or to a removed member. That refusal is permanent, and a placeholder would show
+    /// everyone the counterparty.
+    pub(crate) ineligible_tags: Vec<Tag>,
 }
 
 impl CommitJob {
@@ -101,8 +104,8 @@ impl CommitJob {
                 .extend(self.payments.drain(..).map(|it| create_placeholder(&it)));
         }
         let (session, sequence) = (self.session, self.submission.sequence);
-        let (mut payments, mut invalid_tags) =
-            (Vec::with_capacity(self.payments.len()), Vec::new());
+        let (mut payments, mut invalid_tags, mut ineligible_tags) =
+            (Vec::with_capacity(self.payments.len()), Vec::new(), Vec::new());
         let mut group_keys = BTreeMap::new();
         for tagged in &self.payments {
             (group_keys.entry(tagged.get_group()))
@@ -121,7 +124,10 @@ impl CommitJob {
             self.payments.iter().zip(results)
         {
             let Ok(committed) = result else {
-                invalid_tags.push(id_tag);
+                let is_ineligible = matches!(result, Err(CommitError::Payment(error))
+                    if error.fault() == PaymentFault::IneligibleMember);
+                let tags = if is_ineligible { &mut ineligible_tags } else { &mut invalid_tags };
+                tags.push(id_tag);
                 continue;
             };
             let (terms, commitment) = (committed.terms(), committed.commitment());
@@ -135,7 +141,7 @@ impl CommitJob {
         }
         let records = self.submission.records.clone();
         let entry = codec::encode(&EntryBody::Submission(self.submission).sign(network, keystore));
-        Committed { sequence, entry, records, payments, invalid_tags }
+        Committed { sequence, entry, records, payments, invalid_tags, ineligible_tags }
     }
 }
 

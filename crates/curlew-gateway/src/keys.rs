@@ -123,8 +123,10 @@ impl GroupKeys {
             index.scan_rows(Table::Groups, &[]).collect::<Result<_, _>>()?;
         // The numbers of different replicas' sessions have no order in time, but the keys do.
         rows.sort_by_key(|row| parse_session_nonce(row.session.nonce).0);
-        for GroupRow { group, session } in rows {
-            if let Some(key) = keys.find_session_key(network, group.member, session)? {
+        for row @ &GroupRow { group, session, .. } in &rows {
+            if let Some(key) = keys.find_session_key(network, group.member, session)?
+                && row.selects_key(network)
+            {
                 group_keys.entry(group).or_insert_with(|| key.clone());
             }
         }

@@ -348,6 +348,12 @@ impl Gateway {
 
     /// Writes the index, and then publishes the updates that it shows, if they are due.
     pub(crate) fn publish_due_updates(&mut self, now_ms: u64) -> Result<(), GatewayError> {
+        for id_tag in self.payments.pipeline.remove_ineligible_payments() {
+            let state = PaymentState::Refused(BarReason::MemberNotEligible.into());
+            self.payments.updates.push((id_tag, state));
+            // The refusal frees the payment id, so it must precede the next admission.
+            self.publication_due_ms = 0;
+        }
         if !self.payments.updates.is_empty() && now_ms >= self.publication_due_ms {
             self.publication_due_ms = now_ms + PUBLICATION_INTERVAL_MS;
             if self.index_writer.has_changes() {

@@ -70,6 +70,8 @@ pub(crate) struct Pipeline {
     shards: ShardSet,
     /// The payments that were removed undecided, because another process owns their shards.
     released: Vec<Tag>,
+    /// The pending payments of [`Committed::ineligible_tags`].
+    ineligible_tags: Vec<Tag>,
     pub(crate) stage_times: StageTimes,
 }
 
@@ -150,6 +152,13 @@ impl Pipeline {
 
     pub(crate) fn take_released_payments(&mut self) -> Vec<Tag> {
         std::mem::take(&mut self.released)
+    }
+
+    /// Removes the payments that a member's removal refuses, and returns their id tags.
+    pub(crate) fn remove_ineligible_payments(&mut self) -> Vec<Tag> {
+        let id_tags = std::mem::take(&mut self.ineligible_tags);
+        id_tags.iter().for_each(|&id_tag| self.remove_payment(id_tag));
+        id_tags
     }
 
     fn count_in_flight(&self) -> usize {
@@ -239,6 +248,7 @@ impl Pipeline {
     pub(crate) fn handle_committed(&mut self, now: Now, output: Committed) -> Option<&Committed> {
         let Entry::Occupied(entry) = self.submissions.entry(output.sequence) else { return None };
         self.placeholder_queue.extend(&output.invalid_tags);
+        self.ineligible_tags.extend(&output.ineligible_tags);
         if output.records.is_empty() {
             entry.remove();
             return None;

@@ -1,10 +1,10 @@
 //! The sessions that ordered each group's transactions, from which the gateway selects group keys.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use curlew_messages::codec;
-use curlew_messages::codec::Stored;
+use curlew_messages::codec::{DecodeError, Stored};
 use curlew_messages::maintenance::day::Group;
+use curlew_messages::{IndexSet, Network, codec};
 use curlew_rules::MemberId;
 use curlew_segments::TaggedTransaction;
 use serde::{Deserialize, Serialize};
@@ -19,27 +19,44 @@ pub struct GroupRow {
     pub group: Group,
     /// The session.
     pub session: SessionId,
+    /// The transaction's position, if the ledger barred it, so that it adds nothing to the group's totals.
+    barred_position: Option<u64>,
 }
 
 impl Stored<'_> for GroupRow {
-    const FORMAT_VERSION: u8 = 2;
+    const FORMAT_VERSION: u8 = 3;
+
+    fn from_earlier_version(version: u8, record: &[u8]) -> Option<Result<Self, DecodeError>> {
+        let convert = |(group, session)| Self { group, session, barred_position: None };
+        (version == 2).then(|| codec::decode(record).map(convert))
+    }
 }
 
 impl GroupRow {
-    /// Returns the rows of `transactions`. The rows of one group are ordered by session.
+    /// Whether later sessions must keep the group key of this one. Under an earlier release, a barred
+    /// transaction selected that key too.
+    pub fn selects_key(&self, network: &Network) -> bool {
+        self.barred_position.is_none_or(|position| network.may_precede_upgrade(position))
+    }
+
+    /// Returns the rows of `transactions`, which start at `first_position`. The rows of one group are
+    /// ordered by session.
     pub(crate) fn build_rows(
         member: MemberId,
         session: SessionId,
+        first_position: u64,
         transactions: &[TaggedTransaction],
+        barred: IndexSet,
     ) -> impl Iterator<Item = Row> {
-        let groups = transactions.iter().map(|TaggedTransaction { terms, .. }| Group {
-            date: terms.settlement_date,
-            currency: terms.currency,
-            member,
-        });
-        BTreeSet::from_iter(groups).into_iter().map(move |group| {
-            let key = codec::encode(&(group, session.number.to_be_bytes()));
-            (Table::Groups, key, Self { group, session }.to_stored())
+        let positions =
+            transactions.iter().enumerate().map(|(index, TaggedTransaction { terms, .. })| {
+                let group = Group { date: terms.settlement_date, currency: terms.currency, member };
+                ((group, barred.contains(index)), first_position + index as u64)
+            });
+        BTreeMap::from_iter(positions).into_iter().map(move |((group, is_barred), position)| {
+            let key = codec::encode(&(group, session.number.to_be_bytes(), is_barred));
+            let barred_position = is_barred.then_some(position);
+            (Table::Groups, key, Self { group, session, barred_position }.to_stored())
         })
     }
 }

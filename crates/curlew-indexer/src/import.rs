@@ -8,21 +8,23 @@ use std::io;
 
 use bytes::Bytes;
 use curlew_crypto::Digest;
+use curlew_messages::IndexSet;
 use curlew_messages::entry::Tag;
 use curlew_messages::segment::{
     BlobId, CertifiedSegment, MAX_BLOB_COUNT, OrderingBlock, SettledBatch,
 };
-use curlew_rules::MemberId;
+use curlew_rules::{BarReason, MemberId};
 use curlew_segments::{
-    Key, MemberBatch, MemberChunk, MemberLog, TreeCursor, create_data_error, parse_value,
+    Key, MemberBatch, MemberChunk, MemberLog, TaggedTransaction, TreeCursor, create_data_error,
+    parse_value,
 };
 use itertools::Itertools;
 
 use crate::coverage::RowKind;
 use crate::index::{BatchRecord, Cursor, Index, Row, Table};
-use crate::index_writer::build_own_rows;
+use crate::index_writer::{build_own_rows, list_barred_rows};
 use crate::replay::{CurrentSessions, IndexSummary};
-use crate::{Coverage, SessionId};
+use crate::{Coverage, GroupRow, SessionId};
 
 /// What the cursor reads.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,6 +54,8 @@ pub struct Import {
     log: MemberLog,
     /// The nonce of each of the member's sessions.
     nonces: BTreeMap<u64, Tag>,
+    /// By first position, the batches whose barred transactions a later chunk or the summary names.
+    unsettled_batches: BTreeMap<u64, (SessionId, Vec<TaggedTransaction>)>,
 }
 
 impl Import {
@@ -70,6 +74,7 @@ impl Import {
             summary: None,
             log: MemberLog::default(),
             nonces: BTreeMap::new(),
+            unsettled_batches: BTreeMap::new(),
         })
     }
 
@@ -147,7 +152,7 @@ impl Import {
             || self.start.sessions.iter().all(|it| is_on_ledger(it.number, it.state)))
     }
 
-    fn write_batches(&self, chunk: MemberChunk) -> io::Result<()> {
+    fn write_batches(&mut self, chunk: MemberChunk) -> io::Result<()> {
         let mut rows = Vec::new();
         for batch in chunk.into_batches() {
             let MemberBatch { first_position, size, policy_version, session, is_orphaned, .. } =
@@ -155,9 +160,11 @@ impl Import {
             let nonce = *(self.nonces.get(&session))
                 .ok_or_else(|| create_data_error(format!("no segment has session {session}")))?;
             let (member, id) = (self.member, SessionId { number: session, nonce });
-            let reasons = batch.result.iter().flat_map(|result| &result.barred);
-            let barred = reasons.flat_map(|(_, indices)| indices.iter()).collect();
-            rows.extend(build_own_rows(member, id, first_position, &batch.transactions, barred));
+            rows.extend(build_own_rows(id, first_position, &batch.transactions));
+            self.unsettled_batches.entry(first_position).or_insert((id, batch.transactions));
+            if let Some(result) = &batch.result {
+                rows.extend(self.build_deferred_rows(first_position, &result.barred)?);
+            }
             // The log has no draw. A query that needs one reads the batch from its segment.
             let (suspended, beacon) = (Vec::new(), Digest([0; _]));
             let block = OrderingBlock {
@@ -175,6 +182,32 @@ impl Import {
         self.index.write(rows)
     }
 
+    /// Returns the rows of the batch at `first_position` that depend on which transactions are `barred`.
+    fn build_deferred_rows(
+        &mut self,
+        first_position: u64,
+        barred: &[(BarReason, IndexSet)],
+    ) -> io::Result<Vec<Row>> {
+        let Some((session, transactions)) = self.unsettled_batches.remove(&first_position) else {
+            return Ok(Vec::new());
+        };
+        let barred = barred.iter().flat_map(|(_, indices)| indices.iter()).collect();
+        let mut rows = Vec::from_iter(GroupRow::build_rows(
+            self.member,
+            session,
+            first_position,
+            &transactions,
+            barred,
+        ));
+        for (tag, row) in list_barred_rows(session, first_position, &transactions, barred) {
+            // The batch of a later attempt can settle first.
+            let is_latest =
+                self.index.get_payment(tag)?.is_none_or(|it| it.position < row.position);
+            rows.extend(is_latest.then(|| row.to_row(tag)));
+        }
+        Ok(rows)
+    }
+
     fn write_cursor(&mut self) -> io::Result<()> {
         let summary =
             self.summary.take().ok_or_else(|| create_data_error("the segment has no summary"))?;
@@ -186,8 +219,13 @@ impl Import {
             ..summary.to_cursor(&self.segment.header)
         };
         let coverage = Coverage { is_importing: false, ..self.index.get_coverage()? };
-        let rows = summary.unsettled_batches.iter().map(BatchRecord::to_row);
-        self.index.write(rows.chain([cursor.to_row(), coverage.to_row()]).collect())
+        let mut rows = Vec::new();
+        for batch in &summary.unsettled_batches {
+            rows.push(batch.to_row());
+            rows.extend(self.build_deferred_rows(batch.first_position, &batch.barred)?);
+        }
+        rows.extend([cursor.to_row(), coverage.to_row()]);
+        self.index.write(rows)
     }
 }
 

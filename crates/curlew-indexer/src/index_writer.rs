@@ -8,14 +8,14 @@ use std::ops::Range;
 use curlew_api::PaymentState;
 use curlew_messages::block::{Batch, BatchTerms, CertifiedBlock, Event};
 use curlew_messages::codec::Stored;
-use curlew_messages::entry::TransactionRecord;
+use curlew_messages::entry::{Tag, TransactionRecord};
 use curlew_messages::maintenance::MaintenanceEvent;
 use curlew_messages::maintenance::day::{Calendar, WallTime};
 use curlew_messages::maintenance::reaudit::Recording;
 use curlew_messages::segment::SegmentEvent;
 use curlew_messages::shards::{ReplicaId, ShardClaim};
 use curlew_messages::{IndexSet, Outcomes};
-use curlew_rules::{BarReason, MemberId};
+use curlew_rules::BarReason;
 use curlew_segments::TaggedTransaction;
 
 use crate::date_ranges::DateRanges;
@@ -127,13 +127,11 @@ impl IndexWriter {
         records: &[TransactionRecord],
     ) {
         let transactions = Vec::from_iter(TaggedTransaction::list_batch(batch, records));
-        let rows = build_own_rows(
-            batch.member,
-            session,
-            batch.first_position,
-            &transactions,
-            batch.barred,
-        );
+        let Batch { member, first_position, barred, .. } = *batch;
+        let barred_rows = list_barred_rows(session, first_position, &transactions, barred);
+        let rows = build_own_rows(session, first_position, &transactions)
+            .chain(barred_rows.map(|(tag, row)| row.to_row(tag)))
+            .chain(GroupRow::build_rows(member, session, first_position, &transactions, barred));
         self.unwritten_rows.extend(rows);
     }
 
@@ -330,24 +328,39 @@ impl IndexWriter {
     }
 }
 
-/// Returns the rows of the `transactions` of `member` from `first_position` on. A `barred` one frees its
-/// payment id, so it has a second row under its content tag, which no other content overwrites.
+fn create_payment_row(
+    session: SessionId,
+    position: u64,
+    transaction: &TaggedTransaction,
+) -> PaymentRow {
+    let TaggedTransaction { content_tag, terms, sequence, .. } = *transaction;
+    PaymentRow { content_tag, position, settlement_date: terms.settlement_date, session, sequence }
+}
+
+/// Returns the rows of the member's own `transactions` from `first_position` on, by id tag and revision.
 pub(crate) fn build_own_rows(
-    member: MemberId,
+    session: SessionId,
+    first_position: u64,
+    transactions: &[TaggedTransaction],
+) -> impl Iterator<Item = Row> {
+    (first_position..).zip(transactions).flat_map(move |(position, transaction)| {
+        let row = create_payment_row(session, position, transaction).to_row(transaction.id_tag);
+        std::iter::once(row).chain(RevisionRow::build_row(transaction.terms))
+    })
+}
+
+/// Returns the content tag and the row of each `barred` transaction. It frees its payment id, so it has a
+/// second row under that tag, which no other content overwrites.
+pub(crate) fn list_barred_rows(
     session: SessionId,
     first_position: u64,
     transactions: &[TaggedTransaction],
     barred: IndexSet,
-) -> impl Iterator<Item = Row> {
-    let rows = (first_position..).zip(transactions).flat_map(move |(position, transaction)| {
-        let TaggedTransaction { id_tag, content_tag, terms, sequence } = *transaction;
-        let settlement_date = terms.settlement_date;
-        let row = PaymentRow { content_tag, position, settlement_date, session, sequence };
-        let is_barred = barred.contains((position - first_position) as usize);
-        let keys = std::iter::once(id_tag).chain(is_barred.then_some(content_tag));
-        keys.map(move |key| row.to_row(key)).chain(RevisionRow::build_row(terms))
-    });
-    rows.chain(GroupRow::build_rows(member, session, transactions))
+) -> impl Iterator<Item = (Tag, PaymentRow)> {
+    let indexed = transactions.iter().enumerate().filter(move |it| barred.contains(it.0));
+    indexed.map(move |(index, it)| {
+        (it.content_tag, create_payment_row(session, first_position + index as u64, it))
+    })
 }
 
 fn create_record(

@@ -1,11 +1,15 @@
 //! The refusal of a payment holds for every copy of its request, also after its reason has ended.
 
-use curlew_api::{PaymentState, RefusalReason};
+use std::collections::BTreeSet;
+
+use curlew_api::{PaymentState, RefusalReason, Wait};
 use curlew_gateway::{Request, Response, TaggedPayment};
+use curlew_indexer::GroupRow;
+use curlew_indexer::index::Table;
 use curlew_messages::codec;
 use curlew_messages::entry::{Entry, EntryBody};
-use curlew_messages::maintenance::DayWindows;
 use curlew_messages::maintenance::day::WallTime;
+use curlew_messages::maintenance::{DayWindows, Motion};
 use curlew_messages::message::Message;
 use curlew_rules::{Currency, LimitRow, PaymentRecord, Policy, SettlementDate, SizeClass};
 use curlew_sim::{Config, FIRST_DATE, Simulation};
@@ -13,6 +17,7 @@ use curlew_sim::{Config, FIRST_DATE, Simulation};
 use crate::idempotency::{
     admit_payment, create_record, erase_gateway, get_next_position, submit_once, tag_payment,
 };
+use crate::pruning::prune_blocks;
 use crate::support::*;
 
 /// Asserts that `payment` is refused for `reason`, and that only a request with a fresh `as_of` changes that.
@@ -71,14 +76,18 @@ fn set_currencies(simulation: &mut Simulation, codes: &[&[u8; 3]]) {
     simulation.run_for(1000);
 }
 
+fn drop_submissions(simulation: &mut Simulation) -> Frames {
+    capture_frames(simulation, false, |message| {
+        matches!(message, Message::Entry(entry)
+            if matches!(codec::decode(entry), Ok(Entry { body: EntryBody::Submission(_), .. })))
+    })
+}
+
 #[test]
 fn refusal_for_a_policy_change_outlasts_the_policy_and_spares_other_payments() {
     let mut simulation = start_simulation(Config::new(0, 7));
     set_currencies(&mut simulation, &[b"EUR", b"USD"]);
-    capture_frames(&mut simulation, false, |message| {
-        matches!(message, Message::Entry(entry)
-            if matches!(codec::decode(entry), Ok(Entry { body: EntryBody::Submission(_), .. })))
-    });
+    drop_submissions(&mut simulation);
     let euros = create_record(&simulation, "a");
     let dollars = PaymentRecord { currency: "USD".into(), ..create_record(&simulation, "b") };
     submit_once(&mut simulation, GATEWAY, &[&euros, &dollars]).unwrap();
@@ -93,4 +102,84 @@ fn refusal_for_a_policy_change_outlasts_the_policy_and_spares_other_payments() {
     assert_eq!(count_accepted(&simulation), 1);
     set_currencies(&mut simulation, &[b"EUR", b"USD"]);
     assert_final_refusal(&mut simulation, payment, reason);
+}
+
+#[test]
+fn queued_payment_to_a_removed_member_gets_no_position() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    drop_submissions(&mut simulation);
+    let counterparty = simulation.fixture().members.names()[2].clone();
+    let other = PaymentRecord { counterparty, ..create_record(&simulation, "a") };
+    let record = create_record(&simulation, "b");
+    let [other, payment] = [other, record.clone()].map(|it| simulation.submit_record(it));
+    simulation.approve_motion(&Motion::RemoveMember(OTHER_MEMBER));
+    simulation.run_for(2000);
+    deliver_all_frames(&mut simulation);
+    let state = wait_for_state(&mut simulation, payment, Wait::Accepted);
+    assert!(wait_for_state(&mut simulation, other, Wait::Verdict).get_outcome().is_some());
+    simulation.run_for(2000);
+    let ordered_count: usize = simulation.batches().values().map(|it| it.records.len()).sum();
+    assert_eq!(ordered_count, 1, "the ledger has a record of the payment to the removed member");
+    assert_eq!(state, PaymentState::Refused(RefusalReason::MemberNotEligible));
+    erase_gateway(&mut simulation);
+    let copy = tag_payment(&simulation, &record);
+    assert_eq!(admit_payment(&mut simulation, copy), Ok(state));
+    assert_clean(simulation);
+}
+
+#[test]
+#[should_panic(expected = "only the payments to the removed member are not submitted again")]
+fn known_issue_submission_that_a_removal_voids_shows_ledger_nodes_no_counterparty() {
+    let mut simulation = start_simulation(Config::new(0, 7));
+    let frames = drop_submissions(&mut simulation);
+    simulation.submit_payments(MEMBER, 20, 0);
+    simulation.approve_motion(&Motion::RemoveMember(OTHER_MEMBER));
+    simulation.run_for(2000);
+    let list_id_tags = |policy_version| {
+        BTreeSet::from_iter(
+            frames
+                .borrow()
+                .iter()
+                .flat_map(|it| match decode_entry(&it.2) {
+                    Some(EntryBody::Submission(it)) if it.policy_version == policy_version => {
+                        it.records
+                    }
+                    _ => Vec::new(),
+                })
+                .map(|record| record.id_tag.0),
+        )
+    };
+    let [before, after] = [1, 2].map(list_id_tags);
+    assert!(before.len() == 20 && !after.is_empty());
+    assert!(before == after, "only the payments to the removed member are not submitted again");
+}
+
+#[test]
+fn barred_payments_select_no_group_key_and_keep_their_refusals_after_an_import() {
+    let (day_windows, block_retention_ms) = (Some(DayWindows::default()), Some(2000));
+    let mut simulation =
+        start_simulation(Config { day_windows, block_retention_ms, ..Config::new(0, 7) });
+    simulation.attest_time(WallTime::from_date(FIRST_DATE, 0));
+    simulation.run_for(1000);
+    // Every block has a batch, so some batches settle in the segment after that of their ordering.
+    let content_tags = Vec::from_iter((100..300).map(|offset| {
+        let settlement_date = SettlementDate(FIRST_DATE.0 + offset).to_string();
+        let record = create_record(&simulation, &settlement_date);
+        let payment = tag_payment(&simulation, &PaymentRecord { settlement_date, ..record });
+        admit_payment(&mut simulation, payment.clone()).unwrap();
+        simulation.run_for(20);
+        payment.content_tag
+    }));
+    simulation.run_for(1000);
+    prune_blocks(&mut simulation);
+    for is_imported in [false, true] {
+        let index = simulation.get_index(MEMBER);
+        assert_eq!(index.get_coverage().unwrap().imported.is_some(), is_imported);
+        let has_row = |tag: &&_| index.get_payment(**tag).unwrap().is_some();
+        assert_eq!(content_tags.iter().filter(has_row).count(), 200, "is_imported = {is_imported}");
+        let rows = index.scan_rows::<GroupRow>(Table::Groups, &[]);
+        let selections = rows.map(|row| row.unwrap().selects_key(simulation.network()));
+        assert_eq!(Vec::from_iter(selections), [false; 200]);
+        erase_gateway(&mut simulation);
+    }
 }

@@ -303,3 +303,28 @@ fn known_issue_refusal_of_an_early_statement_without_as_of_is_final() {
     simulation.run_for(2000);
     assert_eq!(count_accepted(&simulation), 0, "a copy of the refused statement is accepted");
 }
+
+#[test]
+fn retry_of_an_interrupted_correction_replaces_no_later_statement() {
+    let mut simulation = start_simulation(Config { replica_count: 3, ..Config::new(0, 7) });
+    simulation.run_for(5000);
+    simulation.fix_totals(create_statement(0).settlement_date);
+    assert_eq!(complete_statement(&mut simulation, 1), 0);
+    complete_payment(&mut simulation, MEMBER);
+    drop_deals(&mut simulation);
+    let as_of = Some(get_next_position(&simulation));
+    assert_eq!(admit_statement(&mut simulation, 2, as_of), Ok((1, None)));
+    simulation.run_for(500);
+    let crash = simulation.begin_fault(Fault::Crash(vec![GATEWAY], DiskState::Current));
+    simulation.run_for(10_000);
+    deliver_all_frames(&mut simulation);
+    simulation.end_fault(crash);
+    simulation.run_for(10_000);
+    assert_eq!(count_accepted(&simulation), 1 + 4);
+    // Revision 0 would not do, because the retry below completes revision 1.
+    assert_eq!(complete_statement(&mut simulation, 1), 2);
+    assert_eq!(admit_statement(&mut simulation, 2, as_of), Ok((1, Some(2))));
+    simulation.run_for(2000);
+    assert_eq!(count_accepted(&simulation), 1 + 12);
+    assert_clean(simulation);
+}
